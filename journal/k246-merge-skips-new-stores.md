@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** After damage, the donor's stores are also listed backward from the last one.
 
-**Test.** `TestMergeTakesEachStoreFromTheMostRecentReplicaThatCanReadIt` fails without the fix. The script now loses 236 of those stores. Stores with an unreadable head, and new ones between two damaged blocks, remain part of K215.
+**Test.** `TestMergeTakesEachEventFromAReplicaThatCanReadIt` fails without the fix. The script then lost 236 of those stores, whose heads were unreadable. The second fix of K215 keeps them.
 
 **Cost.** One more listing, only after an unreadable head.

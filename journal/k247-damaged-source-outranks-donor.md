@@ -10,4 +10,4 @@ Status: fixed
 
 **Test.** `TestAcceptedLossKeepsTheMoreRecentReplicaIfTheMergeFindsItsSourceDamaged` fails without the fix. The script now loses no event of those 18 stores. Two stores are unreadable, as before. Its control, with an intact source, merges as before.
 
-**Cost.** A store that the source's unapplied entries change is copied twice. The others no longer delay the source's Raft writes.
+**Since the second fix of K215,** the merge treats the source like a donor, and reads its result back before the reset.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestMergeFailsUntilItsSourceHasFreeSpace` fails without the fix. On real processes, the node now keeps running, whether the space is short from the start or only during the copy. The command succeeds once the volume is enlarged.
 
-**Cost.** The partition stays stopped until the source has that space. The reset's second copy of the stores that unapplied entries change is not checked, because an error there would stop the node.
+**Cost.** The partition stays stopped until the source has that space. The reset's second copy of some stores was not checked, until the second fix of [K215](k215-loss-ignores-damaged-replica.md) removed it.

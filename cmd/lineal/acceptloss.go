@@ -44,14 +44,18 @@ func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error 
 		}
 		return sendRequest(node.LossRequest{GoneNodes: c.Gone, IsConfirmed: true, StartIDs: result.StartIDs})
 	})
-	if err != nil {
-		return err
-	}
+	// A command that fails may still take effect, and then no later one can describe the loss.
 	for _, description := range descriptions {
 		fmt.Println(description)
 	}
 	summary := "The loss is accepted. The partitions resume as their replicas are rebuilt; follow that with: lineal status"
 	switch {
+	case err != nil:
+		return err
+	case len(descriptions) == 0 && result.IsResetPending:
+		return errors.New("an earlier command has accepted a loss, but a node has not stored that yet; repeat the command with --yes")
+	case len(descriptions) == 0 && result.HasEarlierReset:
+		summary = "An earlier command has accepted a loss, and no other is left to accept. Follow the partitions with: lineal status"
 	case len(descriptions) == 0:
 		summary = "No partition has stopped for lost data."
 	case !c.Yes:

@@ -155,6 +155,7 @@ func TestLossAcceptanceReportsTheLossAfterALostResponse(t *testing.T) {
 	assert.True(t, isResponseLost.Load())
 	assert.Contains(t, output, "have lost their data")
 	assert.NotContains(t, output, "No partition has stopped")
+	assert.Contains(t, f.mustRun("", "admin", "accept-data-loss", "--retry-timeout=1m", "--yes"), "An earlier command has accepted a loss")
 }
 
 func TestLateAssertionCoversNoLaterStart(t *testing.T) {

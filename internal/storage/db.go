@@ -136,7 +136,18 @@ type DB struct {
 // Open initializes an empty engine or checks the format of an existing one. Its
 // cost depends on the number of groups and recently written stores, not on the logs.
 func Open(engine kv.Engine, options Options) (*DB, error) {
-	db := &DB{
+	db := newDB(engine, options)
+	if err := db.checkFormat(); err != nil {
+		return nil, fmt.Errorf("open storage: %w", err)
+	}
+	if err := db.recoverGroups(); err != nil {
+		return nil, fmt.Errorf("open storage: %w", err)
+	}
+	return db, nil
+}
+
+func newDB(engine kv.Engine, options Options) *DB {
+	return &DB{
 		engine: engine,
 		options: Options{
 			BlockSize:            cmp.Or(options.BlockSize, eventlog.TargetBlockSize),
@@ -159,13 +170,6 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 		releases:          newReleaseRunner(),
 		evictions:         evictions{groups: map[uint64]struct{}{}},
 	}
-	if err := db.checkFormat(); err != nil {
-		return nil, fmt.Errorf("open storage: %w", err)
-	}
-	if err := db.recoverGroups(); err != nil {
-		return nil, fmt.Errorf("open storage: %w", err)
-	}
-	return db, nil
 }
 
 // Close takes checkpoints and closes the open snapshots and the engine.

@@ -1,231 +1,82 @@
 package storage
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
-// A merge gives a lagging replica the readable stores of a more recent, damaged one, the donor. Each store is
-// taken whole from one replica and staged in the next generation, so one write of a Bootstrap installs all of them.
+// A merge builds one state machine from all that is readable on several replicas of a stopped group.
+// It is staged in the next generation, so one write of a Bootstrap installs it.
+//
+//  1. A store that is intact in the most recent state machine is copied.
+//  2. Any other store is rebuilt from the events, tombstones and deletions of all state machines: mergerebuild.go.
+//  3. The entries that those lack are replayed from the Raft logs: mergereplay.go.
 
 // storeTables lists the tables whose keys start with a store ID, in key order.
 var storeTables = []byte{tableDirty, tableHead, tableID, tableConflict, tableSegment, tableOutcome, tablePage, tableWatermark}
 
-// StoreIDPage is a part of the stores of a replica.
-type StoreIDPage struct {
-	StoreIDs []string `json:"store_ids"`
-	// IsDamaged: the page ends at an unreadable head.
-	IsDamaged bool `json:"is_damaged"`
+// MergeRequest describes a merge.
+type MergeRequest struct {
+	Group uint64
+	// Last is the expected end of the local log, or zero if the local replica is empty.
+	Last   EntryID
+	Donors []MergeSource
+	// HasResetBetween reports whether the group may have given up entries between two indexes.
+	HasResetBetween func(earlierIndex, laterIndex uint64) bool
+	// CheckFreeSpace, if not nil, runs before each write. Its error ends the merge.
+	CheckFreeSpace func() error
 }
 
-// StorePart holds consecutive keys of one store.
-type StorePart struct {
-	// Pairs holds each key, without its space's prefix, and its value, and then a checksum.
-	Pairs []byte `json:"pairs"`
-	// NextKey starts the next part. It is empty in the last one.
-	NextKey []byte `json:"next_key"`
-	// IsDamaged: the store is unreadable.
-	IsDamaged bool `json:"is_damaged"`
+// merger is the state of one MergeReplicas.
+type merger struct {
+	MergeRequest
+	installer *Installer
+	// staged has the next generation as its current one.
+	staged *DB
+	// sources has the most recent state machine first.
+	sources []*sourceReader
+	stores  map[string]coverage
 }
 
-// StoreSource is one view of a replica that may be damaged. A Snapshot implements it.
-type StoreSource interface {
-	ListStoreIDs(afterStoreID string) (StoreIDPage, error)
-	ListStoreIDsBackward(beforeStoreID string) (StoreIDPage, error)
-	ReadStorePart(storeID string, startKey []byte) (StorePart, error)
-}
-
-// ListStoreIDs returns the next stores after afterStoreID. An empty page without damage ends the list.
-func (s *Snapshot) ListStoreIDs(afterStoreID string) (page StoreIDPage, err error) {
-	err = s.reader.scanHeads(afterStoreID, func(storeID string, _ headRecord) bool {
-		page.StoreIDs = append(page.StoreIDs, storeID)
-		return len(page.StoreIDs) < verifyPageSize
-	})
-	return s.finishPage(page, err)
-}
-
-// ListStoreIDsBackward is ListStoreIDs in descending order. An empty beforeStoreID starts at the last store.
-func (s *Snapshot) ListStoreIDsBackward(beforeStoreID string) (page StoreIDPage, _ error) {
-	prefix := s.reader.space.buildKey(tableHead)
-	end := prefixEnd(prefix)
-	if beforeStoreID != "" {
-		end = s.reader.space.buildKey(tableHead, beforeStoreID)
-	}
-	for len(page.StoreIDs) < verifyPageSize {
-		key, _, err := s.view.GetLast(prefix, end)
-		if err != nil || key == nil {
-			return s.finishPage(page, err)
-		}
-		names, err := parseNames(key, 1)
-		if err != nil {
-			return s.finishPage(page, err)
-		}
-		page.StoreIDs, end = append(page.StoreIDs, names[0]), key
-	}
-	return page, nil
-}
-
-func (s *Snapshot) finishPage(page StoreIDPage, err error) (StoreIDPage, error) {
-	if page.IsDamaged = errors.Is(err, eventlog.ErrCorrupt); page.IsDamaged {
-		err = nil
-	}
-	return page, s.wrapError(err)
-}
-
-// ReadStorePart returns about Options.ChunkSize bytes of a store from startKey, which is empty for the first part.
-func (s *Snapshot) ReadStorePart(storeID string, startKey []byte) (StorePart, error) {
-	part, err := s.readStorePart(storeID, startKey)
-	if errors.Is(err, eventlog.ErrCorrupt) || s.db.checkPostponed(s.reader.space.group, storeID) != nil {
-		return StorePart{IsDamaged: true}, nil
-	}
-	return part, s.wrapError(err)
-}
-
-func (s *Snapshot) readStorePart(storeID string, startKey []byte) (part StorePart, err error) {
-	head, err := s.reader.readHead(storeID)
-	tables := storeTables
-	if head.IsDeleted {
-		tables = []byte{tableDirty, tableHead} // Damage among its former keys must not undo the deletion.
-	}
-	for index := 0; index < len(tables) && err == nil && part.NextKey == nil; index++ {
-		prefix := s.reader.space.buildKey(tables[index], storeID)
-		start, end := append(s.reader.space.buildPrefix(len(startKey)), startKey...), prefixEnd(prefix)
-		if bytes.Compare(start, end) >= 0 {
-			continue
-		} else if bytes.Compare(start, prefix) < 0 {
-			start = prefix
-		}
-		err = scanValues(s.view, start, end, func(key, value []byte) (bool, error) {
-			if len(part.Pairs) >= s.chunkSize {
-				part.NextKey = bytes.Clone(key[spacePrefixSize:])
-				return false, nil
-			}
-			part.Pairs = appendBytes(appendBytes(part.Pairs, key[spacePrefixSize:]), value)
-			return true, nil
-		})
-	}
-	part.Pairs = appendChecksum(part.Pairs)
-	return part, err
-}
-
-// StageStores stages each intact store of donor that is not staged yet, for Bootstrap.NewerStores.
-func (i *Installer) StageStores(ctx context.Context, donor StoreSource) error {
-	local, err := i.db.ListStores(i.space.group, "", 0)
+// MergeReplicas stages the merge of the local replica and the donors, for Bootstrap.NewerStores.
+// An error that wraps eventlog.ErrCorrupt means that the local disk cannot read the result.
+func (db *DB) MergeReplicas(ctx context.Context, request MergeRequest) (*Installer, error) {
+	installer, err := db.beginMerge(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	storeIDs, err := listDonorStores(donor, local)
-	for index := 0; index < len(storeIDs) && err == nil; index++ {
-		if err = i.stageStore(ctx, donor, storeIDs[index]); errors.Is(err, eventlog.ErrCorrupt) {
-			err = i.deleteStagedStore(storeIDs[index])
-		}
+	m := &merger{MergeRequest: request, installer: installer, stores: map[string]coverage{}}
+	m.staged = newDB(stagingEngine{db.engine, m}, db.options)
+	m.staged.options.ReleaseTimeout, m.staged.generations[request.Group] = 0, installer.space.generation
+	if err := m.stageGroup(ctx); err != nil {
+		return nil, errors.Join(err, installer.Abort())
 	}
-	return err
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	installer.isComplete = true
+	return installer, nil
 }
 
-func (i *Installer) deleteStagedStore(storeID string) error {
-	var deletion batch
-	for _, table := range storeTables {
-		deletion.deletePrefix(i.space.buildKey(table, storeID))
+// beginMerge fails if the group has resumed since the merge was planned.
+func (db *DB) beginMerge(request MergeRequest) (*Installer, error) {
+	if state, err := db.LoadGroup(request.Group); err != nil {
+		return nil, err
+	} else if state.Last != request.Last && max(state.Last.Index, request.Last.Index) > 1 {
+		return nil, fmt.Errorf("merge group %d: the stored log ends at %+v, expected %+v", request.Group, state.Last, request.Last)
 	}
-	return i.writeStaged(&deletion)
-}
-
-// listDonorStores includes the local stores, and uses their IDs to continue after an unreadable head.
-func listDonorStores(donor StoreSource, local []StoreInfo) (storeIDs []string, _ error) {
-	for _, store := range local {
-		storeIDs = append(storeIDs, store.ID)
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	if current := db.installers[request.Group]; current != nil && !current.isMerge {
+		return nil, fmt.Errorf("merge group %d: it is receiving a snapshot", request.Group)
 	}
-	for afterStoreID, hasDamage := "", false; ; {
-		page, err := donor.ListStoreIDs(afterStoreID)
-		if err != nil {
-			return nil, err
-		}
-		hasDamage = hasDamage || page.IsDamaged
-		for len(local) > 0 && local[0].ID <= afterStoreID {
-			local = local[1:]
-		}
-		switch {
-		case len(page.StoreIDs) > 0:
-			storeIDs, afterStoreID = append(storeIDs, page.StoreIDs...), page.StoreIDs[len(page.StoreIDs)-1]
-		case page.IsDamaged && len(local) > 0:
-			afterStoreID = local[0].ID
-		default:
-			if hasDamage {
-				storeIDs, err = appendTrailingStores(storeIDs, donor)
-			}
-			slices.Sort(storeIDs)
-			return slices.Compact(storeIDs), err
-		}
-	}
-}
-
-// appendTrailingStores appends the stores after the last unreadable head of donor, which the local replica may not know.
-func appendTrailingStores(storeIDs []string, donor StoreSource) ([]string, error) {
-	for beforeStoreID := ""; ; {
-		page, err := donor.ListStoreIDsBackward(beforeStoreID)
-		if err != nil || len(page.StoreIDs) == 0 {
-			return storeIDs, err
-		}
-		storeIDs, beforeStoreID = append(storeIDs, page.StoreIDs...), page.StoreIDs[len(page.StoreIDs)-1]
-	}
-}
-
-func (i *Installer) stageStore(ctx context.Context, donor StoreSource, storeID string) error {
-	// Postponed commits continue the local copy of their store.
-	if isStaged, err := i.isStaged(storeID); err != nil || isStaged || i.db.checkPostponed(i.space.group, storeID) != nil {
-		return err
-	}
-	if err := i.copyStore(storeID, donor.ReadStorePart); err != nil {
-		return err
-	}
-	staged, err := i.db.OpenView(i.space.group)
-	if err != nil {
-		return err
-	}
-	defer staged.Close()
-	staged.reader.space = i.space
-	return (&verifier{db: i.db, snapshot: staged}).verifyStore(ctx, storeID, skipPause)
-}
-
-func (i *Installer) isStaged(storeID string) (bool, error) {
-	head, err := readValue(i.db.engine, i.space.buildKey(tableHead, storeID))
-	return head != nil, err
-}
-
-func (i *Installer) copyStore(storeID string, readPart func(storeID string, startKey []byte) (StorePart, error)) error {
-	for startKey := []byte(nil); ; {
-		part, err := readPart(storeID, startKey)
-		if err != nil {
-			return err
-		}
-		if part.IsDamaged {
-			return fmt.Errorf("copy store %q: %w", storeID, eventlog.ErrCorrupt)
-		}
-		pairs, isValid := cutChecksum(nil, part.Pairs)
-		if !isValid {
-			// The donor's copy is intact, so this error must not skip the store.
-			return fmt.Errorf("copy store %q: part of %d bytes has a wrong checksum", storeID, len(part.Pairs))
-		}
-		var copied batch
-		decoder := decoder{data: pairs}
-		for key := i.space.buildPrefix(0); len(decoder.data) > 0; {
-			key = append(key[:spacePrefixSize], decoder.readBytes()...)
-			copied.set(key, decoder.readBytes())
-		}
-		if err := decoder.finish("store part"); err != nil {
-			return err
-		}
-		if err := i.writeStaged(&copied); err != nil || len(part.NextKey) == 0 {
-			return err
-		}
-		startKey = part.NextKey
-	}
+	return db.replaceInstaller(request.Group, true)
 }
 
 // IsCurrent reports whether i has been neither installed nor aborted.
@@ -235,48 +86,153 @@ func (i *Installer) IsCurrent() bool {
 	return i.db.installers[i.space.group] == i
 }
 
-func (i *Installer) writeStaged(staged *batch) error {
-	if i.CheckFreeSpace != nil {
-		if err := i.CheckFreeSpace(); err != nil {
+// stagingEngine refuses the writes of a merge that was aborted or lacks space.
+type stagingEngine struct {
+	kv.Engine
+	merger *merger
+}
+
+// Write implements kv.Engine.
+func (e stagingEngine) Write(batch *kv.Batch, shouldSync bool) error {
+	if e.merger.CheckFreeSpace != nil {
+		if err := e.merger.CheckFreeSpace(); err != nil {
 			return err
 		}
 	}
-	i.db.stateMutex.Lock()
-	defer i.db.stateMutex.Unlock()
-	if i.db.installers[i.space.group] != i {
-		return fmt.Errorf("stage stores of group %d: the installation has ended: %w", i.space.group, eventlog.ErrInvalid)
+	db := e.merger.installer.db
+	db.stateMutex.Lock()
+	defer db.stateMutex.Unlock()
+	if db.installers[e.merger.Group] != e.merger.installer {
+		return fmt.Errorf("stage stores of group %d: the installation has ended: %w", e.merger.Group, eventlog.ErrInvalid)
 	}
-	return i.db.engine.Write(&staged.Batch, false)
+	return e.Engine.Write(batch, shouldSync)
 }
 
-// StageRemainingStores follows StageStores, and stages the local stores that no donor has supplied. The Bootstrap
-// repeats it for those that have changed, because only then has the replica applied its whole log.
-func (i *Installer) StageRemainingStores() error {
-	local, err := i.db.OpenView(i.space.group)
+func (m *merger) stageGroup(ctx context.Context) error {
+	db := m.installer.db
+	local, err := db.OpenView(m.Group)
 	if err != nil {
 		return err
 	}
 	defer local.Close()
-	stores, err := local.reader.listStores("", 0)
-	for index := 0; index < len(stores) && err == nil; index++ {
-		err = i.stageLocalStore(local, stores[index])
-	}
-	i.db.stateMutex.Lock()
-	defer i.db.stateMutex.Unlock()
-	i.isComplete = err == nil
-	return local.wrapError(err)
-}
-
-func (i *Installer) stageLocalStore(local *Snapshot, store StoreInfo) error {
-	isStaged, err := i.isStaged(store.ID)
-	if stagedHead, isLocal := i.localHeads[store.ID]; err != nil || (isStaged && (!isLocal || stagedHead == store.Head)) {
-		return err
-	}
-	if isStaged {
-		if err := i.deleteStagedStore(store.ID); err != nil {
+	for _, source := range append([]MergeSource{{m.Last, local.ReadPart}}, m.Donors...) {
+		reader, err := openSource(source)
+		if err != nil {
 			return err
 		}
+		m.sources = append(m.sources, reader)
 	}
-	i.localHeads[store.ID] = store.Head
-	return i.copyStore(store.ID, local.readStorePart)
+	slices.SortStableFunc(m.sources, func(a, b *sourceReader) int { return cmp.Compare(b.maxAppliedIndex, a.maxAppliedIndex) })
+	if err = m.stageStores(ctx); err == nil {
+		err = m.extendStores(ctx)
+	}
+	if err == nil {
+		err = m.staged.checkpointAll()
+	}
+	if err != nil {
+		return err
+	}
+	// Local damage must be found before the reset, whose new epoch would rank this replica above the donors.
+	return (&verifier{db: db}).verifyChecksums(ctx, m.installer.space.buildPrefix(0), skipPause)
+}
+
+func (m *merger) stageStores(ctx context.Context) error {
+	storeIDs, err := m.listStoreIDs()
+	if err != nil {
+		return err
+	}
+	appliedIndex := m.sources[0].minAppliedIndex
+	isOrderKnown := len(m.sources) == 1 || appliedIndex >= m.sources[1].maxAppliedIndex
+	for _, storeID := range storeIDs {
+		isCopied, err := m.copyStore(ctx, storeID)
+		if isCopied && isOrderKnown {
+			m.stores[storeID] = coverage{completeIndex: appliedIndex, existenceIndex: appliedIndex}
+		} else if err == nil {
+			err = m.rebuildStore(storeID)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return fmt.Errorf("merge store %q: %w", storeID, err)
+		}
+	}
+	return nil
+}
+
+// extendStores alternates between logs and state machines, because an entry can close a gap after which a state machine continues.
+func (m *merger) extendStores(ctx context.Context) error {
+	for {
+		if hasGrown, err := m.replayLogs(ctx); err != nil || !hasGrown {
+			return err
+		}
+		for _, storeID := range slices.Sorted(maps.Keys(m.stores)) {
+			if !m.stores[storeID].isRebuilt {
+				continue
+			}
+			if err := m.rebuildStore(storeID); err != nil {
+				return fmt.Errorf("merge store %q: %w", storeID, err)
+			}
+		}
+	}
+}
+
+// listStoreIDs finds a store with an unreadable head by its other keys.
+func (m *merger) listStoreIDs() (storeIDs []string, err error) {
+	var damaged []*sourceReader
+	for _, source := range slices.Backward(m.sources) {
+		var hasDamage bool
+		if storeIDs, hasDamage, err = source.addStoreIDs(storeIDs, tableHead); err != nil {
+			return nil, err
+		} else if hasDamage {
+			damaged = append(damaged, source)
+		}
+	}
+	// The stores that the other tables add may lead to further heads, such as those of deleted stores.
+	for _, table := range []byte{tableSegment, tableOutcome, tableHead} {
+		for _, source := range damaged {
+			if storeIDs, _, err = source.addStoreIDs(storeIDs, table); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return storeIDs, nil
+}
+
+// copyStore stages a store if the most recent state machine has it intact.
+func (m *merger) copyStore(ctx context.Context, storeID string) (isCopied bool, _ error) {
+	var copied batch
+	isWritten := false
+	writeCopied := func() error {
+		defer copied.Reset()
+		isWritten = true
+		return m.staged.engine.Write(&copied.Batch, false)
+	}
+	isDamaged, err := m.sources[0].scanPairs(buildStoreRequest(storeID, storeTables...), func(key, value []byte) error {
+		if copied.set(m.installer.space.expandKey(key), value); len(copied.Bytes()) < m.staged.options.ChunkSize {
+			return ctx.Err()
+		}
+		return writeCopied()
+	})
+	if err == nil && !isDamaged && (isWritten || !copied.IsEmpty()) {
+		if err = writeCopied(); err == nil {
+			err = m.verifyStagedStore(ctx, storeID)
+		}
+		isCopied, err = err == nil, ignoreDamage(err)
+	}
+	if isCopied || !isWritten || err != nil {
+		return isCopied, err
+	}
+	copied.Reset()
+	for _, table := range storeTables {
+		copied.deletePrefix(m.installer.space.buildKey(table, storeID))
+	}
+	return false, writeCopied()
+}
+
+func (m *merger) verifyStagedStore(ctx context.Context, storeID string) error {
+	staged, err := m.installer.db.OpenView(m.Group)
+	if err != nil {
+		return err
+	}
+	defer staged.Close()
+	staged.reader.space = m.installer.space
+	return (&verifier{db: m.installer.db, snapshot: staged}).verifyStore(ctx, storeID, skipPause)
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -17,6 +18,11 @@ import (
 type EntryID struct{ Index, Term uint64 }
 
 func (id EntryID) encode() []byte { return appendUints(nil, id.Index, id.Term) }
+
+// compareEntryIDs orders the ends of logs as an election does.
+func compareEntryIDs(a, b EntryID) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
 
 func decodeEntryID(value []byte, err error) (EntryID, error) {
 	if value == nil {
@@ -43,6 +49,11 @@ type GroupState struct {
 	Err error
 }
 
+// EstimateLastEntry returns Last, or the best lower bound for it if the end of the log is unreadable.
+func (s *GroupState) EstimateLastEntry() EntryID {
+	return EntryID{max(s.Last.Index, s.Truncated.Index, s.HardState.GetCommit()), max(s.Last.Term, s.Truncated.Term, s.Applied.Term)}
+}
+
 // Bootstrap is the initial state machine of a new group. Its log starts after Applied.
 type Bootstrap struct {
 	Applied   EntryID
@@ -50,7 +61,9 @@ type Bootstrap struct {
 	Values    []Value
 	// KeepsStores carries the stores and values of the group's current state machine over.
 	KeepsStores bool
-	// NewerStores, if not nil, holds the result of StageStores, which replaces those of the kept stores. It drops the values.
+	// AppliesLog first applies the readable entries of the current log to the kept stores.
+	AppliesLog bool
+	// NewerStores, if not nil, is the result of MergeReplicas, which replaces the kept stores. It drops the values.
 	NewerStores *Installer
 }
 
@@ -79,15 +92,15 @@ type logBounds struct{ truncatedIndex, lastIndex uint64 }
 // are durable on return. Concurrent calls share their fsync.
 func (db *DB) WriteRaft(updates []RaftUpdate, shouldSync bool) error {
 	for index := range updates {
-		// These changes may depend on the applied state, so it must not be lost without them.
 		update := &updates[index]
-		if update.Truncate.Index > 0 && update.Truncate.Index > db.GetCheckpointIndex(update.Group) || update.Metadata != nil || update.Tombstone != nil {
-			if err := db.lockAndCheckpoint(update.Group); err != nil {
+		if update.Bootstrap != nil && update.Bootstrap.AppliesLog {
+			if err := db.applyReadableEntries(update.Group); err != nil {
 				return err
 			}
 		}
-		if update.Bootstrap != nil && update.Bootstrap.NewerStores != nil {
-			if err := update.Bootstrap.NewerStores.StageRemainingStores(); err != nil {
+		// These changes may depend on the applied state, so it must not be lost without them.
+		if update.Truncate.Index > 0 && update.Truncate.Index > db.GetCheckpointIndex(update.Group) || update.Metadata != nil || update.Tombstone != nil {
+			if err := db.lockAndCheckpoint(update.Group); err != nil {
 				return err
 			}
 		}

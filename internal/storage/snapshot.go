@@ -186,13 +186,11 @@ type Installer struct {
 	// Applied and ConfState are set once the snapshot is complete.
 	Applied   EntryID
 	ConfState *raftpb.ConfState
-	// CheckFreeSpace, if not nil, runs before each write of a merge. Its error ends the merge.
-	CheckFreeSpace func() error
 
 	db    *DB
 	space space
-	// localHeads holds the heads of the stores that StageRemainingStores has staged.
-	localHeads map[string]Head
+	// isMerge marks a result of MergeReplicas.
+	isMerge bool
 	// DB.stateMutex guards the following fields.
 	expected   chunkHeader
 	chunkCount int
@@ -203,6 +201,11 @@ type Installer struct {
 func (db *DB) BeginInstall(group uint64) (*Installer, error) {
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
+	return db.replaceInstaller(group, false)
+}
+
+// replaceInstaller requires stateMutex.
+func (db *DB) replaceInstaller(group uint64, isMerge bool) (*Installer, error) {
 	var batch batch
 	current := db.getSpace(group)
 	deleteStagedState(&batch, current)
@@ -210,7 +213,7 @@ func (db *DB) BeginInstall(group uint64) (*Installer, error) {
 	if err := db.engine.Write(&batch.Batch, false); err != nil {
 		return nil, fmt.Errorf("begin to install group %d: %w", group, err)
 	}
-	db.installers[group] = &Installer{db: db, space: current.next(), localHeads: map[string]Head{}}
+	db.installers[group] = &Installer{db: db, space: current.next(), isMerge: isMerge}
 	return db.installers[group], nil
 }
 

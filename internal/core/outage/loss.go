@@ -19,7 +19,7 @@ type Loss struct {
 	LostNodes        []uint64 `json:"lost_nodes"`
 	// SilentNodes lists the other replicas that have not answered. The loss cannot be accepted without them.
 	SilentNodes []uint64 `json:"silent_nodes,omitempty"`
-	// HasCopy: an answering replica has intact data. Otherwise accepting the loss keeps
+	// HasCopy: an answering replica has intact data, or several damaged ones can be merged. Otherwise accepting the loss keeps
 	// the readable stores of a damaged one if HasDamagedCopy, or else empties the partitions.
 	HasCopy        bool `json:"has_copy"`
 	HasDamagedCopy bool `json:"has_damaged_copy,omitempty"`
@@ -78,7 +78,10 @@ func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) 
 			HasCopy:     len(candidates) > 0 && g.replicas[candidates[0]].LastIndex > 1,
 		}
 		voters := s.selectVoters(g, candidates)
-		if damaged := g.listDamagedNodes(candidates); len(damaged) > 0 && (!loss.HasCopy || damaged[0] == voters[0]) {
+		intactIndex := slices.IndexFunc(voters, func(nodeID uint64) bool { return g.replicas[nodeID].Damage == "" })
+		if !loss.HasCopy && intactIndex >= 0 && len(g.listDonors(s.nodeIDs, g.replicas[voters[intactIndex]])) > 0 {
+			voters[0], voters[intactIndex], loss.HasCopy = voters[intactIndex], voters[0], true
+		} else if damaged := g.listDamagedNodes(candidates); len(damaged) > 0 && (!loss.HasCopy || damaged[0] == voters[0]) {
 			// It cannot send a snapshot until its damaged stores are deleted, so it must be able to commit alone.
 			voters, loss.HasCopy, loss.HasDamagedCopy = damaged[:1], false, true
 		}
@@ -101,6 +104,9 @@ func (s *Survey) FindPendingReset() (nodeID uint64, isFound bool) {
 	return 0, false
 }
 
+// HasEarlierReset reports whether any group was ever reset.
+func (s *Survey) HasEarlierReset() bool { return replication.GetEpochStart(s.highestTerm) > 0 }
+
 // selectVoters returns candidates up to the replica count. If they are too few, it adds active nodes from other failure domains.
 func (s *Survey) selectVoters(g group, candidates []uint64) []uint64 {
 	voters := slices.Clone(candidates)
@@ -122,19 +128,25 @@ func (s *Survey) selectVoters(g group, candidates []uint64) []uint64 {
 func (g group) listDamagedNodes(nodeIDs []uint64) []uint64 {
 	damaged := filterIDs(nodeIDs, func(nodeID uint64) bool { return g.id != replication.MetadataGroup && g.replicas[nodeID].Damage != "" })
 	getIndex := func(nodeID uint64) uint64 { return max(g.replicas[nodeID].DamagedIndex, g.replicas[nodeID].LastIndex) }
-	slices.SortStableFunc(damaged, func(a, b uint64) int { return cmp.Compare(getIndex(b), getIndex(a)) })
+	getTerm := func(nodeID uint64) uint64 { return max(g.replicas[nodeID].DamagedTerm, g.replicas[nodeID].LastTerm) }
+	slices.SortStableFunc(damaged, func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(getTerm(b), getTerm(a)), cmp.Compare(getIndex(b), getIndex(a)))
+	})
 	return damaged
 }
 
-// listDonors returns the damaged replicas among nodeIDs that have applied an entry that the log of source lacks.
+// listDonors returns the damaged replicas among nodeIDs that have an entry that the log of source lacks.
 func (g group) listDonors(nodeIDs []uint64, source replication.GroupStatus) (donors []replication.Donor) {
-	if source.LastIndex <= 1 || source.Damage != "" {
+	if source.Damage != "" {
 		return nil
 	}
 	for _, nodeID := range g.listDamagedNodes(nodeIDs) {
 		if replica := g.replicas[nodeID]; !replica.IsDiverged && (replica.DamagedIndex > source.LastIndex || replica.DamagedTerm > source.LastTerm) {
-			donors = append(donors, replication.Donor{NodeID: nodeID, AppliedIndex: replica.DamagedIndex})
+			donors = append(donors, replication.Donor{NodeID: nodeID, Last: storage.EntryID{Index: replica.DamagedIndex, Term: replica.DamagedTerm}})
 		}
+	}
+	if source.LastIndex <= 1 && len(donors) == 1 {
+		return nil // The only copy stays where it is, with the events that follow its damage.
 	}
 	return donors
 }

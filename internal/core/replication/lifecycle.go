@@ -26,8 +26,8 @@ type remnant struct {
 	// reports the term and the committed entry that it had reached.
 	damage error
 	term   uint64
-	// applied is the last entry that the damaged data includes.
-	applied storage.EntryID
+	// last is the end of the damaged replica's log.
+	last storage.EntryID
 	// No snapshot is accepted before repairTime, which is repairDelay after the damage.
 	repairTime, repairDelay time.Duration
 }
@@ -63,7 +63,7 @@ func (h *Host) restoreGroups(stored StoredState, initialGroups []Group) {
 		switch {
 		case group.damage != nil:
 			h.recordDamage(group.id, group.replicaID, remnant{
-				members: group.members, damage: group.damage, term: group.term, applied: group.members.entry,
+				members: group.members, damage: group.damage, term: group.term, last: group.last,
 			})
 		case group.log != nil:
 			h.createReplica(group.id, group.replicaID, group.log, group.members.entry, h.origin.getDataState(group.record)).isResetSource = group.record.IsResetSource
@@ -169,7 +169,7 @@ func (r *replica) discard(damage error) {
 	}
 	r.close()
 	r.host.recordDamage(r.group, r.id, remnant{
-		members: r.getNewestMembership(), damage: damage, term: r.hardState.GetTerm(), applied: r.applied,
+		members: r.getNewestMembership(), damage: damage, term: r.hardState.GetTerm(), last: r.log.last,
 	})
 }
 

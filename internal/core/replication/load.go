@@ -29,6 +29,7 @@ type storedGroup struct {
 	// members is as of the applied entry.
 	members membership
 	term    uint64
+	last    storage.EntryID
 	// log is nil if the group has only a tombstone or is damaged.
 	log    *raftLog
 	values []storage.Value
@@ -53,7 +54,7 @@ func (d *Disk) Load() (StoredState, error) {
 				return StoredState{}, err
 			}
 		}
-		group := storedGroup{id: state.Group, members: makeMembership(state.Applied, state.ConfState), term: state.HardState.GetTerm()}
+		group := storedGroup{id: state.Group, members: makeMembership(state.Applied, state.ConfState), term: state.HardState.GetTerm(), last: state.EstimateLastEntry()}
 		if len(group.members.voters) == 0 {
 			// The membership is unreadable. An empty one at the applied index would tell
 			// every peer that its replica was removed.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,15 +48,30 @@ type Reset struct {
 	// Values replaces those values of the metadata group.
 	Values []storage.Value `json:"values,omitempty"`
 	// Donors lists the damaged replicas that are ahead of the local log, the most recent first.
-	// The node stages their readable stores in NewerStores before it starts the reset.
+	// The node merges them with its own replica into NewerStores before it starts the reset.
 	Donors      []Donor            `json:"donors,omitempty"`
 	NewerStores *storage.Installer `json:"-"`
 }
 
-// Donor is a damaged replica whose data includes the entries up to AppliedIndex.
+// Donor is a damaged replica whose log ends at Last.
 type Donor struct {
-	NodeID       uint64 `json:"node_id"`
-	AppliedIndex uint64 `json:"applied_index"`
+	NodeID uint64          `json:"node_id"`
+	Last   storage.EntryID `json:"last"`
+}
+
+// PartReader is storage.MergeSource.ReadPart.
+type PartReader = func(storage.PartRequest) (storage.Part, error)
+
+// MergeDonors returns the NewerStores for the source's db, or nil without Donors. checkFreeSpace may be nil.
+func (r *Reset) MergeDonors(ctx context.Context, db *storage.DB, openDonor func(nodeID uint64) PartReader, checkFreeSpace func() error) (*storage.Installer, error) {
+	if len(r.Donors) == 0 {
+		return nil, nil
+	}
+	request := storage.MergeRequest{Group: r.Group, Last: r.Last, HasResetBetween: HasResetBetween, CheckFreeSpace: checkFreeSpace}
+	for _, donor := range r.Donors {
+		request.Donors = append(request.Donors, storage.MergeSource{Last: donor.Last, ReadPart: openDonor(donor.NodeID)})
+	}
+	return db.MergeReplicas(ctx, request)
 }
 
 // ResetGroup makes the whole log of the local replica the history of its group. Without a log, it keeps
@@ -70,7 +86,7 @@ func (h *Host) ResetGroup(reset Reset) error {
 	if reset.Highest.Index >= maxResetIndex {
 		return fmt.Errorf("reset group %d: index %d leaves no room for another epoch; restore a backup into a new cluster", reset.Group, reset.Highest.Index)
 	}
-	if last != reset.Last || !slices.Contains(reset.Voters, h.nodeID) ||
+	if last != reset.Last || (len(reset.Donors) > 0 && reset.NewerStores == nil) || !slices.Contains(reset.Voters, h.nodeID) ||
 		(r != nil && (r.isClosed || r.leaderID != 0 || r.id.creationIndex() > reset.Highest.Index)) {
 		return fmt.Errorf("reset group %d on node %d: log ends at %+v, expected %+v without a leader: %w", reset.Group, h.nodeID, last, reset.Last, ErrStaleOrder)
 	}
@@ -139,9 +155,10 @@ func (h *Host) startResetReplica(reset *Reset) {
 	known := h.remnants[reset.Group]
 	isDamaged := known != nil && known.damage != nil
 	// The metadata group has no stores, and its only value is replaced.
-	keepsStores := reset.Last.Index > 0 || (isDamaged && reset.Group != MetadataGroup)
+	keepsDamagedStores := isDamaged && reset.Group != MetadataGroup
+	keepsStores := reset.Last.Index > 0 || keepsDamagedStores || reset.NewerStores != nil
 	r := h.bootstrapReplica(Group{ID: reset.Group, Nodes: reset.Voters}, &storage.Bootstrap{
-		Applied: start, Values: reset.Values, KeepsStores: keepsStores, NewerStores: reset.NewerStores,
+		Applied: start, Values: reset.Values, KeepsStores: keepsStores, AppliesLog: keepsDamagedStores, NewerStores: reset.NewerStores,
 	})
 	if isDamaged {
 		// The tombstone may be what is damaged.

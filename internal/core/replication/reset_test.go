@@ -20,6 +20,9 @@ func acceptLoss(t *testing.T, c *replicationtest.Cluster) (source *replicationte
 	for _, order := range orders {
 		if reset := order.Resets[0]; reset.Group == 0 {
 			source = c.GetNode(order.NodeID)
+			var err error
+			reset.NewerStores, err = reset.MergeDonors(t.Context(), source.DB, func(nodeID uint64) replication.PartReader { return c.GetNode(nodeID).DB.NewPartReader(0) }, nil)
+			require.NoError(t, err)
 			require.NoError(t, source.Host.ResetGroup(reset))
 			source.Wake()
 		}
@@ -108,20 +111,26 @@ func TestReplicaOutsideAResetIsDeletedOnlyOnceAMajorityHasTheData(t *testing.T) 
 }
 
 func TestResetKeepsTheStoresOfTheMostRecentDamagedReplica(t *testing.T) {
-	c, _ := startIdleCluster(t, 1, 1)
-	commitEvents(t, c)
-	c.GetNode(1).Host.ReportDamage(0, eventlog.ErrCorrupt)
-	c.Isolate(1, true, true)
-	c.Run(2 * time.Second)
-	commitEvents(t, c)
-	c.Run(time.Second)
-	c.GetNode(2).Host.ReportDamage(0, eventlog.ErrCorrupt)
-	restartWithDisk(c.GetNode(3), kv.NewMemory())
-	c.HealLinks()
-	c.Run(5 * time.Second)
-	require.Equal(t, c.GetNode(2), acceptLoss(t, c))
-	waitForConvergence(t, c, 0)
-	require.Equal(t, c.CountCommits(0), c.GetNode(3).ReadHead(0).Seq)
+	for hasEmptyDisk, expectedSourceID := range map[bool]uint64{false: 2, true: 3} {
+		c, _ := startIdleCluster(t, 1, 1)
+		commitEvents(t, c)
+		c.GetNode(1).Host.ReportDamage(0, eventlog.ErrCorrupt)
+		c.Isolate(1, true, true)
+		c.Run(2 * time.Second)
+		commitEvents(t, c)
+		c.Run(time.Second)
+		c.GetNode(2).Host.ReportDamage(0, eventlog.ErrCorrupt)
+		if hasEmptyDisk {
+			restartWithDisk(c.GetNode(3), kv.NewMemory())
+		} else {
+			c.GetNode(3).Host.ReportDamage(0, eventlog.ErrCorrupt)
+		}
+		c.HealLinks()
+		c.Run(5 * time.Second)
+		require.Equal(t, expectedSourceID, acceptLoss(t, c).ID)
+		waitForConvergence(t, c, 0)
+		require.Equal(t, c.CountCommits(0), c.GetNode(3).ReadHead(0).Seq)
+	}
 }
 
 func TestReplicasOfAnEarlierEpochStop(t *testing.T) {

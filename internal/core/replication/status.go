@@ -95,7 +95,7 @@ type GroupStatus struct {
 	AwaitsMap bool `json:"awaits_map,omitempty"`
 	// Damage explains StateDamaged. In another state, the group's only voter has some unreadable stores.
 	Damage string `json:"damage,omitempty"`
-	// DamagedIndex and DamagedTerm are those of the last entry that the data of a replica in StateDamaged includes.
+	// DamagedIndex and DamagedTerm are those of the last entry in the log of a replica in StateDamaged.
 	DamagedIndex uint64 `json:"damaged_index,omitempty"`
 	DamagedTerm  uint64 `json:"damaged_term,omitempty"`
 	// IsDiverged: the damage is a difference from the majority, so a readable store may be wrong.
@@ -104,7 +104,7 @@ type GroupStatus struct {
 
 func (s *GroupStatus) setDamage(known *remnant) {
 	s.Damage, s.IsDiverged = known.damage.Error(), errors.Is(known.damage, errDiverged)
-	s.DamagedIndex, s.DamagedTerm = known.applied.Index, known.applied.Term
+	s.DamagedIndex, s.DamagedTerm = known.last.Index, known.last.Term
 }
 
 // Load counts what a leader has proposed in its term.

@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
 )
 
 // This file holds every step that the operator takes to end an outage. Each is one that
@@ -76,6 +78,11 @@ func (w *world) runLossAcceptance(via *node) (hasReset bool) {
 		source := w.nodes[order.NodeID-1]
 		w.log("the operator accepts the loss with %+v on %s", order.Resets, source.name)
 		w.cover("operator: loss accepted")
+		for index, reset := range order.Resets {
+			openDonor := func(nodeID uint64) replication.PartReader { return w.nodes[nodeID-1].db.NewPartReader(reset.Group) }
+			// After a failure of a disk, the reset lacks its merge and is refused.
+			order.Resets[index].NewerStores, _ = reset.MergeDonors(context.Background(), source.db, openDonor, nil)
+		}
 		_, err := order.Execute(source.state.Manager)
 		w.require(err)
 		source.requestFlush()

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -30,8 +29,7 @@ type storeMerger struct {
 	*environment
 	loop      *loop
 	pollOrder procedure[[]replication.Reset, int]
-	listIDs   procedure[donorRequest, storage.StoreIDPage]
-	readPart  procedure[donorRequest, storage.StorePart]
+	pollPart  procedure[donorRequest, donorReply]
 
 	// stagingMutex runs one merge at a time.
 	stagingMutex sync.Mutex
@@ -43,6 +41,7 @@ type storeMerger struct {
 
 // storeMerge outlasts the command that has started it, so that a repeated command finds its result.
 type storeMerge struct {
+	last   storage.EntryID
 	donors []replication.Donor
 	// Both are nil while the merge runs.
 	staged *storage.Installer
@@ -52,12 +51,14 @@ type storeMerge struct {
 type donorRequest struct {
 	Group uint64 `json:"group"`
 	// ViewID names the view that the request with Ordinal 0 opens. Maintenance changes keys, so all parts need one view.
-	ViewID   uint64 `json:"view_id"`
-	Ordinal  uint64 `json:"ordinal"`
-	StoreID  string `json:"store_id"`
-	StartKey []byte `json:"start_key"`
-	// IsBackward lists the stores before StoreID.
-	IsBackward bool `json:"is_backward"`
+	ViewID  uint64              `json:"view_id"`
+	Ordinal uint64              `json:"ordinal"`
+	Part    storage.PartRequest `json:"part"`
+}
+
+// donorReply has no Part while the read runs, since a bad sector can take longer than procedureTimeout.
+type donorReply struct {
+	Part *storage.Part `json:"part"`
 }
 
 type donorView struct {
@@ -71,7 +72,7 @@ type donorView struct {
 type donorRead struct {
 	ordinal uint64
 	done    chan struct{}
-	result  any
+	result  storage.Part
 	err     error
 }
 
@@ -81,44 +82,19 @@ func newStoreMerger(env *environment, loop *loop, calls *peerCalls) *storeMerger
 		ready, err := m.prepareResets(resets)
 		return len(resets) - len(ready), err
 	})
-	m.listIDs = registerDonorRead(m, calls, "list_donor_stores", func(view *storage.Snapshot, request donorRequest) (storage.StoreIDPage, error) {
-		if request.IsBackward {
-			return view.ListStoreIDsBackward(request.StoreID)
-		}
-		return view.ListStoreIDs(request.StoreID)
-	})
-	m.readPart = registerDonorRead(m, calls, "read_donor_store", func(view *storage.Snapshot, request donorRequest) (storage.StorePart, error) {
-		return view.ReadStorePart(request.StoreID, request.StartKey)
-	})
-	return m
-}
-
-// registerDonorRead returns a procedure that polls for the result of read, since a bad sector can take longer than procedureTimeout.
-func registerDonorRead[R any](m *storeMerger, calls *peerCalls, name string, read func(*storage.Snapshot, donorRequest) (R, error)) procedure[donorRequest, R] {
-	type reply struct {
-		Result R    `json:"result"`
-		IsDone bool `json:"is_done"`
-	}
-	poll := registerProcedure(calls, name, func(_ context.Context, request donorRequest) (reply, error) {
-		started, err := m.startRead(request, func(view *storage.Snapshot) (any, error) { return read(view, request) })
+	m.pollPart = registerProcedure(calls, "read_donor_part", func(_ context.Context, request donorRequest) (donorReply, error) {
+		started, err := m.startRead(request)
 		if err != nil {
-			return reply{}, err
+			return donorReply{}, err
 		}
 		select {
 		case <-started.done:
-			result, _ := started.result.(R)
-			return reply{result, true}, started.err
+			return donorReply{&started.result}, started.err
 		case <-time.After(procedureTimeout / 4):
-			return reply{}, nil
+			return donorReply{}, nil
 		}
 	})
-	return func(ctx context.Context, nodeID uint64, request donorRequest) (R, error) {
-		for {
-			if answer, err := poll(ctx, nodeID, request); err != nil || answer.IsDone {
-				return answer.Result, err
-			}
-		}
-	}
+	return m
 }
 
 // waitUntilStaged starts the merges of order on its node, and returns nil once all of them have finished.
@@ -149,7 +125,7 @@ func (m *storeMerger) prepareResets(resets []replication.Reset) (ready []replica
 			delete(m.merges, reset.Group)
 			err = fmt.Errorf("copy the stores of partition %d from its damaged replicas (%s); repeat the command: %w", reset.Group, merge.err.Error(), backend.ErrUnavailable)
 		case merge != nil && merge.staged == nil:
-		case merge != nil && slices.Equal(merge.donors, reset.Donors) && merge.staged.IsCurrent():
+		case merge != nil && merge.last == reset.Last && slices.Equal(merge.donors, reset.Donors) && merge.staged.IsCurrent():
 			reset.NewerStores = merge.staged
 			ready = append(ready, reset)
 		default:
@@ -161,7 +137,7 @@ func (m *storeMerger) prepareResets(resets []replication.Reset) (ready []replica
 
 // startMerge requires m.mutex.
 func (m *storeMerger) startMerge(reset replication.Reset) {
-	merge := &storeMerge{donors: reset.Donors}
+	merge := &storeMerge{last: reset.Last, donors: reset.Donors}
 	m.merges[reset.Group] = merge
 	// A served call can outlast m.goroutines. The merge ends at its next step once the node has stopped.
 	go func() {
@@ -176,25 +152,23 @@ func (m *storeMerger) startMerge(reset replication.Reset) {
 func (m *storeMerger) stageStores(reset replication.Reset) (*storage.Installer, error) {
 	m.stagingMutex.Lock()
 	defer m.stagingMutex.Unlock()
-	staged, err := m.loop.disk.db.BeginInstall(reset.Group)
-	if err != nil {
-		return nil, err
-	}
-	staged.CheckFreeSpace = m.checkFreeSpace
-	for _, donor := range reset.Donors {
-		m.logger.Warn("copying the readable stores of a more recent, damaged replica", "group", reset.Group, "donor_node_id", donor.NodeID)
-		source := &remoteDonor{merger: m, nodeID: donor.NodeID, next: donorRequest{Group: reset.Group, ViewID: rand.Uint64()}}
-		if err := staged.StageStores(m.ctx, source); err != nil {
-			return nil, errors.Join(err, staged.Abort())
+	openDonor := func(nodeID uint64) replication.PartReader { return m.openDonor(reset.Group, nodeID) }
+	return reset.MergeDonors(m.ctx, m.loop.disk.db, openDonor, m.checkFreeSpace)
+}
+
+func (m *storeMerger) openDonor(group, nodeID uint64) replication.PartReader {
+	m.logger.Warn("copying the readable stores of a more recent, damaged replica", "group", group, "donor_node_id", nodeID)
+	request := donorRequest{Group: group, ViewID: rand.Uint64()}
+	return func(part storage.PartRequest) (storage.Part, error) {
+		defer func() { request.Ordinal++ }()
+		for request.Part = part; ; {
+			if reply, err := m.pollPart(m.ctx, nodeID, request); err != nil {
+				return storage.Part{}, err
+			} else if reply.Part != nil {
+				return *reply.Part, nil
+			}
 		}
 	}
-	// Local damage must be found before the reset, whose new epoch would rank this replica above the donors.
-	if err := staged.StageRemainingStores(); err != nil {
-		return nil, errors.Join(err, staged.Abort())
-	}
-	// An error in the reset's Raft write would stop the node.
-	staged.CheckFreeSpace = nil
-	return staged, nil
 }
 
 func (m *storeMerger) checkFreeSpace() error {
@@ -205,8 +179,8 @@ func (m *storeMerger) checkFreeSpace() error {
 	return nil
 }
 
-// startRead runs read in the background, once for each Ordinal of a view.
-func (m *storeMerger) startRead(request donorRequest, read func(*storage.Snapshot) (any, error)) (*donorRead, error) {
+// startRead reads in the background, once for each Ordinal of a view.
+func (m *storeMerger) startRead(request donorRequest) (*donorRead, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	view := m.views[request.Group]
@@ -228,39 +202,8 @@ func (m *storeMerger) startRead(request donorRequest, read func(*storage.Snapsho
 		view.lastRead = started
 		go func() {
 			defer close(started.done)
-			started.result, started.err = read(view.snapshot)
+			started.result, started.err = view.snapshot.ReadPart(request.Part)
 		}()
 	}
 	return view.lastRead, nil
-}
-
-// remoteDonor is the storage.StoreSource of another node.
-type remoteDonor struct {
-	merger *storeMerger
-	nodeID uint64
-	next   donorRequest
-}
-
-func (d *remoteDonor) buildRequest(storeID string, startKey []byte) donorRequest {
-	request := d.next
-	request.StoreID, request.StartKey = storeID, startKey
-	d.next.Ordinal++
-	return request
-}
-
-// ListStoreIDs implements storage.StoreSource.
-func (d *remoteDonor) ListStoreIDs(afterStoreID string) (storage.StoreIDPage, error) {
-	return d.merger.listIDs(d.merger.ctx, d.nodeID, d.buildRequest(afterStoreID, nil))
-}
-
-// ListStoreIDsBackward implements storage.StoreSource.
-func (d *remoteDonor) ListStoreIDsBackward(beforeStoreID string) (storage.StoreIDPage, error) {
-	request := d.buildRequest(beforeStoreID, nil)
-	request.IsBackward = true
-	return d.merger.listIDs(d.merger.ctx, d.nodeID, request)
-}
-
-// ReadStorePart implements storage.StoreSource.
-func (d *remoteDonor) ReadStorePart(storeID string, startKey []byte) (storage.StorePart, error) {
-	return d.merger.readPart(d.merger.ctx, d.nodeID, d.buildRequest(storeID, startKey))
 }

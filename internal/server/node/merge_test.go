@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -51,23 +50,32 @@ func loseMajority(t *testing.T, c *testcluster.Cluster, damageDisks func()) {
 func TestAcceptedLossKeepsTheReadableStoresOfAMoreRecentDamagedReplica(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
-	loseMajority(t, c, func() { damageHead(t, c.DataDirectory(1), "damaged") })
+	loseMajority(t, c, func() {
+		damageHead(t, c.DataDirectory(1), "damaged")
+		damageHead(t, c.DataDirectory(1), "added")
+	})
 	acceptDataLoss(c, 0)
 
 	appendToReplicas(t, c, "intact", "second", 0)
 	appendToReplicas(t, c, "intact", "third", 0)
-	for storeID, expected := range map[string][]string{"intact": {"first", "second", "third"}, "added": {"second"}, "damaged": {"first"}} {
+	for storeID, expected := range map[string][]string{"intact": {"first", "second", "third"}, "added": {"second"}, "damaged": {"first", "second"}} {
 		require.Equal(t, expected, readAgreedLog(t, c, storeID, 0, 1, 2), storeID)
 	}
 }
 
-func TestKnownBugAcceptedLossKeepsTheReadableEventsOfADamagedStore(t *testing.T) {
-	knownbug.ExpectFailure(t, "K215")
+func TestAcceptedLossMergesTwoDamagedReplicasOnAnEmptyOne(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
-	loseMajority(t, c, func() { damageHead(t, c.DataDirectory(1), "added") })
+	loseMajority(t, c, func() {
+		damageHead(t, c.DataDirectory(1), "damaged")
+		damageHead(t, c.DataDirectory(2), "intact")
+	})
+	require.ErrorIs(t, c.Node(2).Maintenance.VerifyReplicas(t.Context()), eventlog.ErrCorrupt)
+	waitForProblem(c, 0, "The nodes [1 2 3] have lost their data")
 	acceptDataLoss(c, 0)
-	require.Equal(t, []string{"second"}, readAgreedLog(t, c, "added", 0, 1, 2))
+	for storeID, expected := range map[string][]string{"intact": {"first", "second"}, "added": {"second"}, "damaged": {"first", "second"}} {
+		require.Equal(t, expected, readAgreedLog(t, c, storeID, 0, 1, 2), storeID)
+	}
 }
 
 // writePayloadToTables returns the payload of an event that nodes 2 and 3 hold in a table.

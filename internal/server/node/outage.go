@@ -38,6 +38,9 @@ type LossRequest struct {
 type LossResult struct {
 	Losses   []outage.Loss `json:"losses"`
 	StartIDs StartIDs      `json:"start_ids,omitzero"`
+	// HasEarlierReset: a loss was accepted before this request. IsResetPending: a restart could still undo that.
+	HasEarlierReset bool `json:"has_earlier_reset,omitempty"`
+	IsResetPending  bool `json:"is_reset_pending,omitempty"`
 }
 
 // nodeSurvey is one node's part of an outage.Survey.
@@ -208,14 +211,16 @@ func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest) (
 		}
 	}
 	losses, orders := survey.FindLosses(request.GoneNodes)
+	pendingNodeID, isPending := survey.FindPendingReset()
+	result := LossResult{Losses: losses, StartIDs: startIDs, HasEarlierReset: survey.HasEarlierReset(), IsResetPending: isPending}
 	if !request.IsConfirmed {
-		return LossResult{losses, startIDs}, nil
+		return result, nil
 	}
 	err := r.executeOrders(ctx, orders)
-	if nodeID, isPending := survey.FindPendingReset(); err == nil && isPending {
-		err = fmt.Errorf("node %d has not stored its resets yet; repeat the command: %w", nodeID, backend.ErrUnavailable)
+	if err == nil && isPending {
+		err = fmt.Errorf("node %d has not stored its resets yet; repeat the command: %w", pendingNodeID, backend.ErrUnavailable)
 	}
-	return LossResult{losses, startIDs}, err
+	return result, err
 }
 
 // AssertDisksAreCurrent states that no running node's disk is a restored copy and that the silent nodes
