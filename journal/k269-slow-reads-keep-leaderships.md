@@ -1,6 +1,6 @@
 # K269: a node whose disk is slow only for reads keeps its leaderships
 
-Status: open
+Status: fixed
 
 **Found** by a tester of [K226](k226-slow-read-blocks-loads.md), and reduced by a second one. `strace` delayed the reads of one of three nodes. That node answered `/readyz` with 200 and kept its leaderships (R15). No event was lost.
 
@@ -12,10 +12,16 @@ Status: open
 | 30 ms | 80 to 100 operations/s on 4,000 stores, 128 MiB | In one run the rate fell below 1/s, and the node logged a stall of its writes. In another it fell to 56/s. |
 | 1 µs | The same | The rate stayed at 100/s, so tracing alone is not the cause. |
 
-**Cause.** The health monitor's `disk` delay is the duration of a synced write. Nothing times the reads, although a leader needs them for each store that is not in memory.
+**Cause.** The health monitor's `disk` delay was the duration of a synced write. Nothing timed the reads, although a leader needs them for each store that is not in memory.
 
-**Fix.** None was attempted. Comparing the durations of reads needs care: a node with a cold page cache is far slower than peers with warm ones, without any fault, and an evicted node reads too little to show that it has recovered.
+**Fix.** Four times a second, each node reads 4 KiB of a random table, on Linux past the page cache. The `disk` delay is the longer of that read and a synced write. A read's duration counts only as far as the monitor's ticks have seen it grow, so a pause of the process is no stall.
 
-**Workaround.** Stop the node.
+**Rejected.** Timing the node's own reads: a cold cache is far slower than a warm one without any fault, and an evicted node reads too little to show its recovery. One gauge for reads and writes: the fast reads of idle peers would hide their slow writes.
 
-**Test.** `repro/replication/slow-reads-keep-leaderships`.
+**Tests.** `TestNodeWithSlowReadsGivesUpItsWorkAndSaysWhy` and `TestOnlyTheDegradedNodeIsEvicted` fail without the fix. `TestDisturbancesEvictNobody`, `TestPauseDuringAReadIsNoStall` and `TestFastReadsHideNoSlowWritesOfIdlePeers` cover R17.
+
+**Rerun.** With reads of 10 s, the node was evicted and none of 75 pushes failed, as in the control. Reads of 80 ms, 300 ms or 2 s on all three nodes evicted none. Reads of 100 ms on one idle node then evicted it for as long as they lasted, but only after 16 s, probably because the peers' averages had to decay first.
+
+**Limit.** Reads below `--slow-node-delay`, like those of 30 ms above, evict nothing, although the load of a store needs several. Lower that setting for fast disks.
+
+**Cost.** Four disk reads per second on each node.

@@ -54,6 +54,8 @@ type Config struct {
 	ObserveReset func(partition, epochStart uint64)
 	// MinOutlierDelay and MinTimeoutExtension are optional; see health.Config.
 	MinOutlierDelay, MinTimeoutExtension time.Duration
+	// TakeReadDelay is optional; see health.Config.
+	TakeReadDelay func() time.Duration
 	// CountDevices is optional; see health.Node.
 	CountDevices func() (count int, isFull bool)
 	// TakeSegmentCounts is optional; see health.Node.
@@ -150,7 +152,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 	e.Relay.ObserveReset = config.ObserveReset
 	e.health = health.NewMonitor(now, health.Config{
 		NodeID: config.NodeID, Incarnation: e.Host.Incarnation(), Node: collaborator{e}, Random: random,
-		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension,
+		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, TakeReadDelay: config.TakeReadDelay,
 	})
 	e.health.SetMembers(current.Nodes())
 	e.fenceEarlierEpochs(now)

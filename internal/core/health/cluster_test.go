@@ -34,6 +34,8 @@ type testNode struct {
 	inbox   []func()
 
 	sendDelay, diskDelay time.Duration
+	// A read of readDelay starts at readStartTime.
+	readDelay, readStartTime time.Duration
 	// paddingDelays is how long the node takes to receive, and to send, the padding of a bandwidth test.
 	paddingDelays [2]time.Duration
 	// lossRate is the share of probes that wait for a retransmission timeout.
@@ -68,7 +70,7 @@ func startCluster(seed uint64, nodeCount int, configure func(*testNode)) *testCl
 
 func (n *testNode) startMonitor() {
 	c := n.cluster
-	n.monitor = health.NewMonitor(c.readClock(), health.Config{NodeID: n.ID, Incarnation: uint64(c.now) + 1, Node: n, Random: c.random})
+	n.monitor = health.NewMonitor(c.readClock(), health.Config{NodeID: n.ID, Incarnation: uint64(c.now) + 1, Node: n, Random: c.random, TakeReadDelay: n.takeReadDelay})
 	n.inbox = nil
 	n.monitor.SetMembers(c.members)
 }
@@ -157,6 +159,19 @@ func (n *testNode) SendTransferProbe(to uint64, probe *peerwire.TransferProbe) {
 }
 
 func (n *testNode) TakeDiskDelay() (time.Duration, bool) { return n.diskDelay, n.diskDelay > 0 }
+
+// takeReadDelay lets every pause of the node prolong a read.
+func (n *testNode) takeReadDelay() time.Duration {
+	now, startTime := n.cluster.now, n.readStartTime
+	if n.pauseEndTime > startTime && n.pauseEndTime <= now {
+		n.readStartTime = now + 250*ms
+		return now - startTime
+	}
+	if now >= startTime+n.readDelay {
+		n.readStartTime = now + 200*ms
+	}
+	return min(max(now-startTime, 0), n.readDelay)
+}
 
 func (n *testNode) TakeSegmentCounts(uint64) (sentCount, retransmittedCount uint32) {
 	for range n.segmentsPerTick {

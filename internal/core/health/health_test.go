@@ -27,6 +27,8 @@ func TestOnlyTheDegradedNodeIsEvicted(t *testing.T) {
 		{"loss on idle links", health.Network, 5 * time.Second, func(n *testNode) { n.lossRate, n.segmentsPerTick = 0.1, 3 }},
 		{"quota", health.Processor, 4 * time.Second, func(n *testNode) { n.quotaPause = 90 * ms }},
 		{"disk", health.Disk, 3 * time.Second, func(n *testNode) { n.diskDelay = 100 * ms }},
+		{"slow reads", health.Disk, 3 * time.Second, func(n *testNode) { n.readDelay = 100 * ms }},
+		{"stalled reads", health.Disk, 3 * time.Second, func(n *testNode) { n.readDelay = 10 * time.Second }},
 	} {
 		for _, nodeCount := range []int{3, 12} {
 			t.Run(fmt.Sprintf("%s/nodes=%d", test.name, nodeCount), func(t *testing.T) {
@@ -57,6 +59,7 @@ func TestDisturbancesEvictNobody(t *testing.T) {
 			n.sendDelay, n.quotaPause = time.Duration(10+c.random.IntN(40))*ms, time.Duration(c.random.IntN(50))*ms
 			n.lossRate, n.segmentsPerTick = 0.002, 10
 		},
+		"all reads slow": func(c *testCluster, n *testNode) { n.readDelay = time.Duration(2+c.random.IntN(900)) * ms },
 		"uneven overload": func(_ *testCluster, n *testNode) {
 			if n.diskDelay = 150 * ms; n.ID == 1 {
 				n.diskDelay = 900 * ms
@@ -91,6 +94,22 @@ func TestDisturbancesEvictNobody(t *testing.T) {
 				require.Empty(t, c.listEvictedNodes(), "seed %d", seed)
 			}
 		})
+	}
+}
+
+func TestFastReadsHideNoSlowWritesOfIdlePeers(t *testing.T) {
+	c := startCluster(1, 3, func(n *testNode) { n.readDelay, n.diskDelay = ms, 80*ms })
+	c.run(time.Second)
+	c.nodes[1].diskDelay, c.nodes[2].diskDelay = 0, 0
+	c.run(time.Minute)
+	require.Empty(t, c.listEvictedNodes())
+}
+
+func TestPauseDuringAReadIsNoStall(t *testing.T) {
+	c := startCluster(1, 3, func(n *testNode) { n.readDelay = ms })
+	n := c.nodes[0]
+	for n.pauseEndTime = c.now + 3*time.Second; c.now < n.pauseEndTime+time.Second; c.run(10 * ms) {
+		require.Less(t, n.monitor.Verdict().Delays[health.Disk], 500*ms)
 	}
 }
 

@@ -48,6 +48,8 @@ type Config struct {
 	MinOutlierDelay time.Duration
 	// MinTimeoutExtension is the lower bound of Verdict.TimeoutExtension.
 	MinTimeoutExtension time.Duration
+	// TakeReadDelay, if not nil, returns the duration of a disk read that is running or has ended since the previous call, or 0.
+	TakeReadDelay func() time.Duration
 }
 
 // Monitor is the health state of one node.
@@ -76,6 +78,10 @@ type Monitor struct {
 	isFull           bool
 	judgment         judgment
 	timeoutExtension time.Duration
+	// disk is the maximum of these. In one gauge, fast reads would hide the slow writes of a node that seldom writes.
+	diskWrites, diskReads gauge
+	// readSample is the latest sample of diskReads.
+	readSample time.Duration
 }
 
 // NewMonitor returns a Monitor without neighbors. SetMembers must follow.

@@ -41,17 +41,32 @@ func connectDevice(t *testing.T, c *testcluster.Cluster) (device *client.Store, 
 
 func TestNodeWithASlowDiskGivesUpItsWorkAndSaysWhy(t *testing.T) {
 	t.Parallel()
+	requireSlowDiskIsEvicted(t, selectKinds(errorfs.OpFileSync, errorfs.OpFileSyncData), func(*testcluster.Cluster) {})
+}
+
+func TestNodeWithSlowReadsGivesUpItsWorkAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	requireSlowDiskIsEvicted(t, selectKinds(errorfs.OpFileReadAt), func(c *testcluster.Cluster) {
+		// A restart writes the first table.
+		for index := range 3 {
+			c.Restart(index)
+			c.WaitUntilReady()
+		}
+	})
+}
+
+func requireSlowDiskIsEvicted(t *testing.T, isSlow func(errorfs.Op) bool, prepareCluster func(*testcluster.Cluster)) {
 	var slowID atomic.Uint64
-	isSync := selectKinds(errorfs.OpFileSync, errorfs.OpFileSyncData)
 	c, writes := testcluster.Start(t, testcluster.Options{Configure: func(config *node.Config) {
 		config.MinOutlierDelay = 300 * time.Millisecond
 		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isSync(operation) && slowID.Load() == config.NodeID {
+			if isSlow(operation) && slowID.Load() == config.NodeID {
 				time.Sleep(800 * time.Millisecond)
 			}
 			return nil
 		}))
 	}}), newLoad()
+	prepareCluster(c)
 	device, slowIndex := connectDevice(t, c)
 	otherIndex := (slowIndex + 1) % 3
 	writes.start(t, c.Node(otherIndex))

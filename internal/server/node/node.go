@@ -40,6 +40,7 @@ type Node struct {
 	loop       *loop
 	calls      *peerCalls
 	watermarks *watermarkFile
+	readProbe  *readProbe
 	clients    *clientServer
 	transport  *peer.Transport
 	closeOnce  func() error
@@ -96,6 +97,7 @@ func (n *Node) createComponents() (err error) {
 	n.loop.observeMembership = n.Membership.applyOutput
 	n.Leadership = &Leadership{environment: env, loop: n.loop}
 	n.watermarks = &watermarkFile{environment: env, loop: n.loop}
+	n.readProbe = &readProbe{environment: env}
 	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership, n.watermarks)
 	n.Status = &StatusReporter{
 		environment: env, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
@@ -125,6 +127,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory, Watermarks: n.watermarks.readWatermarks(member.Placement.ClusterID),
 		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, CountDevices: n.clients.gateway.MeasureOccupancy,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
+		TakeReadDelay:     n.readProbe.takeDelay,
 		ObserveCommit:     func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },
 	})
 	if err != nil {
@@ -156,6 +159,7 @@ func (n *Node) startGoroutines() {
 	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })
 	n.goroutines.Go(n.Membership.storePlacements)
 	n.goroutines.Go(n.Membership.checkSeeds)
+	n.goroutines.Go(n.readProbe.probeTables)
 	n.goroutines.Go(n.watermarks.storePeriodically)
 	if listener := n.Membership.openPeerListener(); listener != nil {
 		n.transport.Serve(listener)
