@@ -1,0 +1,11 @@
+# K299: an earlier cluster's peer files block the growth of a single node
+
+Status: open
+
+**Found by** an independent tester of the operator's tools. It breaks R12, unlike 0.2.0. No event is lost.
+
+**How it showed.** Three machines lost their data, and kept their peer files. A single node with a new `--cluster-name` was restarted with `--join`, and the other two were started. The first node stopped serving, and the others never joined. Deleting their peer files beforehand avoids it.
+
+**Cause.** A joining node with a peer file for the same seeds does not report that it is new, although that file names a cluster with another name. The founder waits for that report, and the join needs the founder's metadata group. As in [K282](k282-join-ignores-cluster-name.md), `--join` ignores `--cluster-name`.
+
+**Test.** [`old-peer-files-block-growth`](../repro/tools/old-peer-files-block-growth/README.md) shows it.
