@@ -9,6 +9,8 @@ import { SessionGuard, startTask } from "./session-guard.js";
 import { SessionLog } from "./session-log.js";
 import { guardSharedWorker, hasSharedWorkers } from "./shared-worker.js";
 import { ShutdownGuard } from "./shutdown-guard.js";
+import { setSnapshotLock } from "./snapshot-lock.js";
+import { observeStore } from "./stores.js";
 import { checkLiveStoreVersion } from "./version.js";
 
 type Events = ClientSession["leaderThread"]["events"];
@@ -16,26 +18,30 @@ type Events = ClientSession["leaderThread"]["events"];
 /** How long pushes wait for the channel of a new leader. One with another provider or release opens none. */
 const CHANNEL_TIMEOUT_MS = 10_000;
 
-/** Protects commits where the provider cannot reach the session: at a shutdown, and if the leader runs in a worker. */
+/** Protects the commits of a session. A store whose leader runs in a worker does not open without it. */
 export function guardAdapter(adapter: Adapter): Adapter {
   return (options) =>
     Effect.gen(function* () {
       yield* Effect.try({ try: checkLiveStoreVersion, catch: (cause) => new UnknownError({ cause }) });
       if (hasSharedWorkers()) guardSharedWorker(options.storeId);
       const guard = new SessionGuard();
-      const shutdown = new ShutdownGuard(options.storeId, guard, options.shutdown, yield* Effect.scope);
+      const shutdown = new ShutdownGuard(options.storeId, guard, options.shutdown);
+      const scope = yield* Effect.scope;
       yield* shutdown.waitForClosingSessions();
       const session = yield* disableFastPath(
         adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) }),
       );
+      setSnapshotLock(session.sqliteDb, false);
       const { leaderThread } = session;
+      observeStore(leaderThread.syncState, (store) => shutdown.attachStore(store));
       const networkStatus = hasSharedWorkers()
         ? yield* cacheLatest(leaderThread.networkStatus)
         : leaderThread.networkStatus;
       const log = new SessionLog(leaderThread.initialState.leaderHead, readAnnotatedSuffix(session.sqliteDb));
       const initialState = { ...leaderThread.initialState, leaderHead: log.head };
       const events = guardEvents(leaderThread.events, log, guard);
-      const pull: Events["pull"] = (options) => Stream.unwrap(Effect.as(shutdown.addFinalizer(), events.pull(options)));
+      const pull: Events["pull"] = (options) =>
+        Stream.unwrap(Effect.as(shutdown.addFinalizer(scope), events.pull(options)));
       return {
         ...session,
         leaderThread: { ...leaderThread, events: { ...events, pull }, initialState, networkStatus },

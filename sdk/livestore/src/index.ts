@@ -22,6 +22,7 @@ import {
   LocalLogVerifier,
   matchPendingArgs,
 } from "./local-log.js";
+import { LocalSession } from "./local-session.js";
 import { installAccessHandleRetry } from "./opfs.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
@@ -67,6 +68,8 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
         },
         catch: (cause) => new UnknownError({ cause }),
       });
+      const localSession = new LocalSession(store.storeId);
+      yield* localSession.shutdown.waitForClosingSessions();
       const { signal: closeSignal } = yield* acquireController();
       const isConnected = yield* SubscriptionRef.make(false);
       const setConnected = (value: boolean) =>
@@ -77,7 +80,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
       let leaderGuard: LeaderGuard | undefined;
       const installGuard = () => {
         const leader = findCurrentLeader();
-        leaderGuard ??= leader && new LeaderGuard(leader, reportError);
+        leaderGuard ??= leader && new LeaderGuard(leader, localSession, reportError);
       };
       let pullFailureCount = 0;
 

@@ -1,12 +1,14 @@
 // The leader's half of the repair that session-guard.ts describes.
-import { LeaderAheadError, type SyncBackend } from "@livestore/common";
+import { LeaderAheadError, type SyncBackend, UnknownError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Cause, Effect, Exit, Stream } from "@livestore/utils/effect";
 import { decodeRequest, type SeqNum } from "./handshake.js";
 import { findLeader, type Leader } from "./local-log.js";
+import type { LocalSession } from "./local-session.js";
 import { recoverDatabases } from "./recovery.js";
-import { emitBetween, SessionGuard } from "./session-guard.js";
+import { emitBetween } from "./session-guard.js";
 import { SessionTurns } from "./session-turns.js";
+import { SnapshotLock } from "./snapshot-lock.js";
 import { disablePreemption, Transactions } from "./transactions.js";
 import { streamUpdates, type UpdateSource } from "./updates.js";
 
@@ -18,14 +20,17 @@ type Processor = Leader["syncProcessor"];
  */
 export class LeaderGuard {
   readonly #mutex = Effect.unsafeMakeSemaphore(1);
-  readonly #reportError: (error: unknown) => void;
   readonly transactions: Transactions;
 
   /** Repairs the leader's databases and replaces the methods that sessions call. It must run before a session starts. */
-  constructor(leader: Leader, reportError: (error: unknown) => void) {
-    const transactions = new Transactions(leader);
+  constructor(leader: Leader, localSession: LocalSession, reportError: (error: unknown) => void) {
+    const transactions = new Transactions(leader, (cause) => {
+      // By default, LiveStore hides the failure, and its sessions keep accepting commits that nobody stores.
+      reportError(cause);
+      const error = new UnknownError({ cause });
+      Effect.runFork(Effect.zipRight(leader.shutdownChannel.send(error), localSession.closeWithError(error)));
+    });
     this.transactions = transactions;
-    this.#reportError = reportError;
     const recoveryUpdate = recoverDatabases(leader, transactions, reportError);
     const processor = leader.syncProcessor;
     const { push } = processor;
@@ -49,13 +54,16 @@ export class LeaderGuard {
       push: (batch) => pushAtHead(batch, { waitForProcessing: true }),
     };
     // A worker's request handlers have the leader in their context. The fibers of a session in this thread do not.
-    const session = new SessionGuard();
+    const session = localSession.guard;
+    localSession.attachLeader(leader);
+    const snapshotLock = new SnapshotLock(leader.dbState, reportError);
     processor.pull = ({ cursor }) =>
-      Effect.map(findLeader, (isWorker) =>
-        isWorker
-          ? streamUpdates(source, cursor, decodeRequest(cursor))
-          : session.pull(streamUpdates(source, cursor, undefined)),
-      ).pipe(Stream.unwrap);
+      Effect.map(findLeader, (isWorker) => {
+        if (!isWorker) return session.pull(streamUpdates(source, cursor, undefined));
+        const request = decodeRequest(cursor);
+        snapshotLock.recordPull(request !== undefined);
+        return streamUpdates(source, cursor, request);
+      }).pipe(Stream.unwrap);
     processor.push = (batch, options) =>
       Effect.flatMap(findLeader, (isWorker) =>
         isWorker ? pushAtHead(batch, options) : session.push(batch, (events) => pushAtHead(events, options)),
@@ -94,8 +102,8 @@ export class LeaderGuard {
       Effect.sync(() => {
         // A pull can also end during the transaction of a push.
         if (!isInTransaction) return;
-        // By default, LiveStore hides its failure to apply a page, and stops pulling.
-        if (Exit.isFailure(exit) && !Cause.isInterruptedOnly(exit.cause)) this.#reportError(Cause.squash(exit.cause));
+        if (Exit.isFailure(exit) && !Cause.isInterruptedOnly(exit.cause))
+          transactions.recordFailure(Cause.squash(exit.cause));
         transactions.rollback();
       });
     const startPage = Effect.all([acquire, disablePreemption, transactions.runWhenIdle(begin)]);

@@ -4,6 +4,7 @@ import { type ClientSession, UnknownError } from "@livestore/common";
 import { Effect, Exit, Fiber, Scope } from "@livestore/utils/effect";
 import { type SessionGuard, startTask } from "./session-guard.js";
 import { hasSharedWorkers } from "./shared-worker.js";
+import type { StoreInternals } from "./stores.js";
 
 type Shutdown = ClientSession["shutdown"];
 type ShutdownExit = Parameters<Shutdown>[0];
@@ -20,18 +21,19 @@ export class ShutdownGuard {
   readonly #adapterClosed = Effect.unsafeMakeLatch();
   #isClosed = false;
   #hasFinalizer = false;
+  #hasFailed = false;
+  #store: StoreInternals | undefined;
 
   constructor(
     private readonly storeId: string,
     private readonly session: SessionGuard,
     private readonly shutdown: Shutdown,
-    private readonly storeScope: Scope.Scope,
   ) {}
 
-  /** Call it before the adapter starts. The Node adapter has no lock, and would run two leaders on one database. */
-  waitForClosingSessions(): Effect.Effect<void> {
+  /** Call it before the leader starts, in its scope. The Node adapter would run two leaders on one database. */
+  waitForClosingSessions(): Effect.Effect<void, never, Scope.Scope> {
     return Effect.gen(this, function* () {
-      yield* Scope.addFinalizer(this.storeScope, this.#recordAdapterClose());
+      yield* Effect.addFinalizer(() => this.#recordAdapterClose());
       // The web adapter has a lock, and its close can wait for other tabs.
       if (hasSharedWorkers()) return;
       // A scope that began to close in this task has not reached its drain yet.
@@ -44,18 +46,26 @@ export class ShutdownGuard {
    * Covers a store that ends with its scope or its signal. Finalizers run in reverse order, so call this once the
    * session has started its push and pull loops.
    */
-  addFinalizer(): Effect.Effect<void> {
+  addFinalizer(storeScope: Scope.Scope): Effect.Effect<void> {
     if (this.#hasFinalizer) return Effect.void;
     this.#hasFinalizer = true;
     // The fiber that closes the scope may be interrupted.
     const drain = Effect.suspend(() => Fiber.join(Effect.runFork(this.#drainCommits())));
-    return Scope.addFinalizer(this.storeScope, Effect.orDie(drain));
+    return Scope.addFinalizer(storeScope, Effect.orDie(drain));
+  }
+
+  /** LiveStore keeps accepting commits after a failure has ended the session. From now on, store throws instead. */
+  attachStore(store: StoreInternals): void {
+    this.#store = store;
+    store.isShutdown ||= this.#hasFailed;
   }
 
   /** For a shutdown that the adapter starts, because the leader has failed or its storage is being reset. */
   closeImmediately(exit: ShutdownExit): Effect.Effect<void> {
     this.#isClosed = true;
     this.#closed.unsafeOpen();
+    this.#hasFailed ||= Exit.isFailure(exit) && !Exit.isInterrupted(exit);
+    if (this.#store) this.attachStore(this.#store);
     return this.shutdown(exit);
   }
 

@@ -4,7 +4,7 @@ import { Notifier } from "@lineal/client/protocol";
 import type { SqliteDb } from "@livestore/common";
 import { Eventlog } from "@livestore/common/leader-thread";
 import { EventSequenceNumber } from "@livestore/common/schema";
-import { Effect, FiberRef } from "@livestore/utils/effect";
+import { Cause, Effect, FiberRef } from "@livestore/utils/effect";
 import { annotateChangesets } from "./changesets.js";
 import type { Leader } from "./local-log.js";
 
@@ -23,16 +23,27 @@ export class Transactions {
   readonly #completions = new Notifier();
   #depth = 0;
   #isOpen = false;
+  #hasFailed = false;
   #storedHead: EventSequenceNumber.Client.Composite;
 
-  constructor(leader: Leader) {
+  /** onFailure is called at most once, after which the leader can store nothing. */
+  constructor(
+    leader: Leader,
+    private readonly onFailure: (error: unknown) => void,
+  ) {
     this.#leader = leader;
     this.#storedHead = Eventlog.getClientHeadFromDb(leader.dbEventlog);
     const { materializeEvent } = leader;
-    leader.materializeEvent = (event, options) => Effect.zipRight(disablePreemption, materializeEvent(event, options));
+    leader.materializeEvent = (event, options) =>
+      Effect.zipRight(disablePreemption, materializeEvent(event, options)).pipe(
+        // Only recoverDatabases skips the event log, and it handles its own failure.
+        Effect.tapErrorCause((cause) =>
+          Effect.sync(() => options?.skipEventlog || this.recordFailure(Cause.squash(cause))),
+        ),
+      );
     const handlers = new Map<unknown, () => void>([
       ["BEGIN TRANSACTION", () => this.begin()],
-      ["COMMIT", () => this.commit()],
+      ["COMMIT", () => this.#commitPublished()],
       ["ROLLBACK", () => this.rollback()],
     ]);
     // LiveStore sends each of these statements to both databases.
@@ -55,15 +66,34 @@ export class Transactions {
   }
 
   commit(): void {
-    this.#endTransaction("COMMIT");
+    if (this.#isOpen) {
+      annotateChangesets(this.#leader);
+      for (const execute of this.#executors) execute("COMMIT");
+      this.#isOpen = false;
+      this.#storedHead = Eventlog.getClientHeadFromDb(this.#leader.dbEventlog);
+    }
     if (--this.#depth === 0) this.#completions.notify();
   }
 
   /** Also ends the enclosing transactions. It does nothing if none is open. */
   rollback(): void {
-    this.#endTransaction("ROLLBACK");
+    for (const execute of this.#isOpen ? this.#executors : []) {
+      try {
+        execute("ROLLBACK");
+      } catch {
+        // This database has committed, or SQLite has rolled it back after an I/O error.
+      }
+    }
+    this.#isOpen = false;
     this.#depth = 0;
     this.#completions.notify();
+  }
+
+  /** The leader's memory keeps the events of a failed transaction, so it stays busy and passes none of them on. */
+  recordFailure(error: unknown): void {
+    if (this.#hasFailed) return;
+    this.#hasFailed = true;
+    this.onFailure(error);
   }
 
   /** Waits until the events that the leader has published so far are stored. */
@@ -80,18 +110,20 @@ export class Transactions {
 
   #waitIfBusy(): Effect.Effect<boolean> {
     return Effect.flatMap(this.#leader.syncProcessor.syncState.get, ({ localHead }) => {
-      const isBusy = this.#depth > 0 || EventSequenceNumber.Client.isGreaterThan(localHead, this.#storedHead);
+      const isBusy =
+        this.#hasFailed || this.#depth > 0 || EventSequenceNumber.Client.isGreaterThan(localHead, this.#storedHead);
       if (!isBusy) return Effect.succeed(false);
       const { version } = this.#completions;
       return Effect.promise((signal) => this.#completions.waitForChange(version, signal)).pipe(Effect.as(true));
     });
   }
 
-  #endTransaction(statement: "COMMIT" | "ROLLBACK"): void {
-    if (!this.#isOpen) return;
-    if (statement === "COMMIT") annotateChangesets(this.#leader);
-    this.#isOpen = false;
-    for (const execute of this.#executors) execute(statement);
-    this.#storedHead = Eventlog.getClientHeadFromDb(this.#leader.dbEventlog);
+  #commitPublished(): void {
+    try {
+      this.commit();
+    } catch (error) {
+      this.recordFailure(error);
+      throw error;
+    }
   }
 }

@@ -4,7 +4,7 @@ import { join } from "node:path";
 // @ts-expect-error The types are those of Node.js 20, but this package runs its tests on Node.js 24.
 import { DatabaseSync } from "node:sqlite";
 import { Effect } from "@livestore/utils/effect";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import {
   createEvent,
@@ -36,6 +36,11 @@ function findDatabasePath(storeId: string, prefix: "eventlog" | "state"): string
 
 function openOffline(storeId: string) {
   return openDevice(storeId, "a", { urls: [node.url], directory, fetch: () => Promise.reject(new Error("down")) });
+}
+
+async function waitForShutdown({ store, listNotes }: Awaited<ReturnType<typeof openDevice>>): Promise<void> {
+  await vi.waitFor(() => expect(listNotes).toThrow("has been shut down"), 60_000);
+  expect(() => store.commit(events.pinged())).toThrow("has been shut down");
 }
 
 test.each([
@@ -108,10 +113,48 @@ test("a page that LiveStore cannot apply is reported, and the pending events sta
 
   const second = await openDevice(storeId, "a", { urls, directory });
   await expect.poll(() => second.errors).toMatchObject([{ _tag: "MaterializeError" }]);
-  await second.close();
+  await waitForShutdown(second);
   const { pending, upstreamHead } = await (await openOffline(storeId)).getLeaderState();
   expect([upstreamHead.global, pending.map(({ args }) => args.text)]).toEqual([0, ["a0"]]);
 });
+
+test.each([
+  { statement: "COMMIT", source: "a commit", usesWorker: false },
+  { statement: "COMMIT", source: "a commit", usesWorker: true },
+  { statement: "COMMIT", source: "a page", usesWorker: false },
+  { statement: "INSERT", source: "a commit", usesWorker: false },
+])(
+  "a failed $statement of $source shuts the store down, usesWorker=$usesWorker",
+  async ({ statement, source, usesWorker }) => {
+    const [storeId, urls] = [createStoreId(), [node.url]];
+    const first = await openDevice(storeId, "a", { urls, directory });
+    await first.addNotes("stored");
+    await first.waitForHead(1);
+    await first.close();
+    const alterEventlog = (sql: string) => {
+      const database = new DatabaseSync(findDatabasePath(storeId, "eventlog"));
+      database.exec(sql);
+      database.close();
+    };
+    const timing = statement === "COMMIT" ? "DEFERRED" : "IMMEDIATE";
+    alterEventlog(`CREATE TABLE faults (id PRIMARY KEY, parent REFERENCES faults DEFERRABLE INITIALLY ${timing});
+    CREATE TRIGGER fault AFTER INSERT ON eventlog WHEN new.argsJson LIKE '%failed%'
+    BEGIN INSERT INTO faults VALUES (1, 2); END`);
+
+    const second = await openDevice(storeId, "a", { urls, directory, usesWorker });
+    if (source === "a page") await node.seed(storeId, 1, () => '{"text":"failed"}', "noteAdded");
+    else second.store.commit(events.noteAdded({ text: "failed" }));
+    await waitForShutdown(second);
+    if (!usesWorker) expect(second.errors.map(String)).toEqual([expect.stringContaining("FOREIGN KEY")]);
+
+    alterEventlog("DROP TRIGGER fault");
+    const third = await openDevice(storeId, "a", { urls, directory });
+    await third.addNotes("last");
+    const expected = source === "a page" ? ["stored", "failed", "last"] : ["stored", "last"];
+    await expect.poll(() => readServerNotes(storeId, urls)).toEqual(expected);
+    await expect.poll(third.listOrderedNotes).toEqual(expected);
+  },
+);
 
 test("a state whose last pages had only unknown events is not repaired", async () => {
   const [storeId, urls] = [createStoreId(), [node.url]];

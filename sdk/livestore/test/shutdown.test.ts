@@ -16,22 +16,37 @@ const workerUrl = new URL("support/leader-worker.mjs", import.meta.url);
 const storage = { type: "fs", baseDirectory: createTemporaryDirectory() } as const;
 afterAll(() => rmSync(storage.baseDirectory, { recursive: true, force: true }));
 
+function createAdapter(usesWorker: boolean): Adapter {
+  return usesWorker
+    ? makeWorkerAdapter({ storage, workerUrl, workerExtraArgs: urls })
+    : makeAdapter({ storage, sync: { backend: makeLinealSync({ urls }) } });
+}
+
+test("a store whose leader runs in a worker does not open without guardAdapter", async () => {
+  const controller = new AbortController();
+  onTestFinished(() => controller.abort());
+  const options = { schema, storeId: createStoreId(), logLevel: LogLevel.None, signal: controller.signal };
+  const opening = createStorePromise({ ...options, adapter: createAdapter(true) });
+  await expect(opening.then(() => "opened")).rejects.toThrow("wrap the adapter in guardAdapter");
+});
+
 test.each([
-  { usesWorker: false, usesSignal: false },
-  { usesWorker: true, usesSignal: false },
-  { usesWorker: false, usesSignal: true },
+  { usesWorker: false, usesSignal: false, isGuarded: true },
+  { usesWorker: true, usesSignal: false, isGuarded: true },
+  { usesWorker: false, usesSignal: true, isGuarded: true },
+  { usesWorker: false, usesSignal: false, isGuarded: false },
+  { usesWorker: false, usesSignal: true, isGuarded: false },
 ])(
-  "300 queued commits are stored, usesWorker=$usesWorker, usesSignal=$usesSignal",
-  async ({ usesWorker, usesSignal }) => {
-    const inner = usesWorker
-      ? makeWorkerAdapter({ storage, workerUrl, workerExtraArgs: urls })
-      : makeAdapter({ storage, sync: { backend: makeLinealSync({ urls }) } });
+  "300 queued commits are stored, usesWorker=$usesWorker, usesSignal=$usesSignal, isGuarded=$isGuarded",
+  async ({ usesWorker, usesSignal, isGuarded }) => {
+    const inner = createAdapter(usesWorker);
     let isClosed = false;
     const recordClose = () =>
       Effect.sync(() => {
         isClosed = true;
       });
-    const adapter = guardAdapter((options) => Effect.zipRight(Effect.addFinalizer(recordClose), inner(options)));
+    const observed: Adapter = (options) => Effect.zipRight(Effect.addFinalizer(recordClose), inner(options));
+    const adapter = isGuarded ? guardAdapter(observed) : observed;
     const options = { schema, adapter, storeId: createStoreId(), logLevel: LogLevel.None };
     const controller = new AbortController();
     const store = await createStorePromise({ ...options, signal: controller.signal });
@@ -50,10 +65,14 @@ test.each([
   },
 );
 
-test.each([false, true])(
-  "a store that reopens during its shutdown has every commit, usesSignal=%s",
-  async (usesSignal) => {
-    const adapter = guardAdapter(makeWorkerAdapter({ storage, workerUrl, workerExtraArgs: urls }));
+test.each([
+  { usesWorker: true, usesSignal: false },
+  { usesWorker: true, usesSignal: true },
+  { usesWorker: false, usesSignal: true },
+])(
+  "a store that reopens during its shutdown has every commit, usesWorker=$usesWorker, usesSignal=$usesSignal",
+  async ({ usesWorker, usesSignal }) => {
+    const adapter = usesWorker ? guardAdapter(createAdapter(true)) : createAdapter(false);
     const options = { schema, adapter, storeId: createStoreId(), logLevel: LogLevel.None };
     const controller = new AbortController();
     const store = await createStorePromise({ ...options, signal: controller.signal });

@@ -6,8 +6,11 @@ import { fileURLToPath } from "node:url";
 import { build, type InlineConfig, type PreviewServer, preview } from "vite";
 import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { launchChromium, shouldSkipBrowserTests } from "../../client/test/support/browser.js";
+import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { createStoreId, createTexts, events, openDevice, readServerNotes } from "./support/device.js";
+
+const REFUSAL_PATTERN = /wrap the adapter in guardAdapter/;
 
 interface TabOptions {
   readonly disableFastPath?: boolean;
@@ -15,6 +18,8 @@ interface TabOptions {
   readonly rejectsPushes?: boolean;
   /** Makes the tab wait for startPull after it has its snapshot. */
   readonly delaysPull?: boolean;
+  /** The default is true. */
+  readonly isGuarded?: boolean;
 }
 
 declare const tab: {
@@ -85,6 +90,36 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await commitInEachTab();
     pages.push(await openTab());
     await commitInEachTab();
+  });
+
+  test.each([false, true])("a tab without guardAdapter does not open, hasStateFile=%s", async (hasStateFile) => {
+    const options = { isGuarded: true, rejectsPushes: true };
+    const openTab = await launchBrowser(createStoreId(), options);
+    const leaderPage = hasStateFile ? await openTab() : undefined;
+    options.isGuarded = false;
+    // The fast path opens an unlocked state file once.
+    if (leaderPage) {
+      await leaderPage.evaluate(() => tab.commitNotes(["first"]));
+      await expect.poll(() => leaderPage.evaluate(() => tab.getPendingCount())).toBe(0);
+      await Promise.all([
+        leaderPage.waitForEvent("console", (message) => REFUSAL_PATTERN.test(message.text())),
+        openTab(),
+      ]);
+    }
+    for (let index = 0; index < 2; index++)
+      await expect(openTab().then(() => "opened")).rejects.toThrow(REFUSAL_PATTERN);
+    options.isGuarded = true;
+    const page = await openTab();
+    await page.evaluate(() => tab.commitNotes(["a"]));
+    await expect.poll(() => page.evaluate(() => tab.getPendingCount())).toBe(0);
+  });
+
+  expectFailure("K180", "the first tab without guardAdapter does not open an existing state file", async () => {
+    const options = { isGuarded: true };
+    const openTab = await launchBrowser(createStoreId(), options);
+    await (await openTab()).evaluate(() => tab.shutDownAfter(["a"]));
+    options.isGuarded = false;
+    await expect(openTab().then(() => "opened")).rejects.toThrow(REFUSAL_PATTERN);
   });
 
   test("the next leader waits for the files that the previous one still has open", async () => {

@@ -4,7 +4,7 @@ import { createReader } from "@lineal/client";
 import { makeAdapter, makeWorkerAdapter } from "@livestore/adapter-node";
 import type { Adapter } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
-import { createStorePromise } from "@livestore/livestore";
+import { createStorePromise, StoreInternalsSymbol } from "@livestore/livestore";
 import { Effect, Exit, FetchHttpClient, KeyValueStore, LogLevel, Scope } from "@livestore/utils/effect";
 import { expect, onTestFinished } from "vitest";
 import { decodeEvent, type StoreEvent } from "../../src/encoding.js";
@@ -40,7 +40,7 @@ export async function openDevice(storeId: string, clientId: string, options: Dev
   const store = await createStorePromise({ schema, adapter, storeId, syncPayload, logLevel: LogLevel.Warning });
   let closing: Promise<void> | undefined;
   const close = () => (closing ??= store.shutdownPromise());
-  onTestFinished(close);
+  onTestFinished(() => (store[StoreInternalsSymbol].isShutdown ? closing : close()));
   const getLeaderState = async () => (await store._dev.syncStates()).leader;
   return {
     store,

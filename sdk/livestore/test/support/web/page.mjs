@@ -10,11 +10,10 @@ import worker from "./worker.mjs?worker";
 let store;
 
 globalThis.tab = {
-  async openStore(storeId, url, { disableFastPath, rejectsPushes = false, delaysPull }) {
+  async openStore(storeId, url, { disableFastPath, rejectsPushes = false, delaysPull, isGuarded = true }) {
     const experimental = { disableFastPath };
-    const guarded = guardAdapter(
-      makePersistedAdapter({ storage: { type: "opfs" }, worker, sharedWorker, experimental }),
-    );
+    const persisted = makePersistedAdapter({ storage: { type: "opfs" }, worker, sharedWorker, experimental });
+    const guarded = isGuarded ? guardAdapter(persisted) : persisted;
     const delayPull = () => delaysPull && new Promise((resolve) => Object.assign(tab, { startPull: resolve }));
     const adapter = (options) => Effect.tap(guarded(options), delayPull);
     store = await createStorePromise({ schema, adapter, storeId, syncPayload: { url, rejectsPushes } });

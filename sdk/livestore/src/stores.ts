@@ -1,0 +1,37 @@
+// Neither an adapter nor a provider is given the Store. LiveStore 0.4.0 assigns each one to a property of the global
+// __debugLiveStore before it returns it, also in production builds.
+import type { ClientSession } from "@livestore/common";
+import type { Scope } from "@livestore/utils/effect";
+
+export interface StoreInternals {
+  readonly clientSession: ClientSession;
+  readonly effectContext: { readonly lifetimeScope: Scope.Scope };
+  /** Makes the store's methods throw. */
+  isShutdown: boolean;
+}
+
+type SyncState = ClientSession["leaderThread"]["syncState"];
+
+const INTERNALS_KEY = Symbol.for("livestore.StoreInternals");
+
+let callbacks: WeakMap<SyncState, (store: StoreInternals) => void> | undefined;
+
+/** Calls callback before the app gets the store whose leader has syncState. A later call replaces the callback. */
+export function observeStore(syncState: SyncState, callback: (store: StoreInternals) => void): void {
+  if (!callbacks) {
+    callbacks = new WeakMap();
+    const globals = globalThis as { __debugLiveStore?: object };
+    globals.__debugLiveStore = new Proxy(globals.__debugLiveStore ?? {}, {
+      set(target, storeId, value) {
+        const store: StoreInternals | undefined = value?.[INTERNALS_KEY];
+        if (store) {
+          const { syncState } = store.clientSession.leaderThread;
+          callbacks?.get(syncState)?.(store);
+          callbacks?.delete(syncState);
+        }
+        return Reflect.set(target, storeId, value);
+      },
+    });
+  }
+  callbacks.set(syncState, callback);
+}
