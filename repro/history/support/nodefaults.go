@@ -45,8 +45,22 @@ func (r *run) injectNodeFault(ctx context.Context, name string) {
 		}
 		waitDuringFault(ctx)
 		r.startNode(n)
-	case "kill-all":
+	case "power-loss":
+		injectPowerLoss(n)
+		waitDuringFault(ctx)
+		r.startNode(n)
+	case "clock-jump":
+		// The wall clock stays within the tokens' lifetime.
+		wallSeconds, monotonicSeconds := chooseItem[int64](0, -86400, -600, -5, 5, 600), chooseItem[int64](0, 0, 1, 4, 70, 400, 4000)
+		detail = fmt.Sprintf("wall %+d s, monotonic %+d s, error: %v", wallSeconds, monotonicSeconds, n.shiftClocks(wallSeconds, monotonicSeconds))
+		if waitDuringFault(ctx); wallSeconds > 0 {
+			_ = n.shiftClocks(-wallSeconds, 0)
+		}
+	case "kill-all", "power-loss-all":
 		members := r.listMembers()
+		if name == "power-loss-all" {
+			injectPowerLoss(members...)
+		}
 		for _, other := range members {
 			other.sendSignal(syscall.SIGKILL)
 		}
