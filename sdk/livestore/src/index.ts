@@ -154,7 +154,12 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
         }).pipe(Stream.unwrapScoped);
 
       // After a crash, the leader would not recognize an event that the server has at a number that was never stored.
-      const waitForCommit = Effect.suspend(() => leaderGuard?.transactions.waitForCommit() ?? Effect.void);
+      const readStoredPending = Effect.gen(function* () {
+        const leader = yield* findLeader;
+        if (!leader || !leaderGuard) return { leader, pending: [] };
+        const { pending } = yield* leaderGuard.transactions.runWhenIdle(leader.syncProcessor.syncState.get);
+        return { leader, pending };
+      });
 
       return SyncBackend.of({
         connect,
@@ -166,7 +171,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
         },
         pull,
         push: (batch) =>
-          Effect.flatMap(Effect.zipRight(waitForCommit, findLeader), (leader) =>
+          Effect.flatMap(readStoredPending, ({ leader, pending }) =>
             Effect.async((resume) => {
               const controller = new AbortController();
               const convertPushError = (error: unknown) =>
@@ -176,7 +181,12 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
                       providedNum: EventSequenceNumber.Global.make(batch[0]?.seqNum ?? 0),
                     })
                   : convertSyncError(error, leader);
-              pusher.push(batch, leader !== undefined, controller.signal).then(
+              const lastSeq = batch.at(-1)?.seqNum ?? Infinity;
+              const readBacklog = () =>
+                pending
+                  .filter(({ seqNum }) => seqNum.client === 0 && seqNum.global > lastSeq)
+                  .map((event) => event.toGlobal());
+              pusher.push(batch, leader && readBacklog, controller.signal).then(
                 () => resume(Effect.void),
                 (error) => controller.signal.aborted || resume(Effect.fail(convertPushError(error))),
               );

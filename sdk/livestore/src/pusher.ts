@@ -7,6 +7,7 @@ import {
   deriveController,
   getBackoffMs,
   type LogRecord,
+  MAX_PUSH_EVENT_COUNT,
   Notifier,
   type RemoteLog,
   sleep,
@@ -21,6 +22,9 @@ const TURN_TIMEOUT_MS = 130_000;
 /** The lowest transfer rate that a node accepts. */
 const MIN_BYTES_PER_MS = 4;
 
+/** A smaller backlog needs few turns, and its rebases are short. */
+const MIN_BACKLOG_EVENT_COUNT = 100;
+
 /** Says that the log has reached headSeq, beyond the base of the push. A pull will deliver that event. */
 export class StaleBaseError extends Error {
   constructor(readonly headSeq: number) {
@@ -30,6 +34,7 @@ export class StaleBaseError extends Error {
 
 /** A push and its outcome, which is unset while the push should be repeated. */
 interface Attempt extends Push {
+  readonly hasBacklog?: boolean;
   isCommitted?: boolean;
   error?: unknown;
 }
@@ -59,6 +64,8 @@ export class Pusher {
   #pullState: PullState = "none";
   #request: ActiveRequest | undefined;
   #turn: string | undefined;
+  /** The most events of a backlog that a turn adds. It halves after a miss, because the uplink may be too slow. */
+  #backlogLimit = MAX_PUSH_EVENT_COUNT;
   /** A committed seq from a response. Pushes with a lower base wait for the pull. */
   #minBaseSeq = 0;
   #pulledCursor: Cursor | undefined;
@@ -80,9 +87,14 @@ export class Pusher {
 
   /**
    * Resolves once batch is committed at its numbers. Aborting signal does not cancel a request.
-   * `hasLocalLog` says that the caller has pulled or pushed every event before batch.
+   * A caller that has pulled or pushed every event before batch passes readBacklog, which returns the stored pending
+   * events after batch.
    */
-  async push(batch: readonly StoreEvent[], hasLocalLog: boolean, signal: AbortSignal): Promise<void> {
+  async push(
+    batch: readonly StoreEvent[],
+    readBacklog: (() => StoreEvent[]) | undefined,
+    signal: AbortSignal,
+  ): Promise<void> {
     for (let startIndex = 0; startIndex < batch.length;) {
       const baseSeq = (batch[0] as StoreEvent).parentSeqNum + startIndex;
       let attempt: Attempt | undefined;
@@ -93,7 +105,9 @@ export class Pusher {
         if (!this.#request && isBaseUsable && this.#pullState !== "behind") {
           if (baseSeq < this.#minBaseSeq) throw new StaleBaseError(this.#minBaseSeq);
           // On a busy store, most calls are interrupted before they get here.
-          attempt ??= this.#encode(batch.slice(startIndex), baseSeq, hasLocalLog);
+          const events = batch.slice(startIndex);
+          attempt = this.#encode(events, baseSeq, readBacklog !== undefined);
+          if (this.#turn && readBacklog) attempt = this.#encodeBacklog(events, readBacklog(), baseSeq) ?? attempt;
           void this.#runRequest(attempt);
         }
         await this.#changes.waitForChange(version, signal);
@@ -113,6 +127,17 @@ export class Pusher {
     } catch (error) {
       this.#reportError(error);
       throw error;
+    }
+  }
+
+  /** Each turn costs a rebase of all pending events, but LiveStore passes only 50. The pull confirms the others. */
+  #encodeBacklog(batch: readonly StoreEvent[], backlog: readonly StoreEvent[], baseSeq: number): Attempt | undefined {
+    if (backlog.length < MIN_BACKLOG_EVENT_COUNT) return undefined;
+    try {
+      return { ...encodePush([...batch, ...backlog.slice(0, this.#backlogLimit)], baseSeq), hasBacklog: true };
+    } catch {
+      // An invalid event is reported with its own batch, and must not block earlier ones.
+      return undefined;
     }
   }
 
@@ -165,6 +190,10 @@ export class Pusher {
     } finally {
       clearInterval(timer);
       controller.abort();
+      if (attempt.hasBacklog) {
+        const limit = attempt.isCommitted ? 2 * this.#backlogLimit + 1 : Math.floor(this.#backlogLimit / 2);
+        this.#backlogLimit = Math.min(limit, MAX_PUSH_EVENT_COUNT);
+      }
       if (this.#request === request) this.#request = undefined;
       if (this.#closeSignal.aborted) attempt.error = new LinealError("closed", "the sync backend is closed");
       this.#changes.notify();

@@ -89,6 +89,34 @@ test("competing stores commit their backlogs in turns", async () => {
   expect(turnCount).toBeGreaterThan(0);
 });
 
+test("a backlog that needs a turn for every push takes fewer turns than batches", async () => {
+  const [storeId, node, texts] = [createStoreId(), await startNode(), createTexts("a", 400)];
+  const remoteTexts: string[] = [];
+  let [isOnline, acceptedCount] = [false, 0];
+  const device = await openDevice(storeId, "a", {
+    urls: [node.url],
+    fetch: async (url, init) => {
+      while (!isOnline) await sleep(20);
+      if (init.method !== "POST") return fetch(url, init);
+      if (!JSON.parse(init.body as string).turn) {
+        const text = `remote${remoteTexts.length}`;
+        remoteTexts.push(text);
+        await node.seed(storeId, 1, () => JSON.stringify({ text }), "noteAdded");
+      }
+      const response = await fetch(url, init);
+      if (response.ok) acceptedCount++;
+      return response;
+    },
+  });
+  await device.addNotes(...texts.slice(0, 200));
+  device.store.commit(events.draftChanged({}));
+  await device.addNotes(...texts.slice(200));
+  isOnline = true;
+  await expect.poll(() => readServerNotes(storeId, [node.url]), { interval: 250 }).toContain(texts.at(-1));
+  await expectConvergence(storeId, [node.url], [device], [texts, remoteTexts]);
+  expect(acceptedCount).toBeLessThan(texts.length / 50);
+});
+
 test.each([
   ["the session's thread", false],
   ["a worker", true],
