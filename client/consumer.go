@@ -52,8 +52,12 @@ func (c *consumer) send(message Message) error {
 	return nil
 }
 
-func (c *consumer) advance(confirmed []Record, device *eventstream.Device) error {
-	for message := range c.position.Advance(confirmed, device, c.filter) {
+func (c *consumer) advance(confirmed []Record) error {
+	return c.sendMessages(c.position.Advance(confirmed, nil, c.filter))
+}
+
+func (c *consumer) sendMessages(messages iter.Seq[Message]) error {
+	for message := range messages {
 		if err := c.send(message); err != nil {
 			return err
 		}

@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"slices"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 )
 
 // listOtherAuthors returns the clients under whose IDs a copy of the storage has pushed events with one of prefixes.
 func (s *Store) listOtherAuthors(ctx context.Context, prefixes []string) (clientIDs []string, err error) {
-	for _, prefix := range prefixes {
-		authors, err := s.endpoint.getAPI().ListAuthors(ctx, s.options.StoreID, prefix)
+	for chunk := range slices.Chunk(prefixes, apiwire.MaxIDPrefixCount) {
+		authors, err := s.endpoint.getAPI().ListAuthors(ctx, s.options.StoreID, chunk)
 		if err != nil {
 			return nil, err
 		}

@@ -72,7 +72,7 @@ func (r *streamRead) follow() error {
 	c := r.consumer
 	if c.position != nil {
 		// A cursor from a stream with pending events needs their rollback.
-		if err := c.advance(nil, nil); err != nil {
+		if err := c.advance(nil); err != nil {
 			return err
 		}
 	}
@@ -98,7 +98,7 @@ func (r *streamRead) follow() error {
 
 func (r *streamRead) followBlocks(c *consumer) error {
 	query := apiwire.Query{UntilSeq: r.untilSeq}.ResumeAt(c.position.Confirmed)
-	return r.endpoint.readRecords(c.ctx, query, func(_ eventlog.Block, records []Record) error { return c.advance(records, nil) })
+	return r.endpoint.readRecords(c.ctx, query, func(_ eventlog.Block, records []Record) error { return c.advance(records) })
 }
 
 func (r *streamRead) followEvents(c *consumer) error {

@@ -127,7 +127,7 @@ func (s *Store) streamBatch(c *consumer, snapshot storeSnapshot, backlog *retain
 	s.mutex.Unlock()
 	records, err := s.readConfirmed(c.ctx, c.position.Confirmed, snapshot, batchEventCount, backlog)
 	if err == nil {
-		err = c.advance(records, snapshot.device)
+		err = c.sendMessages(s.advancePosition(c.ctx, c.position, records, snapshot, c.filter))
 	}
 	if err != nil {
 		return false, err
@@ -271,7 +271,7 @@ func (s *Store) readPage(ctx context.Context, options PageOptions) (page Page, e
 	if err != nil {
 		return Page{}, err
 	}
-	for message := range position.Advance(records, snapshot.device, filter) {
+	for message := range s.advancePosition(ctx, position, records, snapshot, filter) {
 		if message.Kind == MessageProgress {
 			continue
 		}

@@ -50,3 +50,40 @@ func TestRestoredDeviceReportsOnlyItsForgottenDrops(t *testing.T) {
 	syncEvents()
 	require.Equal(t, []client.MessageKind{client.MessageConfirmed}, readOffline())
 }
+
+func TestRestoredDeviceReportsTheDropsOfItsLaterFile(t *testing.T) {
+	for name, clientIDs := range map[string][2]string{"random": {}, "chosen": {"tablet", "tablet"}, "replaced": {"", "tablet"}} {
+		t.Run(name, func(t *testing.T) {
+			urls, path := startCluster(t).URLs(), newPath(t)
+			confirm(t, openStore(t, urls, client.Options{}), newClaim(0, "Bob"), newClaim(1, "Bob"))
+			options := client.Options{Storage: client.SQLite(path), ClientID: clientIDs[0]}
+			require.NoError(t, openStore(t, nil, options).Close())
+			backup, err := os.ReadFile(path)
+			require.NoError(t, err)
+			var log timeline
+			readAndClose := func(store *client.Store) []client.MessageKind {
+				log.kinds = nil
+				for _, message := range collectMessages(t, store.Stream(newContext(t), client.StreamOptions{After: log.cursor, IncludePending: true})) {
+					require.NoError(t, log.apply(message))
+				}
+				require.NoError(t, store.Close())
+				return log.kinds[:len(log.kinds)-1]
+			}
+			store := openStore(t, nil, options)
+			commit(t, store, newClaim(1, "Alice"), newEvent("blocked", 1))
+			readAndClose(store)
+
+			later := options
+			later.ClientID = clientIDs[1]
+			store = openStore(t, urls, later)
+			require.NoError(t, store.WaitUntilSynced(newContext(t)))
+			require.NoError(t, store.Close())
+
+			require.NoError(t, os.WriteFile(path, backup, 0o600))
+			require.Equal(t, []client.MessageKind{client.MessageRollback}, readAndClose(openStore(t, nil, options)))
+			store = openStore(t, urls, options)
+			require.NoError(t, store.WaitUntilSynced(newContext(t)))
+			require.Equal(t, []client.MessageKind{client.MessageConfirmed, client.MessageConfirmed, client.MessageDropped, client.MessageRefused}, readAndClose(store))
+		})
+	}
+}

@@ -10,4 +10,4 @@ An independent tester of the fixes found it. It is a remaining case of [K51](k05
 
 **Tests.** Both SDKs run `spec/scenarios/copied_storage_with_keys.txt`, which failed without the fix. The tests of [K131](k131-independent-event-waits-after-reopen.md) now cover keys too. The tester's script holds, with and without its trigger.
 
-**Cost.** After a restart, the pending events with keys of a device with a random client ID wait for one HTTP request for each earlier open that has left some. It runs beside the handshake. A node of 0.2.0 lacks that path, so there they wait for the catch-up.
+**Cost.** After a restart, the pending events with keys of a device with a random client ID wait for one HTTP request for each 128 earlier opens that have left some ([K283](k283-one-authors-request-for-each-open.md)). It runs beside the handshake. A node of 0.2.0 lacks that path, so there they wait for the catch-up.

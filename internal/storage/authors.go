@@ -9,9 +9,9 @@ import (
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
-// ListAuthors returns the clients that have an outcome for an event ID of the form idPrefix.COUNTER.
-// It takes two reads for each client of the store.
-func (db *DB) ListAuthors(group uint64, storeID, idPrefix string) ([]string, error) {
+// ListAuthors returns the clients that have an outcome for an event ID of the form PREFIX.COUNTER, with one of idPrefixes.
+// For each client of the store, it takes at most one read more than idPrefixes or that client has prefixes, whichever is less.
+func (db *DB) ListAuthors(group uint64, storeID string, idPrefixes ...string) ([]string, error) {
 	return readState(db, group, func(reader stateReader) ([]string, error) {
 		store, err := db.lockLoadedStore(group, storeID, nil)
 		if err != nil {
@@ -20,7 +20,7 @@ func (db *DB) ListAuthors(group uint64, storeID, idPrefix string) ([]string, err
 		// An outcome leaves the memory only once it is in the engine, so the memory comes first.
 		isAuthor := map[string]bool{}
 		for _, source := range store.index.pendingSources {
-			if source.key.Prefix == idPrefix {
+			if slices.Contains(idPrefixes, source.key.Prefix) {
 				isAuthor[source.key.ClientID] = true
 			}
 		}
@@ -41,13 +41,15 @@ func (db *DB) ListAuthors(group uint64, storeID, idPrefix string) ([]string, err
 			if err != nil {
 				return nil, err
 			}
-			_, isFound, err := index.readNumber(index.buildSourceKey(tableWatermark, lookup.Source{ClientID: names[1], Prefix: idPrefix}))
-			if err != nil {
-				return nil, err
-			} else if isFound {
-				isAuthor[names[1]] = true
-			}
 			start = prefixEnd(reader.space.buildKey(tableWatermark, storeID, names[1]))
+			for _, idPrefix := range idPrefixes {
+				key := index.buildSourceKey(tableWatermark, lookup.Source{ClientID: names[1], Prefix: idPrefix})
+				if order := bytes.Compare(key, firstKey); order == 0 {
+					isAuthor[names[1]] = true
+				} else if order > 0 && bytes.Compare(key, start) < 0 {
+					start = key
+				}
+			}
 		}
 	})
 }

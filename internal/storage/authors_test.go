@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,8 +20,8 @@ func TestListAuthorsReadsMemoryAndDisk(t *testing.T) {
 		applyCommand(t, db, Command{Term: testTerm, Commits: []StoreCommit{{storeID, eventlog.Commit{Block: buildBlock(eventlog.StartCursor(storeID), keys...)}}}})
 	}
 	for range 2 {
-		for idPrefix, expected := range map[string][]string{"p": {"a", "b"}, "q": {"b"}, "r": nil} {
-			clientIDs, err := db.ListAuthors(testGroup, "crew", idPrefix)
+		for idPrefix, expected := range map[string][]string{"p": {"a", "b"}, "q": {"b"}, "r": nil, "r,q,pp,n": {"ab", "b"}, "oo,o,po": {"a"}} {
+			clientIDs, err := db.ListAuthors(testGroup, "crew", strings.Split(idPrefix, ",")...)
 			require.NoError(t, err)
 			require.Equal(t, expected, clientIDs)
 		}

@@ -13,6 +13,7 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/device/syncstate"
@@ -188,26 +189,57 @@ func hasEqualBytes(a, b eventlog.Record) bool { return bytes.Equal(a.Bytes, b.By
 // reportDrops ends the open events that the device has resolved. The consumer is
 // at the device's cursor, so it has already passed those that were confirmed.
 func (s *step) reportDrops() bool {
-	drops := s.device.Drops
-	for id := range slices.DeleteFunc(slices.Clone(s.open), s.device.Unresolved.containsRange).all() {
-		if s.device.Unresolved.Contains(id) {
+	mayHaveForgotten := len(s.device.Drops) >= MaxDropCount
+	for _, part := range slices.DeleteFunc(slices.Clone(s.open), s.device.Unresolved.containsRange) {
+		// Unknown events stay open, so a search for each would be repeated at every step.
+		if !slices.ContainsFunc(s.device.Drops, func(drop Drop) bool { return strings.HasPrefix(drop.EventID, part.Prefix) }) {
 			continue
 		}
-		s.open.Remove(id)
-		message := Message{Kind: Dropped, EventIDs: []string{id}}
-		if index := slices.IndexFunc(drops, func(drop Drop) bool { return drop.EventID == id }); index >= 0 {
-			message.Reason = drops[index].Reason
-			if drops[index].Kind == syncstate.Refused {
-				message.Kind = Refused
+		for id := range (IDList{part}).all() {
+			if s.device.Unresolved.Contains(id) {
+				continue
 			}
-		} else if len(drops) < MaxDropCount || !slices.ContainsFunc(drops, func(drop Drop) bool { return IsLaterID(drop.EventID, id) }) {
-			// The event belongs to another copy of the storage, and may still be confirmed.
-			s.hasSkipped = true
-			continue
-		}
-		if !s.emit(message) {
-			return false
+			found := Drop{EventID: id}
+			if index := slices.IndexFunc(s.device.Drops, func(drop Drop) bool { return drop.EventID == id }); index >= 0 {
+				found = s.device.Drops[index]
+			} else if !mayHaveForgotten || !slices.ContainsFunc(s.device.Drops, func(drop Drop) bool { return IsLaterID(drop.EventID, id) }) {
+				continue
+			}
+			if !s.reportDrop(found) {
+				return false
+			}
 		}
 	}
 	return true
+}
+
+func (s *step) reportDrop(drop Drop) bool {
+	s.open.Remove(drop.EventID)
+	message := Message{Kind: Dropped, EventIDs: []string{drop.EventID}, Reason: drop.Reason}
+	if drop.Kind == syncstate.Refused {
+		message.Kind = Refused
+	}
+	return s.emit(message)
+}
+
+// ListUnknownIDs returns the open events of which device has no record, once Advance has reached its cursor.
+// Another copy of the storage has committed them, so only the server can know of their drops.
+func (p *Position) ListUnknownIDs(device *Device) []string {
+	if device == nil || p.Confirmed != device.Cursor {
+		return nil
+	}
+	candidates := slices.DeleteFunc(slices.Clone(p.open), device.Unresolved.containsRange)
+	return slices.DeleteFunc(slices.Collect(candidates.all()), device.Unresolved.Contains)
+}
+
+// ReportDrops yields the final messages for drops, whose IDs must come from ListUnknownIDs.
+func (p *Position) ReportDrops(drops []Drop) iter.Seq[Message] {
+	return func(yield func(Message) bool) {
+		s := step{Position: p, yield: yield}
+		for _, drop := range drops {
+			if !s.reportDrop(drop) {
+				return
+			}
+		}
+	}
 }

@@ -295,17 +295,18 @@ func newDrops(prefix string, dropCount int) (drops []Drop) {
 func TestUnknownEventIsDroppedOnlyIfItsDropWasForgotten(t *testing.T) {
 	for _, test := range []struct {
 		drops    []Drop
-		expected Kind
+		expected []Kind
 	}{
-		{nil, Progress},
-		{newDrops("other", MaxDropCount+1), Progress},
-		{newDrops("prefix", MaxDropCount+1), Dropped},
-		{append(newDrops("prefix", 3), newDrops("other", MaxDropCount+1)...), Dropped},
+		{nil, []Kind{Rollback}},
+		{newDrops("other", MaxDropCount+1), []Kind{Rollback}},
+		{newDrops("prefix", MaxDropCount+1), []Kind{Rollback, Dropped}},
+		{append(newDrops("prefix", 3), newDrops("other", MaxDropCount+1)...), []Kind{Rollback, Dropped}},
 	} {
 		position, device := showBacklog(t, newBacklog(1)), newBacklog(0)
 		device.Drops = CompactDrops(test.drops)
 		require.LessOrEqual(t, len(device.Drops), MaxDropCount+1)
-		require.Equal(t, []Kind{Rollback, test.expected}, listKinds(position.Advance(nil, device, apiwire.Filter{})))
+		require.Equal(t, test.expected, listKinds(position.Advance(nil, device, apiwire.Filter{})))
+		require.Len(t, position.ListUnknownIDs(device), 2-len(test.expected))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -85,11 +86,18 @@ func (c *Client) FindOutcomes(ctx context.Context, storeID string, cursor eventl
 	return result.Outcomes, err
 }
 
-// ListAuthors returns the clients that have an outcome for an event ID of the form idPrefix.COUNTER.
-func (c *Client) ListAuthors(ctx context.Context, storeID, idPrefix string) ([]string, error) {
+// FindDrops returns those of the events that have a tombstone. An empty ClientID stands for every client.
+func (c *Client) FindDrops(ctx context.Context, storeID string, events apiwire.OutcomeRequest) ([]apiwire.Drop, error) {
+	var result apiwire.DropResponse
+	err := c.postJSON(ctx, FormatStorePath(storeID, "drops"), events, &result, func() bool { return result.Drops != nil })
+	return result.Drops, err
+}
+
+// ListAuthors returns the clients that have an outcome for an event ID of the form PREFIX.COUNTER, with one of idPrefixes.
+func (c *Client) ListAuthors(ctx context.Context, storeID string, idPrefixes []string) ([]string, error) {
 	var authors apiwire.Authors
 	err := c.fetchJSON(ctx, call{
-		method: http.MethodGet, path: FormatStorePath(storeID, "authors/"+idPrefix), checkResult: requireMember(func() bool { return authors.ClientIDs != nil }),
+		method: http.MethodGet, path: FormatStorePath(storeID, "authors/"+strings.Join(idPrefixes, ",")), checkResult: requireMember(func() bool { return authors.ClientIDs != nil }),
 	}, &authors)
 	return authors.ClientIDs, err
 }

@@ -38,7 +38,21 @@ type LoggedEvent struct {
 	Seq uint64 `json:"seq"`
 }
 
-// Authors lists the clients that have used a prefix of event IDs. ClientIDs is never nil.
+// DropResponse lists the events of an OutcomeRequest that have a tombstone, in its order. Drops is never nil.
+type DropResponse struct {
+	Drops []Drop `json:"drops"`
+}
+
+// Drop is an event that will never be confirmed.
+type Drop struct {
+	ID        string `json:"id"`
+	IsRefused bool   `json:"refused"`
+}
+
+// MaxIDPrefixCount bounds the prefixes in one request for Authors. The SDKs' prefixes then take 1.7 KB of the URL.
+const MaxIDPrefixCount = 128
+
+// Authors lists the clients that have used one of the requested prefixes of event IDs. ClientIDs is never nil.
 type Authors struct {
 	ClientIDs []string `json:"client_ids"`
 }

@@ -40,8 +40,10 @@ type Snapshots interface {
 	Publish(ctx context.Context, storeID string, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error)
 	// FindOutcomes returns those of the events that are in the log up to cursor, which is in the store's history.
 	FindOutcomes(ctx context.Context, storeID string, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error)
-	// ListAuthors returns the clients that have used idPrefix, from a replica that has the confirmed event minSeq.
-	ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefix string) ([]string, error)
+	// ListAuthors returns the clients that have used one of idPrefixes, from a replica that has the confirmed event minSeq.
+	ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefixes []string) ([]string, error)
+	// FindDrops returns those of the events that have a tombstone. An empty ClientID stands for every client.
+	FindDrops(ctx context.Context, storeID string, events apiwire.OutcomeRequest) ([]apiwire.Drop, error)
 	// ListMarks returns the marked events, which a worker's reducer may fail on.
 	ListMarks(ctx context.Context, storeID string) ([]uint64, error)
 }
@@ -205,22 +207,45 @@ func (s *Server) servePart(ctx context.Context, current *exchange) error {
 	return nil
 }
 
-func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
-	var events apiwire.OutcomeRequest
-	if err := current.readJSON(apiwire.MaxPushBodySize, eventlog.MaxPushEventCount, &events); err != nil {
-		return err
+func (e *exchange) readOutcomeRequest(needsClientID bool) (events apiwire.OutcomeRequest, err error) {
+	if err := e.readJSON(apiwire.MaxPushBodySize, eventlog.MaxPushEventCount, &events); err != nil {
+		return events, err
 	}
-	err := eventlog.ValidateName("client_id", events.ClientID)
+	if needsClientID || events.ClientID != "" {
+		err = eventlog.ValidateName("client_id", events.ClientID)
+	}
 	for _, id := range events.IDs {
 		err = cmp.Or(err, eventlog.ValidateName("event ID", id))
 	}
-	switch {
-	case err != nil:
+	if err == nil && len(events.IDs) > eventlog.MaxPushEventCount {
+		err = fmt.Errorf("ids has %d elements, maximum %d: %w", len(events.IDs), eventlog.MaxPushEventCount, eventlog.ErrTooLarge)
+	}
+	return events, err
+}
+
+// serveDrops tells a restored device which commits of its later file were dropped.
+func (s *Server) serveDrops(ctx context.Context, current *exchange) error {
+	events, err := current.readOutcomeRequest(false)
+	if err != nil {
 		return err
-	case current.query.Cursor == nil:
+	}
+	if _, err := s.clusterLog.readHead(ctx, current.storeID); err != nil {
+		return err
+	}
+	drops, err := s.config.Snapshots.FindDrops(ctx, current.storeID, events)
+	if err == nil {
+		WriteJSON(current.response, apiwire.DropResponse{Drops: append([]apiwire.Drop{}, drops...)})
+	}
+	return err
+}
+
+func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
+	events, err := current.readOutcomeRequest(true)
+	if err != nil {
+		return err
+	}
+	if current.query.Cursor == nil {
 		return fmt.Errorf("the parameter cursor is missing: %w", eventlog.ErrInvalid)
-	case len(events.IDs) > eventlog.MaxPushEventCount:
-		return fmt.Errorf("ids has %d elements, maximum %d: %w", len(events.IDs), eventlog.MaxPushEventCount, eventlog.ErrTooLarge)
 	}
 	read, err := s.startRead(ctx, current)
 	if err != nil {

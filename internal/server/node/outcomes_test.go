@@ -48,7 +48,7 @@ func TestReplicaBeforeATombstoneListsNoAuthors(t *testing.T) {
 	snapshots := newViewSnapshots(&Backend{environment: env, calls: calls, replicas: &replicaReader{environment: env, disk: &disk{db: db}}}, nil)
 
 	// The replica has the store's head, seq 0, with and without the tombstone.
-	call := snapshotCall{StoreID: "crew", IDPrefix: "prefix", Barrier: storage.EntryID{Index: 1, Term: 1}}
+	call := snapshotCall{StoreID: "crew", IDPrefixes: []string{"prefix"}, Barrier: storage.EntryID{Index: 1, Term: 1}}
 	_, err = snapshots.listAuthors(t.Context(), 1, call)
 	require.ErrorContains(t, err, "expected at least entry 1")
 

@@ -104,12 +104,12 @@ func (r *replicaReader) checkHead(storeID string, minSeq uint64) error {
 	return err
 }
 
-func (r *replicaReader) listAuthors(storeID string, minSeq uint64, idPrefix string) ([]string, error) {
+func (r *replicaReader) listAuthors(storeID string, minSeq uint64, idPrefixes []string) ([]string, error) {
 	if err := r.checkHead(storeID, minSeq); err != nil {
 		return nil, err
 	}
 	partition := r.placement.Load().FindPartition(storeID)
-	clientIDs, err := r.disk.db.ListAuthors(partition, storeID, idPrefix)
+	clientIDs, err := r.disk.db.ListAuthors(partition, storeID, idPrefixes...)
 	if err != nil {
 		return nil, r.convertReadError(partition, err)
 	}
@@ -117,14 +117,18 @@ func (r *replicaReader) listAuthors(storeID string, minSeq uint64, idPrefix stri
 	return clientIDs, r.checkHead(storeID, minSeq)
 }
 
+func newOutcomeBatch(clientID string, ids []string) (batch lookup.Batch) {
+	for _, id := range ids {
+		batch.Events = append(batch.Events, lookup.EventQuery{Key: eventlog.EventKey{ClientID: clientID, ID: id}})
+	}
+	return batch
+}
+
 func (r *replicaReader) findOutcomes(storeID string, maxSeq uint64, events apiwire.OutcomeRequest) (outcomes []apiwire.LoggedEvent, err error) {
 	if err := r.checkHead(storeID, maxSeq); err != nil {
 		return nil, err
 	}
-	var batch lookup.Batch
-	for _, id := range events.IDs {
-		batch.Events = append(batch.Events, lookup.EventQuery{Key: eventlog.EventKey{ClientID: events.ClientID, ID: id}})
-	}
+	batch := newOutcomeBatch(events.ClientID, events.IDs)
 	partition := r.placement.Load().FindPartition(storeID)
 	if err := r.disk.db.RunLookup(partition, storeID, &batch); err != nil {
 		return nil, r.convertReadError(partition, err)

@@ -37,6 +37,7 @@ type viewSnapshots struct {
 	publish      procedure[snapshotCall, []viewsnapshot.PartID]
 	findOutcomes procedure[snapshotCall, []apiwire.LoggedEvent]
 	listAuthors  procedure[snapshotCall, []string]
+	findDrops    procedure[snapshotCall, []apiwire.Drop]
 }
 
 // snapshotCall holds the arguments of each procedure.
@@ -48,10 +49,10 @@ type snapshotCall struct {
 	Manifest       *viewsnapshot.Manifest `json:"manifest,omitzero"`
 	MaxSeq         uint64                 `json:"max_seq,omitzero"`
 	// Cursor is the one at MaxSeq. Version 0.2.0 neither sends nor checks it.
-	Cursor   eventlog.Cursor        `json:"cursor,omitzero"`
-	Events   apiwire.OutcomeRequest `json:"events,omitzero"`
-	IDPrefix string                 `json:"id_prefix,omitzero"`
-	Barrier  storage.EntryID        `json:"barrier,omitzero"`
+	Cursor     eventlog.Cursor        `json:"cursor,omitzero"`
+	Events     apiwire.OutcomeRequest `json:"events,omitzero"`
+	IDPrefixes []string               `json:"id_prefixes,omitzero"`
+	Barrier    storage.EntryID        `json:"barrier,omitzero"`
 }
 
 func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
@@ -77,9 +78,14 @@ func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
 		publish: registerProcedure(calls, "publish_view", func(_ context.Context, call snapshotCall) ([]viewsnapshot.PartID, error) {
 			return files.Publish(time.Now(), call.StoreID, call.Manifest)
 		}),
-		listAuthors: registerProcedure(calls, "list_authors", func(_ context.Context, call snapshotCall) ([]string, error) {
+		listAuthors: registerProcedure(calls, "list_prefix_authors", func(_ context.Context, call snapshotCall) ([]string, error) {
 			return readAfterBarrier(replicas, call.StoreID, call.Barrier, func() ([]string, error) {
-				return replicas.listAuthors(call.StoreID, call.MaxSeq, call.IDPrefix)
+				return replicas.listAuthors(call.StoreID, call.MaxSeq, call.IDPrefixes)
+			})
+		}),
+		findDrops: registerProcedure(calls, "find_drops", func(_ context.Context, call snapshotCall) ([]apiwire.Drop, error) {
+			return readAfterBarrier(replicas, call.StoreID, call.Barrier, func() ([]apiwire.Drop, error) {
+				return replicas.findDrops(call.StoreID, call.Events)
 			})
 		}),
 		findOutcomes: registerProcedure(calls, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
@@ -174,9 +180,9 @@ func (v *viewSnapshots) FindOutcomes(ctx context.Context, storeID string, cursor
 	return callFirstReplica(ctx, v, v.findOutcomes, snapshotCall{StoreID: storeID, MaxSeq: cursor.Seq, Cursor: cursor, Events: events})
 }
 
-func (v *viewSnapshots) ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefix string) ([]string, error) {
+func (v *viewSnapshots) ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefixes []string) ([]string, error) {
 	return retryAtBarrier(ctx, v.backend, storeID, func(ctx context.Context, barrier storage.EntryID) ([]string, error) {
-		return callFirstReplica(ctx, v, v.listAuthors, snapshotCall{StoreID: storeID, MaxSeq: minSeq, IDPrefix: idPrefix, Barrier: barrier})
+		return callFirstReplica(ctx, v, v.listAuthors, snapshotCall{StoreID: storeID, MaxSeq: minSeq, IDPrefixes: idPrefixes, Barrier: barrier})
 	})
 }
 

@@ -70,3 +70,22 @@ test.each([undefined, "phone"])("a recovery of client %s finds the events that a
   await (await openDevice(storeId, url, { storage, clientId: old.clientId, start })).waitUntilSynced();
   expect(await readServerLog(storeId, url)).toHaveLength(3);
 });
+
+test("the pending events of many opens share one request for their authors", async () => {
+  const [storeId, { url }, storage] = [createStoreId(), getNode(), sqliteFileStorage(createTemporaryPath())];
+  for (let index = 0; index < 20; index++) {
+    const offline = await openDevice(storeId, undefined, { storage });
+    await offline.commit({ type: "note", data: { index }, conflictKeys: [] });
+    await offline.close();
+  }
+  const statusByUrl = new Map<string, number>();
+  const recordRequest: typeof fetch = async (target, init) => {
+    statusByUrl.set(String(target), 0);
+    const response = await fetch(target, init);
+    statusByUrl.set(String(target), response.status);
+    return response;
+  };
+  await openDevice(storeId, url, { storage, server: { urls: [url], fetch: recordRequest } });
+  await expect.poll(() => [...statusByUrl.values()]).toContain(200);
+  expect(statusByUrl.size).toBe(1);
+});

@@ -1,10 +1,10 @@
 import { copyFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { MAX_DROP_COUNT } from "../src/eventstream/drops.js";
-import type { NewEvent } from "../src/index.js";
+import type { NewEvent, StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { createTemporaryPath, openDevice, shareNode } from "./support/fixture.js";
-import { createNotes, type Events } from "./support/jobs.js";
+import { collect, createNotes, type Events, type Values } from "./support/jobs.js";
 import { expectFailure } from "./support/known-bug.js";
 import { createStoreId } from "./support/server.js";
 
@@ -32,7 +32,14 @@ async function createFixture() {
     await store.waitUntilSynced();
     await store.close();
   };
-  return { path, readOffline, syncEvents };
+  const readOnline = async (after: string, options: Partial<StoreOptions<Events, Values>> = {}) => {
+    const store = await openDevice(storeId, getNode().url, { storage: sqliteFileStorage(path), ...options });
+    await store.waitUntilSynced();
+    const { messages } = await store.readPage({ after, includePending: true });
+    expect((await collect(store.stream({ after, includePending: true }))).slice(0, -1)).toEqual(messages);
+    return messages.map(({ kind }) => kind);
+  };
+  return { path, readOffline, readOnline, syncEvents };
 }
 
 test.each(["a restore", "a new clientId"])("a confirmed event is not reported as dropped after %s", async (trigger) => {
@@ -71,13 +78,40 @@ test("another client's event with the same app-chosen ID does not hide a drop", 
   await expect.poll(readKinds).toEqual(["rollback", "confirmed", "dropped"]);
 });
 
-expectFailure("K253", "a shown event that a restore has removed gets a final message", async () => {
-  const [{ path, readOffline, syncEvents }, backupPath] = [await createFixture(), createTemporaryPath()];
+test.each([{}, { clientId: "tablet-7" }])(
+  "a restored device reports a drop of its later file with %o",
+  async (options) => {
+    const [{ path, readOffline, readOnline, syncEvents }, backupPath] = [await createFixture(), createTemporaryPath()];
+    await readOffline([]);
+    copyFileSync(path, backupPath);
+    const shown = await readOffline(createClaims(1));
+    await syncEvents([], options);
+    copyFileSync(backupPath, path);
+    const { cursor, kinds } = await readOffline([], shown.cursor);
+    expect([...kinds, ...(await readOnline(cursor))]).toEqual(["confirmed", "dropped"]);
+  },
+);
+
+/** Returns the messages for an event that only the overwritten file had, and the number of requests for its drop. */
+async function readUnpushedEvent() {
+  const [{ path, readOffline, readOnline }, backupPath] = [await createFixture(), createTemporaryPath()];
   await readOffline([]);
   copyFileSync(path, backupPath);
-  const { cursor } = await readOffline(createClaims(1));
-  await syncEvents([]);
+  const { cursor } = await readOffline(createNotes(1));
   copyFileSync(backupPath, path);
-  await syncEvents([]);
-  expect((await readOffline([], cursor)).kinds).toEqual(["confirmed", "dropped"]);
+  let requestCount = 0;
+  const countRequest: typeof fetch = (url, init) => {
+    if (String(url).includes("/drops")) requestCount++;
+    return fetch(url, init);
+  };
+  const kinds = await readOnline(cursor, { server: { urls: [getNode().url], fetch: countRequest } });
+  return { kinds, requestCount };
+}
+
+test("an event that a copy may still push is not reported as dropped, and reads share one request", async () => {
+  expect(await readUnpushedEvent()).toEqual({ kinds: ["rollback", "confirmed"], requestCount: 1 });
+});
+
+expectFailure("K253", "an unpushed event that a restore has removed gets a final message", async () => {
+  expect((await readUnpushedEvent()).kinds).toEqual(["rollback", "confirmed", "dropped"]);
 });

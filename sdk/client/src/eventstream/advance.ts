@@ -50,6 +50,7 @@ export function* advancePosition(
   filter?: Filter,
 ): Generator<Message, void> {
   const step = new Step(position, filter);
+  position.unknownIds = [];
   if (device) {
     yield* step.restoreDigests(confirmed, device);
   } else {
@@ -73,6 +74,12 @@ export function* advancePosition(
   }
   if (device && areCursorsEqual(position.confirmed, device.cursor)) yield* step.showPending(device);
   if (step.hasSkipped) yield step.createMessage({ kind: "progress" });
+}
+
+/** Yields the final messages for drops, whose IDs must be among position.unknownIds. */
+export function* reportDrops(position: Position, drops: readonly Drop[]): Generator<Message, void> {
+  const step = new Step(position, undefined);
+  for (const drop of drops) yield step.reportDrop(drop);
 }
 
 const digestCache = new WeakMap<Uint8Array, bigint>();
@@ -159,16 +166,21 @@ class Step {
 
   /** Ends the open events that the device has resolved. The consumer has already passed those that were confirmed. */
   *#reportDrops({ unresolved, drops }: Device): Generator<Message> {
-    for (const id of this.position.open.toArray()) {
-      if (unresolved.has(id)) continue;
-      this.position.open.remove(id);
-      const drop = drops.findLast((candidate) => candidate.id === id);
-      if (drop || (drops.length >= MAX_DROP_COUNT && drops.some((later) => isLaterId(later.id, id)))) {
-        yield this.createMessage({ kind: drop?.kind ?? "dropped", eventIds: [id], reason: drop?.reason ?? "" });
-      } else {
-        // The event belongs to another copy of the storage, and may still be confirmed.
-        this.hasSkipped = true;
+    for (const range of [...this.position.open.ranges]) {
+      const ids = new IdList([range]).toArray().filter((id) => !unresolved.has(id));
+      // Unknown events stay open, so a search of all drops for each would be repeated at every step.
+      const related = ids.length > 0 ? drops.filter(({ id }) => id.startsWith(range.p)) : [];
+      for (const id of ids) {
+        const drop = related.findLast((candidate) => candidate.id === id);
+        if (drop || (drops.length >= MAX_DROP_COUNT && related.some((later) => isLaterId(later.id, id))))
+          yield this.reportDrop(drop ?? { id, kind: "dropped", reason: "" });
+        else this.position.unknownIds.push(id);
       }
     }
+  }
+
+  reportDrop({ id, kind, reason }: Drop): Message {
+    this.position.open.remove(id);
+    return this.createMessage({ kind, eventIds: [id], reason });
   }
 }

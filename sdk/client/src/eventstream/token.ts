@@ -26,10 +26,15 @@ export interface Position {
   digestSum: bigint;
   /** The events that were shown and have had no final message. */
   open: IdList;
+  /**
+   * The open events of which the device had no record in the last advancePosition. Another copy
+   * of the storage has committed them, so only the server can know of their drops.
+   */
+  unknownIds: string[];
 }
 
 export function createPosition(confirmed: Cursor): Position {
-  return { confirmed, shown: new IdList(), digests: [], digestSum: 0n, open: new IdList() };
+  return { confirmed, shown: new IdList(), digests: [], digestSum: 0n, open: new IdList(), unknownIds: [] };
 }
 
 /** Without open events, the result is the token of position.confirmed. */
@@ -61,7 +66,7 @@ export function parsePosition(text: string): Position {
     }
     const view = new DataView(bytes.buffer, bytes.byteOffset);
     const digests = Array.from({ length: bytes.length / 8 - 1 }, (_, index) => view.getBigUint64(8 * index + 8));
-    return { confirmed, shown, digests, digestSum: view.getBigUint64(0), open: parseIdList(token.o) };
+    return { confirmed, shown, digests, digestSum: view.getBigUint64(0), open: parseIdList(token.o), unknownIds: [] };
   } catch (cause) {
     throw new LinealError(
       "invalid",

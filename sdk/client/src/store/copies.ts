@@ -9,8 +9,7 @@ export async function listOtherAuthors(
   signal: AbortSignal,
 ): Promise<string[]> {
   const prefixes = new Set(pending.filter(isCopyable).map(({ record }) => record.id.split(".")[0] as string));
-  const authors = await Promise.all([...prefixes].map((prefix) => remote.listAuthors(prefix, signal)));
-  return authors.flat().filter((clientId) => clientId !== config.clientId);
+  return (await remote.listAuthors([...prefixes], signal)).filter((clientId) => clientId !== config.clientId);
 }
 
 /** Runs beside the connection. Unless it succeeds, the events wait for the head. */

@@ -1,10 +1,10 @@
 import type { Reader } from "../api.js";
-import { deriveController, type Notifier, yieldToEventLoop } from "../async.js";
+import { deriveController, type Notifier, sleep, throwIfAborted, yieldToEventLoop } from "../async.js";
 import { getMessage, hasCode, LinealError } from "../errors.js";
 import { advanceOverRecords, sliceBatch } from "../eventlog/batch.js";
 import { advanceCursor, type Cursor, checkCursor, formatCursor, getStartCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
-import { advancePosition, type Device, isFilterEmpty, matchesFilter } from "../eventstream/advance.js";
+import { advancePosition, type Device, isFilterEmpty, matchesFilter, reportDrops } from "../eventstream/advance.js";
 import { createPosition, formatPosition, type Position } from "../eventstream/token.js";
 import type { RemoteLog } from "../transport/remote-log.js";
 import type { Message, Page, PageOptions, Status, StreamOptions } from "../types.js";
@@ -19,6 +19,8 @@ const BATCH_EVENT_COUNT = 2048;
 const MAX_FETCH_SIZE = 4 << 20;
 /** The longest pause after such a request, as a multiple of its duration. */
 const FETCH_PAUSE_FACTOR = 3;
+/** Separates two lookups of the same event IDs if the first has found nothing or failed. */
+const DROP_LOOKUP_INTERVAL_MS = 60_000;
 
 /** The parts of a store that its reads use. */
 export interface ReadSource {
@@ -45,6 +47,8 @@ export class DeviceReader implements Reader {
   /** The events that a page last had to get from the server. */
   #fetched = new RetainedLog();
   #pauseEndTime = 0;
+  /** Has a key for each list of event IDs whose lookup is not due. */
+  readonly #recentDropLookups = new Set<string>();
 
   constructor(source: ReadSource) {
     this.#source = source;
@@ -105,6 +109,7 @@ export class DeviceReader implements Reader {
           await yieldToEventLoop();
           continue;
         }
+        if (position.unknownIds.length > 0) yield await this.#reportRemoteDrops(position, snapshot, signal);
         yield reportFreshness(consumer, snapshot.status, !isLive);
         if (!isLive) return;
       } catch (error) {
@@ -119,6 +124,35 @@ export class DeviceReader implements Reader {
       if (snapshot.status.state === "stopped") throw snapshot.status.lastError;
       await this.#source.notifier.waitForChange(snapshot.version, signal);
     }
+  }
+
+  /** Ends the unknown events that have a tombstone. A failure leaves them open, and fails no local read. */
+  async #reportRemoteDrops(
+    position: Position,
+    { device, status }: ReadSnapshot,
+    signal: AbortSignal | undefined,
+  ): Promise<Iterable<Message>> {
+    const { remoteLog, notifier, stopSignal } = this.#source;
+    const key = position.unknownIds.join("\n");
+    if (!key || !isAtHead(status.state) || this.#recentDropLookups.has(key)) return [];
+    // The other copy may have replaced a random client ID.
+    const clientId = device?.hasRandomId ? undefined : device?.clientId;
+    const drops = await this.#callServer(status.seq, signal, (callSignal) =>
+      remoteLog.findDrops(clientId, position.unknownIds, callSignal),
+    ).catch(() => []);
+    throwIfAborted(signal);
+    if (drops.length === 0) {
+      this.#recentDropLookups.add(key);
+      sleep(DROP_LOOKUP_INTERVAL_MS, stopSignal).then(
+        () => {
+          this.#recentDropLookups.delete(key);
+          // A new tombstone wakes no live stream.
+          notifier.notify();
+        },
+        () => {},
+      );
+    }
+    return reportDrops(position, drops);
   }
 
   /** Returns up to maxCount of the events from after to the snapshot's cursor, and at least one if there are any. */
@@ -215,11 +249,16 @@ export class DeviceReader implements Reader {
     const records = await this.#readConfirmed(position.confirmed, snapshot, scanCount, options.signal);
     const messages: Message[] = [];
     const slice = new TimeSlice();
-    for (const message of advancePosition(position, records, snapshot.device, options.filter)) {
-      if (message.kind === "progress") continue;
-      if (messages.length === limit) return { messages, cursor: (messages.at(-1) as Message).cursor, isEnd: false };
-      messages.push(message);
-      if (slice.isUsed) await slice.waitForNext();
+    for (const getMessages of [
+      () => advancePosition(position, records, snapshot.device, options.filter),
+      () => this.#reportRemoteDrops(position, snapshot, options.signal),
+    ]) {
+      for (const message of await getMessages()) {
+        if (message.kind === "progress") continue;
+        if (messages.length === limit) return { messages, cursor: (messages.at(-1) as Message).cursor, isEnd: false };
+        messages.push(message);
+        if (slice.isUsed) await slice.waitForNext();
+      }
     }
     return { messages, cursor: formatPosition(position), isEnd: checkEnd(position.confirmed, snapshot) };
   }

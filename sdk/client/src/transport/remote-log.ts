@@ -8,7 +8,9 @@ import { concatenateBytes } from "../eventlog/bytes.js";
 import { type Cursor, createCursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { splitElements, splitMembers } from "../eventlog/json.js";
 import { createRecord, type LogRecord } from "../eventlog/record.js";
+import { MAX_PUSH_EVENT_COUNT } from "../eventlog/validate.js";
 import { MAX_PLAIN_SIZE } from "../eventlog/zstd.js";
+import type { Drop } from "../eventstream/drops.js";
 import { Block } from "../generated/lineal/v1/sync_pb.js";
 import type { Filter, LogEvent, Page } from "../types.js";
 import { checkPage, checkStep } from "./continuity.js";
@@ -31,6 +33,22 @@ export class RemoteLog extends HttpClient {
   /** Throws `history_mismatch` unless the log passes through cursor. It reads no events. */
   async verifyCursor(cursor: Cursor, signal: AbortSignal | undefined): Promise<void> {
     await this.readBatches(cursor, cursor.seq, signal).next();
+  }
+
+  /** Returns those of ids that have a tombstone. An undefined clientId stands for every client. */
+  async findDrops(clientId: string | undefined, ids: readonly string[], signal: AbortSignal): Promise<Drop[]> {
+    const drops: Drop[] = [];
+    const parseDrops = (text: string): Drop[] =>
+      JSON.parse(text).drops.map(({ id, refused }: { id: string; refused: boolean }) => ({
+        id,
+        kind: refused ? "refused" : "dropped",
+        reason: "",
+      }));
+    for (let index = 0; index < ids.length; index += MAX_PUSH_EVENT_COUNT) {
+      const body = JSON.stringify({ client_id: clientId, ids: ids.slice(index, index + MAX_PUSH_EVENT_COUNT) });
+      drops.push(...(await this.requestValue({ resource: "drops", method: "POST", body, signal }, parseDrops)));
+    }
+    return drops;
   }
 
   async readPage(
