@@ -34,19 +34,41 @@ func (c *assertDiskCommand) Run(ctx context.Context, admin *adminCommand) error 
 		return resumeCluster(ctx, admin)
 	}
 	var result node.AssertionResult
+	waitingCount := 0
 	err := repeatIfStateChanged(func() error {
 		var status node.ClusterStatus
 		if err := admin.Client.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
 			return err
 		}
+		waitingCount = max(waitingCount, countWaitingReplicas(status, c.NodeID))
 		assertion := node.AssertionRequest{StartIDs: status.GetStartIDs()}
 		return admin.Client.callAdmin(ctx, http.MethodPost, fmt.Sprintf("nodes/%d/assert-disk-current", c.NodeID), assertion, &result)
 	})
 	if err != nil {
 		return err
 	}
+	// The answer to a retry omits the replicas that an earlier attempt has resumed.
+	if result.ResumedReplicaCount == 0 && waitingCount > 0 {
+		_, err = fmt.Printf("%d replicas on node %d were waiting. An earlier request has resumed them, unless their peers answered during this command.\n", waitingCount, c.NodeID)
+		return err
+	}
 	_, err = fmt.Printf("%d replicas on node %d resume without their missing peers.\n", result.ResumedReplicaCount, c.NodeID)
 	return err
+}
+
+// countWaitingReplicas returns the number of replicas on nodeID that an assertion would resume.
+func countWaitingReplicas(status node.ClusterStatus, nodeID uint64) (waitingCount int) {
+	for _, member := range status.Nodes {
+		if member.NodeID != nodeID || member.Status == nil {
+			continue
+		}
+		for _, replica := range member.TroubledReplicas {
+			if replica.CanAssert {
+				waitingCount++
+			}
+		}
+	}
+	return waitingCount
 }
 
 // resumeCluster returns once the groups have excluded the silent nodes, so that its effect outlasts restarts.
