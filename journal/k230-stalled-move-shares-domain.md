@@ -12,10 +12,10 @@ Status: fixed
 
 **Fix.** A move's destination is promoted only in the change that demotes its predecessor, so no set of voters has both. The placement layer names the predecessor (`findPredecessor` in `internal/core/placement/move.go`): the leaving voter in the same domain, or else the move's source. Here the voters change from 1, 3 to 3, 4, and the drain finishes.
 
-**A failed attempt.** The first version kept node 2 as a learner, to spare it a snapshot. The joint configuration has three voters, so a restarted replica waited for node 2 again: 18 of 24 seeds stopped a partition. Skipping learners there is unsafe by reading, because the excluded node may since have substituted for the restarted one. So the silent learner is removed first, as it was before.
+**A failed attempt.** The first version kept node 2 as a learner, to spare it a snapshot. The joint configuration has three voters, so a restarted replica waited for node 2 again: 18 of 24 seeds stopped a partition. The second removed the silent learner first, which caused [K267](k267-moved-group-refuses-assertion.md). Its fix keeps the learner without that wait.
 
-**Cost.** A partition that moves during an outage keeps two voters, like one that does not move. Its third needs a snapshot when the node returns, and cannot substitute for a voter before that.
+**Cost.** A partition that moves during an outage keeps two voters, like one that does not move.
 
-**Not covered.** A substitution promotes a learner without regard to its domain. Voters that 0.2.0 has left in one domain stay until the silent node returns or is replaced.
+**Not covered.** Substitutions, until [K295](k295-substitution-shares-domain.md). Voters that 0.2.0 has left in one domain stay until the silent node returns or is replaced.
 
 **Test.** The placement tests with failure domains check each set of voters after every change (`requireSeparateDomains`). `TestDrainFinishesDuringAnOutage` and `TestMembershipChangesUnderFaults` fail without the fix, and `TestNodeRestartsDuringADrainInAnOutage` fails with the first version. `TestSwapOfAnEvenNumberOfVotersSurvivesALostDisk` passed 1,600 seeds. The steps above held on real processes in 3 of 3 runs.

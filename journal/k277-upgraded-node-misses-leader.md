@@ -1,6 +1,6 @@
 # K277: a node that is upgraded from 0.2.0 keeps a map without the unassigned leader
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester, by reading the fix of [K231](k231-list-misses-unlisted-leader.md). It breaks S20 and S21, as 0.2.0 does. No event is lost.
 
@@ -10,4 +10,10 @@ Status: open
 
 A controller of 0.2.0 has the opposite effect: it drops the field without raising the assignment's version. In one run with such a node in the metadata group, upgraded nodes missed later leaders. They also kept former ones in `assigned_replica_count` after the source had returned.
 
-**Test.** `repro/replication/upgraded-node-misses-leader` shows it.
+Version 0.2.0 drops `assignment.EpochStart` in the same way.
+
+**Fix.** Each report has a digest of those two fields. If it differs from the controller's for the same version, the controller raises the version of every assignment that has ever changed, so that all nodes get them again. Fetching the whole map at each start was rejected: it misses the maps that a node or a controller of 0.2.0 passes on later.
+
+**Test.** `TestUpgradedNodeGetsTheUnassignedLeaders` fails without the fix. The steps held beside a real node of 0.2.0, with and without their control.
+
+**Cost.** One more version of the map for each such difference. It needs an upgraded controller.

@@ -50,7 +50,7 @@ func (s *Survey) PlanResumption() Resumption {
 			if slices.ContainsFunc(answering, func(nodeID uint64) bool { return g.replicas[nodeID].CanAssert }) {
 				plan.GroupCount++
 			}
-		case g.canSubstitute(substitutes, voterSets):
+		case g.canSubstitute(substitutes, voterSets) && s.hasDomainMajority(g, substitutes):
 			leaderID := g.sortByLog(g.filterIntact(g.voters))[0]
 			plan.Substitutions[leaderID] = append(plan.Substitutions[leaderID], replication.Substitution{Group: g.id, Nodes: substitutes})
 			plan.GroupCount++
@@ -85,6 +85,24 @@ func (g group) canSubstitute(nodeIDs []uint64, voterSets [][]uint64) bool {
 	return len(g.filterIntact(nodeIDs)) == len(nodeIDs) && len(g.filterIntact(g.learners)) == len(g.learners) &&
 		2*len(nodeIDs) > len(g.voters)+len(g.learners) &&
 		!slices.ContainsFunc(voterSets, func(voters []uint64) bool { return 2*len(g.filterIntact(voters)) < len(voters) })
+}
+
+// hasDomainMajority reports whether nodeIDs are a majority of the members of g, if the source and the
+// destination of a move within one failure domain count as one. Settled replicas count even if they share a domain.
+func (s *Survey) hasDomainMajority(g group, nodeIDs []uint64) bool {
+	countDomains := func(memberIDs []uint64) (domainCount int) {
+		for index, memberID := range memberIDs {
+			member, isFound := s.Map.FindNode(memberID)
+			if !isFound || !slices.ContainsFunc(memberIDs[:index], func(otherID uint64) bool {
+				other, _ := s.Map.FindNode(otherID)
+				return member.SharesDomain(other) && (!s.Map.IsSettledOn(g.id, memberID) || !s.Map.IsSettledOn(g.id, otherID))
+			}) {
+				domainCount++
+			}
+		}
+		return domainCount
+	}
+	return 2*countDomains(nodeIDs) > countDomains(mergeIDs(g.voters, g.learners))
 }
 
 func (g group) awaitsAnyOf(nodeIDs []uint64) bool {

@@ -23,6 +23,7 @@ type testCluster struct {
 	// startMaps holds the map with which a node starts on an empty disk.
 	startMaps     map[uint64]*placement.Map
 	minMapVersion uint64
+	rebuildDelay  time.Duration
 	domainCount   int
 	groups        []uint64
 	requestID     uint64
@@ -78,7 +79,7 @@ func startCluster(t *testing.T, seed uint64, size clusterSize) *testCluster {
 
 func startClusterWithReplicaCount(t *testing.T, seed uint64, size clusterSize, replicaCount int) *testCluster {
 	c := &testCluster{t: t, startMaps: map[uint64]*placement.Map{}, domainCount: size.domainCount, results: map[uint64]placement.Result{}}
-	c.hasInitialDomains = size.domainCount > 0
+	c.hasInitialDomains, c.rebuildDelay = size.domainCount > 0, rebuildDelay
 	var nodes []placement.Node
 	for nodeID := range uint64(size.nodeCount) {
 		nodes = append(nodes, c.describeNode(nodeID+1))
@@ -94,7 +95,7 @@ func startClusterWithReplicaCount(t *testing.T, seed uint64, size clusterSize, r
 	c.Cluster = replicationtest.NewCluster(t, size.nodeCount, replicationtest.Options{
 		Seed: seed, ListInitialGroups: initial.ListGroups,
 		CreateExtension: func(n *replicationtest.Node) replicationtest.Extension {
-			config := placement.Config{Map: c.startMaps[n.ID], Self: c.describeNode(n.ID), RebuildDelay: rebuildDelay, MinMapVersion: c.minMapVersion}
+			config := placement.Config{Map: c.startMaps[n.ID], Self: c.describeNode(n.ID), RebuildDelay: c.rebuildDelay, MinMapVersion: c.minMapVersion}
 			data, err := n.DB.ReadNodeValue("map")
 			require.NoError(t, err)
 			if data != nil {

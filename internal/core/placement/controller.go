@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -18,6 +19,9 @@ type controller struct {
 	config Config
 	// current is the committed map. proposed, if not nil, is the next one.
 	current, proposed *Map
+	// digest is that of current. hasDivergentMap: a node has reported another one for the same version.
+	digest          uint64
+	hasDivergentMap bool
 
 	startTime time.Duration
 	nodes     map[uint64]*nodeHealth
@@ -58,6 +62,7 @@ type groupHealth struct {
 	isDegraded    bool
 	neededNodes   []uint64
 	incomingNodes []uint64
+	awaitedNodes  []uint64
 	// reset is the latest that the map lacks, or nil.
 	reset *resetReport
 	// arrivedVersion is the version of the map whose target the group has reached.
@@ -80,6 +85,7 @@ type outgoingMessage struct {
 
 func newController(now time.Duration, nodeID uint64, current *Map, config Config) *controller {
 	c := &controller{nodeID: nodeID, config: config, current: current, startTime: now, nodes: map[uint64]*nodeHealth{}, groups: make([]groupHealth, len(current.groups))}
+	c.digest = current.computeDigest()
 	for index := range c.groups {
 		c.groups[index].reportTime = now
 	}
@@ -119,8 +125,12 @@ func (c *controller) isLost(now time.Duration, node Node) bool {
 }
 
 func (c *controller) receiveReport(now time.Duration, from uint64, incoming *report) {
-	if _, isMember := c.current.FindNode(from); !isMember {
+	node, isMember := c.current.FindNode(from)
+	if !isMember {
 		return
+	}
+	if node.State != NodeRemoved && incoming.MapVersion == c.current.Version && cmp.Or(incoming.MapDigest, c.digest) != c.digest {
+		c.hasDivergentMap = true
 	}
 	health := c.getNodeHealth(now, from)
 	if !c.isLive(now, health) {
@@ -143,7 +153,7 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 			group.quietTime = now
 		}
 		group.leader, group.reportTime, group.isDegraded, group.neededNodes = from, now, led.IsDegraded, led.NeededNodes
-		group.incomingNodes = led.IncomingNodes
+		group.incomingNodes, group.awaitedNodes = led.IncomingNodes, led.AwaitedNodes
 		if led.Reset != nil && led.Reset.EpochStart > c.current.groups[groupIndex].EpochStart {
 			group.reset = led.Reset
 			c.planTime = min(c.planTime, c.lastPlanTime+c.current.getReportInterval()/4)
@@ -200,6 +210,7 @@ func (c *controller) publishMap(committed *Map) {
 		}
 	}
 	c.current, c.proposed = committed, nil
+	c.digest, c.hasDivergentMap = committed.computeDigest(), false
 	for _, nodeID := range slices.Sorted(maps.Keys(concerned)) {
 		c.queueInstruction(nodeID, message{})
 	}
@@ -215,6 +226,9 @@ func (c *controller) planChanges(now time.Duration) {
 		if settings := c.getNodeHealth(now, node.ID).settings; settings != nil {
 			next.updateNode(mergeSettings(node, *settings))
 		}
+	}
+	if c.hasDivergentMap {
+		next.raiseGroupVersions()
 	}
 	c.recordResets(next)
 	for _, received := range c.requests {

@@ -1,9 +1,12 @@
 package placement
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/core/replication"
 )
@@ -81,6 +84,28 @@ func (m *Map) renumber(version uint64) *Map {
 		next.groups[index].Version = version
 	}
 	return next
+}
+
+// computeDigest hashes the fields that release 0.2.0 drops from a map without changing any version.
+func (m *Map) computeDigest() uint64 {
+	var fields []byte
+	for _, group := range m.groups {
+		if group.UnassignedLeader != 0 || group.EpochStart != 0 {
+			for _, field := range []uint64{uint64(group.Index), group.UnassignedLeader, group.EpochStart} {
+				fields = binary.AppendUvarint(fields, field)
+			}
+		}
+	}
+	return xxh3.Hash(fields)
+}
+
+// raiseGroupVersions makes the next delta include every assignment that has ever changed. m must not be published yet.
+func (m *Map) raiseGroupVersions() {
+	for index, group := range m.groups {
+		if group.Version > 1 {
+			m.groups[index].Version = m.Version
+		}
+	}
 }
 
 func (m *Map) setNode(node Node) {

@@ -15,6 +15,8 @@ type message struct {
 // report is a node's periodic message to the controller, and its sign of life.
 type report struct {
 	MapVersion uint64 `json:"map_version"`
+	// MapDigest is the result of Map.computeDigest. Nodes of release 0.2.0 send 0.
+	MapDigest uint64 `json:"map_digest,omitempty"`
 	// Node is set if the node's own settings differ from the map.
 	Node *Node `json:"node,omitempty"`
 	// IsAvailable means that the node can take replicas and leaderships.
@@ -38,6 +40,8 @@ type groupReport struct {
 	NeededNodes []uint64 `json:"x,omitempty"`
 	// IncomingNodes lists the members and destinations that are not settled replicas in the reporter's map.
 	IncomingNodes []uint64 `json:"i,omitempty"`
+	// AwaitedNodes lists the replicas without a vote, if one of them must regain it before a surplus voter can leave.
+	AwaitedNodes []uint64 `json:"w,omitempty"`
 	// Reset is set while the reporter's map is from before the group's latest reset.
 	Reset *resetReport `json:"r,omitempty"`
 }

@@ -36,6 +36,15 @@ func (a assignment) listPendingDestinations(voters []uint64) []uint64 {
 	return subtractNodes(a.Target, slices.Concat(a.Replicas, voters))
 }
 
+// listAwaitedNodes returns groupReport.AwaitedNodes. A cancelled move can leave a voter that no destination replaces.
+func (a assignment) listAwaitedNodes(voters []uint64) []uint64 {
+	pending := a.listPendingDestinations(voters)
+	if len(subtractNodes(voters, a.getDestination())) <= len(pending) {
+		return nil
+	}
+	return subtractNodes(a.getDestination(), slices.Concat(voters, pending))
+}
+
 // isMoveFinished reports whether the destinations of the move vote and all members are in its target.
 // A replica that the move keeps may be excluded, as it may without a move.
 func (a assignment) isMoveFinished(leader replication.GroupStatus) bool {

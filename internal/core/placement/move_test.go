@@ -217,3 +217,14 @@ func TestSwapOfAnEvenNumberOfVotersSurvivesALostDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainIsRefusedIfOnlyALostNodeCouldTakeAReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+	c.GetNode(4).Crash(true)
+	c.Run(2 * rebuildDelay)
+	require.ErrorContains(t, c.submit(placement.ActionDrain, 1).Err, "add a node first")
+	c.GetNode(4).Start()
+	c.waitUntilSettled()
+	c.drainNode(1)
+}

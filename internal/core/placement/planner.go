@@ -112,6 +112,11 @@ func (g *plannedGroup) canStartMove() bool {
 	return !g.isMoving && g.leader != nil && g.leader.outgoingCount < maxMovesPerNode
 }
 
+// canChangeTarget reports whether group can start a move, or has a leader that executes one.
+func (g *plannedGroup) canChangeTarget() bool {
+	return g.canStartMove() || (g.isMoving && g.leader != nil)
+}
+
 // sharesDomain reports whether node is in the domain of a replica other than ignored.
 func (g *plannedGroup) sharesDomain(node, ignored *plannedNode) bool {
 	for _, replica := range g.replicas {
@@ -149,6 +154,8 @@ func (p *planner) repairGroups() {
 		for _, group := range slices.Backward(p.groups) {
 			if isUrgent {
 				p.replaceLostReplicas(group)
+			} else {
+				p.replaceAwaitedReplica(group)
 			}
 			if !group.canStartMove() {
 				continue
@@ -163,13 +170,30 @@ func (p *planner) repairGroups() {
 // replaceLostReplicas takes every lost node out of the target of group, even during a move. After a
 // cancelled move, a lost node may not be a voter, and then a move that keeps it cannot finish.
 func (p *planner) replaceLostReplicas(group *plannedGroup) {
-	if !group.canStartMove() && (!group.isMoving || group.leader == nil) {
+	if !group.canChangeTarget() {
 		return
 	}
 	for _, replica := range slices.Clone(group.replicas) {
 		if replica.isLost {
 			p.replaceReplica(group, replica)
 		}
+	}
+}
+
+// replaceAwaitedReplica replaces the silent source of a cancelled move before the rebuild
+// delay, if another move or a drain would otherwise wait for it to regain its vote.
+func (p *planner) replaceAwaitedReplica(group *plannedGroup) {
+	awaitedIDs := group.health.awaitedNodes
+	if len(awaitedIDs) == 0 || !group.canChangeTarget() || slices.ContainsFunc(awaitedIDs, func(nodeID uint64) bool {
+		return !slices.ContainsFunc(group.replicas, func(replica *plannedNode) bool { return replica.ID == nodeID && !replica.isLive })
+	}) {
+		return
+	}
+	hasLeavingMember := slices.ContainsFunc(p.nodes, func(node *plannedNode) bool {
+		return node.isLeaving() && slices.Contains(group.health.incomingNodes, node.ID)
+	})
+	if group.isMoving || hasLeavingMember {
+		p.replaceReplica(group, p.getNode(awaitedIDs[0]))
 	}
 }
 

@@ -34,6 +34,7 @@ func (m *Manager) sendReport(isDue bool) {
 		}
 		if !isPlaced || assigned.Target != nil {
 			group.IncomingNodes = assigned.listIncomingNodes(slices.Concat(leader.Voters, leader.Learners))
+			group.AwaitedNodes = assigned.listAwaitedNodes(leader.Voters)
 		}
 		group.Reset = m.current.describeReset(assigned, leader.GroupStatus)
 		outgoing.LedGroups, loads[leader.Group] = append(outgoing.LedGroups, group), leader.Load
@@ -42,6 +43,7 @@ func (m *Manager) sendReport(isDue bool) {
 	if !isDue {
 		return
 	}
+	outgoing.MapDigest = m.current.computeDigest()
 	m.reportedLoads, m.lastReportTime = loads, m.now
 	m.reportTime = m.now + m.current.getReportInterval()
 	if m.attemptCount > 0 || m.controllerID == 0 {

@@ -74,7 +74,7 @@ func (c *controller) changeNode(now time.Duration, next *Map, request Request) (
 		return node, nil
 	case request.Action == ActionDrain:
 		node.State = NodeDraining
-		return node, checkDrain(next, node)
+		return node, cmp.Or(checkDrain(next, node), c.newPlanner(now, next).checkSuccessors(node.ID))
 	case request.Action == ActionRemove:
 		node.State = NodeRemoved
 		return node, c.checkRemoval(now, next, node.ID)
@@ -111,6 +111,18 @@ func checkDrain(next *Map, drained Node) error {
 	requiredDomainCount := min(next.ReplicaCount, countDomains(append(slices.Clone(remaining), drained)))
 	if domainCount := countDomains(remaining); len(remaining) < next.ReplicaCount || domainCount < requiredDomainCount {
 		return fmt.Errorf("%d active nodes in %d failure domains would remain for %d replicas; add a node first", len(remaining), domainCount, next.ReplicaCount)
+	}
+	return nil
+}
+
+// checkSuccessors refuses a drain of nodeID that could finish only if a lost node returned.
+func (p *planner) checkSuccessors(nodeID uint64) error {
+	drained := p.getNode(nodeID)
+	for _, group := range drained.roles[replicaRole].groups {
+		_, isPossible := p.findDestination(group, drained, func(node *plannedNode) bool { return !node.isLeaving() })
+		if !isPossible && p.next.IsSettledOn(p.next.getGroupID(group.index), nodeID) {
+			return fmt.Errorf("no running node can take its replica of group %d; start the nodes that are down, or add a node first", p.next.getGroupID(group.index))
+		}
 	}
 	return nil
 }

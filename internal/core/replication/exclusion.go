@@ -14,12 +14,16 @@ import (
 //  1. Only an odd number of voters shrinks. That leaves the size of a majority as it is, so
 //     an entry still commits on as many disks: both of two, or three of four.
 //  2. With an even number of voters, a restarted replica does not wait for learners. Any two
-//     majorities then share two voters, of which one remembers its vote.
+//     majorities then share two voters, of which one remembers its vote. That also holds while
+//     a move swaps one of those voters, because a quorum then includes a majority of each set.
 //  3. It does wait for a learner whose promotion is in any answering replica's log.
 
-// listRequiredReplicas returns the replicas that a restarted one waits for, under rule 2.
+// requiresLearners applies rule 2.
+func (m membership) requiresLearners() bool { return len(m.voters)%2 == 1 && !m.isEvenSwap }
+
+// listRequiredReplicas returns the replicas that a restarted one waits for.
 func (m membership) listRequiredReplicas() []uint64 {
-	if len(m.voters)%2 == 0 {
+	if !m.requiresLearners() {
 		return slices.Clone(m.voters)
 	}
 	return m.listReplicas()
@@ -48,7 +52,7 @@ func (t *peerTable) isLongSilent(p *peer) bool {
 // One that only the leader cannot reach stays, because the others need it if the leader fails.
 func (c *reconfiguration) findFollowerToExclude() (excluded *follower) {
 	r := c.replica
-	if len(r.host.peers.silentNodes) == 0 || len(r.members.voters)%2 == 0 {
+	if len(r.host.peers.silentNodes) == 0 || !r.members.requiresLearners() {
 		return nil
 	}
 	for _, f := range r.leader.followers {
@@ -88,7 +92,7 @@ func (c *reconfiguration) readmitLearner() bool {
 	if len(r.members.voters) >= len(c.target) {
 		return false
 	}
-	index := slices.IndexFunc(r.leader.followers, func(f *follower) bool { return c.canPromote(f) && c.findPredecessor(f) == 0 })
+	index := slices.IndexFunc(r.leader.followers, func(f *follower) bool { return c.canPromote(f) && c.canAddVoter(f.peer.nodeID) })
 	if index < 0 {
 		return false
 	}
@@ -96,11 +100,16 @@ func (c *reconfiguration) readmitLearner() bool {
 	return true
 }
 
+// canAddVoter reports whether the target lets nodeID vote beside all current voters.
+func (c *reconfiguration) canAddVoter(nodeID uint64) bool {
+	return slices.Contains(c.target, nodeID) && c.findPredecessor(nodeID) == 0
+}
+
 // promoteLearner proposes the next step towards making promoted a voter instead of demoted, which may be 0.
 func (c *reconfiguration) promoteLearner(promoted, demoted replicaID) {
 	r := c.replica
-	// With an odd number of voters, also in a joint configuration, a restarted replica would wait for an abandoned learner again.
-	if abandonedIndex := slices.IndexFunc(r.leader.followers, c.isAbandonedLearner); abandonedIndex >= 0 && len(r.members.voters)%2 == 0 {
+	// With an odd number of voters, a restarted replica would wait for an abandoned learner again.
+	if abandonedIndex := slices.IndexFunc(r.leader.followers, c.isAbandonedLearner); abandonedIndex >= 0 && demoted == 0 && len(r.members.voters)%2 == 0 {
 		c.proposeLearnerChange(raftpb.ConfChangeRemoveNode, r.leader.followers[abandonedIndex].id)
 	} else {
 		c.proposeVoterChange(promoted, demoted)
@@ -138,7 +147,7 @@ func (r *replica) awaitsPromotion() bool {
 // listBlockingNodes returns the followers without contact that a restarted replica would wait for.
 func (r *replica) listBlockingNodes() (nodeIDs []uint64) {
 	for _, f := range r.leader.followers {
-		if !f.peer.isLive && (f.isVoter || len(r.members.voters)%2 == 1) {
+		if !f.peer.isLive && (f.isVoter || r.members.requiresLearners()) {
 			nodeIDs = append(nodeIDs, f.peer.nodeID)
 		}
 	}

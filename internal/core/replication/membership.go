@@ -38,20 +38,24 @@ type membership struct {
 	// voters holds, in a joint configuration, both the old and the new voters.
 	voters   []uint64
 	learners []uint64
+	// isEvenSwap: the configuration is joint, and both of its sets have the same even number of voters.
+	isEvenSwap bool
 }
 
 func makeMembership(entry storage.EntryID, state *raftpb.ConfState) membership {
 	voters := slices.Concat(state.GetVoters(), state.GetVotersOutgoing())
 	slices.Sort(voters)
-	return membership{entry: entry, voters: slices.Compact(voters), learners: state.GetLearners()}
+	outgoingCount := len(state.GetVotersOutgoing())
+	isEvenSwap := outgoingCount > 0 && outgoingCount%2 == 0 && outgoingCount == len(state.GetVoters())
+	return membership{entry, slices.Compact(voters), state.GetLearners(), isEvenSwap}
 }
 
 func decodeMembership(m *replicationpb.Membership) membership {
-	return membership{storage.EntryID{Index: m.GetIndex(), Term: m.GetTerm()}, m.GetVoters(), m.GetLearners()}
+	return membership{storage.EntryID{Index: m.GetIndex(), Term: m.GetTerm()}, m.GetVoters(), m.GetLearners(), m.GetIsEvenSwap()}
 }
 
 func (m membership) encode() *replicationpb.Membership {
-	return &replicationpb.Membership{Index: m.entry.Index, Term: m.entry.Term, Voters: m.voters, Learners: m.learners}
+	return &replicationpb.Membership{Index: m.entry.Index, Term: m.entry.Term, Voters: m.voters, Learners: m.learners, IsEvenSwap: m.isEvenSwap}
 }
 
 func (m membership) buildConfState() *raftpb.ConfState {
@@ -62,6 +66,11 @@ func (m membership) listReplicas() []uint64 { return slices.Concat(m.voters, m.l
 
 func (m membership) hasVoter(id replicaID) bool   { return slices.Contains(m.voters, uint64(id)) }
 func (m membership) hasLearner(id replicaID) bool { return slices.Contains(m.learners, uint64(id)) }
+
+// hasVoterPairs reports whether each set of voters has two members.
+func (m membership) hasVoterPairs() bool {
+	return len(m.voters) == 2 || (len(m.voters) == 3 && m.isEvenSwap)
+}
 
 func (m membership) hasRemoved(id replicaID) bool {
 	// A membership without voters is unknown, not empty.

@@ -75,7 +75,7 @@ func (c *reconfiguration) reconcileMembers() {
 	case surplusVoter != nil && len(r.members.voters) > len(c.target) && r.canRemove(surplusVoter):
 		c.proposeVoterChange(0, surplusVoter.id)
 	case readyLearner != nil:
-		c.promoteLearner(readyLearner.id, cmp.Or(c.findPredecessor(readyLearner), c.findSurplusVoter()))
+		c.promoteLearner(readyLearner.id, cmp.Or(c.findPredecessor(readyLearner.peer.nodeID), c.findSurplusVoter()))
 	case isComplete && !slices.Contains(c.target, r.host.nodeID):
 		// The group shrinks, and the next leader proposes the demotion.
 		_ = slices.ContainsFunc(c.target, func(nodeID uint64) bool { return r.leader.startTransfer(nodeID) })
@@ -116,8 +116,8 @@ func (c *reconfiguration) findSurplusVoter() replicaID {
 	return 0
 }
 
-// findPredecessor returns the voter that the promotion of learner must demote, or 0.
-func (c *reconfiguration) findPredecessor(learner *follower) replicaID {
+// findPredecessor returns the voter that the promotion of nodeID must demote, or 0.
+func (c *reconfiguration) findPredecessor(nodeID uint64) replicaID {
 	r := c.replica
 	if r.host.findPredecessor == nil {
 		return 0
@@ -127,7 +127,7 @@ func (c *reconfiguration) findPredecessor(learner *follower) replicaID {
 	for index, id := range voters {
 		nodeIDs[index] = id.nodeID()
 	}
-	if index := slices.Index(nodeIDs, r.host.findPredecessor(r.group, learner.peer.nodeID, nodeIDs)); index >= 0 {
+	if index := slices.Index(nodeIDs, r.host.findPredecessor(r.group, nodeID, nodeIDs)); index >= 0 {
 		return voters[index]
 	}
 	return 0

@@ -25,7 +25,8 @@ import (
 //  4. The leader is not ready until the substitutes are a majority of the voters and a new term has begun.
 //     Until then the substitution can be abandoned, and so it needs no durable state.
 //  5. One of two voters may have been substituted while it did not run, and its peer may have
-//     forgotten that. After a start or a pause it therefore also asks the learners.
+//     forgotten that. After a start or a pause it therefore also asks the learners. So does a
+//     voter of a swap between two pairs, which may have ended before the substitution.
 
 // substitutionContext marks a request for the vote of a learner.
 const substitutionContext = "substitution"
@@ -188,7 +189,9 @@ func (s *substitution) findReplicaToPromote(pending []*raftpb.ConfChangeV2) repl
 	if len(candidates) == 0 {
 		return 0
 	}
-	return replicaID(candidates[0])
+	// The source or the destination of a move may share a failure domain with a voter, unlike the excluded replica.
+	index := slices.IndexFunc(candidates, func(id uint64) bool { return r.reconfiguration.canAddVoter(replicaID(id).nodeID()) })
+	return replicaID(candidates[max(index, 0)])
 }
 
 // commitLog applies rules 2 and 3 to the whole log.
@@ -217,29 +220,31 @@ func (s *substitution) end() {
 	}
 }
 
-// listPossibleSubstitutes returns the learners that the replica asks under rule 5, and the other voter.
-func (c *recovery) listPossibleSubstitutes() (nodeIDs []uint64, otherVoter uint64) {
+// listPossibleSubstitutes returns the learners that the replica asks under rule 5, and the other voters.
+func (c *recovery) listPossibleSubstitutes() (nodeIDs, otherVoters []uint64) {
 	r := c.replica
 	newest := r.getNewestMembership()
-	if len(newest.voters) != 2 || !newest.hasVoter(r.id) || r.dataState != dataComplete {
-		return nil, 0
+	if !newest.hasVoterPairs() || !newest.hasVoter(r.id) || r.dataState != dataComplete {
+		return nil, nil
 	}
 	voters := listNodes(newest.voters)
 	// The addition of a learner may be committed without this replica's knowledge.
 	nodeIDs = listNodes(slices.Concat(newest.learners, r.listPendingMembers()))
-	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(voters, nodeID) }), voters[1-slices.Index(voters, r.host.nodeID)]
+	nodeIDs = slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(voters, nodeID) })
+	return nodeIDs, slices.DeleteFunc(voters, func(nodeID uint64) bool { return nodeID == r.host.nodeID })
 }
 
-// listAwaitedSubstitutes returns the learners whose answers rule 5 still needs. The other voter would know of a
+// listAwaitedSubstitutes returns the learners whose answers rule 5 still needs. Another voter would know of a
 // substitution if it is intact or has its watermarks, so a silent learner is then skipped: the group must survive its failure.
 func (c *recovery) listAwaitedSubstitutes() []uint64 {
 	h := c.replica.host
-	nodeIDs, otherVoter := c.listPossibleSubstitutes()
+	nodeIDs, otherVoters := c.listPossibleSubstitutes()
+	hasUnconfirmedVoter := slices.ContainsFunc(otherVoters, func(voterID uint64) bool { return !c.isIntact(voterID) && !c.hasConfirmedMembership(voterID) })
 	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool {
-		isSilent := !h.peers.getPeer(nodeID).isLive &&
-			(h.now >= c.startTime+h.tuning.PeerTimeout || slices.Contains(h.peers.getPeer(otherVoter).silentNodes, nodeID))
+		isReportedSilent := slices.ContainsFunc(otherVoters, func(voterID uint64) bool { return slices.Contains(h.peers.getPeer(voterID).silentNodes, nodeID) })
+		isSilent := !h.peers.getPeer(nodeID).isLive && (h.now >= c.startTime+h.tuning.PeerTimeout || isReportedSilent)
 		return !c.isComparing || c.answers[nodeID] != nil || h.peers.isRemovedAndSilent(nodeID) ||
-			(isSilent && (c.isIntact(otherVoter) || c.hasConfirmedMembership(otherVoter) || planted.IsActive(planted.SkipSubstitute)))
+			(isSilent && (!hasUnconfirmedVoter || planted.IsActive(planted.SkipSubstitute)))
 	})
 }
 
@@ -253,9 +258,9 @@ func (c *recovery) findSubstitutes(states ...replicationpb.DataState) []uint64 {
 	if !c.isComparing || len(learners) == 0 {
 		return nil
 	}
-	_, otherVoter := c.listPossibleSubstitutes()
-	nodeIDs := slices.Sorted(slices.Values(append(learners, otherVoter)))
-	if otherVoter == 0 || c.hasConfirmedMembership(otherVoter) || slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool { return !slices.Contains(states, c.getDataState(nodeID)) }) {
+	_, otherVoters := c.listPossibleSubstitutes()
+	nodeIDs := slices.Sorted(slices.Values(slices.Concat(learners, otherVoters)))
+	if len(otherVoters) != 1 || c.hasConfirmedMembership(otherVoters[0]) || slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool { return !slices.Contains(states, c.getDataState(nodeID)) }) {
 		return nil
 	}
 	return nodeIDs

@@ -126,7 +126,7 @@ func (h *Host) PrepareSubstitutions(orders ...Substitution) {
 func (c *recovery) listSubstitutedLearners() []uint64 {
 	r := c.replica
 	newest := r.getNewestMembership()
-	if !c.isComparing || len(newest.voters) != 2 || !newest.hasVoter(r.id) || newest.entry.Index > r.host.getWatermark(r.group).SubstitutionIndex {
+	if !c.isComparing || !newest.hasVoterPairs() || !newest.hasVoter(r.id) || newest.entry.Index > r.host.getWatermark(r.group).SubstitutionIndex {
 		return nil
 	}
 	return listNodes(slices.Concat(newest.learners, r.listPendingMembers()))

@@ -28,11 +28,15 @@ func (w *world) runOutagePhase() {
 	w.runFor(stalenessTimeout + time.Second)
 	w.isCalm = false
 	drawItem(&w.scheduler, (*world).failVoterBeforeReadmission, (*world).failVoterBeforeReadmission, (*world).loseMajority)(w)
-	for endTime := w.now + outagePhaseDuration; w.now < endTime; w.runFor(w.drawDuration(0, time.Second)) {
-		drawItem(&w.scheduler, w.writers...).commit()
-	}
+	w.runCommits(outagePhaseDuration)
 	w.endFaults()
 	w.drain()
+}
+
+func (w *world) runCommits(duration time.Duration) {
+	for endTime := w.now + duration; w.now < endTime; w.runFor(w.drawDuration(0, time.Second)) {
+		drawItem(&w.scheduler, w.writers...).commit()
+	}
 }
 
 // failVoterBeforeReadmission stops a replica until it is excluded, and starts it only
@@ -46,22 +50,25 @@ func (w *world) failVoterBeforeReadmission() bool {
 	excluded, failing, remaining := replicas[0], replicas[1:1+len(replicas)/2], replicas[len(replicas)-1]
 	exclusionTime := w.scenario.replication.ExclusionDelay + w.drawDuration(0, time.Second)
 	excluded.stop()
-	w.scheduleRepair(exclusionTime, func() {
-		outageTime := w.drawDuration(time.Second, 4*time.Second)
-		for _, voter := range failing {
-			if !voter.isStopped && !w.isCalm {
-				voter.stop()
-				w.scheduleRepair(outageTime, voter.start)
-			}
-		}
-		if excluded.start(); w.drawChance(0.5) {
-			w.schedule(nil, outageTime-time.Millisecond, func() { w.loseDiskAfterAssertion(remaining, excluded) })
-		}
-		for delay := commandInterval / 2; delay < outageTime; delay += commandInterval {
-			w.schedule(nil, delay, func() { w.assertAndDisturb(remaining, excluded) })
-		}
-	})
+	w.scheduleRepair(exclusionTime, func() { w.failVotersAndAssert(failing, remaining, excluded) })
 	return true
+}
+
+// failVotersAndAssert stops failing, starts excluded, and repeats the operator's assertion until failing return.
+func (w *world) failVotersAndAssert(failing []*node, remaining, excluded *node) {
+	outageTime := w.drawDuration(time.Second, 4*time.Second)
+	for _, voter := range failing {
+		if !voter.isStopped && !w.isCalm {
+			voter.stop()
+			w.scheduleRepair(outageTime, voter.start)
+		}
+	}
+	if excluded.start(); w.drawChance(0.5) {
+		w.schedule(nil, outageTime-time.Millisecond, func() { w.loseDiskAfterAssertion(remaining, excluded) })
+	}
+	for delay := commandInterval / 2; delay < outageTime; delay += commandInterval {
+		w.schedule(nil, delay, func() { w.assertAndDisturb(remaining, excluded) })
+	}
 }
 
 func (w *world) assertAndDisturb(remaining, excluded *node) {

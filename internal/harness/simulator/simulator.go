@@ -116,6 +116,9 @@ func (w *world) runPhases() {
 	if w.drawChance(outagePhaseShare) {
 		w.runOutagePhase()
 	}
+	if w.scenario.hasMoves && w.drawChance(swapPhaseShare) {
+		w.runSwapPhase()
+	}
 	w.checkHistory()
 }
 

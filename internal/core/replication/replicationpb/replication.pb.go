@@ -591,11 +591,13 @@ func (x *Entry) GetData() []byte {
 
 // Membership is a group's configuration as of a committed entry.
 type Membership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Voters        []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []uint64               `protobuf:"varint,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Voters   []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners []uint64               `protobuf:"varint,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// The configuration is joint, and both of its sets have the same even number of voters.
+	IsEvenSwap    bool `protobuf:"varint,5,opt,name=is_even_swap,json=isEvenSwap,proto3" json:"is_even_swap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +658,13 @@ func (x *Membership) GetLearners() []uint64 {
 		return x.Learners
 	}
 	return nil
+}
+
+func (x *Membership) GetIsEvenSwap() bool {
+	if x != nil {
+		return x.IsEvenSwap
+	}
+	return false
 }
 
 // Probe asks a node what it knows of a group. Only a replica without a leader sends one.
@@ -1356,13 +1365,15 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"j\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x8c\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x04 \x03(\x04R\blearners\"u\n" +
+	"\blearners\x18\x04 \x03(\x04R\blearners\x12 \n" +
+	"\fis_even_swap\x18\x05 \x01(\bR\n" +
+	"isEvenSwap\"u\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1d\n" +
 	"\n" +
