@@ -1,6 +1,6 @@
 # K289: a guarded LiveStore session applies client-only events twice at each start
 
-Status: open
+Status: fixed
 
 Found by an independent tester of the clients. An app with `guardAdapter` and `makeWorkerAdapter` commits a client-only event and then a synced one, which is confirmed. It then starts twice. The control commits a second synced event.
 
@@ -11,5 +11,11 @@ The first changeset of a snapshot is the last confirmed event N. `SessionLog` se
 
 By reading, they also shift the count of own events in `#findStoredPushes`, which can then confirm a new commit that equals an old one.
 
+## Fix
+`SessionLog` ignores the leader's events before the first changeset of its snapshot, also when it counts its own events. They precede a confirmed event, so no rebase changes them.
+
 ## Test
-[`livestore-start-repeats-client-event`](../repro/sdk/livestore-start-repeats-client-event/README.md) is expected to fail.
+"a guarded session does not apply a client-only event before its last confirmed one again" in `sdk/livestore/test/recovery.test.ts` fails without the fix. The tester's script and its control hold.
+
+## Cost
+None.

@@ -3,12 +3,13 @@
 // See journal/k264-livestore-starting-tab-misses-rebase.md.
 import type { PreparedBindValues, SqliteDb } from "@livestore/common";
 import { Eventlog } from "@livestore/common/leader-thread";
-import { EventSequenceNumber, LiveStoreEvent, SystemTables } from "@livestore/common/schema";
+import { EventSequenceNumber, LiveStoreEvent, SystemTables, UNKNOWN_EVENT_SCHEMA_HASH } from "@livestore/common/schema";
 import type { LocalEvent, SeqNum } from "./handshake.js";
 import type { EventContent, Leader } from "./local-log.js";
 
+export type EventType = Pick<SystemTables.EventlogMetaRow, "name" | "schemaHash">;
 type Position = Pick<SeqNum, "global" | "client">;
-type EventRow = Position & Omit<EventContent, "args"> & { readonly argsJson: string };
+type EventRow = SeqNum & Omit<EventContent, "args"> & EventType & { readonly argsJson: string };
 
 const { EVENTLOG_META_TABLE, SESSION_CHANGESET_META_TABLE } = SystemTables;
 const { isGreaterThan, ROOT } = EventSequenceNumber.Client;
@@ -17,8 +18,13 @@ const { isGreaterThan, ROOT } = EventSequenceNumber.Client;
 const CONTENT_PREFIX = '{"linealEvent":';
 const EMPTY_CONTENT: EventContent = { name: "", args: {}, clientId: "", sessionId: "" };
 
+/** An event has no changeset if it was unknown when it arrived, or when LiveStore last rebuilt the state. */
+export function needsChangeset(schema: Leader["schema"], { name, schemaHash }: EventType): boolean {
+  return schemaHash !== UNKNOWN_EVENT_SCHEMA_HASH && schema.eventsDefsMap.has(name);
+}
+
 /** Adds the last confirmed event and the later ones to their changesets. Call it before each commit. */
-export function annotateChangesets({ dbEventlog, dbState }: Leader): void {
+export function annotateChangesets({ dbEventlog, dbState, schema }: Leader): void {
   const confirmedSeq = Eventlog.getBackendHeadFromDb(dbEventlog);
   const [last] = dbState.select<Position>(
     `SELECT seqNumGlobal AS global, seqNumClient AS client FROM ${SESSION_CHANGESET_META_TABLE}
@@ -33,10 +39,19 @@ export function annotateChangesets({ dbEventlog, dbState }: Leader): void {
   }
   const start = last ?? { global: confirmedSeq, client: -1 };
   const rows = dbEventlog.select<EventRow>(
-    `SELECT seqNumGlobal AS global, seqNumClient AS client, name, argsJson, clientId, sessionId
+    `SELECT seqNumGlobal AS global, seqNumClient AS client, seqNumRebaseGeneration AS rebaseGeneration,
+     name, schemaHash, argsJson, clientId, sessionId
      FROM ${EVENTLOG_META_TABLE} WHERE (seqNumGlobal, seqNumClient) > (${start.global}, ${start.client})`,
   );
-  for (const { global, client, argsJson, ...fields } of rows) {
+  for (const { global, client, rebaseGeneration, argsJson, schemaHash, ...fields } of rows) {
+    if (!needsChangeset(schema, { name: fields.name, schemaHash })) {
+      // A session takes its head from the last row.
+      dbState.execute(
+        `INSERT INTO ${SESSION_CHANGESET_META_TABLE} (seqNumGlobal, seqNumClient, seqNumRebaseGeneration)
+         SELECT ${global}, ${client}, ${rebaseGeneration} WHERE NOT EXISTS
+         (SELECT 1 FROM ${SESSION_CHANGESET_META_TABLE} WHERE seqNumGlobal = ${global} AND seqNumClient = ${client})`,
+      );
+    }
     const bindValues: unknown = [encodeContent({ ...fields, args: JSON.parse(argsJson) }), global, client];
     dbState.execute(
       `UPDATE ${SESSION_CHANGESET_META_TABLE} SET debug = ? WHERE seqNumGlobal = ? AND seqNumClient = ?`,

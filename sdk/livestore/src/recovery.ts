@@ -1,19 +1,12 @@
 // Repairs the databases of a leader that has started and serves no session yet.
 import { LinealError } from "@lineal/client";
 import { Eventlog } from "@livestore/common/leader-thread";
-import {
-  EventSequenceNumber,
-  type LiveStoreEvent,
-  SystemTables,
-  UNKNOWN_EVENT_SCHEMA_HASH,
-} from "@livestore/common/schema";
+import { EventSequenceNumber, type LiveStoreEvent, SystemTables } from "@livestore/common/schema";
 import { Cause, Effect } from "@livestore/utils/effect";
-import { readChangesets } from "./changesets.js";
+import { type EventType, needsChangeset, readChangesets } from "./changesets.js";
 import type { LocalEvent, SeqNum, Update } from "./handshake.js";
 import { type Leader, readEventsAfter } from "./local-log.js";
 import type { Transactions } from "./transactions.js";
-
-type EventType = Pick<SystemTables.EventlogMetaRow, "name" | "schemaHash">;
 
 const { EVENTLOG_META_TABLE, SESSION_CHANGESET_META_TABLE } = SystemTables;
 const { isGreaterThan, isGreaterThanOrEqual, nextPair, ROOT } = EventSequenceNumber.Client;
@@ -95,12 +88,10 @@ function isStateStale({ dbEventlog, dbState, schema }: Leader, gapStart: SeqNum 
     `SELECT DISTINCT name, schemaHash FROM ${EVENTLOG_META_TABLE}
      WHERE (seqNumGlobal, seqNumClient) > (${global}, ${client})`,
   );
-  // An event has no changeset if it was unknown when it arrived, or when LiveStore last rebuilt the state.
-  const needsChangeset = ({ name, schemaHash }: EventType) =>
-    schemaHash !== UNKNOWN_EVENT_SCHEMA_HASH && schema.eventsDefsMap.has(name);
-  if (!laterTypes.some(needsChangeset)) return false;
+  const isMaterialized = (type: EventType) => needsChangeset(schema, type);
+  if (!laterTypes.some(isMaterialized)) return false;
   // A page of unknown events or a manual migration leaves a complete state without any changeset.
-  return !!stateHead || (laterTypes.every(needsChangeset) && schema.state.sqlite.migrations.strategy !== "manual");
+  return !!stateHead || (laterTypes.every(isMaterialized) && schema.state.sqlite.migrations.strategy !== "manual");
 }
 
 /** Reverts the state's changesets, which cover every event that was unconfirmed, and applies the log again. */

@@ -15,6 +15,8 @@ export class SessionLog {
   /** The events that the session has pushed since its last rebase. Those up to #head are confirmed. */
   #pushed: readonly LocalEvent[] = [];
   #hasStatus = false;
+  /** Until the first status, #applied starts here. The client-only events before it are final and have no changeset. */
+  #snapshotStart: SeqNum = ROOT;
 
   /** snapshotEvents is the result of readAnnotatedSuffix for the session's initial state. */
   constructor(head: SeqNum, snapshotEvents: readonly LocalEvent[]) {
@@ -23,6 +25,7 @@ export class SessionLog {
     if (!first || !last || isGreaterThan(head, last)) return;
     // The Node adapter reads head before the snapshot, which can therefore have later events.
     this.#head = last;
+    this.#snapshotStart = first;
     this.confirmedSeq = first.client > 0 ? first.global : Math.max(first.global - 1, 0);
     this.#applied = snapshotEvents.filter(({ seqNum }) => isGreaterThan(seqNum, ROOT));
   }
@@ -54,7 +57,8 @@ export class SessionLog {
   }
 
   /** Returns the updates that take the session to the log in the first status of a pull. */
-  deriveUpdates({ events }: LeaderStatus): Update[] {
+  deriveUpdates(status: LeaderStatus): Update[] {
+    const events = status.events.filter(({ seqNum }) => !isGreaterThan(this.#snapshotStart, seqNum));
     this.#hasStatus = true;
     if (this.confirmedSeq === undefined) {
       // The web adapter also gives head 0 to a complete state that has no changeset.
@@ -76,6 +80,7 @@ export class SessionLog {
   /** Call it after the session has applied the updates before status, and those derived from it. */
   recordStatus({ confirmedSeq, channelName, events }: LeaderStatus): void {
     this.confirmedSeq = confirmedSeq;
+    this.#snapshotStart = ROOT;
     const confirmed = EventSequenceNumber.Client.fromGlobal(EventSequenceNumber.Global.make(confirmedSeq));
     this.#applied = (channelName ? events : this.#applied).filter(({ seqNum }) => isGreaterThan(seqNum, confirmed));
   }

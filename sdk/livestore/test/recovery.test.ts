@@ -156,6 +156,20 @@ test.each([
   },
 );
 
+test("a guarded session does not apply a client-only event before its last confirmed one again", async () => {
+  const [storeId, urls] = [createStoreId(), [node.url]];
+  const first = await openOffline(storeId);
+  first.store.commit(events.draftAdded({ text: "draft" }));
+  await first.addNotes("a0");
+  await first.close();
+  const second = await openDevice(storeId, "a", { urls, directory });
+  await second.waitForHead(1);
+  await second.close();
+  const third = await openDevice(storeId, "a", { urls, directory, usesWorker: true });
+  await third.addNotes("last");
+  expect(third.listNotes()).toEqual(["draft", "a0", "last"]);
+});
+
 test("a state whose last pages had only unknown events is not repaired", async () => {
   const [storeId, urls] = [createStoreId(), [node.url]];
   const first = await openDevice(storeId, "a", { urls, directory });

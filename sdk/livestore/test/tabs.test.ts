@@ -25,6 +25,7 @@ interface TabOptions {
 declare const tab: {
   startPull?(): void;
   getPendingCount(): number;
+  getHead(): string;
   openStore(storeId: string, url: string, options: TabOptions): Promise<void>;
   shutDownAfter(texts: string[]): Promise<void>;
   commitNotes(texts: string[]): Promise<void>;
@@ -120,6 +121,22 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await (await openTab()).evaluate(() => tab.shutDownAfter(["a"]));
     options.isGuarded = false;
     await expect(openTab().then(() => "opened")).rejects.toThrow(REFUSAL_PATTERN);
+  });
+
+  test.each([false, true])("a tab that starts after an unknown event syncs, closesLeader=%s", async (closesLeader) => {
+    const storeId = createStoreId();
+    const openTab = await launchBrowser(storeId);
+    const leaderPage = await openTab();
+    await leaderPage.evaluate(() => tab.commitNotes(["a"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a"]);
+    await node.seed(storeId, 1, () => '{"text":"unknown"}', "unknown");
+    await expect.poll(() => leaderPage.evaluate(() => tab.getHead())).toBe("e2");
+    if (closesLeader) await leaderPage.close();
+
+    const page = await openTab();
+    await page.evaluate(() => tab.commitNotes(["b"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a", "unknown", "b"]);
+    expect(await page.evaluate(() => tab.listNotes())).toEqual(["a", "b"]);
   });
 
   test("the next leader waits for the files that the previous one still has open", async () => {

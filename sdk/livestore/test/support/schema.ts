@@ -11,6 +11,7 @@ export const events = {
   noteAdded: Events.synced({ name: "noteAdded", schema: Schema.Struct({ text: Schema.String }) }),
   pinged: Events.synced({ name: "pinged", schema: Schema.Void }),
   draftChanged: Events.clientOnly({ name: "draftChanged", schema: Schema.Struct({}) }),
+  draftAdded: Events.clientOnly({ name: "draftAdded", schema: Schema.Struct({ text: Schema.String }) }),
 };
 const materializers = State.SQLite.materializers(events, {
   noteAdded: ({ text }) => [
@@ -19,6 +20,7 @@ const materializers = State.SQLite.materializers(events, {
   ],
   pinged: () => [],
   draftChanged: () => [],
+  draftAdded: ({ text }) => notes.insert({ text }),
 });
 export const schema = makeSchema({
   events,

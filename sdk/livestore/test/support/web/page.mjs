@@ -31,6 +31,7 @@ globalThis.tab = {
     for (const text of texts) store.commit(events.noteAdded({ text }));
     return store.shutdownPromise();
   },
+  getHead: () => store.syncStatus().upstreamHead,
   getPendingCount: () => store.syncStatus().pendingCount,
   listNotes: () => store.query(positions.orderBy("position", "asc")).map(({ text }) => text),
 };
