@@ -1,0 +1,50 @@
+"""A TCP forwarder in front of a node's peer port, which can refuse the incoming connections."""
+
+import contextlib
+import socket
+import threading
+
+from cluster import HOST, Node, SetupError, bind_port
+
+
+class Firewall:
+    """Must be created before the node starts. The connections that the node dials are not affected."""
+
+    def __init__(self, node: Node) -> None:
+        self.is_blocking = False
+        self.connections: list[socket.socket] = []
+        self.target_port = node.scenario.allocate_port()
+        node.flags += ["--peer-listen", f"{HOST}:{self.target_port}"]
+        listener = bind_port(node.peer_port)
+        if listener is None:
+            raise SetupError(f"peer_port={node.peer_port} is in use")
+        threading.Thread(target=self.accept_connections, args=(listener,), daemon=True).start()
+
+    def block_connections(self) -> None:
+        self.is_blocking = True
+        shut_down_sockets(*self.connections)
+
+    def accept_connections(self, listener: socket.socket) -> None:
+        while True:
+            incoming, outgoing = listener.accept()[0], socket.socket()
+            self.connections.append(incoming)
+            if self.is_blocking or outgoing.connect_ex((HOST, self.target_port)) != 0:
+                incoming.close()
+                outgoing.close()
+                continue
+            for source, target in (incoming, outgoing), (outgoing, incoming):
+                target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                threading.Thread(target=forward_bytes, args=(source, target), daemon=True).start()
+
+
+def shut_down_sockets(*sockets: socket.socket) -> None:
+    for connection in sockets:
+        with contextlib.suppress(OSError):
+            connection.shutdown(socket.SHUT_RDWR)
+
+
+def forward_bytes(source: socket.socket, target: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        while data := source.recv(65536):
+            target.sendall(data)
+    shut_down_sockets(source, target)
