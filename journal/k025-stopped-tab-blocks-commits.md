@@ -19,3 +19,5 @@ In WebKit, even a read whose `commit` was called blocks the other tabs' writes u
 A second database was not built. Its commits would need a provisional position in the pending log and an exactly-once merge without a transaction across both databases. The owner could still neither checkpoint nor read the first tab's commits. That risks duplicates and reordering to shorten a wait.
 
 **Test.** "a tab that is stopped inside a transaction blocks no other tab's commit" in `tab-faults.test.ts` is an expected failure in Chromium.
+
+That test sometimes passed on a loaded machine. It stopped the tab in its next write transaction, and on one core that was not the commit in 5 of 20 runs. In one of them it covered only `terms`, which another tab's commit does not need. The test now stops in a transaction that covers `pending`.

@@ -317,7 +317,8 @@ describeBrowsers(({ browserName, loadPage }) => {
         (url) => {
           const { commit } = IDBTransaction.prototype;
           IDBTransaction.prototype.commit = function () {
-            if (this.mode === "readwrite") {
+            // Under load, a transaction on "terms" alone can precede the commit, and blocks no other tab's.
+            if (this.mode === "readwrite" && this.objectStoreNames.contains("pending")) {
               IDBTransaction.prototype.commit = commit;
               const request = new XMLHttpRequest();
               request.open("GET", url, false);
