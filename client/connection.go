@@ -38,6 +38,8 @@ type connection struct {
 	// A candidate sets hello and firstEnvelope for the sync goroutine, under the Store's mutex.
 	hello         *wire.Hello
 	firstEnvelope []*wire.ServerMessage
+	// The Store's mutex guards rights.
+	rights tokenRights
 	// ctx ends with the connection. fail ends it and sets the reason.
 	ctx  context.Context
 	fail context.CancelCauseFunc

@@ -24,7 +24,8 @@ type Server struct {
 	// without URLs stays offline.
 	URLs []string
 	// Token, if not nil, returns an access token. It is called for the first
-	// request, before the token expires and after a node rejects it. Errors are
+	// request, before the token expires, before the push of an event type that the
+	// token forbids, and after a node rejects it. Errors are
 	// retried with backoff.
 	Token func(ctx context.Context) (string, error)
 	// Dial opens TCP connections. The default is a net.Dialer, through the proxy

@@ -25,6 +25,7 @@ type summedCheckpoint struct {
 	// rebuild precedes the changes to the view.
 	rebuild  rebuildChange
 	download tableChange
+	tail     tailChange
 }
 
 func (c *summedCheckpoint) add(next *syncstate.Checkpoint) {

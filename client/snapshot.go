@@ -28,6 +28,8 @@ const (
 type snapshotState struct {
 	// downloadView holds the first header.PartCount parts of header.manifest. It may be nil.
 	downloadView *keyvalue.Table
+	// downloadTail holds the latest events that header.manifest includes, for offline reads.
+	downloadTail retainedLog
 	// selection is nil unless the device is taking header.manifest.
 	selection                      *snapshotSelection
 	isSearching, isLoadingSnapshot bool
@@ -44,8 +46,6 @@ type snapshotSelection struct {
 	localParts snapshotsync.LocalParts
 	// loggedEvents holds the pending events that the snapshot includes, once isDownloaded.
 	loggedEvents []Event
-	// tail holds the latest events that the snapshot includes, for offline reads. Only the running download modifies it.
-	tail         retainedLog
 	isDownloaded bool
 }
 
@@ -191,7 +191,7 @@ func (s *Store) rejectSnapshot(seq uint64, err error) {
 // installSnapshot adds the view, its cursor and the outcomes to one checkpoint. A snapshot
 // that precedes the device's cursor only shortens a rebuild. The caller holds the mutex.
 func (s *Store) installSnapshot(cursor Cursor, selection *snapshotSelection) error {
-	view, previous := s.downloadView, s.machineStatus.Cursor
+	view, tail, previous := s.downloadView, s.downloadTail, s.machineStatus.Cursor
 	if s.rebuildView != nil && cursor.Seq <= previous.Seq {
 		s.finishDownload()
 		s.rebuildView, s.header.RebuildCursor, s.header.StartSeq = view, cursor, cursor.Seq
@@ -203,7 +203,7 @@ func (s *Store) installSnapshot(cursor Cursor, selection *snapshotSelection) err
 	}
 	s.finishDownload()
 	s.completeRebuild()
-	s.retained, s.machineStatus = selection.tail, s.machine.Status()
+	s.retained, s.machineStatus = tail, s.machine.Status()
 	// The tail may overlap the stored events, so the checkpoint stores all of it.
 	s.savedSeq, s.header.SnapshotSeq = 0, cursor.Seq
 	for _, backlog := range s.streamBacklogs {

@@ -16,6 +16,7 @@ import (
 // resetDownload starts the download of manifest. If that is nil, it only discards the previous one.
 func (s *Store) resetDownload(manifest *viewsnapshot.Manifest) {
 	s.header.manifest, s.header.PartCount, s.downloadView = manifest, 0, nil
+	s.clearTail()
 	if s.openCheckpoint().download = (tableChange{isCleared: true}); manifest != nil {
 		s.downloadView = new(keyvalue.Table)
 	}
@@ -70,14 +71,14 @@ func (s *Store) runDownload(ctx context.Context, selection *snapshotSelection) e
 	return err
 }
 
-// downloadSnapshot completes downloadView and selection.tail, and returns the pending events that the view includes.
+// downloadSnapshot completes downloadView and downloadTail, and returns the pending events that the view includes.
 func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Manifest, parts []viewsnapshot.PartInfo, selection *snapshotSelection) (logged []Event, err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() (err error) {
 		if logged, err = s.findIncludedEvents(ctx, manifest.Cursor); err != nil || manifest.Cursor.Seq <= s.Status().Cursor.Seq {
 			return err
 		}
-		return s.endpoint.readTail(ctx, manifest, &selection.tail, s.options.RetainedSize)
+		return s.readTail(ctx, manifest)
 	})
 	tasks.Go(func() error {
 		for entries, err := range s.endpoint.readParts(ctx, parts, selection.localParts, s.options.decodeCache) {
@@ -128,6 +129,11 @@ func (s *Store) finishDownload() {
 	checkpoint := s.openCheckpoint()
 	checkpoint.rebuild, checkpoint.download = rebuildChange{download: new(checkpoint.download)}, tableChange{}
 	s.header.manifest, s.header.PartCount, s.downloadView = nil, 0, nil
+	s.clearTail()
+}
+
+func (s *Store) clearTail() {
+	s.downloadTail, s.openCheckpoint().tail = retainedLog{}, tailChange{isCleared: true}
 }
 
 // computeDownloadShare requires a download.

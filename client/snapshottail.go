@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -17,29 +19,62 @@ const (
 	maxTailGrowth = 16
 )
 
-// readTail extends tail, the events that end at the cursor of manifest, backward to minSize bytes.
-// After an error, another call continues. A request for one event gets its whole block; more
-// are requested only after small blocks, as at the unsealed end of the log.
-func (e *endpoint) readTail(ctx context.Context, manifest *viewsnapshot.Manifest, tail *retainedLog, minSize int) error {
+// readTail extends downloadTail, which ends at the cursor of manifest, backward to RetainedSize bytes.
+// After an error or a restart, another call continues. A request for one event gets its whole block;
+// more are requested only after small blocks, as at the unsealed end of the log.
+func (s *Store) readTail(ctx context.Context, manifest *viewsnapshot.Manifest) error {
+	s.mutex.Lock()
+	tail := s.downloadTail
+	s.mutex.Unlock()
 	eventCount, maxEventCount := uint64(1), manifest.Cursor.Seq
-	for tail.size < minSize && tail.getStartSeq() > 0 {
+	for tail.size < s.options.RetainedSize && tail.getStartSeq() > 0 {
 		end := manifest.Cursor
 		if len(tail.batches) > 0 {
 			end = tail.batches[0].start
 		}
-		earlier, err := e.readEventsBefore(ctx, end, eventCount)
+		earlier, err := s.endpoint.readEventsBefore(ctx, end, eventCount)
 		if err != nil {
 			return err
 		}
 		if earlier == nil {
 			maxEventCount = max(1, eventCount/maxTailGrowth)
 		} else {
-			*tail = retainedLog{append(earlier.batches, tail.batches...), earlier.size + tail.size}
+			tail = retainedLog{slices.Concat(earlier.batches, tail.batches), earlier.size + tail.size}
+			s.extendTail(manifest, tail, earlier.batches)
 			eventCount = 1 + (end.Seq-tail.getStartSeq())*uint64(min(tailRequestSize/earlier.size, maxTailGrowth))
 		}
 		eventCount = min(eventCount, maxEventCount)
 	}
 	return nil
+}
+
+// extendTail records tail, which begins with the new batches.
+func (s *Store) extendTail(manifest *viewsnapshot.Manifest, tail retainedLog, batches []confirmedBatch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if manifest == s.header.manifest {
+		change := &s.openCheckpoint().tail
+		s.downloadTail, change.batches, s.snapshotFailureCount = tail, append(change.batches, batches...), 0
+	}
+}
+
+// tailChange is a checkpoint's change to the stored downloadTail, in the order of its fields.
+type tailChange struct {
+	isCleared bool
+	batches   []confirmedBatch
+}
+
+// tailTable is created on first use.
+const tailTable = "download_tail"
+
+func (t *sqliteTransaction) saveTail(change *tailChange) {
+	if change.isCleared {
+		t.execute(`DROP TABLE IF EXISTS ` + tailTable)
+	}
+	for _, batch := range change.batches {
+		t.execute(`CREATE TABLE IF NOT EXISTS ` + tailTable + ` (end_seq INTEGER PRIMARY KEY, start_cursor TEXT NOT NULL, records BLOB NOT NULL)`)
+		t.execute(`REPLACE INTO `+tailTable+` VALUES (?, ?, ?)`, batch.end.Seq, batch.start.String(), bytes.Join(batch.records, nil))
+	}
 }
 
 // readEventsBefore returns the blocks of the last eventCount events up to end, or nil if

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -123,6 +124,40 @@ func checkTailResumes(t *testing.T, commitCount, eventSize int) {
 	device.GoOnline()
 	waitForSeq(t, device, uint64(100*commitCount))
 	require.Positive(t, interruptionCount.Load())
+}
+
+func TestSnapshotTailResumesAfterARestart(t *testing.T) {
+	f := newSnapshotFixture(t)
+	for range 30 {
+		confirm(t, f.writer, newRandomEvents(100, 1000)...)
+	}
+	f.publishSnapshot(1)
+	var seq uint64
+	for openCount := 0; seq < 3000; openCount++ {
+		require.Less(t, openCount, 30)
+		// Each open gets the events of two requests.
+		var requestCount atomic.Int64
+		f.setIntercept(func(_ http.ResponseWriter, request *http.Request) bool {
+			if !request.URL.Query().Has("after_seq") || requestCount.Add(1) <= 2 {
+				return false
+			}
+			<-request.Context().Done()
+			return true
+		})
+		f.withholdsLog.Store(true)
+		device := f.openDevice(client.Options{})
+		require.Eventually(t, func() bool {
+			seq = device.Status().Cursor.Seq
+			return seq == 3000 || requestCount.Load() > 2
+		}, time.Minute, time.Millisecond)
+		require.NoError(t, device.Close())
+		require.True(t, openCount > 0 || seq < 3000)
+	}
+	retained := f.openDevice(client.Options{StartOffline: true}).RetainedEvents()
+	require.Greater(t, len(retained), 900)
+	for index, expected := range readLog(t, f.server)[3000-len(retained):] {
+		require.Equal(t, expected, retained[index].Event)
+	}
 }
 
 func TestSnapshotIsUsedIfOnlyTheCompressedBacklogFitsRetainedSize(t *testing.T) {

@@ -89,6 +89,7 @@ func (d *sqliteDatabase) save(change *storageChange) error {
 			t.saveCheckpoint(&checkpoint.Checkpoint)
 			d.views.saveViews(t, checkpoint, change.header)
 			t.saveConfirmed(change.confirmed, change.retainedAfterSeq)
+			t.saveTail(&checkpoint.tail)
 			t.saveOwnLog(change.own)
 		}
 		if change.recovery != nil {
@@ -248,7 +249,7 @@ func (t *sqliteTransaction) loadState(storeID string) *storedState {
 	t.loadProperty(recoveredIDsProperty, &state.recoveredIDs)
 	t.loadProperty(abandonedProperty, &state.isAbandoned)
 	t.loadProperty(deletedProperty, &state.isStoreDeleted)
-	state.retained = t.loadConfirmed(state.Cursor)
+	state.retained = t.loadConfirmed("confirmed", state.Cursor)
 	return state
 }
 
@@ -274,15 +275,15 @@ func (t *sqliteTransaction) loadPending() (events []syncstate.Pending) {
 	return events
 }
 
-// loadConfirmed returns the stored events that lead up to cursor with the right
+// loadConfirmed returns the events of table that lead up to cursor with the right
 // hash. The server has the others too, so damaged rows are left out.
-func (t *sqliteTransaction) loadConfirmed(cursor Cursor) (retained retainedLog) {
+func (t *sqliteTransaction) loadConfirmed(table string, cursor Cursor) (retained retainedLog) {
 	var (
 		startText string
 		data      []byte
 		batches   []confirmedBatch
 	)
-	t.scanRows(`SELECT start_cursor, records FROM confirmed ORDER BY end_seq DESC`, []any{&startText, &data}, func() error {
+	t.scanRows(`SELECT start_cursor, records FROM `+table+` ORDER BY end_seq DESC`, []any{&startText, &data}, func() error {
 		start, startErr := eventlog.ParseCursor(startText)
 		records, recordsErr := eventlog.DecodeRecords(data)
 		if startErr == nil && recordsErr == nil && start.Advance(data, len(records)) == cursor {

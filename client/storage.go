@@ -56,6 +56,7 @@ type storedState struct {
 	// These views are loaded only if reducerVersion needs them.
 	downloadView   *keyvalue.Table
 	rebuildView    *keyvalue.Table
+	downloadTail   retainedLog
 	own            ownLog
 	isStoreDeleted bool
 	retained       retainedLog

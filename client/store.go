@@ -149,7 +149,7 @@ func openStore(options Options) (*Store, error) {
 		StoreID: options.StoreID, ClientID: options.ClientID, FormerClientID: s.formerClientID,
 		RecoveryTimeout: cmp.Or(options.RecoveryTimeout, defaultRecoveryTimeout),
 		Reduce:          options.Reduce, Rebase: options.Rebase, SkipEvent: s.skipEvent, DecodeCache: options.decodeCache,
-		GetTime: time.Now,
+		GetTime: time.Now, CanPush: s.canPush,
 	}, state.State)
 	s.machineStatus = s.machine.Status()
 	s.deliveredCursor = s.machineStatus.Cursor
@@ -162,7 +162,7 @@ func openStore(options Options) (*Store, error) {
 	s.mutex.Lock() // A rebuild starts the timer of a checkpoint.
 	defer s.mutex.Unlock()
 	s.prepareRebuild(state, initial, start)
-	if s.downloadView = state.downloadView; s.downloadView == nil && s.header.manifest != nil {
+	if s.downloadView, s.downloadTail = state.downloadView, state.downloadTail; s.downloadView == nil && s.header.manifest != nil {
 		s.resetDownload(nil)
 	}
 	if state.isAbandoned {

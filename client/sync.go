@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/device/failover"
@@ -230,10 +231,11 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 	case *wire.ServerMessage_Welcome:
 		s.connectionErr = nil
 		s.setStoreDeleted(false)
+		connection.rights.types, connection.rights.typePrefixes = parseWritableTypes(connection.hello.GetToken(), s.options.StoreID)
 		s.startReports(connection, body.Welcome)
 		s.scheduleRefresh(connection, body.Welcome.GetTokenLifetimeMs())
 	case *wire.ServerMessage_TokenAccepted:
-		s.connectionErr = nil
+		s.connectionErr, connection.rights.isRefreshing = nil, false
 		s.notifyChange()
 		s.scheduleRefresh(connection, body.TokenAccepted.GetTokenLifetimeMs())
 	case *wire.ServerMessage_Restart:
@@ -262,6 +264,9 @@ func (s *Store) scheduleRefresh(connection *connection, lifetimeMs uint64) {
 }
 
 func (s *Store) refreshToken(connection *connection, failureCount int) {
+	s.mutex.Lock()
+	precedingIDs := slices.Clone(s.unresolved)
+	s.mutex.Unlock()
 	token, err := s.endpoint.fetchToken(connection.ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -273,5 +278,8 @@ func (s *Store) refreshToken(connection *connection, failureCount int) {
 		s.refreshTimer = time.AfterFunc(getBackoff(failureCount), func() { s.refreshToken(connection, failureCount+1) })
 	default:
 		connection.send(&wire.ClientMessage{Body: &wire.ClientMessage_RefreshToken{RefreshToken: &wire.RefreshToken{Token: token}}})
+		// The node's answer causes the next push.
+		connection.rights.types, connection.rights.typePrefixes = parseWritableTypes(token, s.options.StoreID)
+		connection.rights.precedingIDs = precedingIDs
 	}
 }

@@ -74,15 +74,22 @@ func (v *viewTables) loadViews(t *sqliteTransaction, state *storedState, version
 	t.loadProperty(manifestProperty, &v.savedManifest)
 	if state.header.manifest = v.savedManifest; v.savedManifest != nil && v.savedManifest.ReducerVersion == version {
 		state.downloadView = v.download.loadView(t)
+		if t.hasTable(tailTable) {
+			state.downloadTail = t.loadConfirmed(tailTable, v.savedManifest.Cursor)
+		}
 	}
 	if version == state.header.RebuildVersion {
 		state.rebuildView = v.rebuild.loadView(t)
 	}
-	var tableCount int
-	t.scanRows(`SELECT count(*) FROM sqlite_schema WHERE name = ?`, []any{&tableCount}, func() error { return nil }, initialViewTable)
-	if log := (viewLog{table: initialViewTable}); tableCount > 0 {
+	if log := (viewLog{table: initialViewTable}); t.hasTable(initialViewTable) {
 		state.initialView = log.loadView(t).Entries()
 	}
+}
+
+func (t *sqliteTransaction) hasTable(name string) bool {
+	var tableCount int
+	t.scanRows(`SELECT count(*) FROM sqlite_schema WHERE name = ?`, []any{&tableCount}, func() error { return nil }, name)
+	return tableCount > 0
 }
 
 func (v *viewTables) saveViews(t *sqliteTransaction, checkpoint *summedCheckpoint, header viewHeader) {

@@ -12,4 +12,4 @@ An open adds the client's retained events to those for a recovery. The downloade
 
 **Test.** `TestEventsBeforeASnapshotAreReadableOffline`, and "reads the last … bytes offline" in `sdk/client/test/snapshots.test.ts`.
 
-**Cost.** Each snapshot downloads about `RetainedSize` more bytes before compression, plus the rest of the blocks at both ends. A restart repeats that part of the download. A storage that 0.2.0 has emptied fills only with new events.
+**Cost.** Each snapshot downloads about `RetainedSize` more bytes before compression, plus the rest of the blocks at both ends. A storage that 0.2.0 has emptied fills only with new events.

@@ -247,7 +247,8 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	mustWait := func(pending *pendingEvent) bool {
 		// A copy's version of the event need not conflict with it, so nothing else would make the device read that first.
 		needsHead := pending.original.ConflictKeys.IsWholeStore() || (pending.metadata.MayHaveOtherClientID && !m.areCopiesExcluded)
-		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep())
+		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep()) ||
+			(m.config.CanPush != nil && !m.config.CanPush(&pending.original.Event))
 	}
 	for unsent := m.pending.events[m.findUnsentIndex():]; len(unsent) > 0; {
 		if unsent[0].outcome != nil {

@@ -103,6 +103,7 @@ function createTimedChain(runDurationMs: number) {
     send() {},
     reportError() {},
     failConnection() {},
+    canPush: () => true,
     hasReachedBase: () => true,
     areCopiesExcluded: () => true,
     holdVersion: () => false,

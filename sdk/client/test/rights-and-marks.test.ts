@@ -34,6 +34,33 @@ test("a forbidden type is refused, and later events are rebased without it", asy
   expect(store.query((view) => view.get("count"))).toBe(1);
 });
 
+test("the token is refreshed before a type that it forbids is pushed", async () => {
+  const secretFlag = `--jwt-secret=${"s".repeat(32)}`;
+  const { url } = await startOwnNode(secretFlag);
+  const createToken = (flag: string) =>
+    runCommand("token", secretFlag, "--right=write", "--store=crew", "--all-clients", flag);
+  let [token, callCount, failedCallNumber] = [createToken("--event-type-prefix=no"), 0, 0];
+  const getToken = async () => {
+    if (++callCount === failedCallNumber) throw new Error("the identity provider is down");
+    return token;
+  };
+  const store = await openDevice("crew", url, { server: { urls: [url], getToken } });
+  const note = { type: "note", data: { index: 0 } } as const;
+  const commitClaim = (job: string) => store.commit({ type: "claim", data: { job, by: "ann" } });
+  expect((await (await store.commit(note)).wait()).kind).toBe("confirmed");
+  expect(callCount).toBe(1);
+
+  token = createToken("--event-type=claim");
+  expect((await (await commitClaim("1")).wait()).kind).toBe("confirmed");
+
+  store.goOffline();
+  [token, failedCallNumber] = [createToken("--event-type=note"), callCount + 1];
+  const receipt = await store.commit(note);
+  store.goOnline();
+  expect((await receipt.wait()).kind).toBe("confirmed");
+  expect((await (await commitClaim("2")).wait()).kind).toBe("refused");
+});
+
 test("stopped, new and rebuilding stores pass a marked event", async () => {
   const { url } = await startOwnNode();
   const writer = await openDevice("crew", url);

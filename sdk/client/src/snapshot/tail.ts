@@ -1,5 +1,7 @@
-import type { RecordBatch } from "../eventlog/batch.js";
-import { type Cursor, checkCursor, parseCursor } from "../eventlog/cursor.js";
+import { decodeBatch, type RecordBatch } from "../eventlog/batch.js";
+import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
+import { type Cursor, checkCursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
+import { PART_ID_LENGTH } from "../storage/download-rows.js";
 import { measureRecords } from "../store/retained.js";
 import type { Manifest, RemoteSnapshots } from "./remote.js";
 
@@ -9,12 +11,21 @@ const MAX_REQUEST_SIZE = 512 << 10;
 /** Bounds the event count of a request relative to the previous one. */
 const MAX_GROWTH = 16;
 
+function formatRowId(cursor: Cursor): string {
+  return formatCursor(cursor).padEnd(PART_ID_LENGTH);
+}
+
 /** The latest events that a snapshot includes, which a device retains for offline reads. */
 export class SnapshotTail {
   batches: readonly RecordBatch[] = [];
   #size = 0;
 
-  constructor(readonly manifest: Manifest) {}
+  /** The events of a request are stored like a part. Their end is its ID, and their start and records are its data. */
+  constructor(
+    readonly manifest: Manifest,
+    readonly storedDataById: ReadonlyMap<string, Uint8Array> | undefined,
+    readonly saveRow: (id: string, data: Uint8Array) => Promise<unknown>,
+  ) {}
 
   get #start(): Cursor {
     return this.batches[0]?.start ?? parseCursor(this.manifest.cursor);
@@ -27,11 +38,28 @@ export class SnapshotTail {
   async readBatches(remote: RemoteSnapshots, minSize: number, signal: AbortSignal): Promise<void> {
     let [eventCount, maxEventCount] = [1, Infinity];
     while (this.#size < minSize && this.#start.seq > 0) {
+      if (this.#restoreEvents()) continue;
       const endSeq = this.#start.seq;
       const size = await this.#prependEvents(remote, eventCount, signal);
       if (size) eventCount = 1 + (endSeq - this.#start.seq) * Math.min(Math.floor(REQUEST_SIZE / size), MAX_GROWTH);
       else maxEventCount = Math.ceil(eventCount / MAX_GROWTH);
       eventCount = Math.min(eventCount, maxEventCount);
+    }
+  }
+
+  /** Reports whether a stored row had the preceding events. */
+  #restoreEvents(): boolean {
+    const data = this.storedDataById?.get(formatRowId(this.#start));
+    if (!data) return false;
+    try {
+      const batch = decodeBatch(parseCursor(decodeText(data, 0, PART_ID_LENGTH).trim()), data.subarray(PART_ID_LENGTH));
+      checkCursor("the end of the events before a snapshot", batch.end, this.#start, "corrupt");
+      this.batches = [batch, ...this.batches];
+      this.#size += measureRecords(batch.records);
+      return batch.records.length > 0;
+    } catch {
+      // The server has the events of a damaged row.
+      return false;
     }
   }
 
@@ -49,6 +77,8 @@ export class SnapshotTail {
     }
     this.batches = earlier.concat(this.batches);
     this.#size += size;
+    const records = earlier.flatMap((batch) => batch.records.map(({ bytes }) => bytes));
+    await this.saveRow(formatRowId(end), concatenateBytes([encodeText(formatRowId(this.#start)), ...records]));
     return size;
   }
 }

@@ -1,10 +1,10 @@
 // The download log holds an incomplete snapshot. A row of text is a manifest, and the last one counts.
-// A row of bytes is the ID of a part followed by its gzip data.
+// A row of bytes is the ID of a part followed by its gzip data, or holds events of a SnapshotTail.
 import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import type { Manifest } from "../snapshot/remote.js";
 import type { Database, RowValue } from "./database.js";
 
-const PART_ID_LENGTH = 64;
+export const PART_ID_LENGTH = 64;
 const EMPTY_BATCH = { append: {}, deleteThrough: {}, readAfter: {} };
 
 /** The server has these rows too, so they give way when the quota is full. */

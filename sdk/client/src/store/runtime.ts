@@ -193,6 +193,7 @@ export class DeviceRuntime {
       callbacks,
       marks: this.marks,
       identity: { clientId: this.replica.config.clientId, reducerVersion: this.replica.reducerVersion },
+      listPendingIds: () => this.replica.pending.map(({ record }) => record.id),
       verifyUploads: (attemptSignal: AbortSignal) => {
         const cursor = this.replica.unreadUpload?.cursor;
         return cursor && new RemoteLog(this.endpoint).verifyCursor(cursor, attemptSignal);

@@ -3,7 +3,14 @@ import { LinealError } from "../errors.js";
 import { type Cursor, parseCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { computePartId, decodePart, type Entry, splitView } from "../snapshot/part.js";
-import { assembleView, type Manifest, type PartInfo, type RemoteSnapshots, sumPartSizes } from "../snapshot/remote.js";
+import {
+  assembleView,
+  type FilteredRead,
+  type Manifest,
+  type PartInfo,
+  type RemoteSnapshots,
+  sumPartSizes,
+} from "../snapshot/remote.js";
 import { SnapshotTail } from "../snapshot/tail.js";
 import type { DownloadRows } from "../storage/download-rows.js";
 import { countOwnEvents } from "../storage/own-rows.js";
@@ -38,6 +45,7 @@ export class SnapshotLoader {
   /** The parts that an earlier term downloaded. */
   #storedDataById: Map<string, Uint8Array> | undefined;
   #tail: SnapshotTail | undefined;
+  #uploadRead: FilteredRead | undefined;
   #hasHashedView = false;
   #rejectedCursor: string | undefined;
   #nextCheckTime = 0;
@@ -140,7 +148,7 @@ export class SnapshotLoader {
   }
 
   #discardDownload(): void {
-    this.#manifest = this.#tail = this.#downloaded = this.progress = undefined;
+    this.#manifest = this.#tail = this.#uploadRead = this.#downloaded = this.progress = undefined;
     this.#isChosen = this.#hasHashedView = false;
     this.#entriesById.clear();
     this.#storedDataById?.clear();
@@ -231,7 +239,8 @@ export class SnapshotLoader {
       onProgress(!local);
       return entries;
     };
-    if (this.#tail?.manifest.cursor !== manifest.cursor) this.#tail = new SnapshotTail(manifest);
+    if (this.#tail?.manifest.cursor !== manifest.cursor)
+      this.#tail = new SnapshotTail(manifest, this.#storedDataById, (id, data) => this.#saveRow(id, data));
     const tail = this.#tail;
     const readEvents = async (readSignal: AbortSignal) => {
       const logged = await this.#readLoggedCommits(cursor, readSignal);
@@ -257,9 +266,13 @@ export class SnapshotLoader {
   async #downloadPart(id: string, signal: AbortSignal): Promise<readonly Entry[]> {
     const data = await this.remote.readPart(id, signal);
     const entries = await decodePart(id, data);
-    this.#nextCheckTime = 0;
-    await this.rows.savePart(id, data);
+    await this.#saveRow(id, data);
     return entries;
+  }
+
+  #saveRow(id: string, data: Uint8Array): Promise<unknown> {
+    this.#nextCheckTime = 0;
+    return this.rows.savePart(id, data);
   }
 
   /** Returns the own events up to cursor that a full quota has left only on the server. A recovery needs them. */
@@ -268,12 +281,12 @@ export class SnapshotLoader {
     if (!unreadUpload || cursor.seq <= machine.cursor.seq || unreadUpload.ownEventCount <= countOwnEvents(own))
       return [];
     const clientIds = config.formerClientId ? [config.clientId, config.formerClientId] : [config.clientId];
-    return this.remote.readClientEvents(
-      clientIds,
-      machine.cursor,
-      Math.min(unreadUpload.cursor.seq, cursor.seq),
-      signal,
-    );
+    const untilSeq = Math.min(unreadUpload.cursor.seq, cursor.seq);
+    this.#uploadRead ??= { cursor: machine.cursor, records: [] };
+    const read = this.#uploadRead;
+    await this.remote.readClientEvents(clientIds, read, untilSeq, signal);
+    // Both bounds may have changed since an earlier attempt.
+    return read.records.filter(({ seq }) => seq > machine.cursor.seq && seq <= untilSeq);
   }
 
   /** Returns the commits that only the view at cursor includes, in log order. A later commit cannot be among them. */

@@ -10,6 +10,7 @@ import {
   yieldToEventLoop,
 } from "../async.js";
 import { hasCode, LinealError, ReducerError, wrapError } from "../errors.js";
+import type { LogRecord } from "../eventlog/record.js";
 import type { Hello, Report, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import type { Effects, Machine } from "../syncstate/machine.js";
 import type { Connection } from "../transport/connection.js";
@@ -17,6 +18,7 @@ import { type Endpoint, isAuthenticationError } from "../transport/endpoint.js";
 import { Planner } from "../transport/failover.js";
 import { getBackoffMs } from "../transport/redial.js";
 import { Session, type SessionHost } from "../transport/session.js";
+import { parseWritableTypes } from "../transport/token-rights.js";
 import type { ConnectionState, PassedEvent } from "../types.js";
 import type { CallbackQueue } from "./callbacks.js";
 import type { EventMarks } from "./marks.js";
@@ -49,6 +51,7 @@ export interface SyncerHost {
   readonly marks: EventMarks;
   readonly snapshots: SnapshotLoader;
   readonly identity: { readonly clientId: string; readonly reducerVersion: number };
+  listPendingIds(): string[];
   /** Runs before a session reads the log. It throws `history_mismatch` if the log lacks acknowledged events beyond the cursor. */
   verifyUploads(signal: AbortSignal): Promise<void> | undefined;
   /** Runs before each dial. A failure counts as that of the connection. */
@@ -82,6 +85,12 @@ export class Syncer {
   // The timers belong to the connection.
   #flushTimer: Timer | undefined;
   #refreshTimer: Timer | undefined;
+  /** Follows the token that the connection has sent last. */
+  #permitsType: (type: string) => boolean = () => true;
+  /** The events that were committed before the call of getToken for that token. */
+  #precedingIds: Set<string> | undefined;
+  /** Lasts from the request of canPush until the node accepts a token. */
+  #isRefreshing = false;
 
   constructor(
     readonly machine: Machine,
@@ -93,6 +102,23 @@ export class Syncer {
   ) {
     this.#isOffline = isOffline;
     this.#planner = new Planner(endpoint.urls);
+    machine.canPush = (record) => this.#canPush(record);
+  }
+
+  /**
+   * Delays an event of a forbidden type until the token is newer than its commit.
+   * A refusal is final, and getToken may have the right by now.
+   */
+  #canPush({ id, type }: LogRecord): boolean {
+    if (this.#permitsType(type) || this.#precedingIds?.has(id)) return true;
+    if (this.#connection && !this.#isRefreshing) this.#scheduleRefresh(this.#connection, 0, 0);
+    this.#isRefreshing = true;
+    return false;
+  }
+
+  #recordToken(token: string, precedingIds?: Set<string>): void {
+    this.#permitsType = parseWritableTypes(token, this.endpoint.storeId);
+    this.#precedingIds = precedingIds;
   }
 
   getLinkState(): LinkState {
@@ -303,6 +329,7 @@ export class Syncer {
     this.#detachConnection();
     if (this.#reducerError) await this.#waitForMark(connection, this.#reducerError.seq);
     this.#connection = connection;
+    this.#recordToken(hello.token);
     this.machine.attach(hello);
     for (;;) {
       const now = performance.now();
@@ -349,6 +376,7 @@ export class Syncer {
     }
     if (body.$case === "welcome" || body.$case === "tokenAccepted") {
       this.#error = undefined;
+      this.#isRefreshing = false;
       const lifetimeMs = Number(body.value.tokenLifetimeMs);
       const delayMs = Math.max(lifetimeMs * (0.6 + 0.2 * Math.random()), MIN_REFRESH_DELAY_MS);
       if (lifetimeMs > 0 && this.endpoint.server.getToken) this.#scheduleRefresh(connection, delayMs, 0);
@@ -363,7 +391,12 @@ export class Syncer {
     const { signal } = connection;
     const refreshToken = async () => {
       try {
-        connection.send([{ $case: "refreshToken", value: { token: await this.endpoint.fetchToken(signal) } }]);
+        const precedingIds = new Set(this.host.listPendingIds());
+        const token = await this.endpoint.fetchToken(signal);
+        if (connection !== this.#connection) return;
+        // The node's answer causes the next push.
+        connection.send([{ $case: "refreshToken", value: { token } }]);
+        this.#recordToken(token, precedingIds);
       } catch (error) {
         if (signal.aborted) return;
         this.#error = wrapError("unauthenticated", "refresh the token", error);

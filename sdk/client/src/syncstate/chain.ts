@@ -56,6 +56,7 @@ export interface ChainContext {
   /** Reports whether the confirmed view is as recent as the one that pending was committed on. */
   hasReachedBase(pending: PendingEvent): boolean;
   areCopiesExcluded(): boolean;
+  canPush(pending: PendingEvent): boolean;
   /** Reports whether version must wait for the recovery of other devices. */
   holdVersion(now: number, pending: PendingEvent, version: Version): boolean;
   /** Ends the connection with the last reported error. */
@@ -258,7 +259,9 @@ export class Chain {
     const needsHead = ({ original: { conflictKeys }, metadata }: PendingEvent) =>
       conflictKeys === null || (metadata.mayHaveOtherClientId && !this.#context.areCopiesExcluded());
     const canPush = (pending: PendingEvent) =>
-      (queue.isInStep || !needsHead(pending)) && this.#context.hasReachedBase(pending);
+      (queue.isInStep || !needsHead(pending)) &&
+      this.#context.hasReachedBase(pending) &&
+      this.#context.canPush(pending);
     let [size, eventCount] = [this.#size, this.#inFlightCount];
     for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
       if (list.events[index]?.resolution) continue;

@@ -119,6 +119,8 @@ export class Machine {
   deadline = Infinity;
   /** All pushes wait until the cursor has reached it. */
   minPushSeq = 0;
+  /** Can delay the push of record, and so of all later ones, until another flush. */
+  canPush: (record: LogRecord) => boolean = () => true;
   /** Whether a node has just reported that no other client has pushed a pending event. */
   areCopiesExcluded = false;
   /** A change of its state causes a checkpoint. */
@@ -189,6 +191,7 @@ export class Machine {
         this.pushError = error;
       },
       areCopiesExcluded: () => this.areCopiesExcluded,
+      canPush: (pending) => this.canPush(pending.original),
       hasReachedBase: (pending) => this.cursor.seq >= this.minPushSeq && this.#hasReachedBase(pending),
       holdVersion: (now, pending, version) => this.#holdVersion(now, pending, version),
       failConnection: () => {
