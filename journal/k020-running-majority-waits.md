@@ -20,6 +20,6 @@ Status: open
 - *Only one designated voter may continue with the learner.* That is safe in itself. But once A and C can commit, a restarted A must wait for C, so the two voters could no longer restart while C is down, which is the purpose of the exclusion.
 - *With four voters after an exclusion, R asks only two of the other three.* Every commit includes one of those two, but not a commit that is still under way. The missing leader D holds R's forgotten acknowledgement of an entry, R counts as repaired without it, and a delayed append to A completes the commit. A later loss of A's disk then loses the entry.
 
-**What may be fixable.** The last variant looks safe if the two answering voters first move to a new term, which fences D. That is a new step of the recovery protocol. It was neither added to `spec/recovery.pml` nor implemented.
+**A failed attempt.** The last variant looked safe if the two answering voters first move to a new term, which fences D. The model then finds two leaders in one term. [K176](k176-four-replicas-need-another-assertion.md) has the runs, and one option that is left for four voters.
 
 **What has changed.** The time before a readmission had no bound on slow and distant links: see [K67](k067-distant-node-never-promoted.md), [K69](k069-refill-livelock-on-slow-link.md) and [K127](k127-log-catch-up-collapses-on-slow-link.md). `/readyz` now fails for all of it, so a rolling restart does not cause the second case.

@@ -16,7 +16,7 @@ Status: partly fixed
 
 The assertion cannot write to node 2, and node 1's disk has forgotten it. So node 1 now records a substitution outside its data directory before it starts one (`replication/watermarks.go`), and awaits node 3 until it knows a later membership.
 
-**Open.** Both cases remain if node 1 loses or rolls back its watermark file with its disk, as in a container. Nodes 1 and 2 then see exactly what they see in a run without any assertion, in which R1 promises that they continue. The command's statement includes that the missing nodes are stopped, which excludes the second case.
+**Open.** Both cases remain if node 1 loses or rolls back its watermark file with its disk, as in a container. Nodes 1 and 2 then see exactly what they see in a run without any assertion, in which R1 promises that they continue. The command's statement includes that the missing nodes are stopped, which excludes the second case. So a further fix must either drop the substitution, or make two voters wait for an excluded node. Each breaks R1.
 
 **Tests.** `TestSubstitutedVoterDoesNotReviveItsHistory`, `TestSubstitutedVoterAsksALearnerThatRuns` and `TestSubstitutedVoterStopsIfBothOtherDisksAreLost` fail at 0ceb210. The model fails with `IGNORE_SUBSTITUTE`, and the simulator catches the planted bug `skip_substitute`. The script holds with and without its control. `TestKnownBugSubstitutedVoterRevivesItsHistoryWhileTheLearnerIsSilent` shows the two cases without watermarks, and `TestWatermarksKeepASubstitutedVoterFromRevivingItsHistory` their fix. The simulator now also rolls back disks after an assertion, on nodes that have their watermarks. Without that condition, one of 20,000 seeds met the open case.
 

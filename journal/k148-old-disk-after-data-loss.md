@@ -7,7 +7,7 @@ Status: partly fixed
 
 **Fix.** The order names the gone nodes, and the node stores them. Only they are skipped. Such a node also listens for 1 s before a sole voter starts, so that nodes that joined later can dial it.
 
-**Open.** A cluster shrinks to one node and grows again. That node starts on a copy from in between, without its peer file, while all other nodes are silent. It then sees exactly what a sole survivor sees, and serves. In the test of that case, its history replaced 30 acknowledged events on the other nodes. This is the open case of [K12](k012-old-disk-beside-wiped-voter.md) with one voter. `--join` with the new nodes' addresses rules it out, as for a single node that grows.
+**Open.** A cluster shrinks to one node and grows again. That node starts on a copy from in between, without its peer file, while all other nodes are silent. It then sees exactly what a sole survivor sees, and serves. Refusing would make every restart of a single node need an operator. In the test of that case, its history replaced 30 acknowledged events on the other nodes. This is the open case of [K12](k012-old-disk-beside-wiped-voter.md) with one voter. `--join` with the new nodes' addresses rules it out, as for a single node that grows.
 
 **Tests.** `TestOldDiskOfAResetSoleVoterRevivesNothing` and `TestOldDiskOfASoleSurvivorListensForNodesThatJoinedLater` fail without the fix. `TestSoleSurvivorRestartsWithoutTheGoneNodes` covers the exemption, and `TestKnownBugOldDiskOfASoleSurvivorWithoutAPeerFile` the open case. The script holds with and without its control.
 

@@ -5,9 +5,21 @@ Status: open
 
 **Cause.** An assertion lasts through the exclusion that follows it, and four voters exclude nobody. This is the case of [K20](k020-running-majority-waits.md) with two of five down.
 
-**Options** (by reasoning; none was implemented).
+**Rejected by reasoning.**
 - Exclude one of four. Two of the remaining three would then commit, which is no majority of the replicas.
 - Store the assertion. A later copy of the disk has it too, although the missing node may have returned and committed in between.
-- Skip one silent voter if the other two follow the same leader, and it is not the silent one. That is the fencing that K20 proposes. It needs a new field in the answers to probes, and a change of `spec/recovery.pml`.
+
+**A failed attempt, in `spec/recovery.pml`.** A restarted one of four voters skips one other.
+
+| Variant | Result |
+|---|---|
+| One old or empty disk | No violation in 731,063 states |
+| A second disk is lost after the first has caught up (`SECOND_LOSER`) | Two leaders in a term |
+| The same, and each voter moves to a new term before it answers (`WITH_FENCING`) | Two leaders in a term |
+| Both, but no voter is skipped | No violation in 850,331 states |
+
+The skipped node campaigns in a term above the others'. It collects the vote of R before R loses its disk, and that of A after A has answered R. A then loses its disk, and the three others elect another leader in that term. No new term helps, because they do not know the skipped node's.
+
+**Left to try.** Every vote and acknowledgement names the latest start of each peer that its sender knows, and a quorum omits the responses of earlier starts. That changes every response and needs new durable state. It was neither modelled nor implemented.
 
 **Test.** `repro/replication/four-replicas-need-another-assertion` shows it.

@@ -26,6 +26,6 @@ Status: fixed
 - Delaying the exchange until the node returns makes moves hold their slots again ([K240](k240-stalled-moves-block-rebuild.md)). Delaying only the start of a move leaves the moves that are in progress at the failure.
 - Undoing K230 lets one failure domain acknowledge alone, which is worse.
 
-**Tests.** `TestExcludedReplicaSubstitutesAfterAMove` fails without the fix. `TestSubstitutionDuringASwapSurvivesALostDisk` and `TestSwapOfAnEvenNumberOfVotersSurvivesALostDisk` passed 800 seeds each. The simulator has a new phase with restarts, lost disks and assertions during such a swap (`swaps.go`). The steps above held on real processes, with and without the drain.
+**Tests.** `TestExcludedReplicaSubstitutesAfterAMove` fails without the fix. `TestSubstitutionDuringASwapSurvivesALostDisk` and `TestSwapOfAnEvenNumberOfVotersSurvivesALostDisk` passed 800 seeds each. The simulator has a new phase with restarts, lost disks and assertions during such a swap (`swaps.go`); 475 of 22,000 seeds reached it, and all held. Without rule 5 and the watermark rule, 14 of 48 seeds of the substitution test fail. None of 480 fails without only their extension to swaps, which rests on the argument above. The steps above held on real processes, with and without the drain.
 
 **Cost.** Memberships have one more field. A node of 0.2.0 ignores it. Beside one, a replica that restarts within the round trips of a swap can wait for the excluded node or for `assert-disk-current`. The new voter's log starts at its snapshot, so the returned node may need a snapshot from it before the partition resumes.

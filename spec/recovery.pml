@@ -19,6 +19,8 @@
  *
  * WITHOUT_BACKUPS leaves only the empty disk, which makes the search about ten times smaller.
  * FIRST_LEADER starts it with that leader and with the joint configuration applied, for five nodes.
+ * SECOND_LOSER loses its disk too, once LOSER has lost its own and caught up.
+ * WITH_FENCING is a rejected rule: a node moves to a new term before it answers a probe.
  * Each IGNORE_ macro removes one rule, and the check must then fail.
  */
 #ifndef N
@@ -135,6 +137,22 @@
 #define hasEnoughAnswers(n) (countNodes((required(n) & ~peers[n])) <= 1)
 #else
 #define hasEnoughAnswers(n) ((required(n) & ~peers[n]) == 0)
+#endif
+
+#ifdef SECOND_LOSER
+#define mayLoseDisk(n) (restartCount == 0 -> n == LOSER : n == SECOND_LOSER && role[LOSER] != COMPARING && logFloor[LOSER] == 0)
+#define mayRestart false
+#else
+#define mayLoseDisk(n) (n == LOSER)
+/* A plain restart is of interest only together with another restart. */
+#define mayRestart (RESTART_LIMIT > 1)
+#endif
+#ifdef WITH_FENCING
+#define canAnswer(p) (term[p] < MAX_TERM)
+#define fenceTerm(p) observeTerm(p, term[p] + 1); hasVoted[p] = 1
+#else
+#define canAnswer(p) true
+#define fenceTerm(p) skip
 #endif
 
 /* The nodes that would answer a heartbeat of leader l. */
@@ -280,7 +298,8 @@ inline confirmLearner(n, l) {
 
 /* The steps between n and another node p. */
 #define PEER_STEPS(p) \
-	:: d_step { p < N && p != n && role[n] == COMPARING && !(peers[n] & node(p)) && !isStopped(n) && !isStopped(p) -> \
+	:: d_step { p < N && p != n && role[n] == COMPARING && !(peers[n] & node(p)) && !isStopped(n) && !isStopped(p) && canAnswer(p) -> \
+		fenceTerm(p); \
 		peers[n] = peers[n] | node(p); \
 		termFloor[n] = max(termFloor[n], term[p]); \
 		answer = (mayBeVoter(p) -> log[p] : moverCommitted); \
@@ -360,13 +379,12 @@ end:
 	:: d_step { role[n] == LEADER -> findNextEntry(n); log[n] = log[n] | next }
 #endif
 	:: d_step { n == 0 && !hasElectableReplica -> assert(false) }
-	/* A plain restart is of interest only together with another restart. */
-	:: d_step { RESTART_LIMIT > 1 && restartCount < RESTART_LIMIT -> restart(n) }
+	:: d_step { mayRestart && restartCount < RESTART_LIMIT -> restart(n) }
 #ifndef WITHOUT_BACKUPS
 	:: d_step { n == LOSER && restartCount < RESTART_LIMIT ->
 		backupTerm = term[n]; backupLog = log[n]; backupStage = stage[n]; backupHasVoted = hasVoted[n] }
 #endif
-	:: d_step { n == LOSER && restartCount < RESTART_LIMIT ->
+	:: d_step { mayLoseDisk(n) && restartCount < RESTART_LIMIT ->
 		term[n] = backupTerm; log[n] = backupLog; stage[n] = backupStage; hasVoted[n] = backupHasVoted; restart(n);
 		moverCommitted = (n == MOVER -> moverCommitted & backupLog : moverCommitted);
 		if

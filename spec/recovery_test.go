@@ -25,6 +25,12 @@ func TestRecoveryModel(t *testing.T) {
 	t.Run("five nodes without ONE_PEER", func(t *testing.T) {
 		requireModelFails(t, model, slices.Concat(fiveNodes, []string{"IGNORE_ONE_PEER"})...)
 	})
+	// Of four voters, a restarted one could skip another only if no disk were lost later.
+	twoLosses := []string{"N=4", "ENTRIES_PER_TERM=1", "MAX_TERM=3", "RESTART_LIMIT=2", "SECOND_LOSER=1", "WITHOUT_BACKUPS", "WITH_FENCING"}
+	t.Run("two losses with fencing", func(t *testing.T) { requireModelHolds(t, model, twoLosses...) })
+	t.Run("two losses with fencing without ONE_PEER", func(t *testing.T) {
+		requireModelFails(t, model, slices.Concat(twoLosses, []string{"IGNORE_ONE_PEER"})...)
+	})
 	exclusion := []string{"WITH_EXCLUSION", "ENTRIES_PER_TERM=5", "WITHOUT_BACKUPS"}
 	for name, loser := range map[string]string{"a voter": "LOSER=0", "the excluded node": "LOSER=2"} {
 		t.Run("exclusion with a loss on "+name, func(t *testing.T) { requireModelHolds(t, model, slices.Concat(exclusion, []string{loser})...) })
