@@ -32,19 +32,19 @@ func (l logSource) findHeadAtLeast(ctx context.Context, storeID string, seq uint
 	return l.Resolve(ctx, storeID, seq, head)
 }
 
-// serveBlocks sends the blocks of a range as they are stored, except for a range inside one large block.
+// serveBlocks sends the blocks of a range as they are stored, except where newRangeReader trims one.
 func (s *Server) serveBlocks(ctx context.Context, current *exchange) error {
 	read, err := s.startBlockRead(ctx, current)
 	if err != nil {
 		return err
 	}
 	read.setStreamHeaders(current.response, apiwire.BlocksContentType)
-	for seq := read.start.Seq; seq < read.getEndSeq() && ctx.Err() == nil; {
-		block, buffer, err := current.retainBlock(ctx, current.newRangeReader(read), seq)
+	for cursor := read.start; cursor.Seq < read.getEndSeq() && ctx.Err() == nil; {
+		block, buffer, err := current.retainBlock(ctx, current.newRangeReader(read, cursor), cursor.Seq)
 		if err != nil {
 			return err
 		}
-		seq, err = block.End.Seq, current.writeBlock(block)
+		cursor, err = block.End, current.writeBlock(block)
 		if buffer.Release(); err != nil {
 			return err
 		}
@@ -52,20 +52,32 @@ func (s *Server) serveBlocks(ctx context.Context, current *exchange) error {
 	return ctx.Err()
 }
 
-// newRangeReader trims a large block that holds all of read's range, which must have an UntilSeq.
-// A client keeps nothing of an incomplete block, so an unstable link might never deliver it.
-func (e *exchange) newRangeReader(read *logRead) blockReader {
+// newRangeReader reads the block of a response that has reached cursor.
+func (e *exchange) newRangeReader(read *logRead, cursor eventlog.Cursor) blockReader {
 	return func(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error) {
 		block, err := read.log.ReadAfter(ctx, storeID, seq)
-		if err != nil || len(block.Data) <= eventlog.TargetBlockSize || seq != read.start.Seq || read.UntilSeq == nil || *read.UntilSeq > block.End.Seq {
+		var trimBlock func() (eventlog.Block, error)
+		switch {
+		case err != nil:
 			return block, err
+		case cursor != read.start && block.Start != cursor:
+			// After a merge, or on another replica, the block also has events that were sent.
+			trimBlock = func() (eventlog.Block, error) {
+				rest, err := block.ResumeAt(cursor)
+				return rest.Compress(), err
+			}
+		case cursor == read.start && len(block.Data) > eventlog.TargetBlockSize && read.isComplete(block.End.Seq):
+			// A client keeps nothing of an incomplete block, so an unstable link might never deliver a large one.
+			trimBlock = func() (eventlog.Block, error) { return trimToRange(block, seq, *read.UntilSeq) }
+		default:
+			return block, nil
 		}
 		err = read.log.RunInLane(ctx, storeID, func() (size int, err error) {
 			size = 2*len(block.Data) + block.PlainSize
 			if err := reserveBuffer(&e.responseMemory, size); err != nil {
 				return 0, err
 			}
-			block, err = trimToRange(block, seq, *read.UntilSeq)
+			block, err = trimBlock()
 			return size, err
 		})
 		return block, err
