@@ -1,6 +1,6 @@
 # K303: one replica with little free space keeps the snapshot worker failing
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the operator's tools. Version 0.2.0 has it too. No event is lost, and the other replicas serve the snapshot.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause.** A replica refuses parts below 1 GiB of free space, but still lists them as missing. An upload succeeds if any replica stores it, so the worker never sees the refusal.
 
-**Test.** [`low-disk-fails-snapshot-worker`](../repro/tools/low-disk-fails-snapshot-worker/README.md) shows it.
+**Fix.** A replica that lacks parts and could not store them answers a publication with its reason, so it counts like one that is down. That also covers a `snapshots/` that cannot be written, which had the same effect. If no replica can store them, the worker gets the reasons before it uploads anything.
+
+**Test.** All three cases of `TestPublicationSkipsAReplicaThatCannotStoreParts` fail without the fix. The tester's script held with and without its control.
+
+**Cost.** One small unsynced file write on each replica that lacks parts.

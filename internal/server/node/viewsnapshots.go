@@ -67,16 +67,20 @@ func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
 			return files.ReadPart(call.StoreID, call.PartID), nil
 		}),
 		writePart: registerProcedure(calls, "write_view_part", func(_ context.Context, call snapshotCall) (struct{}, error) {
-			if _, err := replicas.readHead(call.StoreID); err != nil {
+			if err := checkAcceptsParts(replicas, call.StoreID); err != nil {
 				return struct{}{}, err
-			}
-			if usage, err := env.config.FileSystem.GetDiskUsage(env.config.DataDirectory); err == nil && usage.AvailBytes < minSnapshotFreeSize {
-				return struct{}{}, fmt.Errorf("the disk has %d free bytes, but snapshots need %d", usage.AvailBytes, minSnapshotFreeSize)
 			}
 			return struct{}{}, files.WritePart(call.StoreID, call.PartID, call.Data)
 		}),
 		publish: registerProcedure(calls, "publish_view", func(_ context.Context, call snapshotCall) ([]viewsnapshot.PartID, error) {
-			return files.Publish(time.Now(), call.StoreID, call.Manifest)
+			missing, err := files.Publish(time.Now(), call.StoreID, call.Manifest)
+			if len(missing) > 0 {
+				// The worker would repeat the upload of parts that this replica cannot store.
+				if err = checkAcceptsParts(replicas, call.StoreID); err == nil {
+					err = files.CheckWritable(call.StoreID)
+				}
+			}
+			return missing, err
 		}),
 		listAuthors: registerProcedure(calls, "list_prefix_authors", func(_ context.Context, call snapshotCall) ([]string, error) {
 			return readAfterBarrier(replicas, call.StoreID, call.Barrier, func() ([]string, error) {
@@ -92,6 +96,17 @@ func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
 			return findOutcomesInHistory(replicas, call)
 		}),
 	}
+}
+
+func checkAcceptsParts(replicas *replicaReader, storeID string) error {
+	if _, err := replicas.readHead(storeID); err != nil {
+		return err
+	}
+	config := &replicas.config
+	if usage, err := config.FileSystem.GetDiskUsage(config.DataDirectory); err == nil && usage.AvailBytes < minSnapshotFreeSize {
+		return fmt.Errorf("the disk of node %d has %d free bytes, but snapshots need %d", config.NodeID, usage.AvailBytes, minSnapshotFreeSize)
+	}
+	return nil
 }
 
 // findOutcomesInHistory refuses a replica that does not yet know of an accepted loss. A device would take

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/harness/testcluster"
@@ -140,4 +141,64 @@ func TestViewSnapshotDoesNotOutliveItsHistory(t *testing.T) {
 	require.ErrorIs(t, publish(lostHead), eventlog.ErrHistoryMismatch)
 	require.NoError(t, publish(heads[0]))
 	require.Equal(t, heads[0], findSnapshot().Cursor)
+}
+
+type fixedSpaceFS struct {
+	vfs.FS
+	freeSize uint64
+}
+
+func (f fixedSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.freeSize}, nil
+}
+
+func TestPublicationSkipsAReplicaThatCannotStoreParts(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		lowDiskCount    uint64
+		isPathBlocked   bool
+		expectedMessage string
+	}{
+		"one low disk":           {lowDiskCount: 1},
+		"one unwritable path":    {isPathBlocked: true},
+		"low disks on all nodes": {lowDiskCount: 3, expectedMessage: "free bytes"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
+				if config.NodeID <= test.lowDiskCount {
+					config.FileSystem = fixedSpaceFS{vfs.Default, 900 << 20}
+				}
+			}})
+			if test.isPathBlocked {
+				require.NoError(t, os.WriteFile(filepath.Join(c.DataDirectory(0), "snapshots"), nil, 0o600))
+			}
+			appendEvent(c, 0, "first")
+			api, err := apiclient.New(apiclient.Config{URLs: c.URLs(), RetryTimeout: testcluster.Timeout})
+			require.NoError(t, err)
+			head, err := api.ReadHead(t.Context(), testStoreID)
+			require.NoError(t, err)
+			part := viewsnapshot.Part("\x01k\x01v")
+			manifest := &viewsnapshot.Manifest{Format: 1, ReducerVersion: 1, Cursor: head, EventSize: 9, Parts: []viewsnapshot.PartInfo{{ID: part.ComputeID(), Size: 4}}}
+			if test.expectedMessage != "" {
+				api, err = apiclient.New(apiclient.Config{URLs: c.URLs(), RetryTimeout: time.Second})
+				require.NoError(t, err)
+				c.WaitUntil(func(ctx context.Context) error {
+					_, err := api.PublishSnapshot(ctx, testStoreID, manifest)
+					if require.Error(t, err); strings.Contains(err.Error(), test.expectedMessage) {
+						return nil
+					}
+					return err
+				})
+				return
+			}
+			require.NoError(t, api.UploadSnapshotPart(t.Context(), testStoreID, part.ComputeID(), part.Compress()))
+			missing, err := api.PublishSnapshot(t.Context(), testStoreID, manifest)
+			require.NoError(t, err)
+			require.Empty(t, missing)
+			latest, err := api.FindSnapshot(t.Context(), testStoreID, 1)
+			require.NoError(t, err)
+			require.Equal(t, head, latest.Snapshot.Cursor)
+		})
+	}
 }

@@ -97,6 +97,13 @@ func (s *Store) WritePart(storeID string, id viewsnapshot.PartID, data []byte) e
 	return s.writeStoreFile(storeID, id.String(), data)
 }
 
+// CheckWritable fails if the store's directory accepts no file.
+func (s *Store) CheckWritable(storeID string) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.writeStoreFile(storeID, storeIDName, []byte(storeID))
+}
+
 // ReadPart returns nil if the part is missing.
 func (s *Store) ReadPart(storeID string, id viewsnapshot.PartID) []byte {
 	return readFile(s.getDirectory(storeID), id.String())
