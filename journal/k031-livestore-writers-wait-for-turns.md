@@ -11,7 +11,7 @@ A rerun after the changes for [slow turns](k106-slow-turn-holder-blocks-store.md
 
 ## Options, none built
 - Send the missing events with the response that grants a turn. That could approach the 18 s, and no less.
-- Let the server renumber a stale push. It would remove the bound, but depends on private details of LiveStore's merge.
+- Let the server renumber a stale push. It would remove the bound, but depends on private details of LiveStore's merge. It would also commit events that their author has not replayed, and one whose materializer fails would stop every device.
 
 Apps with that many concurrent writers need `@lineal/client`, whose replays run at the same time.
 

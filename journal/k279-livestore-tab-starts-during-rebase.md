@@ -17,7 +17,7 @@ The web adapter's default, the fast path, has the same fault by another route. I
 `PRAGMA cache_spill = OFF` was meant to keep the fast path safe. The test's tab then got a copy that SQLite rejected as corrupt. A commit writes its pages one by one, so a copy can still have only some of them.
 
 ## Test
-"a tab that starts during a rebase has every note" in `sdk/livestore/test/tabs.test.ts`, with and without `disableFastPath`. The tab stops in both cases without the fix. A slow materializer and a rebase of 2 pending events on 90 remote ones force the timing. The script that showed the bug in 7 of 7 runs holds, as does its control.
+"a tab that starts during a rebase has every note" in `sdk/livestore/test/tabs.test.ts`, with and without `disableFastPath`. The tab stops in both cases without the fix. A slow materializer and a rebase of 2 pending events on 90 remote ones force the timing. The script that showed the bug in 7 of 7 runs holds, as does its control. The load that found it held in 35 of 35 runs.
 
 ## Cost
 The leader's thread answers nothing while it applies a page. Every tab waits for the leader's start, including a blocking initial sync, before it shows data.
