@@ -1,6 +1,6 @@
 # K299: an earlier cluster's peer files block the growth of a single node
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the operator's tools. It breaks R12, unlike 0.2.0. No event is lost.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause.** A joining node with a peer file for the same seeds does not report that it is new, although that file names a cluster with another name. The founder waits for that report, and the join needs the founder's metadata group. As in [K282](k282-join-ignores-cluster-name.md), `--join` ignores `--cluster-name`.
 
-**Test.** [`old-peer-files-block-growth`](../repro/tools/old-peer-files-block-growth/README.md) shows it.
+**Fix.** A joining node ignores a peer file that contradicts its `--cluster-name`. It needs no name, so it also tells the founder the cluster of its peer file, and the founder counts it as new if that contradicts its own name.
+
+**Rejected.** Counting a seed as new whenever the two cluster IDs differ. Without a name, the founder's directory may be the predecessor's, and the seed's file the current one. So if no node has a new name, the peer files must still be deleted, which `lineal status` now says.
+
+**Test.** `TestSingleNodeGrowsBesideThePeerFilesOfAClusterWithAnotherName` fails without the fix, with the name on either side. The script held with and without its control.

@@ -15,7 +15,7 @@ import (
 type clusterFlags struct {
 	NodeID         uint64            `placeholder:"ID" help:"This node's number, from 1. It is required with --peers (default: 1 for a single node, the next free one with --join)."`
 	Peers          peerList          `xor:"membership" placeholder:"ID=HOST:PORT[@DOMAIN],..." help:"Create a cluster of these nodes, with their peer addresses and, optionally, failure domains. The list must be the same on each of them, for ever (default: this node alone)."`
-	ClusterName    string            `placeholder:"NAME" help:"Part of the cluster's identity, fixed when it is created. Choose a new one whenever you create a cluster at the addresses of an earlier one, so that it refuses that cluster's disks."`
+	ClusterName    string            `placeholder:"NAME" help:"Part of the cluster's identity, fixed when it is created. Choose a new one whenever you create a cluster at the addresses of an earlier one, so that it refuses that cluster's disks. With --join it is optional, and makes the node refuse the directory and the nodes of a cluster with another name."`
 	Join           []string          `xor:"membership" placeholder:"HOST:PORT" help:"Join the running cluster that has nodes at these peer addresses. The node refuses the data directory of another cluster."`
 	PeerFile       string            `type:"path" placeholder:"FILE" help:"File that records the nodes that have joined, so that this node finds them after a lost disk instead of creating the cluster again. Keep it, and FILE.watermarks, on another volume than the data (default: --data-dir followed by .peers)."`
 	PeerAddress    string            `placeholder:"HOST:PORT" help:"Address under which other nodes reach this one (default: from --peers, else --peer-listen)."`

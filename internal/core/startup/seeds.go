@@ -23,8 +23,15 @@ type Identity struct {
 	HasSeed bool `json:"has_seed,omitempty"`
 	// IsNew: the node waits to join, and has no sign of an earlier membership.
 	IsNew bool `json:"is_new,omitempty"`
+	// FormerClusterID is the cluster of that earlier membership, while the node waits to join.
+	FormerClusterID string `json:"former_cluster_id,omitempty"`
 	// MapVersion is the version of the node's placement, for Request.BaseVersion.
 	MapVersion uint64 `json:"map_version,omitempty"`
+}
+
+// IsNewSeed reports whether seed waits to join, and has no sign of an earlier membership in a cluster with clusterName.
+func IsNewSeed(seed Identity, clusterName string) bool {
+	return seed.IsNew || (seed.FormerClusterID != "" && !MatchesClusterName(seed.FormerClusterID, clusterName))
 }
 
 // ListUnknownSeeds returns the seeds that current does not list. The others show that it is their cluster's map.

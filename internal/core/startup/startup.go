@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/placement"
@@ -61,6 +62,13 @@ func (s Settings) BuildInitialMap() (*placement.Map, error) {
 	return initial, err
 }
 
+// MatchesClusterName reports whether a node with Settings.ClusterName name may be in the cluster with clusterID.
+// An empty name matches every cluster, because a node that joins needs none.
+func MatchesClusterName(clusterID, name string) bool {
+	digest, hasPrefix := strings.CutPrefix(clusterID, name+"-")
+	return name == "" || (hasPrefix && !strings.Contains(digest, "-"))
+}
+
 // Load reads what db knows of its node.
 func Load(db *storage.DB) (stored Stored, err error) {
 	if stored.Identity, _, err = db.ReadIdentity(); err == nil {
@@ -81,6 +89,8 @@ func (s Settings) Resume(db *storage.DB, stored Stored, initial *placement.Map) 
 	case initial != nil && identity.ClusterID != initial.ClusterID:
 		return member, fmt.Errorf("data directory %s belongs to cluster %s, but the cluster name, initial nodes, partition count and replica count describe cluster %s; these must never change",
 			s.DataDirectory, identity.ClusterID, initial.ClusterID)
+	case !MatchesClusterName(identity.ClusterID, s.ClusterName):
+		return member, fmt.Errorf("data directory %s belongs to cluster %s, but the cluster name is %q", s.DataDirectory, identity.ClusterID, s.ClusterName)
 	case stored.Placement == nil:
 	case IsRemoved(stored.Placement, member.NodeID):
 		return member, fmt.Errorf("node %d %w; to add this machine again, empty %s and join with a new node ID", member.NodeID, ErrRemoved, s.DataDirectory)

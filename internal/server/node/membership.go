@@ -64,7 +64,10 @@ func (m *Membership) establishIdentity(ctx context.Context) (startup.Member, err
 	}
 	var peerFileErr error
 	m.peerRecord, peerFileErr = findPeerRecord(config, func(record *peerRecord) bool {
-		return initial == nil || (record.ClusterID == initial.ClusterID && record.NodeID == config.NodeID)
+		if initial == nil {
+			return startup.MatchesClusterName(record.ClusterID, config.ClusterName)
+		}
+		return record.ClusterID == initial.ClusterID && record.NodeID == config.NodeID
 	})
 	settings.HasGrown = initial != nil && m.peerRecord != nil
 	stored, err := m.disk.open(ctx, func(salvage *outage.Salvage) error {

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
+	"regexp"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/startup"
@@ -18,6 +18,9 @@ const (
 	// seedCheckInterval applies while the node serves, and startup.RetryInterval while it waits for its seeds.
 	seedCheckInterval = 5 * time.Second
 )
+
+// clusterMismatchPattern captures the receiver's cluster ID in the refusals of releases 0.2.0 and 0.1.0.
+var clusterMismatchPattern = regexp.MustCompile(`, (?:the node that it asked|node \d+) to cluster (.+)$`)
 
 // identifyPeer asks the node at address which cluster it is in.
 func (m *Membership) identifyPeer(ctx context.Context, address, clusterID string) (startup.Identity, error) {
@@ -34,8 +37,8 @@ func (m *Membership) requestIdentity(ctx context.Context, address, clusterID str
 	response, err := peer.SendRequest(ctx, address, m.config.PeerTLS, data)
 	if errors.Is(err, peer.ErrRefused) {
 		// Releases up to 0.2.0 do not know the request, but compare the cluster first.
-		if _, otherID, isOther := strings.Cut(err.Error(), "the node that it asked to cluster "); isOther {
-			return startup.Identity{ClusterID: otherID}, nil
+		if match := clusterMismatchPattern.FindStringSubmatch(err.Error()); match != nil {
+			return startup.Identity{ClusterID: match[1]}, nil
 		}
 	}
 	if err == nil {
@@ -89,7 +92,7 @@ func (m *Membership) checkSeeds() {
 				m.loop.transport.RecordAddress(answer.NodeID, m.unknownSeeds[index])
 				memberIDs = append(memberIDs, answer.NodeID)
 			}
-			hasNewSeed = hasNewSeed || answer.IsNew
+			hasNewSeed = hasNewSeed || startup.IsNewSeed(answer, m.config.ClusterName)
 		}
 		isWaiting, err := runOnLoop(m.ctx, m.loop, func(time.Time) bool {
 			manager := m.loop.engine.Manager

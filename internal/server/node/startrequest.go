@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ var errStarting = errors.New("the node waits for its cluster too")
 type startingHandler struct {
 	// Without a cluster ID, the transport accepts no connection for messages.
 	peer.Handler
-	isNew bool
+	identity startup.Identity
 
 	mutex   sync.Mutex
 	callers []string
@@ -35,7 +36,7 @@ func (h *startingHandler) OnRequest(_ context.Context, data []byte) ([]byte, err
 	if err := json.Unmarshal(data, &request); err != nil || request.Kind != startup.KindIdentify {
 		return nil, errStarting
 	}
-	return json.Marshal(startup.Identity{IsNew: h.isNew})
+	return json.Marshal(h.identity)
 }
 
 func (h *startingHandler) recordCaller(address string) {
@@ -96,7 +97,10 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 	if clusterID == "" && slices.Equal(record.SeedAddresses, m.config.SeedAddresses) {
 		clusterID = record.ClusterID
 	}
-	handler := &startingHandler{isNew: request.Kind == startup.KindJoin && clusterID == ""}
+	handler := &startingHandler{}
+	if request.Kind == startup.KindJoin {
+		handler.identity = startup.Identity{IsNew: clusterID == "", FormerClusterID: clusterID}
+	}
 	if m.config.PeerListener != nil {
 		if m.sharedListener == nil {
 			m.sharedListener = peer.NewSharedListener(m.ctx, m.config.PeerListener)
@@ -132,6 +136,12 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 
 // sendStartRequest makes a join conditional, because a paused node may receive it after this one has been removed.
 func (m *Membership) sendStartRequest(ctx context.Context, address string, request startup.Request) ([]byte, error) {
+	if request.ClusterID == "" && m.config.ClusterName != "" {
+		var err error
+		if request.ClusterID, err = m.resolveClusterName(ctx, address); err != nil {
+			return nil, err
+		}
+	}
 	if request.Kind == startup.KindJoin {
 		// A node of release 0.2.0 refuses this, and ignores the condition.
 		identity, err := m.requestIdentity(ctx, address, "")
@@ -146,6 +156,21 @@ func (m *Membership) sendStartRequest(ctx context.Context, address string, reque
 		return nil, err
 	}
 	return peer.SendRequest(ctx, address, m.config.PeerTLS, data)
+}
+
+// resolveClusterName returns the cluster ID of the node at address, or an error unless it has Config.ClusterName.
+func (m *Membership) resolveClusterName(ctx context.Context, address string) (string, error) {
+	// The name differs from the ID, so a node of a release up to 0.2.0 names its cluster in a refusal.
+	identity, err := m.requestIdentity(ctx, address, m.config.ClusterName)
+	switch {
+	case err != nil:
+		return "", err
+	case identity.ClusterID == "":
+		return "", fmt.Errorf("%w: %s: %w", peer.ErrRefused, address, errStarting)
+	case !startup.MatchesClusterName(identity.ClusterID, m.config.ClusterName):
+		return "", fmt.Errorf("%w: the node at %s is in cluster %s, but the cluster name is %q", peer.ErrRefused, address, identity.ClusterID, m.config.ClusterName)
+	}
+	return identity.ClusterID, nil
 }
 
 func isRefusal(err error) bool {
