@@ -74,7 +74,7 @@ func (p *planner) balanceLeaders() []*plannedNode {
 
 func (p *planner) balance(b balancer) {
 	nodes := slices.DeleteFunc(slices.Clone(p.nodes), func(node *plannedNode) bool { return !node.isAvailable })
-	if len(nodes) < 2 {
+	if len(nodes) == 0 {
 		return
 	}
 	canMove := b.canMove
@@ -88,6 +88,10 @@ func (p *planner) balance(b balancer) {
 		// A node that is briefly down keeps its replicas, so its absence must not shift their mean.
 		if node.isAvailable || (b.role == replicaRole && !node.isLeaving()) {
 			totalCount, nodeCount = totalCount+len(node.roles[b.role].groups), nodeCount+1
+		}
+		// A node that can take no work, such as one with a nearly full disk, still gives up its surplus replicas.
+		if b.role == replicaRole && !node.isAvailable && node.isLive && !node.isLeaving() {
+			nodes = append(nodes, node)
 		}
 	}
 	b.balanceCount(nodes, float64(totalCount)/float64(nodeCount))
@@ -130,7 +134,7 @@ func (b balancer) balanceLoad(now time.Duration, nodes []*plannedNode) {
 	}
 }
 
-// balanceCount moves cold groups from the fullest nodes to the emptiest. Every move
+// balanceCount moves cold groups from the fullest nodes to the emptiest available ones. Every move
 // lowers the sum of the squared counts, so balancing ends.
 func (b balancer) balanceCount(nodes []*plannedNode, mean float64) {
 	getCount := func(node *plannedNode) int { return len(node.roles[b.role].groups) }
@@ -147,7 +151,7 @@ func (b balancer) balanceCount(nodes []*plannedNode, mean float64) {
 				if getCount(destination) >= getCount(source) {
 					break
 				}
-				if isWorthwhile(source, destination) && b.moveColdestGroup(source, destination) {
+				if destination.isAvailable && isWorthwhile(source, destination) && b.moveColdestGroup(source, destination) {
 					hasMoved = true
 					break
 				}
