@@ -23,8 +23,11 @@ func (m *Manager) findPossibleHolders(group uint64) (nodeIDs []uint64, isKnown b
 // AwaitsSeeds reports whether the map may lack nodes that the node was told of: it is known to be outdated, or has no other node.
 func (m *Manager) AwaitsSeeds() bool {
 	isPeer := func(node Node) bool { return node.State != NodeRemoved && node.ID != m.host.NodeID() }
-	return m.current.Version < m.config.MinMapVersion || (m.config.HasUnknownSeeds && !slices.ContainsFunc(m.current.nodes, isPeer))
+	return m.HasOutdatedMap() || (m.config.HasUnknownSeeds && !slices.ContainsFunc(m.current.nodes, isPeer))
 }
+
+// HasOutdatedMap reports whether the map is older than Config.MinMapVersion.
+func (m *Manager) HasOutdatedMap() bool { return m.current.Version < m.config.MinMapVersion }
 
 // AssertDiskIsCurrent is Host.AssertDiskIsCurrent. If that releases a replica, Config.MinMapVersion no longer applies.
 func (m *Manager) AssertDiskIsCurrent() (releasedCount int) {
@@ -40,7 +43,7 @@ func (m *Manager) ConfirmNewSeeds() { m.config.HasUnknownSeeds = false }
 
 // ExchangeMaps makes this node and nodeID adopt the newer of their maps. The messages may be lost.
 func (m *Manager) ExchangeMaps(nodeID uint64) {
-	m.sendMessage(nodeID, message{Report: &report{MapVersion: m.current.Version}})
+	m.sendMessage(nodeID, message{Report: &report{MapVersion: m.current.Version, IsUnanswered: !m.HasControllerContact()}})
 }
 
 // notifyRemovedNodes tells removed nodes that start again of their removal. On empty disks, the

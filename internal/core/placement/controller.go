@@ -133,13 +133,19 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 		c.hasDivergentMap = true
 	}
 	health := c.getNodeHealth(now, from)
+	// The settings may hold the address under which an unreachable node can be reached.
+	health.settings = incoming.Node
+	if incoming.IsUnanswered {
+		c.queueInstruction(from, message{}).Delta = c.current.buildDelta(incoming.MapVersion)
+		return
+	}
 	if !c.isLive(now, health) {
 		health.liveTime = now
 	}
 	if !incoming.IsAvailable || !c.isLive(now, health) {
 		health.availableTime = now
 	}
-	health.reportTime, health.hasReported, health.mapVersion, health.settings = now, true, incoming.MapVersion, incoming.Node
+	health.reportTime, health.hasReported, health.mapVersion = now, true, incoming.MapVersion
 	health.isOnProbation, health.priorSilence = incoming.IsOnProbation, 0
 	for _, led := range incoming.LedGroups {
 		groupIndex := c.current.findGroupIndex(led.Group)

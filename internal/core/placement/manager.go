@@ -83,6 +83,8 @@ type Manager struct {
 	// controllerID is the node that gets the reports, and attemptCount the number of those without an answer.
 	controllerID uint64
 	attemptCount int
+	// contactDeadline is the silence limit after the last instruction of a controller.
+	contactDeadline time.Duration
 	// Until confirmationDeadline, the controller has confirmed that current is its map.
 	confirmationDeadline time.Duration
 	isConfirmed          bool
@@ -118,7 +120,7 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 		return m.current.findPredecessor(group, nodeID, voters)
 	})
 	host.SetHolderLookup(m.findPossibleHolders)
-	host.SetDiskOld(config.Map.Version < config.MinMapVersion)
+	host.SetDiskOld(m.HasOutdatedMap())
 	m.beginStartCheck()
 	return m
 }
@@ -132,6 +134,9 @@ func (m *Manager) findSuccessors(group uint64) []uint64 {
 
 // Map returns the newest map that this node knows.
 func (m *Manager) Map() *Map { return m.current }
+
+// HasControllerContact reports whether a message of a controller has recently reached this node.
+func (m *Manager) HasControllerContact() bool { return m.now < m.contactDeadline }
 
 // SetProbation lets a node that avoids leadership take the replicas that no other node can.
 func (m *Manager) SetProbation(isOnProbation bool) { m.isOnProbation = isOnProbation }
@@ -291,9 +296,15 @@ func (m *Manager) receiveInstruction(from uint64, incoming *instruction) error {
 	if err != nil {
 		return err
 	}
-	if incoming.Controller == from && incoming.MapVersion == next.Version {
-		m.confirmationDeadline, m.attemptCount = m.now+silentReportCount*next.getReportInterval(), 0
-		m.silences = incoming.Silences
+	if incoming.Controller == from {
+		if !m.HasControllerContact() {
+			// The controller has ignored the previous report.
+			m.reportTime = m.now
+		}
+		m.contactDeadline = m.now + silentReportCount*next.getReportInterval()
+		if incoming.MapVersion == next.Version {
+			m.confirmationDeadline, m.attemptCount, m.silences = m.contactDeadline, 0, incoming.Silences
+		}
 	}
 	if incoming.Controller != 0 && (incoming.Controller != m.controllerID || next.Version < incoming.MapVersion) {
 		m.controllerID, m.attemptCount, m.reportTime = incoming.Controller, 0, m.now

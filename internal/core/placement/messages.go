@@ -19,6 +19,8 @@ type report struct {
 	MapDigest uint64 `json:"map_digest,omitempty"`
 	// Node is set if the node's own settings differ from the map.
 	Node *Node `json:"node,omitempty"`
+	// IsUnanswered is the negation of Manager.HasControllerContact. Such a report is no sign of life.
+	IsUnanswered bool `json:"is_unanswered,omitempty"`
 	// IsAvailable means that the node can take replicas and leaderships.
 	IsAvailable bool `json:"is_available,omitempty"`
 	// IsOnProbation means that it is unavailable only because it was recently slow.

@@ -165,3 +165,27 @@ func TestRebuildDelayContinuesUnderARestartedController(t *testing.T) {
 	}
 	require.Zero(t, c.submit(placement.ActionDescribe, 0).Status.Nodes[nodeIDs[0]-1].ReplicaCount)
 }
+
+func TestNodeThatReceivesNothingIsRebuilt(t *testing.T) {
+	for blockedID := uint64(1); blockedID <= 4; blockedID++ {
+		t.Run(fmt.Sprint("node=", blockedID), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+			c.waitUntilSettled()
+			initialGroups := c.getControllerMap().ListGroups(blockedID)
+			c.Isolate(blockedID, false, true)
+			c.Run(rebuildDelay - 2*time.Second)
+			require.Equal(t, initialGroups, c.getControllerMap().ListGroups(blockedID))
+			// The reports of a start must not restart the delay either.
+			c.GetNode(blockedID).Crash(true)
+			c.GetNode(blockedID).Start()
+			c.Run(rebuildDelay - 5*time.Second)
+			require.Empty(t, c.getControllerMap().ListGroups(blockedID))
+
+			c.HealLinks()
+			c.waitUntilSettled()
+			require.NotEmpty(t, c.getControllerMap().ListGroups(blockedID))
+			c.requirePlacementHolds()
+		})
+	}
+}

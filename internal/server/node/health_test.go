@@ -123,3 +123,21 @@ func TestAllStoresWorkThroughBothEndsOfACutLink(t *testing.T) {
 	c.Heal()
 	waitForStatus(c, 0, func(status node.Status) bool { return len(status.Health.Detours) == 0 })
 }
+
+func TestJoinedNodeIsNotReadyUntilItsPeersReachIt(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 1})
+	for index := range 3 {
+		c.Cut(index, 3)
+	}
+	c.Restart(3)
+	waitForStatus(c, 3, func(status node.Status) bool {
+		require.False(t, status.IsReady)
+		return status.UptimeSeconds >= 2
+	})
+	statusCode, body := sendRequest(t, http.MethodGet, c.URL(3)+"/readyz", "")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	require.Contains(t, body, "dial its peer address")
+	c.Heal()
+	c.WaitUntil(c.Node(3).Status.CheckReadiness)
+}

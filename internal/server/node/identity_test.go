@@ -264,8 +264,8 @@ func TestWipedNodeWhoseSeedsHaveLeftJoinsThroughANodeThatDialsIt(t *testing.T) {
 	waitUntilHeldBy(c, 1, 2, 3)
 }
 
-func TestAssertionReleasesDisksThatAreOlderThanTheirPeerFiles(t *testing.T) {
-	t.Parallel()
+// restoreDisksFromBeforeAJoin returns a stopped cluster whose three disks are older than their peer files.
+func restoreDisksFromBeforeAJoin(t *testing.T) *testcluster.Cluster {
 	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 1, Configure: usePeerFile})
 	var copyPaths []string
 	for index := range 3 {
@@ -281,11 +281,30 @@ func TestAssertionReleasesDisksThatAreOlderThanTheirPeerFiles(t *testing.T) {
 	for index, copyPath := range copyPaths {
 		restoreDisk(t, c, index, copyPath)
 	}
+	return c
+}
+
+func TestRestoreOfAllDisksServesWithoutPeerAndWatermarkFiles(t *testing.T) {
+	t.Parallel()
+	c := restoreDisksFromBeforeAJoin(t)
+	for index := range 3 {
+		peerFile := c.DataDirectory(index) + node.PeerFileExtension
+		require.NoError(t, os.Remove(peerFile))
+		require.NoError(t, os.RemoveAll(peerFile+".watermarks"))
+		c.Restart(index)
+	}
+	appendEvent(c, 0, "restored")
+}
+
+func TestAssertionReleasesDisksThatAreOlderThanTheirPeerFiles(t *testing.T) {
+	t.Parallel()
+	c := restoreDisksFromBeforeAJoin(t)
 	for index := range 3 {
 		c.Restart(index)
 	}
-	waitForProblem(c, 0, "its peer file")
-	waitForProblem(c, 0, "lineal admin assert-disk-current")
+	waitForProblem(c, 0, "runs on an old copy of its disk, as its peer file shows")
+	waitForProblem(c, 0, "give up everything newer than the copies: lineal admin assert-disk-current")
+	require.NotContains(t, strings.Join(c.Node(0).Cluster.DescribeCluster(t.Context()).Problems, "\n"), "no running node's disk is a restored copy")
 	_, err := c.Node(0).Recovery.AssertDisksAreCurrent(t.Context(), nil)
 	require.NoError(t, err)
 	appendEvent(c, 0, "asserted")

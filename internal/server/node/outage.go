@@ -262,7 +262,10 @@ func (s *ClusterStatus) explainOutages(current *placement.Map) {
 		s.Problems = slices.Concat(lossProblems, []string{"They resume when those nodes run on their earlier data directories. " +
 			"Only if these are gone for good, give up the events that no other node holds: lineal admin accept-data-loss"}, s.Problems)
 	}
-	if s.ResumableGroupCount > 0 {
+	if s.ResumableGroupCount > 0 && slices.ContainsFunc(s.Nodes, MemberStatus.awaitsNewerDisk) {
+		s.Problems = append(s.Problems, fmt.Sprintf("%d groups wait for newer disks. Start the nodes on those. "+
+			"Only if they are gone for good, or all disks were restored on purpose, give up everything newer than the copies: lineal admin assert-disk-current", s.ResumableGroupCount))
+	} else if s.ResumableGroupCount > 0 {
 		s.Problems = append(s.Problems, fmt.Sprintf("%d groups can resume without the nodes that do not answer. "+
 			"Only if those are stopped and cannot be started, and no running node's disk is a restored copy, run: lineal admin assert-disk-current", s.ResumableGroupCount))
 	}

@@ -270,7 +270,13 @@ func countAssignedReplicas(current *placement.Map) map[uint64]int {
 	return counts
 }
 
-func (m *MemberStatus) listProblems() (problems []string) {
+func (m MemberStatus) awaitsMap() bool {
+	return m.Status != nil && slices.ContainsFunc(m.TroubledReplicas, func(replica replication.GroupStatus) bool { return replica.AwaitsMap })
+}
+
+func (m MemberStatus) awaitsNewerDisk() bool { return m.awaitsMap() && m.HasOutdatedMap }
+
+func (m MemberStatus) listProblems() (problems []string) {
 	report := func(format string, arguments ...any) {
 		problems = append(problems, fmt.Sprintf("Node %d ", m.NodeID)+fmt.Sprintf(format, arguments...))
 	}
@@ -305,8 +311,11 @@ func (m *MemberStatus) listProblems() (problems []string) {
 		report("has damage in %d partitions that have no other replica (%.300q). Their damaged stores get 503, and the others stay in service. "+
 			"Export those, or restore a backup.", partlyReadableCount, damage)
 	}
-	if count := counts[replication.StateComparing]; slices.ContainsFunc(m.TroubledReplicas, func(replica replication.GroupStatus) bool { return replica.AwaitsMap }) {
-		report("has restarted, and %d of its replicas wait for nodes that only --join or its peer file names, so its disk may be an old copy. Start one of those nodes.", count)
+	if count := counts[replication.StateComparing]; m.awaitsNewerDisk() {
+		report("runs on an old copy of its disk, as its peer file shows, and %d of its replicas wait for a node with a newer disk.", count)
+	} else if m.awaitsMap() {
+		report("has restarted, and %d of its replicas wait for nodes that only --join names, so its disk may be an old copy. Start one of those nodes. "+
+			"One that has yet to join must not have the peer file of an earlier cluster.", count)
 	} else if count > 0 && len(awaited) == 0 {
 		report("has restarted, and %d of its replicas wait for first contact with their peers.", count)
 	} else if count > 0 {

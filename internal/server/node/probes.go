@@ -67,6 +67,9 @@ func (s *StatusReporter) judgeReadiness(counts ReplicaCounts) error {
 		return errStopped
 	case verdict.State.ShedsDevices():
 		return callError(fmt.Sprintf("node %d %s", s.config.NodeID, verdict.Describe()))
+	case counts.lacksContact && !s.wasReady.Load():
+		return callError(fmt.Sprintf("node %d has no replica and no answer from the controller; the other nodes must be able to dial its peer address %s",
+			s.config.NodeID, s.config.PeerAddress))
 	case err == nil, counts.Leaderless <= counts.Total/2 && (s.wasReady.Load() || isStartupOver(time.Since(s.startTime), counts)):
 		s.wasReady.Store(true)
 		return nil

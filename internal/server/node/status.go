@@ -30,6 +30,8 @@ type Status struct {
 	IsStopping      bool         `json:"is_stopping"`
 	ConnectionCount int          `json:"connection_count"`
 	Health          HealthStatus `json:"health"`
+	// HasOutdatedMap: the peer file shows that the disk is an old copy, and no node has supplied the newer map.
+	HasOutdatedMap bool `json:"has_outdated_map,omitempty"`
 	// StartID is random, and differs after each start of the node.
 	StartID string `json:"start_id"`
 	// LedPartitions lists the partitions that this node leads, in contact with a majority.
@@ -50,6 +52,8 @@ type ReplicaCounts struct {
 	Recovering int `json:"recovering"`
 	// returning counts the recovering replicas that are catching up with a leader, other than those of a move.
 	returning int
+	// lacksContact: the node has neither a replica nor contact with the controller, so nothing shows that its peers can reach it.
+	lacksContact bool
 	// Degraded replicas lead a group that has a missing, unreachable or lagging member, or unreadable stores.
 	Degraded int `json:"degraded"`
 	// MaxLag is the largest number of entries that a replica has received but not applied.
@@ -119,6 +123,7 @@ func (s *StatusReporter) describeEngine(now time.Time) Status {
 	host := s.loop.engine.DescribeReplicas()
 	status := Status{Counters: host.Counters, BusiestStores: s.loop.engine.Leader.ListBusiestStores(now, maxBusyStoreCount)}
 	status.Replicas, status.TroubledReplicas = s.classifyReplicas(host.Groups)
+	status.HasOutdatedMap = s.loop.engine.Manager.HasOutdatedMap()
 	status.LedPartitions = slices.DeleteFunc(s.loop.engine.Leader.ListPartitions(), func(partition uint64) bool { return !s.loop.isServing(partition) })
 	return status
 }
@@ -135,7 +140,7 @@ func isCatchingUpWithLeader(group replication.GroupStatus) bool {
 }
 
 func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (counts ReplicaCounts, troubled []replication.GroupStatus) {
-	counts.Total = len(groups)
+	counts.Total, counts.lacksContact = len(groups), len(groups) == 0 && !s.loop.engine.Manager.HasControllerContact()
 	expectedVoterCount := min(s.loop.engine.Placement().ReplicaCount, len(s.loop.engine.Placement().Nodes()))
 	for _, group := range groups {
 		before := counts
