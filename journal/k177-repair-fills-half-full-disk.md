@@ -1,13 +1,12 @@
 # K177: the repair of a disk that is more than half full fills it
-Status: partly fixed
+
+Status: fixed
 
 **Found by** an independent tester of disks. After one damaged file on a volume that was two thirds full, the node exited with `no space left on device`, also at each later start. Release 0.2.0 does the same. No event was lost.
 
 **Cause.** `db.damaged` keeps its space while the new database is filled. The copy of [K153](k153-repair-of-two-nodes.md) fails for the same reason, so the node gives up all its replicas.
 
-**Fix.** The error names `db.damaged`, and says when it may be deleted. `TestFullDiskErrorNamesTheDamagedCopy` fails without that.
-
-**Open.** The repair still needs an operator. The node could delete the damaged copy itself, but it is the last copy of a store whose other replicas have damage that nobody has read yet. A repair in place, with Pebble's excision of a key range, would need no second database. It was not tried. `repro/replication/repair-fills-half-full-disk` shows the bug.
+**First fix.** The error names `db.damaged`, and says when it may be deleted. `TestFullDiskErrorNamesTheDamagedCopy` fails without that.
 
 **Failed attempt.** A node without room asked its peers to verify the groups that they share with it, and then deleted `db.damaged` before the refill. That part worked, but the refill alone filled a volume of 1.5 times the database. The change was dropped, because it deleted a copy and the node still exited.
 
@@ -18,4 +17,10 @@ Status: partly fixed
 | 155 MiB, 232 MiB | Also no reclaimer pass without room | 34 MiB of log, 199 MiB of tables |
 | 1,016 MiB, 1,523 MiB | None | 172 MiB of log, 1,352 MiB of tables |
 
-The excess of tables is probably the output of a compaction of level 0, whose input is deleted only at its end. A fix must bound that too, for example by pacing snapshots by the size of level 0. The script held once in the third variant, but it ends as soon as the cluster is healthy, which can precede that compaction. It now keeps watching for 10 s, and requires a healthy cluster at the end.
+**Second fix.** The overflow of the refill is a bug of its own, [K302](k302-refill-overflows-disk.md). With that fixed, the attempt's first part works. A running node that lacks the room for both databases asks the other nodes to read their replicas of its groups. It deletes `db.damaged` only if none finds damage. Meanwhile it refuses the snapshots that would fill the disk. The copy of the intact groups ends before that too.
+
+**Tests.** `TestRepairDeletesTheDamagedCopyIfTheDiskLacksRoom` fails without the deletion, and `TestDamagedCopyStaysIfAnotherReplicaHasUnreadDamage` without the verification.
+
+**Rerun.** The script and its control held. Databases of 154 and 969 MiB were repaired on volumes of 1.5 times their size, after a lost manifest and after a planned copy.
+
+**Cost.** The other nodes read those replicas once more, unpaced. Beside a node of release 0.2.0, or a silent one, the operator must still delete the copy. Without the room for a copy of its intact groups, a node still gives up all its replicas.

@@ -27,6 +27,9 @@ func (db *DB) CopyIntactGroups(ctx context.Context, target kv.Engine) (damagedGr
 			return true, ctx.Err()
 		}
 		defer copied.Reset()
+		if err := kv.PrepareBulkWrite(target); err != nil {
+			return false, err
+		}
 		return true, target.Write(&copied.Batch, false)
 	})
 	if err != nil {

@@ -229,6 +229,9 @@ func (i *Installer) Write(chunk []byte) (isComplete bool, err error) {
 	defer batch.release()
 	header, checksum, isLast, err := decodeChunk(chunk, i.space, batch)
 	if err == nil {
+		err = kv.PrepareBulkWrite(i.db.engine)
+	}
+	if err == nil {
 		err = i.writeChunk(batch, header, checksum, isLast)
 	}
 	if err != nil {

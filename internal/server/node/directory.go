@@ -78,7 +78,18 @@ func (d dataDirectory) quarantineDatabase() error {
 	return d.files.RemoveAll(d.getPath(damageMarkerName))
 }
 
-// explainFullDisk names the damaged copy if err is a lack of space. The node never deletes that copy for space: it may be the last one.
+// measureEntry returns the total size of the files in the subdirectory name, as far as that is readable.
+func (d dataDirectory) measureEntry(name string) (size uint64) {
+	fileNames, _ := d.files.List(d.getPath(name))
+	for _, fileName := range fileNames {
+		if info, err := d.files.Stat(d.files.PathJoin(d.path, name, fileName)); err == nil {
+			size += uint64(info.Size())
+		}
+	}
+	return size
+}
+
+// explainFullDisk names the damaged copy if err is a lack of space.
 func (d dataDirectory) explainFullDisk(err error) error {
 	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err

@@ -138,7 +138,11 @@ func (m *Maintenance) VerifyReplicas(ctx context.Context) error {
 }
 
 func (m *Maintenance) verifyReplicas(ctx context.Context, pause func() (shouldReopen bool)) error {
-	groups, firstErr := runOnLoop(ctx, m.loop, func(time.Time) []uint64 { return m.loop.engine.Host.ListGroups() })
+	groups, err := runOnLoop(ctx, m.loop, func(time.Time) []uint64 { return m.loop.engine.Host.ListGroups() })
+	return cmp.Or(err, m.verifyGroups(ctx, groups, pause))
+}
+
+func (m *Maintenance) verifyGroups(ctx context.Context, groups []uint64, pause func() (shouldReopen bool)) (firstErr error) {
 	for _, group := range groups {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -58,6 +58,21 @@ type Engine interface {
 	Write(batch *Batch, shouldSync bool) error
 }
 
+// BulkWriter is an Engine whose space is limited.
+type BulkWriter interface {
+	// PrepareBulkWrite precedes each batch of a large copy. It may wait for the engine to
+	// free space. If too little is left, it returns an error, and the engine stays usable.
+	PrepareBulkWrite() error
+}
+
+// PrepareBulkWrite does nothing unless engine is a BulkWriter.
+func PrepareBulkWrite(engine Engine) error {
+	if writer, isLimited := engine.(BulkWriter); isLimited {
+		return writer.PrepareBulkWrite()
+	}
+	return nil
+}
+
 // OperationKind identifies a write in a Batch.
 type OperationKind uint8
 

@@ -54,6 +54,8 @@ func Open(directory string, options Options) (*Pebble, error) {
 		CacheSize: cmp.Or(options.CacheSize, defaultCacheSize), MemTableSize: cmp.Or(options.MemTableSize, defaultMemTableSize),
 	}
 	p := &Pebble{failureMonitor: newFailureMonitor(options.Logger), maxLogSize: min(maxLogFactor*options.MemTableSize, maxLogSize), flushTime: time.Now()}
+	p.segmentSize, p.space.files, p.space.directory = min(options.MemTableSize, defaultMemTableSize)/segmentDivisor, options.FS, directory
+	p.space.measureSpace()
 	options.FS = readErrorFS{options.FS, p.failureMonitor}
 	if err := p.runUntilFailure(func() error { return convertError(p.recoverDirectory(directory, options)) }); err != nil {
 		if !errors.Is(err, eventlog.ErrCorrupt) {
@@ -67,6 +69,7 @@ func Open(directory string, options Options) (*Pebble, error) {
 	p.background.Go(func() { p.runLogReleaser(ctx) })
 	p.background.Go(func() { p.runReclaimer(ctx) })
 	p.background.Go(func() { p.runCompactionPacer(ctx) })
+	p.background.Go(func() { p.retryCompactions(ctx) })
 	return p, nil
 }
 
@@ -84,13 +87,14 @@ func (p *Pebble) recoverDirectory(directory string, options Options) error {
 		return err
 	}
 	pebbleOptions, scheduler := buildPebbleOptions(options, p.failureMonitor, syncLog), newGatedScheduler()
-	scheduler.isStopped = func() bool { return p.compactionDamage.Load() != nil }
-	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, pacedFS{pebbleOptions.FS, &p.isPacing, options.PauseCompaction}
+	p.scheduler = scheduler
+	scheduler.isStopped = func() bool { return p.compactionDamage.Load() != nil || p.space.isCompactionRefused.Load() }
+	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, pacedFS{guardedFS{pebbleOptions.FS, p}, &p.isPacing, options.PauseCompaction}
 	if p.db, err = pebble.Open(directory, pebbleOptions); err != nil {
 		return err
 	}
 	p.log, err = wal.Open(directory, recovered, wal.Options{
-		FS: options.FS, SegmentSize: int64(min(options.MemTableSize, defaultMemTableSize) / segmentDivisor), ReportError: p.reportBackgroundError,
+		FS: options.FS, SegmentSize: int64(p.segmentSize), ReportError: p.reportBackgroundError,
 	})
 	if err != nil {
 		return errors.Join(err, p.db.Close())
@@ -98,6 +102,9 @@ func (p *Pebble) recoverDirectory(directory string, options Options) error {
 	openedLog.Store(p.log)
 	// The replay's writes could stall for ever without compactions.
 	scheduler.start()
+	ctx, stopRetries := context.WithCancel(context.Background())
+	defer stopRetries()
+	p.background.Go(func() { p.retryCompactions(ctx) })
 	p.stored, p.progress = pebbleReader{source: p.db, lifetime: &lifetime{}}, stored
 	p.transient = transientTable{stored: pebbleReader{source: p.db}, byPrefix: map[bucketID]*bucket{}}
 	for _, record := range recovered.Records {

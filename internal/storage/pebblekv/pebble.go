@@ -29,6 +29,9 @@ type Pebble struct {
 	stored         pebbleReader
 	log            *wal.Log
 	maxLogSize     uint64
+	segmentSize    uint64
+	space          spaceGuard
+	scheduler      *gatedScheduler
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
 	isPacing       atomic.Bool
@@ -57,7 +60,7 @@ func (p *Pebble) Write(batch *kv.Batch, shouldSync bool) error {
 	p.writeMutex.Lock()
 	end, pendingSize := p.log.Append(batch.Bytes())
 	err := p.applyOperations(batch.Bytes(), end)
-	isLogFull := end-p.releasedPosition > p.maxLogSize*3/2
+	isLogFull := end-p.releasedPosition > p.getLogSizeLimit()*3/2
 	p.writeMutex.Unlock()
 	if err == nil && (shouldSync || pendingSize >= maxPendingSize) {
 		p.fail(p.log.Sync())

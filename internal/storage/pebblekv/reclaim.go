@@ -3,7 +3,10 @@ package pebblekv
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -19,7 +22,7 @@ const (
 	// The pause after a step of a busy engine, and after any pass, is a multiple of its duration.
 	busyPauseFactor = 20
 	passPauseFactor = 3
-	// reclaimStepSize is the size of the bottom level's tables in one compaction.
+	// reclaimStepSize is the size of the tables in one compaction.
 	reclaimStepSize = 64 << 20
 )
 
@@ -104,8 +107,11 @@ func (r *reclaimer) listStepEnds() (ends [][]byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// After a bulk write, most of the data can be above the bottom level, and a step needs space for a copy of its tables.
+	tables := slices.Concat(levels[1:]...)
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
 	var size uint64
-	for _, table := range levels[len(levels)-1] {
+	for _, table := range tables {
 		if size += table.Size; size >= reclaimStepSize {
 			ends, size = append(ends, table.Largest.UserKey), 0
 		}

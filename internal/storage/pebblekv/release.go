@@ -18,6 +18,7 @@ const (
 
 func (p *Pebble) runLogReleaser(ctx context.Context) {
 	for p.releaseLog(time.Now()) == nil && sleep(ctx, releaseCheckInterval) {
+		p.space.measureSpace()
 	}
 }
 
@@ -34,10 +35,10 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 // selectRelease returns the position up to which the log should be released. It requires releaseMutex.
 func (p *Pebble) selectRelease(now time.Time) (position uint64, isDue bool) {
 	end, boundaries := p.log.End(), p.log.ListBoundaries()
-	position = p.releasedPosition
-	isDue = end-position > p.maxLogSize || len(boundaries) > 0 && now.Sub(boundaries[0].SealTime) >= maxSegmentAge
+	position, sizeLimit := p.releasedPosition, p.getLogSizeLimit()
+	isDue = end-position > sizeLimit || len(boundaries) > 0 && now.Sub(boundaries[0].SealTime) >= maxSegmentAge
 	for _, boundary := range boundaries {
-		if now.Sub(boundary.SealTime) >= minSegmentAge || end-position > p.maxLogSize/2 {
+		if now.Sub(boundary.SealTime) >= minSegmentAge || end-position > sizeLimit/2 {
 			position = boundary.End
 		}
 	}

@@ -1,0 +1,134 @@
+package pebblekv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The write-ahead log and a running compaction hold second copies of data. This file bounds both by the free space.
+const (
+	// The log may take a share of the free space, but at least minLogSegmentCount segments.
+	logSpaceDivisor    = 8
+	minLogSegmentCount = 2
+	// One compaction may copy all of level 0, so bulk writes keep that below a share of the free space.
+	levelZeroSpaceDivisor = 4
+	// Compactions and bulk writes each leave a share of the volume to the log and to flushes, up to a size.
+	// That of compactions also covers the tables that they have begun.
+	compactionReserveDivisor, maxCompactionReserve = 4, 128 << 20
+	bulkReserveDivisor, maxBulkReserve             = 16, 64 << 20
+	// The delay after a refused compaction doubles while further ones are refused.
+	minCompactionRetryDelay = 2 * time.Second
+	maxCompactionRetryDelay = time.Minute
+)
+
+// errLowSpace does not fail the engine.
+var errLowSpace = errors.New("too little free disk space")
+
+// spaceGuard knows the free space of the engine's volume.
+type spaceGuard struct {
+	files     vfs.FS
+	directory string
+	// freeSize is the latest measurement in bytes.
+	freeSize atomic.Uint64
+	// isCompactionRefused stops compactions until retryCompactions clears it.
+	isCompactionRefused atomic.Bool
+}
+
+// measureSpace treats a volume of unknown size as infinite.
+func (g *spaceGuard) measureSpace() (freeSize, volumeSize uint64) {
+	usage, err := g.files.GetDiskUsage(g.directory)
+	if err != nil {
+		usage = vfs.DiskUsage{AvailBytes: math.MaxUint64}
+	}
+	g.freeSize.Store(usage.AvailBytes)
+	return usage.AvailBytes, usage.TotalBytes
+}
+
+// guardedFS ends a compaction that has reached the reserve. Pebble then deletes its output.
+type guardedFS struct {
+	vfs.FS
+	engine *Pebble
+}
+
+func (fs guardedFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Writes that wait for a refused compaction would neither finish nor fail.
+	if guard := &fs.engine.space; category == compactionCategory && !fs.engine.isStalled.Load() {
+		if freeSize, volumeSize := guard.measureSpace(); freeSize < min(volumeSize/compactionReserveDivisor, maxCompactionReserve) {
+			guard.isCompactionRefused.Store(true)
+			return nil, fmt.Errorf("a compaction was abandoned at %d MiB: %w", freeSize>>20, errLowSpace)
+		}
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (p *Pebble) retryCompactions(ctx context.Context) {
+	var retryTime time.Time
+	for delay := minCompactionRetryDelay; sleep(ctx, pacingCheckInterval) && p.Err() == nil; {
+		if !p.space.isCompactionRefused.Load() {
+			continue
+		}
+		if time.Since(retryTime) > 2*maxCompactionRetryDelay {
+			delay = minCompactionRetryDelay
+		}
+		if !sleep(ctx, delay) {
+			return
+		}
+		p.space.isCompactionRefused.Store(false)
+		p.scheduler.start()
+		retryTime, delay = time.Now(), min(2*delay, maxCompactionRetryDelay)
+	}
+}
+
+func (p *Pebble) getLogSizeLimit() uint64 {
+	return min(p.maxLogSize, max(p.space.freeSize.Load()/logSpaceDivisor, minLogSegmentCount*p.segmentSize))
+}
+
+// PrepareBulkWrite implements kv.BulkWriter.
+func (p *Pebble) PrepareBulkWrite() error {
+	if err := p.stored.lifetime.enter(); err != nil {
+		return err
+	}
+	defer p.stored.lifetime.leave()
+	if err := p.runUntilFailure(p.limitLevelZero); err != nil {
+		return err
+	}
+	// A flush needs up to the size of the log before it frees any of it.
+	p.writeMutex.Lock()
+	logSize := p.log.End() - p.releasedPosition
+	p.writeMutex.Unlock()
+	freeSize, volumeSize := p.space.measureSpace()
+	if reserveSize := logSize + min(volumeSize/bulkReserveDivisor, maxBulkReserve); freeSize < reserveSize {
+		return fmt.Errorf("%d MiB are free, and a copy must leave %d MiB: %w", freeSize>>20, reserveSize>>20, errLowSpace)
+	}
+	return nil
+}
+
+// limitLevelZero is needed because Pebble counts only overlapping tables, of which a copy in key order makes few.
+func (p *Pebble) limitLevelZero() error {
+	isAboveLimit := func() bool {
+		freeSize, _ := p.space.measureSpace()
+		return uint64(p.db.Metrics().Levels[0].TablesSize) > freeSize/levelZeroSpaceDivisor && p.Damage() == nil && !p.scheduler.isStopped()
+	}
+	for isAboveLimit() {
+		levels, err := p.db.SSTables()
+		if err != nil || len(levels[0]) == 0 {
+			return err
+		}
+		// The timeout ends the wait for a scheduler that has stopped meanwhile. A running compaction continues.
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		start := levels[0][0].Smallest.UserKey
+		err = p.db.Compact(ctx, start, buildSuccessor(start), false)
+		if cancel(); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			break // The event listener has the error.
+		}
+	}
+	return nil
+}

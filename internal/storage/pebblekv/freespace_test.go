@@ -1,0 +1,99 @@
+package pebblekv
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// testVolume fails writes once the files of directory have reached size.
+type testVolume struct {
+	vfs.FS
+	directory string
+	size      atomic.Uint64
+}
+
+func (v *testVolume) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usage := vfs.DiskUsage{TotalBytes: v.size.Load()}
+	names, err := vfs.Default.List(v.directory)
+	for _, name := range names {
+		if info, err := vfs.Default.Stat(v.PathJoin(v.directory, name)); err == nil {
+			usage.UsedBytes += uint64(info.Size())
+		}
+	}
+	usage.AvailBytes = usage.TotalBytes - min(usage.UsedBytes, usage.TotalBytes)
+	return usage, err
+}
+
+func openOnVolume(t *testing.T, size uint64) (*Pebble, *testVolume) {
+	volume := &testVolume{directory: t.TempDir()}
+	volume.size.Store(size)
+	volume.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileWrite && operation.Kind != errorfs.OpFileWriteAt {
+			return nil
+		}
+		usage, err := volume.GetDiskUsage("")
+		if usage.AvailBytes == 0 {
+			return syscall.ENOSPC
+		}
+		return err
+	}))
+	engine, err := Open(volume.directory, Options{FS: volume, MemTableSize: 16 << 20, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	return engine, volume
+}
+
+// writeChunks interleaves 12 key ranges, as concurrent snapshots do. A chunk has 1 MiB.
+func writeChunks(engine *Pebble, chunkCount int) error {
+	value := make([]byte, 256<<10)
+	for chunkIndex := range chunkCount {
+		var batch kv.Batch
+		for index := range 4 {
+			rand.Read(value)
+			batch.Set(fmt.Appendf(nil, "s%02d-%04d-%d", chunkIndex%12, chunkIndex, index), value)
+		}
+		if err := kv.PrepareBulkWrite(engine); err != nil {
+			return err
+		}
+		if err := engine.Write(&batch, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestBulkWriteCanFillTwoThirdsOfAVolume(t *testing.T) {
+	t.Parallel()
+	engine, volume := openOnVolume(t, 150<<20)
+	require.NoError(t, writeChunks(engine, 100))
+	// Automatic compactions go first, so this one may never start while those are refused.
+	compactAll := func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		return engine.runUntilFailure(func() error { return engine.db.Compact(ctx, progressKey, []byte{0xff}, false) }) == nil
+	}
+	require.Eventually(t, func() bool { return engine.space.isCompactionRefused.Load() || compactAll() || engine.Err() != nil }, time.Minute, time.Millisecond)
+	require.NoError(t, writeKey(engine, 0, true))
+	volume.size.Store(1 << 30)
+	require.Eventually(t, compactAll, 2*maxCompactionRetryDelay, time.Millisecond)
+}
+
+func TestBulkWriteIsRefusedBeforeTheVolumeIsFull(t *testing.T) {
+	t.Parallel()
+	engine, _ := openOnVolume(t, 135<<20)
+	require.ErrorIs(t, writeChunks(engine, 135), errLowSpace)
+	require.NoError(t, engine.releaseLog(time.Now().Add(time.Hour)))
+	require.NoError(t, writeKey(engine, 0, true))
+}
