@@ -29,5 +29,6 @@ Its check found [K245](k245-slow-donor-blocks-loss.md), [K246](k246-merge-skips-
 - A log has no gaps, so the events after one that no replica can read are lost.
 - A deletion is undone if its head, its entry and the ranges of all its former keys are unreadable.
 - If every node of a partition has a damaged replica, the most recent one is kept without a merge.
+- A node whose database does not open is no donor.
 
 **Cost.** The command waits for a copy of the partition. After 10 s it asks to be repeated, and the copy continues. A merge that is never used keeps its disk space until the next restart or snapshot.
