@@ -1,6 +1,6 @@
 # K276: a Go atomic commit with keys and a slow reducer starves beside another writer
 
-Status: partly fixed
+Status: fixed
 
 An independent tester of the fix of [K256](k256-timing-starves-contended-backlog.md) found this gap in it. Commit 5cb4fc9 has it too, and no release does. A device went online with pending events with keys, while another committed a whole-store event every 300 ms (G8).
 
@@ -13,6 +13,15 @@ An independent tester of the fix of [K256](k256-timing-starves-contended-backlog
 
 **Fix.** In both SDKs, a late push ends it too. The atomic commit then took 4.6 s, in 2 of 2 runs. Its events are ordered like whole-store events.
 
-**Open.** The backlog with 20 ms still starves. Its pushes probably each stay below 1 s; that was not traced. Ending the timing after an answer of 250 ms did not help. The timing may not be the cause at all: without keys, nothing is timed, and that backlog had no commit in 50 s either, also with 0.2.0 (one run each).
+**Second cause.** The backlog with 20 ms still starved, and ending the timing after an answer of 250 ms did not help. Go flushed after each envelope, so it replayed for each offer that had arrived during the last replay. It fell ever further behind, and answered only outdated offers. TypeScript reads the waiting messages first. Release 0.2.0 has this cause too.
 
-**Tests.** `TestTimingStopsAfterALatePush` and its twin in `loop-guard.test.ts` failed without the fix. [`slow-backlog-starves`](../repro/sdk/slow-backlog-starves/README.md) is expected to fail.
+**Second fix.** After a replay of 100 ms or more, Go only reads for 10 ms. The time until all 100 events were in the log, in one run each:
+
+| Scope | 0.2.0 | Now |
+|---|---|---|
+| Keys | Over 50 s | 17 s |
+| Whole store | Over 50 s | 42 s |
+
+**Tests.** `TestTimingStopsAfterALatePush`, its twin in `loop-guard.test.ts`, and `TestOffersThatArriveDuringASlowReplayShareOneAnswer` failed without their fixes. The tester's script, [`slow-backlog-starves`](../repro/sdk/slow-backlog-starves/README.md), held in 3 of 3 runs, and so did its control.
+
+**Cost.** A push or answer waits up to 10 ms after such a replay. The backlog's first event commits after 17 s, against 10 s with 0.2.0.

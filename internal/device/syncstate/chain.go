@@ -27,6 +27,9 @@ const (
 	// A late store has long chains, and would otherwise use up the processor time that it lacks.
 	repeatsPerMillisecond = 8
 	maxPushInterval       = 100 * time.Millisecond
+	// A replay of slowReplayDuration or more is followed by replayPause without one.
+	slowReplayDuration = 100 * time.Millisecond
+	replayPause        = 10 * time.Millisecond
 )
 
 const oldLeaderHint = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)"
@@ -48,6 +51,7 @@ type chain struct {
 	// progressTime is when the chain was last known to be alive; zero means now.
 	progressTime time.Time
 	nextPushTime time.Time
+	pauseEndTime time.Time
 
 	// The next chain starts no earlier than at minSeq and retryTime.
 	minSeq       uint64
@@ -170,8 +174,7 @@ func (m *Machine) advanceChain(now time.Time) {
 		m.failChain(now, 0)
 	}
 	c.window.advancePeriod(now)
-	hasScratch := m.answerOffer(now)
-	m.pushUnsentEvents(now, hasScratch)
+	m.replayUnlessPaused(now)
 	m.announceLag()
 	if c.inFlightCount > 0 {
 		if c.progressTime.IsZero() {
@@ -181,6 +184,22 @@ func (m *Machine) advanceChain(now time.Time) {
 		m.setDeadline(c.getDeadline())
 	} else if now.Before(c.retryTime) {
 		m.setDeadline(c.retryTime)
+	}
+}
+
+// replayUnlessPaused lets the messages that arrived during a slow replay precede the next one. With a
+// replay for each of them, the device would fall ever further behind, and answer only outdated offers.
+func (m *Machine) replayUnlessPaused(now time.Time) {
+	c := &m.connection.chain
+	if now.Before(c.pauseEndTime) {
+		m.setDeadline(c.pauseEndTime)
+		return
+	}
+	m.pushUnsentEvents(now, m.answerOffer(now))
+	if m.config.GetTime != nil {
+		if endTime := m.config.GetTime(); endTime.Sub(now) >= slowReplayDuration {
+			c.pauseEndTime = endTime.Add(replayPause)
+		}
 	}
 }
 

@@ -287,7 +287,7 @@ func TestTimingIsLimitedInTheAnswerToAnOffer(t *testing.T) {
 	}
 	require.NoError(t, m.Receive(now, &wire.ServerMessage{Body: &wire.ServerMessage_Dropped{Dropped: dropped}}))
 	commitNote("after the backlog")
-	require.Nil(t, m.Flush(now).Messages[0].GetPush().GetVersions()[0].GetOriginalScope())
+	require.Nil(t, m.Flush(now.Add(elapsed + replayPause)).Messages[0].GetPush().GetVersions()[0].GetOriginalScope())
 }
 
 func TestTimingStopsAfterALatePush(t *testing.T) {
@@ -307,7 +307,30 @@ func TestTimingStopsAfterALatePush(t *testing.T) {
 	offer := &wire.Offer{Chain: push.GetChain(), Term: 1, Number: 1, MinRevision: changes.revision}
 	require.NoError(t, m.Receive(now, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: offer}}))
 
+	answerTime := now.Add(elapsed + replayPause)
 	elapsed = 0
-	require.NotNil(t, m.Flush(now).Messages[0].GetReplay())
+	require.NotNil(t, m.Flush(answerTime).Messages[0].GetReplay())
 	require.Less(t, elapsed, maxPushTimingDuration)
+}
+
+func TestOffersThatArriveDuringASlowReplayShareOneAnswer(t *testing.T) {
+	currentTime := now
+	m := New(Config{StoreID: "store", ClientID: "device", GetTime: func() time.Time { return currentTime }, Reduce: func(Transaction, *eventlog.Event) error {
+		currentTime = currentTime.Add(time.Second)
+		return nil
+	}}, State{})
+	var changes testQueue
+	changes.publish(t, m)
+	m.Commit(eventlog.Event{ID: "slow", Type: "note", Data: []byte("1")})
+	push := m.Flush(currentTime).Messages[0].GetPush()
+	changes.AddEnqueue(1, encode("conflicting", "note", "0"))
+	changes.AddEnqueue(2, push.GetVersions()[0].GetRecord())
+	changes.publish(t, m)
+	for index := range uint64(10) {
+		offer := &wire.Offer{Chain: push.GetChain(), Term: 1, Number: index + 1, MinRevision: changes.revision}
+		require.NoError(t, m.Receive(currentTime, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: offer}}))
+		require.Empty(t, m.Flush(currentTime).Messages)
+	}
+	currentTime = m.Deadline()
+	require.EqualValues(t, 10, m.Flush(currentTime).Messages[0].GetReplay().GetOfferNumber())
 }
