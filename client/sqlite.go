@@ -68,6 +68,7 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 		if tableCount == 0 {
 			t.createState(initial)
 			d.views.createViews(t, initial)
+			d.writeMarkerIfDue(t)
 		} else {
 			t.migrateSchema(version)
 			state = t.loadState(initial.storeID)
@@ -82,6 +83,7 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 // save applies change atomically and durably.
 func (d *sqliteDatabase) save(change *storageChange) error {
 	err := d.runTransaction(func(t *sqliteTransaction) {
+		d.writeMarkerIfDue(t)
 		for _, receipt := range change.commits {
 			t.insertPending(&receipt.record, receipt.metadata)
 		}

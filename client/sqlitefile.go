@@ -35,6 +35,10 @@ type sqliteFile struct {
 	files []watchedFile
 	// walWriteCount counts the transactions since the last checkpoint of the WAL.
 	walWriteCount int
+	// hasCheckpointMarker reports a call of writeMarkerIfDue since the last checkpoint.
+	hasCheckpointMarker bool
+	// unchangedMarkerTable is the one that its latest write has left alone, or empty.
+	unchangedMarkerTable string
 }
 
 func (f *sqliteFile) connect(path string) error {
@@ -128,6 +132,10 @@ func (f *sqliteFile) guardCheckpoint(checkpoint func()) error {
 	if err != nil {
 		return err
 	}
+	if err := f.files[0].checkState(); err != nil {
+		return err
+	}
+	defer func() { f.hasCheckpointMarker = false }()
 	checkpoint()
 	if err := f.files[0].recordState(); err != nil {
 		return err
@@ -138,11 +146,15 @@ func (f *sqliteFile) guardCheckpoint(checkpoint func()) error {
 	return nil
 }
 
-// readPosition returns the stored cursor and the ID of the last pending event, bypassing SQLite's cache.
+// readPosition returns the stored cursor, the ID of the last pending event and the checkpoint marker, bypassing SQLite's cache.
 func (f *sqliteFile) readPosition() (position string, err error) {
+	marker := `''`
+	if f.unchangedMarkerTable != "" {
+		marker = `hex((SELECT nonce FROM ` + f.unchangedMarkerTable + `))`
+	}
 	if _, err = f.connection.ExecContext(context.Background(), `PRAGMA shrink_memory`); err == nil {
 		err = f.connection.QueryRowContext(context.Background(),
-			`SELECT cursor || ifnull((SELECT event_id FROM pending ORDER BY position DESC LIMIT 1), '') FROM device`).Scan(&position)
+			`SELECT cursor || ifnull((SELECT event_id FROM pending ORDER BY position DESC LIMIT 1), '') || `+marker+` FROM device`).Scan(&position)
 	}
 	return position, err
 }

@@ -49,6 +49,25 @@ func TestOverwriteAtEndOfCheckpointFailsIt(t *testing.T) {
 	require.ErrorContains(t, err, "modified by another writer")
 }
 
+func TestOverwriteAtStartOfCheckpointFailsIt(t *testing.T) {
+	database, path := openTestDatabase(t)
+	saveAndCheckpoint := func(overwritingContent []byte) error {
+		require.NoError(t, database.save(&storageChange{isStoreDeleted: new(true)}))
+		return database.guardCheckpoint(func() {
+			if overwritingContent != nil {
+				require.NoError(t, os.WriteFile(path, overwritingContent, 0o600))
+			}
+			_, err := database.connection.ExecContext(t.Context(), `PRAGMA wal_checkpoint(PASSIVE)`)
+			require.NoError(t, err)
+		})
+	}
+	require.NoError(t, saveAndCheckpoint(nil))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, saveAndCheckpoint(nil))
+	require.ErrorContains(t, saveAndCheckpoint(content), "modified by another writer")
+}
+
 func TestWALIsReused(t *testing.T) {
 	database, path := openTestDatabase(t)
 	for index := range 300 {

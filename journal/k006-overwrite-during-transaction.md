@@ -10,8 +10,10 @@ Status: partly fixed
 
 A checkpoint changes the metadata itself, so the SDK also reads its latest position before and after one, past SQLite's cache. An independent tester overwrote the file of a device that committed in a loop, 150 times for each SDK. Without this comparison Go missed 3 and TypeScript 4; with it, 0 and 1. A second tester repeated that on a busy machine, and Go missed 3 and TypeScript 1, so the comparison narrows the gap by an unknown amount.
 
-**Open.** File metadata cannot tell two writers apart. An overwrite goes unnoticed if it falls between the last check and the checkpoint's writes, or if it changes only the WAL during a transaction. Detecting those would need a checksum of the whole file after each write.
+**Markers.** That comparison read only pages of the WAL, which the checkpoint writes over a copy that has arrived just before it. Two one-page tables now hold random values, and the first write after each checkpoint changes the older one. The other is then not in the WAL, and differs in every copy from before the last checkpoint. The comparison includes it.
 
-**Test.** `TestOverwriteDuringTransactionFailsIt`, and "a commit fails if the database is overwritten during its transaction" in `sqlite-file.test.ts`. Both failed before the fix. `TestOverwriteAtEndOfCheckpointFailsIt` and its counterpart cover the comparison. The overwrite at the start of a checkpoint is an expected failure in `sqlite-file.test.ts`. Each SDK also tests that the WAL stays small.
+**Open.** An overwrite goes unnoticed if it changes only the WAL during a transaction. SQLite writes that file then, and file metadata cannot tell two writers apart. Reading the whole WAL again after each commit would detect it; that was not built. At the first checkpoint after an upgrade or a crash, the WAL can have every marker, so the earlier gap remains there.
 
-**Cost.** None that was measurable: an offline commit in Go took 0.44 ms before and after (medians of 3 runs, AMD EPYC). The comparison, which came later, adds two reads to each checkpoint and was not timed.
+**Test.** `TestOverwriteDuringTransactionFailsIt`, and "a commit fails if the database is overwritten during its transaction" in `sqlite-file.test.ts`. Both failed before the fix. `TestOverwriteAtEndOfCheckpointFailsIt` and its counterpart cover the comparison. `TestOverwriteAtStartOfCheckpointFailsIt` and its counterpart failed without the markers. The change of the WAL alone is an expected failure in `sqlite-file.test.ts`. Each SDK also tests that the WAL stays small.
+
+**Cost.** None that was measurable: an offline commit in Go took 0.44 ms before and after (medians of 3 runs, AMD EPYC). The comparison, which came later, adds two reads to each checkpoint and was not timed. Neither were the markers, which add two pages to the file and one to each checkpoint.

@@ -14,4 +14,4 @@ Status: partly fixed
 
 **Cost.** The stream read 18,432 events in that time instead of 24,576. While a device catches up or its pushes get no answer, old events arrive up to four times more slowly.
 
-**Open.** A stream that is more than 32 MiB behind, or behind the retained events after a restart, still downloads events a second time. On a link with less than twice the store's rate it may never reach the head. Two ways were considered and not built: pausing sync breaks the promise that a slow consumer never delays it, and keeping the backlog on disk needs a new table in every storage and a bound for it. `TestKnownBugStreamBeyondItsBacklogDownloadsNoEventTwice` is expected to fail.
+**Open.** A stream that is more than 32 MiB behind, or behind the retained events after a restart, still downloads events a second time. On a link with less than twice the store's rate it may never reach the head. Two ways were considered and not built: pausing sync breaks the promise that a slow consumer never delays it, and keeping the backlog on disk needs a new table in every storage and a bound for it. No complete fix exists: a consumer can lag without bound, so a device must delay sync, store without bound or download again. A backlog on disk would only move the limit. `TestKnownBugStreamBeyondItsBacklogDownloadsNoEventTwice` is expected to fail.

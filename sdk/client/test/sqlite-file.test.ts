@@ -68,8 +68,7 @@ async function prepareOverwrite() {
   return { path, overwriteFile };
 }
 
-test("a commit fails if the database is overwritten during its transaction", async () => {
-  const { path, overwriteFile } = await prepareOverwrite();
+async function expectFailedTransaction(path: string, overwriteFile: () => void): Promise<void> {
   const driver = await openSqliteFile(path);
   const storage = sqliteStorage(() => ({
     close: () => driver.close(),
@@ -80,6 +79,16 @@ test("a commit fails if the database is overwritten during its transaction", asy
   }));
   const store = await openDevice("store", undefined, { storage });
   await expect(store.commitAll(createNotes(1))).rejects.toThrow("modified by another writer");
+}
+
+test("a commit fails if the database is overwritten during its transaction", async () => {
+  const { path, overwriteFile } = await prepareOverwrite();
+  await expectFailedTransaction(path, overwriteFile);
+});
+
+expectFailure("K6", "a commit fails if only the WAL is truncated during its transaction", async () => {
+  const { path } = await prepareOverwrite();
+  await expectFailedTransaction(path, () => fs.truncateSync(`${path}-wal`));
 });
 
 test("the WAL is reused", async () => {
@@ -110,9 +119,8 @@ async function expectFailureAfterOverwrite(time: "before" | "after"): Promise<vo
 test("a commit fails if the database is overwritten at the end of a checkpoint of the WAL", () =>
   expectFailureAfterOverwrite("after"));
 
-expectFailure("K6", "a commit fails if the database is overwritten at the start of a checkpoint of the WAL", () =>
-  expectFailureAfterOverwrite("before"),
-);
+test("a commit fails if the database is overwritten at the start of a checkpoint of the WAL", () =>
+  expectFailureAfterOverwrite("before"));
 
 describe.runIf(process.platform === "linux")("on Linux", () => {
   function hideFlockProgram(): void {

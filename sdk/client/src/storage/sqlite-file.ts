@@ -12,6 +12,7 @@ import {
 import { dirname, isAbsolute } from "node:path";
 import type { Database, Statement } from "better-sqlite3";
 import { LinealError } from "../errors.js";
+import { CheckpointMarkers } from "./checkpoint-markers.js";
 import type { StorageBackend } from "./database.js";
 import { lockFile } from "./file-lock.js";
 import { type SqliteDriver, type SqliteRow, sqliteStorage } from "./sqlite.js";
@@ -67,6 +68,7 @@ function createDriver(
 ): SqliteDriver {
   const statements = new Map<string, Statement>();
   const [mainFile, walFile, lock] = files;
+  const markers = new CheckpointMarkers(database);
   let walTransactionCount = 0;
   /** Without automatic checkpoints a transaction writes only the WAL, so a change of the main file is another's. */
   const finishTransaction = () => {
@@ -77,15 +79,21 @@ function createDriver(
       return;
     walTransactionCount = 0;
     // The checkpoint changes the file's size and time itself, so only the content can show another writer.
-    const expectedKeys = readLastKeys(database);
+    const readContent = () => readLastKeys(database) + markers.readMarkers();
+    const expectedContent = readContent();
+    mainFile.checkState();
     tryCheckpoint(database, "PASSIVE");
     mainFile.recordState();
-    if (readLastKeys(database) !== expectedKeys) throw mainFile.createModifiedError();
+    if (readContent() !== expectedContent) throw mainFile.createModifiedError();
+    markers.startCycle();
   };
   return {
     execute(sql, parameters) {
       if (!database.inTransaction) for (const file of files) file.checkState();
-      if (sql === "COMMIT") database.pragma("wal_autocheckpoint = 0");
+      if (sql === "COMMIT") {
+        database.pragma("wal_autocheckpoint = 0");
+        markers.writeMarkerIfDue();
+      }
       const statement = statements.get(sql) ?? database.prepare(sql);
       statements.set(sql, statement);
       let rows: SqliteRow[] = [];
