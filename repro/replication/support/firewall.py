@@ -1,8 +1,9 @@
-"""A TCP forwarder in front of a node's peer port, which can refuse the incoming connections."""
+"""A TCP forwarder in front of a node's peer port, which can delay or refuse the incoming connections."""
 
 import contextlib
 import socket
 import threading
+import time
 
 from cluster import HOST, Node, SetupError, bind_port
 
@@ -10,8 +11,8 @@ from cluster import HOST, Node, SetupError, bind_port
 class Firewall:
     """Must be created before the node starts. The connections that the node dials are not affected."""
 
-    def __init__(self, node: Node) -> None:
-        self.is_blocking = False
+    def __init__(self, node: Node, delay_seconds: float = 0) -> None:
+        self.is_blocking, self.delay_seconds = False, delay_seconds
         self.connections: list[socket.socket] = []
         self.target_port = node.scenario.allocate_port()
         node.flags += ["--peer-listen", f"{HOST}:{self.target_port}"]
@@ -34,7 +35,7 @@ class Firewall:
                 continue
             for source, target in (incoming, outgoing), (outgoing, incoming):
                 target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=forward_bytes, args=(source, target), daemon=True).start()
+                threading.Thread(target=forward_bytes, args=(source, target, self.delay_seconds), daemon=True).start()
 
 
 def shut_down_sockets(*sockets: socket.socket) -> None:
@@ -43,8 +44,9 @@ def shut_down_sockets(*sockets: socket.socket) -> None:
             connection.shutdown(socket.SHUT_RDWR)
 
 
-def forward_bytes(source: socket.socket, target: socket.socket) -> None:
+def forward_bytes(source: socket.socket, target: socket.socket, delay_seconds: float) -> None:
     with contextlib.suppress(OSError):
         while data := source.recv(65536):
+            time.sleep(delay_seconds)
             target.sendall(data)
     shut_down_sockets(source, target)
