@@ -179,7 +179,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K174](k174-liveness-probe-aborts-repair.md) | fixed | The liveness probe aborted every long repair |
 | [K175](k175-restore-keeps-substitution-watermark.md) | fixed | After a restore of all disks, a restart waited for an excluded node |
 | [K176](k176-four-replicas-need-another-assertion.md) | **open** | With four replicas, each restart needs another `assert-disk-current` |
-| [K177](k177-repair-fills-half-full-disk.md) | **partly fixed** | The repair of a disk that is more than half full fills it |
+| [K177](k177-repair-fills-half-full-disk.md) | fixed | The repair of a disk that is more than half full fills it |
 | [K178](k178-large-replays-wait-in-window.md) | fixed | Large replays waited in the push window, and a contended store nearly stopped |
 | [K179](k179-slow-read-blocks-other-stores.md) | fixed | With a small budget, one slow disk read blocked the log reads of all stores |
 | [K180](k180-livestore-commit-during-rebase.md) | **partly fixed** | LiveStore lost commits that overlapped a rebase |
@@ -214,10 +214,10 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K209](k209-catch-up-skips-after-shared-block.md) | fixed | A catch-up left a gap after a shared block, and devices had to connect again |
 | [K210](k210-small-independent-pushes-fill-requests.md) | fixed | Small pushes with empty scopes behind a turn locked out its holder and other stores |
 | [K211](k211-slow-ids-hold-store-against-fast-turns.md) | **open** | Six client IDs with turns of 0.9 s hold a store all the time against fast turns |
-| [K212](k212-livestore-shutdown-discards-commits.md) | **partly fixed** | LiveStore's shutdown discards queued commits |
+| [K212](k212-livestore-shutdown-discards-commits.md) | fixed | LiveStore's shutdown discards queued commits |
 | [K213](k213-interrupted-repair.md) | fixed | A kill during the repair of a file discarded the intact replicas |
 | [K214](k214-rebuild-ignores-metadata.md) | fixed | Repairs discarded every replica of the metadata group |
-| [K215](k215-loss-ignores-damaged-replica.md) | **partly fixed** | `accept-data-loss` lost the readable events of a damaged replica |
+| [K215](k215-loss-ignores-damaged-replica.md) | fixed | `accept-data-loss` lost the readable events of a damaged replica |
 | [K216](k216-late-request-accepts-later-loss.md) | fixed | A late `accept-data-loss --yes` accepted a later loss |
 | [K217](k217-late-join-registers-removed-node.md) | fixed | A paused node executed an abandoned join, and registered a removed node again |
 | [K218](k218-livestore-killed-leader-loses-commits.md) | fixed | A killed LiveStore leader lost stored commits |
@@ -255,7 +255,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K250](k250-typescript-worker-on-a-slow-uplink.md) | fixed | The TypeScript snapshot worker never publishes over a slow uplink |
 | [K251](k251-snapshot-events-never-finish.md) | fixed | A snapshot never finishes on a link that breaks every 500 KB |
 | [K252](k252-snapshot-downloads-excess-events.md) | fixed | A snapshot downloads 60 MB of events to retain 1 MiB |
-| [K253](k253-restored-device-omits-final-message.md) | **open** | After a restore of the device, a shown event gets no final message |
+| [K253](k253-restored-device-omits-final-message.md) | **partly fixed** | After a restore of the device, a shown event gets no final message |
 | [K254](k254-retry-denies-accepted-loss.md) | fixed | `accept-data-loss --yes` denied a loss that it had accepted |
 | [K255](k255-pauses-omit-the-wait-for-devices.md) | fixed | Beside devices on slow links, shortened pauses made fast HTTP writers wait over 30 s |
 | [K256](k256-timing-starves-contended-backlog.md) | fixed | Timing the reducer starved a backlog beside another writer |
@@ -269,17 +269,50 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K264](k264-livestore-starting-tab-misses-rebase.md) | fixed | A starting LiveStore tab misses a rebase if the leader's tab closes |
 | [K265](k265-parallel-uploads-below-minimum-rate.md) | fixed | A worker's parallel uploads fall below the node's minimum rate |
 | [K266](k266-parts-expire-during-upload.md) | fixed | A snapshot's first parts expire during a long upload |
-| [K267](k267-moved-group-refuses-assertion.md) | **open** | After a drain during an outage, the returned node cannot substitute for a voter |
+| [K267](k267-moved-group-refuses-assertion.md) | fixed | After a drain during an outage, the returned node cannot substitute for a voter |
 | [K268](k268-restarted-controller-forgets-silences.md) | fixed | A restarted controller starts the rebuild delay again |
-| [K269](k269-slow-reads-keep-leaderships.md) | **open** | A node whose disk is slow only for reads keeps its leaderships |
+| [K269](k269-slow-reads-keep-leaderships.md) | fixed | A node whose disk is slow only for reads keeps its leaderships |
 | [K270](k270-other-keys-hide-the-wait-for-devices.md) | fixed | Turns on another key cancelled the fix of K255 |
 | [K271](k271-snapshot-stalls-on-large-block.md) | fixed | A snapshot never finishes on an unstable link after large pushes |
 | [K272](k272-raised-retained-size-skips-snapshot.md) | fixed | With a `RetainedSize` of 8 MiB, a device ignores a smaller snapshot |
 | [K273](k273-stream-confuses-chosen-event-ids.md) | fixed | A pending stream takes another client's event for its own |
 | [K274](k274-merge-fills-disk.md) | fixed | The merge of `accept-data-loss` filled the disk of the last intact replica |
 | [K275](k275-loss-accepted-before-reset-is-durable.md) | fixed | `accept-data-loss` exited 0 before its reset was durable |
-| [K276](k276-slow-atomic-commit-starves.md) | **partly fixed** | A Go atomic commit with keys and a slow reducer starves beside another writer |
-| [K277](k277-upgraded-node-misses-leader.md) | **open** | A node that is upgraded from 0.2.0 keeps a map without the unassigned leader |
+| [K276](k276-slow-atomic-commit-starves.md) | fixed | A Go atomic commit with keys and a slow reducer starves beside another writer |
+| [K277](k277-upgraded-node-misses-leader.md) | fixed | A node that is upgraded from 0.2.0 keeps a map without the unassigned leader |
 | [K278](k278-livestore-tab-repeats-batch.md) | fixed | A LiveStore tab commits a batch twice after the leader's tab shuts down |
-| [K279](k279-livestore-tab-starts-during-rebase.md) | **open** | A LiveStore tab that starts during the leader's rebase stops |
-| [K280](k280-livestore-next-leader-cannot-open-files.md) | **open** | The next LiveStore leader cannot open its files after a shutdown |
+| [K279](k279-livestore-tab-starts-during-rebase.md) | fixed | A LiveStore tab that starts during the leader's rebase stops |
+| [K280](k280-livestore-next-leader-cannot-open-files.md) | fixed | The next LiveStore leader cannot open its files after a shutdown |
+| [K281](k281-livestore-unknown-event-resets-head.md) | fixed | After an event of an unknown type, a LiveStore tab loses its commits or repeats events |
+| [K282](k282-join-ignores-cluster-name.md) | fixed | With `--join`, a node serves the directory of a cluster with another name |
+| [K283](k283-one-authors-request-for-each-open.md) | fixed | After 100 offline opens, a device sends 100 requests before its first push |
+| [K284](k284-cached-token-refuses-commit.md) | fixed | A cached token gets a commit refused although the app has the right |
+| [K285](k285-restart-loses-snapshot-events.md) | fixed | A restart loses the downloaded events before a snapshot |
+| [K286](k286-uploaded-events-read-restarts.md) | fixed | The read of the events uploaded at a full quota starts again after each cut |
+| [K287](k287-repeated-loss-command-denies-loss.md) | fixed | A repeated `accept-data-loss` denied the loss that the failed first run had accepted |
+| [K288](k288-merge-aborts-snapshot.md) | fixed | A queued merge could abort the installation of a snapshot |
+| [K289](k289-livestore-start-repeats-client-event.md) | fixed | A guarded LiveStore session applies client-only events twice at each start |
+| [K290](k290-livestore-equal-commit-is-lost.md) | **open** | A new LiveStore log takes an earlier equal event for its own commit |
+| [K291](k291-livestore-constructor-key-repeats-event.md) | **open** | A LiveStore event with the key `constructor` is pushed again without end |
+| [K292](k292-livestore-publishes-removed-client-event.md) | **open** | A LiveStore client-only event of a removed type blocks pushes, and is then published |
+| [K293](k293-livestore-failed-commit-stalls.md) | fixed | A LiveStore leader whose COMMIT fails stalls without an error |
+| [K294](k294-livestore-backlog-starves.md) | **partly fixed** | A LiveStore leader with a large backlog starves beside another writer |
+| [K295](k295-substitution-shares-domain.md) | fixed | A substitution promotes a node of a voter's failure domain |
+| [K296](k296-drain-counts-lost-node.md) | fixed | `admin drain` counts lost nodes as successors, and waits for ever |
+| [K297](k297-leftover-voter-stalls-drain.md) | fixed | The voter that a cancelled move has left stalls later drains |
+| [K298](k298-assertion-denies-resumed-replicas.md) | fixed | `assert-disk-current NODE` prints "0 replicas" after a lost answer |
+| [K299](k299-old-peer-files-block-growth.md) | fixed | An earlier cluster's peer files block the growth of a single node |
+| [K300](k300-restore-of-all-disks-waits.md) | fixed | After the documented restore of all disks, the cluster waits for no node |
+| [K301](k301-livestore-event-stream-ends.md) | **open** | `store.events()` ends silently when the LiveStore leader's tab closes |
+| [K302](k302-refill-overflows-disk.md) | fixed | The refill of a wiped disk overflowed its volume |
+| [K303](k303-low-disk-fails-snapshot-worker.md) | fixed | One replica with little free space keeps the snapshot worker failing |
+| [K304](k304-added-nodes-skip-full-disks.md) | fixed | Added nodes take no replicas from nearly full disks |
+| [K305](k305-block-download-repeats-events.md) | fixed | One response of `GET blocks` repeats events |
+| [K306](k306-unreachable-node-never-rebuilt.md) | fixed | A node that no peer can reach is never rebuilt |
+| [K307](k307-unreachable-joined-node-is-ready.md) | fixed | A joined node that no peer can reach is ready |
+| [K308](k308-livestore-tab-with-another-token.md) | **open** | A LiveStore tab with another token shuts down when the leader's tab closes |
+| [K309](k309-livestore-snapshot-lock-remains.md) | **open** | A kill after a guarded open leaves a LiveStore database locked |
+| [K310](k310-livestore-ignores-marks.md) | **open** | A LiveStore device does not pass a marked event |
+| [K311](k311-deleted-directory-keeps-acknowledging.md) | **open** | A node keeps acknowledging after its data directory was deleted |
+| [K312](k312-sealed-block-missing-after-kill.md) | **open** | A sealed block's URL gets 404 after a crash |
+| [K316](k316-drain-discards-excluded-replica.md) | **open** | A drain during an outage discards replicas of the excluded node |
