@@ -52,11 +52,8 @@ func (c *connection) sendMarks(failedSeq uint64, isAnswered bool) {
 		isFresh = false
 		seqs, err = c.feed.readMarks(isFresh)
 	}
-	if err != nil {
-		c.fail(err)
-		return
-	}
-	isMarked := slices.Contains(seqs, failedSeq)
+	// A failed poll is repeated. If the store is deleted, its feed closes the connection.
+	isMarked := err == nil && slices.Contains(seqs, failedSeq)
 	if isMarked || isFresh {
 		c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Marks{Marks: &wire.Marks{Seqs: seqs}}})
 	}

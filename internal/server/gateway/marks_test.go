@@ -55,3 +55,14 @@ func TestStoppedDeviceIsRemovedDuringAFreshRead(t *testing.T) {
 	require.NoError(t, f.connectStopped(1).conn.CloseNow())
 	f.waitUntil(func() bool { return f.gateway.ConnectionCount() == 0 })
 }
+
+func TestStoppedDeviceStaysConnectedWhileNoReplicaAnswers(t *testing.T) {
+	var readCount atomic.Int64
+	f := startFixture(t, Config{ReadMarks: func(context.Context, string, bool) ([]uint64, error) {
+		if readCount.Add(1) <= 2 { // The fresh read and the poll that follows it.
+			return nil, backend.ErrUnavailable
+		}
+		return []uint64{2}, nil
+	}})
+	require.Equal(t, []uint64{2}, f.connectStopped(2).receiveMarks())
+}
