@@ -1,6 +1,6 @@
 # K292: a LiveStore client-only event of a removed type blocks pushes, and is then published
 
-Status: open
+Status: fixed
 
 Found by an independent tester of the clients. An app commits a client-only event. Its next version, or an earlier one after a rollback, lacks that type, opens the same storage and commits a note. Another writer pushes 10 s later. The control keeps the type.
 
@@ -11,5 +11,8 @@ LiveStore 0.4.0 decides by the schema whether a pending event is client-only, an
 
 By reading, the same follows if a newer tab commits a new client-only type while the leader runs the older version.
 
+## Fix
+The provider treats every event with a client number above 0 as client-only: in a push, in the comparison with a page ([K290](k290-livestore-equal-commit-is-lost.md)) and in a rebase. An event that 0.2.0 has already renumbered cannot be recognized.
+
 ## Test
-[`livestore-publishes-removed-client-event`](../repro/sdk/livestore-publishes-removed-client-event/README.md) is expected to fail.
+"a client-only event of a removed type stays local" in `sdk/livestore/test/store.test.ts`.

@@ -4,12 +4,14 @@
 import type { PreparedBindValues, SqliteDb } from "@livestore/common";
 import { Eventlog } from "@livestore/common/leader-thread";
 import { EventSequenceNumber, LiveStoreEvent, SystemTables, UNKNOWN_EVENT_SCHEMA_HASH } from "@livestore/common/schema";
+import { Option } from "@livestore/utils/effect";
 import type { LocalEvent, SeqNum } from "./handshake.js";
-import type { EventContent, Leader } from "./local-log.js";
+import { type EventContent, type Leader, REMOTE_METADATA } from "./local-log.js";
 
 export type EventType = Pick<SystemTables.EventlogMetaRow, "name" | "schemaHash">;
 type Position = Pick<SeqNum, "global" | "client">;
-type EventRow = SeqNum & Omit<EventContent, "args"> & EventType & { readonly argsJson: string };
+type Annotation = EventContent & { readonly isRemote?: 0 | 1 };
+type EventRow = SeqNum & Omit<Annotation, "args"> & EventType & { readonly argsJson: string };
 
 const { EVENTLOG_META_TABLE, SESSION_CHANGESET_META_TABLE } = SystemTables;
 const { isGreaterThan, ROOT } = EventSequenceNumber.Client;
@@ -40,7 +42,7 @@ export function annotateChangesets({ dbEventlog, dbState, schema }: Leader): voi
   const start = last ?? { global: confirmedSeq, client: -1 };
   const rows = dbEventlog.select<EventRow>(
     `SELECT seqNumGlobal AS global, seqNumClient AS client, seqNumRebaseGeneration AS rebaseGeneration,
-     name, schemaHash, argsJson, clientId, sessionId
+     name, schemaHash, argsJson, clientId, sessionId, syncMetadataJson LIKE '%"linealRemote"%' AS isRemote
      FROM ${EVENTLOG_META_TABLE} WHERE (seqNumGlobal, seqNumClient) > (${start.global}, ${start.client})`,
   );
   for (const { global, client, rebaseGeneration, argsJson, schemaHash, ...fields } of rows) {
@@ -80,16 +82,18 @@ function selectChangesets(dbState: SqliteDb, condition: string): readonly LocalE
   );
   return rows.map(({ seqNumGlobal, seqNumClient, seqNumRebaseGeneration, changeset, debug }) => {
     const seqNum = { global: seqNumGlobal, client: seqNumClient, rebaseGeneration: seqNumRebaseGeneration };
-    const event = new LiveStoreEvent.Client.EncodedWithMeta({ ...decodeContent(debug), seqNum, parentSeqNum: ROOT });
+    const { isRemote, ...content } = decodeContent(debug);
+    const event = new LiveStoreEvent.Client.EncodedWithMeta({ ...content, seqNum, parentSeqNum: ROOT });
+    if (isRemote) event.meta.syncMetadata = Option.some(REMOTE_METADATA);
     if (changeset) event.meta.sessionChangeset = { _tag: "sessionChangeset", data: changeset, debug: null };
     return event;
   });
 }
 
-function encodeContent(linealEvent: EventContent): string {
+function encodeContent(linealEvent: Annotation): string {
   return JSON.stringify({ linealEvent });
 }
 
-function decodeContent(debug: unknown): EventContent {
+function decodeContent(debug: unknown): Annotation {
   return typeof debug === "string" && debug.startsWith(CONTENT_PREFIX) ? JSON.parse(debug).linealEvent : EMPTY_CONTENT;
 }

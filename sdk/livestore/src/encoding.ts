@@ -4,7 +4,10 @@ import { LinealError } from "@lineal/client";
 import { createValidRecord, type LogRecord, MAX_PUSH_EVENT_COUNT, MAX_PUSH_SIZE } from "@lineal/client/protocol";
 import type { LiveStoreEvent } from "@livestore/common/schema";
 
-export type StoreEvent = LiveStoreEvent.Global.Encoded;
+export type StoreEvent = LiveStoreEvent.Global.Encoded & {
+  /** A random value that the leader assigned to the commit. */
+  readonly nonce?: string | undefined;
+};
 
 /** The events of one request. They have one author, and commit directly after baseSeq or not at all. */
 export interface Push {
@@ -26,7 +29,7 @@ export function encodePush(batch: readonly StoreEvent[], baseSeq: number): Push 
   const { clientId } = batch[0] as StoreEvent;
   const records: LogRecord[] = [];
   let size = 0;
-  for (const { name, args, seqNum, parentSeqNum, sessionId, clientId: authorId } of batch) {
+  for (const { name, args, seqNum, parentSeqNum, sessionId, nonce, clientId: authorId } of batch) {
     if (authorId !== clientId || records.length === MAX_PUSH_EVENT_COUNT) break;
     const expectedParent = baseSeq + records.length;
     if (seqNum !== expectedParent + 1 || parentSeqNum !== expectedParent) {
@@ -35,7 +38,7 @@ export function encodePush(batch: readonly StoreEvent[], baseSeq: number): Push 
         `event "${name}" has seqNum ${seqNum} and parentSeqNum ${parentSeqNum}, expected ${expectedParent + 1} and ${expectedParent}`,
       );
     }
-    const record = createValidRecord(clientId, getEventId(seqNum), { type: name, data: { sessionId, args } });
+    const record = createValidRecord(clientId, getEventId(seqNum), { type: name, data: { sessionId, args, nonce } });
     size += record.bytes.length;
     if (size > MAX_PUSH_SIZE) break;
     records.push(record.withSeq(seqNum));
@@ -57,7 +60,7 @@ export function decodeEvent({
   type,
   data,
 }: Omit<LogEvent, "dataJson" | "conflictKeys">): StoreEvent {
-  const envelope = data as { sessionId?: unknown; args?: unknown } | null;
+  const envelope = data as { sessionId?: unknown; args?: unknown; nonce?: unknown } | null;
   const sessionId = id === getEventId(seq) && typeof envelope?.sessionId === "string" ? envelope.sessionId : undefined;
   return {
     name: type,
@@ -66,5 +69,6 @@ export function decodeEvent({
     parentSeqNum: (seq - 1) as StoreEvent["seqNum"],
     clientId,
     sessionId: sessionId ?? "lineal",
+    ...(sessionId !== undefined && typeof envelope?.nonce === "string" && { nonce: envelope.nonce }),
   };
 }

@@ -108,7 +108,7 @@ function guardEvents(events: Events, log: SessionLog, guard: SessionGuard): Even
 
   return {
     ...events,
-    pull: (options) => Stream.tap(guard.pull(pull(options)), (update) => Effect.sync(() => log.recordUpdate(update))),
+    pull: (options) => guard.pull(pull(options), (update) => log.recordUpdate(update)),
     push: (batch) =>
       guard.push(batch, (unconfirmed) => {
         log.recordPush(unconfirmed as readonly LocalEvent[]);

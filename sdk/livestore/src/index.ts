@@ -13,15 +13,9 @@ import {
 import { BackendIdMismatchError, IsOfflineError, ServerAheadError, SyncBackend, UnknownError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Effect, Option, Stream, SubscriptionRef } from "@livestore/utils/effect";
+import { selectSyncedEvents } from "./confirmations.js";
 import { LeaderGuard } from "./leader-guard.js";
-import {
-  findCurrentLeader,
-  findLeader,
-  hasPendingEvents,
-  type Leader,
-  LocalLogVerifier,
-  matchPendingArgs,
-} from "./local-log.js";
+import { findCurrentLeader, findLeader, hasPendingEvents, type Leader, LocalLogVerifier } from "./local-log.js";
 import { LocalSession } from "./local-session.js";
 import { installAccessHandleRetry } from "./opfs.js";
 import { type Page, readPages } from "./pages.js";
@@ -147,7 +141,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
               pusher.recordPage(page.events, page.cursor);
               if (isLive && page.remainingCount === 0) pusher.setPullState("current");
               yield* setConnected(true);
-              return convertPage({ ...page, events: yield* matchPendingArgs(leader, page.events) });
+              return convertPage(page);
             }),
           );
           return leaderGuard?.guardPages(items) ?? items;
@@ -156,7 +150,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
       // After a crash, the leader would not recognize an event that the server has at a number that was never stored.
       const readStoredPending = Effect.gen(function* () {
         const leader = yield* findLeader;
-        if (!leader || !leaderGuard) return { leader, pending: [] };
+        if (!leader || !leaderGuard) return { leader, pending: undefined };
         const { pending } = yield* leaderGuard.transactions.runWhenIdle(leader.syncProcessor.syncState.get);
         return { leader, pending };
       });
@@ -170,9 +164,13 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
           return isConnected;
         },
         pull,
-        push: (batch) =>
+        push: (queued) =>
           Effect.flatMap(readStoredPending, ({ leader, pending }) =>
             Effect.async((resume) => {
+              // LiveStore also queues a client-only event of an unknown type. It has the number of its parent.
+              const synced = pending ? queued.filter((event) => event.seqNum !== event.parentSeqNum) : queued;
+              const [firstSeq, lastSeq] = [synced[0]?.seqNum ?? Infinity, synced.at(-1)?.seqNum ?? Infinity];
+              const batch = pending ? selectSyncedEvents(pending, firstSeq, lastSeq) : synced;
               const controller = new AbortController();
               const convertPushError = (error: unknown) =>
                 error instanceof StaleBaseError
@@ -181,11 +179,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
                       providedNum: EventSequenceNumber.Global.make(batch[0]?.seqNum ?? 0),
                     })
                   : convertSyncError(error, leader);
-              const lastSeq = batch.at(-1)?.seqNum ?? Infinity;
-              const readBacklog = () =>
-                pending
-                  .filter(({ seqNum }) => seqNum.client === 0 && seqNum.global > lastSeq)
-                  .map((event) => event.toGlobal());
+              const readBacklog = () => selectSyncedEvents(pending ?? [], lastSeq + 1, Infinity);
               pusher.push(batch, leader && readBacklog, controller.signal).then(
                 () => resume(Effect.void),
                 (error) => controller.signal.aborted || resume(Effect.fail(convertPushError(error))),

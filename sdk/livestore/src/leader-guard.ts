@@ -2,6 +2,7 @@
 import { LeaderAheadError, type SyncBackend, UnknownError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Cause, Effect, Exit, Stream } from "@livestore/utils/effect";
+import { assignNonce, prepareLeaderMerge, splitConfirmations } from "./confirmations.js";
 import { decodeRequest, type SeqNum } from "./handshake.js";
 import { findLeader, type Leader } from "./local-log.js";
 import type { LocalSession } from "./local-session.js";
@@ -20,6 +21,7 @@ type Processor = Leader["syncProcessor"];
  */
 export class LeaderGuard {
   readonly #mutex = Effect.unsafeMakeSemaphore(1);
+  readonly #leader: Leader;
   readonly transactions: Transactions;
 
   /** Repairs the leader's databases and replaces the methods that sessions call. It must run before a session starts. */
@@ -33,6 +35,7 @@ export class LeaderGuard {
     this.transactions = transactions;
     const recoveryUpdate = recoverDatabases(leader, transactions, reportError);
     const processor = leader.syncProcessor;
+    this.#leader = leader;
     const { push } = processor;
     const turns = new SessionTurns(this.#mutex);
     const pushAtHead: Processor["push"] = (batch, options) => {
@@ -41,7 +44,10 @@ export class LeaderGuard {
       const { seqNum: providedNum, sessionId } = first;
       const attempt = Effect.flatMap(processor.syncState.get, ({ localHead }) =>
         isSuccessor(providedNum, localHead)
-          ? push(batch, options)
+          ? Effect.zipRight(
+              Effect.sync(() => batch.forEach(assignNonce)),
+              push(batch, options),
+            )
           : Effect.fail(new LeaderAheadError({ minimumExpectedNum: localHead, providedNum, sessionId })),
       );
       return turns.runPush(sessionId, attempt, isBehindHead);
@@ -108,8 +114,13 @@ export class LeaderGuard {
       });
     const startPage = Effect.all([acquire, disablePreemption, transactions.runWhenIdle(begin)]);
     const endSeries = Effect.zipRight(commit, release);
+    const { clientId, syncProcessor } = this.#leader;
+    const readPending = Effect.map(syncProcessor.syncState.get, ({ pending }) => pending);
     return pages.pipe(
+      Stream.tap(() => acquire),
+      Stream.mapConcatEffect((page) => Effect.map(readPending, (pending) => splitConfirmations(pending, page))),
       Stream.flatMap((page) => emitBetween(startPage, page, page.pageInfo._tag === "NoMore" ? endSeries : commit)),
+      Stream.mapEffect((page) => Effect.map(readPending, (pending) => prepareLeaderMerge(pending, page, clientId))),
       Stream.ensuringWith(rollback),
       Stream.ensuring(release),
     );

@@ -3,7 +3,6 @@ import { LinealError } from "@lineal/client";
 import { advanceCursor, type Cursor, getStartCursor, parseCursor, type RemoteLog } from "@lineal/client/protocol";
 import { Eventlog, LeaderThreadCtx } from "@livestore/common/leader-thread";
 import { EventSequenceNumber, SystemTables } from "@livestore/common/schema";
-import { deepEqual } from "@livestore/utils";
 import { Context, Effect, Fiber, Option } from "@livestore/utils/effect";
 import { decodeEvent, type StoreEvent } from "./encoding.js";
 import type { LocalEvent } from "./handshake.js";
@@ -21,6 +20,9 @@ interface EventRow {
 }
 
 const SYNCED_EVENTS = `FROM ${SystemTables.EVENTLOG_META_TABLE} WHERE seqNumClient = 0`;
+
+/** Flags a pulled event that has the local clientId but comes from another local log. It confirms no commit. */
+export const REMOTE_METADATA = { linealRemote: true };
 
 /** Gives undefined to a program that calls the provider without a store. */
 export const findLeader: Effect.Effect<Leader | undefined> = Effect.sync(findCurrentLeader);
@@ -47,7 +49,32 @@ export function hasSameContent(first: EventContent, second: EventContent): boole
     first.name === second.name &&
     first.clientId === second.clientId &&
     first.sessionId === second.sessionId &&
-    deepEqual(normalizeArgs(first), normalizeArgs(second))
+    isEqualJson(normalizeArgs(first), normalizeArgs(second))
+  );
+}
+
+export function hasRemoteMetadata({ meta }: LocalEvent): boolean {
+  return (Option.getOrNull(meta.syncMetadata) as Partial<typeof REMOTE_METADATA> | null)?.linealRemote === true;
+}
+
+export function isSameEvent(event: LocalEvent, other: LocalEvent | undefined): boolean {
+  const { global, client } = event.seqNum;
+  return (
+    global === other?.seqNum.global &&
+    client === other.seqNum.client &&
+    hasRemoteMetadata(event) === hasRemoteMetadata(other) &&
+    hasSameContent(event, other)
+  );
+}
+
+/** LiveStore's deepEqual takes the keys `constructor`, `valueOf` and `toString` for methods. */
+function isEqualJson(first: unknown, second: unknown): boolean {
+  if (!first || !second || typeof first !== "object" || typeof second !== "object") return first === second;
+  const [entries, values] = [Object.entries(first), new Map(Object.entries(second))];
+  return (
+    Array.isArray(first) === Array.isArray(second) &&
+    entries.length === values.size &&
+    entries.every(([key, value]) => isEqualJson(value, values.get(key)))
   );
 }
 
@@ -55,25 +82,6 @@ export function hasSameContent(first: EventContent, second: EventContent): boole
 export function hasPendingEvents({ dbEventlog }: Leader): boolean {
   const head = `(SELECT head FROM ${SystemTables.SYNC_STATUS_TABLE})`;
   return dbEventlog.select(`SELECT 1 ${SYNCED_EVENTS} AND seqNumGlobal > ${head} LIMIT 1`).length > 0;
-}
-
-/**
- * LiveStore stores absent and null args as {}, so a restart changes such a pending event. Its committed
- * version must change too, or LiveStore takes that for another event and pushes its own again.
- */
-export function matchPendingArgs(
-  leader: Leader | undefined,
-  events: readonly StoreEvent[],
-): Effect.Effect<readonly StoreEvent[]> {
-  const hasNoArgs = (event: StoreEvent) => event.clientId === leader?.clientId && (event.args ?? null) === null;
-  if (!leader || !events.some(hasNoArgs)) return Effect.succeed(events);
-  return Effect.map(leader.syncProcessor.syncState.get, ({ pending }) => {
-    const changed = pending.filter(({ seqNum, args }) => seqNum.client === 0 && deepEqual(args, {}));
-    const nameBySeq = new Map(changed.map(({ seqNum, name }) => [seqNum.global, name]));
-    return events.map((event) =>
-      hasNoArgs(event) && nameBySeq.get(event.seqNum) === event.name ? { ...event, args: {} } : event,
-    );
-  });
 }
 
 /** Returns the cursor in an event's metadata, which may be absent or another provider's. */

@@ -4,6 +4,7 @@ import { Notifier, yieldToEventLoop } from "@lineal/client/protocol";
 import { isRejectedPushError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Duration, Effect, FiberRef, Stream } from "@livestore/utils/effect";
+import { prepareSessionMerge } from "./confirmations.js";
 import type { SeqNum, Update } from "./handshake.js";
 
 export const startTask = Effect.promise(() => yieldToEventLoop());
@@ -27,8 +28,14 @@ export class SessionGuard {
   /** Counts the updates and the ends of pushes. */
   readonly #progress = new Notifier();
 
-  /** Makes the session apply each update within a task of its own, in which the app cannot commit. */
-  pull<Failure>(updates: Stream.Stream<Update, Failure>): Stream.Stream<Update, Failure> {
+  /**
+   * Makes the session apply each update within a task of its own, in which the app cannot commit. onUpdate gets the
+   * update in that task, without placeholders.
+   */
+  pull<Failure>(
+    updates: Stream.Stream<Update, Failure>,
+    onUpdate?: (update: Update) => void,
+  ): Stream.Stream<Update, Failure> {
     const recordUpdate = ({ payload }: Update) => {
       this.#head = payload.newEvents.at(-1)?.seqNum ?? this.#head;
       this.#updates.notify();
@@ -41,7 +48,11 @@ export class SessionGuard {
         Effect.sync(() => recordUpdate(update)),
       ),
     );
-    return Stream.unwrapScoped(Effect.as(disableYields, delivered));
+    const prepared = Stream.map(delivered, (update) => {
+      onUpdate?.(update);
+      return prepareSessionMerge(update);
+    });
+    return Stream.unwrapScoped(Effect.as(disableYields, prepared));
   }
 
   /**

@@ -1,7 +1,7 @@
 // A new leader lacks the updates that the old one stored but did not deliver. The session derives them from the log.
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { createAdvance, type LeaderStatus, type LocalEvent, type SeqNum, type Update } from "./handshake.js";
-import { hasSameContent } from "./local-log.js";
+import { hasRemoteMetadata, hasSameContent, isSameEvent } from "./local-log.js";
 
 const { isGreaterThan, ROOT } = EventSequenceNumber.Client;
 
@@ -88,8 +88,8 @@ export class SessionLog {
   /** An event has no ID and a rebase changes its number, but the events of one session keep their order. */
   #findStoredPushes(events: readonly LocalEvent[]): readonly LocalEvent[] {
     const pushed = this.#filterAfterHead(this.#pushed);
-    const isOwn = ({ clientId, sessionId }: LocalEvent) =>
-      clientId === pushed[0]?.clientId && sessionId === pushed[0].sessionId;
+    const isOwn = (event: LocalEvent) =>
+      event.clientId === pushed[0]?.clientId && event.sessionId === pushed[0].sessionId && !hasRemoteMetadata(event);
     let storedCount = 0;
     // A duplicated tab has the same sessionId, so the count alone is not enough.
     for (const event of events.filter(isOwn).slice(this.#applied.filter(isOwn).length)) {
@@ -111,9 +111,4 @@ function replaceSuffix(
   start: LocalEvent | undefined = suffix[0],
 ): readonly LocalEvent[] {
   return start ? [...events.filter(({ seqNum }) => isGreaterThan(start.seqNum, seqNum)), ...suffix] : events;
-}
-
-function isSameEvent(event: LocalEvent, other: LocalEvent | undefined): boolean {
-  const { global, client } = event.seqNum;
-  return global === other?.seqNum.global && client === other.seqNum.client && hasSameContent(event, other);
 }

@@ -1,15 +1,24 @@
 // Real LiveStore stores. They are judged by the server's log and by store.events().
 
-import { readdirSync, rmSync } from "node:fs";
+import { cpSync, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 // @ts-expect-error The types are those of Node.js 20, but this package runs its tests on Node.js 24.
 import { DatabaseSync } from "node:sqlite";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Effect, Stream } from "@livestore/utils/effect";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { createTemporaryDirectory, mintToken, TestNode } from "../../client/test/support/server.js";
 import type { Fetch } from "../src/request.js";
 import { DevCluster } from "./support/cluster.js";
-import { createStoreId, createTexts, events, openDevice, readServerNotes } from "./support/device.js";
+import {
+  createEvent,
+  createStoreId,
+  createTexts,
+  events,
+  openDevice,
+  openProvider,
+  readServerNotes,
+} from "./support/device.js";
 
 type Device = Awaited<ReturnType<typeof openDevice>>;
 
@@ -234,6 +243,86 @@ test("an event without args whose acknowledgement is lost applies once after a r
   await second.waitForHead(1);
   await expect.poll(async () => (await second.getLeaderState()).pending).toEqual([]);
   expect((await second.getLeaderState()).upstreamHead.global).toBe(1);
+});
+
+test.each([false, true])("each new local log adds its equal commit, usesWorker=%s", async (usesWorker) => {
+  const [storeId, { urls }] = [createStoreId(), cluster];
+  for (let runCount = 1; runCount <= 3; runCount++) {
+    const device = await openDevice(storeId, "a", { urls, usesWorker });
+    await device.addNotes("equal");
+    await expect.poll(async () => (await device.getLeaderState()).pending).toEqual([]);
+    expect(await readServerNotes(storeId, urls)).toHaveLength(runCount);
+    await expect.poll(device.listOrderedNotes).toHaveLength(runCount);
+    await device.close();
+  }
+});
+
+test("a restored local log confirms its pushed event, and adds a later equal commit", async () => {
+  const [storeId, { urls }, directory, copy] = [createStoreId(), cluster, createDirectory(), createDirectory()];
+  const commitOffline = async (directory: string) => {
+    const device = await openDevice(storeId, "a", { urls, directory, fetch: () => Promise.reject(new Error("down")) });
+    device.store.commit(events.draftChanged({}));
+    await device.addNotes("equal");
+    await device.close();
+  };
+  await commitOffline(directory);
+  cpSync(directory, copy, { recursive: true });
+  const original = await openDevice(storeId, "a", { urls, directory });
+  await original.addNotes("equal");
+  await original.waitForHead(2);
+  await original.close();
+  await commitOffline(copy);
+
+  const restored = await openDevice(storeId, "a", { urls, directory: copy });
+  await expect.poll(async () => (await restored.getLeaderState()).pending).toEqual([]);
+  expect(await readServerNotes(storeId, urls)).toHaveLength(3);
+  await expect.poll(restored.listOrderedNotes).toHaveLength(3);
+});
+
+test.each([false, true])("a session takes no pulled event for its equal commit, delaysPull=%s", async (delaysPull) => {
+  const [storeId, { urls }] = [createStoreId(), cluster];
+  const [canPush, canPull] = [Effect.unsafeMakeLatch(), Effect.unsafeMakeLatch(!delaysPull)];
+  const device = await openDevice(storeId, "a", {
+    urls,
+    usesWorker: true,
+    wrapAdapter: (adapter) => (options) =>
+      Effect.tap(adapter(options), ({ leaderThread: { events } }) => {
+        const { pull, push } = events;
+        events.pull = (options) => Stream.unwrap(Effect.as(canPull.await, pull(options)));
+        events.push = (batch) => canPush.whenOpen(push(batch));
+      }),
+  });
+  device.store.commit(events.noteAdded({ text: "a1" }));
+  await Effect.runPromise((await openProvider(storeId, "a", { urls })).push([createEvent(1, "a")]));
+  await device.waitForHead(1);
+  canPull.unsafeOpen();
+  await expect.poll(() => device.store.syncStatus().upstreamHead).toBe("e1");
+  canPush.unsafeOpen();
+  expect(device.listOrderedNotes()).toEqual(["a1", "a1"]);
+  await expect.poll(() => readServerNotes(storeId, urls)).toEqual(["a1", "a1"]);
+});
+
+test.each([false, true])("args with the keys of Object's methods apply once, usesWorker=%s", async (usesWorker) => {
+  const [storeId, { urls }, keys] = [createStoreId(), cluster, ["constructor", "valueOf", "toString"]];
+  const device = await openDevice(storeId, "a", { urls, usesWorker });
+  for (const key of keys) device.store.commit(events.valueSet({ text: key, [key]: { name: "ACME" } }));
+  await device.waitForHead(keys.length);
+  expect((await device.getLeaderState()).pending).toEqual([]);
+  expect(await readServerNotes(storeId, urls)).toEqual(keys);
+});
+
+test.each([0, 1])("a client-only event of a removed type stays local after %i remote events", async (remoteCount) => {
+  const [storeId, { urls }, directory] = [createStoreId(), cluster, createDirectory()];
+  const first = await openDevice(storeId, "a", { urls, directory });
+  first.store.commit(events.draftAdded({ text: "private" }));
+  await first.close();
+  const remoteEvents = [createEvent(1, "b")].slice(0, remoteCount);
+  await Effect.runPromise((await openProvider(storeId, "b", { urls })).push(remoteEvents));
+
+  const second = await openDevice(storeId, "a", { urls, directory, omittedType: "draftAdded" });
+  await second.addNotes("note");
+  await expectConvergence(storeId, urls, [second], [[...remoteEvents.map(({ args }) => args.text), "note"]]);
+  expect(second.errors).toEqual([]);
 });
 
 test("stores continue after the leader is killed", async () => {

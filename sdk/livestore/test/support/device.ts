@@ -21,6 +21,8 @@ interface DeviceOptions extends LinealSyncOptions {
   /** Holds the local database. The default is memory. */
   readonly directory?: string;
   readonly authToken?: string;
+  /** An event type that this version of the app lacks. */
+  readonly omittedType?: string;
   /** Runs the leader in a worker, which gets only `urls`. */
   readonly usesWorker?: boolean;
   /** Wraps the adapter of a worker inside guardAdapter. */
@@ -37,7 +39,14 @@ export async function openDevice(storeId: string, clientId: string, options: Dev
     ? guardAdapter(wrapAdapter(makeWorkerAdapter({ clientId, storage, workerUrl, workerExtraArgs: options.urls })))
     : makeAdapter({ clientId, storage, sync: { backend } });
   const syncPayload = authToken ? { authToken } : undefined;
-  const store = await createStorePromise({ schema, adapter, storeId, syncPayload, logLevel: LogLevel.Warning });
+  const eventsDefsMap = new Map([...schema.eventsDefsMap].filter(([name]) => name !== options.omittedType));
+  const store = await createStorePromise({
+    schema: { ...schema, eventsDefsMap } as typeof schema,
+    adapter,
+    storeId,
+    syncPayload,
+    logLevel: LogLevel.Warning,
+  });
   let closing: Promise<void> | undefined;
   const close = () => (closing ??= store.shutdownPromise());
   onTestFinished(() => (store[StoreInternalsSymbol].isShutdown ? closing : close()));

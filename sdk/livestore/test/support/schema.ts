@@ -9,6 +9,7 @@ export const positions = State.SQLite.table({
 });
 export const events = {
   noteAdded: Events.synced({ name: "noteAdded", schema: Schema.Struct({ text: Schema.String }) }),
+  valueSet: Events.synced({ name: "valueSet", schema: Schema.Any }),
   pinged: Events.synced({ name: "pinged", schema: Schema.Void }),
   draftChanged: Events.clientOnly({ name: "draftChanged", schema: Schema.Struct({}) }),
   draftAdded: Events.clientOnly({ name: "draftAdded", schema: Schema.Struct({ text: Schema.String }) }),
@@ -18,6 +19,7 @@ const materializers = State.SQLite.materializers(events, {
     notes.insert({ text }),
     { sql: "INSERT INTO positions SELECT count(*), $text FROM positions", bindValues: { text } },
   ],
+  valueSet: () => [],
   pinged: () => [],
   draftChanged: () => [],
   draftAdded: ({ text }) => notes.insert({ text }),

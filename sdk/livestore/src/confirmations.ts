@@ -1,0 +1,131 @@
+// LiveStore 0.4.0 recognizes the confirmation of a pending event by its content, with a comparison that fails for some
+// args, and a client-only event by the current schema. The provider decides both, and replaces the operands of
+// LiveStore's merge with placeholders that give that result. See journal/k290-livestore-equal-commit-is-lost.md.
+import { SyncBackend, SyncState } from "@livestore/common";
+import { Option } from "@livestore/utils/effect";
+import type { StoreEvent } from "./encoding.js";
+import { createAdvance, type LocalEvent, type Update } from "./handshake.js";
+import { hasSameContent, isSameEvent, REMOTE_METADATA } from "./local-log.js";
+
+type Page = SyncBackend.PullResItem;
+
+/** The merge discards both a confirmed event and its confirmation, so nothing reads this content. */
+const PLACEHOLDER_CONTENT = { name: "lineal/confirmed", args: null };
+
+/** The payloads that prepareSessionMerge has returned. */
+let sessionPayloads: WeakSet<object> | undefined;
+
+/** Distinguishes event from every equal one. LiveStore stores the metadata, and keeps it through a rebase. */
+export function assignNonce(event: LocalEvent): void {
+  const [value = 0n] = crypto.getRandomValues(new BigUint64Array(1));
+  event.meta.syncMetadata = Option.some({ linealNonce: value.toString(36) });
+}
+
+/** An event that release 0.2.0 or another backend stored has no nonce. */
+function getNonce({ meta }: LocalEvent): string | undefined {
+  return (Option.getOrUndefined(meta.syncMetadata) as { linealNonce?: string } | null | undefined)?.linealNonce;
+}
+
+/** Returns the synced events of pending from firstSeq to lastSeq, with their nonces. */
+export function selectSyncedEvents(pending: readonly LocalEvent[], firstSeq: number, lastSeq: number): StoreEvent[] {
+  return pending
+    .filter(({ seqNum: { global, client } }) => client === 0 && global >= firstSeq && global <= lastSeq)
+    .map((event) => ({ ...event.toGlobal(), nonce: getNonce(event) }));
+}
+
+/** Returns the pending events that the first events of page confirm. */
+function findConfirmedEvents(pending: readonly LocalEvent[], { batch }: Page): LocalEvent[] {
+  const confirmed: LocalEvent[] = [];
+  for (const event of pending) {
+    if (event.seqNum.client > 0) continue;
+    const pulled: StoreEvent | undefined = batch[confirmed.length]?.eventEncoded;
+    if (pulled?.seqNum !== event.seqNum.global || !hasSameContent(event, pulled)) break;
+    if ((getNonce(event) ?? pulled.nonce) !== pulled.nonce) break;
+    confirmed.push(event);
+  }
+  return confirmed;
+}
+
+/** Splits page after its confirmations, as prepareLeaderMerge requires. */
+export function splitConfirmations(pending: readonly LocalEvent[], page: Page): Page[] {
+  const { batch, pageInfo } = page;
+  const confirmedCount = findConfirmedEvents(pending, page).length;
+  if (confirmedCount === 0 || confirmedCount === batch.length) return [page];
+  const remainingCount = batch.length - confirmedCount + (pageInfo._tag === "MoreKnown" ? pageInfo.remaining : 0);
+  return [
+    { batch: batch.slice(0, confirmedCount), pageInfo: SyncBackend.pageInfoMoreKnown(remainingCount) },
+    { batch: batch.slice(confirmedCount), pageInfo },
+  ];
+}
+
+/** Modifies the array pending, and returns the page to merge next. Either all events of page confirm, or none. */
+export function prepareLeaderMerge(pending: readonly LocalEvent[], page: Page, clientId: string): Page {
+  const operands = pending as LocalEvent[];
+  const confirmed = findConfirmedEvents(pending, page);
+  const lastConfirmed = confirmed.at(-1);
+  if (lastConfirmed) {
+    // This also removes the client-only events before lastConfirmed, which are final.
+    const placeholders = confirmed.map((event) => copyEvent(event, PLACEHOLDER_CONTENT));
+    operands.splice(0, pending.indexOf(lastConfirmed) + 1, ...placeholders);
+    const batch = page.batch.map((item) => ({
+      ...item,
+      eventEncoded: { ...item.eventEncoded, ...PLACEHOLDER_CONTENT },
+    }));
+    return { ...page, batch };
+  }
+  const pulled = page.batch[0]?.eventEncoded;
+  if (!pulled) return page;
+  for (const [index, event] of pending.entries()) {
+    if (event.seqNum.client > 0) {
+      operands[index] = copyEvent(event, { rebase: (options) => event.rebase({ ...options, isClient: true }) });
+    } else if (event.seqNum.global === pulled.seqNum) {
+      operands[index] = createDivergentCopy(event, pulled.sessionId);
+    }
+  }
+  const batch = page.batch.map((item) => {
+    if (item.eventEncoded.clientId !== clientId) return item;
+    return { ...item, metadata: Option.some({ ...(Option.getOrNull(item.metadata) as object), ...REMOTE_METADATA }) };
+  });
+  return { ...page, batch };
+}
+
+/** Returns the update to merge. Until the app's `boot` has returned, only the merge exposes the pending events. */
+export function prepareSessionMerge(update: Update): Update {
+  if (update.payload._tag !== "upstream-advance") return update;
+  if (!sessionPayloads) {
+    sessionPayloads = new WeakSet();
+    SyncState.MergeContext.make = new Proxy(SyncState.MergeContext.make, {
+      apply(target, receiver, parameters: [SyncState.MergeContext]) {
+        const [{ payload, syncState }] = parameters;
+        if (sessionPayloads?.has(payload)) {
+          replaceSessionOperands(syncState.pending as LocalEvent[], payload.newEvents as LocalEvent[]);
+        }
+        return Reflect.apply(target, receiver, parameters);
+      },
+    });
+  }
+  const copy = createAdvance([...update.payload.newEvents]);
+  sessionPayloads.add(copy.payload);
+  return copy;
+}
+
+function replaceSessionOperands(pending: LocalEvent[], newEvents: LocalEvent[]): void {
+  for (const [index, incoming] of newEvents.entries()) {
+    const event = pending[index];
+    if (!event) return;
+    if (!isSameEvent(event, incoming)) {
+      pending[index] = createDivergentCopy(event, incoming.sessionId);
+      return;
+    }
+    pending[index] = newEvents[index] = copyEvent(event, PLACEHOLDER_CONTENT);
+  }
+}
+
+function createDivergentCopy(event: LocalEvent, incomingSessionId: string): LocalEvent {
+  return copyEvent(event, { sessionId: `${incomingSessionId}/divergent` });
+}
+
+/** Queued updates share event, so it must not change. The copy's `rebase` remains bound to event. */
+function copyEvent(event: LocalEvent, overrides: Partial<LocalEvent>): LocalEvent {
+  return Object.assign(Object.create(Object.getPrototypeOf(event)), event, overrides);
+}
