@@ -10,7 +10,7 @@ It is the first fault of [K205](k205-livestore-leader-tab-closes.md). The starti
 ## Fix
 The port of [K241](k241-livestore-shutdown-kills-shared-worker.md) cancels a read or a push that has no answer after 2 s, and sends it again with twice the timeout. That includes the reads of `store._dev`.
 
-By the source, nobody cancels such a request if its own tab closes together with the leader. No run showed that.
+By the source, nobody cancels such a request if its own tab closes together with the leader. No run showed that. Since `guardAdapter` disables the fast path, every start sends that request.
 
 ## Test
 "a tab whose snapshot request waits for a closed leader blocks no other tab" in `sdk/livestore/test/tabs.test.ts`.

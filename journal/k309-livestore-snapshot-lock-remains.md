@@ -1,6 +1,6 @@
 # K309: a kill after a guarded open leaves a LiveStore database locked
 
-Status: open
+Status: partly fixed
 
 Found by an independent tester of the clients. An app with `guardAdapter` and `makeWorkerAdapter` is killed as soon as its store is open. A program with plain `makeAdapter` then opens the same storage. The control is killed after 2 s.
 
@@ -9,5 +9,10 @@ The open fails with `the leader runs in a worker, so wrap the adapter in guardAd
 ## Cause
 Since c00e0ef, `SnapshotLock` writes its lock to the state file at each snapshot request, and removes it only at a guarded pull. A leader in the app's thread never removes it. By reading, a return to 0.2.0 or to another backend fails in the same way.
 
+## Fix
+Outside a browser, the leader writes the lock in a savepoint, exports the snapshot and rolls back. The file never has it.
+
+In a browser the lock must stay in the file, or the fast path would open every later tab without `guardAdapter`. A tab that closes between its snapshot and its pull still leaves it there. The next guarded start removes it, so this affects only an app that drops `guardAdapter` before then.
+
 ## Test
-[`livestore-snapshot-lock-remains`](../repro/sdk/livestore-snapshot-lock-remains/README.md) is expected to fail.
+"the snapshot request of a session that never pulls leaves no lock in the state file" in `sdk/livestore/test/shutdown.test.ts`.

@@ -2,6 +2,7 @@
 import { type Adapter, type ClientSession, UnknownError } from "@livestore/common";
 import { Cause, Effect, Exit, Fiber, Scope, Stream, Subscribable } from "@livestore/utils/effect";
 import { readAnnotatedSuffix } from "./changesets.js";
+import { repeatStream, resumeEventStreams } from "./event-stream.js";
 import { createAdvance, decodeStatus, encodeRequest, type LocalEvent, type Update } from "./handshake.js";
 import { disableFastPath } from "./opfs.js";
 import { connectPushes } from "./push-channel.js";
@@ -13,7 +14,8 @@ import { setSnapshotLock } from "./snapshot-lock.js";
 import { observeStore } from "./stores.js";
 import { checkLiveStoreVersion } from "./version.js";
 
-type Events = ClientSession["leaderThread"]["events"];
+type LeaderThread = ClientSession["leaderThread"];
+type Events = LeaderThread["events"];
 
 /** How long pushes wait for the channel of a new leader. One with another provider or release opens none. */
 const CHANNEL_TIMEOUT_MS = 10_000;
@@ -32,11 +34,8 @@ export function guardAdapter(adapter: Adapter): Adapter {
         adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) }),
       );
       setSnapshotLock(session.sqliteDb, false);
-      const { leaderThread } = session;
-      observeStore(leaderThread.syncState, (store) => shutdown.attachStore(store));
-      const networkStatus = hasSharedWorkers()
-        ? yield* cacheLatest(leaderThread.networkStatus)
-        : leaderThread.networkStatus;
+      observeStore(session.leaderThread.syncState, (store) => shutdown.attachStore(store));
+      const leaderThread = hasSharedWorkers() ? yield* resumeStreams(session.leaderThread) : session.leaderThread;
       const log = new SessionLog(leaderThread.initialState.leaderHead, readAnnotatedSuffix(session.sqliteDb));
       const initialState = { ...leaderThread.initialState, leaderHead: log.head };
       const events = guardEvents(leaderThread.events, log, guard);
@@ -44,25 +43,42 @@ export function guardAdapter(adapter: Adapter): Adapter {
         Stream.unwrap(Effect.as(shutdown.addFinalizer(scope), events.pull(options)));
       return {
         ...session,
-        leaderThread: { ...leaderThread, events: { ...events, pull }, initialState, networkStatus },
+        leaderThread: { ...leaderThread, events: { ...events, pull }, initialState },
         shutdown: (exit) => shutdown.closeAfterDrain(exit),
       };
     });
 }
 
+/** Continues the app's streams with the next leader. Each ends with its leader. */
+function resumeStreams(leaderThread: LeaderThread): Effect.Effect<LeaderThread, never, Scope.Scope> {
+  return Effect.gen(function* () {
+    const { events, networkStatus } = leaderThread;
+    let isOpen = true;
+    yield* Effect.addFinalizer(() =>
+      Effect.sync(() => {
+        isOpen = false;
+      }),
+    );
+    const stream = resumeEventStreams(
+      (options) => endOnInterruption(events.stream(options)),
+      () => isOpen,
+    );
+    const changes = repeatStream(endOnInterruption(networkStatus.changes), () => isOpen);
+    return { ...leaderThread, events: { ...events, stream }, networkStatus: yield* cacheLatest(changes) };
+  });
+}
+
 /** Answers `get` from a subscription. A request could block the shared worker, as push-channel.ts describes. */
-function cacheLatest<Value>({
-  changes,
-}: Subscribable.Subscribable<Value>): Effect.Effect<Subscribable.Subscribable<Value>, never, Scope.Scope> {
+function cacheLatest<Value>(
+  changes: Stream.Stream<Value>,
+): Effect.Effect<Subscribable.Subscribable<Value>, never, Scope.Scope> {
   const hasValue = Effect.unsafeMakeLatch();
   let latest: Value;
   const recordValue = (value: Value) => {
     latest = value;
     return hasValue.open;
   };
-  // The stream ends with its leader.
-  return Stream.runForEach(endOnInterruption(changes), recordValue).pipe(
-    Effect.forever,
+  return Stream.runForEach(changes, recordValue).pipe(
     Effect.interruptible,
     Effect.forkScoped,
     Effect.as(Subscribable.make({ get: hasValue.whenOpen(Effect.sync(() => latest)), changes })),
@@ -134,7 +150,7 @@ function repeatInterrupted(events: Events): Pick<Events, "pull" | "push"> {
   return { pull: (options) => endOnInterruption(events.pull(options)), push };
 }
 
-function endOnInterruption<Item>(items: Stream.Stream<Item>): Stream.Stream<Item> {
+function endOnInterruption<Item, Failure>(items: Stream.Stream<Item, Failure>): Stream.Stream<Item, Failure> {
   return Stream.catchAllCause(items, (cause) =>
     Cause.isInterruptedOnly(cause) ? Stream.execute(startTask) : Stream.failCause(cause),
   );

@@ -17,6 +17,7 @@ import { selectSyncedEvents } from "./confirmations.js";
 import { LeaderGuard } from "./leader-guard.js";
 import { findCurrentLeader, findLeader, hasPendingEvents, type Leader, LocalLogVerifier } from "./local-log.js";
 import { LocalSession } from "./local-session.js";
+import { renameMarkedEvents } from "./marks.js";
 import { installAccessHandleRetry } from "./opfs.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
@@ -121,8 +122,12 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
           const readPage = Effect.tryPromise({
             try: async () => {
               const { value: page } = await pages.next();
-              if (page) pusher.verifyPage(page.events);
-              return page;
+              if (!page) return undefined;
+              const localEvents = leader
+                ? await renameMarkedEvents(log, leader.schema, page.events, signal)
+                : page.events;
+              pusher.verifyPage(page.events);
+              return { ...page, localEvents };
             },
             catch: (error) => {
               if (!signal.aborted) reportError(error);
@@ -141,7 +146,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
               pusher.recordPage(page.events, page.cursor);
               if (isLive && page.remainingCount === 0) pusher.setPullState("current");
               yield* setConnected(true);
-              return convertPage(page);
+              return convertPage({ ...page, events: page.localEvents });
             }),
           );
           return leaderGuard?.guardPages(items) ?? items;

@@ -6,6 +6,7 @@ import { EventSequenceNumber, SystemTables } from "@livestore/common/schema";
 import { Context, Effect, Fiber, Option } from "@livestore/utils/effect";
 import { decodeEvent, type StoreEvent } from "./encoding.js";
 import type { LocalEvent } from "./handshake.js";
+import { getMarkedName } from "./marks.js";
 
 export type Leader = typeof LeaderThreadCtx.Service;
 
@@ -42,11 +43,13 @@ export function readEventsAfter({ dbEventlog, dbState }: Leader, seq: number): r
   return Eventlog.getEventsSince({ dbEventlog, dbState, since });
 }
 
-/** Compares two events without their numbers. LiveStore stores absent args as {}. */
+/** Compares two events without their numbers and marks. LiveStore stores absent args as {}. */
 export function hasSameContent(first: EventContent, second: EventContent): boolean {
   const normalizeArgs = ({ args }: EventContent): unknown => JSON.parse(JSON.stringify(args ?? {}));
   return (
-    first.name === second.name &&
+    (first.name === second.name ||
+      first.name === getMarkedName(second.name) ||
+      second.name === getMarkedName(first.name)) &&
     first.clientId === second.clientId &&
     first.sessionId === second.sessionId &&
     isEqualJson(normalizeArgs(first), normalizeArgs(second))

@@ -1,5 +1,6 @@
 // Corrects a tab's side of the protocol between Effect's worker pool and LiveStore's shared worker.
 // See journal/k241-livestore-shutdown-kills-shared-worker.md and journal/k242-livestore-starting-tab-blocks-leader.md.
+import { adaptPortUpdate, createProbe, type PortUpdate } from "./leader-port.js";
 
 export const [REQUEST, CLOSE] = [0, 1] as const;
 const [START, CANCEL] = [0, 1] as const;
@@ -7,12 +8,14 @@ const DATA = 0;
 
 type Request = readonly [id: number, kind: typeof START, payload: { readonly _tag: string }, span: unknown];
 type TabMessage = [typeof REQUEST, Request | [id: number, kind: typeof CANCEL]] | [typeof CLOSE];
-type WorkerMessage = [kind: number, response?: [id: number, kind: number]];
+type WorkerMessage = [kind: number, response?: [id: number, kind: number, result?: unknown]];
 
 interface Attempt {
   /** The ID that the shared worker knows. `request` has the pool's. */
   readonly id: number;
   readonly request: Request;
+  /** Takes the result in place of the pool. */
+  readonly onResult: ((result: unknown) => void) | undefined;
   isCancelled: boolean;
 }
 
@@ -53,10 +56,15 @@ function guardPort(port: MessagePort): void {
     if (!attempt.isCancelled) post([REQUEST, [attempt.id, CANCEL]]);
     attempt.isCancelled = true;
   };
-  const sendRequest = (request: Request, transfer: unknown, timeoutMs: number): void => {
+  const sendRequest = (
+    request: Request,
+    transfer: unknown,
+    timeoutMs: number,
+    onResult?: Attempt["onResult"],
+  ): void => {
     const [, , payload, span] = request;
     const id = nextId++;
-    const attempt = { id, request, isCancelled: false };
+    const attempt = { id, request, onResult, isCancelled: false };
     activeAttempts.set(id, attempt);
     post([REQUEST, [id, START, payload, span]], transfer);
     if (!IDEMPOTENT_TAG_PATTERN.test(payload._tag)) return;
@@ -67,6 +75,12 @@ function guardPort(port: MessagePort): void {
       sendRequest(request, undefined, 2 * timeoutMs);
     }, timeoutMs);
   };
+  const sendPortUpdate = ([poolId, , payload, span]: Request): void => {
+    const sendUpdate = (update: PortUpdate, onResult?: Attempt["onResult"]) =>
+      sendRequest([poolId, START, update, span], [update.port], REQUEST_TIMEOUT_MS, onResult);
+    const update = payload as PortUpdate;
+    sendUpdate(createProbe(update), (result) => sendUpdate(adaptPortUpdate(update, result)));
+  };
   // A response for a closed port terminates the shared worker.
   const closeIfIdle = (): void => {
     if (isClosing && activeAttempts.size === 0) post([CLOSE]);
@@ -74,7 +88,8 @@ function guardPort(port: MessagePort): void {
 
   port.postMessage = ([, request]: TabMessage, transfer?: unknown): void => {
     if (request?.[1] === START) {
-      sendRequest(request, transfer, REQUEST_TIMEOUT_MS);
+      if (request[2]._tag === "UpdateMessagePort") sendPortUpdate(request);
+      else sendRequest(request, transfer, REQUEST_TIMEOUT_MS);
       return;
     }
     isClosing ||= !request;
@@ -88,7 +103,10 @@ function guardPort(port: MessagePort): void {
     const attempt = response && activeAttempts.get(response[0]);
     if (!attempt) return;
     const [poolId, , payload] = attempt.request;
-    if (!attempt.isCancelled) response[0] = poolId;
+    if (!attempt.isCancelled) {
+      if (attempt.onResult) attempt.onResult(response[2]);
+      else response[0] = poolId;
+    }
     if (response[1] !== DATA || !STREAM_TAG_PATTERN.test(payload._tag)) activeAttempts.delete(attempt.id);
     closeIfIdle();
   });

@@ -8,7 +8,10 @@ const MESSAGE = "@lineal/livestore: the leader runs in a worker, so wrap the ada
 /** The Store's constructor uses this built-in virtual table. The lock shadows it with one whose module is MESSAGE. */
 const TABLE_NAME = "tables_used";
 
-/** Locks the leader's state from each snapshot request until the pull of a guarded session. */
+/**
+ * Locks each snapshot for a session. The web adapter's fast path reads the state file itself, so there the lock also
+ * stays in the file until the pull of a guarded session.
+ */
 export class SnapshotLock {
   constructor(
     private readonly dbState: SqliteDb,
@@ -17,8 +20,20 @@ export class SnapshotLock {
     const exportState = dbState.export;
     dbState.export = () => {
       const span = Option.getOrUndefined(Fiber.getCurrentFiber())?.currentSpan;
-      if (span?._tag === "Span" && span.name.endsWith(":worker:GetRecreateSnapshot")) this.#updateLock(true);
-      return exportState();
+      if (span?._tag !== "Span" || !span.name.endsWith(":worker:GetRecreateSnapshot")) return exportState();
+      const hasFastPath = "FileSystemSyncAccessHandle" in globalThis;
+      if (!hasFastPath) dbState.execute("SAVEPOINT snapshot_lock");
+      try {
+        this.#updateLock(true);
+        return exportState();
+      } finally {
+        if (!hasFastPath) {
+          // A kill would leave a committed lock in the file.
+          dbState.execute("ROLLBACK TO snapshot_lock");
+          dbState.execute("RELEASE snapshot_lock");
+          dbState.execute("PRAGMA writable_schema = RESET");
+        }
+      }
     };
   }
 

@@ -1,8 +1,8 @@
 // Commits that are still in the session's queue when the store ends.
 import { rmSync } from "node:fs";
 import { makeAdapter, makeWorkerAdapter } from "@livestore/adapter-node";
-import { type Adapter, UnknownError } from "@livestore/common";
-import { createStorePromise } from "@livestore/livestore";
+import { type Adapter, provideOtel, UnknownError } from "@livestore/common";
+import { createStore, createStorePromise } from "@livestore/livestore";
 import { Effect, Exit, LogLevel } from "@livestore/utils/effect";
 import { afterAll, expect, onTestFinished, test } from "vitest";
 import { createTemporaryDirectory } from "../../client/test/support/server.js";
@@ -28,6 +28,17 @@ test("a store whose leader runs in a worker does not open without guardAdapter",
   const options = { schema, storeId: createStoreId(), logLevel: LogLevel.None, signal: controller.signal };
   const opening = createStorePromise({ ...options, adapter: createAdapter(true) });
   await expect(opening.then(() => "opened")).rejects.toThrow("wrap the adapter in guardAdapter");
+});
+
+test("the snapshot request of a session that never pulls leaves no lock in the state file", async () => {
+  const options = { schema, storeId: createStoreId(), logLevel: LogLevel.None };
+  const adapter: Adapter = (options) =>
+    Effect.zipRight(guardAdapter(createAdapter(true))(options), new UnknownError({ cause: "stopped before the pull" }));
+  const opening = createStore({ ...options, adapter }).pipe(Effect.scoped, provideOtel({}), Effect.runPromise);
+  await expect(opening).rejects.toThrow("stopped before the pull");
+  const store = await createStorePromise({ ...options, adapter: createAdapter(false) });
+  expect(store.query(notes)).toEqual([]);
+  await store.shutdownPromise();
 });
 
 test.each([

@@ -325,6 +325,26 @@ test.each([0, 1])("a client-only event of a removed type stays local after %i re
   expect(second.errors).toEqual([]);
 });
 
+test("a store passes a malformed event once it is marked, also in a rebuild of its state", async () => {
+  const [storeId, { urls }, directory] = [createStoreId(), cluster, createDirectory()];
+  const offline = await openDevice(storeId, "a", { urls, directory, fetch: () => Promise.reject(new Error("down")) });
+  await offline.addNotes("pending");
+  await offline.close();
+  const batch = [createEvent(1, "b"), createEvent(2, "b", { text: 5 }), createEvent(3, "b")];
+  await Effect.runPromise((await openProvider(storeId, "b", { urls })).push(batch));
+  for (const seq of [2, 3]) await cluster.markEvent(storeId, seq);
+
+  for (let runCount = 0; runCount < 2; runCount++) {
+    const device = await openDevice(storeId, "a", { urls, directory });
+    await device.waitForHead(4);
+    await expect.poll(device.listOrderedNotes).toEqual(["b1", "b3", "pending"]);
+    expect(device.errors).toEqual([]);
+    await device.close();
+    const stateFileName = readdirSync(join(directory, storeId)).find((name) => name.startsWith("state")) as string;
+    rmSync(join(directory, storeId, stateFileName));
+  }
+});
+
 test("stores continue after the leader is killed", async () => {
   const ownCluster = await DevCluster.start();
   onTestFinished(() => ownCluster.destroy());

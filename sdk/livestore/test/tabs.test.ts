@@ -26,6 +26,8 @@ declare const tab: {
   startPull?(): void;
   getPendingCount(): number;
   getHead(): string;
+  streamedTexts: string[];
+  readEvents(eventCount: number, options: object): Promise<string[]>;
   openStore(storeId: string, url: string, options: TabOptions): Promise<void>;
   shutDownAfter(texts: string[]): Promise<void>;
   commitNotes(texts: string[]): Promise<void>;
@@ -137,6 +139,38 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await page.evaluate(() => tab.commitNotes(["b"]));
     await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a", "unknown", "b"]);
     expect(await page.evaluate(() => tab.listNotes())).toEqual(["a", "b"]);
+  });
+
+  test.each([
+    { eventCount: 2, options: {} },
+    { eventCount: Infinity, options: { filter: ["noteAdded"], until: { global: 3, client: 0, rebaseGeneration: 0 } } },
+  ])("store.events() continues with the next leader, options=$options", async ({ eventCount, options }) => {
+    const storeId = createStoreId();
+    const openTab = await launchBrowser(storeId);
+    const [leaderPage, page] = [await openTab(), await openTab()];
+    const reading = page.evaluate((values) => tab.readEvents(...values), [eventCount, options] as const);
+    await page.evaluate(() => tab.commitNotes(["a"]));
+    await expect.poll(() => page.evaluate(() => tab.streamedTexts)).toEqual(["a"]);
+    await leaderPage.close();
+    await page.evaluate(() => tab.commitNotes(["b"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a", "b"]);
+    await node.seed(storeId, 1, () => "{}", "valueSet");
+    expect(await reading).toEqual(["a", "b"]);
+  });
+
+  test("the next leader uses its own syncPayload", async () => {
+    const [storeId, options] = [createStoreId(), { rejectsPushes: true }];
+    const openTab = await launchBrowser(storeId, options);
+    const firstPage = await openTab();
+    options.rejectsPushes = false;
+    const secondPage = await openTab();
+    await firstPage.close();
+    await secondPage.evaluate(() => tab.commitNotes(["a"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a"]);
+    const thirdPage = await openTab();
+    await secondPage.close();
+    await thirdPage.evaluate(() => tab.commitNotes(["b"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a", "b"]);
   });
 
   test("the next leader waits for the files that the previous one still has open", async () => {

@@ -49,6 +49,10 @@ export class DevCluster {
     process.kill(leader.pid, "SIGKILL");
   }
 
+  async markEvent(storeId: string, seq: number): Promise<void> {
+    await promisify(execFile)(LINEAL_PATH, ["admin", "mark-event", storeId, `${seq}`, "--yes", `--url=${this.urls}`]);
+  }
+
   async destroy(): Promise<void> {
     if (this.child.kill("SIGTERM")) await once(this.child, "exit");
     rmSync(this.directory, { recursive: true, force: true });

@@ -31,6 +31,11 @@ globalThis.tab = {
     for (const text of texts) store.commit(events.noteAdded({ text }));
     return store.shutdownPromise();
   },
+  async readEvents(eventCount, options) {
+    tab.streamedTexts = [];
+    for await (const { args } of store.events(options)) if (tab.streamedTexts.push(args.text) === eventCount) break;
+    return tab.streamedTexts;
+  },
   getHead: () => store.syncStatus().upstreamHead,
   getPendingCount: () => store.syncStatus().pendingCount,
   listNotes: () => store.query(positions.orderBy("position", "asc")).map(({ text }) => text),

@@ -1,0 +1,32 @@
+// LiveStore's shared worker refuses a leader whose syncPayload, such as a token, differs from the first leader's.
+// See journal/k308-livestore-tab-with-another-token.md.
+
+interface InitialMessage {
+  readonly syncPayloadEncoded?: unknown;
+}
+
+/** The request with which a tab connects its worker to the shared worker. */
+export interface PortUpdate {
+  readonly _tag: "UpdateMessagePort";
+  readonly port: MessagePort;
+  readonly initial: InitialMessage;
+}
+
+/** Returns a request that the shared worker checks like update. It starts no leader, because its port has no peer. */
+export function createProbe(update: PortUpdate): PortUpdate {
+  return { ...update, port: new MessageChannel().port1 };
+}
+
+/** If the probe was refused, gives the shared worker the payload that it expects, and the leader its own. */
+export function adaptPortUpdate(update: PortUpdate, probeResult: unknown): PortUpdate {
+  const previous = (probeResult as { payload?: { previous?: InitialMessage } } | undefined)?.payload?.previous;
+  if (!previous) return update;
+  const { port1: relayPort, port2: port } = new MessageChannel();
+  update.port.onmessage = ({ data, ports }) => relayPort.postMessage(data, [...ports]);
+  relayPort.onmessage = ({ data, ports }) => {
+    const request = data[1]?.[2];
+    if (request?._tag === "InitialMessage") request.syncPayloadEncoded = update.initial.syncPayloadEncoded;
+    update.port.postMessage(data, [...ports]);
+  };
+  return { ...update, port, initial: { ...update.initial, syncPayloadEncoded: previous.syncPayloadEncoded } };
+}
