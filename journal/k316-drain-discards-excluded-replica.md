@@ -1,6 +1,6 @@
 # K316: a drain during an outage discards replicas of the excluded node
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester, by reading the fix of [K297](k297-leftover-voter-stalls-drain.md), which caused it. It breaks R10 (a rebuild waits for `--rebuild-delay`), and brings [K267](k267-moved-group-refuses-assertion.md) back for some groups.
 
@@ -9,3 +9,11 @@ Status: open
 **Expected.** All partitions resume. **Actual, in 3 of 3 runs.** The command refuses for 1 to 3 groups, and names `accept-data-loss --gone`.
 
 **Cause.** In a joint configuration, `GroupStatus.Voters` has both the source and the destination. `listAwaitedNodes` (`internal/core/placement/move.go`) took the source for the voter of a cancelled move that waits for node 2. If the controller planned on such a report, it took node 2 out of the target, and the leader removed that learner.
+
+**Fix.** A leader reports no awaited nodes in a joint configuration. It reports them afterwards if a surplus voter remains.
+
+**Not covered.** By reading, a due rebuild, or a drain of the silent node, also removes its learner before the successor has a copy, as in 0.2.0.
+
+**Test.** `TestDrainKeepsTheReplicasOfAnExcludedNode` fails without the fix. The steps above held on real processes, with and without the drain.
+
+**Cost.** None.

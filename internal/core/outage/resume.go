@@ -82,20 +82,27 @@ func (g group) filterIntact(nodeIDs []uint64) []uint64 {
 // canSubstitute applies rule 1 of replication.Substitution. A learner that has lost its data does
 // not qualify, because it may have forgotten that it has substituted for the remaining voter.
 func (g group) canSubstitute(nodeIDs []uint64, voterSets [][]uint64) bool {
-	return len(g.filterIntact(nodeIDs)) == len(nodeIDs) && len(g.filterIntact(g.learners)) == len(g.learners) &&
+	qualified := mergeIDs(g.filterIntact(nodeIDs), filterIDs(g.learners, g.awaitsFirstSnapshot))
+	return slices.Equal(qualified, mergeIDs(nodeIDs, g.learners)) &&
 		2*len(nodeIDs) > len(g.voters)+len(g.learners) &&
 		!slices.ContainsFunc(voterSets, func(voters []uint64) bool { return 2*len(g.filterIntact(voters)) < len(voters) })
 }
 
+// awaitsFirstSnapshot reports whether a learner is empty, but has established since its start that no commit relies on it.
+func (g group) awaitsFirstSnapshot(nodeID uint64) bool {
+	replica := g.replicas[nodeID]
+	return replica.LastIndex == 0 && replica.CanAssert && isIntact(replica)
+}
+
 // hasDomainMajority reports whether nodeIDs are a majority of the members of g, if the source and the
-// destination of a move within one failure domain count as one. Settled replicas count even if they share a domain.
+// destination of a move within one failure domain count as one. Assigned replicas count even if they share a domain.
 func (s *Survey) hasDomainMajority(g group, nodeIDs []uint64) bool {
 	countDomains := func(memberIDs []uint64) (domainCount int) {
-		for index, memberID := range memberIDs {
+		for _, memberID := range memberIDs {
 			member, isFound := s.Map.FindNode(memberID)
-			if !isFound || !slices.ContainsFunc(memberIDs[:index], func(otherID uint64) bool {
+			if !isFound || s.Map.IsAssignedTo(g.id, memberID) || !slices.ContainsFunc(memberIDs, func(otherID uint64) bool {
 				other, _ := s.Map.FindNode(otherID)
-				return member.SharesDomain(other) && (!s.Map.IsSettledOn(g.id, memberID) || !s.Map.IsSettledOn(g.id, otherID))
+				return member.SharesDomain(other) && (s.Map.IsAssignedTo(g.id, otherID) || otherID < memberID)
 			}) {
 				domainCount++
 			}

@@ -241,6 +241,11 @@ func (m *Map) IsSettledOn(group, nodeID uint64) bool {
 	return slices.Contains(assigned.Replicas, nodeID) && slices.Contains(assigned.getDestination(), nodeID)
 }
 
+// IsAssignedTo reports whether nodeID is a replica of group, apart from any move.
+func (m *Map) IsAssignedTo(group, nodeID uint64) bool {
+	return slices.Contains(m.groups[m.findGroupIndex(group)].Replicas, nodeID)
+}
+
 // IsMovingTo reports whether nodeID is in the target of a move of group.
 func (m *Map) IsMovingTo(group, nodeID uint64) bool {
 	return slices.Contains(m.groups[m.findGroupIndex(group)].Target, nodeID)

@@ -37,12 +37,13 @@ func (a assignment) listPendingDestinations(voters []uint64) []uint64 {
 }
 
 // listAwaitedNodes returns groupReport.AwaitedNodes. A cancelled move can leave a voter that no destination replaces.
-func (a assignment) listAwaitedNodes(voters []uint64) []uint64 {
-	pending := a.listPendingDestinations(voters)
-	if len(subtractNodes(voters, a.getDestination())) <= len(pending) {
+func (a assignment) listAwaitedNodes(leader replication.GroupStatus) []uint64 {
+	pending := a.listPendingDestinations(leader.Voters)
+	// The voters of a joint configuration include one that is already being demoted.
+	if leader.JointVoters != nil || len(subtractNodes(leader.Voters, a.getDestination())) <= len(pending) {
 		return nil
 	}
-	return subtractNodes(a.getDestination(), slices.Concat(voters, pending))
+	return subtractNodes(a.getDestination(), slices.Concat(leader.Voters, pending))
 }
 
 // isMoveFinished reports whether the destinations of the move vote and all members are in its target.

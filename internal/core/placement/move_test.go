@@ -228,3 +228,18 @@ func TestDrainIsRefusedIfOnlyALostNodeCouldTakeAReplica(t *testing.T) {
 	c.waitUntilSettled()
 	c.drainNode(1)
 }
+
+// The delay makes leaders report during the joint configuration of a swap.
+func TestDrainKeepsTheReplicasOfAnExcludedNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 5, partitionCount: 64})
+	c.waitUntilSettled()
+	expectedGroups := getManager(c.GetNode(3)).Map().ListGroups(2)
+	for _, n := range c.Nodes {
+		n.SendDelay = 30 * time.Millisecond
+	}
+	c.GetNode(2).Crash(true)
+	c.Run(5 * time.Second)
+	c.drainNode(1)
+	require.Equal(t, len(expectedGroups), len(getManager(c.GetNode(3)).Map().ListGroups(2)))
+}

@@ -34,7 +34,7 @@ func (m *Manager) sendReport(isDue bool) {
 		}
 		if !isPlaced || assigned.Target != nil {
 			group.IncomingNodes = assigned.listIncomingNodes(slices.Concat(leader.Voters, leader.Learners))
-			group.AwaitedNodes = assigned.listAwaitedNodes(leader.Voters)
+			group.AwaitedNodes = assigned.listAwaitedNodes(leader.GroupStatus)
 		}
 		group.Reset = m.current.describeReset(assigned, leader.GroupStatus)
 		outgoing.LedGroups, loads[leader.Group] = append(outgoing.LedGroups, group), leader.Load

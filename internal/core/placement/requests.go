@@ -118,6 +118,8 @@ func checkDrain(next *Map, drained Node) error {
 // checkSuccessors refuses a drain of nodeID that could finish only if a lost node returned.
 func (p *planner) checkSuccessors(nodeID uint64) error {
 	drained := p.getNode(nodeID)
+	// The map does not have that state yet, and findDestination depends on it.
+	drained.State = NodeDraining
 	for _, group := range drained.roles[replicaRole].groups {
 		_, isPossible := p.findDestination(group, drained, func(node *plannedNode) bool { return !node.isLeaving() })
 		if !isPossible && p.next.IsSettledOn(p.next.getGroupID(group.index), nodeID) {

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/core/outage"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
@@ -120,4 +122,91 @@ func TestAssertionResumesNoGroupInOneDomain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// runUntilLeaderMatches returns the status of the first leader for which isMatch holds.
+func (c *testCluster) runUntilLeaderMatches(isMatch func(replication.GroupStatus) bool) replication.GroupStatus {
+	for deadline := c.Elapsed() + time.Minute; ; c.Run(time.Millisecond) {
+		require.Less(c.t, c.Elapsed(), deadline)
+		for _, n := range c.listRunningNodes() {
+			for _, leader := range n.Host.ListLeaderReports() {
+				if isMatch(leader.GroupStatus) {
+					return leader.GroupStatus
+				}
+			}
+		}
+	}
+}
+
+// Each seed kills a voter while node 4 receives its snapshots. After the assertion, that voter returns beside an empty disk.
+func TestDestinationSubstitutesBeforeItsFirstSnapshot(t *testing.T) {
+	for seed := range 2 * *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, seed, clusterSize{nodeCount: 4, partitionCount: 8, domainCount: 3})
+			c.waitUntilSettled()
+			c.PayloadSize = 256 << 10
+			for _, group := range c.groups {
+				c.Write(group)
+			}
+			c.Run(time.Second)
+			c.PayloadSize, c.GetNode(4).ReceiveRate = 0, 512<<10
+			failed := c.GetNode(1 + 2*(seed%2))
+			c.failVoterDuringADrain(failed.ID, 400*time.Millisecond)
+			require.True(t, slices.ContainsFunc(c.GetNode(4).Host.Status().Groups, func(replica replication.GroupStatus) bool { return replica.LastIndex == 0 }))
+			require.Nil(t, c.assertDisks().Refusal)
+			c.requireLeaders()
+			stopWrites := c.StartWrites(100*time.Millisecond, c.groups...)
+			c.Run(time.Second)
+			lost := c.drawRunningNode()
+			lost.Crash(true)
+			lost.Engine = kv.NewMemory()
+			lost.Start()
+			failed.Start()
+			c.Run(8 * time.Second)
+			stopWrites()
+			c.waitUntilSettled()
+			c.requirePlacementHolds()
+		})
+	}
+}
+
+// The leader steps down without a new term, and the demoted source is neither a voter nor in the target.
+func TestDemotedSourceSubstitutesAfterItsLeaderStepsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8, domainCount: 3})
+	c.GetNode(2).Crash(true)
+	c.Run(10 * time.Second)
+	c.startDrain(1)
+	leader := c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool { return slices.Equal(leader.Learners, []uint64{1, 2}) })
+	c.GetNode(leader.Voters[1-slices.Index(leader.Voters, leader.Leader)]).Crash(true)
+	c.GetNode(2).Start()
+	c.assertDisks()
+	c.requireLeaders()
+}
+
+// Nodes 1, 3 and 5 share a domain, and node 4 is drained. So every group has two replicas in that domain.
+func TestDrainAndAssertionWithFewerDomainsThanReplicas(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 5, partitionCount: 1})
+	c.drainNode(4)
+	// NewInitialMap refuses too few domains, so the nodes name theirs at a restart.
+	c.domainCount = 2
+	for _, n := range c.Nodes {
+		n.Crash(false)
+		n.Start()
+	}
+	c.Run(10 * time.Second)
+	c.drainNode(5)
+	c.GetNode(3).Crash(true)
+	c.Run(5 * time.Second)
+	require.NoError(t, c.submit(placement.ActionActivate, 5).Err)
+	c.GetNode(5).SyncDelay = 200 * time.Millisecond
+	require.NoError(t, c.submit(placement.ActionDrain, 1).Err)
+	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool { return slices.Contains(leader.Learners, 5) })
+	c.Run(100 * time.Millisecond)
+	c.GetNode(2).Crash(true)
+	c.GetNode(3).Start()
+	require.Nil(t, c.assertDisks().Refusal)
+	c.requireLeaders()
 }

@@ -131,6 +131,8 @@ func (c *recovery) addProbeHint(nodeID uint64) {
 func (c *recovery) sendProbes() {
 	r := c.replica
 	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.listAwaitedSubstitutes(), c.listSubstitutedLearners(), c.listPossibleHolders(), c.hints, r.reconfiguration.target)
+	// A learner gets no pre-vote, so only a probe tells it that its leader has stepped down.
+	nodeIDs = append(nodeIDs, listNodes(r.members.learners)...)
 	slices.Sort(nodeIDs)
 	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: c.nonce, IsComparing: c.isComparing}
 	for _, nodeID := range slices.Compact(nodeIDs) {
