@@ -26,11 +26,14 @@ export class LeaderGuard {
 
   /** Repairs the leader's databases and replaces the methods that sessions call. It must run before a session starts. */
   constructor(leader: Leader, localSession: LocalSession, reportError: (error: unknown) => void) {
+    let closeSessions: (() => void) | undefined;
     const transactions = new Transactions(leader, (cause) => {
       // By default, LiveStore hides the failure, and its sessions keep accepting commits that nobody stores.
       reportError(cause);
       const error = new UnknownError({ cause });
-      Effect.runFork(Effect.zipRight(leader.shutdownChannel.send(error), localSession.closeWithError(error)));
+      closeSessions = () =>
+        Effect.runFork(Effect.zipRight(leader.shutdownChannel.send(error), localSession.closeWithError(error)));
+      closeSessions();
     });
     this.transactions = transactions;
     const recoveryUpdate = recoverDatabases(leader, transactions, reportError);
@@ -61,11 +64,13 @@ export class LeaderGuard {
     };
     // A worker's request handlers have the leader in their context. The fibers of a session in this thread do not.
     const session = localSession.guard;
-    localSession.attachLeader(leader);
+    // A failure of the repair precedes every session.
+    localSession.attachLeader(leader, () => closeSessions?.());
     const snapshotLock = new SnapshotLock(leader.dbState, reportError);
     processor.pull = ({ cursor }) =>
       Effect.map(findLeader, (isWorker) => {
         if (!isWorker) return session.pull(streamUpdates(source, cursor, undefined));
+        closeSessions?.();
         const request = decodeRequest(cursor);
         snapshotLock.recordPull(request !== undefined);
         return streamUpdates(source, cursor, request);

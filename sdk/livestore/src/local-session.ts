@@ -16,13 +16,14 @@ export class LocalSession {
   }
 
   /** Takes over the shutdown of the store, unless that is in another thread or guardAdapter does so. */
-  attachLeader(leader: Leader): void {
+  attachLeader(leader: Leader, onAttach: () => void): void {
     observeStore(leader.syncProcessor.syncState, (store) => {
       const { clientSession, effectContext } = store;
       this.#closeStore = clientSession.shutdown;
       clientSession.shutdown = (exit) => this.shutdown.closeAfterDrain(exit);
       this.shutdown.attachStore(store);
       Effect.runSync(this.shutdown.addFinalizer(effectContext.lifetimeScope));
+      onAttach();
     });
   }
 

@@ -39,7 +39,7 @@ export function recoverDatabases(
     return update;
   }).pipe(
     Effect.catchAllCause((cause) => {
-      reportError(Cause.squash(cause));
+      transactions.recordFailure(Cause.squash(cause));
       transactions.rollback();
       return Effect.succeed(undefined);
     }),

@@ -58,12 +58,12 @@ export function setSnapshotLock(database: SqliteDb, isLocked: boolean): void {
   const wasLocked = database.select(`SELECT 1 ${rows}`).length > 0;
   if (wasLocked === isLocked) return;
   const definition = `CREATE VIRTUAL TABLE ${TABLE_NAME} USING "${MESSAGE}"`;
-  // CREATE and DROP would look the module up.
+  // CREATE and DROP would look the module up. LiveStore's reset drops every row whose type is 'table' in lowercase.
   database.execute("PRAGMA writable_schema = ON");
   try {
     database.execute(
       isLocked
-        ? `INSERT INTO sqlite_master VALUES ('table', '${TABLE_NAME}', '${TABLE_NAME}', 0, '${definition}')`
+        ? `INSERT INTO sqlite_master VALUES ('TABLE', '${TABLE_NAME}', '${TABLE_NAME}', 0, '${definition}')`
         : `DELETE ${rows}`,
     );
   } finally {

@@ -3,9 +3,11 @@ import { copyFileSync, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 // @ts-expect-error The types are those of Node.js 20, but this package runs its tests on Node.js 24.
 import { DatabaseSync } from "node:sqlite";
+import { StoreInternalsSymbol } from "@livestore/livestore";
 import { Effect } from "@livestore/utils/effect";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
+import { setSnapshotLock } from "../src/snapshot-lock.js";
 import {
   createEvent,
   createStoreId,
@@ -155,6 +157,41 @@ test.each([
     await expect.poll(third.listOrderedNotes).toEqual(expected);
   },
 );
+
+test.each([false, true])("a failed repair shuts the store down, usesWorker=%s", async (usesWorker) => {
+  const [storeId, urls] = [createStoreId(), [node.url]];
+  const first = await openOffline(storeId);
+  await first.addNotes("a0");
+  await first.close();
+  const statePath = findDatabasePath(storeId, "state");
+  copyFileSync(statePath, `${statePath}.stale`);
+  const second = await openOffline(storeId);
+  await second.addNotes("a1");
+  await second.close();
+  copyFileSync(`${statePath}.stale`, statePath);
+  const alterState = (sql: string) => {
+    const database = new DatabaseSync(statePath);
+    database.exec(sql);
+    database.close();
+  };
+  alterState("CREATE TRIGGER fault AFTER INSERT ON notes WHEN new.text = 'a1' BEGIN SELECT RAISE(ABORT, 'full'); END");
+
+  // A shutdown during the opening rejects it.
+  await openDevice(storeId, "a", { urls, directory, usesWorker }).then(waitForShutdown, (error) =>
+    expect(error.name).toContain("FiberFailure"),
+  );
+  alterState("DROP TRIGGER fault");
+  expect((await openDevice(storeId, "a", { urls, directory })).listOrderedNotes()).toEqual(["a0", "a1"]);
+});
+
+test("LiveStore's reset can drop the tables of a state that has the snapshot lock", async () => {
+  const { store } = await openOffline(createStoreId());
+  const database = store[StoreInternalsSymbol].clientSession.sqliteDb;
+  setSnapshotLock(database, true);
+  expect(() => database.select("SELECT * FROM tables_used('SELECT 1')")).toThrow();
+  const query = "SELECT name FROM sqlite_master WHERE type='table' AND name NOT LIKE 'sqlite_%'";
+  for (const { name } of database.select<{ name: string }>(query)) database.execute(`DROP TABLE IF EXISTS "${name}"`);
+});
 
 test("a guarded session does not apply a client-only event before its last confirmed one again", async () => {
   const [storeId, urls] = [createStoreId(), [node.url]];
