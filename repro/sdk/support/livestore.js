@@ -12,3 +12,15 @@ export function prepareLiveStoreProgram(sourceUrl) {
   symlinkSync(join(providerDirectory, "node_modules"), join(root, "node_modules"));
   return (parameters) => startProcess(join(root, "node_modules/node/bin/node"), ["--no-warnings", "main.mjs", JSON.stringify(parameters)], { cwd: root });
 }
+
+/** Returns the functions that start livestore-counting-app.mjs, and that run it until its result. */
+export function prepareCountingApp() {
+  const startApp = prepareLiveStoreProgram(new URL("livestore-counting-app.mjs", import.meta.url));
+  const runApp = async (parameters) => {
+    const app = startApp(parameters);
+    const result = await app.waitForMessage("result", 60_000);
+    await app.stop();
+    return result;
+  };
+  return { startApp, runApp };
+}
