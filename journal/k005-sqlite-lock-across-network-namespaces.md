@@ -1,6 +1,6 @@
 # K5: two Node.js processes in different network namespaces could both own a SQLite file
 
-Status: partly fixed
+Status: fixed
 
 **Found** by reading, in the work on [device storage under faults](device-storage-faults.md).
 
@@ -8,17 +8,17 @@ Status: partly fixed
 
 **Fix.** On Linux the SDK takes a `flock` on `PATH-lock`, as the Go SDK does. Node.js has no call for it, so the SDK passes the descriptor to the program `flock`. The lock belongs to the open file, and outlasts that program. A deletion of the lock file fails the next commit. A native addon was tried earlier, and crashed on Node.js 20.
 
-**Open.** A process that cannot run `flock`, as in a distroless image, falls back to the socket. Refusing to open would stop programs that work with release 0.2.0. Between such a process, or one of release 0.2.0, and one that has `flock`, there is only SQLite's lock.
-
-With two such owners, the first one's next commit fails once the other has written ([K6](k006-overwrite-during-transaction.md)). In one run with two network namespaces, the file kept the returned commits of both. By the code, a loss needs transactions that overlap.
+The first fix kept the socket for a process that could not run `flock`, so that every program for release 0.2.0 would still start. But that process did not see the `flock` of another, even in the same namespace, and any failure to start the program selected the socket silently. Now such an open fails with `storage`, and the message names the program. No lock without it was safe:
 
 | Lock without the program | Result |
 |---|---|
 | A socket in the file's directory, which has permissions and no namespace | Tried: `fs.cp` of the directory then fails with `ERR_FS_CP_SOCKET`. |
-| A POSIX lock on another file | A copy of the directory ends it too. |
+| A POSIX lock on another file, which only SQLite opens | A copy of the directory ends it too. |
 | A file with a process ID or a time | Containers have separate process IDs, and a paused owner looks like a dead one. |
-| A second Node.js process that holds a POSIX lock | Not built. It takes a process for each open store, and does not exclude an owner with `flock`. |
+| A second Node.js process that holds a POSIX lock | Not built. A kill of that process ends the lock while the owner still writes, and it does not exclude an owner with `flock`. |
 
-**Test.** "the lock is a flock, which no network namespace confines" and "a commit fails after the lock file is deleted" in `sqlite-file.test.ts`. Both failed before the fix. The fallback has the expected failure of [K37](k037-local-user-takes-sqlite-lock.md).
+A process of release 0.2.0 takes no `flock`, so only SQLite's lock excludes it.
 
-**Cost.** Each open starts a process, and the empty file `PATH-lock` stays.
+**Test.** In `sqlite-file.test.ts`: "the lock is a flock, which no network namespace confines", "a commit fails after the lock file is deleted", "an open fails without the program flock, and leaves the file usable" and "an open reports the error of the program flock". All failed before their fix; in the third, a second process opened the file beside its owner.
+
+**Cost.** An image without `flock`, such as a distroless one, must add it, and the process must be allowed to start programs. Each open starts a process, and the empty file `PATH-lock` stays.

@@ -7,6 +7,7 @@ import Database from "better-sqlite3";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { memoryStorage, sqliteStorage } from "../src/index.js";
 import { openSqliteFile, sqliteFileStorage } from "../src/node.js";
+import { lockFile } from "../src/storage/file-lock.js";
 import { openAsyncDriver } from "./support/async-driver.js";
 import { createTemporaryPath, openDevice } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
@@ -150,18 +151,41 @@ describe.runIf(process.platform === "linux")("on Linux", () => {
 
   test("a process without access to the file cannot block its opening", openBesideForeignSocket);
 
-  test("a second open fails without the program flock too", async () => {
-    hideFlockProgram();
+  test("an open fails without the program flock, and leaves the file usable", async () => {
     const path = createTemporaryPath();
-    await openFile(path);
+    const store = await openFile(path);
+    // The copy releases SQLite's own lock.
     fs.cpSync(dirname(path), createTemporaryPath("copy"), { recursive: true });
-    expect(openInOtherProcess(path)).toBe("locked");
+    hideFlockProgram();
+    expect(openInOtherProcess(path)).toBe("storage");
+    await store.commitAll(createNotes(1));
+    await store.close();
+    await expect(openFile(path)).rejects.toThrow('the program "flock" of util-linux or BusyBox');
+    vi.unstubAllEnvs();
+    expect((await openFile(path)).getStatus().pendingCount).toBe(1);
   });
 
-  expectFailure("K37", "another process cannot block the opening without the program flock either", () => {
+  test("an open reports the error of the program flock", async () => {
     hideFlockProgram();
-    return openBesideForeignSocket();
+    const script = "#!/bin/sh\necho 'flock: No locks available' >&2\nexit 1\n";
+    fs.writeFileSync(`${process.env.PATH}/flock`, script, { mode: 0o700 });
+    const expected = { code: "storage", message: expect.stringContaining("No locks available") };
+    await expect(openFile(createTemporaryPath())).rejects.toMatchObject(expected);
   });
+});
+
+test("the lock for Windows has one owner, and uses only an empty file", async () => {
+  const spy = vi.spyOn(process, "platform", "get").mockReturnValue("win32");
+  onTestFinished(() => spy.mockRestore());
+  const path = createTemporaryPath("store.db");
+  const releaseLock = await lockFile(path);
+  await expect(lockFile(path)).rejects.toMatchObject({ code: "locked" });
+  expect(fs.readdirSync(dirname(path))).toEqual(["store.db-lock"]);
+  releaseLock();
+  const store = await openFile(path);
+  await store.commitAll(createNotes(1));
+  await store.close();
+  expect(fs.statSync(`${path}-lock`).size).toBe(0);
 });
 
 test("close reports a deleted file", async () => {
