@@ -12,7 +12,7 @@ const columns = { id: text({ primaryKey: true }), padding: text() };
 const tables = { notes: table({ name: "notes", columns }), extra: table({ name: extraTableName, columns }) };
 const events = {
   noteAdded: Events.synced({ name: "noteAdded", schema: Schema.Struct({ id: Schema.String, size: Schema.Number }) }),
-  ...(hasPings && { pinged: Events.synced({ name: "pinged", schema: Schema.Struct({}) }) }),
+  ...(hasPings && { pinged: Events.synced({ name: "pinged", schema: Schema.Struct({ text: Schema.optional(Schema.String) }) }) }),
 };
 const materializers = { noteAdded: ({ id, size }) => tables.notes.insert({ id, padding: "x".repeat(size) }), pinged: () => [] };
 const schema = makeSchema({ events, state: State.SQLite.makeState({ tables, materializers }) });
