@@ -15,4 +15,6 @@ Status: fixed
 - Taking a missing watermark file for the operator's intent. It may be deleted at any stop, and a cluster with one replica has none.
 - Keeping the file's map version when only its seeds change. That discards the same proof, and does not cover initial nodes, which write their first file at the change to `--join`.
 
+**Later.** Another tester moved all three nodes to new addresses between the copies and the restore. They never found each other, as with 0.2.0. One start with `--peer-dial` ended that, so the procedure now names it.
+
 **Tests.** `TestAssertionReleasesDisksThatAreOlderThanTheirPeerFiles` checks the advice, and fails without the fix. `TestRestoreOfAllDisksServesWithoutPeerAndWatermarkFiles` follows the procedure. The script's control, which is that procedure, held. With the peer files kept, its cluster still waits, and served after the advised command.

@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// loadTimeConstant smooths the reported loads, so that a burst moves nothing.
-const loadTimeConstant = 20 * time.Second
+const (
+	// loadTimeConstant smooths the reported loads, so that a burst moves nothing.
+	loadTimeConstant = 20 * time.Second
+	// A start is recent while the node's uptime is below Config.RebuildDelay divided by stableUptimeDivisor.
+	stableUptimeDivisor = 10
+)
 
 // controller turns reports and requests into new versions of the Map. It exists for
 // one term of the metadata group's leader and has at most one proposal outstanding.
@@ -42,8 +46,10 @@ type nodeHealth struct {
 	// reportTime starts as the time at which the controller first knew the node.
 	reportTime  time.Duration
 	hasReported bool
-	// priorSilence is how long earlier controllers had missed the node before reportTime.
+	// priorSilence is the part of the rebuild delay that passed before reportTime, under earlier controllers or in a crash loop.
 	priorSilence time.Duration
+	// isCrashLooping: the node has restarted while isStartRecent, and its current start is recent too.
+	isStartRecent, isCrashLooping bool
 	// liveTime is the start of the node's current run of reports.
 	liveTime time.Duration
 	// availableTime is the start of the node's current run of reports that say it is available.
@@ -121,7 +127,21 @@ func (c *controller) inheritSilences(now time.Duration, silences map[uint64]time
 // isLost reports whether the replicas of node must be rebuilt without it.
 func (c *controller) isLost(now time.Duration, node Node) bool {
 	health := c.getNodeHealth(now, node.ID)
-	return node.State == NodeRemoved || (!c.isLive(now, health) && health.measureSilence(now) >= c.config.RebuildDelay)
+	isFailing := !c.isLive(now, health) || health.isCrashLooping
+	return node.State == NodeRemoved || (isFailing && health.measureSilence(now) >= c.config.RebuildDelay)
+}
+
+// recordUptime restarts the rebuild delay, unless the node may be in a crash loop. It must precede the update of health.reportTime.
+func (c *controller) recordUptime(now time.Duration, health *nodeHealth, uptime time.Duration) {
+	hasRestartedEarly := health.isStartRecent && now-uptime > health.reportTime
+	health.isStartRecent = uptime > 0 && uptime < c.config.RebuildDelay/stableUptimeDivisor
+	health.isCrashLooping = health.isStartRecent && (health.isCrashLooping || hasRestartedEarly)
+	// An inherited silence may be a crash loop that the previous controller saw.
+	if health.isCrashLooping || (health.isStartRecent && health.priorSilence > 0) {
+		health.priorSilence = health.measureSilence(now)
+	} else {
+		health.priorSilence = 0
+	}
 }
 
 func (c *controller) receiveReport(now time.Duration, from uint64, incoming *report) {
@@ -145,8 +165,9 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 	if !incoming.IsAvailable || !c.isLive(now, health) {
 		health.availableTime = now
 	}
+	c.recordUptime(now, health, incoming.Uptime)
 	health.reportTime, health.hasReported, health.mapVersion = now, true, incoming.MapVersion
-	health.isOnProbation, health.priorSilence = incoming.IsOnProbation, 0
+	health.isOnProbation = incoming.IsOnProbation
 	for _, led := range incoming.LedGroups {
 		groupIndex := c.current.findGroupIndex(led.Group)
 		if groupIndex < 0 {

@@ -72,10 +72,11 @@ func (c *controller) newPlanner(now time.Duration, next *Map) *planner {
 	p := &planner{now: now, next: next}
 	for _, node := range next.nodes {
 		health := c.getNodeHealth(now, node.ID)
-		isLive := c.isLive(now, health)
+		isLive, isLost := c.isLive(now, health), c.isLost(now, node)
+		isUsable := isLive && !isLost && node.State == NodeActive
 		p.nodes = append(p.nodes, &plannedNode{
-			Node: node, isLive: isLive, isLost: c.isLost(now, node), isOnProbation: isLive && node.State == NodeActive && health.isOnProbation,
-			isAvailable: isLive && node.State == NodeActive && health.reportTime-health.availableTime >= 2*next.getReportInterval(),
+			Node: node, isLive: isLive, isLost: isLost, isOnProbation: isUsable && health.isOnProbation,
+			isAvailable: isUsable && health.reportTime-health.availableTime >= 2*next.getReportInterval(),
 		})
 	}
 	groups := make([]plannedGroup, len(next.groups))

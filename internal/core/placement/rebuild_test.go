@@ -189,3 +189,41 @@ func TestNodeThatReceivesNothingIsRebuilt(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeInACrashLoopIsRebuilt(t *testing.T) {
+	for _, downtime := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		for crashingID := uint64(1); crashingID <= 4; crashingID++ {
+			t.Run(fmt.Sprintf("downtime=%v/node=%d", downtime, crashingID), func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+				c.waitUntilSettled()
+				repeatCrashes := func(uptime, duration time.Duration) {
+					for range duration / (downtime + uptime) {
+						c.GetNode(crashingID).Crash(true)
+						c.Run(downtime)
+						c.GetNode(crashingID).Start()
+						c.Run(uptime)
+					}
+				}
+				const longUptime, shortUptime = 5 * time.Second, 2800 * time.Millisecond
+				initialGroups := c.getControllerMap().ListGroups(crashingID)
+				repeatCrashes(longUptime, 2*rebuildDelay)
+				repeatCrashes(shortUptime, rebuildDelay-4*time.Second)
+				require.Equal(t, initialGroups, c.getControllerMap().ListGroups(crashingID))
+
+				controller := c.FindLeader(replication.MetadataGroup)
+				controller.Crash(true)
+				controller.Start()
+				// The next downtime does not count if the election of a controller needs the crashing node.
+				repeatCrashes(shortUptime, rebuildDelay+downtime)
+				require.Less(t, len(c.getControllerMap().ListGroups(crashingID)), len(initialGroups))
+				repeatCrashes(shortUptime, rebuildDelay)
+				require.Empty(t, c.getControllerMap().ListGroups(crashingID))
+
+				c.waitUntilSettled()
+				require.NotEmpty(t, c.getControllerMap().ListGroups(crashingID))
+				c.requirePlacementHolds()
+			})
+		}
+	}
+}
