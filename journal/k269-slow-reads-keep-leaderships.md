@@ -14,7 +14,7 @@ Status: fixed
 
 **Cause.** The health monitor's `disk` delay was the duration of a synced write. Nothing timed the reads, although a leader needs them for each store that is not in memory.
 
-**Fix.** Four times a second, each node reads 4 KiB of a random table, on Linux past the page cache. The `disk` delay is the longer of that read and a synced write. A read's duration counts only as far as the monitor's ticks have seen it grow, so a pause of the process is no stall.
+**Fix.** Four times a second, each node reads 4 KiB of a random table, on Linux past the page cache. That is its `read` delay, which was part of `disk` until [K322](k322-slow-reads-hide-slow-syncs.md). A read's duration counts only as far as the monitor's ticks have seen it grow, so a pause of the process is no stall.
 
 **Rejected.** Timing the node's own reads: a cold cache is far slower than a warm one without any fault, and an evicted node reads too little to show its recovery. One gauge for reads and writes: the fast reads of idle peers would hide their slow writes.
 

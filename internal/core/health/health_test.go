@@ -27,8 +27,8 @@ func TestOnlyTheDegradedNodeIsEvicted(t *testing.T) {
 		{"loss on idle links", health.Network, 5 * time.Second, func(n *testNode) { n.lossRate, n.segmentsPerTick = 0.1, 3 }},
 		{"quota", health.Processor, 4 * time.Second, func(n *testNode) { n.quotaPause = 90 * ms }},
 		{"disk", health.Disk, 3 * time.Second, func(n *testNode) { n.diskDelay = 100 * ms }},
-		{"slow reads", health.Disk, 3 * time.Second, func(n *testNode) { n.readDelay = 100 * ms }},
-		{"stalled reads", health.Disk, 3 * time.Second, func(n *testNode) { n.readDelay = 10 * time.Second }},
+		{"slow reads", health.DiskRead, 3 * time.Second, func(n *testNode) { n.readDelay = 100 * ms }},
+		{"stalled reads", health.DiskRead, 3 * time.Second, func(n *testNode) { n.readDelay = 10 * time.Second }},
 	} {
 		for _, nodeCount := range []int{3, 12} {
 			t.Run(fmt.Sprintf("%s/nodes=%d", test.name, nodeCount), func(t *testing.T) {
@@ -105,11 +105,24 @@ func TestFastReadsHideNoSlowWritesOfIdlePeers(t *testing.T) {
 	require.Empty(t, c.listEvictedNodes())
 }
 
+func TestSlowReadsOnAllNodesHideNoOtherOutlier(t *testing.T) {
+	for resource, degrade := range map[health.Resource]func(*testNode){
+		health.Disk:    func(n *testNode) { n.diskDelay = 800 * ms },
+		health.Network: func(n *testNode) { n.sendDelay = 150 * ms },
+	} {
+		c := startCluster(1, 3, func(n *testNode) { n.readDelay = 150 * ms })
+		n := c.nodes[0]
+		degrade(n)
+		require.Less(t, c.runUntilState(n, health.Evicted, 3*time.Second), 3*time.Second, resource)
+		require.Equal(t, resource, n.monitor.Verdict().Finding.Resource)
+	}
+}
+
 func TestPauseDuringAReadIsNoStall(t *testing.T) {
 	c := startCluster(1, 3, func(n *testNode) { n.readDelay = ms })
 	n := c.nodes[0]
 	for n.pauseEndTime = c.now + 3*time.Second; c.now < n.pauseEndTime+time.Second; c.run(10 * ms) {
-		require.Less(t, n.monitor.Verdict().Delays[health.Disk], 500*ms)
+		require.Less(t, n.monitor.Verdict().Delays[health.DiskRead], 500*ms)
 	}
 }
 

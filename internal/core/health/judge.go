@@ -68,16 +68,19 @@ func (m *Monitor) updateScores() (hasStall bool) {
 	var peerDelays [resourceCount]time.Duration
 	var totalPeerDelay time.Duration
 	for resource := range resourceCount {
-		peerDelays[resource] = findPeerDelay(neighbors, resource)
-		totalPeerDelay += max(peerDelays[resource], 0)
+		if peerDelays[resource] = findPeerDelay(neighbors, resource); resource != DiskRead {
+			totalPeerDelay += max(peerDelays[resource], 0)
+		}
 	}
+	// A peer without tables, or of release 0.2.0, reports only its writes.
+	peerDelays[DiskRead] = max(peerDelays[DiskRead], peerDelays[Disk])
 	highestScore := 0
 	j.meanDelay = 0
 	for resource := range resourceCount {
 		peerDelay := peerDelays[resource]
 		threshold := max(m.config.MinOutlierDelay, outlierFactor*peerDelay, totalFactor*totalPeerDelay)
 		// A stall needs no comparison if no peer offers one.
-		isStalled := resource == Disk && m.disk.delay >= max(stallTimeout, threshold, stallFactor*peerDelay)
+		isStalled := resource.IsDisk() && m.gauges[resource][0].delay >= max(stallTimeout, threshold, stallFactor*peerDelay)
 		if (peerDelay == unknownDelay || peerDelay > overloadFactor*m.config.MinOutlierDelay) && !isStalled {
 			threshold = math.MaxInt64
 		}

@@ -121,15 +121,12 @@ func (g *gauge) getReportedDelay() time.Duration {
 }
 
 func (m *Monitor) measureDisk() {
-	writes, reads := &m.diskWrites, &m.diskReads
-	writes.addSample(m.config.Node.TakeDiskDelay())
+	m.diskWrites.addSample(m.config.Node.TakeDiskDelay())
 	if m.config.TakeReadDelay != nil {
 		// A read's duration counts only as far as ticks have seen it grow, which excludes a pause of the process.
 		m.readSample = min(m.config.TakeReadDelay(), m.readSample+2*tickInterval)
-		reads.addSample(m.readSample, m.readSample > 0)
+		m.diskReads.addSample(m.readSample, m.readSample > 0)
 	}
-	m.disk.delay, m.disk.lastDelay = max(writes.delay, reads.delay), max(writes.lastDelay, reads.lastDelay)
-	m.disk.average, m.disk.isKnown = max(writes.average, reads.average), writes.isKnown
 }
 
 func (m *Monitor) measureDelays() {

@@ -73,13 +73,13 @@ type Monitor struct {
 
 	// A resource is as slow as the best of its gauges: a fault of this node delays all its links, and a fault of a peer only one.
 	gauges           [resourceCount][]*gauge
-	processor, disk  gauge
+	processor        gauge
+	diskWrites       gauge
+	diskReads        gauge
 	deviceCount      int
 	isFull           bool
 	judgment         judgment
 	timeoutExtension time.Duration
-	// disk is the maximum of these. In one gauge, fast reads would hide the slow writes of a node that seldom writes.
-	diskWrites, diskReads gauge
 	// readSample is the latest sample of diskReads.
 	readSample time.Duration
 }
@@ -93,7 +93,7 @@ func NewMonitor(now time.Time, config Config) *Monitor {
 		startTime: now.Add(-time.Nanosecond), expectedWakeTime: now,
 		links: map[uint64]*link{}, judgment: judgment{Verdict: Verdict{State: Healthy}},
 	}
-	m.gauges[Processor], m.gauges[Disk] = []*gauge{&m.processor}, []*gauge{&m.disk}
+	m.gauges[Processor], m.gauges[Disk], m.gauges[DiskRead] = []*gauge{&m.processor}, []*gauge{&m.diskWrites}, []*gauge{&m.diskReads}
 	return m
 }
 

@@ -36,10 +36,15 @@ const (
 	Processor Resource = iota
 	Disk
 	Network
+	// DiskRead is apart from Disk, the synced writes, because only stores outside the memory wait for it.
+	DiskRead
 	resourceCount
 )
 
-func (r Resource) String() string { return [...]string{"processor", "disk", "network"}[r] }
+func (r Resource) String() string { return [...]string{"processor", "disk", "network", "read"}[r] }
+
+// IsDisk reports whether r is the disk's writes or its reads.
+func (r Resource) IsDisk() bool { return r == Disk || r == DiskRead }
 
 // Detour is the route to a node whose direct link is cut.
 type Detour struct {

@@ -41,12 +41,12 @@ func connectDevice(t *testing.T, c *testcluster.Cluster) (device *client.Store, 
 
 func TestNodeWithASlowDiskGivesUpItsWorkAndSaysWhy(t *testing.T) {
 	t.Parallel()
-	requireSlowDiskIsEvicted(t, selectKinds(errorfs.OpFileSync, errorfs.OpFileSyncData), func(*testcluster.Cluster) {})
+	requireSlowDiskIsEvicted(t, "disk", selectKinds(errorfs.OpFileSync, errorfs.OpFileSyncData), func(*testcluster.Cluster) {})
 }
 
 func TestNodeWithSlowReadsGivesUpItsWorkAndSaysWhy(t *testing.T) {
 	t.Parallel()
-	requireSlowDiskIsEvicted(t, selectKinds(errorfs.OpFileReadAt), func(c *testcluster.Cluster) {
+	requireSlowDiskIsEvicted(t, "read", selectKinds(errorfs.OpFileReadAt), func(c *testcluster.Cluster) {
 		// A restart writes the first table.
 		for index := range 3 {
 			c.Restart(index)
@@ -55,7 +55,7 @@ func TestNodeWithSlowReadsGivesUpItsWorkAndSaysWhy(t *testing.T) {
 	})
 }
 
-func requireSlowDiskIsEvicted(t *testing.T, isSlow func(errorfs.Op) bool, prepareCluster func(*testcluster.Cluster)) {
+func requireSlowDiskIsEvicted(t *testing.T, resourceName string, isSlow func(errorfs.Op) bool, prepareCluster func(*testcluster.Cluster)) {
 	var slowID atomic.Uint64
 	c, writes := testcluster.Start(t, testcluster.Options{Configure: func(config *node.Config) {
 		config.MinOutlierDelay = 300 * time.Millisecond
@@ -79,10 +79,10 @@ func requireSlowDiskIsEvicted(t *testing.T, isSlow func(errorfs.Op) bool, prepar
 
 	code, body := sendRequest(t, http.MethodGet, c.URL(slowIndex)+"/readyz", "")
 	require.Equal(t, http.StatusServiceUnavailable, code)
-	require.Contains(t, body, "a disk delay of")
+	require.Contains(t, body, "a "+resourceName+" delay of")
 	_, body = sendRequest(t, http.MethodGet, c.URL(slowIndex)+"/metrics", "")
-	require.Contains(t, body, `lineal_health_slow_resource{resource="disk"} 1`)
-	waitForProblem(c, otherIndex, fmt.Sprintf("Node %d has a disk delay of", slowIndex+1))
+	require.Contains(t, body, `lineal_health_slow_resource{resource="`+resourceName+`"} 1`)
+	waitForProblem(c, otherIndex, fmt.Sprintf("Node %d has a %s delay of", slowIndex+1, resourceName))
 
 	slowID.Store(0)
 	writes.stop()

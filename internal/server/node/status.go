@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
-	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/sequencer"
@@ -115,7 +114,7 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 	verdict := s.health.verdict.Load()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
 	status.Disk = s.measureDisk()
-	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource == health.Disk
+	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource.IsDisk()
 	return status, nil
 }
 
