@@ -18,10 +18,17 @@ const (
 	minLogSegmentCount = 2
 	// One compaction may copy all of level 0, so bulk writes keep that below a share of the free space.
 	levelZeroSpaceDivisor = 4
-	// Compactions and bulk writes each leave a share of the volume to the log and to flushes, up to a size.
-	// That of compactions also covers the tables that they have begun.
+	// A compaction leaves a multiple of the log's limit to the log and to flushes. More would keep it from freeing deleted data.
+	compactionReserveFactor = 2
+	// A bulk write leaves a share of the volume, up to a size. For bulkPriorityPeriod after one, compactions leave a larger share.
 	compactionReserveDivisor, maxCompactionReserve = 4, 128 << 20
 	bulkReserveDivisor, maxBulkReserve             = 16, 64 << 20
+	bulkPriorityPeriod                             = 2 * time.Second
+	// Otherwise they leave this multiple of recentWriteSize, up to that share.
+	recentWriteFactor = 8
+	bulkRetryInterval = 20 * time.Millisecond
+	// spaceCheckSize is the output of a compaction between two measurements.
+	spaceCheckSize = 1 << 20
 	// The delay after a refused compaction doubles while further ones are refused.
 	minCompactionRetryDelay = 2 * time.Second
 	maxCompactionRetryDelay = time.Minute
@@ -38,6 +45,22 @@ type spaceGuard struct {
 	freeSize atomic.Uint64
 	// isCompactionRefused stops compactions until retryCompactions clears it.
 	isCompactionRefused atomic.Bool
+	// bulkWriteTime is that of the latest admitted bulk write, or nil.
+	bulkWriteTime atomic.Pointer[time.Time]
+	// recentWriteSize counts the bytes written in about the last second.
+	recentWriteSize atomic.Int64
+	// uncheckedSize counts the bytes that compactions have written since their last measurement.
+	uncheckedSize atomic.Int64
+}
+
+func (g *spaceGuard) isBulkWriteRecent() bool {
+	writeTime := g.bulkWriteTime.Load()
+	return writeTime != nil && time.Since(*writeTime) < bulkPriorityPeriod
+}
+
+// decayWriteSize runs once per releaseCheckInterval.
+func (g *spaceGuard) decayWriteSize() {
+	g.recentWriteSize.Add(-g.recentWriteSize.Load() / int64(time.Second/releaseCheckInterval))
 }
 
 // measureSpace treats a volume of unknown size as infinite.
@@ -59,14 +82,41 @@ type guardedFS struct {
 func (fs guardedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	// Writes that wait for a refused compaction would neither finish nor fail.
-	if guard := &fs.engine.space; category == compactionCategory && !fs.engine.isStalled.Load() {
-		if freeSize, volumeSize := guard.measureSpace(); freeSize < min(volumeSize/compactionReserveDivisor, maxCompactionReserve) {
-			guard.isCompactionRefused.Store(true)
-			return nil, fmt.Errorf("a compaction was abandoned at %d MiB: %w", freeSize>>20, errLowSpace)
+	file, err := fs.FS.Create(name, category)
+	if err != nil || category != compactionCategory {
+		return file, err
+	}
+	return &guardedFile{File: file, engine: fs.engine}, nil
+}
+
+type guardedFile struct {
+	vfs.File
+	engine *Pebble
+}
+
+func (f *guardedFile) Write(data []byte) (int, error) {
+	if uncheckedSize := &f.engine.space.uncheckedSize; uncheckedSize.Add(int64(len(data))) >= spaceCheckSize {
+		uncheckedSize.Store(0)
+		if err := f.engine.checkCompactionSpace(); err != nil {
+			return 0, err
 		}
 	}
-	return fs.FS.Create(name, category)
+	return f.File.Write(data)
+}
+
+func (p *Pebble) checkCompactionSpace() error {
+	freeSize, volumeSize := p.space.measureSpace()
+	writeReserveSize := min(volumeSize/compactionReserveDivisor, maxCompactionReserve)
+	if !p.space.isBulkWriteRecent() {
+		writeReserveSize = min(writeReserveSize, recentWriteFactor*uint64(p.space.recentWriteSize.Load()))
+	}
+	reserveSize := max(compactionReserveFactor*p.getLogSizeLimit(), writeReserveSize)
+	// Writes that wait for a refused compaction would neither finish nor fail.
+	if freeSize >= reserveSize || p.isStalled.Load() {
+		return nil
+	}
+	p.space.isCompactionRefused.Store(true)
+	return fmt.Errorf("a compaction was abandoned at %d MiB: %w", freeSize>>20, errLowSpace)
 }
 
 func (p *Pebble) retryCompactions(ctx context.Context) {
@@ -100,6 +150,18 @@ func (p *Pebble) PrepareBulkWrite() error {
 	if err := p.runUntilFailure(p.limitLevelZero); err != nil {
 		return err
 	}
+	// A running copy waits, because a flush or an abandoned compaction may be about to free space.
+	for err := p.checkBulkSpace(); err != nil; err = p.checkBulkSpace() {
+		if !p.space.isBulkWriteRecent() {
+			return err
+		}
+		time.Sleep(bulkRetryInterval)
+	}
+	p.space.bulkWriteTime.Store(new(time.Now()))
+	return nil
+}
+
+func (p *Pebble) checkBulkSpace() error {
 	// A flush needs up to the size of the log before it frees any of it.
 	p.writeMutex.Lock()
 	logSize := p.log.End() - p.releasedPosition
@@ -122,11 +184,8 @@ func (p *Pebble) limitLevelZero() error {
 		if err != nil || len(levels[0]) == 0 {
 			return err
 		}
-		// The timeout ends the wait for a scheduler that has stopped meanwhile. A running compaction continues.
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		start := levels[0][0].Smallest.UserKey
-		err = p.db.Compact(ctx, start, buildSuccessor(start), false)
-		if cancel(); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		if err := p.compactor.compactRange(start, buildSuccessor(start)); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 			break // The event listener has the error.
 		}
 	}

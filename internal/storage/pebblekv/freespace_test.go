@@ -1,7 +1,6 @@
 package pebblekv
 
 import (
-	"context"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
@@ -22,10 +21,12 @@ type testVolume struct {
 	vfs.FS
 	directory string
 	size      atomic.Uint64
+	// foreignSize is the total size of the files outside directory.
+	foreignSize atomic.Uint64
 }
 
 func (v *testVolume) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	usage := vfs.DiskUsage{TotalBytes: v.size.Load()}
+	usage := vfs.DiskUsage{TotalBytes: v.size.Load(), UsedBytes: v.foreignSize.Load()}
 	names, err := vfs.Default.List(v.directory)
 	for _, name := range names {
 		if info, err := vfs.Default.Stat(v.PathJoin(v.directory, name)); err == nil {
@@ -74,16 +75,43 @@ func writeChunks(engine *Pebble, chunkCount int) error {
 	return nil
 }
 
+// tryCompactAll has a timeout, because automatic compactions go first, also while they are refused.
+func tryCompactAll(engine *Pebble) bool {
+	return engine.runUntilFailure(func() error { return engine.compactor.compactRange(progressKey, []byte{0xff}) }) == nil
+}
+
+func TestDeletionFreesSpaceOnANearlyFullVolume(t *testing.T) {
+	t.Parallel()
+	engine, volume := openOnVolume(t, 1<<30)
+	require.NoError(t, writeChunks(engine, 12))
+	require.NoError(t, engine.db.Flush())
+	volume.foreignSize.Store(1<<30 - 100<<20)
+	var deletion kv.Batch
+	deletion.DeleteRange([]byte("s01"), []byte("s11"))
+	require.NoError(t, engine.Write(&deletion, true))
+	require.Eventually(t, func() bool { return tryCompactAll(engine) }, time.Minute, 10*time.Millisecond)
+	require.Less(t, engine.db.Metrics().Total().TablesSize, int64(3<<20))
+}
+
+func TestCompactionEndsInsideATableThatWouldFillTheVolume(t *testing.T) {
+	t.Parallel()
+	engine, volume := openOnVolume(t, 1<<30)
+	volume.foreignSize.Store(1<<30 - 50<<20)
+	table, err := guardedFS{volume, engine}.Create(volume.PathJoin(volume.directory, "table"), compactionCategory)
+	require.NoError(t, err)
+	for block := make([]byte, 64<<10); err == nil; {
+		_, err = table.Write(block)
+	}
+	require.ErrorIs(t, err, errLowSpace)
+	require.NoError(t, table.Close())
+	require.NoError(t, writeKey(engine, 0, true))
+}
+
 func TestBulkWriteCanFillTwoThirdsOfAVolume(t *testing.T) {
 	t.Parallel()
 	engine, volume := openOnVolume(t, 150<<20)
 	require.NoError(t, writeChunks(engine, 100))
-	// Automatic compactions go first, so this one may never start while those are refused.
-	compactAll := func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		return engine.runUntilFailure(func() error { return engine.db.Compact(ctx, progressKey, []byte{0xff}, false) }) == nil
-	}
+	compactAll := func() bool { return tryCompactAll(engine) }
 	require.Eventually(t, func() bool { return engine.space.isCompactionRefused.Load() || compactAll() || engine.Err() != nil }, time.Minute, time.Millisecond)
 	require.NoError(t, writeKey(engine, 0, true))
 	volume.size.Store(1 << 30)
@@ -96,4 +124,13 @@ func TestBulkWriteIsRefusedBeforeTheVolumeIsFull(t *testing.T) {
 	require.ErrorIs(t, writeChunks(engine, 135), errLowSpace)
 	require.NoError(t, engine.releaseLog(time.Now().Add(time.Hour)))
 	require.NoError(t, writeKey(engine, 0, true))
+}
+
+func TestCompactionsResumeAfterAManualOneHasTimedOut(t *testing.T) {
+	t.Parallel()
+	engine, _ := openOnVolume(t, 1<<30)
+	require.NoError(t, writeChunks(engine, 1))
+	require.NoError(t, engine.db.Flush())
+	engine.space.isCompactionRefused.Store(true)
+	require.Eventually(t, func() bool { return tryCompactAll(engine) }, time.Minute, 10*time.Millisecond)
 }

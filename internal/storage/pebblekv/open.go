@@ -66,6 +66,8 @@ func Open(directory string, options Options) (*Pebble, error) {
 	}
 	var ctx context.Context
 	ctx, p.stopBackground = context.WithCancel(context.Background())
+	p.compactor = manualCompactor{make(chan compactionRequest), ctx.Done()}
+	p.background.Go(func() { p.compactor.serveRequests(ctx, p.db) })
 	p.background.Go(func() { p.runLogReleaser(ctx) })
 	p.background.Go(func() { p.runReclaimer(ctx) })
 	p.background.Go(func() { p.runCompactionPacer(ctx) })

@@ -32,6 +32,7 @@ type Pebble struct {
 	segmentSize    uint64
 	space          spaceGuard
 	scheduler      *gatedScheduler
+	compactor      manualCompactor
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
 	isPacing       atomic.Bool
@@ -57,6 +58,7 @@ func (p *Pebble) Write(batch *kv.Batch, shouldSync bool) error {
 	if err := p.Err(); err != nil {
 		return err
 	}
+	p.space.recentWriteSize.Add(int64(len(batch.Bytes())))
 	p.writeMutex.Lock()
 	end, pendingSize := p.log.Append(batch.Bytes())
 	err := p.applyOperations(batch.Bytes(), end)

@@ -19,6 +19,7 @@ const (
 func (p *Pebble) runLogReleaser(ctx context.Context) {
 	for p.releaseLog(time.Now()) == nil && sleep(ctx, releaseCheckInterval) {
 		p.space.measureSpace()
+		p.space.decayWriteSize()
 	}
 }
 
