@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,9 @@ import (
 const errorLogInterval = 10 * time.Second
 
 const maxFlushStallDuration = 10 * time.Second
+
+// transientErrors end without a repair, for example when connections close.
+var transientErrors = []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN, syscall.EINTR}
 
 // failureMonitor converts Pebble's fatal errors into a signal.
 type failureMonitor struct {
@@ -111,11 +115,10 @@ func (m *failureMonitor) logError(message string, err error) {
 // reportBackgroundError fails the engine if the cause is permanent. Pebble would retry a
 // flush or compaction without delay, and stall writes in the end.
 func (m *failureMonitor) reportBackgroundError(err error) {
-	for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS} {
-		// A failed read is damage, which newEventListener handles.
-		if errors.Is(err, cause) && !pebble.IsCorruptionError(err) {
-			m.fail(err)
-		}
+	cause, isSystemError := errors.AsType[syscall.Errno](err)
+	// A failed read is damage, which newEventListener handles.
+	if isSystemError && !slices.Contains(transientErrors, cause) && !pebble.IsCorruptionError(err) {
+		m.fail(err)
 	}
 	m.logError("storage background operation failed", err)
 }

@@ -26,6 +26,7 @@ type Options struct {
 	FS          vfs.FS
 	SegmentSize int64
 	// ReportError receives the failures to create or delete a segment. Meanwhile the current one grows.
+	// It also receives those of checkPath, which an idle log would not report otherwise.
 	ReportError func(error)
 }
 
@@ -160,7 +161,10 @@ func (l *Log) writeRecord(record []byte) error {
 		default:
 		}
 	}
-	return active.file.SyncData()
+	if err := active.file.SyncData(); err != nil {
+		return err
+	}
+	return l.checkPathLocked()
 }
 
 func (l *Log) rotateSegment() error {

@@ -46,7 +46,8 @@ func parseSegmentName(name string) (parsed segment, isSegment bool) {
 // openSegment is a segment that receives, or will receive, records.
 type openSegment struct {
 	segment
-	file vfs.File
+	file   vfs.File
+	fileID fileID
 	// The log moves to the next segment, if one is ready, once getFill has reached capacity.
 	offset, capacity       int64
 	recordCount, plainSize int64
@@ -69,6 +70,10 @@ func (l *Log) createSegment(recycled *segment, shouldZero bool) (created *openSe
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create write-ahead log %s: %w", path, err)
+	}
+	info, err := l.options.FS.Stat(path)
+	if err == nil {
+		created.fileID = getFileID(info)
 	}
 	// A sync that allocates no block and changes no size needs no commit of the file
 	// system's journal, which makes it a third faster. Each chunk is synced by itself,
@@ -99,7 +104,7 @@ func (l *Log) runSegmentManager() {
 		case shouldZero := <-l.spareRequests:
 			err = l.prepareSpare(shouldZero)
 		case <-ticker.C:
-			err = l.deleteRecycled(time.Now().Add(-recycledLifetime))
+			err = errors.Join(l.checkPath(), l.deleteRecycled(time.Now().Add(-recycledLifetime)))
 		}
 		if err != nil {
 			l.options.ReportError(err)
