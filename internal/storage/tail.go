@@ -144,23 +144,31 @@ func (db *DB) mergeSegments(segments []segment, isSealed bool) (merged segment, 
 		db.mergedSize += segments[0].PlainSize
 		return segments[0], segments[0].Block, nil
 	}
-	records := db.mergeBuffer[:0]
-	for index := range segments {
-		plain, err := segments[index].DecompressInto(records[len(records):])
-		if err != nil {
-			return merged, content, err
-		}
-		records = append(records, plain.Data...)
+	if content, err = joinSegments(db.mergeBuffer, segments); err != nil {
+		return merged, content, err
 	}
+	records := content.Data
 	if db.mergedSize += len(records); len(records) <= 2*db.options.BlockSize {
 		db.mergeBuffer = records
 	}
-	content = eventlog.Block{Start: segments[0].Start, End: segments[len(segments)-1].End, Data: records, PlainSize: len(records)}
 	if isSealed || len(records) >= minCompressedSize {
 		return segment{content.Compress(), isSealed}, content, nil
 	}
 	merged.Block, merged.Data = content, bytes.Clone(records)
 	return merged, content, nil
+}
+
+// joinSegments returns one uncompressed block, in the memory of buffer if that is large enough.
+func joinSegments(buffer []byte, segments []segment) (eventlog.Block, error) {
+	records := buffer[:0]
+	for index := range segments {
+		plain, err := segments[index].DecompressInto(records[len(records):])
+		if err != nil {
+			return eventlog.Block{}, err
+		}
+		records = append(records, plain.Data...)
+	}
+	return eventlog.Block{Start: segments[0].Start, End: segments[len(segments)-1].End, Data: records, PlainSize: len(records)}, nil
 }
 
 // replaceSegments writes merged, and deletes the segments of the engine that it covers. It requires s.mutex.

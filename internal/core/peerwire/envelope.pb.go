@@ -581,8 +581,10 @@ type ReadBlocks struct {
 	MaxSize  uint64                 `protobuf:"varint,3,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
 	// A replica that has applied no entry of this term or a later one holds a history that a reset has replaced.
 	MinAppliedTerm uint64 `protobuf:"varint,4,opt,name=min_applied_term,json=minAppliedTerm,proto3" json:"min_applied_term,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks only for the sealed block with event after_seq + 1, even if the replica has yet to store it in that form.
+	ShouldSeal    bool `protobuf:"varint,5,opt,name=should_seal,json=shouldSeal,proto3" json:"should_seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadBlocks) Reset() {
@@ -641,6 +643,13 @@ func (x *ReadBlocks) GetMinAppliedTerm() uint64 {
 		return x.MinAppliedTerm
 	}
 	return 0
+}
+
+func (x *ReadBlocks) GetShouldSeal() bool {
+	if x != nil {
+		return x.ShouldSeal
+	}
+	return false
 }
 
 // An operator's query or command, with its argument and result in JSON.
@@ -836,13 +845,15 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\vread_blocks\x18\x02 \x01(\v2\x1a.lineal.peer.v1.ReadBlocksH\x00R\n" +
 	"readBlocks\x129\n" +
 	"\tprocedure\x18\x03 \x01(\v2\x19.lineal.peer.v1.ProcedureH\x00R\tprocedureB\x06\n" +
-	"\x04body\"\x89\x01\n" +
+	"\x04body\"\xaa\x01\n" +
 	"\n" +
 	"ReadBlocks\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x19\n" +
 	"\bmax_size\x18\x03 \x01(\x04R\amaxSize\x12(\n" +
-	"\x10min_applied_term\x18\x04 \x01(\x04R\x0eminAppliedTerm\";\n" +
+	"\x10min_applied_term\x18\x04 \x01(\x04R\x0eminAppliedTerm\x12\x1f\n" +
+	"\vshould_seal\x18\x05 \x01(\bR\n" +
+	"shouldSeal\";\n" +
 	"\tProcedure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bargument\x18\x02 \x01(\fR\bargument\"\xb6\x01\n" +

@@ -608,6 +608,16 @@ func (m *ReadBlocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShouldSeal {
+		i--
+		if m.ShouldSeal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MinAppliedTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAppliedTerm))
 		i--
@@ -1016,6 +1026,9 @@ func (m *ReadBlocks) SizeVT() (n int) {
 	}
 	if m.MinAppliedTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinAppliedTerm))
+	}
+	if m.ShouldSeal {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2646,6 +2659,26 @@ func (m *ReadBlocks) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShouldSeal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShouldSeal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

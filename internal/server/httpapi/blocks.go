@@ -185,7 +185,7 @@ func (s *Server) serveSealedBlock(ctx context.Context, current *exchange) error 
 	err = current.prepareBody(ctx, func() error {
 		block, err := s.clusterLog.ReadBefore(ctx, current.storeID, end.Seq)
 		if err == nil && !block.IsSealed {
-			// The redirect may be from a node that has read another replica.
+			// The redirect may be from a node that has read another replica, or from before a crash.
 			err = s.clusterLog.RunInLane(ctx, current.storeID, func() (size int, err error) {
 				block, err = s.config.Replica.FindSealedBlock(ctx, current.storeID, end.Seq)
 				return len(block.Data), err

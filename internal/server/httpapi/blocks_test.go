@@ -68,6 +68,26 @@ func TestEveryNodeServesABlockThatOneReplicaHasSealed(t *testing.T) {
 	assert.Equal(t, 1000, decodeBlock(t, f.send(http.MethodGet, "/v1/stores/crew/"+location, "")).EventCount())
 }
 
+// A crash of all replicas can undo the sealing of a block whose URL a client already has.
+func TestCompleteBlockHasItsPermanentURLBeforeAnyReplicaSealsIt(t *testing.T) {
+	f := startFaultFreeFixture(t, 2, func(config *node.Config) {
+		config.ReplicaCount = 1
+		config.Storage.CheckpointInterval, config.Storage.ActivePeriod = 1000*time.Hour, time.Hour
+	})
+	_, err := f.client.Push(f.ctx, storeID, apiwire.Push{ClientID: "c", Events: generateEvents(1000)})
+	require.NoError(t, err)
+	head, err := f.client.ReadHead(f.ctx, storeID)
+	require.NoError(t, err)
+	for nodeIndex := range 2 {
+		request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, f.URL(nodeIndex)+"/v1/stores/crew/blocks/"+head.String(), nil)
+		require.NoError(t, err)
+		response, err := http.DefaultTransport.RoundTrip(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, http.StatusOK, response.StatusCode, "node index %d", nodeIndex)
+	}
+}
+
 func TestRedirectKeepsTheStoreAndTheToken(t *testing.T) {
 	f := startAuthenticatedFixture(t)
 	f.fillStore(1200)

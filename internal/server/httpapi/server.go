@@ -52,7 +52,7 @@ const (
 // Replica reads the applied state of replicas, without asking a leader. The errors of
 // local reads wrap backend.ErrNoReplica if the node has none of the store.
 type Replica interface {
-	// FindSealedBlock returns the block that holds event seq if any replica has sealed it, and otherwise the zero Block.
+	// FindSealedBlock returns the sealed block that holds event seq if any replica knows its end, and otherwise the zero Block.
 	FindSealedBlock(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error)
 	ReadLocalHead(ctx context.Context, storeID string) (eventlog.Cursor, error)
 	// ReadLocalBlocks is like backend.Backend.ReadBlocks.

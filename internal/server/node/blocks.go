@@ -38,7 +38,7 @@ func (b *Backend) ReadBlocks(ctx context.Context, storeID string, afterSeq uint6
 		logread.ReportWait(ctx)
 		for _, nodeID := range b.calls.listRemoteReplicas(b.placement.Load().FindPartition(storeID)) {
 			blocks, err = readFirstAvailable(ctx, readLocal, func(ctx context.Context) ([]eventlog.Block, error) {
-				return b.readRemoteBlocks(ctx, nodeID, storeID, afterSeq, maxSize)
+				return b.readRemoteBlocks(ctx, nodeID, &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: afterSeq, MaxSize: uint64(maxSize)})
 			})
 			if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
 				return blocks, err
@@ -80,13 +80,9 @@ func readFirstAvailable(
 	}
 }
 
-func (b *Backend) readRemoteBlocks(ctx context.Context, nodeID uint64, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	reply, err := b.calls.callPeer(ctx, nodeID, blockCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{
-		ReadBlocks: &peerwire.ReadBlocks{
-			StoreId: storeID, AfterSeq: afterSeq, MaxSize: uint64(maxSize),
-			MinAppliedTerm: b.getEpochStart(b.placement.Load().FindPartition(storeID)),
-		},
-	}})
+func (b *Backend) readRemoteBlocks(ctx context.Context, nodeID uint64, call *peerwire.ReadBlocks) ([]eventlog.Block, error) {
+	call.MinAppliedTerm = b.getEpochStart(b.placement.Load().FindPartition(call.GetStoreId()))
+	reply, err := b.calls.callPeer(ctx, nodeID, blockCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
 	var blocks []eventlog.Block
 	for index, message := range reply.GetBlocks() {
 		block := message.Decode()
@@ -96,16 +92,16 @@ func (b *Backend) readRemoteBlocks(ctx context.Context, nodeID uint64, storeID s
 	return blocks, err
 }
 
-// FindSealedBlock implements httpapi.Replica. Each replica seals a block in its own time, so it asks all.
+// FindSealedBlock implements httpapi.Replica. A replica may lag, so it asks all.
 func (b *Backend) FindSealedBlock(ctx context.Context, storeID string, seq uint64) (_ eventlog.Block, failures error) {
 	partition := b.placement.Load().FindPartition(storeID)
 	for _, nodeID := range append([]uint64{b.config.NodeID}, b.calls.listRemoteReplicas(partition)...) {
 		var blocks []eventlog.Block
 		var err error
 		if nodeID == b.config.NodeID {
-			blocks, err = b.replicas.readBlocks(storeID, seq-1, 0)
+			blocks, err = b.replicas.readSealedBlock(storeID, seq-1)
 		} else {
-			blocks, err = b.readRemoteBlocks(ctx, nodeID, storeID, seq-1, 0)
+			blocks, err = b.readRemoteBlocks(ctx, nodeID, &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: seq - 1, ShouldSeal: true})
 		}
 		if len(blocks) > 0 && blocks[0].IsSealed {
 			return blocks[0], nil

@@ -44,11 +44,28 @@ func (r *replicaReader) checkEpoch(partition, minAppliedTerm uint64) error {
 
 // readBlocks returns no blocks if this node lacks event afterSeq+1.
 func (r *replicaReader) readBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
+		return r.disk.db.ReadBlocks(partition, storeID, afterSeq, maxSize)
+	})
+}
+
+// readSealedBlock returns no block unless this node knows the end of the one with event afterSeq+1.
+func (r *replicaReader) readSealedBlock(storeID string, afterSeq uint64) ([]eventlog.Block, error) {
+	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
+		block, err := r.disk.db.ReadSealedBlock(partition, storeID, afterSeq)
+		if !block.IsSealed {
+			return nil, err
+		}
+		return []eventlog.Block{block}, nil
+	})
+}
+
+func (r *replicaReader) runBlockRead(storeID string, read func(partition uint64) ([]eventlog.Block, error)) ([]eventlog.Block, error) {
 	partition := r.placement.Load().FindPartition(storeID)
 	if err := r.checkEpoch(partition, 0); err != nil {
 		return nil, err
 	}
-	blocks, err := r.disk.db.ReadBlocks(partition, storeID, afterSeq, maxSize)
+	blocks, err := read(partition)
 	if err != nil {
 		return nil, r.convertReadError(partition, err)
 	}
@@ -62,7 +79,13 @@ func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.R
 	if err := r.checkEpoch(r.placement.Load().FindPartition(call.GetStoreId()), call.GetMinAppliedTerm()); err != nil {
 		return err
 	}
-	blocks, err := r.readBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), maxForwardedReadSize)))
+	var blocks []eventlog.Block
+	var err error
+	if call.GetShouldSeal() {
+		blocks, err = r.readSealedBlock(call.GetStoreId(), call.GetAfterSeq())
+	} else {
+		blocks, err = r.readBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), maxForwardedReadSize)))
+	}
 	for _, block := range blocks {
 		reply.Blocks, reply.IsSealed = append(reply.Blocks, wire.EncodeBlock(block)), append(reply.IsSealed, block.IsSealed)
 	}
