@@ -63,19 +63,27 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 	if err != nil {
 		return nil, err
 	}
-	state := initial
-	err = d.runTransaction(func(t *sqliteTransaction) {
-		if tableCount == 0 {
+	if tableCount == 0 {
+		err = d.runTransaction(func(t *sqliteTransaction) {
 			t.createState(initial)
 			d.views.createViews(t, initial)
 			d.writeMarkerIfDue(t)
-		} else {
-			t.migrateSchema(version)
-			state = t.loadState(initial.storeID)
-			t.err = cmp.Or(t.err, checkRecoveryTarget(state, initial))
-			t.adoptClientID(state, initial)
-			d.views.loadViews(t, state, initial.reducerVersion)
+		})
+		if err != nil {
+			return nil, err
 		}
+		return initial, d.runCheckpoint()
+	}
+	if err := d.checkpointFirstMarker(); err != nil {
+		return nil, err
+	}
+	var state *storedState
+	err = d.runTransaction(func(t *sqliteTransaction) {
+		t.migrateSchema(version)
+		state = t.loadState(initial.storeID)
+		t.err = cmp.Or(t.err, checkRecoveryTarget(state, initial))
+		t.adoptClientID(state, initial)
+		d.views.loadViews(t, state, initial.reducerVersion)
 	})
 	return state, err
 }

@@ -35,8 +35,10 @@ type sqliteFile struct {
 	files []watchedFile
 	// walWriteCount counts the transactions since the last checkpoint of the WAL.
 	walWriteCount int
-	// hasCheckpointMarker reports a call of writeMarkerIfDue since the last checkpoint.
-	hasCheckpointMarker bool
+	// walReader is nil before the first commit.
+	walReader *walReader
+	// markerNonce is the random value that writeMarkerIfDue has stored since the last checkpoint, or nil.
+	markerNonce []byte
 	// unchangedMarkerTable is the one that its latest write has left alone, or empty.
 	unchangedMarkerTable string
 }
@@ -94,13 +96,14 @@ func (f *sqliteFile) guardWrite(write func() error) error {
 	if err := f.checkFiles(); err != nil {
 		return err
 	}
+	previousNonce, previousWAL := f.markerNonce, f.files[1].info
 	err := write()
+	if err != nil {
+		f.markerNonce = previousNonce
+	}
 	// A transaction writes only the WAL, so a change of the database is another writer's.
 	if changeErr := f.files[0].checkState(); changeErr != nil {
 		return errors.Join(err, changeErr)
-	}
-	if err == nil {
-		err = f.checkpointIfDue()
 	}
 	for index := range f.files {
 		// A new state of the database would hide an overwrite since its check.
@@ -108,22 +111,57 @@ func (f *sqliteFile) guardWrite(write func() error) error {
 			err = errors.Join(err, f.files[index].recordState())
 		}
 	}
+	if err != nil {
+		return err
+	}
+	if err := f.verifyWAL(); err != nil {
+		return err
+	}
+	return f.checkpointIfDue(previousWAL)
+}
+
+// verifyWAL compares the content, because a transaction changes the WAL's size and time itself.
+func (f *sqliteFile) verifyWAL() (err error) {
+	wal := &f.files[1]
+	if f.walReader == nil {
+		if f.walReader, err = openWALReader(wal.path); err != nil {
+			return err
+		}
+	}
+	var expectedCount int
+	err = f.connection.QueryRowContext(context.Background(), `PRAGMA wal_checkpoint(NOOP)`).Scan(new(int), &expectedCount, new(int))
+	if err != nil {
+		return err
+	}
+	frameCount, err := f.walReader.countRecoverableFrames(f.markerNonce)
+	if err == nil && frameCount < expectedCount {
+		return wal.newModifiedError()
+	}
 	return err
 }
 
-func (f *sqliteFile) checkpointIfDue() error {
-	wal, sizeLimit := f.files[1], int64(maxWALSize)
-	if wal.info != nil {
-		sizeLimit = max(sizeLimit, wal.info.Size())
+func (f *sqliteFile) checkpointIfDue(previousWAL fs.FileInfo) error {
+	sizeLimit := int64(maxWALSize)
+	if previousWAL != nil {
+		sizeLimit = max(sizeLimit, previousWAL.Size())
 	}
-	info, err := wal.statSameFile()
-	if f.walWriteCount++; err != nil || (f.walWriteCount < maxWALWriteCount && info.Size() <= sizeLimit) {
-		return err
+	if f.walWriteCount++; f.walWriteCount < maxWALWriteCount && f.files[1].info.Size() <= sizeLimit {
+		return nil
 	}
+	return f.runCheckpoint()
+}
+
+func (f *sqliteFile) runCheckpoint() error {
 	f.walWriteCount = 0
-	return f.guardCheckpoint(func() {
-		_, _ = f.connection.ExecContext(context.Background(), `PRAGMA wal_checkpoint(PASSIVE)`) // The WAL keeps the commits.
+	nonce := f.markerNonce
+	var checkpointErr error
+	err := f.guardCheckpoint(func() {
+		_, checkpointErr = f.connection.ExecContext(context.Background(), `PRAGMA wal_checkpoint(PASSIVE)`)
 	})
+	if checkpointErr != nil {
+		f.markerNonce = nonce // The WAL keeps the commits and the marker.
+	}
+	return err
 }
 
 // guardCheckpoint compares the content, because checkpoint changes the file's size and time itself.
@@ -135,7 +173,7 @@ func (f *sqliteFile) guardCheckpoint(checkpoint func()) error {
 	if err := f.files[0].checkState(); err != nil {
 		return err
 	}
-	defer func() { f.hasCheckpointMarker = false }()
+	defer func() { f.markerNonce = nil }()
 	checkpoint()
 	if err := f.files[0].recordState(); err != nil {
 		return err
@@ -183,6 +221,9 @@ func (f *sqliteFile) close() error {
 		err = fmt.Errorf("%w: %w", ErrStorage, err)
 		// SQLite would leave the WAL of a moved database behind, and apply it to the next file of that name.
 		_, _ = f.connection.ExecContext(context.Background(), `PRAGMA wal_checkpoint(TRUNCATE)`)
+	}
+	if f.walReader != nil {
+		err = errors.Join(err, f.walReader.file.Close())
 	}
 	if f.connection != nil {
 		err = errors.Join(err, f.connection.Close())

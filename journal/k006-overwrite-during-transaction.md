@@ -12,8 +12,23 @@ A checkpoint changes the metadata itself, so the SDK also reads its latest posit
 
 **Markers.** That comparison read only pages of the WAL, which the checkpoint writes over a copy that has arrived just before it. Two one-page tables now hold random values, and the first write after each checkpoint changes the older one. The other is then not in the WAL, and differs in every copy from before the last checkpoint. The comparison includes it.
 
-**Open.** An overwrite goes unnoticed if it changes only the WAL during a transaction. SQLite writes that file then, and file metadata cannot tell two writers apart. Reading the whole WAL again after each commit would detect it; that was not built. At the first checkpoint after an upgrade or a crash, the WAL can have every marker, so the earlier gap remains there.
+After a creation, a crash or an upgrade, the WAL had every marker. So an open now writes a marker if there is none and runs a checkpoint, before it reads the state. A failed checkpoint keeps its marker.
 
-**Test.** `TestOverwriteDuringTransactionFailsIt`, and "a commit fails if the database is overwritten during its transaction" in `sqlite-file.test.ts`. Both failed before the fix. `TestOverwriteAtEndOfCheckpointFailsIt` and its counterpart cover the comparison. `TestOverwriteAtStartOfCheckpointFailsIt` and its counterpart failed without the markers. The change of the WAL alone is an expected failure in `sqlite-file.test.ts`. Each SDK also tests that the WAL stays small.
+**The WAL.** A transaction writes that file, so its metadata cannot show a second writer. After each commit, the SDK reads the WAL as SQLite's recovery would, with salts and checksums. The valid part must have the current marker, which excludes the WAL of another cycle or file, and must include the commit. Go gets the expected length from `wal_checkpoint(NOOP)`. TypeScript requires a greater length than after the previous commit, because the app chooses the version of SQLite there, and older ones lack that mode.
 
-**Cost.** None that was measurable: an offline commit in Go took 0.44 ms before and after (medians of 3 runs, AMD EPYC). The comparison, which came later, adds two reads to each checkpoint and was not timed. Neither were the markers, which add two pages to the file and one to each checkpoint.
+A second process changed the WAL of a device that committed in a loop:
+
+| Unnoticed, of 30 | Go before | Go after | TypeScript before | TypeScript after |
+|---|---|---|---|---|
+| Overwritten with an earlier copy | 24 | 0 | 12 | 0 |
+| Truncated | 25 | 1 | 10 | 0 |
+
+Of 300 further truncations in Go, one went unnoticed, and that file was intact and had every commit. Right after a checkpoint, SQLite needs nothing from the WAL and writes it from the start. No run without a change failed.
+
+**Open.** An open must succeed on a full disk, where its marker or checkpoint can fail. If that follows a crash or an upgrade, the first successful checkpoint has only the comparison of positions, and by the code it misses an overwrite that ends just as it starts.
+
+**Test.** `TestOverwriteDuringTransactionFailsIt`, and "a commit fails if the database is overwritten during its transaction" in `sqlite-file.test.ts`. Both failed before the fix. `TestOverwriteAtEndOfCheckpointFailsIt` and its counterpart cover the comparison. `TestOverwriteAtStartOfCheckpointFailsIt` and its counterpart failed without the markers. `TestOverwriteAtStartOfFirstCheckpointFailsIt`, `TestOverwriteOfWALFailsTransaction` and their counterparts failed before their fixes. The earlier expected failure truncated an empty WAL, which changes nothing; it now commits first. Each SDK also tests that the WAL stays small.
+
+**Cost.** The first fix had none that was measurable: an offline commit in Go took 0.44 ms before and after (medians of 3 runs, AMD EPYC). The comparison, which came later, adds two reads to each checkpoint and was not timed. Neither were the markers, which add two pages to the file and one to each checkpoint.
+
+Reading the WAL has a measurable cost. On a busy machine, a single writer's offline commit took 1.50 ms instead of 1.08 ms in Go, and 1.25 ms instead of 1.01 ms in TypeScript (medians of 5 runs). A profile in Go attributes 0.34 ms of CPU time to it for each transaction. With 64 writers, which share transactions, the difference was within the noise. A new file gets one more checkpoint, and each open store uses one more descriptor.

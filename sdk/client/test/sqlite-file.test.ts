@@ -11,7 +11,6 @@ import { lockFile } from "../src/storage/file-lock.js";
 import { openAsyncDriver } from "./support/async-driver.js";
 import { createTemporaryPath, openDevice } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
-import { expectFailure } from "./support/known-bug.js";
 import { REPOSITORY_DIRECTORY } from "./support/server.js";
 
 const openFile = (path: string) => openDevice("store", undefined, { storage: sqliteFileStorage(path) });
@@ -71,14 +70,17 @@ async function prepareOverwrite() {
 
 async function expectFailedTransaction(path: string, overwriteFile: () => void): Promise<void> {
   const driver = await openSqliteFile(path);
+  let insertCount = 0;
   const storage = sqliteStorage(() => ({
     close: () => driver.close(),
     execute(sql, parameters) {
-      if (sql.startsWith('INSERT INTO "pending"')) overwriteFile();
+      if (sql.startsWith('INSERT INTO "pending"') && ++insertCount > 1) overwriteFile();
       return driver.execute(sql, parameters);
     },
   }));
   const store = await openDevice("store", undefined, { storage });
+  // The WAL is empty before the first commit.
+  await store.commitAll(createNotes(1));
   await expect(store.commitAll(createNotes(1))).rejects.toThrow("modified by another writer");
 }
 
@@ -87,9 +89,50 @@ test("a commit fails if the database is overwritten during its transaction", asy
   await expectFailedTransaction(path, overwriteFile);
 });
 
-expectFailure("K6", "a commit fails if only the WAL is truncated during its transaction", async () => {
-  const { path } = await prepareOverwrite();
+test("a commit fails if only the WAL is truncated during its transaction", async () => {
+  const path = createTemporaryPath();
   await expectFailedTransaction(path, () => fs.truncateSync(`${path}-wal`));
+});
+
+test("a transaction that only reads fails if the WAL is truncated during it", async () => {
+  const path = createTemporaryPath();
+  const driver = await openSqliteFile(path);
+  const store = await openDevice("store", undefined, { storage: sqliteStorage(() => driver) });
+  await store.commitAll(createNotes(1));
+  expect(() => {
+    void driver.execute("BEGIN EXCLUSIVE", []);
+    fs.truncateSync(`${path}-wal`);
+    void driver.execute("COMMIT", []);
+  }).toThrow("modified by another writer");
+});
+
+describe.each(["before", "after"])("%s SQLite writes a commit to the WAL", (time) => {
+  test.each<[string, (walPath: string, earlierContent: Buffer) => void]>([
+    ["an earlier copy", (walPath, earlierContent) => fs.writeFileSync(walPath, earlierContent)],
+    ["another database's longer WAL", (walPath) => fs.copyFileSync(walPath.replace(/-wal$/, ".other-wal"), walPath)],
+    [
+      "one changed byte in its first page",
+      (walPath) => {
+        const content = fs.readFileSync(walPath);
+        fs.writeFileSync(walPath, content.fill(content.readUInt8(1000) ^ 1, 1000, 1001));
+      },
+    ],
+  ])("an overwrite with %s fails that commit", async (_, overwriteWal) => {
+    const path = createTemporaryPath();
+    const [store, otherStore] = [await openFile(path), await openFile(`${path}.other`)];
+    for (let index = 0; index < 5; index++) await otherStore.commitAll(createNotes(1));
+    const earlierContent = fs.readFileSync(`${path}-wal`);
+    await store.commitAll(createNotes(1));
+    const { exec } = Database.prototype;
+    const spy = vi.spyOn(Database.prototype, "exec").mockImplementation(function (this: unknown, source) {
+      if (source === "COMMIT" && time === "before") overwriteWal(`${path}-wal`, earlierContent);
+      const result = exec.call(this as Database.Database, source);
+      if (source === "COMMIT" && time === "after") overwriteWal(`${path}-wal`, earlierContent);
+      return result;
+    });
+    onTestFinished(() => spy.mockRestore());
+    await expect(store.commitAll(createNotes(1))).rejects.toThrow('-wal" was modified by another writer');
+  });
 });
 
 test("the WAL is reused", async () => {
@@ -99,12 +142,18 @@ test("the WAL is reused", async () => {
   expect(fs.statSync(`${path}-wal`).size).toBeLessThan(1 << 20);
 });
 
-async function expectFailureAfterOverwrite(time: "before" | "after"): Promise<void> {
+async function expectFailureAfterOverwrite(
+  time: "before" | "after",
+  prepareFiles?: (path: string) => Promise<void>,
+): Promise<void> {
   const { path, overwriteFile } = await prepareOverwrite();
+  await prepareFiles?.(path);
   const store = await openFile(path);
   const { pragma } = Database.prototype;
   const spy = vi.spyOn(Database.prototype, "pragma").mockImplementation(function (this: unknown, source) {
     const isCheckpoint = source === "wal_checkpoint(PASSIVE)";
+    // With prepareFiles, only the first checkpoint has an overwrite.
+    if (isCheckpoint && prepareFiles) spy.mockRestore();
     if (isCheckpoint && time === "before") overwriteFile();
     const result = pragma.call(this as Database.Database, source);
     if (isCheckpoint && time === "after") overwriteFile();
@@ -122,6 +171,25 @@ test("a commit fails if the database is overwritten at the end of a checkpoint o
 
 test("a commit fails if the database is overwritten at the start of a checkpoint of the WAL", () =>
   expectFailureAfterOverwrite("before"));
+
+test("a commit fails if the database is overwritten at the start of the first checkpoint after a crash", () =>
+  expectFailureAfterOverwrite("before", async (path) => {
+    const commitNote = async () => {
+      const store = await openFile(path);
+      await store.commitAll(createNotes(1));
+      return store;
+    };
+    await (await commitNote()).close();
+    const store = await commitNote();
+    const contents = [path, `${path}-wal`].map((filePath) => [filePath, fs.readFileSync(filePath)] as const);
+    await store.close();
+    for (const [filePath, content] of contents) fs.writeFileSync(filePath, content);
+  }));
+
+test("a commit fails if the database is overwritten at the start of the first checkpoint after an upgrade", () =>
+  expectFailureAfterOverwrite("before", async (path) => {
+    new Database(path).exec("DROP TABLE checkpoint_marker_0; DROP TABLE checkpoint_marker_1").close();
+  }));
 
 describe.runIf(process.platform === "linux")("on Linux", () => {
   function hideFlockProgram(): void {

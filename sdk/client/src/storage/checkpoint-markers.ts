@@ -1,3 +1,4 @@
+import { randomBytes } from "node:crypto";
 import type { Database } from "better-sqlite3";
 
 const TABLE_NAMES = ["checkpoint_marker_0", "checkpoint_marker_1"];
@@ -7,8 +8,8 @@ const TABLE_NAMES = ["checkpoint_marker_0", "checkpoint_marker_1"];
  * leaves the other in the main file as it is, and that differs from every copy with other content.
  */
 export class CheckpointMarkers {
-  #isWritten = false;
-  #initialChangeCount = 0;
+  /** The random value that was committed since the last checkpoint. */
+  #nonce: Buffer | undefined;
 
   constructor(readonly database: Database) {}
 
@@ -18,24 +19,42 @@ export class CheckpointMarkers {
 
   /** Follows a checkpoint. */
   startCycle(): void {
-    this.#isWritten = false;
-    this.#initialChangeCount = this.#readNumber("total_changes()");
+    this.#nonce = undefined;
   }
 
-  /** Precedes a commit. A transaction that only reads must work on a full disk, and gets no marker. */
-  writeMarkerIfDue(): void {
-    if (this.#isWritten || this.#readNumber("total_changes()") === this.#initialChangeCount) return;
+  /** Commits the transaction, with a marker if it is the first of the cycle. Returns the nonce that the WAL has. */
+  commitWithMarker(): Buffer {
+    const nonce = this.#nonce ?? this.#writeMarker();
+    this.database.exec("COMMIT");
+    this.#nonce = nonce;
+    return nonce;
+  }
+
+  /** Adds a marker to a file of an earlier release. */
+  tryCreateFirstMarker(): void {
+    if (this.#readNumber(`count(*) FROM sqlite_master WHERE name = '${TABLE_NAMES[0]}'`) > 0) return;
+    try {
+      this.database.exec("BEGIN");
+      this.commitWithMarker();
+    } catch {
+      // A store must open on a full disk.
+      if (this.database.inTransaction) this.database.exec("ROLLBACK");
+    }
+  }
+
+  #writeMarker(): Buffer {
     const [first = 0, second = 0] = TABLE_NAMES.map((name) => {
       this.database.exec(`CREATE TABLE IF NOT EXISTS ${name} (cycle INTEGER, nonce BLOB)`);
       return this.#readNumber(`cycle FROM ${name}`);
     });
     const [name, cycle] = [TABLE_NAMES[first > second ? 1 : 0], Math.max(first, second) + 1];
-    this.database.exec(`REPLACE INTO ${name} (rowid, cycle, nonce) VALUES (1, ${cycle}, randomblob(8))`);
-    this.#isWritten = true;
+    const nonce = randomBytes(8);
+    this.database.prepare(`REPLACE INTO ${name} (rowid, cycle, nonce) VALUES (1, ${cycle}, ?)`).run(nonce);
+    return nonce;
   }
 
   readMarkers(): string {
-    if (!this.#isWritten) return "";
+    if (!this.#nonce) return "";
     try {
       return TABLE_NAMES.map((name) => this.database.prepare(`SELECT hex(nonce) FROM ${name}`).pluck().get()).join();
     } catch (error) {

@@ -16,6 +16,7 @@ import { CheckpointMarkers } from "./checkpoint-markers.js";
 import type { StorageBackend } from "./database.js";
 import { lockFile } from "./file-lock.js";
 import { type SqliteDriver, type SqliteRow, sqliteStorage } from "./sqlite.js";
+import { WalReader } from "./wal-reader.js";
 
 /** The WAL is copied into the database after this many transactions, or when it grows beyond MAX_WAL_SIZE bytes. */
 const MAX_WAL_TRANSACTION_COUNT = 32;
@@ -69,46 +70,83 @@ function createDriver(
   const statements = new Map<string, Statement>();
   const [mainFile, walFile, lock] = files;
   const markers = new CheckpointMarkers(database);
+  const walReader = new WalReader(walFile.path);
   let walTransactionCount = 0;
+  /** The WAL's length after the last write, or 0 after a checkpoint. */
+  let walFrameCount = 0;
+  let initialChangeCount: unknown;
+  let isFirstTransaction = true;
+  const runStatement = (sql: string, parameters: unknown[] = []): SqliteRow[] => {
+    const statement = statements.get(sql) ?? database.prepare(sql);
+    statements.set(sql, statement);
+    if (statement.reader) return statement.all(parameters) as SqliteRow[];
+    statement.run(parameters);
+    return [];
+  };
+  const readChangeCount = (): unknown => runStatement("SELECT total_changes() AS count")[0]?.count;
   /** Without automatic checkpoints a transaction writes only the WAL, so a change of the main file is another's. */
-  const finishTransaction = () => {
+  const commitTransaction = () => {
+    database.pragma("wal_autocheckpoint = 0");
+    // A transaction that only reads must work on a full disk, and gets no marker.
+    let nonce: Buffer | undefined;
+    if (readChangeCount() === initialChangeCount) runStatement("COMMIT");
+    else nonce = markers.commitWithMarker();
     mainFile.checkState();
+    // The first transaction may change the schema, which total_changes does not count.
+    if (!nonce && !isFirstTransaction) walFile.checkState();
     const previousWalSize = walFile.size;
     for (const file of [walFile, lock]) file.recordState();
-    if (++walTransactionCount < MAX_WAL_TRANSACTION_COUNT && walFile.size <= Math.max(previousWalSize, MAX_WAL_SIZE))
-      return;
+    if (nonce) {
+      // The transaction changes the WAL's size and time itself, so only the content can show another writer.
+      const frameCount = walReader.countRecoverableFrames(nonce);
+      if (frameCount <= walFrameCount) throw walFile.createModifiedError();
+      walFrameCount = frameCount;
+    }
+    if (isFirstTransaction) {
+      isFirstTransaction = false;
+      // The next checkpoint needs a marker that is only in the main file. The store has not read its state yet.
+      markers.tryCreateFirstMarker();
+      walFile.recordState();
+      runCheckpoint();
+    } else if (
+      ++walTransactionCount >= MAX_WAL_TRANSACTION_COUNT ||
+      walFile.size > Math.max(previousWalSize, MAX_WAL_SIZE)
+    ) {
+      runCheckpoint();
+    }
+  };
+  const runCheckpoint = () => {
     walTransactionCount = 0;
     // The checkpoint changes the file's size and time itself, so only the content can show another writer.
     const readContent = () => readLastKeys(database) + markers.readMarkers();
     const expectedContent = readContent();
     mainFile.checkState();
-    tryCheckpoint(database, "PASSIVE");
+    const isComplete = tryCheckpoint(database, "PASSIVE");
     mainFile.recordState();
     if (readContent() !== expectedContent) throw mainFile.createModifiedError();
+    if (!isComplete) return;
     markers.startCycle();
+    walFrameCount = 0;
   };
   return {
     execute(sql, parameters) {
       if (!database.inTransaction) for (const file of files) file.checkState();
       if (sql === "COMMIT") {
-        database.pragma("wal_autocheckpoint = 0");
-        markers.writeMarkerIfDue();
+        commitTransaction();
+        // A foreign file is refused before the first commit, and keeps its permissions.
+        for (const file of files) file.removeWorldAccess();
+        return [];
       }
-      const statement = statements.get(sql) ?? database.prepare(sql);
-      statements.set(sql, statement);
-      let rows: SqliteRow[] = [];
-      if (statement.reader) rows = statement.all(parameters) as SqliteRow[];
-      else statement.run(parameters);
-      if (sql === "COMMIT") finishTransaction();
-      else if (!database.inTransaction) for (const file of files) file.recordState();
-      // A foreign file is refused before the first commit, and keeps its permissions.
-      if (sql === "COMMIT") for (const file of files) file.removeWorldAccess();
+      const rows = runStatement(sql, parameters);
+      if (sql.startsWith("BEGIN")) initialChangeCount = readChangeCount();
+      if (!database.inTransaction) for (const file of files) file.recordState();
       return rows;
     },
     close() {
       if (!database.open) return;
       // SQLite would leave the WAL of a moved database behind, and apply it to the next file of that name.
       tryCheckpoint(database, "TRUNCATE");
+      walReader.close();
       database.close();
       releaseLock();
     },
@@ -121,11 +159,13 @@ function readLastKeys(database: Database): string {
   return JSON.stringify(database.prepare("SELECT * FROM sqlite_sequence").all());
 }
 
-function tryCheckpoint(database: Database, mode: "PASSIVE" | "TRUNCATE"): void {
+function tryCheckpoint(database: Database, mode: "PASSIVE" | "TRUNCATE"): boolean {
   try {
     database.pragma(`wal_checkpoint(${mode})`);
+    return true;
   } catch {
     // The WAL keeps the commits.
+    return false;
   }
 }
 
