@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** Compactions check the free space after each MiB of output, so the reserve need not cover whole tables. It is twice the log's limit, 32 MiB. It rises to 128 MiB beside a snapshot, and with the rate of writes.
 
-`TestBulkWriteCanFillTwoThirdsOfAVolume` failed in 3 of 24 runs before this fix: a copy was refused for 1 or 2 MiB. A running copy now waits up to 2 s for space. The test then failed in 1 of 60 runs, for an unknown cause.
+`TestBulkWriteCanFillTwoThirdsOfAVolume` failed in 3 of 24 runs before this fix: a copy was refused for 1 or 2 MiB. A running copy now waits up to 2 s for space. The test still failed in 1 of 60 runs. So the copy also deletes the recycled files of the log (`TestBulkWriteTakesTheSpaceOfRecycledLogFiles`), and keeps its priority over compactions for 10 s instead of 2 s. Then 27 of 27 runs passed.
 
 **Failed attempt.** Without the rate of writes, a node that caught up on 100 MB from the Raft log with 270 MiB free filled its disk in 1 of 5 runs. With it, none of 4 did.
 

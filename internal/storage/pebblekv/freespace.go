@@ -23,7 +23,8 @@ const (
 	// A bulk write leaves a share of the volume, up to a size. For bulkPriorityPeriod after one, compactions leave a larger share.
 	compactionReserveDivisor, maxCompactionReserve = 4, 128 << 20
 	bulkReserveDivisor, maxBulkReserve             = 16, 64 << 20
-	bulkPriorityPeriod                             = 2 * time.Second
+	bulkPriorityPeriod                             = 10 * time.Second
+	bulkSpaceTimeout                               = 2 * time.Second
 	// Otherwise they leave this multiple of recentWriteSize, up to that share.
 	recentWriteFactor = 8
 	bulkRetryInterval = 20 * time.Millisecond
@@ -45,7 +46,7 @@ type spaceGuard struct {
 	freeSize atomic.Uint64
 	// isCompactionRefused stops compactions until retryCompactions clears it.
 	isCompactionRefused atomic.Bool
-	// bulkWriteTime is that of the latest admitted bulk write, or nil.
+	// bulkWriteTime is that of the latest bulk write, or nil if that was refused.
 	bulkWriteTime atomic.Pointer[time.Time]
 	// recentWriteSize counts the bytes written in about the last second.
 	recentWriteSize atomic.Int64
@@ -151,9 +152,14 @@ func (p *Pebble) PrepareBulkWrite() error {
 		return err
 	}
 	// A running copy waits, because a flush or an abandoned compaction may be about to free space.
+	deadline := time.Now().Add(bulkSpaceTimeout)
 	for err := p.checkBulkSpace(); err != nil; err = p.checkBulkSpace() {
-		if !p.space.isBulkWriteRecent() {
+		if !p.space.isBulkWriteRecent() || time.Now().After(deadline) {
+			p.space.bulkWriteTime.Store(nil)
 			return err
+		}
+		if err := p.log.DeleteRecycledFiles(); err != nil {
+			p.reportBackgroundError(err)
 		}
 		time.Sleep(bulkRetryInterval)
 	}

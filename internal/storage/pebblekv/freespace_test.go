@@ -86,6 +86,7 @@ func TestDeletionFreesSpaceOnANearlyFullVolume(t *testing.T) {
 	require.NoError(t, writeChunks(engine, 12))
 	require.NoError(t, engine.db.Flush())
 	volume.foreignSize.Store(1<<30 - 100<<20)
+	engine.space.bulkWriteTime.Store(nil) // The copy has ended.
 	var deletion kv.Batch
 	deletion.DeleteRange([]byte("s01"), []byte("s11"))
 	require.NoError(t, engine.Write(&deletion, true))
@@ -133,4 +134,18 @@ func TestCompactionsResumeAfterAManualOneHasTimedOut(t *testing.T) {
 	require.NoError(t, engine.db.Flush())
 	engine.space.isCompactionRefused.Store(true)
 	require.Eventually(t, func() bool { return tryCompactAll(engine) }, time.Minute, 10*time.Millisecond)
+}
+
+func TestBulkWriteTakesTheSpaceOfRecycledLogFiles(t *testing.T) {
+	t.Parallel()
+	engine, volume := openOnVolume(t, 1<<30)
+	require.NoError(t, writeChunks(engine, 40))
+	require.NoError(t, engine.releaseLog(time.Now().Add(time.Hour)))
+	require.Eventually(t, func() bool { return tryCompactAll(engine) }, time.Minute, time.Millisecond)
+	engine.db.TestOnlyWaitForCleaning()
+	usage, err := volume.GetDiskUsage("")
+	require.NoError(t, err)
+	volume.foreignSize.Store(usage.AvailBytes - maxBulkReserve + 1<<20)
+	engine.space.bulkWriteTime.Store(new(time.Now().Add(time.Second)))
+	require.NoError(t, engine.PrepareBulkWrite())
 }

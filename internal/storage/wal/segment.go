@@ -199,3 +199,6 @@ func (l *Log) DiskUsage() (size uint64, err error) {
 	}
 	return size, err
 }
+
+// DeleteRecycledFiles frees the space of the released segments that wait for their reuse.
+func (l *Log) DeleteRecycledFiles() error { return l.deleteRecycled(time.Now()) }
