@@ -8,7 +8,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K2](k002-push-ids-shared-between-clusters.md) | fixed | A resumed `push` stored duplicates after a push to another cluster |
 | [K3](k003-full-quota-discards-uncounted-events.md) | **partly fixed** | Events that a full quota discarded were missing from `unrecoverableCount` |
 | [K4](k004-owner-without-stored-term.md) | fixed | At a full quota, a former owner tab was not fenced |
-| [K5](k005-sqlite-lock-across-network-namespaces.md) | **partly fixed** | Two Node.js processes in different network namespaces could both own a SQLite file |
+| [K5](k005-sqlite-lock-across-network-namespaces.md) | fixed | Two Node.js processes in different network namespaces could both own a SQLite file |
 | [K6](k006-overwrite-during-transaction.md) | **partly fixed** | An overwrite of a device's SQLite file during a transaction went unnoticed |
 | [K7](k007-older-tab-decides-newer-commit.md) | fixed | An older reducer could decide the commit of a suspended tab with a newer one |
 | [K8](k008-upgraded-storage-reports-has-synced.md) | fixed | A storage of release 0.1.0 reported `hasSynced` during its first sync |
@@ -40,7 +40,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K34](k034-active-stores-exceed-their-share.md) | fixed | Only restores waited for the release of active stores, and snapshots took untraced memory |
 | [K35](k035-imports-bypass-push-window.md) | fixed | Imports and replays bypassed the window for large pushes |
 | [K36](k036-jwks-accepts-token-without-audience.md) | fixed | A node with a JWKS URL accepted the provider's tokens without `aud` |
-| [K37](k037-local-user-takes-sqlite-lock.md) | **partly fixed** | Any local user could block the opening of a Node.js SQLite file |
+| [K37](k037-local-user-takes-sqlite-lock.md) | fixed | Any local user could block the opening of a Node.js SQLite file |
 | [K38](k038-documents-disagree.md) | fixed | Pages of the manual disagreed |
 | [K39](k039-snapshot-worker-exits-in-upgrade.md) | fixed | The snapshot worker exited when it met a 0.1.0 node |
 | [K40](k040-stream-skips-events.md) | fixed | A live stream and `lineal tail` silently skipped batches |
@@ -292,9 +292,9 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K287](k287-repeated-loss-command-denies-loss.md) | fixed | A repeated `accept-data-loss` denied the loss that the failed first run had accepted |
 | [K288](k288-merge-aborts-snapshot.md) | fixed | A queued merge could abort the installation of a snapshot |
 | [K289](k289-livestore-start-repeats-client-event.md) | fixed | A guarded LiveStore session applies client-only events twice at each start |
-| [K290](k290-livestore-equal-commit-is-lost.md) | **open** | A new LiveStore log takes an earlier equal event for its own commit |
-| [K291](k291-livestore-constructor-key-repeats-event.md) | **open** | A LiveStore event with the key `constructor` is pushed again without end |
-| [K292](k292-livestore-publishes-removed-client-event.md) | **open** | A LiveStore client-only event of a removed type blocks pushes, and is then published |
+| [K290](k290-livestore-equal-commit-is-lost.md) | fixed | A new LiveStore log takes an earlier equal event for its own commit |
+| [K291](k291-livestore-constructor-key-repeats-event.md) | fixed | A LiveStore event with the key `constructor` is pushed again without end |
+| [K292](k292-livestore-publishes-removed-client-event.md) | fixed | A LiveStore client-only event of a removed type blocks pushes, and is then published |
 | [K293](k293-livestore-failed-commit-stalls.md) | fixed | A LiveStore leader whose COMMIT fails stalls without an error |
 | [K294](k294-livestore-backlog-starves.md) | **partly fixed** | A LiveStore leader with a large backlog starves beside another writer |
 | [K295](k295-substitution-shares-domain.md) | fixed | A substitution promotes a node of a voter's failure domain |
@@ -303,16 +303,32 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K298](k298-assertion-denies-resumed-replicas.md) | fixed | `assert-disk-current NODE` prints "0 replicas" after a lost answer |
 | [K299](k299-old-peer-files-block-growth.md) | fixed | An earlier cluster's peer files block the growth of a single node |
 | [K300](k300-restore-of-all-disks-waits.md) | fixed | After the documented restore of all disks, the cluster waits for no node |
-| [K301](k301-livestore-event-stream-ends.md) | **open** | `store.events()` ends silently when the LiveStore leader's tab closes |
+| [K301](k301-livestore-event-stream-ends.md) | fixed | `store.events()` ends silently when the LiveStore leader's tab closes |
 | [K302](k302-refill-overflows-disk.md) | fixed | The refill of a wiped disk overflowed its volume |
 | [K303](k303-low-disk-fails-snapshot-worker.md) | fixed | One replica with little free space keeps the snapshot worker failing |
 | [K304](k304-added-nodes-skip-full-disks.md) | fixed | Added nodes take no replicas from nearly full disks |
 | [K305](k305-block-download-repeats-events.md) | fixed | One response of `GET blocks` repeats events |
 | [K306](k306-unreachable-node-never-rebuilt.md) | fixed | A node that no peer can reach is never rebuilt |
 | [K307](k307-unreachable-joined-node-is-ready.md) | fixed | A joined node that no peer can reach is ready |
-| [K308](k308-livestore-tab-with-another-token.md) | **open** | A LiveStore tab with another token shuts down when the leader's tab closes |
-| [K309](k309-livestore-snapshot-lock-remains.md) | **open** | A kill after a guarded open leaves a LiveStore database locked |
-| [K310](k310-livestore-ignores-marks.md) | **open** | A LiveStore device does not pass a marked event |
-| [K311](k311-deleted-directory-keeps-acknowledging.md) | **open** | A node keeps acknowledging after its data directory was deleted |
-| [K312](k312-sealed-block-missing-after-kill.md) | **open** | A sealed block's URL gets 404 after a crash |
-| [K316](k316-drain-discards-excluded-replica.md) | **open** | A drain during an outage discards replicas of the excluded node |
+| [K308](k308-livestore-tab-with-another-token.md) | fixed | A LiveStore tab with another token shuts down when the leader's tab closes |
+| [K309](k309-livestore-snapshot-lock-remains.md) | **partly fixed** | A kill after a guarded open leaves a LiveStore database locked |
+| [K310](k310-livestore-ignores-marks.md) | **partly fixed** | A LiveStore device does not pass a marked event |
+| [K311](k311-deleted-directory-keeps-acknowledging.md) | fixed | A node keeps acknowledging after its data directory was deleted |
+| [K312](k312-sealed-block-missing-after-kill.md) | fixed | A sealed block's URL gets 404 after a crash |
+| [K313](k313-feed-head-decreases-during-upgrade.md) | fixed | During an upgrade, a store's head in the change feed decreases |
+| [K314](k314-stopped-device-loses-connection.md) | fixed | A stopped device loses its connection while no replica answers |
+| [K315](k315-feed-repeats-unchanged-stores.md) | **open** | The change feed repeats partitions once 131,072 stores have changed |
+| [K316](k316-drain-discards-excluded-replica.md) | fixed | A drain during an outage discards replicas of the excluded node |
+| [K317](k317-unfinished-copy-refuses-assertion.md) | **partly fixed** | `assert-disk-current` refuses while a move's destination has no copy |
+| [K318](k318-livestore-failed-repair-is-skipped.md) | fixed | A LiveStore store continues after a failed repair of its state |
+| [K319](k319-learner-follows-deposed-leader.md) | fixed | The source of a move keeps following a leader that has stepped down |
+| [K320](k320-too-few-domains-refuse-drain.md) | fixed | With fewer failure domains than replicas, drains and assertions are refused |
+| [K321](k321-deletion-frees-no-space.md) | fixed | A deletion freed no space on a nearly full disk |
+| [K322](k322-slow-reads-hide-slow-syncs.md) | fixed | Slow reads on all nodes hid the slow syncs of one |
+| [K324](k324-livestore-lock-breaks-reset.md) | fixed | The snapshot lock breaks LiveStore's reset |
+| [K325](k325-livestore-removed-type-hides-stale-state.md) | **open** | A pending LiveStore event of a removed type hides a state that missed a page |
+| [K326](k326-livestore-kill-during-rebuild.md) | **open** | A kill during LiveStore's rebuild leaves a wrong view for good |
+| [K327](k327-crash-loop-prevents-rebuild.md) | fixed | A node in a crash loop is never rebuilt |
+| [K328](k328-compaction-timeout-panics.md) | fixed | The timeout of a manual compaction made Pebble panic |
+| [K329](k329-livestore-restored-device-repeats-event.md) | **open** | A restored LiveStore device pushes a rebased event again |
+| [K330](k330-livestore-rebuild-ignores-mark.md) | **open** | A marked event that an older LiveStore app stored as unknown stops its next version |
