@@ -16,7 +16,7 @@ The faults are in the leader of LiveStore 0.4.0.
 - At the start, `recoverDatabases` compares the two heads. If they differ, it reverts the state's changesets and applies the log again.
 - Updates for sessions and pushes to the server wait for the commit.
 
-A database that already fails to open is not repaired. Neither is a state without any changeset, if the log has unknown events or the app migrates manually, because such a state can be complete.
+A database that already fails to open is not repaired. Neither is a state without any changeset if the app migrates manually, because such a state can be complete. [K326](k326-livestore-kill-during-rebuild.md) covers the other states without one.
 
 ## Test
 In `sdk/livestore/test/recovery.test.ts`, "the view is … if the … database lacks the last commits" and "a page that LiveStore cannot apply is reported, and the pending events stay" fail without the fix. `tabs.test.ts` kills leaders under load.

@@ -1,12 +1,10 @@
 // A LiveStore app that commits parameters.commits and, after parameters.delayMs, reports the number of its notes.
-import { execFileSync } from "node:child_process";
 import { setTimeout as sleep } from "node:timers/promises";
 import { makeAdapter } from "@livestore/adapter-node";
 import { createStorePromise, Events, makeSchema, Schema, State } from "@livestore/livestore";
 import { makeLinealSync } from "./provider/dist/index.js";
 
-const { url, commits = [], delayMs = 2000, extraTableName = "extra", hasPings = true, maxFileSize } = JSON.parse(process.argv[2]);
-if (maxFileSize) execFileSync("prlimit", [`--pid=${process.pid}`, `--fsize=${maxFileSize}`]);
+const { url, commits = [], delayMs = 2000, extraTableName = "extra", hasPings = true } = JSON.parse(process.argv[2]);
 const { table, text } = State.SQLite;
 const columns = { id: text({ primaryKey: true }), padding: text() };
 const tables = { notes: table({ name: "notes", columns }), extra: table({ name: extraTableName, columns }) };

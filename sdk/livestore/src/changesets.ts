@@ -62,6 +62,14 @@ export function annotateChangesets({ dbEventlog, dbState, schema }: Leader): voi
   }
 }
 
+/** Reports whether a leader with this provider has committed to the state since LiveStore built it. */
+export function hasAnnotations(dbState: SqliteDb): boolean {
+  return (
+    dbState.select(`SELECT 1 FROM ${SESSION_CHANGESET_META_TABLE} WHERE debug LIKE '${CONTENT_PREFIX}%' LIMIT 1`)
+      .length > 0
+  );
+}
+
 /** Returns an event for each changeset. One without an annotation has only what a rollback reads. */
 export function readChangesets(dbState: SqliteDb): readonly LocalEvent[] {
   return selectChangesets(dbState, "TRUE");

@@ -3,9 +3,10 @@ import { LinealError } from "@lineal/client";
 import { Eventlog } from "@livestore/common/leader-thread";
 import { EventSequenceNumber, type LiveStoreEvent, SystemTables } from "@livestore/common/schema";
 import { Cause, Effect } from "@livestore/utils/effect";
-import { type EventType, needsChangeset, readChangesets } from "./changesets.js";
+import { type EventType, needsChangeset, readAnnotatedSuffix, readChangesets } from "./changesets.js";
 import type { LocalEvent, SeqNum, Update } from "./handshake.js";
-import { type Leader, readEventsAfter } from "./local-log.js";
+import { isSameEvent, type Leader, readEventsAfter } from "./local-log.js";
+import { discardState, isRebuildUnfinished, rebuildState } from "./rebuild.js";
 import type { Transactions } from "./transactions.js";
 
 const { EVENTLOG_META_TABLE, SESSION_CHANGESET_META_TABLE } = SystemTables;
@@ -20,11 +21,14 @@ export function recoverDatabases(
   return Effect.gen(function* () {
     const syncState = yield* leader.syncProcessor.syncState.get;
     const { pending, upstreamHead } = syncState;
+    const needsRebuild = isRebuildUnfinished(leader, readTypesAfter(leader, readStateHead(leader)));
+    if (needsRebuild) discardState(leader);
     transactions.begin();
     const gapStart = renumberEvents(leader, pending, upstreamHead);
-    const update = isStateStale(leader, gapStart) ? yield* repairState(leader) : undefined;
+    if (needsRebuild) yield* rebuildState(leader);
+    const update = !needsRebuild && isStateStale(leader, gapStart) ? yield* repairState(leader) : undefined;
     transactions.commit();
-    if (gapStart || update) {
+    if (needsRebuild || gapStart || update) {
       // The leader's push queue holds the same objects as syncState.
       const stored = readEventsAfter(leader, upstreamHead.global);
       for (const [index, { seqNum, parentSeqNum, meta }] of stored.entries()) {
@@ -76,22 +80,42 @@ function renumberEvents(
   return gapStart;
 }
 
-/** Reports whether the state has renumbered events, or the leader stopped between the commits of its two databases. */
-function isStateStale({ dbEventlog, dbState, schema }: Leader, gapStart: SeqNum | undefined): boolean {
-  const [stateHead] = dbState.select<SeqNum>(
+function readStateHead({ dbState }: Leader): SeqNum | undefined {
+  return dbState.select<SeqNum>(
     `SELECT seqNumGlobal AS global, seqNumClient AS client, seqNumRebaseGeneration AS rebaseGeneration
      FROM ${SESSION_CHANGESET_META_TABLE} ORDER BY 1 DESC, 2 DESC LIMIT 1`,
-  );
-  if (stateHead && isGreaterThan(stateHead, gapStart ?? Eventlog.getClientHeadFromDb(dbEventlog))) return true;
-  const { global, client } = stateHead ?? ROOT;
-  const laterTypes = dbEventlog.select<EventType>(
+  )[0];
+}
+
+function readTypesAfter({ dbEventlog }: Leader, { global, client }: SeqNum = ROOT): readonly EventType[] {
+  return dbEventlog.select<EventType>(
     `SELECT DISTINCT name, schemaHash FROM ${EVENTLOG_META_TABLE}
      WHERE (seqNumGlobal, seqNumClient) > (${global}, ${client})`,
   );
-  const isMaterialized = (type: EventType) => needsChangeset(schema, type);
-  if (!laterTypes.some(isMaterialized)) return false;
-  // A page of unknown events or a manual migration leaves a complete state without any changeset.
-  return !!stateHead || (laterTypes.every(isMaterialized) && schema.state.sqlite.migrations.strategy !== "manual");
+}
+
+/** Returns the event at start and the later ones. */
+function readEventsFrom(leader: Leader, start: SeqNum): readonly LocalEvent[] {
+  return readEventsAfter(leader, start.global - 1).filter(({ seqNum }) => isGreaterThanOrEqual(seqNum, start));
+}
+
+/** Reports whether the state has renumbered events, or the leader stopped between the commits of its two databases. */
+function isStateStale(leader: Leader, gapStart: SeqNum | undefined): boolean {
+  const { dbEventlog, schema } = leader;
+  const stateHead = readStateHead(leader);
+  // A manual migration leaves a complete state without any changeset.
+  if (!stateHead) return false;
+  return (
+    isGreaterThan(stateHead, gapStart ?? Eventlog.getClientHeadFromDb(dbEventlog)) ||
+    readTypesAfter(leader, stateHead).some((type) => needsChangeset(schema, type)) ||
+    hasMissedRebase(leader)
+  );
+}
+
+function hasMissedRebase(leader: Leader): boolean {
+  const applied = readAnnotatedSuffix(leader.dbState).filter(({ seqNum }) => isGreaterThan(seqNum, ROOT));
+  const stored = applied[0] ? readEventsFrom(leader, applied[0].seqNum) : [];
+  return applied.some((event, index) => !isSameEvent(event, stored[index]));
 }
 
 /** Reverts the state's changesets, which cover every event that was unconfirmed, and applies the log again. */
@@ -105,10 +129,7 @@ function repairState(leader: Leader): Effect.Effect<Update, unknown> {
       if (changeset._tag === "sessionChangeset") dbState.makeChangeset(changeset.data).invert().apply();
     }
     dbState.execute(`DELETE FROM ${SESSION_CHANGESET_META_TABLE}`);
-    const start = rollbackEvents[0]?.seqNum ?? ROOT;
-    const newEvents = readEventsAfter(leader, start.global - 1).filter(({ seqNum }) =>
-      isGreaterThanOrEqual(seqNum, start),
-    );
+    const newEvents = readEventsFrom(leader, rollbackEvents[0]?.seqNum ?? ROOT);
     for (const event of newEvents.filter(isKnown)) yield* leader.materializeEvent(event, { skipEventlog: true });
     return { payload: { _tag: "upstream-rebase", rollbackEvents, newEvents } };
   });

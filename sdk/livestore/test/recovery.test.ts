@@ -3,6 +3,7 @@ import { copyFileSync, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 // @ts-expect-error The types are those of Node.js 20, but this package runs its tests on Node.js 24.
 import { DatabaseSync } from "node:sqlite";
+import type { SqliteDb } from "@livestore/common";
 import { StoreInternalsSymbol } from "@livestore/livestore";
 import { Effect } from "@livestore/utils/effect";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
@@ -12,6 +13,7 @@ import {
   createEvent,
   createStoreId,
   createTexts,
+  type DeviceOptions,
   events,
   openDevice,
   openProvider,
@@ -36,8 +38,19 @@ function findDatabasePath(storeId: string, prefix: "eventlog" | "state"): string
   return join(directory, storeId, fileName as string);
 }
 
-function openOffline(storeId: string) {
-  return openDevice(storeId, "a", { urls: [node.url], directory, fetch: () => Promise.reject(new Error("down")) });
+function alterState(storeId: string, sql: string): void {
+  const database = new DatabaseSync(findDatabasePath(storeId, "state"));
+  database.exec(sql);
+  database.close();
+}
+
+function openOffline(storeId: string, options: Partial<DeviceOptions> = {}) {
+  return openDevice(storeId, "a", {
+    urls: [node.url],
+    directory,
+    fetch: () => Promise.reject(new Error("down")),
+    ...options,
+  });
 }
 
 async function waitForShutdown({ store, listNotes }: Awaited<ReturnType<typeof openDevice>>): Promise<void> {
@@ -169,18 +182,16 @@ test.each([false, true])("a failed repair shuts the store down, usesWorker=%s", 
   await second.addNotes("a1");
   await second.close();
   copyFileSync(`${statePath}.stale`, statePath);
-  const alterState = (sql: string) => {
-    const database = new DatabaseSync(statePath);
-    database.exec(sql);
-    database.close();
-  };
-  alterState("CREATE TRIGGER fault AFTER INSERT ON notes WHEN new.text = 'a1' BEGIN SELECT RAISE(ABORT, 'full'); END");
+  alterState(
+    storeId,
+    "CREATE TRIGGER fault AFTER INSERT ON notes WHEN new.text = 'a1' BEGIN SELECT RAISE(ABORT, 'full'); END",
+  );
 
   // A shutdown during the opening rejects it.
   await openDevice(storeId, "a", { urls, directory, usesWorker }).then(waitForShutdown, (error) =>
     expect(error.name).toContain("FiberFailure"),
   );
-  alterState("DROP TRIGGER fault");
+  alterState(storeId, "DROP TRIGGER fault");
   expect((await openDevice(storeId, "a", { urls, directory })).listOrderedNotes()).toEqual(["a0", "a1"]);
 });
 
@@ -218,4 +229,54 @@ test("a state whose last pages had only unknown events is not repaired", async (
   await first.close();
   const second = await openDevice(storeId, "a", { urls, directory });
   expect([second.listNotes(), second.errors]).toEqual([["a0"], []]);
+});
+
+test("a state that lacks a page is repaired although its pending event has a removed type", async () => {
+  const storeId = createStoreId();
+  const options = { urls: [node.url], directory, omittedType: "pinged" };
+  const first = await openOffline(storeId);
+  first.store.commit(events.pinged());
+  await first.close();
+  const statePath = findDatabasePath(storeId, "state");
+  copyFileSync(statePath, `${statePath}.stale`);
+  await node.seed(storeId, 1, () => '{"text":"remote"}', "noteAdded");
+  const second = await openDevice(storeId, "a", options);
+  await second.waitForHead(2);
+  await second.close();
+  copyFileSync(`${statePath}.stale`, statePath);
+  expect((await openDevice(storeId, "a", options)).listNotes()).toEqual(["remote"]);
+});
+
+test.each([
+  { step: "the second changeset", sql: "DELETE FROM __livestore_session_changeset WHERE seqNumGlobal = 2" },
+  { step: "the first changeset", sql: "DELETE FROM __livestore_session_changeset; DELETE FROM positions" },
+  {
+    step: "the last table",
+    sql: "DROP TABLE positions; DELETE FROM __livestore_schema WHERE tableName = 'positions'",
+    texts: [],
+  },
+  { step: "its hook", sql: "DELETE FROM __livestore_session_changeset WHERE seqNumGlobal = 2", hasHook: true },
+])("a rebuild that stopped before $step starts again", async ({ sql, texts = ["a0", "a1"], hasHook }) => {
+  const storeId = createStoreId();
+  const post = async (database: SqliteDb) => database.execute("CREATE VIEW texts AS SELECT text FROM notes");
+  const options = hasHook ? { hooks: { post } } : {};
+  const first = await openOffline(storeId, options);
+  await first.addNotes(...texts);
+  await first.close();
+  alterState(
+    storeId,
+    `DELETE FROM __livestore_session_changeset WHERE seqNumGlobal = 0;
+    UPDATE __livestore_session_changeset SET debug = NULL; ${sql}`,
+  );
+  if (hasHook) {
+    const onError = vi.fn();
+    // A shutdown during the opening rejects it.
+    await openOffline(storeId, { ...options, onError }).then(waitForShutdown, () => {});
+    expect(String(onError.mock.calls)).toContain("open the store again");
+  }
+
+  const second = await openOffline(storeId, options);
+  await second.addNotes("last");
+  expect(second.listNotes()).toEqual([...texts, "last"]);
+  expect(second.listOrderedNotes()).toEqual([...texts, "last"]);
 });

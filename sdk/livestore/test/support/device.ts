@@ -2,7 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { createReader } from "@lineal/client";
 import { makeAdapter, makeWorkerAdapter } from "@livestore/adapter-node";
-import type { Adapter } from "@livestore/common";
+import type { Adapter, MigrationHooks } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { createStorePromise, StoreInternalsSymbol } from "@livestore/livestore";
 import { Effect, Exit, FetchHttpClient, KeyValueStore, LogLevel, Scope } from "@livestore/utils/effect";
@@ -17,12 +17,13 @@ export function createStoreId(): string {
   return crypto.randomUUID();
 }
 
-interface DeviceOptions extends LinealSyncOptions {
+export interface DeviceOptions extends LinealSyncOptions {
   /** Holds the local database. The default is memory. */
   readonly directory?: string;
   readonly authToken?: string;
   /** An event type that this version of the app lacks. */
   readonly omittedType?: string;
+  readonly hooks?: Partial<MigrationHooks>;
   /** Runs the leader in a worker, which gets only `urls`. */
   readonly usesWorker?: boolean;
   /** Wraps the adapter of a worker inside guardAdapter. */
@@ -40,8 +41,9 @@ export async function openDevice(storeId: string, clientId: string, options: Dev
     : makeAdapter({ clientId, storage, sync: { backend } });
   const syncPayload = authToken ? { authToken } : undefined;
   const eventsDefsMap = new Map([...schema.eventsDefsMap].filter(([name]) => name !== options.omittedType));
+  const sqlite = { ...schema.state.sqlite, migrations: { strategy: "auto", hooks: options.hooks } };
   const store = await createStorePromise({
-    schema: { ...schema, eventsDefsMap } as typeof schema,
+    schema: { ...schema, eventsDefsMap, state: { ...schema.state, sqlite } } as typeof schema,
     adapter,
     storeId,
     syncPayload,
