@@ -10,7 +10,7 @@ Status: fixed
 
 **Rejected.** Failing on `ENOENT` alone leaves the 30 s before the first flush. The link count misses a directory that is renamed, replaced or hidden by a mount.
 
-**Not covered.** A single deleted table, `MANIFEST` or earlier segment is found like other damage: when it is next opened, at the latest at a start.
+**Not covered.** A deleted `MANIFEST` or earlier segment is found only at the next start. The [scan](k334-scan-misses-cached-block.md) finds a deleted table.
 
 **Test.** `TestSyncFailsIfARestartWouldNotFindTheLog`, `TestIdleEngineFailsWithoutItsDirectory` and `TestFlushIsRetriedOnlyAfterATransientError`. No test mounts a file system. The script held with and without its control, and is deleted.
 

@@ -139,7 +139,7 @@ func (m *Maintenance) VerifyReplicas(ctx context.Context) error {
 
 func (m *Maintenance) verifyReplicas(ctx context.Context, pause func() (shouldReopen bool)) error {
 	groups, err := runOnLoop(ctx, m.loop, func(time.Time) []uint64 { return m.loop.engine.Host.ListGroups() })
-	return cmp.Or(err, m.verifyGroups(ctx, groups, pause))
+	return cmp.Or(err, m.verifyGroups(ctx, groups, pause), m.disk.pebble.VerifyTables(ctx, func() { pause() }))
 }
 
 func (m *Maintenance) verifyGroups(ctx context.Context, groups []uint64, pause func() (shouldReopen bool)) (firstErr error) {

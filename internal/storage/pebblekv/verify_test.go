@@ -1,0 +1,56 @@
+package pebblekv
+
+import (
+	"context"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+func openWithCachedTable(t *testing.T) (engine *Pebble, files vfs.FS, path string) {
+	files = vfs.NewMem()
+	engine = mustOpenPebble(t, files)
+	t.Cleanup(func() { _ = engine.Close() })
+	require.NoError(t, writeKey(engine, 0, true))
+	require.NoError(t, engine.db.Flush())
+	_, err := readRange(engine, "\x01", "\xff")
+	require.NoError(t, err)
+	require.NoError(t, engine.VerifyTables(t.Context(), func() {}))
+	paths, err := engine.listTablePaths()
+	require.NoError(t, err)
+	return engine, files, paths[0]
+}
+
+func TestVerifyTablesFindsDamageOfACachedBlock(t *testing.T) {
+	engine, files, path := openWithCachedTable(t)
+	flipBit(t, files, path, 80)
+	_, err := readRange(engine, "\x01", "\xff")
+	require.NoError(t, err, "the block must be cached")
+	require.ErrorIs(t, engine.VerifyTables(t.Context(), func() {}), eventlog.ErrCorrupt)
+	require.ErrorContains(t, engine.Damage(), path)
+}
+
+func TestVerifyTablesFindsADeletedOpenTable(t *testing.T) {
+	engine, files, path := openWithCachedTable(t)
+	require.NoError(t, files.Remove(path))
+	require.ErrorIs(t, engine.VerifyTables(t.Context(), func() {}), eventlog.ErrCorrupt)
+	require.ErrorContains(t, engine.Damage(), path)
+}
+
+func TestVerifyTablesReportsNoDamageAfterACompactionOrCancellation(t *testing.T) {
+	engine, _, _ := openWithCachedTable(t)
+	replaceTables := func() {
+		require.NoError(t, writeKey(engine, 0, true))
+		require.NoError(t, engine.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		engine.db.TestOnlyWaitForCleaning()
+	}
+	require.NoError(t, writeKey(engine, 0, true))
+	require.NoError(t, engine.db.Flush())
+	require.NoError(t, engine.VerifyTables(t.Context(), replaceTables))
+	ctx, cancel := context.WithCancel(t.Context())
+	require.ErrorIs(t, engine.VerifyTables(ctx, cancel), context.Canceled)
+	require.NoError(t, engine.Damage())
+}
