@@ -15,4 +15,4 @@ Status: fixed
 
 **Tests.** `TestBulkWriteCanFillTwoThirdsOfAVolume` and `TestBulkWriteIsRefusedBeforeTheVolumeIsFull` fail without the fix. On real processes, both refills now succeed, and a node whose volume is too small keeps running.
 
-**Cost.** Below 2 GiB of free space, a node may flush more often. A compaction that never fits is tried once a minute, until writes stall and the node exits as before. A node without room logs each refused snapshot, and its leaders keep sending them: about 48 a second with 24 partitions.
+**Cost.** Below 2 GiB of free space, a node may flush more often. A compaction that never fits is tried once a minute, until writes stall and the node exits as before. A node without room logs each refused snapshot; [K335](k335-snapshots-to-full-disk-lack-backoff.md) added a backoff.

@@ -56,6 +56,8 @@ type follower struct {
 	// The follower has queuedAppendCount appends in its peer's appendQueue. The last ends at queuedIndex, and has finishTag.
 	queuedAppendCount      int
 	queuedIndex, finishTag uint64
+	// No snapshot starts before snapshotRetryTime, which is snapshotRetryDelay after the follower failed to store one.
+	snapshotRetryTime, snapshotRetryDelay time.Duration
 }
 
 func (l *leaderState) findFollower(nodeID uint64) *follower {

@@ -24,6 +24,8 @@ const (
 	snapshotTimeoutCount = 10
 	// A transfer also ends if its bulk connection delivers nothing for this many timeouts.
 	bulkTimeoutCount = 120
+	// maxSnapshotRetryDelay bounds the backoff after snapshots that the receiver could not store.
+	maxSnapshotRetryDelay = 30 * time.Second
 	// keepAliveChunkIndex marks a chunk that only prolongs the receiver's timeout.
 	keepAliveChunkIndex = math.MaxUint64
 )
@@ -101,7 +103,8 @@ func (s *snapshotSender) queueOperations() {
 		// The busiest group is the most exposed. Raft accepts only a snapshot whose membership names the receiver.
 		bestIndex := -1
 		for index, t := range s.waiting {
-			if t.replica.applied.Index >= t.to.id.creationIndex() && (bestIndex < 0 || t.replica.appendTime > s.waiting[bestIndex].replica.appendTime) {
+			canStart := t.replica.applied.Index >= t.to.id.creationIndex() && s.host.isDue(t.to.snapshotRetryTime)
+			if canStart && (bestIndex < 0 || t.replica.appendTime > s.waiting[bestIndex].replica.appendTime) {
 				bestIndex = index
 			}
 		}
@@ -151,6 +154,11 @@ func (s *snapshotSender) receiveAck(ack *replicationpb.SnapshotAck) {
 	}
 	switch t := s.outgoing[index]; {
 	case ack.IsRefused:
+		// Only the refusal after a failed write, as on a full disk, counts chunks.
+		if ack.ChunkCount > 0 {
+			t.to.snapshotRetryDelay = min(max(2*t.to.snapshotRetryDelay, s.host.tuning.PeerTimeout), maxSnapshotRetryDelay)
+			t.to.snapshotRetryTime = s.host.now + t.to.snapshotRetryDelay
+		}
 		s.end(t, raft.SnapshotFailure)
 	case ack.IsComplete:
 		s.end(t, raft.SnapshotFinish)

@@ -18,6 +18,9 @@ type tree = btree.BTreeG[item]
 // Memory is a deterministic Engine that starts no goroutine. Views and clones
 // take constant time, because the tree is copied on write.
 type Memory struct {
+	// BeforeBulkWrite, if set, gives the result of PrepareBulkWrite.
+	BeforeBulkWrite func() error
+
 	mutex    sync.RWMutex
 	current  *tree
 	durable  *tree
@@ -63,6 +66,14 @@ func (m *Memory) FailWrites(cause error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.writeErr = fmt.Errorf("%w: %w", ErrFailed, cause)
+}
+
+// PrepareBulkWrite implements BulkWriter.
+func (m *Memory) PrepareBulkWrite() error {
+	if m.BeforeBulkWrite == nil {
+		return nil
+	}
+	return m.BeforeBulkWrite()
 }
 
 // Write implements Engine.
