@@ -3,7 +3,7 @@ Status: open
 
 **Found by** an independent tester of the operator's tools, as a result of the fix of [K46](k046-grown-node-old-disk.md) and [K125](k125-old-disk-revives-single-replica.md). With `--replica-count 1` and the metadata group's node down, another node restarts on its intact disk and serves none of its own stores. Release 0.2.0 served them.
 
-**Cause.** Without a confirmed map, a sole voter awaits all nodes.
+**Cause.** Without a confirmed map, a sole voter awaits all nodes. That includes a node that `admin add` has registered and that never ran: after a restart of both running nodes, 0 of 16 stores accepted a push within 12 s, against 16 without the registration. A disk from just after the registration cannot show that the node never ran.
 
 **Why the wait stays.** Suppose that the partition has moved to the node that is down, that the disk is a copy from before, and that the other nodes were cut off during the move. Every running node then sees exactly the same, and serving would acknowledge sequence numbers twice. That loss is worse than the wait, which `assert-disk-current` ends.
 
