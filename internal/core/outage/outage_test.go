@@ -169,3 +169,18 @@ func TestDamagedReplicaIsADonorOnlyIfItIsAheadAndNotDiverged(t *testing.T) {
 		require.Equal(t, test.isDonorExpected, len(orders[0].Resets[0].Donors) == 1, name)
 	}
 }
+
+func TestLossIncludesTheEmptyDestinationOfAMove(t *testing.T) {
+	stopped := describeLog(9, 1, 2)
+	stopped.State, stopped.Learners, stopped.LostNodes = replication.StateStopped, []uint64{4}, []uint64{1, 4}
+	survey := buildSurvey(t, reports{1: missing, 2: stopped, 3: missing})
+	_, orders := survey.FindLosses(nil)
+	require.Empty(t, orders, "node 4 has not answered")
+	// The destination reports the group only until the move is cancelled.
+	for _, replicas := range [][]replication.GroupStatus{{{State: replication.StateCatchingUp}}, nil} {
+		survey.AddReport(4, replicas)
+		losses, orders := survey.FindLosses(nil)
+		require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 4}, SilentNodes: []uint64{}, HasCopy: true}}, losses)
+		require.Equal(t, uint64(2), orders[0].NodeID)
+	}
+}

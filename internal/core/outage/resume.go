@@ -13,6 +13,8 @@ type Resumption struct {
 	// those that have a majority of their voters. The others also need one of Substitutions, by node.
 	GroupCount    int
 	Substitutions map[uint64][]replication.Substitution
+	// Preparations holds, by node, the orders whose watermarks the other voters store before any of Substitutions starts.
+	Preparations map[uint64][]replication.Substitution
 	// Refusal is nil unless other groups wait for silent nodes as well.
 	Refusal *Refusal
 }
@@ -31,7 +33,8 @@ func (r Refusal) String() string {
 
 // PlanResumption returns what an assertion would do.
 func (s *Survey) PlanResumption() Resumption {
-	plan, refusal, removedNodes := Resumption{Substitutions: map[uint64][]replication.Substitution{}}, Refusal{}, s.Map.ListRemovedNodes()
+	plan := Resumption{Substitutions: map[uint64][]replication.Substitution{}, Preparations: map[uint64][]replication.Substitution{}}
+	refusal, removedNodes := Refusal{}, s.Map.ListRemovedNodes()
 	for _, g := range s.listLeaderlessGroups(nil) {
 		answering := filterIDs(g.members, s.hasAnswered)
 		if (len(answering) == len(g.members) || len(g.voters) == 1) && s.awaitsSilentHolders(g) {
@@ -51,14 +54,24 @@ func (s *Survey) PlanResumption() Resumption {
 				plan.GroupCount++
 			}
 		case g.canSubstitute(substitutes, voterSets) && s.hasDomainMajority(g, substitutes):
-			leaderID := g.sortByLog(g.filterIntact(g.voters))[0]
-			plan.Substitutions[leaderID] = append(plan.Substitutions[leaderID], replication.Substitution{Group: g.id, Nodes: substitutes})
-			plan.GroupCount++
+			plan.addSubstitution(g, substitutes)
 		case len(silent) > 0 && (len(filterIDs(g.voters, s.hasAnswered)) < len(g.voters) || g.awaitsAnyOf(silent)):
 			refusal, plan.Refusal = Refusal{refusal.GroupCount + 1, mergeIDs(refusal.SilentNodes, silent)}, &refusal
 		}
 	}
 	return plan
+}
+
+func (r *Resumption) addSubstitution(g group, substitutes []uint64) {
+	voters := g.sortByLog(g.filterIntact(g.voters))
+	leaderID, order := voters[0], replication.Substitution{Group: g.id, Nodes: substitutes}
+	r.Substitutions[leaderID] = append(r.Substitutions[leaderID], order)
+	// A silent voter may have left a joint configuration, and then asks a peer that is not the leader.
+	for _, nodeID := range voters[1:] {
+		order.WatermarkIndex = min(g.replicas[nodeID].LastIndex, g.replicas[leaderID].LastIndex)
+		r.Preparations[nodeID] = append(r.Preparations[nodeID], order)
+	}
+	r.GroupCount++
 }
 
 // awaitsSilentHolders reports whether a voter waits only to learn that its group has neither grown nor moved.
@@ -95,21 +108,9 @@ func (g group) awaitsFirstSnapshot(nodeID uint64) bool {
 }
 
 // hasDomainMajority reports whether nodeIDs are a majority of the members of g, if the source and the
-// destination of a move within one failure domain count as one. Assigned replicas count even if they share a domain.
+// destination of a move within one failure domain count as one.
 func (s *Survey) hasDomainMajority(g group, nodeIDs []uint64) bool {
-	countDomains := func(memberIDs []uint64) (domainCount int) {
-		for _, memberID := range memberIDs {
-			member, isFound := s.Map.FindNode(memberID)
-			if !isFound || s.Map.IsAssignedTo(g.id, memberID) || !slices.ContainsFunc(memberIDs, func(otherID uint64) bool {
-				other, _ := s.Map.FindNode(otherID)
-				return member.SharesDomain(other) && (s.Map.IsAssignedTo(g.id, otherID) || otherID < memberID)
-			}) {
-				domainCount++
-			}
-		}
-		return domainCount
-	}
-	return 2*countDomains(nodeIDs) > countDomains(mergeIDs(g.voters, g.learners))
+	return 2*s.Map.CountPlaceableNodes(g.id, nodeIDs) > s.Map.CountPlaceableNodes(g.id, mergeIDs(g.voters, g.learners))
 }
 
 func (g group) awaitsAnyOf(nodeIDs []uint64) bool {

@@ -69,12 +69,23 @@ func (s *Survey) describeGroup(groupID uint64) group {
 		}
 	}
 	g.voters, g.learners, g.members = newest.Voters, newest.Learners, mergeIDs(newest.Voters, newest.Learners, assigned)
+	// The destination of a move has no replica after a restart without data, so only its peers report the loss.
+	for _, nodeID := range filterIDs(g.members, g.isReportedLost) {
+		if replica := g.replicas[nodeID]; !g.hasLeader && s.hasAnswered(nodeID) && replica.LastIndex == 0 {
+			replica.HasLostData = true
+			g.replicas[nodeID] = replica
+		}
+	}
 	// A leader takes a moment to notice that a majority has stopped following it.
 	stopped := filterIDs(g.voters, func(nodeID uint64) bool {
 		return g.replicas[nodeID].Leader == 0 && (g.replicas[nodeID].HasLostData || isEmpty(g.replicas[nodeID]))
 	})
 	g.hasLeader = g.hasLeader && 2*len(stopped) <= len(g.voters)
 	return g
+}
+
+func (g group) isReportedLost(nodeID uint64) bool {
+	return slices.ContainsFunc(g.members, func(memberID uint64) bool { return slices.Contains(g.replicas[memberID].LostNodes, nodeID) })
 }
 
 // listLeaderlessGroups includes the groups whose leader cannot last without goneNodes.

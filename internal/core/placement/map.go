@@ -241,9 +241,27 @@ func (m *Map) IsSettledOn(group, nodeID uint64) bool {
 	return slices.Contains(assigned.Replicas, nodeID) && slices.Contains(assigned.getDestination(), nodeID)
 }
 
-// IsAssignedTo reports whether nodeID is a replica of group, apart from any move.
-func (m *Map) IsAssignedTo(group, nodeID uint64) bool {
-	return slices.Contains(m.groups[m.findGroupIndex(group)].Replicas, nodeID)
+// CountPlaceableNodes counts nodeIDs, but in each failure domain only as many as may hold group between
+// moves: those that are assigned there, or an equal share of ReplicaCount if that is more.
+func (m *Map) CountPlaceableNodes(group uint64, nodeIDs []uint64) (nodeCount int) {
+	for index, nodeID := range nodeIDs {
+		precedingCount := m.countNodesInDomainOf(nodeID, nodeIDs[:index])
+		if precedingCount < max(1, m.countNodesInDomainOf(nodeID, m.groups[m.findGroupIndex(group)].Replicas)) ||
+			precedingCount*countDomains(m.Nodes()) < m.ReplicaCount {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+func (m *Map) countNodesInDomainOf(nodeID uint64, otherIDs []uint64) (nodeCount int) {
+	node, isFound := m.FindNode(nodeID)
+	for _, otherID := range otherIDs {
+		if other, _ := m.FindNode(otherID); isFound && node.SharesDomain(other) {
+			nodeCount++
+		}
+	}
+	return nodeCount
 }
 
 // IsMovingTo reports whether nodeID is in the target of a move of group.

@@ -21,23 +21,29 @@ func (c *testCluster) listRunningNodes() []*replicationtest.Node {
 
 // assertDisks executes lineal admin assert-disk-current, and returns its last plan.
 func (c *testCluster) assertDisks() (plan outage.Resumption) {
-	nodes := c.listRunningNodes()
 	for range 3 {
 		c.Run(2 * time.Second)
-		survey := outage.NewSurvey(getManager(nodes[0]).Map())
-		for _, n := range nodes {
-			if survey.AddReport(n.ID, n.Host.Status().Groups); getManager(n).Map().Version > survey.Map.Version {
-				survey.Map = getManager(n).Map()
-			}
-		}
-		plan = survey.PlanResumption()
-		for _, n := range nodes {
-			getManager(n).AssertDiskIsCurrent()
-			outage.StartSubstitutions(n.Host, plan.Substitutions[n.ID])
-			n.Wake()
-		}
+		plan = c.runAssertionStep()
 	}
 	c.Run(2 * time.Second)
+	return plan
+}
+
+func (c *testCluster) runAssertionStep() outage.Resumption {
+	nodes := c.listRunningNodes()
+	survey := outage.NewSurvey(getManager(nodes[0]).Map())
+	for _, n := range nodes {
+		if survey.AddReport(n.ID, n.Host.Status().Groups); getManager(n).Map().Version > survey.Map.Version {
+			survey.Map = getManager(n).Map()
+		}
+	}
+	plan := survey.PlanResumption()
+	for _, n := range nodes {
+		n.Host.PrepareSubstitutions(plan.Preparations[n.ID]...)
+		getManager(n).AssertDiskIsCurrent()
+		outage.StartSubstitutions(n.Host, plan.Substitutions[n.ID])
+		n.Wake()
+	}
 	return plan
 }
 
@@ -185,9 +191,8 @@ func TestDemotedSourceSubstitutesAfterItsLeaderStepsDown(t *testing.T) {
 	c.requireLeaders()
 }
 
-// Nodes 1, 3 and 5 share a domain, and node 4 is drained. So every group has two replicas in that domain.
-func TestDrainAndAssertionWithFewerDomainsThanReplicas(t *testing.T) {
-	t.Parallel()
+// startDrainWithTwoDomains starts moves from node 1 to node 5, which share a domain with the excluded node 3.
+func startDrainWithTwoDomains(t *testing.T) *testCluster {
 	c := startCluster(t, 1, clusterSize{nodeCount: 5, partitionCount: 1})
 	c.drainNode(4)
 	// NewInitialMap refuses too few domains, so the nodes name theirs at a restart.
@@ -203,8 +208,75 @@ func TestDrainAndAssertionWithFewerDomainsThanReplicas(t *testing.T) {
 	require.NoError(t, c.submit(placement.ActionActivate, 5).Err)
 	c.GetNode(5).SyncDelay = 200 * time.Millisecond
 	require.NoError(t, c.submit(placement.ActionDrain, 1).Err)
+	return c
+}
+
+func TestDrainAndAssertionWithFewerDomainsThanReplicas(t *testing.T) {
+	t.Parallel()
+	c := startDrainWithTwoDomains(t)
 	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool { return slices.Contains(leader.Learners, 5) })
 	c.Run(100 * time.Millisecond)
+	c.GetNode(2).Crash(true)
+	c.GetNode(3).Start()
+	require.Nil(t, c.assertDisks().Refusal)
+	c.requireLeaders()
+}
+
+// Only node 3 knows that the swap has ended, so it later asks the destination, although the source has led the substitution.
+func TestDestinationStoresTheWatermarkOfASubstitution(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 16, domainCount: 3})
+	// The group returns to node 4. Otherwise that node's initial map would name other holders after the loss of its disk.
+	initial := getManager(c.GetNode(4)).Map()
+	c.StoreWatermarks()
+	c.drainNode(4)
+	c.GetNode(2).Crash(true)
+	c.Run(10 * time.Second)
+	require.NoError(t, c.submit(placement.ActionActivate, 4).Err)
+	c.startDrain(1)
+	leader := c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool {
+		return initial.IsSettledOn(leader.Group, 4) && leader.Leader == 3 && leader.JointVoters != nil && leader.LastIndex > leader.MembershipIndex
+	})
+	lacksLastEntry := func(nodeID uint64) bool {
+		return !slices.ContainsFunc(c.GetNode(nodeID).Host.Status().Groups, func(replica replication.GroupStatus) bool {
+			return replica.Group == leader.Group && replica.LastIndex >= leader.LastIndex
+		})
+	}
+	for deadline := c.Elapsed() + time.Second; lacksLastEntry(1) || lacksLastEntry(4); c.Run(50 * time.Microsecond) {
+		require.Less(t, c.Elapsed(), deadline)
+	}
+	c.Isolate(3, true, false)
+	c.Run(100 * time.Millisecond)
+	c.GetNode(3).Crash(true)
+	c.HealLinks()
+	c.GetNode(2).Start()
+	c.Run(3 * time.Second)
+	// The destination loses its disk before it updates its watermarks again.
+	c.runAssertionStep()
+	c.StoreWatermarks()
+	c.assertDisks()
+	require.True(t, c.FindLeader(leader.Group) != nil)
+	c.Write(leader.Group)
+	c.Run(100 * time.Millisecond)
+
+	c.GetNode(2).Crash(true)
+	c.GetNode(4).Crash(true)
+	c.GetNode(4).Engine = kv.NewMemory()
+	c.GetNode(4).Start()
+	c.Run(3 * time.Second)
+	c.GetNode(1).Crash(true)
+	c.GetNode(3).Start()
+	c.Run(10 * time.Second)
+	require.True(t, c.FindLeader(leader.Group) == nil, "a replica without the acknowledged events leads")
+}
+
+// The voter fails after the source's removal, and before the map records the end of the move.
+func TestAssertionWithFewerDomainsThanReplicasAfterTheSourceIsRemoved(t *testing.T) {
+	t.Parallel()
+	c := startDrainWithTwoDomains(t)
+	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool {
+		return slices.Equal(leader.Voters, []uint64{2, 5}) && slices.Equal(leader.Learners, []uint64{3})
+	})
 	c.GetNode(2).Crash(true)
 	c.GetNode(3).Start()
 	require.Nil(t, c.assertDisks().Refusal)

@@ -191,7 +191,8 @@ func (h *Host) receiveProbe(p *peer, probe *replicationpb.Probe) {
 	}
 	reply := h.describeGroup(probe.Group)
 	mark := h.getWatermark(probe.Group)
-	reply.Nonce, reply.MembershipWatermark, reply.SubstitutionWatermark = probe.Nonce, mark.MembershipIndex, mark.SubstitutionIndex
+	reply.Nonce, reply.SubstitutionWatermark = probe.Nonce, mark.SubstitutionIndex
+	reply.MembershipWatermark, reply.MembershipWatermarkTerm = mark.MembershipIndex, mark.MembershipTerm
 	if reply.DataState != dataComplete && h.findSuccessors != nil {
 		reply.SuccessorNodes = h.findSuccessors(probe.Group)
 	}

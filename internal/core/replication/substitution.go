@@ -36,6 +36,8 @@ type Substitution struct {
 	Group uint64 `json:"group"`
 	// Nodes lists the substitutes, including this node.
 	Nodes []uint64 `json:"nodes"`
+	// WatermarkIndex, if not 0, replaces the end of the log in PrepareSubstitutions, on a voter that will not lead.
+	WatermarkIndex uint64 `json:"watermark_index,omitempty"`
 }
 
 // substitution is the state of a replica that executes a Substitution.

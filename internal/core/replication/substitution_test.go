@@ -37,6 +37,7 @@ func assertDisks(t *testing.T, c *replicationtest.Cluster) {
 	plan := surveyNodes(t, c).PlanResumption()
 	for _, n := range c.Nodes {
 		if n.Host != nil {
+			n.Host.PrepareSubstitutions(plan.Preparations[n.ID]...)
 			n.Host.AssertDiskIsCurrent()
 			outage.StartSubstitutions(n.Host, plan.Substitutions[n.ID])
 			n.Wake()

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -10,18 +11,26 @@ import (
 // Missing watermarks have no effect, and outdated ones are no worse than an old copy of the disk.
 //
 //  1. A replica whose log ends before its AppliedIndex is an old copy, and counts as lost.
-//  2. A replica that has started a substitution awaits the learners until it knows a later membership.
+//  2. A voter that has taken part in a substitution awaits the learners until it knows a later membership.
 //  3. A replica that has lost its data still confirms to the other voter that the group has neither
-//     moved nor substituted that voter, if it had known no later membership and started no substitution.
+//     moved nor substituted that voter, if it had known no other membership and no later substitution.
 
 // Watermark holds the highest log indexes that a node has known of one group.
 type Watermark struct {
 	// MembershipIndex is that of the newest membership. It is 0 until the replica has been current.
 	MembershipIndex uint64 `json:"membership,omitempty"`
+	// MembershipTerm is the term of that entry.
+	MembershipTerm uint64 `json:"membership_term,omitempty"`
 	// AppliedIndex is 0 unless the replica is one of two voters. Only then is every applied entry synced locally.
 	AppliedIndex uint64 `json:"applied,omitempty"`
 	// SubstitutionIndex is the end of the log at the start of the last substitution.
 	SubstitutionIndex uint64 `json:"substitution,omitempty"`
+}
+
+func (w *Watermark) raiseMembership(members membership) {
+	if members.entry.Index > w.MembershipIndex {
+		w.MembershipIndex, w.MembershipTerm = members.entry.Index, members.entry.Term
+	}
 }
 
 // Watermarks holds a node's Watermark of each group.
@@ -80,7 +89,8 @@ func (h *Host) CollectWatermarks() *Watermarks {
 	}
 	for group, known := range h.remnants {
 		if mark := h.getWatermark(group); mark.MembershipIndex > 0 && h.replicas.get(group) == nil {
-			mark.MembershipIndex, mark.AppliedIndex = max(mark.MembershipIndex, known.members.entry.Index), 0
+			mark.raiseMembership(known.members)
+			mark.AppliedIndex = 0
 			h.setWatermark(group, mark)
 		}
 	}
@@ -97,7 +107,7 @@ func (r *replica) updateWatermark() {
 	case mark == Watermark{} && len(newest.voters) < 2:
 	case r.leaderID != 0 && r.dataState == dataComplete && r.isCaughtUp():
 		// The indexes may decrease, after an operator has restored the whole cluster.
-		mark.MembershipIndex, mark.AppliedIndex = newest.entry.Index, 0
+		mark.MembershipIndex, mark.MembershipTerm, mark.AppliedIndex = newest.entry.Index, newest.entry.Term, 0
 		if len(r.members.voters) == 2 && r.members.hasVoter(r.id) {
 			mark.AppliedIndex = r.applied.Index
 		}
@@ -106,7 +116,7 @@ func (r *replica) updateWatermark() {
 			mark.SubstitutionIndex = 0
 		}
 	case mark.MembershipIndex > 0:
-		mark.MembershipIndex = max(mark.MembershipIndex, newest.entry.Index)
+		mark.raiseMembership(newest)
 	}
 	r.host.setWatermark(r.group, mark)
 }
@@ -116,7 +126,7 @@ func (h *Host) PrepareSubstitutions(orders ...Substitution) {
 	for _, order := range orders {
 		if r := h.replicas.get(order.Group); r != nil {
 			mark := h.getWatermark(r.group)
-			mark.SubstitutionIndex = max(mark.SubstitutionIndex, r.log.last.Index)
+			mark.SubstitutionIndex = max(mark.SubstitutionIndex, cmp.Or(order.WatermarkIndex, r.log.last.Index))
 			h.setWatermark(r.group, mark)
 		}
 	}
@@ -133,9 +143,10 @@ func (c *recovery) listSubstitutedLearners() []uint64 {
 }
 
 // hasConfirmedMembership reports whether the answer of nodeID satisfies rule 3. The replica's log may
-// have uncommitted entries beyond a substitution, so only a committed index shows that it is past one.
+// have uncommitted entries beyond a substitution, so an index alone counts only if it is committed.
 func (c *recovery) hasConfirmedMembership(nodeID uint64) bool {
 	answer, committedIndex := c.answers[nodeID], c.replica.getNewestMembership().entry.Index
-	return answer.GetMembershipWatermark() > 0 && answer.GetMembershipWatermark() <= max(committedIndex, c.replica.log.last.Index) &&
-		answer.GetSubstitutionWatermark() < committedIndex
+	index, term := answer.GetMembershipWatermark(), answer.GetMembershipWatermarkTerm()
+	isKnown := index <= committedIndex || (term > 0 && c.replica.log.findTerm(index) == term)
+	return index > 0 && isKnown && answer.GetSubstitutionWatermark() < committedIndex
 }

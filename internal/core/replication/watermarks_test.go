@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
@@ -154,5 +155,34 @@ func TestWatermarksOfAnEarlierClusterHaveNoEffect(t *testing.T) {
 	for _, n := range c.Nodes {
 		n.Start()
 	}
+	waitForConvergence(t, c, 0)
+}
+
+// The substituted leader's uncommitted entries reach beyond the index of the newest membership.
+func TestRecreatedWatermarksDoNotConfirmASubstitutedVoter(t *testing.T) {
+	c := excludeThirdNode(t, 1)
+	failed := c.FindLeader(0)
+	remaining := c.GetNode(3 - failed.ID)
+	c.Isolate(failed.ID, true, true)
+	for range 100 {
+		c.Write(0)
+		c.Run(time.Millisecond)
+	}
+	c.Run(time.Second)
+	failed.Crash(true)
+	c.HealLinks()
+	c.GetNode(3).Start()
+	assertUntilResumed(t, c)
+	remaining.Watermarks = replication.Watermarks{}
+	restartNode(remaining)
+	waitForConvergence(t, c, 0)
+	c.StoreWatermarks()
+
+	c.GetNode(3).Crash(true)
+	restartWithDisk(remaining, kv.NewMemory())
+	failed.Start()
+	c.Run(10 * time.Second)
+	require.True(t, c.FindLeader(0) == nil, "a replica without the acknowledged events leads")
+	c.GetNode(3).Start()
 	waitForConvergence(t, c, 0)
 }

@@ -56,7 +56,7 @@ func (w *world) runAssertion(via *node) {
 			continue
 		}
 		running.state.Manager.AssertDiskIsCurrent()
-		running.state.Host.PrepareSubstitutions(plan.Substitutions[running.id]...)
+		running.state.Host.PrepareSubstitutions(slices.Concat(plan.Preparations[running.id], plan.Substitutions[running.id])...)
 		if running.storeWatermarks(); outage.StartSubstitutions(running.state.Host, plan.Substitutions[running.id]) > 0 {
 			w.cover("operator: learner substituted for a voter")
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,8 @@ type Recovery struct {
 	resetGroups procedure[outage.Order, int]
 	assertDisk  procedure[AssertionRequest, int]
 	substitute  procedure[[]replication.Substitution, int]
+
+	prepareSubstitutions procedure[[]replication.Substitution, struct{}]
 }
 
 func newRecovery(env *environment, loop *loop, calls *peerCalls, membership *Membership, watermarks *watermarkFile) *Recovery {
@@ -73,6 +76,9 @@ func newRecovery(env *environment, loop *loop, calls *peerCalls, membership *Mem
 			return 0, err
 		}
 		return r.AssertDiskIsCurrent(ctx)
+	})
+	r.prepareSubstitutions = registerProcedure(calls, "prepare_substitutions", func(ctx context.Context, orders []replication.Substitution) (struct{}, error) {
+		return struct{}{}, watermarks.storeWatermarks(ctx, orders...)
 	})
 	r.substitute = registerProcedure(calls, "start_substitutions", func(ctx context.Context, orders []replication.Substitution) (int, error) {
 		if err := watermarks.storeWatermarks(ctx, orders...); err != nil {
@@ -230,7 +236,10 @@ func (r *Recovery) AssertDisksAreCurrent(ctx context.Context, expected StartIDs)
 	if err := expected.checkCluster(startIDs); err != nil {
 		return AssertionResult{}, err
 	}
-	substitutions := survey.PlanResumption().Substitutions
+	plan := survey.PlanResumption()
+	if err := r.storePreparations(ctx, plan.Preparations); err != nil {
+		return AssertionResult{}, err
+	}
 	var resumedCount atomic.Int64
 	err := errors.Join(mapConcurrently(survey.Map.Nodes(), func(member placement.Node) error {
 		// A node of an earlier version fails the survey, but knows this call.
@@ -238,7 +247,7 @@ func (r *Recovery) AssertDisksAreCurrent(ctx context.Context, expected StartIDs)
 		if resumedCount.Add(int64(count)); failures[member.ID] != nil {
 			return nil
 		}
-		if orders := substitutions[member.ID]; err == nil && len(orders) > 0 {
+		if orders := plan.Substitutions[member.ID]; err == nil && len(orders) > 0 {
 			if count, err = r.substitute(ctx, member.ID, orders); err != nil {
 				return fmt.Errorf("resume %d groups on node %d, which must run this version: %w", len(orders), member.ID, err)
 			}
@@ -247,6 +256,16 @@ func (r *Recovery) AssertDisksAreCurrent(ctx context.Context, expected StartIDs)
 		return err
 	})...)
 	return AssertionResult{int(resumedCount.Load())}, err
+}
+
+func (r *Recovery) storePreparations(ctx context.Context, preparations map[uint64][]replication.Substitution) error {
+	return errors.Join(mapConcurrently(slices.Sorted(maps.Keys(preparations)), func(nodeID uint64) error {
+		// A node of 0.2.0 has no watermarks, so it confirms no membership.
+		if _, err := r.prepareSubstitutions(ctx, nodeID, preparations[nodeID]); err != nil && !strings.Contains(err.Error(), unknownProcedureMessage) {
+			return fmt.Errorf("store the watermarks of %d groups on node %d: %w", len(preparations[nodeID]), nodeID, err)
+		}
+		return nil
+	})...)
 }
 
 func (s *ClusterStatus) explainOutages(current *placement.Map) {

@@ -761,8 +761,10 @@ type ProbeReply struct {
 	// that it has known, or 0 if it cannot tell, and the end of its log at its last substitution.
 	MembershipWatermark   uint64 `protobuf:"varint,12,opt,name=membership_watermark,json=membershipWatermark,proto3" json:"membership_watermark,omitempty"`
 	SubstitutionWatermark uint64 `protobuf:"varint,13,opt,name=substitution_watermark,json=substitutionWatermark,proto3" json:"substitution_watermark,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The term of the entry at membership_watermark, or 0 if the sender cannot tell.
+	MembershipWatermarkTerm uint64 `protobuf:"varint,14,opt,name=membership_watermark_term,json=membershipWatermarkTerm,proto3" json:"membership_watermark_term,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -882,6 +884,13 @@ func (x *ProbeReply) GetMembershipWatermark() uint64 {
 func (x *ProbeReply) GetSubstitutionWatermark() uint64 {
 	if x != nil {
 		return x.SubstitutionWatermark
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetMembershipWatermarkTerm() uint64 {
+	if x != nil {
+		return x.MembershipWatermarkTerm
 	}
 	return 0
 }
@@ -1379,7 +1388,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
-	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\x95\x04\n" +
+	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\xd1\x04\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -1399,7 +1408,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	" \x01(\bR\aisReset\x12'\n" +
 	"\x0fsuccessor_nodes\x18\v \x03(\x04R\x0esuccessorNodes\x121\n" +
 	"\x14membership_watermark\x18\f \x01(\x04R\x13membershipWatermark\x125\n" +
-	"\x16substitution_watermark\x18\r \x01(\x04R\x15substitutionWatermark\"H\n" +
+	"\x16substitution_watermark\x18\r \x01(\x04R\x15substitutionWatermark\x12:\n" +
+	"\x19membership_watermark_term\x18\x0e \x01(\x04R\x17membershipWatermarkTerm\"H\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

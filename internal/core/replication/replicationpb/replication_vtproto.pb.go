@@ -617,6 +617,11 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MembershipWatermarkTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipWatermarkTerm))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.SubstitutionWatermark != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubstitutionWatermark))
 		i--
@@ -1393,6 +1398,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	}
 	if m.SubstitutionWatermark != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubstitutionWatermark))
+	}
+	if m.MembershipWatermarkTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipWatermarkTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3443,6 +3451,25 @@ func (m *ProbeReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SubstitutionWatermark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipWatermarkTerm", wireType)
+			}
+			m.MembershipWatermarkTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipWatermarkTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
