@@ -25,7 +25,7 @@ A second process changed the WAL of a device that committed in a loop:
 
 Of 300 further truncations in Go, one went unnoticed, and that file was intact and had every commit. Right after a checkpoint, SQLite needs nothing from the WAL and writes it from the start. No run without a change failed.
 
-**Open.** An open must succeed on a full disk, where its marker or checkpoint can fail. If that follows a crash or an upgrade, the first successful checkpoint has only the comparison of positions, and by the code it misses an overwrite that ends just as it starts.
+**Open.** An open must succeed on a full disk, where its marker or checkpoint can fail. If that follows a crash or an upgrade, the first successful checkpoint has only the comparison of positions, and it misses an overwrite that ends just as it starts. The expected failure "an overwrite at the start of the first checkpoint fails a commit after an open on a full disk" shows this in TypeScript, with an injected `SQLITE_FULL`. Go has the same logic, and no such test.
 
 **Test.** `TestOverwriteDuringTransactionFailsIt`, and "a commit fails if the database is overwritten during its transaction" in `sqlite-file.test.ts`. Both failed before the fix. `TestOverwriteAtEndOfCheckpointFailsIt` and its counterpart cover the comparison. `TestOverwriteAtStartOfCheckpointFailsIt` and its counterpart failed without the markers. `TestOverwriteAtStartOfFirstCheckpointFailsIt`, `TestOverwriteOfWALFailsTransaction` and their counterparts failed before their fixes. The earlier expected failure truncated an empty WAL, which changes nothing; it now commits first. Each SDK also tests that the WAL stays small.
 

@@ -11,6 +11,7 @@ import { lockFile } from "../src/storage/file-lock.js";
 import { openAsyncDriver } from "./support/async-driver.js";
 import { createTemporaryPath, openDevice } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
+import { expectFailure } from "./support/known-bug.js";
 import { REPOSITORY_DIRECTORY } from "./support/server.js";
 
 const openFile = (path: string) => openDevice("store", undefined, { storage: sqliteFileStorage(path) });
@@ -172,19 +173,39 @@ test("a commit fails if the database is overwritten at the end of a checkpoint o
 test("a commit fails if the database is overwritten at the start of a checkpoint of the WAL", () =>
   expectFailureAfterOverwrite("before"));
 
+/** Leaves a marker in the WAL, as a crash can. */
+async function prepareCrashedFiles(path: string): Promise<void> {
+  const commitNote = async () => {
+    const store = await openFile(path);
+    await store.commitAll(createNotes(1));
+    return store;
+  };
+  await (await commitNote()).close();
+  const store = await commitNote();
+  const contents = [path, `${path}-wal`].map((filePath) => [filePath, fs.readFileSync(filePath)] as const);
+  await store.close();
+  for (const [filePath, content] of contents) fs.writeFileSync(filePath, content);
+}
+
 test("a commit fails if the database is overwritten at the start of the first checkpoint after a crash", () =>
-  expectFailureAfterOverwrite("before", async (path) => {
-    const commitNote = async () => {
-      const store = await openFile(path);
-      await store.commitAll(createNotes(1));
-      return store;
-    };
-    await (await commitNote()).close();
-    const store = await commitNote();
-    const contents = [path, `${path}-wal`].map((filePath) => [filePath, fs.readFileSync(filePath)] as const);
-    await store.close();
-    for (const [filePath, content] of contents) fs.writeFileSync(filePath, content);
-  }));
+  expectFailureAfterOverwrite("before", prepareCrashedFiles));
+
+expectFailure(
+  "K6",
+  "an overwrite at the start of the first checkpoint fails a commit after an open on a full disk",
+  () =>
+    expectFailureAfterOverwrite("before", async (path) => {
+      await prepareCrashedFiles(path);
+      // Only the checkpoint of the next open fails.
+      const { pragma } = Database.prototype;
+      const spy = vi.spyOn(Database.prototype, "pragma").mockImplementation(function (this: unknown, source) {
+        if (source !== "wal_checkpoint(PASSIVE)") return pragma.call(this as Database.Database, source);
+        spy.mockRestore();
+        throw new Database.SqliteError("database or disk is full", "SQLITE_FULL");
+      });
+      onTestFinished(() => spy.mockRestore());
+    }),
+);
 
 test("a commit fails if the database is overwritten at the start of the first checkpoint after an upgrade", () =>
   expectFailureAfterOverwrite("before", async (path) => {
