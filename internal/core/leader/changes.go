@@ -1,8 +1,7 @@
 package leader
 
 import (
-	"cmp"
-	"slices"
+	"container/list"
 	"strings"
 	"time"
 )
@@ -23,13 +22,13 @@ type StoreChange struct {
 	HeadSeq   uint64
 	IsDeleted bool
 	id        uint64
+	log       *changeLog
 }
 
 // changeLog has the stores of a partition that changed in this term after startID. It exists from the first read.
 type changeLog struct {
 	startID, lastID uint64
-	latest          map[string]StoreChange
-	size            int // in bytes
+	latest          map[string]*list.Element // of Leader.storeChanges
 }
 
 // advanceChangeID returns an ID that no earlier change or position exceeds, in microseconds.
@@ -43,26 +42,38 @@ func (l *Leader) recordChange(now time.Time, owner *partition, change StoreChang
 	if log == nil {
 		return
 	}
-	if previous, isFound := log.latest[change.StoreID]; isFound {
-		change.StoreID = previous.StoreID
-	} else if l.changedStoreCount < maxChangedStoreCount {
-		change.StoreID = strings.Clone(change.StoreID)
-		size := storeChangeSize + len(change.StoreID)
-		l.changedStoreCount, log.size = l.changedStoreCount+1, log.size+size
-		l.stateMemory.addSize(size)
-	} else {
-		l.discardChanges(owner)
-		return
+	element := log.latest[change.StoreID]
+	if element == nil {
+		element = l.storeChanges.PushBack(&StoreChange{StoreID: strings.Clone(change.StoreID), log: log})
+		log.latest[getChange(element).StoreID] = element
+		l.stateMemory.addSize(storeChangeSize + len(change.StoreID))
 	}
+	l.storeChanges.MoveToBack(element)
 	l.lastChangeID++
-	change.id = l.advanceChangeID(now)
-	log.latest[change.StoreID], log.lastID = change, change.id
+	log.lastID = l.advanceChangeID(now)
+	latest := getChange(element)
+	latest.HeadSeq, latest.IsDeleted, latest.id = change.HeadSeq, change.IsDeleted, log.lastID
+	if l.storeChanges.Len() > maxChangedStoreCount {
+		// Only the readers that have not passed this change must list its partition again.
+		oldest := l.removeChange(l.storeChanges.Front())
+		oldest.log.startID = oldest.id
+	}
+}
+
+func getChange(element *list.Element) *StoreChange { return element.Value.(*StoreChange) }
+
+func (l *Leader) removeChange(element *list.Element) *StoreChange {
+	change := l.storeChanges.Remove(element).(*StoreChange)
+	delete(change.log.latest, change.StoreID)
+	l.stateMemory.addSize(-storeChangeSize - len(change.StoreID))
+	return change
 }
 
 func (l *Leader) discardChanges(owner *partition) {
 	if owner.changes != nil {
-		l.changedStoreCount -= len(owner.changes.latest)
-		l.stateMemory.addSize(-owner.changes.size)
+		for _, element := range owner.changes.latest {
+			l.removeChange(element)
+		}
 		// The partition's next log starts after every position of this one.
 		owner.changes, l.lastChangeID = nil, l.lastChangeID+1
 	}
@@ -83,7 +94,7 @@ func (l *Leader) ResumeChanges(now time.Time, partitionID uint64, after ChangePo
 	}
 	changeID := l.advanceChangeID(now)
 	if owner.changes == nil {
-		owner.changes = &changeLog{startID: changeID, latest: map[string]StoreChange{}}
+		owner.changes = &changeLog{startID: changeID, latest: map[string]*list.Element{}}
 	}
 	if after.LeaderID != l.id || after.ChangeID < owner.changes.startID {
 		return ChangePosition{l.id, changeID}, false
@@ -95,25 +106,24 @@ func (l *Leader) ResumeChanges(now time.Time, partitionID uint64, after ChangePo
 // afterIDs maps partitions to the ChangeIDs that ResumeChanges has just returned. The result has
 // all their changes up to the one ID endID, which keeps a reader's cursor small.
 func (l *Leader) ReadChanges(afterIDs map[uint64]uint64, prefix string, maxCount int) (changes []StoreChange, endID uint64) {
-	endID = l.lastChangeID
-	keepOldest := func() {
-		if slices.SortFunc(changes, func(a, b StoreChange) int { return cmp.Compare(a.id, b.id) }); len(changes) > maxCount {
-			changes, endID = changes[:maxCount], changes[maxCount-1].id
-		}
-	}
+	afterIDsByLog, minAfterID := map[*changeLog]uint64{}, l.lastChangeID
 	for partitionID, afterID := range afterIDs {
-		log := l.partitions[partitionID].changes
-		if log.lastID <= afterID {
-			continue
-		}
-		for _, change := range log.latest {
-			if change.id > afterID && change.id <= endID && strings.HasPrefix(change.StoreID, prefix) {
-				if changes = append(changes, change); len(changes) == 2*maxCount {
-					keepOldest()
-				}
-			}
+		if log := l.partitions[partitionID].changes; log.lastID > afterID {
+			afterIDsByLog[log], minAfterID = afterID, min(minAfterID, afterID)
 		}
 	}
-	keepOldest()
-	return changes, endID
+	var first *list.Element
+	for element := l.storeChanges.Back(); element != nil && getChange(element).id > minAfterID; element = element.Prev() {
+		first = element
+	}
+	for element := first; element != nil; element = element.Next() {
+		change := getChange(element)
+		if afterID, isRequested := afterIDsByLog[change.log]; isRequested && change.id > afterID && strings.HasPrefix(change.StoreID, prefix) {
+			if len(changes) == maxCount {
+				return changes, changes[maxCount-1].id
+			}
+			changes = append(changes, *change)
+		}
+	}
+	return changes, l.lastChangeID
 }

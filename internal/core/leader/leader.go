@@ -11,6 +11,7 @@
 package leader
 
 import (
+	"container/list"
 	"math/rand/v2"
 	"time"
 
@@ -82,9 +83,10 @@ type Leader struct {
 	lastID          uint64
 
 	// id is drawn at the first read of changes.
-	id                uint64
-	lastChangeID      uint64
-	changedStoreCount int
+	id           uint64
+	lastChangeID uint64
+	// storeChanges holds each *StoreChange of the change logs, in the order of their IDs.
+	storeChanges list.List
 
 	dirtyStores []*store
 	timers      timerHeap

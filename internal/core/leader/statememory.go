@@ -11,7 +11,7 @@ const (
 	// The first and the last are without the store's ID.
 	storeSize        = 512
 	subscriptionSize = 192
-	storeChangeSize  = 128
+	storeChangeSize  = 160
 	// minIdleDivisor selects the part of the use's maximum that may stay idle even if other uses
 	// have taken the memory. Without it, a busy store would lose its state after each commit.
 	minIdleDivisor = 32
