@@ -62,6 +62,9 @@ type feed struct {
 	err error
 	// flushed is closed by the next flush. It is nil while nobody waits.
 	flushed chan struct{}
+	// freshContext ends when the feed becomes stale. It is nil until a follower needs it.
+	freshContext       context.Context
+	cancelFreshContext context.CancelFunc
 }
 
 // acquireFeed returns the feed of storeID. releaseFeed must follow.
@@ -274,6 +277,24 @@ func (f *feed) notifyWaiters() {
 		close(f.flushed)
 		f.flushed = nil
 	}
+	if f.freshContext != nil && f.state.IsStale() {
+		f.cancelFreshContext()
+		f.freshContext = nil
+	}
+}
+
+// callWhenStale calls callback once the feed is stale, unless stop precedes that.
+func (f *feed) callWhenStale(callback func()) (stop func() bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.state.IsStale() {
+		callback()
+		return func() bool { return false }
+	}
+	if f.freshContext == nil {
+		f.freshContext, f.cancelFreshContext = context.WithCancel(context.Background())
+	}
+	return context.AfterFunc(f.freshContext, callback)
 }
 
 // getFlushSignal returns a channel that the next flush closes. It requires f.mutex.

@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
+
+var errBecameStale = errors.New("the feed became stale during a read of the log")
 
 // Batch is one step of a Follower.
 type Batch struct {
@@ -70,7 +73,9 @@ func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (
 		f.feed.mutex.Unlock()
 
 		if err == nil && action == delivery.ActionReadLog {
-			block, err = f.readLog(ctx, admit)
+			if block, err = f.readLog(ctx, admit); errors.Is(err, errBecameStale) {
+				action, isStale, err = delivery.ActionWait, true, nil
+			}
 		} else if err == nil && action != delivery.ActionWait {
 			err = admit(block)
 		}
@@ -97,12 +102,21 @@ func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (
 // readLog does not read a block that admit refuses as it was last refused. Stalled followers
 // would otherwise spend their store's share of the lane on blocks that they discard.
 func (f *Follower) readLog(ctx context.Context, admit func(eventlog.Block) error) (eventlog.Block, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if !f.isStale {
+		// An isolated node waits for remote replicas much longer than it may delay the report.
+		defer f.feed.callWhenStale(func() { cancel(errBecameStale) })()
+	}
 	block, err := f.feed.gateway.log.ReadIfAdmitted(ctx, f.feed.storeID, f.cursor.Seq, func() error {
 		if refused := f.feed.refusedBlock.Load(); refused != nil && refused.Start.Seq <= f.cursor.Seq && f.cursor.Seq < refused.End.Seq {
 			return admit(*refused)
 		}
 		return nil
 	})
+	if err != nil && errors.Is(context.Cause(ctx), errBecameStale) {
+		err = errBecameStale
+	}
 	if err != nil {
 		return eventlog.Block{}, err
 	}
