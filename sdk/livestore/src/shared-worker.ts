@@ -1,5 +1,6 @@
 // Corrects a tab's side of the protocol between Effect's worker pool and LiveStore's shared worker.
 // See journal/k241-livestore-shutdown-kills-shared-worker.md and journal/k242-livestore-starting-tab-blocks-leader.md.
+import { sleep } from "@lineal/client/protocol";
 import { adaptPortUpdate, createProbe, type PortUpdate } from "./leader-port.js";
 
 export const [REQUEST, CLOSE] = [0, 1] as const;
@@ -25,7 +26,9 @@ const REQUEST_TIMEOUT_MS = 2000;
 const IDEMPOTENT_TAG_PATTERN = /^(Get|Export|PushToLeader)/;
 const STREAM_TAG_PATTERN = /Stream|CreateConnection/;
 
-const guardedNames = new Set<string | undefined>();
+const MAX_POLL_DELAY_MS = 10_000;
+
+const storeIdByWorkerName = new Map<string | undefined, string>();
 
 export function hasSharedWorkers(): boolean {
   return "SharedWorker" in globalThis;
@@ -33,19 +36,30 @@ export function hasSharedWorkers(): boolean {
 
 /** Guards the ports that the web adapter opens for storeId from now on. Only the constructor gives access to them. */
 export function guardSharedWorker(storeId: string): void {
-  if (guardedNames.size === 0) {
+  if (storeIdByWorkerName.size === 0) {
     globalThis.SharedWorker = new Proxy(SharedWorker, {
       construct(target, parameters: [unknown, WorkerOptions?], newTarget) {
         const worker: SharedWorker = Reflect.construct(target, parameters, newTarget);
-        if (guardedNames.has(parameters[1]?.name)) guardPort(worker.port);
+        const guardedStoreId = storeIdByWorkerName.get(parameters[1]?.name);
+        if (guardedStoreId) guardPort(worker.port, guardedStoreId);
         return worker;
       },
     });
   }
-  guardedNames.add(`livestore-shared-worker-${storeId}`);
+  storeIdByWorkerName.set(`livestore-shared-worker-${storeId}`, storeId);
 }
 
-function guardPort(port: MessagePort): void {
+/** Reports whether a closing adapter has `awaitSharedWorkerTermination`, which shows only in its lock request. */
+async function isTerminationAwaited(storeId: string): Promise<boolean> {
+  for (let delayMs = 10; delayMs < MAX_POLL_DELAY_MS; delayMs *= 2) {
+    await sleep(delayMs);
+    const { pending = [] } = await navigator.locks.query();
+    if (pending.some(({ name }) => name === `livestore-shared-worker-termination-lock-${storeId}`)) return true;
+  }
+  return false;
+}
+
+function guardPort(port: MessagePort, storeId: string): void {
   const post = port.postMessage.bind(port) as (message: TabMessage, transfer?: unknown) => void;
   const activeAttempts = new Map<number, Attempt>();
   // The shared worker has one namespace for all tabs, so equal IDs would cancel another tab's request.
@@ -83,7 +97,9 @@ function guardPort(port: MessagePort): void {
   };
   // A response for a closed port terminates the shared worker.
   const closeIfIdle = (): void => {
-    if (isClosing && activeAttempts.size === 0) post([CLOSE]);
+    if (!isClosing || activeAttempts.size > 0) return;
+    // The last CLOSE ends the worker, and a store that connects meanwhile never gets a response.
+    void isTerminationAwaited(storeId).then((isAwaited) => (isAwaited ? post([CLOSE]) : port.close()));
   };
 
   port.postMessage = ([, request]: TabMessage, transfer?: unknown): void => {

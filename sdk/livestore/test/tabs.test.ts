@@ -1,11 +1,12 @@
 // LiveStore's web adapter in Chromium, whose tabs share one leader.
-import { rmSync } from "node:fs";
+import { mkdtempSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { build, type InlineConfig, type PreviewServer, preview } from "vite";
 import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { launchChromium, shouldSkipBrowserTests } from "../../client/test/support/browser.js";
+import { launchFirefox } from "../../client/test/support/firefox.js";
 import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { createStoreId, createTexts, events, openDevice, readServerNotes } from "./support/device.js";
@@ -14,6 +15,7 @@ const REFUSAL_PATTERN = /wrap the adapter in guardAdapter/;
 
 interface TabOptions {
   readonly disableFastPath?: boolean;
+  readonly awaitSharedWorkerTermination?: boolean;
   /** Keeps the leader's events pending. */
   readonly rejectsPushes?: boolean;
   /** Makes the tab wait for startPull after it has its snapshot. */
@@ -171,6 +173,33 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await secondPage.close();
     await thirdPage.evaluate(() => tab.commitNotes(["b"]));
     await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a", "b"]);
+  });
+
+  test.skipIf(shouldSkipBrowserTests("firefox"))("a Firefox tab reopens its store after a shutdown", async () => {
+    const [storeId, texts] = [createStoreId(), createTexts("a", 5)];
+    const browser = await launchFirefox(mkdtempSync(join(directory, "firefox-")));
+    onTestFinished(() => browser.close());
+    const page = await browser.newPage();
+    await page.goto(origin);
+    const notes = await page.evaluate(
+      async ({ storeId, url, texts }) => {
+        for (const text of texts) {
+          await tab.openStore(storeId, url, { rejectsPushes: true });
+          await tab.shutDownAfter([text]);
+        }
+        await tab.openStore(storeId, url, {});
+        return tab.listNotes();
+      },
+      { storeId, url: node.url, texts },
+    );
+    expect(notes).toEqual(texts);
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(texts);
+  });
+
+  test("awaitSharedWorkerTermination ends the shared worker", async () => {
+    const page = await (await launchBrowser(createStoreId(), { awaitSharedWorkerTermination: true }))();
+    await page.evaluate(() => tab.shutDownAfter(["a"]));
+    await expect.poll(() => page.evaluate(async () => (await navigator.locks.query()).held)).toEqual([]);
   });
 
   test("the next leader waits for the files that the previous one still has open", async () => {

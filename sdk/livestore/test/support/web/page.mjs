@@ -10,8 +10,12 @@ import worker from "./worker.mjs?worker";
 let store;
 
 globalThis.tab = {
-  async openStore(storeId, url, { disableFastPath, rejectsPushes = false, delaysPull, isGuarded = true }) {
-    const experimental = { disableFastPath };
+  async openStore(
+    storeId,
+    url,
+    { disableFastPath, awaitSharedWorkerTermination, rejectsPushes = false, delaysPull, isGuarded = true },
+  ) {
+    const experimental = { disableFastPath, awaitSharedWorkerTermination };
     const persisted = makePersistedAdapter({ storage: { type: "opfs" }, worker, sharedWorker, experimental });
     const guarded = isGuarded ? guardAdapter(persisted) : persisted;
     const delayPull = () => delaysPull && new Promise((resolve) => Object.assign(tab, { startPull: resolve }));
