@@ -28,6 +28,8 @@ const (
 	maxServedCallCount = 64
 	suspicionPeriod    = 5 * time.Second
 	procedureTimeout   = 2 * time.Second
+	// maxCallQueueDuration exceeds procedureTimeout, because only a timeout makes the caller prefer other replicas.
+	maxCallQueueDuration = 2 * procedureTimeout
 	// A call outlasts its timeout, up to maxCallDuration, while its peer sends minCallProgressSize bytes in each such period.
 	minCallProgressSize = 32 << 10
 	maxCallDuration     = time.Minute
@@ -100,18 +102,17 @@ type peerCalls struct {
 	serveBlocks func(*peerwire.ReadBlocks, *peerwire.Reply) error
 	procedures  map[string]func(ctx context.Context, argument []byte) ([]byte, error)
 	servedCalls errgroup.Group
+	servedSlots chan struct{} // one element for each running call
 	// argumentMemory is that of the served calls, by caller.
 	argumentMemory *memory.Use
 }
 
 func newPeerCalls(env *environment, replicas *replicaReader, account *memory.Account) *peerCalls {
-	c := &peerCalls{
+	return &peerCalls{
 		environment: env, callTable: callTable{callees: map[uint64]*callee{}}, serveBlocks: replicas.serveBlocks,
 		procedures:     map[string]func(context.Context, []byte) ([]byte, error){backupPageProcedure: replicas.serveBackupPage},
-		argumentMemory: account.AddUse("peer_calls", 0.5),
+		argumentMemory: account.AddUse("peer_calls", 0.5), servedSlots: make(chan struct{}, maxServedCallCount),
 	}
-	c.servedCalls.SetLimit(maxServedCallCount)
-	return c
 }
 
 // callPeer sends call over the bulk connection. The timeout starts once the call is sent.
@@ -165,7 +166,8 @@ func receiveReply(
 	}
 }
 
-// acceptCall serves call in the background. It waits while maxServedCallCount calls run, or memory is short.
+// acceptCall serves call in the background. It waits only for the memory of a large argument,
+// because its goroutine also receives the replies to this node's own calls.
 func (c *peerCalls) acceptCall(from uint64, call *peerwire.Call) {
 	reservation := c.argumentMemory.NewReservation(strconv.FormatUint(from, 10))
 	if size := len(call.GetProcedure().GetArgument()); size > unreservedArgumentSize && reservation.WaitForSize(c.ctx, argumentCopyCount*size) != nil {
@@ -173,7 +175,15 @@ func (c *peerCalls) acceptCall(from uint64, call *peerwire.Call) {
 	}
 	c.servedCalls.Go(func() error {
 		defer reservation.Release()
-		c.serveCall(from, call)
+		select {
+		case c.servedSlots <- struct{}{}:
+			defer func() { <-c.servedSlots }()
+			c.serveCall(from, call)
+		case <-time.After(maxCallQueueDuration):
+			reason := fmt.Sprintf("the call waited %v behind %d running calls", maxCallQueueDuration, maxServedCallCount)
+			c.sendBulk(from, &peerwire.Envelope{Reply: &peerwire.Reply{Id: call.GetId(), Error: reason}})
+		case <-c.ctx.Done():
+		}
 		return nil
 	})
 }

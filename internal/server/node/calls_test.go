@@ -53,3 +53,26 @@ func TestServedCallsWaitForMemory(t *testing.T) {
 		cancel()
 	})
 }
+
+func TestExcessCallsWaitWithoutBlockingTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		calls := newPeerCalls(&environment{ctx: t.Context()}, nil, memory.NewAccount(128<<20))
+		var startedCount atomic.Int64
+		completions := make(chan struct{})
+		defer close(completions)
+		calls.procedures["read"] = func(context.Context, []byte) ([]byte, error) {
+			startedCount.Add(1)
+			<-completions
+			runtime.Goexit() // There is no transport for a reply.
+			return nil, nil
+		}
+		for range maxServedCallCount + 1 {
+			calls.acceptCall(2, &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: "read"}}})
+		}
+		synctest.Wait()
+		assert.EqualValues(t, maxServedCallCount, startedCount.Load())
+		completions <- struct{}{}
+		synctest.Wait()
+		assert.EqualValues(t, maxServedCallCount+1, startedCount.Load())
+	})
+}
