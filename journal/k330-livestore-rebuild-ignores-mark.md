@@ -9,5 +9,14 @@ Instead of a store that opens, 2 of 2 runs had a schema error from `createStoreP
 ## Cause
 [K310](k310-livestore-ignores-marks.md)'s fix renames a marked event only during the pull, and only if the schema of that time rejects it. LiveStore's rebuild decodes the stored event before the provider has access to the leader. Renaming marked events of unknown types would not cover a mark that follows the pull.
 
+## Rejected fixes
+These follow from the source of LiveStore 0.4.0. None was implemented.
+
+- Renaming every marked event of an unknown type during the pull makes devices diverge. A device that knows the type applies a marked event whose args are valid, and an upgraded one would skip it permanently.
+- The provider's constructor runs before the rebuild, but gets only `storeId`, `clientId`, the payload and a key-value store for the backend ID. It has neither the schema nor the event log.
+- The recovery of [K326](k326-livestore-kill-during-rebuild.md) never runs. When `recreateDb` fails, it destroys the state database, and no leader context is created.
+
+A fix must intercept LiveStore's rebuild, or wrap the app's schema in the leader's thread. It also needs the marks at that time, from a stored copy or from a request that delays the start.
+
 ## Test
 `repro/sdk/livestore-rebuild-ignores-mark` is expected to fail.
