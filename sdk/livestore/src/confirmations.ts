@@ -46,15 +46,26 @@ function findConfirmedEvents(pending: readonly LocalEvent[], { batch }: Page): L
   return confirmed;
 }
 
-/** Splits page after its confirmations, as prepareLeaderMerge requires. */
-export function splitConfirmations(pending: readonly LocalEvent[], page: Page): Page[] {
+/** Returns the index in page of the first synced event of pending, or -1. */
+function findPendingIndex(pending: readonly LocalEvent[], { batch }: Page): number {
+  const event = pending.find(({ seqNum }) => seqNum.client === 0);
+  const nonce = event && getNonce(event);
+  return nonce ? batch.findIndex(({ eventEncoded }) => (eventEncoded as StoreEvent).nonce === nonce) : -1;
+}
+
+/**
+ * Returns the prefix of page to merge next, and the remainder. The prefix ends after its confirmations, as
+ * prepareLeaderMerge requires, or before a pending event that a copy of the local log has pushed at a later number.
+ * The rebase onto that prefix gives the event the same number, so the remainder confirms it.
+ */
+export function splitConfirmations(pending: readonly LocalEvent[], page: Page): [Page, Option.Option<Page>] {
   const { batch, pageInfo } = page;
-  const confirmedCount = findConfirmedEvents(pending, page).length;
-  if (confirmedCount === 0 || confirmedCount === batch.length) return [page];
-  const remainingCount = batch.length - confirmedCount + (pageInfo._tag === "MoreKnown" ? pageInfo.remaining : 0);
+  const prefixLength = findConfirmedEvents(pending, page).length || findPendingIndex(pending, page);
+  if (prefixLength <= 0 || prefixLength === batch.length) return [page, Option.none()];
+  const remainingCount = batch.length - prefixLength + (pageInfo._tag === "MoreKnown" ? pageInfo.remaining : 0);
   return [
-    { batch: batch.slice(0, confirmedCount), pageInfo: SyncBackend.pageInfoMoreKnown(remainingCount) },
-    { batch: batch.slice(confirmedCount), pageInfo },
+    { batch: batch.slice(0, prefixLength), pageInfo: SyncBackend.pageInfoMoreKnown(remainingCount) },
+    Option.some({ batch: batch.slice(prefixLength), pageInfo }),
   ];
 }
 

@@ -121,9 +121,11 @@ export class LeaderGuard {
     const endSeries = Effect.zipRight(commit, release);
     const { clientId, syncProcessor } = this.#leader;
     const readPending = Effect.map(syncProcessor.syncState.get, ({ pending }) => pending);
+    const splitPage = (page: SyncBackend.PullResItem) =>
+      Effect.map(readPending, (pending) => splitConfirmations(pending, page));
     return pages.pipe(
       Stream.tap(() => acquire),
-      Stream.mapConcatEffect((page) => Effect.map(readPending, (pending) => splitConfirmations(pending, page))),
+      Stream.flatMap((page) => Stream.paginateEffect(page, splitPage)),
       Stream.flatMap((page) => emitBetween(startPage, page, page.pageInfo._tag === "NoMore" ? endSeries : commit)),
       Stream.mapEffect((page) => Effect.map(readPending, (pending) => prepareLeaderMerge(pending, page, clientId))),
       Stream.ensuringWith(rollback),

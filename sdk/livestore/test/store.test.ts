@@ -279,6 +279,42 @@ test("a restored local log confirms its pushed event, and adds a later equal com
   await expect.poll(restored.listOrderedNotes).toHaveLength(3);
 });
 
+test.each([false, true])("a restored local log confirms its rebased events, usesWorker=%s", async (usesWorker) => {
+  const [storeId, { urls }, directory, copy] = [createStoreId(), cluster, createDirectory(), createDirectory()];
+  const commitOffline = async (directory: string, text: string) => {
+    const device = await openDevice(storeId, "a", { urls, directory, fetch: () => Promise.reject(new Error("down")) });
+    device.store.commit(events.draftChanged({}));
+    await device.addNotes(text);
+    await device.close();
+  };
+  // The second writer is another local log with the same clientId, and its event differs only in the nonce.
+  for (const [index, [clientId, remoteText, text]] of (
+    [
+      ["b", "remote", "first"],
+      ["a", "second", "second"],
+    ] as const
+  ).entries()) {
+    await commitOffline(copy, text);
+    const batch = [createEvent(2 * index + 1, clientId, { text: remoteText })];
+    await Effect.runPromise((await openProvider(storeId, clientId, { urls })).push(batch));
+    rmSync(directory, { recursive: true });
+    cpSync(copy, directory, { recursive: true });
+    const original = await openDevice(storeId, "a", { urls, directory });
+    if (index === 1) await original.addNotes("original");
+    await expect.poll(async () => (await original.getLeaderState()).pending).toEqual([]);
+    await original.close();
+  }
+  await commitOffline(copy, "restored");
+
+  const restored = await openDevice(storeId, "a", { urls, directory: copy, usesWorker });
+  await expect.poll(async () => (await restored.getLeaderState()).pending).toEqual([]);
+  const expected = ["remote", "first", "second", "second", "original", "restored"];
+  expect(await readServerNotes(storeId, urls)).toEqual(expected);
+  await expect.poll(restored.listOrderedNotes).toEqual(expected);
+  expect(await restored.readConfirmed(expected.length)).toEqual(expected);
+  expect(restored.errors).toEqual([]);
+});
+
 test.each([false, true])("a session takes no pulled event for its equal commit, delaysPull=%s", async (delaysPull) => {
   const [storeId, { urls }] = [createStoreId(), cluster];
   const [canPush, canPull] = [Effect.unsafeMakeLatch(), Effect.unsafeMakeLatch(!delaysPull)];
