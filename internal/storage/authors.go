@@ -9,9 +9,13 @@ import (
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
+// keysPerSeek is the number of keys that a scan passes in about the time of starting another.
+const keysPerSeek = 32
+
 // ListAuthors returns the clients that have an outcome for an event ID of the form PREFIX.COUNTER, with one of idPrefixes.
 // For each client of the store, it takes at most one read more than idPrefixes or that client has prefixes, whichever is less.
 func (db *DB) ListAuthors(group uint64, storeID string, idPrefixes ...string) ([]string, error) {
+	idPrefixes = slices.Sorted(slices.Values(idPrefixes))
 	return readState(db, group, func(reader stateReader) ([]string, error) {
 		store, err := db.lockLoadedStore(group, storeID, nil)
 		if err != nil {
@@ -20,38 +24,51 @@ func (db *DB) ListAuthors(group uint64, storeID string, idPrefixes ...string) ([
 		// An outcome leaves the memory only once it is in the engine, so the memory comes first.
 		isAuthor := map[string]bool{}
 		for _, source := range store.index.pendingSources {
-			if slices.Contains(idPrefixes, source.key.Prefix) {
+			if _, isFound := slices.BinarySearch(idPrefixes, source.key.Prefix); isFound {
 				isAuthor[source.key.ClientID] = true
 			}
 		}
 		store.mutex.Unlock()
 
-		index, start := memoryIndex{reader: reader, storeID: storeID}, reader.space.buildKey(tableWatermark, storeID)
-		for end := prefixEnd(start); ; {
-			var firstKey []byte
-			err := reader.Scan(start, end, func(key, _ []byte) (bool, error) {
-				firstKey = bytes.Clone(key)
-				return false, nil
-			})
-			if err != nil || firstKey == nil {
-				maps.DeleteFunc(isAuthor, func(clientID string, _ bool) bool { return eventlog.IsAnnotationClientID(clientID) })
-				return slices.Sorted(maps.Keys(isAuthor)), err
-			}
-			names, err := parseNames(firstKey, 2)
-			if err != nil {
-				return nil, err
-			}
-			start = prefixEnd(reader.space.buildKey(tableWatermark, storeID, names[1]))
-			for _, idPrefix := range idPrefixes {
-				key := index.buildSourceKey(tableWatermark, lookup.Source{ClientID: names[1], Prefix: idPrefix})
-				if order := bytes.Compare(key, firstKey); order == 0 {
-					isAuthor[names[1]] = true
-				} else if order > 0 && bytes.Compare(key, start) < 0 {
-					start = key
-				}
-			}
+		if err := addStoredAuthors(isAuthor, reader, storeID, idPrefixes); err != nil {
+			return nil, err
 		}
+		maps.DeleteFunc(isAuthor, func(clientID string, _ bool) bool { return eventlog.IsAnnotationClientID(clientID) })
+		return slices.Sorted(maps.Keys(isAuthor)), nil
 	})
+}
+
+// addStoredAuthors merges sortedPrefixes with the stored prefixes of each client.
+func addStoredAuthors(isAuthor map[string]bool, reader stateReader, storeID string, sortedPrefixes []string) error {
+	nextKey := reader.space.buildKey(tableWatermark, storeID)
+	end := prefixEnd(nextKey)
+	for {
+		skippedCount := 0
+		err := reader.Scan(nextKey, end, func(key, _ []byte) (bool, error) {
+			if bytes.Compare(key, nextKey) < 0 {
+				skippedCount++
+				return skippedCount < keysPerSeek, nil
+			}
+			names, err := parseNames(key, 3)
+			if err != nil {
+				return false, err
+			}
+			clientID := names[1]
+			index, isFound := slices.BinarySearch(sortedPrefixes, names[2])
+			if isFound {
+				isAuthor[clientID] = true
+			}
+			if skippedCount = 0; isFound || index == len(sortedPrefixes) {
+				nextKey = prefixEnd(reader.space.buildKey(tableWatermark, storeID, clientID))
+			} else {
+				nextKey = reader.space.buildKey(tableWatermark, storeID, clientID, sortedPrefixes[index])
+			}
+			return true, nil
+		})
+		if err != nil || skippedCount < keysPerSeek {
+			return err
+		}
+	}
 }
 
 // resolveAliases gives each query that has found an alias the outcome of the event under another client ID.

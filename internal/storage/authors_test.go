@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -55,4 +56,26 @@ func TestAliasHasTheOutcomeUnderTheOtherClientID(t *testing.T) {
 		releaseStores(t, db)
 	}
 	require.NoError(t, db.Verify(t.Context(), testGroup))
+}
+
+func TestListAuthorsTakesLinearWorkForManyPrefixes(t *testing.T) {
+	const prefixCount = 1000
+	db := openDB(t, kv.NewMemory(), smallOptions)
+	var keys []eventlog.EventKey
+	var unusedPrefixes []string
+	for index := range prefixCount {
+		keys = append(keys, eventlog.EventKey{ClientID: fmt.Sprint("client-", index%3), ID: fmt.Sprintf("%d-used.1", index)})
+		unusedPrefixes = append(unusedPrefixes, fmt.Sprintf("%d-unused", index))
+	}
+	applyCommand(t, db, Command{Term: testTerm, Commits: []StoreCommit{{"crew", eventlog.Commit{Block: buildBlock(eventlog.StartCursor("crew"), keys...)}}}})
+	releaseStores(t, db)
+	listAuthors := func(idPrefixes ...string) []string {
+		clientIDs, err := db.ListAuthors(testGroup, "crew", idPrefixes...)
+		require.NoError(t, err)
+		return clientIDs
+	}
+	for index, key := range keys {
+		require.Equal(t, []string{key.ClientID}, listAuthors(append([]string{strings.TrimSuffix(key.ID, ".1")}, unusedPrefixes[:index%50]...)...))
+	}
+	require.Less(t, testing.AllocsPerRun(1, func() { require.Empty(t, listAuthors(unusedPrefixes...)) }), 20.0*prefixCount)
 }
