@@ -21,9 +21,9 @@ type tokenRights struct {
 
 // canPush delays an event of a forbidden type until the token is newer than its commit.
 // A refusal is final, and the token source may have the right by now.
-func (s *Store) canPush(event *Event) bool {
+func (s *Store) canPush(eventID, eventType string) bool {
 	primary := s.connection
-	if primary == nil || primary.rights.permitsType(event.Type) || primary.rights.precedingIDs.Contains(event.ID) {
+	if primary == nil || primary.rights.permitsType(eventType) || primary.rights.precedingIDs.Contains(eventID) {
 		return true
 	}
 	if !primary.rights.isRefreshing {

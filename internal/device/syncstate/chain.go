@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -243,6 +244,13 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 	if m.holdReplay(now) {
 		return false
 	}
+	if len(changed) > 0 && slices.ContainsFunc(m.pending.events[:m.findUnsentIndex()], func(pending *pendingEvent) bool {
+		return pending.sent != nil && m.isPushDelayed(&pending.sent.record)
+	}) {
+		// A replay covers the whole chain, whereas a new chain can stop before that version.
+		m.endChain()
+		return false
+	}
 	if c.offer = nil; c.size > wire.MaxChainSize {
 		m.failChain(now, 0)
 		return false
@@ -253,6 +261,10 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 		IsLagging: c.isLagging,
 	}}})
 	return hasUnsent && !isLogOffer
+}
+
+func (m *Machine) isPushDelayed(record *eventlog.Record) bool {
+	return m.config.CanPush != nil && !record.IsTombstone() && !m.config.CanPush(record.ID, record.Type)
 }
 
 // selectUnsentEvents returns the whole groups that may be pushed now. During catch-up,
@@ -266,8 +278,7 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	mustWait := func(pending *pendingEvent) bool {
 		// A copy's version of the event need not conflict with it, so nothing else would make the device read that first.
 		needsHead := pending.original.ConflictKeys.IsWholeStore() || (pending.metadata.MayHaveOtherClientID && !m.areCopiesExcluded)
-		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep()) ||
-			(m.config.CanPush != nil && !m.config.CanPush(&pending.original.Event))
+		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep()) || m.isPushDelayed(&pending.original)
 	}
 	for unsent := m.pending.events[m.findUnsentIndex():]; len(unsent) > 0; {
 		if unsent[0].outcome != nil {
@@ -322,7 +333,8 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		members := readGroup(selected)
 		results := m.replaySteps(members)
 		m.loopGuard.stopTimingIfLate(m.pending.events)
-		if m.holdGroup(now, members, results) || (results[0].isWidened && !m.connection.isInStep()) {
+		if m.holdGroup(now, members, results) || (results[0].isWidened && !m.connection.isInStep()) ||
+			slices.ContainsFunc(results, func(result version) bool { return m.isPushDelayed(&result.record) }) {
 			break
 		}
 		for index, member := range members {

@@ -334,3 +334,33 @@ func TestOffersThatArriveDuringASlowReplayShareOneAnswer(t *testing.T) {
 	currentTime = m.Deadline()
 	require.EqualValues(t, 10, m.Flush(currentTime).Messages[0].GetReplay().GetOfferNumber())
 }
+
+func TestReplayWithADelayedReplacementBecomesANewChain(t *testing.T) {
+	isPermitted, replacementType := false, "note"
+	m := New(Config{
+		StoreID: "store", ClientID: "device",
+		Reduce: func(transaction Transaction, event *eventlog.Event) error {
+			transaction.Set("job", event.Data)
+			return nil
+		},
+		Rebase: func(view View, event *eventlog.Event) Decision {
+			view.Get("job")
+			return Decision{Replacement: &eventlog.Event{Type: replacementType, Data: event.Data}}
+		},
+		CanPush: func(_, eventType string) bool { return isPermitted || eventType == "note" },
+	}, State{})
+	var changes testQueue
+	changes.publish(t, m)
+	m.Commit(eventlog.Event{ID: "replaced", Type: "note", Data: []byte("1")})
+	push := m.Flush(now).Messages[0].GetPush()
+	changes.AddEnqueue(1, encode("conflicting", "note", "0"))
+	changes.AddEnqueue(2, push.GetVersions()[0].GetRecord())
+	changes.publish(t, m)
+	offer := &wire.Offer{Chain: push.GetChain(), Term: 1, Number: 1, MinRevision: changes.revision}
+	require.NoError(t, m.Receive(now, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: offer}}))
+	replacementType = "conflict"
+	require.Empty(t, m.Flush(now).Messages)
+
+	isPermitted = true
+	require.Equal(t, push.GetChain()+1, m.Flush(now).Messages[0].GetPush().GetChain())
+}

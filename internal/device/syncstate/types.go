@@ -154,8 +154,8 @@ type Config struct {
 	SkipEvent func(event *eventlog.Event, err error) bool
 	// GetTime, if not nil, times Reduce. Without it, Reduce must not loop up to Event.Seq; see loopGuard.
 	GetTime func() time.Time
-	// CanPush, if not nil, can delay the push of event, and so of all later ones, until another Flush.
-	CanPush func(event *eventlog.Event) bool
+	// CanPush, if not nil, can delay the push of an event or its replacement, and so of all later ones, until another Flush.
+	CanPush func(eventID, eventType string) bool
 	// DecodeCache may be nil.
 	DecodeCache *decoding.Cache
 }

@@ -1,6 +1,6 @@
 import { execFileSync } from "node:child_process";
 import { expect, test } from "vitest";
-import { memoryStorage, ReducerError } from "../src/index.js";
+import { keep, memoryStorage, ReducerError, replace } from "../src/index.js";
 import { openDevice, readServerLog, startOwnNode } from "./support/fixture.js";
 import { createNotes, jobsApp } from "./support/jobs.js";
 import { LINEAL_PATH } from "./support/server.js";
@@ -59,6 +59,33 @@ test("the token is refreshed before a type that it forbids is pushed", async () 
   store.goOnline();
   expect((await receipt.wait()).kind).toBe("confirmed");
   expect((await (await commitClaim("2")).wait()).kind).toBe("refused");
+});
+
+test.each(["push", "replay"])("the token is refreshed before a %s with a forbidden replacement", async (message) => {
+  const secretFlag = `--jwt-secret=${"s".repeat(32)}`;
+  const { url } = await startOwnNode(secretFlag);
+  const createToken = (...flags: string[]) =>
+    runCommand("token", secretFlag, "--right=write", "--store=crew", "--all-clients", ...flags);
+  const tokens = [createToken("--event-type=claim"), createToken("--event-type=claim", "--event-type=note")];
+  const claim = { type: "claim", data: { job: "1", by: "ann" } } as const;
+  const pushArguments = ["push", `--url=${url}`, `--token=${createToken()}`, "crew"];
+  const pushClaim = () => execFileSync(LINEAL_PATH, pushArguments, { input: JSON.stringify(claim), stdio: "pipe" });
+  let isConflictDue = false;
+  const store = await openDevice("crew", url, {
+    server: { urls: [url], getToken: async () => tokens.shift() as string },
+    rebase(view) {
+      // The synchronous push makes the device's own push stale, so that it gets an offer.
+      if (isConflictDue) pushClaim();
+      isConflictDue = false;
+      return view.get("job/1") ? replace({ type: "note", data: { index: 0 } }) : keep();
+    },
+  });
+  if (message === "push") pushClaim();
+  await expect
+    .poll(() => store.getStatus(), POLL_OPTIONS)
+    .toMatchObject({ state: "live", seq: message === "push" ? 1 : 0 });
+  isConflictDue = message === "replay";
+  expect(await (await store.commit(claim)).wait()).toMatchObject({ kind: "confirmed", event: { type: "note" } });
 });
 
 test("stopped, new and rebuilding stores pass a marked event", async () => {

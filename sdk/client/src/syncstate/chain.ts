@@ -56,7 +56,7 @@ export interface ChainContext {
   /** Reports whether the confirmed view is as recent as the one that pending was committed on. */
   hasReachedBase(pending: PendingEvent): boolean;
   areCopiesExcluded(): boolean;
-  canPush(pending: PendingEvent): boolean;
+  canPush(record: LogRecord): boolean;
   /** Reports whether version must wait for the recovery of other devices. */
   holdVersion(now: number, pending: PendingEvent, version: Version): boolean;
   /** Ends the connection with the last reported error. */
@@ -229,6 +229,11 @@ export class Chain {
       this.#context.failConnection();
       return false;
     }
+    if (versions.length > 0 && this.#listSentEvents().some(({ sent }) => sent && !this.#context.canPush(sent.record))) {
+      // A replay covers the whole chain, whereas a new chain can stop before that version.
+      this.end();
+      return false;
+    }
     this.#offer = undefined;
     if (this.#size > MAX_PUSH_SIZE) {
       this.#fail(now, 0);
@@ -261,7 +266,7 @@ export class Chain {
     const canPush = (pending: PendingEvent) =>
       (queue.isInStep || !needsHead(pending)) &&
       this.#context.hasReachedBase(pending) &&
-      this.#context.canPush(pending);
+      this.#context.canPush(pending.original);
     let [size, eventCount] = [this.#size, this.#inFlightCount];
     for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
       if (list.events[index]?.resolution) continue;
@@ -301,6 +306,7 @@ export class Chain {
       const steps = this.#replaySteps(group);
       loopGuard.stopTimingIfLate(this.#context.pending.events);
       if (steps.some(({ pending, version }) => this.#context.holdVersion(now, pending, version))) break;
+      if (!steps.every(({ version }) => this.#context.canPush(version.record))) break;
       if (steps[0]?.version.isWidened && !this.#context.queue.isInStep) break;
       if (this.#eventCount === 0) {
         // With nothing in flight, a new chain lets the server forget idle devices.

@@ -191,7 +191,7 @@ export class Machine {
         this.pushError = error;
       },
       areCopiesExcluded: () => this.areCopiesExcluded,
-      canPush: (pending) => this.canPush(pending.original),
+      canPush: (record) => record.isTombstone || this.canPush(record),
       hasReachedBase: (pending) => this.cursor.seq >= this.minPushSeq && this.#hasReachedBase(pending),
       holdVersion: (now, pending, version) => this.#holdVersion(now, pending, version),
       failConnection: () => {
