@@ -1,0 +1,3 @@
+export function reduceEvent(transaction, { data: { key } }) {
+  if (key) transaction.set(key, (transaction.get(key) ?? 0) + 1);
+}
