@@ -317,7 +317,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K312](k312-sealed-block-missing-after-kill.md) | fixed | A sealed block's URL gets 404 after a crash |
 | [K313](k313-feed-head-decreases-during-upgrade.md) | fixed | During an upgrade, a store's head in the change feed decreases |
 | [K314](k314-stopped-device-loses-connection.md) | fixed | A stopped device loses its connection while no replica answers |
-| [K315](k315-feed-repeats-unchanged-stores.md) | **open** | The change feed repeats partitions once 131,072 stores have changed |
+| [K315](k315-feed-repeats-unchanged-stores.md) | fixed | The change feed repeats partitions once 131,072 stores have changed |
 | [K316](k316-drain-discards-excluded-replica.md) | fixed | A drain during an outage discards replicas of the excluded node |
 | [K317](k317-unfinished-copy-refuses-assertion.md) | **partly fixed** | `assert-disk-current` refuses while a move's destination has no copy |
 | [K318](k318-livestore-failed-repair-is-skipped.md) | fixed | A LiveStore store continues after a failed repair of its state |
@@ -325,10 +325,23 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K320](k320-too-few-domains-refuse-drain.md) | fixed | With fewer failure domains than replicas, drains and assertions are refused |
 | [K321](k321-deletion-frees-no-space.md) | fixed | A deletion freed no space on a nearly full disk |
 | [K322](k322-slow-reads-hide-slow-syncs.md) | fixed | Slow reads on all nodes hid the slow syncs of one |
+| [K323](k323-livestore-reopen-hangs-in-firefox.md) | fixed | A LiveStore store that reopens after its shutdown hangs in Firefox |
 | [K324](k324-livestore-lock-breaks-reset.md) | fixed | The snapshot lock breaks LiveStore's reset |
-| [K325](k325-livestore-removed-type-hides-stale-state.md) | **open** | A pending LiveStore event of a removed type hides a state that missed a page |
-| [K326](k326-livestore-kill-during-rebuild.md) | **open** | A kill during LiveStore's rebuild leaves a wrong view for good |
+| [K325](k325-livestore-removed-type-hides-stale-state.md) | fixed | A pending LiveStore event of a removed type hides a state that missed a page |
+| [K326](k326-livestore-kill-during-rebuild.md) | fixed | A kill during LiveStore's rebuild leaves a wrong view for good |
 | [K327](k327-crash-loop-prevents-rebuild.md) | fixed | A node in a crash loop is never rebuilt |
 | [K328](k328-compaction-timeout-panics.md) | fixed | The timeout of a manual compaction made Pebble panic |
-| [K329](k329-livestore-restored-device-repeats-event.md) | **open** | A restored LiveStore device pushes a rebased event again |
+| [K329](k329-livestore-restored-device-repeats-event.md) | fixed | A restored LiveStore device pushes a rebased event again |
 | [K330](k330-livestore-rebuild-ignores-mark.md) | **open** | A marked event that an older LiveStore app stored as unknown stops its next version |
+| [K331](k331-wiped-voter-confirms-old-membership.md) | fixed | A substituted voter and one empty disk acknowledge a second history |
+| [K332](k332-finished-swap-refuses-assertion.md) | fixed | With too few failure domains, an assertion is refused at the end of a move |
+| [K333](k333-drops-request-takes-seconds.md) | fixed | `POST drops` with many ID prefixes takes seconds of processor time |
+| [K334](k334-scan-misses-cached-block.md) | fixed | The scan missed a damaged block that was in the block cache |
+| [K335](k335-snapshots-to-full-disk-lack-backoff.md) | fixed | Snapshots to a node without room were repeated without a backoff |
+| [K336](k336-empty-destination-hides-loss.md) | fixed | One lost disk during a rebuild stops partitions, and no command resumes them |
+| [K337](k337-admin-exceeds-retry-timeout.md) | **open** | Without a metadata leader, admin commands take 34 s to fail |
+| [K338](k338-catching-up-stream-omits-stale.md) | fixed | A stream that reads history on an isolated node omits `stale` |
+| [K339](k339-stalled-calls-block-peer-replies.md) | fixed | Stalled peer calls delay a node's reads of other stores |
+| [K340](k340-livestore-second-leader-shutdown-stalls-tabs.md) | **open** | A LiveStore tab that shuts down soon after it became the leader stalls the others |
+| [K341](k341-accepted-loss-deletes-damaged-copy.md) | **open** | A node deletes the last copy of events after `accept-data-loss` |
+| [K342](k342-empty-crash-loop-prevents-rebuild.md) | **open** | A crash loop with an empty directory prevents the rebuild |

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-An independent tester who checked a record of requests saw it twice, in clusters with nodes of 0.2.0. [A script](../repro/serving/feed-head-decreases-during-upgrade/README.md) repeats it: an upgraded node reported head 1 after head 2. With all nodes upgraded, it held.
+An independent tester who checked a record of requests saw it twice, in clusters with nodes of 0.2.0. A script (`repro/serving/feed-head-decreases-during-upgrade` in commit d7e5ef1) repeats it: an upgraded node reported head 1 after head 2. With all nodes upgraded, it held.
 
 ## Cause
 The fix of [K129](k129-feed-ends-on-deposed-leaders-heads.md) has the listing node confirm its term. A deposed leader of 0.2.0 does not, and the upgraded node accepted its answer if that came first. The guess that one poll merges two leaders' answers does not apply to upgraded nodes, which accept one for each partition.

@@ -11,7 +11,7 @@ A developer reproduced it from a reading of the fix of [K257](k257-stopped-devic
 A failed poll is repeated, like one that lacks the mark.
 
 ## Test
-`TestStoppedDeviceStaysConnectedWhileNoReplicaAnswers` failed without the fix. [The script](../repro/serving/stopped-device-loses-connection/README.md) holds, with and without its control.
+`TestStoppedDeviceStaysConnectedWhileNoReplicaAnswers` failed without the fix. The script (`repro/serving/stopped-device-loses-connection` in commit 17e4e08) holds, with and without its control.
 
 ## Cost
 None.

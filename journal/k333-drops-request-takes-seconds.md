@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** For each stored key that it visited, `ListAuthors` started a scan and built the keys of all requested prefixes.
 
-**Fix.** It sorts the prefixes and searches them, and a scan passes up to 32 keys before the next one starts. The sixteen requests of [the script](../repro/sdk/drops-request-takes-seconds/README.md) then took about 1 s together, on two cores.
+**Fix.** It sorts the prefixes and searches them, and a scan passes up to 32 keys before the next one starts. The sixteen requests of the script (`repro/sdk/drops-request-takes-seconds` in commit 8b933f6) then took about 1 s together, on two cores.
 
 **Test.** `TestListAuthorsTakesLinearWorkForManyPrefixes` counted a million allocations without the fix, against its limit of 20,000.
 

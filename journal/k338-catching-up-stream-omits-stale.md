@@ -11,7 +11,7 @@ A developer reproduced it from a reading of the code. A node without a replica s
 A feed that becomes stale interrupts the reads of the followers that have not reported it. They report it, and read again.
 
 ## Test
-`TestFollowerReportsStalenessDuringABlockedRead` failed without the fix. [The script](../repro/serving/catching-up-stream-omits-stale/README.md) holds, with and without its control.
+`TestFollowerReportsStalenessDuringABlockedRead` failed without the fix. The script (`repro/serving/catching-up-stream-omits-stale` in commit 89e89fa) holds, with and without its control.
 
 ## Cost
 An interrupted follower loses its position in the catch-up lane, once for each period of staleness.
