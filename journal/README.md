@@ -347,3 +347,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K342](k342-empty-crash-loop-prevents-rebuild.md) | **open** | A crash loop with an empty directory prevents the rebuild |
 | [K343](k343-sqlite-reader-after-copy.md) | **open** | After an app copies its open SQLite file, a SQLite reader corrupts the file |
 | [K344](k344-exposed-copy-revives-old-history.md) | **open** | An old disk copy that its watermarks have exposed revives an earlier history |
+| [K345](k345-partial-deletion-frees-no-space.md) | **open** | A deletion frees no space in a larger database on a nearly full disk |
