@@ -9,7 +9,13 @@ In 4 of 71 rounds the note was still pending after 12 s. The delay was 803 to 97
 Under a load with such shutdowns, all three tabs stalled in 1 of 5 runs, and their shutdowns rejected with `commits may be lost`.
 
 ## Cause
-Unknown. A guess is that the second leader closes at the end of its start, and the shared worker then keeps its port or waits for it.
+LiveStore's shared worker installs a leader when that leader answers `InitialMessage`. `UpdateMessagePort` closes only an installed leader, not one that is still starting. A message trace of one failed round shows this order:
+
+1. The third tab sends `UpdateMessagePort`, which finds no leader to close.
+2. The second leader answers `InitialMessage` while it closes, and is installed. The third tab's `PullStream` goes to it.
+3. The third leader is installed over it, without closing its scope. That pull never ends, so the tab gets no further update.
+
+The tab sends its first push after `CHANNEL_TIMEOUT_MS` (10 s). The note reaches the log, but the tab gets no confirmation.
 
 ## Test
-None yet. The steps fail too rarely for an expected-failure script.
+`repro/sdk/livestore-second-leader-shutdown` failed in 3 of 10 rounds. It asserts `pendingCount`, because the log alone does not show the stall.
