@@ -179,7 +179,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K174](k174-liveness-probe-aborts-repair.md) | fixed | The liveness probe aborted every long repair |
 | [K175](k175-restore-keeps-substitution-watermark.md) | fixed | After a restore of all disks, a restart waited for an excluded node |
 | [K176](k176-four-replicas-need-another-assertion.md) | **open** | With four replicas, each restart needs another `assert-disk-current` |
-| [K177](k177-repair-fills-half-full-disk.md) | fixed | The repair of a disk that is more than half full fills it |
+| [K177](k177-repair-fills-half-full-disk.md) | **partly fixed** | The repair of a disk that is more than half full fills it |
 | [K178](k178-large-replays-wait-in-window.md) | fixed | Large replays waited in the push window, and a contended store nearly stopped |
 | [K179](k179-slow-read-blocks-other-stores.md) | fixed | With a small budget, one slow disk read blocked the log reads of all stores |
 | [K180](k180-livestore-commit-during-rebase.md) | **partly fixed** | LiveStore lost commits that overlapped a rebase |
@@ -343,8 +343,9 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K338](k338-catching-up-stream-omits-stale.md) | fixed | A stream that reads history on an isolated node omits `stale` |
 | [K339](k339-stalled-calls-block-peer-replies.md) | fixed | Stalled peer calls delay a node's reads of other stores |
 | [K340](k340-livestore-second-leader-shutdown-stalls-tabs.md) | **open** | A LiveStore tab that shuts down soon after it became the leader stalls the others |
-| [K341](k341-accepted-loss-deletes-damaged-copy.md) | **open** | A node deletes the last copy of events after `accept-data-loss` |
+| [K341](k341-accepted-loss-deletes-damaged-copy.md) | fixed | A node deletes the last copy of events after `accept-data-loss` |
 | [K342](k342-empty-crash-loop-prevents-rebuild.md) | **open** | A crash loop with an empty directory prevents the rebuild |
 | [K343](k343-sqlite-reader-after-copy.md) | **open** | After an app copies its open SQLite file, a SQLite reader corrupts the file |
 | [K344](k344-exposed-copy-revives-old-history.md) | **open** | An old disk copy that its watermarks have exposed revives an earlier history |
 | [K345](k345-partial-deletion-frees-no-space.md) | **open** | A deletion frees no space in a larger database on a nearly full disk |
+| [K346](k346-repair-creates-second-cluster.md) | **open** | A node in repair and two wiped peers create a second cluster |

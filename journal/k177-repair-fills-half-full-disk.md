@@ -1,6 +1,6 @@
 # K177: the repair of a disk that is more than half full fills it
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester of disks. After one damaged file on a volume that was two thirds full, the node exited with `no space left on device`, also at each later start. Release 0.2.0 does the same. No event was lost.
 
@@ -17,10 +17,8 @@ Status: fixed
 | 155 MiB, 232 MiB | Also no reclaimer pass without room | 34 MiB of log, 199 MiB of tables |
 | 1,016 MiB, 1,523 MiB | None | 172 MiB of log, 1,352 MiB of tables |
 
-**Second fix.** The overflow of the refill is a bug of its own, [K302](k302-refill-overflows-disk.md). With that fixed, the attempt's first part works. A running node that lacks the room for both databases asks the other nodes to read their replicas of its groups. It deletes `db.damaged` only if none finds damage. Meanwhile it refuses the snapshots that would fill the disk. The copy of the intact groups ends before that too.
+**Second fix.** The overflow of the refill is a bug of its own, [K302](k302-refill-overflows-disk.md). A node now refuses the snapshots that would fill the disk, and the copy of the intact groups ends before that too. The status names `db.damaged`, and the repair continues once an operator has deleted it. `TestNodeWithoutRoomKeepsAndReportsItsDamagedCopy` tests that.
 
-**Tests.** `TestRepairDeletesTheDamagedCopyIfTheDiskLacksRoom` fails without the deletion, and `TestDamagedCopyStaysIfAnotherReplicaHasUnreadDamage` without the verification.
+**Second failed attempt.** With K302 fixed, the deletion after the peers' verification repaired databases of 154 and 969 MiB on volumes of 1.5 times their size. It was removed again, because it could delete the last copy of events ([K341](k341-accepted-loss-deletes-damaged-copy.md)).
 
-**Rerun.** The script and its control held. Databases of 154 and 969 MiB were repaired on volumes of 1.5 times their size, after a lost manifest and after a planned copy.
-
-**Cost.** The other nodes read those replicas once more, unpaced. Beside a node of release 0.2.0, or a silent one, the operator must still delete the copy. Without the room for a copy of its intact groups, a node still gives up all its replicas.
+**Open.** Such a repair needs an operator. `repro/replication/repair-fills-half-full-disk` shows it. Without the room for a copy of its intact groups, a node also gives up all its replicas.

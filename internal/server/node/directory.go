@@ -78,15 +78,12 @@ func (d dataDirectory) quarantineDatabase() error {
 	return d.files.RemoveAll(d.getPath(damageMarkerName))
 }
 
-// measureEntry returns the total size of the files in the subdirectory name, as far as that is readable.
-func (d dataDirectory) measureEntry(name string) (size uint64) {
-	fileNames, _ := d.files.List(d.getPath(name))
-	for _, fileName := range fileNames {
-		if info, err := d.files.Stat(d.files.PathJoin(d.path, name, fileName)); err == nil {
-			size += uint64(info.Size())
-		}
+// findDamagedCopy returns the path of quarantineName, or "" if there is none.
+func (d dataDirectory) findDamagedCopy() string {
+	if _, err := d.files.Stat(d.getPath(quarantineName)); err != nil {
+		return ""
 	}
-	return size
+	return d.getPath(quarantineName)
 }
 
 // explainFullDisk names the damaged copy if err is a lack of space.
@@ -94,7 +91,7 @@ func (d dataDirectory) explainFullDisk(err error) error {
 	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err
 	}
-	if _, statErr := d.files.Stat(d.getPath(quarantineName)); statErr != nil {
+	if d.findDamagedCopy() == "" {
 		return err
 	}
 	return fmt.Errorf("%w; enlarge the volume, or delete %s if lineal status shows no unavailable partition", err, d.getPath(quarantineName))

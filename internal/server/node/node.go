@@ -35,16 +35,15 @@ type Node struct {
 	Recovery    *Recovery
 	Maintenance *Maintenance
 
-	memory      *memory.Account
-	disk        *disk
-	loop        *loop
-	calls       *peerCalls
-	watermarks  *watermarkFile
-	damagedCopy *damagedCopyRemover
-	readProbe   *readProbe
-	clients     *clientServer
-	transport   *peer.Transport
-	closeOnce   func() error
+	memory     *memory.Account
+	disk       *disk
+	loop       *loop
+	calls      *peerCalls
+	watermarks *watermarkFile
+	readProbe  *readProbe
+	clients    *clientServer
+	transport  *peer.Transport
+	closeOnce  func() error
 }
 
 // Start opens the data directory and serves until Close or a failure. ctx bounds only the start.
@@ -105,7 +104,6 @@ func (n *Node) createComponents() (err error) {
 	}
 	n.Cluster = newClusterInspector(env, n.loop, n.calls, n.Status, marks)
 	n.Maintenance = &Maintenance{environment: env, loop: n.loop, disk: n.disk, leadership: n.Leadership, canRebuild: n.Cluster.canRebuild}
-	n.damagedCopy = newDamagedCopyRemover(n.Maintenance, n.Cluster, n.calls)
 
 	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, n.health, memoryCollector{n.memory})
 	n.clients.addOperatorRoutes(adminAPI{
@@ -162,7 +160,6 @@ func (n *Node) startGoroutines() {
 	n.goroutines.Go(n.Membership.storePlacements)
 	n.goroutines.Go(n.Membership.checkSeeds)
 	n.goroutines.Go(n.readProbe.probeTables)
-	n.goroutines.Go(n.damagedCopy.monitorDamagedCopy)
 	n.goroutines.Go(n.watermarks.storePeriodically)
 	if listener := n.Membership.openPeerListener(); listener != nil {
 		n.transport.Serve(listener)

@@ -287,6 +287,9 @@ func (m MemberStatus) listProblems() (problems []string) {
 	if m.Disk.IsFull {
 		report("has only %d MiB of free disk space. It hands over its leaderships and stops when the disk is full.", m.Disk.FreeBytes>>20)
 	}
+	if m.Disk.DamagedCopy != "" {
+		report("may lack the space for its repair. Enlarge its volume, or delete %s unless other nodes have lost data since the repair began.", m.Disk.DamagedCopy)
+	}
 	if m.Disk.Damage != "" {
 		report("has a damaged file, and replaces its database once the other nodes hold all its data (%.300q).", m.Disk.Damage)
 	}

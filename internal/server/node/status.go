@@ -67,6 +67,8 @@ type DiskStatus struct {
 	IsSlow    bool   `json:"is_slow"`
 	// Damage names a damaged file, if a read has found one.
 	Damage string `json:"damage,omitempty"`
+	// DamagedCopy is the path of the database that a repair has replaced, if the disk IsFull.
+	DamagedCopy string `json:"damaged_copy,omitempty"`
 }
 
 // StoreReplica describes one node's copy of a store.
@@ -171,6 +173,9 @@ func (s *StatusReporter) measureDisk() DiskStatus {
 	status := DiskStatus{UsedBytes: usedSize, FreeBytes: usage.AvailBytes, IsFull: s.leadership.isDiskFull.Load()}
 	if damage := s.disk.pebble.Damage(); damage != nil {
 		status.Damage = damage.Error()
+	}
+	if status.IsFull {
+		status.DamagedCopy = s.disk.directory.findDamagedCopy()
 	}
 	return status
 }
