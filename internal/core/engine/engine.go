@@ -46,7 +46,9 @@ type Config struct {
 	Sequencer       sequencer.Config
 	Tuning          replication.Tuning
 	Watermarks      replication.Watermarks
-	Logger          *slog.Logger
+	// HasReplacedDatabase is that of replication.Config.
+	HasReplacedDatabase bool
+	Logger              *slog.Logger
 	// Memory and ObserveCommit are optional; see leader.Config.
 	Memory        *memory.Account
 	ObserveCommit func(latency time.Duration)
@@ -128,7 +130,10 @@ func New(now time.Time, config Config) (*Engine, error) {
 	if current == nil || current.Version < config.Placement.Version {
 		current = config.Placement
 	}
-	hostConfig := replication.Config{NodeID: config.NodeID, Seed: random.Uint64(), Logger: config.Logger, Tuning: config.Tuning, Watermarks: config.Watermarks}
+	hostConfig := replication.Config{
+		NodeID: config.NodeID, Seed: random.Uint64(), Logger: config.Logger, Tuning: config.Tuning,
+		Watermarks: config.Watermarks, HasReplacedDatabase: config.HasReplacedDatabase,
+	}
 	if config.Placement.IsInitial() {
 		hostConfig.InitialGroups = config.Placement.ListGroups(config.NodeID)
 		for _, node := range config.Placement.Nodes() {

@@ -65,13 +65,15 @@ type diskOrigin struct {
 	// Until decisionTime, the node listens for nodes that have joined, whose addresses it may not know.
 	decisionTime time.Duration
 	// conflictingNode, if not 0, knows this node from an earlier cluster.
-	conflictingNode uint64
+	conflictingNode     uint64
+	hasReplacedDatabase bool
 }
 
 func newDiskOrigin(config Config, stored StoredState, diskID uint64, creationDelay time.Duration) diskOrigin {
 	o := diskOrigin{
-		initialNodes:     config.InitialNodes,
-		unconfirmedNodes: slices.DeleteFunc(slices.Clone(config.InitialNodes), func(nodeID uint64) bool { return nodeID == config.NodeID }),
+		initialNodes:        config.InitialNodes,
+		hasReplacedDatabase: config.HasReplacedDatabase,
+		unconfirmedNodes:    slices.DeleteFunc(slices.Clone(config.InitialNodes), func(nodeID uint64) bool { return nodeID == config.NodeID }),
 	}
 	if o.unknownNodes = slices.Clone(o.unconfirmedNodes); len(o.unconfirmedNodes) > 0 {
 		o.decisionTime = creationDelay
@@ -88,7 +90,7 @@ func newDiskOrigin(config Config, stored StoredState, diskID uint64, creationDel
 	switch {
 	case stored.nodeRecord == nil && len(stored.groups) > 0:
 		o.next.Origin = originUpgraded
-	case stored.nodeRecord != nil || len(config.InitialNodes) == 0:
+	case stored.nodeRecord != nil || len(config.InitialNodes) == 0 || config.HasReplacedDatabase:
 		o.next.Origin = originAdded
 	}
 	return o
@@ -169,7 +171,7 @@ func (o *diskOrigin) rememberPeer(from uint64, envelope *replicationpb.Envelope)
 	case origin != originUndecided || o.next.Origin == originUpgraded:
 		// A cluster that is older than its records has no new initial node.
 		diskID = unknownDiskID
-	case o.next.Origin == originAdded && (o.next.Founder.NodeID != 0 || o.host.knowsOfCommits()):
+	case o.next.Origin == originAdded && (o.hasReplacedDatabase || o.next.Founder.NodeID != 0 || o.host.knowsOfCommits()):
 		// The cluster exists, and this node has lost its record of the peer's first disk.
 	case knownID == 0 && len(o.initialNodes) > 0:
 		// A node that has joined records no undecided disk, because checkPeer takes its word as proof.

@@ -48,3 +48,36 @@ func TestNodeWithoutRoomKeepsAndReportsItsDamagedCopy(t *testing.T) {
 	require.Equal(t, []string{"first"}, readAgreedLog(t, c, "store", 0, 1, 2))
 	c.WaitUntilReady()
 }
+
+func TestNodeInRepairCreatesNoClusterWithWipedPeers(t *testing.T) {
+	t.Parallel()
+	for name, resume := range map[string]func(*testing.T, *testcluster.Cluster) []string{
+		"the disks return": func(t *testing.T, c *testcluster.Cluster) []string {
+			mountDisk(t, c, 0)
+			mountDisk(t, c, 1)
+			return []string{"first", "second"}
+		},
+		"the loss is accepted": func(_ *testing.T, c *testcluster.Cluster) []string {
+			acceptDataLoss(c, 0)
+			return []string{"second"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
+			appendToReplicas(t, c, "store", "first", 0, 1, 2)
+			c.Stop(2)
+			unmountDisks(t, c, 0, 1)
+			// This is the state just after the peers have approved a repair.
+			require.NoError(t, os.Rename(filepath.Join(c.DataDirectory(2), "db"), filepath.Join(c.DataDirectory(2), "db.damaged")))
+			c.Restart(2)
+			require.Never(t, func() bool {
+				return len(c.Node(0).Cluster.DescribeCluster(t.Context()).UnavailablePartitions) == 0
+			}, 5*time.Second, 100*time.Millisecond)
+			waitForProblem(c, 0, "accept-data-loss")
+			expected := resume(t, c)
+			appendToReplicas(t, c, "store", "second", 0, 1, 2)
+			require.Equal(t, expected, readAgreedLog(t, c, "store", 0, 1, 2))
+		})
+	}
+}
