@@ -17,5 +17,7 @@ LiveStore's shared worker installs a leader when that leader answers `InitialMes
 
 The tab sends its first push after `CHANNEL_TIMEOUT_MS` (10 s). The note reaches the log, but the tab gets no confirmation.
 
+A patched shared worker in which only the latest update installs its leader stalled in 0 of 85 rounds, against 8 of 20. The provider could instead relay each leader's port through its tab, and cut that relay before the tab releases the lock. That is untried.
+
 ## Test
 `repro/sdk/livestore-second-leader-shutdown` failed in 3 of 10 rounds. It asserts `pendingCount`, because the log alone does not show the stall.
