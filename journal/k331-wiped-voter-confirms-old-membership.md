@@ -18,7 +18,7 @@ Case 2 did not show at first: until node 4 has a map in which the move has ended
 
 **Fix.** The membership's watermark includes the term, and an entry beyond the committed membership must match both. Every running voter stores the substitution's watermark before the leader starts (`Resumption.Preparations`). That also covers a disk that is lost before the next periodic write.
 
-**Not covered.** By reading, an old disk copy beside a new watermark file is still taken for intact once its group has three voters again. Only the peer file exposes it, as in K45.
+**Not covered.** By reading, an old disk copy beside a new watermark file was still taken for intact once its group had three voters again. Since the fix of [K344](k344-exposed-copy-revives-old-history.md), it awaits the substitute.
 
 **Tests.** `TestRecreatedWatermarksDoNotConfirmASubstitutedVoter` and `TestDestinationStoresTheWatermarkOfASubstitution` fail without the fix. Both cases held on real processes.
 

@@ -170,6 +170,9 @@ func (g group) listLostNodes(isGone func(uint64) bool) []uint64 {
 	if len(lost) > 0 && g.isCompleteOnlyOnALearner() {
 		return lost
 	}
+	if nodeIDs := g.listNodesBehindWatermarks(); nodeIDs != nil {
+		return nodeIDs
+	}
 	if len(g.voters) != 2 || len(lost) != 1 || len(g.learners) == 0 || len(filterIDs(g.learners, isLost)) < len(g.learners) {
 		return nil
 	}
@@ -180,6 +183,20 @@ func (g group) listLostNodes(isGone func(uint64) bool) []uint64 {
 		return nil
 	}
 	return mergeIDs(lost, g.learners)
+}
+
+// listNodesBehindWatermarks returns the LostNodes of a voter whose UnreachedWatermark is still beyond every voter's log, or nil.
+func (g group) listNodesBehindWatermarks() []uint64 {
+	for _, nodeID := range g.voters {
+		stopped := g.replicas[nodeID]
+		if !slices.ContainsFunc(g.voters, func(voterID uint64) bool {
+			voter, isReported := g.replicas[voterID]
+			return !isReported || stopped.UnreachedWatermark.IsReachedBy(voter.LastIndex, voter.LastTerm)
+		}) {
+			return stopped.LostNodes
+		}
+	}
+	return nil
 }
 
 // isCompleteOnlyOnALearner reports whether every voter has answered and lacks an entry that a learner has applied, so that none can be elected.

@@ -71,6 +71,20 @@ func TestRestartedVoterBesideAWipedOneNeedsTheExcludedNode(t *testing.T) {
 	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 3}, SilentNodes: []uint64{}, HasCopy: true}}, losses)
 }
 
+func TestLossIsFoundOnlyWhileNoVoterReachesTheWatermark(t *testing.T) {
+	stopped, other := describeLog(9, 1, 2), describeLog(9, 1, 2)
+	stopped.Learners, other.Learners = []uint64{3}, []uint64{3}
+	stopped.State, stopped.HasLostData, stopped.LostNodes = replication.StateStopped, true, []uint64{1, 2}
+	stopped.UnreachedWatermark = replication.Watermark{AppliedIndex: 12}
+	losses, orders := buildSurvey(t, reports{1: stopped, 2: other, 3: describeLog(5, 1, 2, 3)}).FindLosses(nil)
+	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 2}, SilentNodes: []uint64{}, HasCopy: true}}, losses)
+	require.Len(t, orders, 1)
+
+	other.LastIndex = 12
+	losses, _ = buildSurvey(t, reports{1: stopped, 2: other, 3: describeLog(5, 1, 2, 3)}).FindLosses(nil)
+	require.Empty(t, losses)
+}
+
 func TestLossIsNotAcceptedWhileASilentNodeMayHaveACopy(t *testing.T) {
 	survey := buildSurvey(t, reports{1: missing, 2: missing})
 	losses, orders := survey.FindLosses(nil)

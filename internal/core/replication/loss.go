@@ -46,10 +46,13 @@ func (c *recovery) findQuorum(states ...replicationpb.DataState) []uint64 {
 	}
 	voters := c.replica.getNewestMembership().voters
 	found := slices.DeleteFunc(listNodes(voters), func(nodeID uint64) bool { return !slices.Contains(states, c.getDataState(nodeID)) })
-	if !CanCommitAlone(len(found), len(voters)) {
-		return c.findSubstitutes(states...)
+	switch {
+	case CanCommitAlone(len(found), len(voters)):
+		return found
+	case slices.Contains(states, c.replica.dataState):
+		return c.findQuorumBehindWatermarks()
 	}
-	return found
+	return c.findSubstitutes(states...)
 }
 
 // mayLackCommittedEntries reports whether a committed entry may be in no log that the replica has heard of.

@@ -285,11 +285,14 @@ func (c *recovery) evaluateAnswers() {
 
 // updateLogFloor follows the latest answers, downwards too: the most complete log
 // may have ended in entries that were never committed and no longer exist.
-func (c *recovery) updateLogFloor() {
-	c.logFloor = c.newest.entry
+func (c *recovery) updateLogFloor() { c.logFloor = c.findMostCompleteAnswer() }
+
+func (c *recovery) findMostCompleteAnswer() storage.EntryID {
+	last := c.newest.entry
 	for _, nodeID := range c.replica.listRequiredNodes() {
-		c.logFloor = selectMoreComplete(c.logFloor, storage.EntryID{Index: c.answers[nodeID].GetLastIndex(), Term: c.answers[nodeID].GetLastTerm()})
+		last = selectMoreComplete(last, storage.EntryID{Index: c.answers[nodeID].GetLastIndex(), Term: c.answers[nodeID].GetLastTerm()})
 	}
+	return last
 }
 
 // endComparison lets the replica take part in Raft, under rules 2 and 3.

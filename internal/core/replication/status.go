@@ -80,6 +80,8 @@ type GroupStatus struct {
 	HasLostData bool `json:"has_lost_data,omitempty"`
 	// LostNodes lists the voters that have lost their data, if they are so many that the group has stopped.
 	LostNodes []uint64 `json:"lost_nodes,omitempty"`
+	// UnreachedWatermark is set if the group has stopped because no known log reaches it.
+	UnreachedWatermark Watermark `json:"unreached_watermark,omitzero"`
 	// LaggingNodes lists, on the leader, the replicas that are out of contact or far behind.
 	LaggingNodes []uint64 `json:"lagging_nodes,omitempty"`
 	// BlockingNodes lists, on the leader, the nodes without contact that a restarted replica would
@@ -180,6 +182,9 @@ func (r *replica) describe() GroupStatus {
 		Voters: listNodes(members.voters), Learners: listNodes(members.learners), MembershipIndex: members.entry.Index,
 		CreationIndex: r.id.creationIndex(), IsReset: r.isResetPending() || r.isAwaitingFirstCommit(), IsResetPending: r.isResetPending(),
 		HasLostData: r.dataState == dataLost, LostNodes: r.recovery.listLostVoters(), CanAssert: r.recovery.canAssert(),
+	}
+	if status.LostNodes != nil && status.HasLostData && r.recovery.findQuorumBehindWatermarks() != nil {
+		status.UnreachedWatermark = r.host.getWatermark(r.group)
 	}
 	if r.isJoint() {
 		status.JointVoters = [][]uint64{listNodes(r.log.confState.GetVotersOutgoing()), listNodes(r.log.confState.GetVoters())}

@@ -226,7 +226,7 @@ func (s *substitution) end() {
 func (c *recovery) listPossibleSubstitutes() (nodeIDs, otherVoters []uint64) {
 	r := c.replica
 	newest := r.getNewestMembership()
-	if !newest.hasVoterPairs() || !newest.hasVoter(r.id) || r.dataState != dataComplete {
+	if !r.isInVoterPair() || r.dataState != dataComplete {
 		return nil, nil
 	}
 	voters := listNodes(newest.voters)

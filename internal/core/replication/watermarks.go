@@ -14,6 +14,8 @@ import (
 //  2. A voter that has taken part in a substitution awaits the learners until it knows a later membership.
 //  3. A replica that has lost its data still confirms to the other voter that the group has neither
 //     moved nor substituted that voter, if it had known no other membership and no later substitution.
+//  4. One of two voters also awaits the learners while no known log reaches its watermarks. If that
+//     is still so after their answers and the replica has lost data, it stays lost and the group stops.
 
 // Watermark holds the highest log indexes that a node has known of one group.
 type Watermark struct {
@@ -31,6 +33,11 @@ func (w *Watermark) raiseMembership(members membership) {
 	if members.entry.Index > w.MembershipIndex {
 		w.MembershipIndex, w.MembershipTerm = members.entry.Index, members.entry.Term
 	}
+}
+
+// IsReachedBy reports whether a log that ends at lastIndex and lastTerm reaches the committed entries that w names.
+func (w *Watermark) IsReachedBy(lastIndex, lastTerm uint64) bool {
+	return lastIndex >= max(w.AppliedIndex, w.MembershipIndex) && lastTerm >= w.MembershipTerm
 }
 
 // Watermarks holds a node's Watermark of each group.
@@ -132,14 +139,49 @@ func (h *Host) PrepareSubstitutions(orders ...Substitution) {
 	}
 }
 
-// listSubstitutedLearners returns the nodes that rule 2 awaits. A true assertion may skip them on an intact disk.
+// listSubstitutedLearners returns the nodes that rules 2 and 4 await. A true assertion may skip them on an intact disk.
 func (c *recovery) listSubstitutedLearners() []uint64 {
 	r := c.replica
-	newest := r.getNewestMembership()
-	if !c.isComparing || !newest.hasVoterPairs() || !newest.hasVoter(r.id) || newest.entry.Index > r.host.getWatermark(r.group).SubstitutionIndex {
+	if !c.isComparing || !r.isInVoterPair() || (!r.hasUnresolvedSubstitution() && c.hasLogAtWatermarks()) {
 		return nil
 	}
-	return listNodes(slices.Concat(newest.learners, r.listPendingMembers()))
+	return listNodes(slices.Concat(r.getNewestMembership().learners, r.listPendingMembers()))
+}
+
+func (r *replica) isInVoterPair() bool {
+	newest := r.getNewestMembership()
+	return newest.hasVoterPairs() && newest.hasVoter(r.id)
+}
+
+// hasUnresolvedSubstitution reports whether the replica knows no membership after its last substitution.
+func (r *replica) hasUnresolvedSubstitution() bool {
+	return r.getNewestMembership().entry.Index <= r.host.getWatermark(r.group).SubstitutionIndex
+}
+
+// hasLogAtWatermarks compares logs, not memberships: after a restart, a log may hold a membership beyond its commit index.
+func (c *recovery) hasLogAtWatermarks() bool {
+	r := c.replica
+	mark, last := r.host.getWatermark(r.group), selectMoreComplete(r.log.last, c.findMostCompleteAnswer())
+	return mark.IsReachedBy(last.Index, last.Term)
+}
+
+// findQuorumBehindWatermarks returns the nodes whose loss stops the group of an incomplete replica under rule 4, or nil.
+func (c *recovery) findQuorumBehindWatermarks() []uint64 {
+	r := c.replica
+	if !r.isInVoterPair() || c.hasLogAtWatermarks() || len(c.listAwaitedNodes()) > 0 {
+		return nil
+	}
+	newest := r.getNewestMembership()
+	learners := listNodes(newest.learners)
+	hasIntactLearner := slices.ContainsFunc(learners, c.isIntact)
+	switch {
+	case hasIntactLearner && r.hasUnresolvedSubstitution():
+		// The substitution was abandoned. It may have raised the watermarks, but has served no client.
+		return nil
+	case hasIntactLearner || len(learners) == 0:
+		return listNodes(newest.voters)
+	}
+	return slices.Sorted(slices.Values(append(learners, r.host.nodeID)))
 }
 
 // hasConfirmedMembership reports whether the answer of nodeID satisfies rule 3. The replica's log may

@@ -186,3 +186,93 @@ func TestRecreatedWatermarksDoNotConfirmASubstitutedVoter(t *testing.T) {
 	c.GetNode(3).Start()
 	waitForConvergence(t, c, 0)
 }
+
+// substituteWithNewWatermarks substitutes node 3 for node 2, recreates the watermarks of node 1,
+// and stops all nodes. It returns a copy of node 1's disk from before the substitution.
+func substituteWithNewWatermarks(t *testing.T) (*replicationtest.Cluster, *kv.Memory) {
+	c := failVoterBeforeReadmission(t, 1)
+	remaining := c.GetNode(1)
+	backup := remaining.Engine.Clone()
+	assertUntilResumed(t, c)
+	remaining.Watermarks = replication.Watermarks{}
+	restartNode(remaining)
+	waitForConvergence(t, c, 0)
+	commitEvents(t, c)
+	c.StoreWatermarks()
+	require.Zero(t, remaining.Watermarks.Groups[0].SubstitutionIndex)
+	remaining.Crash(true)
+	c.GetNode(3).Crash(true)
+	return c, backup
+}
+
+func TestVoterBehindItsWatermarksAwaitsTheLearner(t *testing.T) {
+	for _, name := range []string{"old disk", "old disk without an applied watermark", "empty disk"} {
+		t.Run(name, func(t *testing.T) {
+			c, disk := substituteWithNewWatermarks(t)
+			switch name {
+			case "empty disk":
+				disk = kv.NewMemory()
+			case "old disk without an applied watermark":
+				// A group has none while it has three voters.
+				mark := c.GetNode(1).Watermarks.Groups[0]
+				mark.AppliedIndex = 0
+				c.GetNode(1).Watermarks.Groups[0] = mark
+			}
+			c.GetNode(1).Engine = disk
+			c.GetNode(1).Start()
+			c.GetNode(2).Start()
+			for range 2 {
+				c.Run(10 * time.Second)
+				require.True(t, c.FindLeader(0) == nil, "a replica without the acknowledged events leads")
+				status := getGroupStatus(c.GetNode(1), 0)
+				require.Equal(t, []uint64{3}, status.AwaitedNodes)
+				require.Empty(t, status.LostNodes)
+				c.StoreWatermarks()
+				restartNode(c.GetNode(1))
+			}
+			c.GetNode(3).Start()
+			waitForConvergence(t, c, 0)
+		})
+	}
+}
+
+func TestGroupStopsIfNoLogReachesTheWatermarks(t *testing.T) {
+	requireStop := func(t *testing.T, c *replicationtest.Cluster, disks map[uint64]*kv.Memory) {
+		swapDisks := func() {
+			for _, n := range c.Nodes {
+				if disk := disks[n.ID]; disk != nil {
+					n.Engine, disks[n.ID] = disk, n.Engine
+				}
+				n.Start()
+			}
+		}
+		swapDisks()
+		c.Run(30 * time.Second)
+		require.True(t, c.FindLeader(0) == nil, "a replica without the acknowledged events leads")
+		status := getGroupStatus(c.GetNode(1), 0)
+		require.True(t, status.HasLostData)
+		require.Len(t, status.LostNodes, len(disks))
+		for _, nodeID := range status.LostNodes {
+			require.Contains(t, disks, nodeID)
+		}
+		for _, n := range c.Nodes {
+			n.Crash(true)
+		}
+		swapDisks()
+		waitForConvergence(t, c, 0)
+	}
+	t.Run("the substitute has an empty disk", func(t *testing.T) {
+		c, backup := substituteWithNewWatermarks(t)
+		requireStop(t, c, map[uint64]*kv.Memory{1: backup, 3: kv.NewMemory()})
+	})
+	t.Run("the other voter has an old disk and no watermarks", func(t *testing.T) {
+		c := excludeThirdNode(t, 1)
+		backups := map[uint64]*kv.Memory{1: c.GetNode(1).Engine.Clone(), 2: c.GetNode(2).Engine.Clone()}
+		commitEvents(t, c)
+		c.StoreWatermarks()
+		c.GetNode(1).Crash(true)
+		c.GetNode(2).Crash(true)
+		c.GetNode(2).Watermarks = replication.Watermarks{}
+		requireStop(t, c, backups)
+	})
+}
