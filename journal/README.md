@@ -346,6 +346,6 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K341](k341-accepted-loss-deletes-damaged-copy.md) | fixed | A node deletes the last copy of events after `accept-data-loss` |
 | [K342](k342-empty-crash-loop-prevents-rebuild.md) | **open** | A crash loop with an empty directory prevents the rebuild |
 | [K343](k343-sqlite-reader-after-copy.md) | **open** | After an app copies its open SQLite file, a SQLite reader corrupts the file |
-| [K344](k344-exposed-copy-revives-old-history.md) | **open** | An old disk copy that its watermarks have exposed revives an earlier history |
+| [K344](k344-exposed-copy-revives-old-history.md) | fixed | An old disk copy that its watermarks have exposed revives an earlier history |
 | [K345](k345-partial-deletion-frees-no-space.md) | **open** | A deletion frees no space in a larger database on a nearly full disk |
 | [K346](k346-repair-creates-second-cluster.md) | fixed | A node in repair and two wiped peers create a second cluster |
