@@ -54,7 +54,13 @@ export async function launchWebKit(directory: string): Promise<TestBrowser> {
       (await session.runCommand(firstHandle, "window/new", { type: "window" })).handle;
     const newPage = async () => {
       let handle = await retryOnTimeout(openWindow(), openWindow);
-      const loadUrl = (url: string): Promise<unknown> => session.runCommand(handle, "url", { url });
+      const runScript = (script: string): Promise<unknown> =>
+        session.runCommand(handle, "execute/sync", { script, args: [] });
+      // The first script can hang too, so a page is open only once its document has answered one.
+      const loadUrl = async (url: string): Promise<void> => {
+        await session.runCommand(handle, "url", { url });
+        while ((await runScript("return location.href")) === "about:blank");
+      };
       return createSocketPage({
         navigate: (url) =>
           retryOnTimeout(loadUrl(url), async () => {
@@ -62,7 +68,7 @@ export async function launchWebKit(directory: string): Promise<TestBrowser> {
             return loadUrl(url);
           }),
         reload: () => session.runCommand(handle, "refresh", {}),
-        runScript: (script) => session.runCommand(handle, "execute/sync", { script, args: [] }),
+        runScript,
         close: () => session.runCommand(handle, "window"),
       });
     };
