@@ -349,3 +349,5 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K344](k344-exposed-copy-revives-old-history.md) | fixed | An old disk copy that its watermarks have exposed revives an earlier history |
 | [K345](k345-partial-deletion-frees-no-space.md) | **open** | A deletion frees no space in a larger database on a nearly full disk |
 | [K346](k346-repair-creates-second-cluster.md) | fixed | A node in repair and two wiped peers create a second cluster |
+| [K347](k347-moved-damaged-copy-creates-second-cluster.md) | **open** | A restart without `db.damaged` creates a second cluster |
+| [K348](k348-waiting-repair-exits-under-pushes.md) | **open** | A repair that waits for room exits under pushes |
