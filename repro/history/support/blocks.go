@@ -82,21 +82,9 @@ func (m *storeModel) encodeBlock(startSeq, endSeq uint64, isCompressed bool) (me
 	return protowire.AppendBytes(protowire.AppendTag(message, dataField, protowire.BytesType), data)
 }
 
-func decodeBlock(message []byte) decodedBlock {
-	var data []byte
-	values := map[protowire.Number]uint64{}
-	for len(message) > 0 {
-		field, fieldType, size := protowire.ConsumeTag(message)
-		switch message = message[size:]; fieldType {
-		case protowire.VarintType:
-			values[field], size = protowire.ConsumeVarint(message)
-		case protowire.Fixed64Type:
-			values[field], size = protowire.ConsumeFixed64(message)
-		default:
-			data, size = protowire.ConsumeBytes(message)
-		}
-		message = message[size:]
-	}
+func decodeBlock(encoded []byte) decodedBlock {
+	message := decodeMessage(encoded)
+	values, data := message.numbers, message.getBytes(dataField)
 	if values[encodingField] != 0 {
 		data, _ = blockDecoder.DecodeAll(data, nil) // After an error, the records differ from the expected ones.
 	}
