@@ -21,7 +21,6 @@ export class ShutdownGuard {
   readonly #adapterClosed = Effect.unsafeMakeLatch();
   #isClosed = false;
   #hasFinalizer = false;
-  #hasFailed = false;
   #store: StoreInternals | undefined;
 
   constructor(
@@ -51,21 +50,27 @@ export class ShutdownGuard {
     this.#hasFinalizer = true;
     // The fiber that closes the scope may be interrupted.
     const drain = Effect.suspend(() => Fiber.join(Effect.runFork(this.#drainCommits())));
-    return Scope.addFinalizer(storeScope, Effect.orDie(drain));
+    return Scope.addFinalizer(
+      storeScope,
+      Effect.orDie(
+        Effect.ensuring(
+          drain,
+          Effect.sync(() => this.#recordClose()),
+        ),
+      ),
+    );
   }
 
-  /** LiveStore keeps accepting commits after a failure has ended the session. From now on, store throws instead. */
+  /** LiveStore keeps accepting commits after a failure, a reset or a signal has ended the session. store throws instead. */
   attachStore(store: StoreInternals): void {
     this.#store = store;
-    store.isShutdown ||= this.#hasFailed;
+    store.isShutdown ||= this.#isClosed;
   }
 
   /** For a shutdown that the adapter starts, because the leader has failed or its storage is being reset. */
   closeImmediately(exit: ShutdownExit): Effect.Effect<void> {
-    this.#isClosed = true;
+    this.#recordClose();
     this.#closed.unsafeOpen();
-    this.#hasFailed ||= Exit.isFailure(exit) && !Exit.isInterrupted(exit);
-    if (this.#store) this.attachStore(this.#store);
     return this.shutdown(exit);
   }
 
@@ -83,9 +88,14 @@ export class ShutdownGuard {
     return joinThroughPipe(fiber);
   }
 
+  #recordClose(): void {
+    this.#isClosed = true;
+    if (this.#store) this.#store.isShutdown = true;
+  }
+
   #recordAdapterClose(): Effect.Effect<void> {
     return Effect.sync(() => {
-      this.#isClosed = true;
+      this.#recordClose();
       closingGuards.delete(this);
       this.#adapterClosed.unsafeOpen();
     });

@@ -18,6 +18,7 @@ import {
   openDevice,
   openProvider,
   readServerNotes,
+  waitForShutdown,
 } from "./support/device.js";
 
 let node: TestNode;
@@ -51,11 +52,6 @@ function openOffline(storeId: string, options: Partial<DeviceOptions> = {}) {
     fetch: () => Promise.reject(new Error("down")),
     ...options,
   });
-}
-
-async function waitForShutdown({ store, listNotes }: Awaited<ReturnType<typeof openDevice>>): Promise<void> {
-  await vi.waitFor(() => expect(listNotes).toThrow("has been shut down"), 60_000);
-  expect(() => store.commit(events.pinged())).toThrow("has been shut down");
 }
 
 test.each([
@@ -128,7 +124,7 @@ test("a page that LiveStore cannot apply is reported, and the pending events sta
 
   const second = await openDevice(storeId, "a", { urls, directory });
   await expect.poll(() => second.errors).toMatchObject([{ _tag: "MaterializeError" }]);
-  await waitForShutdown(second);
+  await waitForShutdown(second.store);
   const { pending, upstreamHead } = await (await openOffline(storeId)).getLeaderState();
   expect([upstreamHead.global, pending.map(({ args }) => args.text)]).toEqual([0, ["a0"]]);
 });
@@ -159,7 +155,7 @@ test.each([
     const second = await openDevice(storeId, "a", { urls, directory, usesWorker });
     if (source === "a page") await node.seed(storeId, 1, () => '{"text":"failed"}', "noteAdded");
     else second.store.commit(events.noteAdded({ text: "failed" }));
-    await waitForShutdown(second);
+    await waitForShutdown(second.store);
     if (!usesWorker) expect(second.errors.map(String)).toEqual([expect.stringContaining("FOREIGN KEY")]);
 
     alterEventlog("DROP TRIGGER fault");
@@ -188,8 +184,9 @@ test.each([false, true])("a failed repair shuts the store down, usesWorker=%s", 
   );
 
   // A shutdown during the opening rejects it.
-  await openDevice(storeId, "a", { urls, directory, usesWorker }).then(waitForShutdown, (error) =>
-    expect(error.name).toContain("FiberFailure"),
+  await openDevice(storeId, "a", { urls, directory, usesWorker }).then(
+    ({ store }) => waitForShutdown(store),
+    (error) => expect(error.name).toContain("FiberFailure"),
   );
   alterState(storeId, "DROP TRIGGER fault");
   expect((await openDevice(storeId, "a", { urls, directory })).listOrderedNotes()).toEqual(["a0", "a1"]);
@@ -271,7 +268,10 @@ test.each([
   if (hasHook) {
     const onError = vi.fn();
     // A shutdown during the opening rejects it.
-    await openOffline(storeId, { ...options, onError }).then(waitForShutdown, () => {});
+    await openOffline(storeId, { ...options, onError }).then(
+      ({ store }) => waitForShutdown(store),
+      () => {},
+    );
     expect(String(onError.mock.calls)).toContain("open the store again");
   }
 

@@ -7,7 +7,7 @@ import { Effect, Exit, LogLevel } from "@livestore/utils/effect";
 import { afterAll, expect, onTestFinished, test } from "vitest";
 import { createTemporaryDirectory } from "../../client/test/support/server.js";
 import { guardAdapter, makeLinealSync } from "../src/index.js";
-import { createStoreId, createTexts } from "./support/device.js";
+import { createStoreId, createTexts, waitForShutdown } from "./support/device.js";
 import { events, notes, schema } from "./support/schema.js";
 
 /** fetch refuses this port, so the store is offline. */
@@ -97,6 +97,25 @@ test.each([
     await closing;
   },
 );
+
+test.each([
+  { cause: "a reset", usesWorker: false },
+  { cause: "a reset", usesWorker: true },
+  { cause: "its signal", usesWorker: false },
+  { cause: "its signal", usesWorker: true },
+])("a store refuses commits after $cause has closed it, usesWorker=$usesWorker", async ({ cause, usesWorker }) => {
+  const adapter = usesWorker ? guardAdapter(createAdapter(true)) : createAdapter(false);
+  const options = { schema, storeId: createStoreId(), logLevel: LogLevel.None };
+  const controller = new AbortController();
+  const store = await createStorePromise({ ...options, adapter, signal: controller.signal });
+  if (cause === "a reset") {
+    const adapter = makeAdapter({ storage: { type: "in-memory" }, resetPersistence: true });
+    await (await createStorePromise({ ...options, adapter })).shutdownPromise();
+  } else {
+    controller.abort();
+  }
+  await waitForShutdown(store);
+});
 
 test("shutdownPromise rejects if the leader fails before it has stored the commits", async () => {
   let failLeader = () => {};

@@ -18,6 +18,7 @@ import {
   openDevice,
   openProvider,
   readServerNotes,
+  waitForShutdown,
 } from "./support/device.js";
 
 type Device = Awaited<ReturnType<typeof openDevice>>;
@@ -469,6 +470,21 @@ test("reportsBackendIdMismatch does not let LiveStore erase pending events", asy
   const third = await openDevice(storeId, "a", { urls, directory });
   await expect.poll(() => readServerNotes(storeId, urls), { timeout: 30_000 }).toEqual(["old", "pending"]);
   expect(third.errors).toEqual([]);
+});
+
+test("a store refuses commits after the reset of reportsBackendIdMismatch", async () => {
+  const [storeId, directory, node] = [createStoreId(), createDirectory(), await startNode()];
+  const first = await openDevice(storeId, "a", { urls: cluster.urls, directory });
+  await first.addNotes("old");
+  await first.waitForHead(1);
+  await first.close();
+
+  const options = { urls: [node.url], directory, reportsBackendIdMismatch: true };
+  const second = await openDevice(storeId, "a", options);
+  await waitForShutdown(second.store);
+  const third = await openDevice(storeId, "a", options);
+  await third.addNotes("new");
+  await expectConvergence(storeId, options.urls, [third], [["new"]]);
 });
 
 test("tokens come from the sync payload or getToken, and are renewed", async () => {

@@ -4,9 +4,9 @@ import { createReader } from "@lineal/client";
 import { makeAdapter, makeWorkerAdapter } from "@livestore/adapter-node";
 import type { Adapter, MigrationHooks } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
-import { createStorePromise, StoreInternalsSymbol } from "@livestore/livestore";
+import { createStorePromise, type Store, StoreInternalsSymbol } from "@livestore/livestore";
 import { Effect, Exit, FetchHttpClient, KeyValueStore, LogLevel, Scope } from "@livestore/utils/effect";
-import { expect, onTestFinished } from "vitest";
+import { expect, onTestFinished, vi } from "vitest";
 import { decodeEvent, type StoreEvent } from "../../src/encoding.js";
 import { guardAdapter, type LinealSyncOptions, makeLinealSync } from "../../src/index.js";
 import { events, notes, positions, schema } from "./schema.js";
@@ -76,6 +76,11 @@ export async function openDevice(storeId: string, clientId: string, options: Dev
       return texts;
     },
   };
+}
+
+export async function waitForShutdown(store: Store<typeof schema>): Promise<void> {
+  await vi.waitFor(() => expect(() => store.query(notes)).toThrow("has been shut down"), 60_000);
+  expect(() => store.commit(events.pinged())).toThrow("has been shut down");
 }
 
 export async function openProvider(storeId: string, clientId: string, options: LinealSyncOptions) {
