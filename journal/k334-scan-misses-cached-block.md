@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** After the keys, the scan opens each table by its path and checks all its blocks, at the same pace (`VerifyTables`). That also finds a table that was deleted while it was open.
 
-**Not covered.** These reads still use the operating system's page cache. The `MANIFEST` and the write-ahead log are checked only at a start.
+**Not covered.** These reads still use the operating system's page cache. The contents of the `MANIFEST` ([K353](k353-deleted-manifest-goes-unnoticed.md)) and of the write-ahead log are checked only at a start.
 
 **Test.** `TestVerifyTablesFindsDamageOfACachedBlock`, `TestVerifyTablesFindsADeletedOpenTable` and `TestVerifyTablesReportsNoDamageAfterACompactionOrCancellation`. On real processes, the flipped bit is now reported.
 

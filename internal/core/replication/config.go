@@ -29,7 +29,7 @@ type Config struct {
 	InitialNodes []uint64
 	// Watermarks is the last result of Host.CollectWatermarks, from any earlier start, or zero.
 	Watermarks Watermarks
-	// HasReplacedDatabase: a repair has replaced this node's database, so its cluster is not new.
+	// HasReplacedDatabase: a repair has replaced this node's database, so its cluster is not new. The node stores it for later starts.
 	HasReplacedDatabase bool
 	// Logger may be nil.
 	Logger *slog.Logger

@@ -42,6 +42,8 @@ type nodeRecord struct {
 	GoneNodes []uint64 `json:"gone_nodes,omitempty"`
 	// HasConflict: the last start ended with ErrSecondCluster.
 	HasConflict bool `json:"has_conflict,omitempty"`
+	// HasReplacedDatabase: Config.HasReplacedDatabase was set at some start.
+	HasReplacedDatabase bool `json:"has_replaced_database,omitempty"`
 }
 
 // diskOrigin tells a new cluster from one whose nodes have lost their disks. The replicas of a
@@ -65,15 +67,13 @@ type diskOrigin struct {
 	// Until decisionTime, the node listens for nodes that have joined, whose addresses it may not know.
 	decisionTime time.Duration
 	// conflictingNode, if not 0, knows this node from an earlier cluster.
-	conflictingNode     uint64
-	hasReplacedDatabase bool
+	conflictingNode uint64
 }
 
 func newDiskOrigin(config Config, stored StoredState, diskID uint64, creationDelay time.Duration) diskOrigin {
 	o := diskOrigin{
-		initialNodes:        config.InitialNodes,
-		hasReplacedDatabase: config.HasReplacedDatabase,
-		unconfirmedNodes:    slices.DeleteFunc(slices.Clone(config.InitialNodes), func(nodeID uint64) bool { return nodeID == config.NodeID }),
+		initialNodes:     config.InitialNodes,
+		unconfirmedNodes: slices.DeleteFunc(slices.Clone(config.InitialNodes), func(nodeID uint64) bool { return nodeID == config.NodeID }),
 	}
 	if o.unknownNodes = slices.Clone(o.unconfirmedNodes); len(o.unconfirmedNodes) > 0 {
 		o.decisionTime = creationDelay
@@ -83,10 +83,13 @@ func newDiskOrigin(config Config, stored StoredState, diskID uint64, creationDel
 			o.decisionTime = conflictDelayFactor * creationDelay
 		}
 		o.next.PeerDiskIDs = maps.Clone(record.PeerDiskIDs)
+		if config.HasReplacedDatabase && !record.HasReplacedDatabase {
+			o.next.HasReplacedDatabase, o.isChanged = true, true
+		}
 		return o
 	}
 	o.stored.Origin, o.isChanged = originUndecided, true
-	o.next = nodeRecord{Version: formatVersion, DiskID: diskID, Origin: originUndecided, PeerDiskIDs: map[uint64]uint64{}}
+	o.next = nodeRecord{Version: formatVersion, DiskID: diskID, Origin: originUndecided, PeerDiskIDs: map[uint64]uint64{}, HasReplacedDatabase: config.HasReplacedDatabase}
 	switch {
 	case stored.nodeRecord == nil && len(stored.groups) > 0:
 		o.next.Origin = originUpgraded
@@ -171,7 +174,7 @@ func (o *diskOrigin) rememberPeer(from uint64, envelope *replicationpb.Envelope)
 	case origin != originUndecided || o.next.Origin == originUpgraded:
 		// A cluster that is older than its records has no new initial node.
 		diskID = unknownDiskID
-	case o.next.Origin == originAdded && (o.hasReplacedDatabase || o.next.Founder.NodeID != 0 || o.host.knowsOfCommits()):
+	case o.next.Origin == originAdded && (o.next.HasReplacedDatabase || o.next.Founder.NodeID != 0 || o.host.knowsOfCommits()):
 		// The cluster exists, and this node has lost its record of the peer's first disk.
 	case knownID == 0 && len(o.initialNodes) > 0:
 		// A node that has joined records no undecided disk, because checkPeer takes its word as proof.

@@ -49,6 +49,14 @@ func TestNodeWithoutRoomKeepsAndReportsItsDamagedCopy(t *testing.T) {
 	c.WaitUntilReady()
 }
 
+func requireStoppedPartition(t *testing.T, c *testcluster.Cluster) {
+	t.Helper()
+	require.Never(t, func() bool {
+		return len(c.Node(0).Cluster.DescribeCluster(t.Context()).UnavailablePartitions) == 0
+	}, 5*time.Second, 100*time.Millisecond)
+	waitForProblem(c, 0, "accept-data-loss")
+}
+
 func TestNodeInRepairCreatesNoClusterWithWipedPeers(t *testing.T) {
 	t.Parallel()
 	for name, resume := range map[string]func(*testing.T, *testcluster.Cluster) []string{
@@ -71,13 +79,30 @@ func TestNodeInRepairCreatesNoClusterWithWipedPeers(t *testing.T) {
 			// This is the state just after the peers have approved a repair.
 			require.NoError(t, os.Rename(filepath.Join(c.DataDirectory(2), "db"), filepath.Join(c.DataDirectory(2), "db.damaged")))
 			c.Restart(2)
-			require.Never(t, func() bool {
-				return len(c.Node(0).Cluster.DescribeCluster(t.Context()).UnavailablePartitions) == 0
-			}, 5*time.Second, 100*time.Millisecond)
-			waitForProblem(c, 0, "accept-data-loss")
+			requireStoppedPartition(t, c)
+			c.Stop(2)
+			require.NoError(t, os.RemoveAll(filepath.Join(c.DataDirectory(2), "db.damaged")))
+			c.Restart(2)
+			requireStoppedPartition(t, c)
 			expected := resume(t, c)
 			appendToReplicas(t, c, "store", "second", 0, 1, 2)
 			require.Equal(t, expected, readAgreedLog(t, c, "store", 0, 1, 2))
 		})
+	}
+}
+
+func TestRepairKeepsTheDamagedCopiesOfEarlierRepairs(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
+	expectedNames := []string{"db.damaged.1", "db.damaged.2", "db.damaged"}
+	for _, name := range expectedNames {
+		c.Stop(2)
+		require.NoError(t, os.WriteFile(filepath.Join(c.DataDirectory(2), "db", "label-"+name), nil, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(c.DataDirectory(2), "DAMAGED"), nil, 0o600))
+		c.Restart(2)
+		c.WaitUntilReady()
+	}
+	for _, name := range expectedNames {
+		require.FileExists(t, filepath.Join(c.DataDirectory(2), name, "label-"+name))
 	}
 }

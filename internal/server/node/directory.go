@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -65,11 +66,8 @@ func (d dataDirectory) renameEntry(oldName, newName string) error {
 
 func (d dataDirectory) quarantineDatabase() error {
 	if _, err := d.files.Stat(d.getPath(databaseName)); !errors.Is(err, fs.ErrNotExist) {
-		if previous := d.getPath(quarantineName); d.files.RemoveAll(previous) != nil {
-			// An unreadable file or directory may be impossible to delete.
-			if err := d.files.Rename(previous, previous+"."+rand.Text()); err != nil {
-				return err
-			}
+		if err := d.rotateDamagedCopy(); err != nil {
+			return err
 		}
 		if err := d.renameEntry(databaseName, quarantineName); err != nil {
 			return err
@@ -78,12 +76,26 @@ func (d dataDirectory) quarantineDatabase() error {
 	return d.files.RemoveAll(d.getPath(damageMarkerName))
 }
 
-// findDamagedCopy returns the path of quarantineName, or "" if there is none.
+// rotateDamagedCopy appends an unused number to quarantineName, if that exists. It may be the last copy of some events.
+func (d dataDirectory) rotateDamagedCopy() error {
+	names, err := d.files.List(d.path)
+	if err != nil || !slices.Contains(names, quarantineName) {
+		return err
+	}
+	for number := 1; ; number++ {
+		if name := fmt.Sprintf("%s.%d", quarantineName, number); !slices.Contains(names, name) {
+			return d.renameEntry(quarantineName, name)
+		}
+	}
+}
+
+// findDamagedCopy returns the path of quarantineName, or else of a rotated copy, or "" if there is none.
 func (d dataDirectory) findDamagedCopy() string {
-	if _, err := d.files.Stat(d.getPath(quarantineName)); err != nil {
+	names, _ := d.files.List(d.path) // The storage engine reports an unreadable directory.
+	if names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, quarantineName) }); len(names) == 0 {
 		return ""
 	}
-	return d.getPath(quarantineName)
+	return d.getPath(slices.Min(names))
 }
 
 // explainFullDisk names the damaged copy if err is a lack of space.

@@ -75,9 +75,10 @@ func (m *Maintenance) maintainStorage() {
 // monitorDamage stops the node once a damaged file can be replaced.
 func (m *Maintenance) monitorDamage() {
 	findSalvage := sync.OnceValue(m.disk.findSalvage)
+	findConfirmedSalvage := sync.OnceValue(func() *outage.Salvage { return m.disk.confirmSalvage(findSalvage()) })
 	for m.sleep(diskCheckInterval) {
 		damage := m.disk.pebble.Damage()
-		if damage == nil || !m.canRebuild(findSalvage()) {
+		if damage == nil || !m.canRebuild(findConfirmedSalvage()) {
 			continue
 		}
 		if findSalvage() != nil {

@@ -55,11 +55,21 @@ func (d dataDirectory) installRepairedDatabase() error {
 
 // findSalvage returns nil if no group of the open database can be kept.
 func (d *disk) findSalvage() *outage.Salvage {
+	// The copy follows a restart, so it cannot use cached blocks.
+	d.pebble.ClearBlockCache()
 	lostGroups, err := d.db.ListDamagedGroups(d.ctx)
 	if err != nil {
 		return nil
 	}
 	return &outage.Salvage{LostGroups: lostGroups}
+}
+
+// confirmSalvage returns salvage, or nil if it may depend on a file that cannot be opened again.
+func (d *disk) confirmSalvage(salvage *outage.Salvage) *outage.Salvage {
+	if d.pebble.VerifyFilesOpen(d.ctx) != nil {
+		return nil
+	}
+	return salvage
 }
 
 // copyIntactGroups opens the database, which the caller must close, and creates salvageName.

@@ -92,6 +92,9 @@ func (p *Pebble) recoverDirectory(directory string, options Options) error {
 	p.scheduler = scheduler
 	scheduler.isStopped = func() bool { return p.compactionDamage.Load() != nil || p.space.isCompactionRefused.Load() }
 	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, pacedFS{guardedFS{pebbleOptions.FS, p}, &p.isPacing, options.PauseCompaction}
+	p.blockCache = pebble.NewCache(pebbleOptions.CacheSize)
+	defer p.blockCache.Unref() // The open database has its own reference.
+	pebbleOptions.Cache = p.blockCache
 	if p.db, err = pebble.Open(directory, pebbleOptions); err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ const maxPendingSize = 4 << 20
 type Pebble struct {
 	*failureMonitor
 	db             *pebble.DB
+	blockCache     *pebble.Cache
 	stored         pebbleReader
 	log            *wal.Log
 	maxLogSize     uint64

@@ -14,15 +14,34 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// VerifyTables checks every block of every table, and records a damaged or missing one for Damage.
+// VerifyTables checks every block of every table, and records a damaged or missing one, or a missing manifest, for Damage.
 // Other reads miss what the block cache or an open file still holds. It calls pause before each read.
 func (p *Pebble) VerifyTables(ctx context.Context, pause func()) error {
+	return p.verifyFiles(ctx, pause, (*sstable.Reader).ValidateBlockChecksums)
+}
+
+// VerifyFilesOpen is VerifyTables without the blocks that opening a table does not read.
+func (p *Pebble) VerifyFilesOpen(ctx context.Context) error {
+	return p.verifyFiles(ctx, func() {}, func(*sstable.Reader) error { return nil })
+}
+
+// ClearBlockCache makes the next read of each block use its file.
+func (p *Pebble) ClearBlockCache() {
+	if p.stored.lifetime.enter() != nil {
+		return
+	}
+	defer p.stored.lifetime.leave()
+	release := p.blockCache.Reserve(int(p.blockCache.MaxSize()))
+	release()
+}
+
+func (p *Pebble) verifyFiles(ctx context.Context, pause func(), checkBlocks func(*sstable.Reader) error) error {
 	paths, err := p.listTablePaths()
 	if err != nil {
 		return err
 	}
 	for _, path := range paths {
-		cause := p.verifyTable(ctx, path, pause)
+		cause := p.verifyTable(ctx, path, pause, checkBlocks)
 		if cause == nil {
 			continue
 		}
@@ -38,7 +57,37 @@ func (p *Pebble) VerifyTables(ctx context.Context, pause func()) error {
 			return p.recordDamage(fmt.Errorf("file %s is damaged (%w): %w", path, cause, eventlog.ErrCorrupt))
 		}
 	}
-	return nil
+	return p.verifyManifest()
+}
+
+func (p *Pebble) verifyManifest() error {
+	var path string
+	// A listing can miss both markers while Pebble replaces its manifest.
+	for range 2 {
+		var err error
+		if path, err = p.findMissingManifestFile(); err != nil || path == "" {
+			return err
+		}
+	}
+	return p.recordDamage(fmt.Errorf("file %s is missing: %w", path, eventlog.ErrCorrupt))
+}
+
+// findMissingManifestFile returns the path of the manifest or of a marker that Open needs for it, or "" if all exist.
+func (p *Pebble) findMissingManifestFile() (string, error) {
+	files, directory := p.space.files, p.space.directory
+	description, err := pebble.Peek(directory, files)
+	switch {
+	case err != nil:
+		return "", err
+	case !description.Exists:
+		return files.PathJoin(directory, "marker.manifest.*"), nil
+	case description.FormatMajorVersion == pebble.FormatDefault:
+		return files.PathJoin(directory, "marker.format-version.*"), nil
+	}
+	if _, err := files.Stat(description.ManifestFilename); !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	return description.ManifestFilename, nil
 }
 
 func (p *Pebble) listTablePaths() (paths []string, err error) {
@@ -53,7 +102,7 @@ func (p *Pebble) listTablePaths() (paths []string, err error) {
 	return paths, err
 }
 
-func (p *Pebble) verifyTable(ctx context.Context, path string, pause func()) error {
+func (p *Pebble) verifyTable(ctx context.Context, path string, pause func(), checkBlocks func(*sstable.Reader) error) error {
 	file, err := checksumFS{readErrorFS{p.space.files, p.failureMonitor}}.Open(path)
 	if err != nil {
 		return err
@@ -71,7 +120,7 @@ func (p *Pebble) verifyTable(ctx context.Context, path string, pause func()) err
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(checkBlocks(reader), reader.Close())
 }
 
 type pausingFile struct {

@@ -2,6 +2,7 @@ package pebblekv
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,4 +54,28 @@ func TestVerifyTablesReportsNoDamageAfterACompactionOrCancellation(t *testing.T)
 	ctx, cancel := context.WithCancel(t.Context())
 	require.ErrorIs(t, engine.VerifyTables(ctx, cancel), context.Canceled)
 	require.NoError(t, engine.Damage())
+}
+
+func TestReadFindsDamageOnceTheBlockCacheIsCleared(t *testing.T) {
+	engine, files, path := openWithCachedTable(t)
+	flipBit(t, files, path, 80)
+	require.NoError(t, engine.VerifyFilesOpen(t.Context()))
+	engine.ClearBlockCache()
+	_, err := readRange(engine, "\x01", "\xff")
+	require.ErrorIs(t, err, eventlog.ErrCorrupt)
+}
+
+func TestVerifyTablesFindsADeletedManifestOrMarker(t *testing.T) {
+	for _, prefix := range []string{"MANIFEST-", "marker.manifest.", "marker.format-version."} {
+		engine, files, _ := openWithCachedTable(t)
+		names, err := files.List(testDirectory)
+		require.NoError(t, err)
+		for _, name := range names {
+			if strings.HasPrefix(name, prefix) {
+				require.NoError(t, files.Remove(files.PathJoin(testDirectory, name)))
+			}
+		}
+		require.ErrorIs(t, engine.VerifyTables(t.Context(), func() {}), eventlog.ErrCorrupt, prefix)
+		require.ErrorContains(t, engine.Damage(), prefix)
+	}
 }
