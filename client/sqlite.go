@@ -63,6 +63,10 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 	if err != nil {
 		return nil, err
 	}
+	// SQLite has its exclusive lock by now, and keeps it.
+	if d.releasePinnedLock, err = pinSQLiteLock(d.files[0].path); err != nil {
+		return nil, err
+	}
 	if tableCount == 0 {
 		err = d.runTransaction(func(t *sqliteTransaction) {
 			t.createState(initial)

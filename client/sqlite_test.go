@@ -39,6 +39,8 @@ func runChild(mode, path string, urls []string) error {
 		return runRebuildChild(path, urls)
 	case "snapshot":
 		return runSnapshotChild(path, urls)
+	case "sql":
+		return runSQLChild(path, urls[0])
 	case "worker":
 		return runWorkerChild(urls)
 	}

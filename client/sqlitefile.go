@@ -31,6 +31,8 @@ type sqliteFile struct {
 	lock       *flock.Flock
 	pool       *sql.DB
 	connection *sql.Conn
+	// releasePinnedLock is nil before pinSQLiteLock.
+	releasePinnedLock func() error
 	// files holds the database, its WAL and the lock file.
 	files []watchedFile
 	// walWriteCount counts the transactions since the last checkpoint of the WAL.
@@ -230,6 +232,9 @@ func (f *sqliteFile) close() error {
 	}
 	if f.pool != nil {
 		err = errors.Join(err, f.pool.Close())
+	}
+	if f.releasePinnedLock != nil {
+		err = errors.Join(err, f.releasePinnedLock())
 	}
 	if f.lock != nil {
 		// The file stays: after a deletion, two processes could lock different files of this name.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"database/sql"
 	"errors"
 	"os"
 	"path/filepath"
@@ -77,6 +78,35 @@ func TestLockSurvivesCopyOfDirectory(t *testing.T) {
 	commit(t, store, newNotes(1)...)
 	require.NoError(t, store.Close())
 	require.Equal(t, 1, openFile(t, path).Status().PendingCount)
+}
+
+// runSQLChild is a SQLite program that knows nothing of the lock file.
+func runSQLChild(path, query string) error {
+	database, err := sql.Open("sqlite", path)
+	if err != nil {
+		return err
+	}
+	_, err = database.Exec(query)
+	return errors.Join(err, database.Close())
+}
+
+func TestSQLiteProgramsAreExcludedAfterCopyOfDirectory(t *testing.T) {
+	const query = "SELECT count(*) FROM pending"
+	path := newPath(t)
+	for index, origin := range []string{"new file", "existing file"} {
+		store := openFile(t, path)
+		require.Equal(t, 40*index, store.Status().PendingCount)
+		require.NoError(t, os.CopyFS(t.TempDir(), os.DirFS(filepath.Dir(path))))
+		for _, mode := range []string{"NORMAL", "EXCLUSIVE"} {
+			for range 20 {
+				commit(t, store, newNotes(1)...)
+			}
+			lines := runChildProcess(t, "sql", 0, path, "PRAGMA locking_mode = "+mode+"; "+query)
+			require.Contains(t, lines[0], "database is locked", "%s, locking mode %s", origin, mode)
+		}
+		require.NoError(t, store.Close())
+		require.Equal(t, []string{"error <nil>"}, runChildProcess(t, "sql", 0, path, query))
+	}
 }
 
 func TestOneOfSimultaneousOpensSucceeds(t *testing.T) {

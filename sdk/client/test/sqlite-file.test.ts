@@ -1,4 +1,4 @@
-import { execFileSync, spawnSync } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import * as fs from "node:fs";
 import { createServer } from "node:net";
@@ -294,6 +294,85 @@ test("the lock survives a copy of the directory", async () => {
   await store.close();
   expect(openInOtherProcess(path)).toBe("opened");
   expect((await openFile(path)).getStatus().pendingCount).toBe(1);
+});
+
+/** Runs the statements in another process, whose connection stays open. Returns the last one's value or an error's code. */
+async function startSqliteProgram(path: string, ...statements: string[]) {
+  const script = `
+    const [path, ...statements] = process.argv.slice(1);
+    const database = new (require("better-sqlite3"))(path, { timeout: 0 });
+    const runStatement = (statement) => (statement.reader ? statement.pluck().get() : statement.run().changes);
+    try {
+      process.stdout.write(String(statements.map((sql) => runStatement(database.prepare(sql))).at(-1)));
+    } catch (error) {
+      process.stdout.write(error.code);
+    }
+    process.stdin.resume().on("end", () => database.close());`;
+  const child = spawn(process.execPath, ["--input-type=commonjs", "--eval", script, path, ...statements], {
+    cwd: REPOSITORY_DIRECTORY,
+  });
+  onTestFinished(() => void child.kill());
+  const [result] = await once(child.stdout.setEncoding("utf8"), "data");
+  const closeConnection = async () => {
+    child.stdin.end();
+    await once(child, "exit");
+  };
+  return { result: result as string, closeConnection };
+}
+
+async function runSqliteProgram(path: string, statement: string): Promise<string> {
+  const { result, closeConnection } = await startSqliteProgram(path, statement);
+  await closeConnection();
+  return result;
+}
+
+const COUNT_QUERY = "SELECT count(*) FROM pending";
+
+async function expectCommitsBesideSqliteProgram(path: string, ...statements: string[]): Promise<void> {
+  const store = await openFile(path);
+  for (let index = 0; index < 10; index++) await store.commitAll(createNotes(1));
+  fs.cpSync(dirname(path), createTemporaryPath("copy"), { recursive: true });
+  const program = await startSqliteProgram(path, ...statements);
+  for (let index = 0; index < 100; index++) await store.commitAll(createNotes(1));
+  await program.closeConnection();
+  await expect(store.close()).resolves.toBeUndefined();
+  expect(fs.existsSync(`${path}-shm`)).toBe(false);
+  expect((await openFile(path)).getStatus().pendingCount).toBe(110);
+}
+
+test.each([COUNT_QUERY, "DELETE FROM pending", "PRAGMA wal_checkpoint(TRUNCATE)", "PRAGMA journal_mode = DELETE"])(
+  "after a copy of the directory, another program's %s changes nothing",
+  (statement) => expectCommitsBesideSqliteProgram(createTemporaryPath(), statement),
+);
+
+test("the -shm file of an earlier SQLite program does not admit another", async () => {
+  const path = createTemporaryPath();
+  await (await openFile(path)).close();
+  new Database(path, { readonly: true }).exec(COUNT_QUERY).close();
+  expect(fs.statSync(`${path}-shm`).isFile()).toBe(true);
+  await expectCommitsBesideSqliteProgram(path, COUNT_QUERY);
+});
+
+expectFailure("K343", "after a copy of the directory, a reader in exclusive locking mode changes nothing", () =>
+  expectCommitsBesideSqliteProgram(createTemporaryPath(), "PRAGMA locking_mode = EXCLUSIVE", COUNT_QUERY),
+);
+
+test.each([
+  ["process.exit()", false],
+  ['process.kill(process.pid, "SIGKILL")', true],
+])("a SQLite program reads every commit after %s", async (exitStatement, hasShmDirectory) => {
+  const path = createTemporaryPath();
+  const script = `
+    import { openStore } from "@lineal/client";
+    import { sqliteFileStorage } from "@lineal/client/node";
+    const store = await openStore({ storeId: "store", server: { urls: [] }, storage: sqliteFileStorage(process.argv[1]) });
+    for (const data of [1, 2, 3]) await store.commit({ type: "note", data });
+    ${exitStatement}`;
+  spawnSync(process.execPath, ["--input-type=module", "--eval", script, path], { cwd: REPOSITORY_DIRECTORY });
+  expect(fs.existsSync(`${path}-shm`)).toBe(hasShmDirectory);
+  expect(await runSqliteProgram(path, COUNT_QUERY)).toBe("3");
+  expect(openInOtherProcess(path)).toBe("opened");
+  expect(await runSqliteProgram(path, "DELETE FROM pending")).toBe("3");
 });
 
 test("no file is world-readable", async () => {

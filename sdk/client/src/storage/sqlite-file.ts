@@ -15,6 +15,7 @@ import { LinealError } from "../errors.js";
 import { CheckpointMarkers } from "./checkpoint-markers.js";
 import type { StorageBackend } from "./database.js";
 import { lockFile } from "./file-lock.js";
+import { ShmDirectory } from "./shm-directory.js";
 import { type SqliteDriver, type SqliteRow, sqliteStorage } from "./sqlite.js";
 import { WalReader } from "./wal-reader.js";
 
@@ -55,7 +56,8 @@ export async function openSqliteFile(path: string): Promise<SqliteDriver> {
       new WatchedFile(`${realPath}-wal`),
       new WatchedFile(`${realPath}-lock`),
     ] as const;
-    return createDriver(new Database(realPath, { timeout: 0 }), files, releaseLock);
+    const shmDirectory = new ShmDirectory(`${realPath}-shm`);
+    return createDriver(new Database(realPath, { timeout: 0 }), files, shmDirectory, releaseLock);
   } catch (error) {
     releaseLock();
     throw error;
@@ -65,6 +67,7 @@ export async function openSqliteFile(path: string): Promise<SqliteDriver> {
 function createDriver(
   database: Database,
   files: readonly [main: WatchedFile, wal: WatchedFile, lock: WatchedFile],
+  shmDirectory: ShmDirectory,
   releaseLock: () => void,
 ): SqliteDriver {
   const statements = new Map<string, Statement>();
@@ -87,10 +90,15 @@ function createDriver(
   /** Without automatic checkpoints a transaction writes only the WAL, so a change of the main file is another's. */
   const commitTransaction = () => {
     database.pragma("wal_autocheckpoint = 0");
+    if (isFirstTransaction) shmDirectory.tryReplaceFile();
     // A transaction that only reads must work on a full disk, and gets no marker.
     let nonce: Buffer | undefined;
-    if (readChangeCount() === initialChangeCount) runStatement("COMMIT");
-    else nonce = markers.commitWithMarker();
+    if (readChangeCount() === initialChangeCount) {
+      runStatement("COMMIT");
+    } else {
+      shmDirectory.ensureCreated();
+      nonce = markers.commitWithMarker();
+    }
     mainFile.checkState();
     // The first transaction may change the schema, which total_changes does not count.
     if (!nonce && !isFirstTransaction) walFile.checkState();
@@ -148,6 +156,7 @@ function createDriver(
       tryCheckpoint(database, "TRUNCATE");
       walReader.close();
       database.close();
+      shmDirectory.remove();
       releaseLock();
     },
   };
