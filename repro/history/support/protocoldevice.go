@@ -246,7 +246,7 @@ func (c *checker) checkProtocolOutcome(log *storeLog, entry Entry) {
 	if entry.Result == "dropped" && len(entry.Events) == 1 {
 		hasCause := false
 		for seq := entry.Seq + 1; seq > 0 && !hasCause; seq-- {
-			hasCause = slices.Contains(entry.DropDigests, getScopeDigest(historicalView{log, seq - 1}, entry.Events[0].Keys))
+			hasCause = slices.Contains(log.dropDigests[entry.Events[0].Token], getScopeDigest(historicalView{log, seq - 1}, entry.Events[0].Keys))
 		}
 		c.checkRule(hasCause, "G7 protocol drop was replayed on the log", "%v", entry)
 	}
