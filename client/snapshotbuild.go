@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wistera/lineal/internal/base/parallel"
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/snapshotsync"
@@ -31,10 +29,9 @@ const (
 
 // snapshotBuild is a worker's view of one store.
 type snapshotBuild struct {
-	endpoint    *endpoint
-	uploadSlots chan struct{}
-	view        *keyvalue.Table
-	cursor      Cursor
+	endpoint *endpoint
+	view     *keyvalue.Table
+	cursor   Cursor
 	// sample holds the first sampleCount records that were read.
 	sample      viewsnapshot.Part
 	sampleCount int
@@ -92,7 +89,7 @@ func (w *snapshotWorker) buildView(ctx context.Context, endpoint *endpoint, prev
 	if err != nil {
 		return nil, err
 	}
-	build := &snapshotBuild{endpoint: endpoint, uploadSlots: w.uploadSlots, view: initial.View, cursor: initial.Cursor}
+	build := &snapshotBuild{endpoint: endpoint, view: initial.View, cursor: initial.Cursor}
 	if previous != nil {
 		if err := build.loadView(ctx, previous); err != nil && !endpoint.isSnapshotUnusable(err) {
 			return nil, err
@@ -180,24 +177,19 @@ func (b *snapshotBuild) publishView(ctx context.Context, manifest *viewsnapshot.
 	}
 }
 
+// uploadParts sends one part at a time, because a node ends an upload whose share of the uplink is below 4 KiB/s.
 func (b *snapshotBuild) uploadParts(ctx context.Context, manifest *viewsnapshot.Manifest, ids []viewsnapshot.PartID, compressed map[viewsnapshot.PartID][]byte) error {
-	uploads, ctx := errgroup.WithContext(ctx) // uploads.Wait cancels ctx, which ends renewParts.
-	uploads.SetLimit(partConcurrency)
+	ctx, cancel := context.WithCancel(ctx)
 	var renewals sync.WaitGroup
 	defer renewals.Wait()
+	defer cancel()
 	renewals.Go(func() { b.renewParts(ctx, manifest) })
 	for _, id := range ids {
-		uploads.Go(func() error {
-			select {
-			case b.uploadSlots <- struct{}{}:
-				defer func() { <-b.uploadSlots }()
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-			return b.endpoint.getAPI().UploadSnapshotPart(ctx, b.endpoint.storeID, id, compressed[id])
-		})
+		if err := b.endpoint.getAPI().UploadSnapshotPart(ctx, b.endpoint.storeID, id, compressed[id]); err != nil {
+			return err
+		}
 	}
-	return uploads.Wait()
+	return nil
 }
 
 // renewParts posts manifest every partRenewalInterval until ctx ends.

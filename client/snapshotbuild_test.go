@@ -65,10 +65,9 @@ func uploadSnapshots(t *testing.T, storeCount, partCount int) (maxUploadCount in
 	server := &slowPartServer{renewalTimes: map[string]time.Time{}}
 	api, err := apiclient.New(apiclient.Config{URLs: []string{"http://node.invalid"}, HTTPClient: &http.Client{Transport: server}})
 	require.NoError(t, err)
-	uploadSlots := make(chan struct{}, partConcurrency)
 	var stores sync.WaitGroup
 	for storeIndex := range storeCount {
-		build := &snapshotBuild{endpoint: &endpoint{storeID: "crew"}, uploadSlots: uploadSlots}
+		build := &snapshotBuild{endpoint: &endpoint{storeID: "crew"}}
 		build.endpoint.apiOnce.Do(func() { build.endpoint.api = api })
 		manifest := new(viewsnapshot.Manifest)
 		var ids []viewsnapshot.PartID
@@ -96,8 +95,9 @@ func TestPartsDoNotExpireDuringALongUpload(t *testing.T) {
 	})
 }
 
-func TestStoresShareUploadSlots(t *testing.T) {
+func TestEachStoreUploadsOnePartAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.Equal(t, partConcurrency, uploadSnapshots(t, 4, 8))
+		require.Equal(t, 1, uploadSnapshots(t, 1, 8))
+		require.Equal(t, 4, uploadSnapshots(t, 4, 8))
 	})
 }

@@ -61,10 +61,7 @@ type snapshotWorker struct {
 	cluster *Cluster
 	// slots holds one element for each running refresh.
 	slots chan struct{}
-	// uploadSlots holds one element for each running upload. All stores share it, because a node
-	// ends an upload whose share of the uplink is below 4 KiB/s.
-	uploadSlots chan struct{}
-	tasks       sync.WaitGroup
+	tasks sync.WaitGroup
 
 	mutex sync.Mutex
 	// stores holds only those with at least MinEventCount events.
@@ -96,10 +93,9 @@ func (c *Cluster) RunSnapshotWorker(ctx context.Context, options SnapshotWorkerO
 	if options.OnError == nil {
 		options.OnError = func(storeID string, err error) { slog.Error("snapshot failed", "store_id", storeID, "error", err) }
 	}
-	concurrency := cmp.Or(options.Concurrency, defaultWorkerConcurrency)
 	w := &snapshotWorker{
 		SnapshotWorkerOptions: options, cluster: c, stores: map[string]*workerStore{},
-		slots: make(chan struct{}, concurrency), uploadSlots: make(chan struct{}, max(partConcurrency, concurrency)),
+		slots: make(chan struct{}, cmp.Or(options.Concurrency, defaultWorkerConcurrency)),
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer w.tasks.Wait()

@@ -8,14 +8,12 @@ An independent tester of the fix of [K250](k250-typescript-worker-on-a-slow-upli
 The worker uploaded four parts of each of four stores at a time. A node ends a request body that falls 30 s behind 4 KiB/s, so that needs 64 KiB/s.
 
 ## Fix
-A worker's stores share four uploads, or `concurrency` if that is more, in FIFO order. The default needs 16 KiB/s. The Go worker had the same mistake, found by reading the code.
+Each store uploads one part at a time, so the default needs 16 KiB/s. The first version shared four uploads between the stores, which caused [K362](k362-one-store-takes-all-upload-slots.md). The measurements below are of that version. The Go worker had the same mistake, found by reading the code.
 
 ## Test
-"the worker's stores share four uploads, and a failed store releases its slots" and `TestStoresShareUploadSlots` counted 15 and 16 uploads without the limit. With real processes and four views over 20 KB/s, no upload failed in 105 s.
+"four stores make four uploads at a time, also after one has failed" and `TestEachStoreUploadsOnePartAtATime` counted 15 and 16 uploads without the limit. With real processes and four views over 20 KB/s, no upload failed in 105 s.
 
 An independent tester published four views with each worker at 18 to 125 KB/s: directly, through nginx, with TLS, through a kernel rate limiter, and while nodes were killed or paused. All 20 runs completed.
 
 ## Cost and limits
-Several stores upload with up to four times less parallelism, and a stalled upload holds its slot until it times out. An uplink below 16 KiB/s still fails for a view of four or more parts.
-
-A small store waits for the parts of a large one. One that was due every second got 2 to 3 snapshots in 75 s instead of 49 to 59, beside a view of 12 MB at 32 KB/s. On a fast link where a proxy discarded the large store's uploads, it got 16 to 21 instead of 75.
+Stores upload with four times less parallelism. An uplink below 4 KiB/s for each uploading store still fails.

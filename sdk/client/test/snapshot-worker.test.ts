@@ -218,7 +218,7 @@ test("the worker posts its manifest during an upload, before the node's grace pe
   expect(await countRenewals()).toBe(0);
 });
 
-test("the worker's stores share four uploads, and a failed store releases its slots", async () => {
+test("four stores make four uploads at a time, also after one has failed", async () => {
   const [node, prefix] = [getNode(), createStoreId()];
   for (const name of ["a", "b", "c", "d"]) await seedNotes(node, prefix + name, 150);
   const counts = { post: 0, upload: 0, running: 0, maxRunning: 0 };
@@ -227,7 +227,8 @@ test("the worker's stores share four uploads, and a failed store releases its sl
     if (init.method !== "PUT") return fetch(url, init);
     counts.maxRunning = Math.max(counts.maxRunning, ++counts.running);
     try {
-      while (counts.post < 4) await sleep(10, undefined, { signal: init.signal as AbortSignal });
+      while (counts.post < 4 || counts.maxRunning < 4)
+        await sleep(10, undefined, { signal: init.signal as AbortSignal });
       if (++counts.upload > 1) return await fetch(url, init);
       const error = { code: "forbidden", message: "injected" };
       return Response.json({ error }, { status: 403, headers: { "Lineal-Node": "1" } });
@@ -243,4 +244,26 @@ test("the worker's stores share four uploads, and a failed store releases its sl
   await expect.poll(() => Object.keys(seqs), { timeout: 30_000 }).toHaveLength(4);
   expect(errors).toMatchObject([{ code: "forbidden" }]);
   expect(counts.maxRunning).toBe(4);
+});
+
+test("the stalled uploads of a large view delay no other store", async () => {
+  const [node, prefix] = [getNode(), createStoreId()];
+  await seedNotes(node, `${prefix}large`, 300);
+  let [stalledCount, abortedCount] = [0, 0];
+  function fetchOrStall(url: string, init: RequestInit): Promise<Response> {
+    if (init.method !== "PUT" || !url.includes("large/")) return fetch(url, init);
+    stalledCount++;
+    return sleep<Response>(600_000, undefined, { signal: init.signal as AbortSignal }).finally(() => abortedCount++);
+  }
+  const abortedCounts: number[] = [];
+  startWorker(node.url, {
+    prefix,
+    server: { urls: [node.url], fetch: fetchOrStall },
+    reduce: createApp(1).reduce as SnapshotWorkerOptions["reduce"],
+    onPublished: () => abortedCounts.push(abortedCount),
+  });
+  await expect.poll(() => stalledCount, { timeout: 30_000 }).toBeGreaterThan(0);
+  await seedNotes(node, `${prefix}small`, 10);
+  await expect.poll(() => abortedCounts, { timeout: 30_000 }).toHaveLength(1);
+  expect(abortedCounts).toEqual([0]);
 });

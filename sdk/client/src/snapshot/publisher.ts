@@ -21,13 +21,11 @@ import {
   type RemoteSnapshots,
   SNAPSHOT_FORMAT_VERSION,
 } from "./remote.js";
-import type { Semaphore } from "./semaphore.js";
 
 /** The bytes of the latest events from which event_size is estimated. */
 const SAMPLE_SIZE = 256 << 10;
 /** A replica that returns during an upload lacks the earlier parts. */
 const MAX_UPLOAD_ROUND_COUNT = 4;
-export const UPLOAD_CONCURRENCY = 4;
 /** A node deletes an unpublished part 10 minutes after its upload or the last post of its manifest. */
 const PART_RENEWAL_INTERVAL_MS = 120_000;
 
@@ -51,7 +49,6 @@ export class Publisher {
   constructor(
     readonly remote: RemoteSnapshots,
     readonly config: PublisherConfig,
-    readonly uploadSlots: Semaphore,
     readonly signal: AbortSignal,
   ) {
     this.#app = {
@@ -95,21 +92,20 @@ export class Publisher {
     }
   }
 
+  /** Sends one part at a time, because a node ends an upload whose share of the uplink is below 4 KiB/s. */
   async #uploadParts(manifest: Manifest, ids: string[], contentById: Map<string, PartContent>): Promise<void> {
     const renewals = deriveController(this.signal);
     // If renewals fail, the next round uploads the expired parts.
     const renewParts = () => void this.postManifest(manifest, renewals.signal).catch(() => {});
     const timer = setInterval(renewParts, PART_RENEWAL_INTERVAL_MS);
     try {
-      await runConcurrently(ids, UPLOAD_CONCURRENCY, this.signal, async (id, signal) => {
+      for (const id of ids) {
         const content = contentById.get(id);
         if (!content) throw new LinealError("corrupt", `the node asks for part ${id}, which the manifest lacks`);
         const body = content.isCompressed ? content.bytes : await compressPart(content.bytes);
         const resource = `snapshot-parts/${id}`;
-        await this.uploadSlots.runTask(signal, () =>
-          this.remote.requestBytes({ resource, method: "PUT", body, signal, sendAttempt: sendUpload }),
-        );
-      });
+        await this.remote.requestBytes({ resource, method: "PUT", body, signal: this.signal, sendAttempt: sendUpload });
+      }
     } finally {
       clearInterval(timer);
       renewals.abort();

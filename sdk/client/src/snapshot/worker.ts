@@ -8,9 +8,8 @@ import { validatePositiveInteger } from "../eventlog/validate.js";
 import { DEFAULT_REDUCER_VERSION } from "../syncstate/rebuild.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import type { Reducer, Snapshot, Untyped } from "../types.js";
-import { Publisher, UPLOAD_CONCURRENCY } from "./publisher.js";
+import { Publisher } from "./publisher.js";
 import { type Manifest, RemoteSnapshots, sumPartSizes } from "./remote.js";
-import { Semaphore } from "./semaphore.js";
 
 const DEFAULT_MIN_EVENT_COUNT = 10_000;
 const DEFAULT_CONCURRENCY = 4;
@@ -77,8 +76,6 @@ class SnapshotWorker {
   readonly #reducerVersion: number;
   readonly #minEventCount: number;
   readonly #concurrency: number;
-  /** Is shared by all stores, because a node ends an upload whose share of the uplink is below 4 KiB/s. */
-  readonly #uploadSlots: Semaphore;
   readonly #stores = new Map<string, StoreState>();
   readonly #queue = new Set<StoreState>();
   readonly #notifier = new Notifier();
@@ -89,7 +86,6 @@ class SnapshotWorker {
     this.#endpoint = createClusterEndpoint(options.server);
     this.#minEventCount = validatePositiveInteger("minEventCount", options.minEventCount ?? DEFAULT_MIN_EVENT_COUNT);
     this.#concurrency = validatePositiveInteger("concurrency", options.concurrency ?? DEFAULT_CONCURRENCY);
-    this.#uploadSlots = new Semaphore(Math.max(UPLOAD_CONCURRENCY, this.#concurrency));
     this.#reducerVersion = validatePositiveInteger("reducerVersion", options.reducerVersion ?? DEFAULT_REDUCER_VERSION);
   }
 
@@ -188,7 +184,7 @@ class SnapshotWorker {
     const remote = new RemoteSnapshots(this.#endpoint.withStoreId(storeId));
     const previous = await remote.readManifest(config.reducerVersion, signal);
     store.dueSeq = this.#computeDueSeq(previous);
-    const publisher = new Publisher(remote, config, this.#uploadSlots, signal);
+    const publisher = new Publisher(remote, config, signal);
     // A replica may have lost parts.
     if (store.headSeq < store.dueSeq && (!previous || (await publisher.postManifest(previous)).length === 0)) return;
     const manifest = await publisher.publishSnapshot(previous);
