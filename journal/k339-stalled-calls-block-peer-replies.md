@@ -14,4 +14,4 @@ A call waits for its slot on its own goroutine, and is refused after 4 s.
 `TestExcessCallsWaitWithoutBlockingTheConnection` deadlocked without the fix. The script (`repro/serving/stalled-calls-block-peer-replies` in commit 284f5ea) holds, with and without its control.
 
 ## Cost and limits
-One goroutine for each waiting call. While 64 calls are stalled, the node serves no other call, so its peers need another replica. By reading, an argument over 16 KiB still blocks the reader while memory is short; that wait bounds the memory, and was not reproduced.
+One goroutine for each waiting call. While 64 calls are stalled, the node serves no other call, so its peers need another replica. An argument over 16 KiB still blocked the reader ([K361](k361-large-calls-block-peer-replies.md)).

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,8 @@ const (
 	maxCallDuration     = time.Minute
 	// An argument beyond unreservedArgumentSize, such as a part of a view snapshot, counts as received and as decoded.
 	unreservedArgumentSize, argumentCopyCount = 16 << 10, 2
+	// argumentStallTimeout is below procedureTimeout, so that the replies behind a waiting call arrive in time.
+	argumentStallTimeout = procedureTimeout / 2
 	// unknownProcedureMessage is the same in every release.
 	unknownProcedureMessage = "unknown procedure"
 
@@ -105,14 +108,21 @@ type peerCalls struct {
 	servedSlots chan struct{} // one element for each running call
 	// argumentMemory is that of the served calls, by caller.
 	argumentMemory *memory.Use
+	// argumentDeadline is argumentStallTimeout after the latest reservation of argumentMemory.
+	argumentDeadline atomic.Pointer[time.Time]
+	// sendReply is replaced in tests.
+	sendReply func(to uint64, reply *peerwire.Reply)
 }
 
 func newPeerCalls(env *environment, replicas *replicaReader, account *memory.Account) *peerCalls {
-	return &peerCalls{
+	c := &peerCalls{
 		environment: env, callTable: callTable{callees: map[uint64]*callee{}}, serveBlocks: replicas.serveBlocks,
 		procedures:     map[string]func(context.Context, []byte) ([]byte, error){backupPageProcedure: replicas.serveBackupPage},
 		argumentMemory: account.AddUse("peer_calls", 0.5), servedSlots: make(chan struct{}, maxServedCallCount),
 	}
+	c.argumentDeadline.Store(new(time.Time))
+	c.sendReply = func(to uint64, reply *peerwire.Reply) { c.sendBulk(to, &peerwire.Envelope{Reply: reply}) }
+	return c
 }
 
 // callPeer sends call over the bulk connection. The timeout starts once the call is sent.
@@ -166,12 +176,29 @@ func receiveReply(
 	}
 }
 
+// reserveArgument waits only while calls keep completing, so stalled ones delay the connection once.
+func (c *peerCalls) reserveArgument(reservation *memory.Reservation, size int) error {
+	if size <= unreservedArgumentSize {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(c.ctx, *c.argumentDeadline.Load())
+	defer cancel()
+	if reservation.WaitForSize(ctx, argumentCopyCount*size) != nil {
+		return fmt.Errorf("stalled calls leave no memory for an argument of %d bytes", size)
+	}
+	c.argumentDeadline.Store(new(time.Now().Add(argumentStallTimeout)))
+	return nil
+}
+
 // acceptCall serves call in the background. It waits only for the memory of a large argument,
 // because its goroutine also receives the replies to this node's own calls.
 func (c *peerCalls) acceptCall(from uint64, call *peerwire.Call) {
 	reservation := c.argumentMemory.NewReservation(strconv.FormatUint(from, 10))
-	if size := len(call.GetProcedure().GetArgument()); size > unreservedArgumentSize && reservation.WaitForSize(c.ctx, argumentCopyCount*size) != nil {
-		return // The node is stopping.
+	if err := c.reserveArgument(&reservation, len(call.GetProcedure().GetArgument())); err != nil {
+		if c.ctx.Err() == nil {
+			c.sendReply(from, &peerwire.Reply{Id: call.GetId(), Error: err.Error()})
+		}
+		return
 	}
 	c.servedCalls.Go(func() error {
 		defer reservation.Release()
@@ -181,7 +208,7 @@ func (c *peerCalls) acceptCall(from uint64, call *peerwire.Call) {
 			c.serveCall(from, call)
 		case <-time.After(maxCallQueueDuration):
 			reason := fmt.Sprintf("the call waited %v behind %d running calls", maxCallQueueDuration, maxServedCallCount)
-			c.sendBulk(from, &peerwire.Envelope{Reply: &peerwire.Reply{Id: call.GetId(), Error: reason}})
+			c.sendReply(from, &peerwire.Reply{Id: call.GetId(), Error: reason})
 		case <-c.ctx.Done():
 		}
 		return nil
@@ -201,7 +228,7 @@ func (c *peerCalls) serveCall(from uint64, call *peerwire.Call) {
 	if err != nil {
 		reply.Error, reply.IsStoreDeleted = err.Error(), errors.Is(err, backend.ErrStoreDeleted)
 	}
-	c.sendBulk(from, &peerwire.Envelope{Reply: reply})
+	c.sendReply(from, reply)
 }
 
 // procedure runs a function on a chosen node.

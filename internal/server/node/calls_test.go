@@ -76,3 +76,36 @@ func TestExcessCallsWaitWithoutBlockingTheConnection(t *testing.T) {
 		assert.EqualValues(t, maxServedCallCount+1, startedCount.Load())
 	})
 }
+
+func TestStalledLargeCallsBlockTheConnectionOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		calls := newPeerCalls(&environment{ctx: t.Context()}, nil, memory.NewAccount(128<<20))
+		var refusedCount atomic.Int64
+		calls.sendReply = func(_ uint64, reply *peerwire.Reply) {
+			if reply.GetError() != "" {
+				refusedCount.Add(1)
+			}
+		}
+		stallEnd := make(chan struct{})
+		calls.procedures["write"] = func(context.Context, []byte) ([]byte, error) {
+			<-stallEnd
+			time.Sleep(argumentStallTimeout / 2)
+			return nil, nil
+		}
+		call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: "write", Argument: make([]byte, 4<<20)}}}
+		startTime := time.Now()
+		for range maxCallCount {
+			calls.acceptCall(2, call)
+		}
+		assert.Equal(t, argumentStallTimeout, time.Since(startTime))
+		assert.Positive(t, refusedCount.Swap(0))
+
+		close(stallEnd)
+		assert.NoError(t, calls.servedCalls.Wait())
+		for range maxCallCount {
+			calls.acceptCall(2, call)
+		}
+		assert.NoError(t, calls.servedCalls.Wait())
+		assert.Zero(t, refusedCount.Load(), "calls were refused although others completed")
+	})
+}
