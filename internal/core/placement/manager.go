@@ -119,6 +119,9 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 	host.SetPredecessorLookup(func(group, nodeID uint64, voters []uint64) uint64 {
 		return m.current.findPredecessor(group, nodeID, voters)
 	})
+	host.SetPendingSuccessorLookup(func(group, nodeID uint64, voters []uint64) bool {
+		return m.current.hasPendingSuccessor(group, nodeID, voters)
+	})
 	host.SetHolderLookup(m.findPossibleHolders)
 	host.SetDiskOld(m.HasOutdatedMap())
 	m.beginStartCheck()

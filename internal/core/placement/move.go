@@ -31,6 +31,12 @@ func (m *Map) findPredecessor(group, nodeID uint64, voters []uint64) uint64 {
 	return 0
 }
 
+// hasPendingSuccessor implements replication.PendingSuccessorLookup.
+func (m *Map) hasPendingSuccessor(group, nodeID uint64, voters []uint64) bool {
+	groupIndex := m.findGroupIndex(group)
+	return groupIndex >= 0 && slices.Contains(m.groups[groupIndex].Replicas, nodeID) && len(m.groups[groupIndex].listPendingDestinations(voters)) > 0
+}
+
 // listPendingDestinations returns the nodes that the move adds and that are not in voters.
 func (a assignment) listPendingDestinations(voters []uint64) []uint64 {
 	return subtractNodes(a.Target, slices.Concat(a.Replicas, voters))

@@ -11,6 +11,7 @@ import (
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 func (c *testCluster) getControllerMap() *placement.Map {
@@ -226,4 +227,55 @@ func TestNodeInACrashLoopIsRebuilt(t *testing.T) {
 			})
 		}
 	}
+}
+
+// startSlowRebuild returns while node 4 receives the replica of group 0 that replaces the one on the excluded node 2.
+func startSlowRebuild(t *testing.T) *testCluster {
+	c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+	c.PayloadSize = 256 << 10
+	for range 32 {
+		c.Write(0)
+		c.Run(100 * time.Millisecond)
+	}
+	c.GetNode(2).Crash(false)
+	c.Run(rebuildDelay)
+	c.joinNodes(1)
+	c.PayloadSize, c.GetNode(4).ReceiveRate = 0, 1<<20
+	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool {
+		return leader.Group == 0 && slices.Contains(leader.Learners, 4)
+	})
+	c.Run(400 * time.Millisecond)
+	return c
+}
+
+func TestRebuildKeepsTheSilentReplicaUntilItsSuccessorHasACopy(t *testing.T) {
+	t.Parallel()
+	c := startSlowRebuild(t)
+	for _, nodeID := range []uint64{1, 3} {
+		c.GetNode(nodeID).Crash(true)
+	}
+	c.GetNode(2).Start()
+	c.Run(10 * time.Second)
+	require.True(t, c.GetNode(2).Host.HasReplica(0), "node 2 has deleted the only copy on a running node")
+}
+
+func TestRemovedNodeLeavesBeforeItsSuccessorHasACopy(t *testing.T) {
+	t.Parallel()
+	c := startSlowRebuild(t)
+	require.NoError(t, c.submit(placement.ActionRemove, 2).Err)
+	c.Run(2 * time.Second)
+	require.Equal(t, []uint64{4}, c.FindLeader(0).Host.ListLeaderReports()[0].Learners)
+}
+
+// Each loss of acknowledged entries restarts the leader's term, which cancels the successor's snapshot.
+func TestRebuildFinishesWhileItsSourceKeepsLosingItsDisk(t *testing.T) {
+	t.Parallel()
+	c := startSlowRebuild(t)
+	c.RunUntil(rebuildDelay, func() error {
+		c.GetNode(2).Engine = kv.NewMemory()
+		c.GetNode(2).Start()
+		c.Run(time.Second)
+		c.GetNode(2).Crash(true)
+		return c.checkVoters(2)
+	})
 }

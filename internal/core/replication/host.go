@@ -109,8 +109,9 @@ type Host struct {
 	replicas       orderedMap[*replica]
 	dirtyReplicas  []*replica
 	findSuccessors func(group uint64) []uint64
-	// findPredecessor may be nil.
+	// findPredecessor and hasPendingSuccessor may be nil.
 	findPredecessor     PredecessorLookup
+	hasPendingSuccessor PendingSuccessorLookup
 	findPossibleHolders HolderLookup
 	hasOldDisk          bool
 	// remnants holds what is known of groups whose replica was removed or damaged.

@@ -13,6 +13,8 @@ type reconfiguration struct {
 	// target lists the nodes that should hold the group, or is nil.
 	target          []uint64
 	shouldReconcile bool
+	// rolledBackID is the last follower that has lost acknowledged entries since target was set, or 0.
+	rolledBackID replicaID
 }
 
 // SetTarget names the nodes that should hold group. A replica without a leader
@@ -20,7 +22,7 @@ type reconfiguration struct {
 // a time, until it matches.
 func (h *Host) SetTarget(group uint64, nodeIDs []uint64, shouldReconcile bool) {
 	if r := h.replicas.get(group); r != nil && (!slices.Equal(r.reconfiguration.target, nodeIDs) || r.reconfiguration.shouldReconcile != shouldReconcile) {
-		r.reconfiguration.target, r.reconfiguration.shouldReconcile = nodeIDs, shouldReconcile
+		r.reconfiguration = reconfiguration{replica: r, target: nodeIDs, shouldReconcile: shouldReconcile}
 		r.markDirty()
 	}
 }
@@ -31,6 +33,14 @@ type PredecessorLookup func(group, nodeID uint64, voters []uint64) uint64
 
 // SetPredecessorLookup lets the placement layer, which knows the failure domains, pair promotions with demotions.
 func (h *Host) SetPredecessorLookup(lookup PredecessorLookup) { h.findPredecessor = lookup }
+
+// PendingSuccessorLookup reports whether nodeID is the source of a move with a destination that is not in voters.
+type PendingSuccessorLookup func(group, nodeID uint64, voters []uint64) bool
+
+// SetPendingSuccessorLookup lets the placement layer tell an excluded source from the other learners outside a target.
+func (h *Host) SetPendingSuccessorLookup(lookup PendingSuccessorLookup) {
+	h.hasPendingSuccessor = lookup
+}
 
 // reconcileMembers proposes the next step from the membership towards the target.
 // A voter leaves only once its replacement has caught up, and in the change that promotes
@@ -52,6 +62,7 @@ func (c *reconfiguration) reconcileMembers() {
 	for _, f := range l.followers {
 		isTarget := slices.Contains(c.target, f.peer.nodeID)
 		switch {
+		case !isTarget && !f.isVoter && c.shouldKeepLearner(f):
 		case !isTarget && !f.isVoter:
 			c.proposeLearnerChange(raftpb.ConfChangeRemoveNode, f.id)
 			return
@@ -80,6 +91,17 @@ func (c *reconfiguration) reconcileMembers() {
 		// The group shrinks, and the next leader proposes the demotion.
 		_ = slices.ContainsFunc(c.target, func(nodeID uint64) bool { return r.leader.startTransfer(nodeID) })
 	}
+}
+
+// shouldKeepLearner reports whether a learner outside the target stays until its successor has a copy.
+// A removed replica deletes its data when it returns, which may by then be the last copy.
+func (c *reconfiguration) shouldKeepLearner(f *follower) bool {
+	r := c.replica
+	// Each further rollback would restart the term, and so cancel the successor's snapshot.
+	if f.id == c.rolledBackID || slices.Contains(r.host.peers.removedNodes, f.peer.nodeID) {
+		return false
+	}
+	return r.host.hasPendingSuccessor != nil && r.host.hasPendingSuccessor(r.group, f.peer.nodeID, listNodes(r.members.voters))
 }
 
 // leaveJointConfiguration proposes the empty change, which makes a demoted leader step down.
