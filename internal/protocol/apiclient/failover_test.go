@@ -120,3 +120,14 @@ func TestSilentUploadsAreBounded(t *testing.T) {
 	_, err = callWithLargeBody(t, 100, respondWith(http.StatusOK, "ok"))
 	require.ErrorContains(t, err, "no progress")
 }
+
+func TestRetryTimeoutStartsAtTheFirstFailedCopy(t *testing.T) {
+	t.Parallel()
+	// The third copy starts 3*minHedgeDelay after the first, so it fails after the retry timeout.
+	config := Config{HedgePolicy: HedgeAlways, SilenceTimeout: time.Hour, RetryTimeout: minHedgeDelay}
+	client := newTestClient(t, config, func(response http.ResponseWriter, _ *http.Request) {
+		time.Sleep(5 * minHedgeDelay)
+		response.WriteHeader(http.StatusServiceUnavailable)
+	})
+	require.ErrorContains(t, client.CallJSON(t.Context(), http.MethodGet, "/", nil, nil), "no progress after 1 attempts")
+}

@@ -91,6 +91,7 @@ func (c *Client) sendHedged(ctx context.Context, first *attempt, request call) (
 	interval := max(minHedgeDelay, hedgeDelayFactor*c.GetResponseDelay())
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
+	var firstFailureTime time.Time
 	for failureCount := 0; ; {
 		select {
 		case <-timer.C:
@@ -107,9 +108,13 @@ func (c *Client) sendHedged(ctx context.Context, first *attempt, request call) (
 				return received.response, nil
 			}
 			refusal, isResponse := errors.AsType[*apiwire.Error](received.err)
-			// Waiting for the silence of the repetitions too would exceed Config.RetryTimeout.
 			_, isSilent := errors.AsType[silenceError](received.err)
-			if failureCount++; failureCount == len(cancels) || isSilent || isResponse && !refusal.IsTemporary() {
+			if failureCount++; failureCount == 1 {
+				firstFailureTime = time.Now()
+			}
+			// Waiting for the silence of the repetitions too would exceed Config.RetryTimeout.
+			if failureCount == len(cancels) || isSilent || isResponse && !refusal.IsTemporary() {
+				first.failureDuration = time.Since(firstFailureTime)
 				return nil, received.err
 			}
 		}

@@ -40,6 +40,8 @@ type attempt struct {
 	// hasProgressed restarts the backoff and the retry timeout.
 	hasProgressed   bool
 	isProbeAnswered bool
+	// failureDuration is the time from the first failed copy of a hedged request to the failure of the attempt.
+	failureDuration time.Duration
 }
 
 // PreferURL makes the next attempts start at url, if that is one of Config.URLs.
@@ -88,9 +90,9 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			successCount, current.hasProgressed = latestCount, true
 		}
 		if failureCount++; failureCount == 1 || current.hasProgressed {
-			firstFailureTime, failureCount = time.Now(), 1
+			firstFailureTime, failureCount = time.Now().Add(-current.failureDuration), 1
 			if isSilent {
-				firstFailureTime = firstFailureTime.Add(-c.config.SilenceTimeout)
+				firstFailureTime = time.Now().Add(-c.config.SilenceTimeout)
 			}
 		}
 		delay := min(minBackoff<<min((failureCount-1)/len(c.config.URLs), 16), maxBackoff)
