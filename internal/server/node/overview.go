@@ -152,7 +152,7 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 	assignedCounts := countAssignedReplicas(current)
 	for index, member := range status.Nodes {
 		status.Nodes[index].AssignedReplicaCount = assignedCounts[member.NodeID]
-		status.Problems = append(status.Problems, member.listProblems()...)
+		status.Problems = append(status.Problems, member.listProblems(status.Nodes)...)
 		if member.Status == nil {
 			continue
 		}
@@ -276,7 +276,7 @@ func (m MemberStatus) awaitsMap() bool {
 
 func (m MemberStatus) awaitsNewerDisk() bool { return m.awaitsMap() && m.HasOutdatedMap }
 
-func (m MemberStatus) listProblems() (problems []string) {
+func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 	report := func(format string, arguments ...any) {
 		problems = append(problems, fmt.Sprintf("Node %d ", m.NodeID)+fmt.Sprintf(format, arguments...))
 	}
@@ -314,6 +314,9 @@ func (m MemberStatus) listProblems() (problems []string) {
 		report("has damage in %d partitions that have no other replica (%.300q). Their damaged stores get 503, and the others stay in service. "+
 			"Export those, or restore a backup.", partlyReadableCount, damage)
 	}
+	silentIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(awaited)), func(nodeID uint64) bool {
+		return slices.ContainsFunc(members, func(member MemberStatus) bool { return member.NodeID == nodeID && member.Status != nil })
+	})
 	if count := counts[replication.StateComparing]; m.awaitsNewerDisk() {
 		report("runs on an old copy of its disk, as its peer file shows, and %d of its replicas wait for a node with a newer disk.", count)
 	} else if m.awaitsMap() {
@@ -321,9 +324,11 @@ func (m MemberStatus) listProblems() (problems []string) {
 			"One that has yet to join must not have the peer file of an earlier cluster.", count)
 	} else if count > 0 && len(awaited) == 0 {
 		report("has restarted, and %d of its replicas wait for first contact with their peers.", count)
+	} else if count > 0 && len(silentIDs) == 0 {
+		report("has restarted, and %d of its replicas wait for the nodes %v, which run but have not confirmed its disk.", count, slices.Sorted(maps.Keys(awaited)))
 	} else if count > 0 {
 		report("has restarted, and %d of its replicas wait for the nodes %v, because they cannot tell their disk from an older copy of it. Start those nodes.",
-			count, slices.Sorted(maps.Keys(awaited)))
+			count, silentIDs)
 	}
 	if count := counts[replication.StateDamaged]; count > 0 {
 		report("has %d damaged replicas, which it rebuilds from its peers (%.300q).", count, damage)
