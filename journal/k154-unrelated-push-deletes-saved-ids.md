@@ -21,6 +21,13 @@ Equal events have no identity, so these sequences stay ambiguous. Lines with IDs
 - An unrelated push takes the ID of an equal event, and the failed push is never run again. The store has one such event, not two.
 - It takes the ID, fails too, and is rerun without that line. The first push's rerun can then store the event again. The property test found this, and leaves it out: its corrections change no line that two jobs share.
 
+## Why no rule can fix them
+The command sees the input, its path, the saved IDs and the store. Each sequence has a twin in which all of these are equal, but which needs another result. Let the failed push have the lines `abcxy`, of which `abc` are stored.
+- `xy` is pushed from another file, and then `abcxy` again. If `xy` was the rest of the failed push, the last push is new and must store five events (K94). If `xy` was unrelated, it must store two.
+- `cz` is pushed from a pipe. As an edited rerun, it must not store `c` again (O7). As an unrelated push, it must. The third sequence starts with the same choice.
+
+Only the user can tell the twins apart, by giving IDs. A refusal in these cases would also refuse the reruns that O7 promises.
+
 ## Test
 `TestPushWithAnEqualLastLineKeepsTheSavedIDs` in `cmd/lineal` and `TestEachLineOfInterleavedPushesIsStoredOnce` in `pushstate` failed without the fix. The second runs 30 seeds of failed, corrected, unrelated and repeated pushes; 1,500 passed once. The tester's script and those of K2, K73, K93 and K94 hold, with and without their triggers.
 

@@ -21,4 +21,4 @@ Status: fixed
 
 **Cost.** The five slow writers need 86 to 95 s for a first commit instead of 63 to 71 s, and 106 to 111 s before the fix of K22. Each grant scans the waiting turns once more.
 
-**Unchanged.** In 200 s of this load, fast writers wait 32 to 39 s in all three versions, also in store scope. [K22](k022-http-writers-on-a-delayed-node.md) remains.
+**Unchanged.** In 200 s of this load, fast writers wait 32 to 39 s in all three versions, also in store scope. That is the remainder of [K22](k022-http-writers-on-a-delayed-node.md): five turns of 3.6 s and sixteen of about 0.9 s take 32 s, so no order serves every writer within 30 s. A shorter wait of the fast writers lengthens that of the slow ones.
