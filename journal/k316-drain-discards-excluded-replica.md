@@ -12,7 +12,7 @@ Status: fixed
 
 **Fix.** A leader reports no awaited nodes in a joint configuration. It reports them afterwards if a surplus voter remains.
 
-**Not covered.** By reading, a due rebuild, or a drain of the silent node, also removes its learner before the successor has a copy, as in 0.2.0.
+**Not covered.** A due rebuild, or a drain of the silent node, until [K351](k351-rebuild-deletes-last-copy.md).
 
 **Test.** `TestDrainKeepsTheReplicasOfAnExcludedNode` fails without the fix. The steps above held on real processes, with and without the drain.
 

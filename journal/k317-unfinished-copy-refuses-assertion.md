@@ -1,6 +1,6 @@
 # K317: `assert-disk-current` refuses while a move's destination has no copy
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester of [K267](k267-moved-group-refuses-assertion.md), by reading. The substitution of [K44](k044-assert-leaves-one-copy.md) caused it: 0.2.0 resumes these partitions. It breaks R1 with E10. No event is lost.
 
@@ -10,8 +10,12 @@ Status: partly fixed
 
 **Fix.** An empty learner qualifies if its data counts as complete (`awaitsFirstSnapshot`). That state is only in memory. It needs a confirmed leader, or the answers of all voters, since the node's start, so the learner has forgotten no earlier substitution. It has taken part in no later one, because that commits only after its snapshot. The replicas' rules are unchanged.
 
-**Open.** The command still refuses if the destination has restarted since, or if the voter failed in the few round trips before a leader confirmed the destination. The latter hit 2 groups in 1 of about 30 random runs. Such a learner cannot be told from a wiped one. Start the missing node, or use `accept-data-loss --gone`, which continues from the remaining voter. An intact learner could vouch for the empty one, because each substitution includes all learners. That needs a new way to end a comparison, and a model with two learners; it was not tried.
+**Second fix.** The command still refused if the destination had restarted, or if the voter failed before a leader confirmed the destination. Such a learner cannot be told from a wiped one. The substitution now omits it (`findOptionalLearner` in `internal/core/replication/substitution.go`) if it answers and is the newest member, beside two voters and one intact learner, and the remaining voter's log has no pending membership change.
 
-**Tests.** `TestDestinationSubstitutesBeforeItsFirstSnapshot` fails without the fix. The steps above held on real processes, with and without the drain. `repro/replication/unfinished-copy-refuses-assertion` shows the open case.
+**Why that loses no event.** Both voters hold every committed change, so the silent voter's membership is the same or one change older. In either, the excluded replica is a member that no substitution can omit while it has data. So it would know of an earlier substitution, and a returning voter asks it about this one. A substitution without the destination was already possible while its addition was not known to be committed. `spec/recovery.pml` has one learner, and does not cover this.
+
+**Limit.** With five replicas, or a third learner, the command still refuses in this case. So it does if the excluded node is silent or has lost its data, as without a move.
+
+**Tests.** `TestDestinationSubstitutesBeforeItsFirstSnapshot` fails without the first fix, and `TestSubstitutionOmitsARestartedDestinationWithoutACopy` without the second. The latter passed 400 seeds, each with a lost disk and a second assertion. `repro/replication/unfinished-copy-refuses-assertion` held in 2 of 2 runs, and with its control.
 
 **Cost.** Such a partition resumes only when the destination has its copy. If that takes over 30 s, the command fails with a timeout while the substitution continues.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Rejected.** Ignoring the reports of every recent start. A node that returns from a reboot just before the delay ends would be rebuilt, and the controller would not know the leaders on it.
 
-**Limit.** A node that runs for longer between its crashes, 30 s by default, keeps its replicas. So does one that keeps pausing or losing its network without a restart.
+**Limit.** A node that runs for longer between its crashes, 30 s by default, keeps its replicas. [K356](k356-pauses-prevent-rebuild.md) covers one that keeps pausing or losing its network without a restart.
 
 **Test.** `TestNodeInACrashLoopIsRebuilt` fails without the fix. The script held with and without its control, and with 1,024 partitions and 45 crashes.
 

@@ -46,6 +46,7 @@ func (s *Survey) PlanResumption() Resumption {
 		voterSets := g.listVoterSets()
 		hasMajority := 2*len(answering) > min(len(g.members), s.Map.ReplicaCount) &&
 			!slices.ContainsFunc(voterSets, func(voters []uint64) bool { return 2*len(g.filterIntact(voters)) <= len(voters) })
+		g.learners = s.listSubstitutingLearners(g)
 		substitutes := filterIDs(mergeIDs(g.voters, g.learners), s.hasAnswered)
 		silent := filterIDs(g.members, func(nodeID uint64) bool { return !s.hasAnswered(nodeID) && !slices.Contains(removedNodes, nodeID) })
 		switch {
@@ -60,6 +61,19 @@ func (s *Survey) PlanResumption() Resumption {
 		}
 	}
 	return plan
+}
+
+// listSubstitutingLearners omits the destination of a move if it answers without data, and the remaining voter does not need it.
+func (s *Survey) listSubstitutingLearners(g group) []uint64 {
+	for _, voterID := range g.filterIntact(g.voters) {
+		voter := g.replicas[voterID]
+		optionalID := voter.OptionalLearner
+		isLost := s.hasAnswered(optionalID) && g.replicas[optionalID].LastIndex == 0 && !g.awaitsFirstSnapshot(optionalID)
+		if intact := g.filterIntact(g.learners); isLost && len(intact) == 1 && slices.Equal(voter.Voters, g.voters) && slices.Equal(voter.Learners, g.learners) {
+			return intact
+		}
+	}
+	return g.learners
 }
 
 func (r *Resumption) addSubstitution(g group, substitutes []uint64) {

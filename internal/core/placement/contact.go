@@ -43,7 +43,7 @@ func (m *Manager) ConfirmNewSeeds() { m.config.HasUnknownSeeds = false }
 
 // ExchangeMaps makes this node and nodeID adopt the newer of their maps. The messages may be lost.
 func (m *Manager) ExchangeMaps(nodeID uint64) {
-	m.sendMessage(nodeID, message{Report: &report{MapVersion: m.current.Version, IsUnanswered: !m.HasControllerContact(), Uptime: m.now}})
+	m.sendMessage(nodeID, message{Report: &report{MapVersion: m.current.Version, IsUnanswered: !m.HasControllerContact(), Uptime: m.now - m.uptimeStart}})
 }
 
 // notifyRemovedNodes tells removed nodes that start again of their removal. On empty disks, the

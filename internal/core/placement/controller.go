@@ -11,12 +11,12 @@ import (
 const (
 	// loadTimeConstant smooths the reported loads, so that a burst moves nothing.
 	loadTimeConstant = 20 * time.Second
-	// A start is recent while the node's uptime is below Config.RebuildDelay divided by stableUptimeDivisor.
+	// A node's start, or its return from a silence, is recent for Config.RebuildDelay divided by stableUptimeDivisor.
 	stableUptimeDivisor = 10
 )
 
-// controller turns reports and requests into new versions of the Map. It exists for
-// one term of the metadata group's leader and has at most one proposal outstanding.
+// controller turns reports and requests into new versions of the Map. It exists while
+// its node leads the metadata group, and has at most one proposal outstanding.
 // All its own state is soft: a successor rebuilds it from one round of reports.
 type controller struct {
 	nodeID uint64
@@ -48,8 +48,10 @@ type nodeHealth struct {
 	hasReported bool
 	// priorSilence is the part of the rebuild delay that passed before reportTime, under earlier controllers or in a crash loop.
 	priorSilence time.Duration
-	// isCrashLooping: the node has restarted while isStartRecent, and its current start is recent too.
+	// isCrashLooping: the node has restarted or fallen silent while isStartRecent, and its current start is recent too.
 	isStartRecent, isCrashLooping bool
+	// Until stableTime, the node's last return from a silence counts as a recent start.
+	stableTime time.Duration
 	// liveTime is the start of the node's current run of reports.
 	liveTime time.Duration
 	// availableTime is the start of the node's current run of reports that say it is available.
@@ -133,8 +135,13 @@ func (c *controller) isLost(now time.Duration, node Node) bool {
 
 // recordUptime restarts the rebuild delay, unless the node may be in a crash loop. It must precede the update of health.reportTime.
 func (c *controller) recordUptime(now time.Duration, health *nodeHealth, uptime time.Duration) {
-	hasRestartedEarly := health.isStartRecent && now-uptime > health.reportTime
-	health.isStartRecent = uptime > 0 && uptime < c.config.RebuildDelay/stableUptimeDivisor
+	stableUptime := c.config.RebuildDelay / stableUptimeDivisor
+	wasSilent := !c.isLive(now, health) && health.measureSilence(now) >= c.getSilenceLimit()
+	if wasSilent {
+		health.stableTime = now + stableUptime
+	}
+	hasRestartedEarly := health.isStartRecent && (wasSilent || (uptime > 0 && now-uptime > health.reportTime))
+	health.isStartRecent = now < health.stableTime || (uptime > 0 && uptime < stableUptime)
 	health.isCrashLooping = health.isStartRecent && (health.isCrashLooping || hasRestartedEarly)
 	// An inherited silence may be a crash loop that the previous controller saw.
 	if health.isCrashLooping || (health.isStartRecent && health.priorSilence > 0) {
@@ -259,6 +266,9 @@ func (c *controller) planChanges(now time.Duration) {
 	}
 	c.recordResets(next)
 	for _, received := range c.requests {
+		if c.isRemovalPremature(now, next, received.request) {
+			continue // The sender repeats it.
+		}
 		answer := c.handleRequest(now, next, received.request)
 		c.responses = append(c.responses, outgoingMessage{received.from, message{RequestID: received.id, Response: answer}})
 	}

@@ -80,6 +80,9 @@ type Manager struct {
 	tickTime time.Duration
 
 	controller *controller
+	// previousController may be nil. It can continue if this node is elected again before resumptionDeadline.
+	previousController *controller
+	resumptionDeadline time.Duration
 	// controllerID is the node that gets the reports, and attemptCount the number of those without an answer.
 	controllerID uint64
 	attemptCount int
@@ -90,6 +93,9 @@ type Manager struct {
 	isConfirmed          bool
 	// silences is instruction.Silences of the last confirmation.
 	silences map[uint64]time.Duration
+
+	// uptimeStart is 0, or the last time at which the disk was stalled.
+	uptimeStart time.Duration
 
 	isOnProbation  bool
 	reportTime     time.Duration
@@ -232,14 +238,26 @@ func (m *Manager) adoptMap(next *Map) {
 }
 
 func (m *Manager) followMetadataLeader(leadership replication.Leadership) {
-	m.controller = nil
+	if m.controller != nil {
+		m.controller, m.previousController, m.resumptionDeadline = nil, m.controller, m.now+m.current.getReportInterval()
+	}
 	if leadership.IsReady {
-		m.controller = newController(m.now, m.host.NodeID(), m.current, m.config)
-		m.controller.inheritSilences(m.now, m.silences)
+		m.controller, m.previousController = m.startController(), nil
 	}
 	if leadership.Leader != 0 {
 		m.controllerID, m.attemptCount, m.reportTime = leadership.Leader, 0, m.now
 	}
+}
+
+// startController resumes the previous controller if it has only missed a moment, in which the map has not changed. A leader
+// restarts its term whenever a follower loses its disk, which can happen more often than a new controller needs for its first plan.
+func (m *Manager) startController() *controller {
+	if c := m.previousController; c != nil && m.now < m.resumptionDeadline && c.proposed == nil && c.current == m.current {
+		return c
+	}
+	c := newController(m.now, m.host.NodeID(), m.current, m.config)
+	c.inheritSilences(m.now, m.silences)
+	return c
 }
 
 func (m *Manager) driveController() {
@@ -353,6 +371,10 @@ func (m *Manager) runTimers() {
 	m.notifyRemovedNodes()
 	m.repeatStartCheck()
 	m.sendRequests()
+	// A stalled disk makes the replicas as useless as a crash loop does. An uptime of 0 would mean an unknown one.
+	if m.host.MeasureRunningWrite() >= max(m.config.RebuildDelay/stableUptimeDivisor, silentReportCount*m.current.getReportInterval()) {
+		m.uptimeStart = m.now - time.Millisecond
+	}
 }
 
 // setTargets passes the map on to the Host. A leader acts only on a map that the controller

@@ -21,7 +21,7 @@ type report struct {
 	Node *Node `json:"node,omitempty"`
 	// IsUnanswered is the negation of Manager.HasControllerContact. Such a report is no sign of life.
 	IsUnanswered bool `json:"is_unanswered,omitempty"`
-	// Uptime is the time since the node's start. Nodes of release 0.2.0 send 0.
+	// Uptime is the time since the node's start, or since a long stall of its disk. Nodes of release 0.2.0 send 0.
 	Uptime time.Duration `json:"uptime,omitempty"`
 	// IsAvailable means that the node can take replicas and leaderships.
 	IsAvailable bool `json:"is_available,omitempty"`

@@ -230,8 +230,8 @@ func TestNodeInACrashLoopIsRebuilt(t *testing.T) {
 }
 
 // startSlowRebuild returns while node 4 receives the replica of group 0 that replaces the one on the excluded node 2.
-func startSlowRebuild(t *testing.T) *testCluster {
-	c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
+func startSlowRebuild(t *testing.T, seed uint64) *testCluster {
+	c := startCluster(t, seed, clusterSize{nodeCount: 3, partitionCount: 1})
 	c.PayloadSize = 256 << 10
 	for range 32 {
 		c.Write(0)
@@ -244,13 +244,13 @@ func startSlowRebuild(t *testing.T) *testCluster {
 	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool {
 		return leader.Group == 0 && slices.Contains(leader.Learners, 4)
 	})
-	c.Run(400 * time.Millisecond)
 	return c
 }
 
 func TestRebuildKeepsTheSilentReplicaUntilItsSuccessorHasACopy(t *testing.T) {
 	t.Parallel()
-	c := startSlowRebuild(t)
+	c := startSlowRebuild(t, 1)
+	c.Run(400 * time.Millisecond)
 	for _, nodeID := range []uint64{1, 3} {
 		c.GetNode(nodeID).Crash(true)
 	}
@@ -261,7 +261,8 @@ func TestRebuildKeepsTheSilentReplicaUntilItsSuccessorHasACopy(t *testing.T) {
 
 func TestRemovedNodeLeavesBeforeItsSuccessorHasACopy(t *testing.T) {
 	t.Parallel()
-	c := startSlowRebuild(t)
+	c := startSlowRebuild(t, 1)
+	c.Run(400 * time.Millisecond)
 	require.NoError(t, c.submit(placement.ActionRemove, 2).Err)
 	c.Run(2 * time.Second)
 	require.Equal(t, []uint64{4}, c.FindLeader(0).Host.ListLeaderReports()[0].Learners)
@@ -270,7 +271,8 @@ func TestRemovedNodeLeavesBeforeItsSuccessorHasACopy(t *testing.T) {
 // Each loss of acknowledged entries restarts the leader's term, which cancels the successor's snapshot.
 func TestRebuildFinishesWhileItsSourceKeepsLosingItsDisk(t *testing.T) {
 	t.Parallel()
-	c := startSlowRebuild(t)
+	c := startSlowRebuild(t, 1)
+	c.Run(400 * time.Millisecond)
 	c.RunUntil(rebuildDelay, func() error {
 		c.GetNode(2).Engine = kv.NewMemory()
 		c.GetNode(2).Start()
@@ -278,4 +280,101 @@ func TestRebuildFinishesWhileItsSourceKeepsLosingItsDisk(t *testing.T) {
 		c.GetNode(2).Crash(true)
 		return c.checkVoters(2)
 	})
+}
+
+// Each empty start of a member of the metadata group restarts the controller's term.
+func TestNodeInACrashLoopWithAnEmptyDiskIsRebuilt(t *testing.T) {
+	for crashingID := uint64(1); crashingID <= 4; crashingID++ {
+		t.Run(fmt.Sprint("node=", crashingID), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+			c.waitUntilSettled()
+			for endTime := c.Elapsed() + 2*rebuildDelay; c.Elapsed() < endTime; {
+				c.GetNode(crashingID).Crash(true)
+				c.Run(2 * time.Second)
+				c.GetNode(crashingID).Engine = kv.NewMemory()
+				c.GetNode(crashingID).Start()
+				c.Run(time.Second)
+			}
+			require.Empty(t, c.getControllerMap().ListGroups(crashingID))
+			c.waitUntilSettled()
+			c.requirePlacementHolds()
+		})
+	}
+}
+
+func TestNodeWithRepeatedSilencesIsRebuilt(t *testing.T) {
+	const silence, longRun, shortRun = 8 * time.Second, 6 * time.Second, 1500 * time.Millisecond
+	for _, isPaused := range []bool{true, false} {
+		for silentID := uint64(1); silentID <= 4; silentID++ {
+			t.Run(fmt.Sprintf("paused=%t/node=%d", isPaused, silentID), func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+				c.waitUntilSettled()
+				repeatSilences := func(runDuration time.Duration, silenceCount int) {
+					for range silenceCount {
+						if isPaused {
+							c.GetNode(silentID).Pause(silence)
+						} else {
+							c.Isolate(silentID, true, true)
+						}
+						c.Run(silence)
+						c.HealLinks()
+						c.Run(runDuration)
+					}
+				}
+				initialGroups := c.getControllerMap().ListGroups(silentID)
+				repeatSilences(longRun, 6)
+				repeatSilences(shortRun, 3)
+				require.Equal(t, initialGroups, c.getControllerMap().ListGroups(silentID))
+				repeatSilences(shortRun, 3)
+				require.Empty(t, c.getControllerMap().ListGroups(silentID))
+
+				c.waitUntilSettled()
+				require.NotEmpty(t, c.getControllerMap().ListGroups(silentID))
+				c.requirePlacementHolds()
+			})
+		}
+	}
+}
+
+func TestNodeWithAStalledDiskIsRebuilt(t *testing.T) {
+	for stalledID := uint64(1); stalledID <= 4; stalledID++ {
+		t.Run(fmt.Sprint("node=", stalledID), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+			c.waitUntilSettled()
+			initialGroups, stalled := c.getControllerMap().ListGroups(stalledID), c.GetNode(stalledID)
+			stopWrites, normalDelay := c.StartWrites(100*time.Millisecond, c.groups...), stalled.SyncDelay
+			// A stall lasts between a half and 1.5 times meanDuration.
+			stallDisk := func(meanDuration time.Duration) {
+				stalled.SyncDelay = meanDuration
+				c.Run(2 * time.Second)
+				stalled.SyncDelay = normalDelay
+				c.Run(rebuildDelay + 20*time.Second)
+			}
+			stalled.Host.SetAvoidLeadership(true) // As the health monitor does.
+			stallDisk(rebuildDelay / 2)
+			require.Equal(t, initialGroups, c.getControllerMap().ListGroups(stalledID))
+			stallDisk(4 * rebuildDelay)
+			require.Empty(t, c.getControllerMap().ListGroups(stalledID))
+
+			stopWrites()
+			stalled.Host.SetAvoidLeadership(false)
+			c.Run(5 * rebuildDelay)
+			c.waitUntilSettled()
+			require.NotEmpty(t, c.getControllerMap().ListGroups(stalledID))
+			c.requirePlacementHolds()
+		})
+	}
+}
+
+func TestNewControllerRemovesANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+	c.waitUntilSettled()
+	failed := c.FindLeader(replication.MetadataGroup)
+	failed.Crash(true)
+	c.Run(time.Second)
+	require.NoError(t, c.submit(placement.ActionRemove, failed.ID).Err)
 }

@@ -13,7 +13,7 @@ func (m *Manager) sendReport(isDue bool) {
 	leaders := m.host.ListLeaderReports()
 	outgoing := &report{
 		MapVersion: m.current.Version, IsAvailable: !m.host.AvoidsLeadership(), IsOnProbation: m.isOnProbation, Node: m.findOwnChange(),
-		Silences: m.silences, IsUnanswered: !m.HasControllerContact(), Uptime: m.now,
+		Silences: m.silences, IsUnanswered: !m.HasControllerContact(), Uptime: m.now - m.uptimeStart,
 	}
 	loads := make(map[uint64]replication.Load, len(leaders))
 	for _, leader := range leaders {

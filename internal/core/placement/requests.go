@@ -129,6 +129,13 @@ func (p *planner) checkSuccessors(nodeID uint64) error {
 	return nil
 }
 
+// isRemovalPremature reports whether request is a removal that checkRemoval may refuse only because the controller is new.
+func (c *controller) isRemovalPremature(now time.Duration, next *Map, request Request) bool {
+	_, isFound := next.FindNode(request.Node.ID)
+	return request.Action == ActionRemove && isFound && now-c.startTime < c.getSilenceLimit()+2*next.getReportInterval() &&
+		!c.getNodeHealth(now, request.Node.ID).hasReported && c.checkRemoval(now, next, request.Node.ID) != nil
+}
+
 // checkRemoval refuses to remove a node that a group still needs.
 func (c *controller) checkRemoval(now time.Duration, next *Map, nodeID uint64) error {
 	if node, _ := next.FindNode(nodeID); node.State == NodeRemoved {

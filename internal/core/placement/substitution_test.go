@@ -282,3 +282,51 @@ func TestAssertionWithFewerDomainsThanReplicasAfterTheSourceIsRemoved(t *testing
 	require.Nil(t, c.assertDisks().Refusal)
 	c.requireLeaders()
 }
+
+// Each seed kills a voter at another stage of a rebuild, and restarts the destination. After the assertion,
+// that voter returns while a substitute is silent, another node has an empty disk, and the operator asserts again.
+func TestSubstitutionOmitsARestartedDestinationWithoutACopy(t *testing.T) {
+	for seed := range 2 * *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startSlowRebuild(t, seed)
+			c.Run(c.DrawDuration(20 * time.Millisecond << (6 * (seed / 2 % 2))))
+			failed, destination := c.GetNode(1+2*(seed%2)), c.GetNode(4)
+			failed.Crash(true)
+			destination.Crash(true)
+			destination.Start()
+			c.GetNode(2).Start()
+			require.Nil(t, c.assertDisks().Refusal)
+			c.requireLeaders()
+			stopWrites := c.StartWrites(100*time.Millisecond, c.groups...)
+			c.Run(time.Second)
+
+			nodes := c.listRunningNodes()
+			c.Random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+			silent, lost := nodes[0], nodes[1]
+			silent.Crash(true)
+			lost.Crash(true)
+			lost.Engine = kv.NewMemory()
+			lost.Start()
+			failed.Start()
+			c.assertDisks()
+			silent.Start()
+			c.Run(3 * time.Second)
+			stopWrites()
+			c.waitUntilSettled()
+			c.requirePlacementHolds()
+		})
+	}
+}
+
+func TestSubstitutionNeverOmitsTheOlderLearner(t *testing.T) {
+	t.Parallel()
+	c := startSlowRebuild(t, 1)
+	c.Run(400 * time.Millisecond)
+	c.GetNode(3).Crash(true)
+	c.GetNode(2).Engine = kv.NewMemory()
+	c.GetNode(2).Start()
+	require.NotNil(t, c.assertDisks().Refusal)
+	require.ErrorIs(t, c.GetNode(1).Host.StartSubstitution(replication.Substitution{Nodes: []uint64{1, 4}}), replication.ErrStaleOrder)
+	require.True(t, c.FindLeader(0) == nil)
+}

@@ -93,6 +93,8 @@ type GroupStatus struct {
 	AwaitedNodes []uint64 `json:"awaited_nodes,omitempty"`
 	WaitSeconds  float64  `json:"wait_seconds,omitempty"`
 	CanAssert    bool     `json:"can_assert,omitempty"`
+	// OptionalLearner is the node that a Substitution may omit, or 0.
+	OptionalLearner uint64 `json:"optional_learner,omitempty"`
 	// AwaitsMap: the node has been told of peers that its map lacks, so AwaitedNodes may be incomplete.
 	AwaitsMap bool `json:"awaits_map,omitempty"`
 	// Damage explains StateDamaged. In another state, the group's only voter has some unreadable stores.
@@ -182,6 +184,7 @@ func (r *replica) describe() GroupStatus {
 		Voters: listNodes(members.voters), Learners: listNodes(members.learners), MembershipIndex: members.entry.Index,
 		CreationIndex: r.id.creationIndex(), IsReset: r.isResetPending() || r.isAwaitingFirstCommit(), IsResetPending: r.isResetPending(),
 		HasLostData: r.dataState == dataLost, LostNodes: r.recovery.listLostVoters(), CanAssert: r.recovery.canAssert(),
+		OptionalLearner: r.findOptionalLearner().nodeID(),
 	}
 	if status.LostNodes != nil && status.HasLostData && r.recovery.findQuorumBehindWatermarks() != nil {
 		status.UnreachedWatermark = r.host.getWatermark(r.group)

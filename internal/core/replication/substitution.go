@@ -19,6 +19,7 @@ import (
 //
 //  1. The substitutes are intact, and include half of each set of voters and every learner. So one of
 //     them holds each committed entry, and any quorum of the voters includes one of them.
+//     findOptionalLearner has the only exception.
 //  2. A silent voter counts as having voted or acknowledged only when all substitutes have.
 //  3. The first commit includes the learner's promotion, and the leader learns of it last. So whichever
 //     substitute fails, the others are voters if anyone has applied an entry that the silent voters lack.
@@ -73,15 +74,32 @@ func (h *Host) StartSubstitution(order Substitution) error {
 
 // canSubstitute checks rule 1, and that nodeIDs are exactly the replicas in contact.
 func (r *replica) canSubstitute(nodeIDs []uint64) bool {
-	members := listNodes(r.members.listReplicas())
+	optionalID := r.findOptionalLearner()
+	learners := slices.DeleteFunc(slices.Clone(r.members.learners), func(id uint64) bool {
+		return replicaID(id) == optionalID && !slices.Contains(nodeIDs, optionalID.nodeID())
+	})
+	members := listNodes(slices.Concat(r.members.voters, learners))
 	liveNodes := slices.DeleteFunc(slices.Clone(members), func(nodeID uint64) bool {
 		return nodeID != r.host.nodeID && !r.host.peers.getPeer(nodeID).isLive
 	})
 	outgoing, incoming := r.log.confState.GetVotersOutgoing(), r.log.confState.GetVoters()
 	return slices.Equal(liveNodes, nodeIDs) && 2*len(nodeIDs) > len(members) &&
 		slices.Equal(r.members.voters, r.getNewestMembership().voters) &&
-		countReplicasOn(r.members.learners, nodeIDs) == len(r.members.learners) &&
+		countReplicasOn(learners, nodeIDs) == len(learners) &&
 		2*countReplicasOn(outgoing, nodeIDs) >= len(outgoing) && 2*countReplicasOn(incoming, nodeIDs) >= len(incoming)
+}
+
+// findOptionalLearner returns the learner that a substitution may omit, or 0: the newest member, beside two voters and an older
+// learner. Without a pending change, the other voter's membership has that older one too, so it is in the substitutions of both.
+func (r *replica) findOptionalLearner() replicaID {
+	if len(r.members.voters) != 2 || len(r.members.learners) != 2 || r.isJoint() || len(r.listPendingChanges()) > 0 ||
+		!slices.Equal(r.members.listReplicas(), r.getNewestMembership().listReplicas()) {
+		return 0
+	}
+	if newestID := replicaID(slices.Max(r.members.listReplicas())); r.members.hasLearner(newestID) {
+		return newestID
+	}
+	return 0
 }
 
 func countReplicasOn(replicaIDs, nodeIDs []uint64) (count int) {

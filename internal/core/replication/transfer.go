@@ -57,6 +57,9 @@ func (h *Host) TakeDiskDelay() (delay time.Duration, isKnown bool) {
 	return delay, isKnown || delay > 0
 }
 
+// MeasureRunningWrite returns the duration of the log write in progress, or 0.
+func (h *Host) MeasureRunningWrite() time.Duration { return h.measureRunningTask(LogWorker) }
+
 // AvoidsLeadership returns the argument of SetAvoidLeadership.
 func (h *Host) AvoidsLeadership() bool { return h.avoidsLeadership }
 
