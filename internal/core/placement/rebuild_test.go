@@ -276,6 +276,7 @@ func TestRebuildFinishesWhileItsSourceKeepsLosingItsDisk(t *testing.T) {
 	c.RunUntil(rebuildDelay, func() error {
 		c.GetNode(2).Engine = kv.NewMemory()
 		c.GetNode(2).Start()
+		c.GetNode(2).Host.SetAvoidLeadership(true) // Otherwise the balancer returns the replica before the check.
 		c.Run(time.Second)
 		c.GetNode(2).Crash(true)
 		return c.checkVoters(2)
