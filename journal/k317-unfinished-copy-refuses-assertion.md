@@ -1,6 +1,6 @@
 # K317: `assert-disk-current` refuses while a move's destination has no copy
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester of [K267](k267-moved-group-refuses-assertion.md), by reading. The substitution of [K44](k044-assert-leaves-one-copy.md) caused it: 0.2.0 resumes these partitions. It breaks R1 with E10. No event is lost.
 
@@ -14,7 +14,7 @@ Status: fixed
 
 **Why that loses no event.** Both voters hold every committed change, so the silent voter's membership is the same or one change older. In either, the excluded replica is a member that no substitution can omit while it has data. So it would know of an earlier substitution, and a returning voter asks it about this one. A substitution without the destination was already possible while its addition was not known to be committed. `spec/recovery.pml` has one learner, and does not cover this.
 
-**Limit.** With five replicas, or a third learner, the command still refuses in this case. So it does if the excluded node is silent or has lost its data, as without a move.
+**Open.** With five replicas, or a third learner, the command still refuses in this case (`TestKnownBugRestartedDestinationRefusesAnAssertionWithFiveReplicas`). One of four voters can be several changes behind, so the argument does not apply.
 
 **Tests.** `TestDestinationSubstitutesBeforeItsFirstSnapshot` fails without the first fix, and `TestSubstitutionOmitsARestartedDestinationWithoutACopy` without the second. The latter passed 400 seeds, each with a lost disk and a second assertion. `repro/replication/unfinished-copy-refuses-assertion` held in 2 of 2 runs, and with its control.
 

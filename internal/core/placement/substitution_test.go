@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
@@ -329,4 +330,20 @@ func TestSubstitutionNeverOmitsTheOlderLearner(t *testing.T) {
 	require.NotNil(t, c.assertDisks().Refusal)
 	require.ErrorIs(t, c.GetNode(1).Host.StartSubstitution(replication.Substitution{Nodes: []uint64{1, 4}}), replication.ErrStaleOrder)
 	require.True(t, c.FindLeader(0) == nil)
+}
+
+func TestKnownBugRestartedDestinationRefusesAnAssertionWithFiveReplicas(t *testing.T) {
+	knownbug.ExpectFailure(t, "K317")
+	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 5, partitionCount: 1}, 5)
+	c.GetNode(2).Crash(true)
+	c.Run(rebuildDelay)
+	c.joinNodes(1)
+	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool { return slices.Contains(leader.Learners, 6) })
+	c.GetNode(6).Crash(true)
+	c.Run(time.Second)
+	c.GetNode(3).Crash(true)
+	c.GetNode(4).Crash(true)
+	c.GetNode(2).Start()
+	c.GetNode(6).Start()
+	require.Nil(t, c.assertDisks().Refusal)
 }
