@@ -1,0 +1,13 @@
+# K375: with a slow reducer, tabs livelock in a catch-up
+
+Status: open
+
+**Found** by an independent tester of the clients, by reading, and then in Chromium. Release 0.2.0 has it too.
+
+**Symptom.** One tab synced 8,000 events in 16 s with a reducer of 2 ms. Three tabs stored nothing in 4 of 4 runs, and two tabs in 2 of 3. Either number of tabs was still at seq 0 after 200 s.
+
+**Cause.** The owner reduces a block, here 4,300 events, in one task, and answers no ping meanwhile. After 4 to 6 s another tab takes over. The former owner's checkpoint is then refused, so it discards its work. Its successor starts with the same block, and loses the ownership in the same way. The timeout never grows.
+
+**Fix.** None was attempted. By reading, `Rebuild.applyBatch` has the same long task.
+
+**Test.** [`repro/sdk/slow-reducer-livelocks-tabs`](../repro/sdk/slow-reducer-livelocks-tabs/README.md).
