@@ -1,6 +1,6 @@
 # K309: a kill after a guarded open leaves a LiveStore database locked
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent tester of the clients. An app with `guardAdapter` and `makeWorkerAdapter` is killed as soon as its store is open. A program with plain `makeAdapter` then opens the same storage. The control is killed after 2 s.
 
@@ -12,7 +12,7 @@ Since c00e0ef, `SnapshotLock` writes its lock to the state file at each snapshot
 ## Fix
 Outside a browser, the leader writes the lock in a savepoint, exports the snapshot and rolls back. The file never has it.
 
-In a browser the lock must stay in the file, or the fast path would open every later tab without `guardAdapter`. A tab that closes between its snapshot and its pull still leaves it there. The next guarded start removes it, so this affects only an app that drops `guardAdapter` before then.
+In a browser it does the same if a guarded tab is open when the leader starts. Each guarded tab holds a shared Web Lock for that. Otherwise the lock stays in the file, or the fast path would open every later tab without `guardAdapter`.
 
 ## Test
-"the snapshot request of a session that never pulls leaves no lock in the state file" in `sdk/livestore/test/shutdown.test.ts`.
+"the snapshot request of a session that never pulls leaves no lock in the state file" in `sdk/livestore/test/shutdown.test.ts`, and "a tab that closes before its pull leaves no lock in the state file" in `tabs.test.ts`.

@@ -12,6 +12,7 @@ import { guardSharedWorker, hasSharedWorkers } from "./shared-worker.js";
 import { ShutdownGuard } from "./shutdown-guard.js";
 import { setSnapshotLock } from "./snapshot-lock.js";
 import { observeStore } from "./stores.js";
+import { guardTabLock } from "./tab-lock.js";
 import { checkLiveStoreVersion } from "./version.js";
 
 type LeaderThread = ClientSession["leaderThread"];
@@ -31,7 +32,7 @@ export function guardAdapter(adapter: Adapter): Adapter {
       const scope = yield* Effect.scope;
       yield* shutdown.waitForClosingSessions();
       const session = yield* disableFastPath(
-        adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) }),
+        guardTabLock(options.storeId, adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) })),
       );
       setSnapshotLock(session.sqliteDb, false);
       observeStore(session.leaderThread.syncState, (store) => shutdown.attachStore(store));

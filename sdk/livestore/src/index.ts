@@ -22,6 +22,7 @@ import { installAccessHandleRetry } from "./opfs.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
 import type { Fetch } from "./request.js";
+import { detectFastPath } from "./snapshot-lock.js";
 import { checkLiveStoreVersion } from "./version.js";
 
 export { guardAdapter } from "./guard-adapter.js";
@@ -65,6 +66,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
       });
       const localSession = new LocalSession(store.storeId);
       yield* localSession.shutdown.waitForClosingSessions();
+      const hasFastPath = yield* Effect.promise(() => detectFastPath(store.storeId));
       const { signal: closeSignal } = yield* acquireController();
       const isConnected = yield* SubscriptionRef.make(false);
       const setConnected = (value: boolean) =>
@@ -75,7 +77,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
       let leaderGuard: LeaderGuard | undefined;
       const installGuard = () => {
         const leader = findCurrentLeader();
-        leaderGuard ??= leader && new LeaderGuard(leader, localSession, reportError);
+        leaderGuard ??= leader && new LeaderGuard(leader, localSession, hasFastPath, reportError);
       };
       let pullFailureCount = 0;
 

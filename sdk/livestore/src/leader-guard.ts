@@ -25,7 +25,7 @@ export class LeaderGuard {
   readonly transactions: Transactions;
 
   /** Repairs the leader's databases and replaces the methods that sessions call. It must run before a session starts. */
-  constructor(leader: Leader, localSession: LocalSession, reportError: (error: unknown) => void) {
+  constructor(leader: Leader, localSession: LocalSession, hasFastPath: boolean, reportError: (error: unknown) => void) {
     let closeSessions: (() => void) | undefined;
     const transactions = new Transactions(leader, (cause) => {
       // By default, LiveStore hides the failure, and its sessions keep accepting commits that nobody stores.
@@ -66,7 +66,7 @@ export class LeaderGuard {
     const session = localSession.guard;
     // A failure of the repair precedes every session.
     localSession.attachLeader(leader, () => closeSessions?.());
-    const snapshotLock = new SnapshotLock(leader.dbState, reportError);
+    const snapshotLock = new SnapshotLock(leader.dbState, hasFastPath, reportError);
     processor.pull = ({ cursor }) =>
       Effect.map(findLeader, (isWorker) => {
         if (!isWorker) return session.pull(streamUpdates(source, cursor, undefined));

@@ -1,6 +1,8 @@
 // LiveStore's shared worker refuses a leader whose syncPayload, such as a token, differs from the first leader's.
 // See journal/k308-livestore-tab-with-another-token.md.
 
+const RESPONSE = 1;
+
 interface InitialMessage {
   readonly syncPayloadEncoded?: unknown;
 }
@@ -17,16 +19,29 @@ export function createProbe(update: PortUpdate): PortUpdate {
   return { ...update, port: new MessageChannel().port1 };
 }
 
-/** If the probe was refused, gives the shared worker the payload that it expects, and the leader its own. */
-export function adaptPortUpdate(update: PortUpdate, probeResult: unknown): PortUpdate {
+/**
+ * Relays the leader's port through the tab. If the probe was refused, the shared worker gets the payload that it
+ * expects, and the leader its own.
+ */
+export function adaptPortUpdate(
+  update: PortUpdate,
+  probeResult: unknown,
+  releaseSignal: AbortSignal | undefined,
+): PortUpdate {
   const previous = (probeResult as { payload?: { previous?: InitialMessage } } | undefined)?.payload?.previous;
-  if (!previous) return update;
   const { port1: relayPort, port2: port } = new MessageChannel();
-  update.port.onmessage = ({ data, ports }) => relayPort.postMessage(data, [...ports]);
+  let hasStarted = false;
+  update.port.onmessage = ({ data, ports }) => {
+    // The shared worker installs a leader at its first response, even after the update of the next one.
+    if (!hasStarted && releaseSignal?.aborted) return;
+    hasStarted ||= data[0] === RESPONSE;
+    relayPort.postMessage(data, [...ports]);
+  };
   relayPort.onmessage = ({ data, ports }) => {
     const request = data[1]?.[2];
     if (request?._tag === "InitialMessage") request.syncPayloadEncoded = update.initial.syncPayloadEncoded;
     update.port.postMessage(data, [...ports]);
   };
-  return { ...update, port, initial: { ...update.initial, syncPayloadEncoded: previous.syncPayloadEncoded } };
+  const { syncPayloadEncoded } = previous ?? update.initial;
+  return { ...update, port, initial: { ...update.initial, syncPayloadEncoded } };
 }

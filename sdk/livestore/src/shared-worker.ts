@@ -2,6 +2,7 @@
 // See journal/k241-livestore-shutdown-kills-shared-worker.md and journal/k242-livestore-starting-tab-blocks-leader.md.
 import { sleep } from "@lineal/client/protocol";
 import { adaptPortUpdate, createProbe, type PortUpdate } from "./leader-port.js";
+import { findReleaseController } from "./tab-lock.js";
 
 export const [REQUEST, CLOSE] = [0, 1] as const;
 const [START, CANCEL] = [0, 1] as const;
@@ -65,6 +66,7 @@ function guardPort(port: MessagePort, storeId: string): void {
   // The shared worker has one namespace for all tabs, so equal IDs would cancel another tab's request.
   let nextId = Math.floor(Math.random() * 2 ** 52);
   let isClosing = false;
+  const releaseSignal = findReleaseController()?.signal;
 
   const cancelRequest = (attempt: Attempt): void => {
     if (!attempt.isCancelled) post([REQUEST, [attempt.id, CANCEL]]);
@@ -93,7 +95,7 @@ function guardPort(port: MessagePort, storeId: string): void {
     const sendUpdate = (update: PortUpdate, onResult?: Attempt["onResult"]) =>
       sendRequest([poolId, START, update, span], [update.port], REQUEST_TIMEOUT_MS, onResult);
     const update = payload as PortUpdate;
-    sendUpdate(createProbe(update), (result) => sendUpdate(adaptPortUpdate(update, result)));
+    sendUpdate(createProbe(update), (result) => sendUpdate(adaptPortUpdate(update, result, releaseSignal)));
   };
   // A response for a closed port terminates the shared worker.
   const closeIfIdle = (): void => {

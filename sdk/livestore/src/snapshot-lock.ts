@@ -3,25 +3,28 @@
 import { LinealError } from "@lineal/client";
 import type { SqliteDb } from "@livestore/common";
 import { Fiber, Option } from "@livestore/utils/effect";
+import { hasGuardedTab } from "./tab-lock.js";
 
 const MESSAGE = "@lineal/livestore: the leader runs in a worker, so wrap the adapter in guardAdapter";
 /** The Store's constructor uses this built-in virtual table. The lock shadows it with one whose module is MESSAGE. */
 const TABLE_NAME = "tables_used";
 
-/**
- * Locks each snapshot for a session. The web adapter's fast path reads the state file itself, so there the lock also
- * stays in the file until the pull of a guarded session.
- */
+/** Reports whether all open tabs use the web adapter's fast path, which reads the state file itself. */
+export async function detectFastPath(storeId: string): Promise<boolean> {
+  return "FileSystemSyncAccessHandle" in globalThis && !(await hasGuardedTab(storeId).catch(() => false));
+}
+
+/** Locks each snapshot for a session. With hasFastPath, the lock stays in the file until a guarded session pulls. */
 export class SnapshotLock {
   constructor(
     private readonly dbState: SqliteDb,
+    hasFastPath: boolean,
     private readonly reportError: (error: unknown) => void,
   ) {
     const exportState = dbState.export;
     dbState.export = () => {
       const span = Option.getOrUndefined(Fiber.getCurrentFiber())?.currentSpan;
       if (span?._tag !== "Span" || !span.name.endsWith(":worker:GetRecreateSnapshot")) return exportState();
-      const hasFastPath = "FileSystemSyncAccessHandle" in globalThis;
       if (!hasFastPath) dbState.execute("SAVEPOINT snapshot_lock");
       try {
         this.#updateLock(true);

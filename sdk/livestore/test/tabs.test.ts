@@ -22,10 +22,15 @@ interface TabOptions {
   readonly delaysPull?: boolean;
   /** The default is true. */
   readonly isGuarded?: boolean;
+  /** "deferred" makes the tab's leader hold its responses. */
+  readonly sessionId?: string;
+  /** Aborts the store's signal this long after the tab has created its worker. */
+  readonly abortDelayMs?: number;
 }
 
 declare const tab: {
   startPull?(): void;
+  onAbort?(): void;
   getPendingCount(): number;
   getHead(): string;
   streamedTexts: string[];
@@ -127,6 +132,37 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await expect(openTab().then(() => "opened")).rejects.toThrow(REFUSAL_PATTERN);
   });
 
+  test("a tab that closes before its pull leaves no lock in the state file", async () => {
+    const storeId = createStoreId();
+    const page = await (await launchBrowser(storeId))();
+    await page.evaluate(() => tab.shutDownAfter(["a"]));
+    await page.evaluate((values) => void tab.openStore(...values), [storeId, node.url, { delaysPull: true }] as const);
+    await expect.poll(() => page.evaluate(() => !!tab.startPull)).toBe(true);
+    await page.reload();
+    // Like an app with another release or backend, this tab reads the state file before any leader starts.
+    await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, { isGuarded: false }] as const);
+    expect(await page.evaluate(() => tab.listNotes())).toEqual(["a"]);
+  });
+
+  test("a store opens after a signal has aborted its opening", async () => {
+    const storeId = createStoreId();
+    const page = await (await launchBrowser(storeId))();
+    await page.evaluate(() => tab.shutDownAfter(["a"]));
+    const results = await page.evaluate(
+      async ([storeId, url]) => {
+        const aborted = tab.openStore(storeId, url, { abortDelayMs: 0 });
+        const reopened = new Promise((resolve) => {
+          tab.onAbort = () => resolve(tab.openStore(storeId, url, {}));
+        });
+        return (await Promise.allSettled([aborted, reopened])).map(({ status }) => status);
+      },
+      [storeId, node.url] as const,
+    );
+    expect(results).toEqual(["rejected", "fulfilled"]);
+    await page.evaluate(() => tab.commitNotes(["b"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a", "b"]);
+  });
+
   test.each([false, true])("a tab that starts after an unknown event syncs, closesLeader=%s", async (closesLeader) => {
     const storeId = createStoreId();
     const openTab = await launchBrowser(storeId);
@@ -208,7 +244,7 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     const [leaderPage, secondPage, thirdPage] = [await openTab(), await openTab(), await openTab()];
     const [leaderWorker] = leaderPage.workers();
     if (!leaderWorker) throw new Error("the first tab has no worker");
-    await leaderWorker.evaluate("deferAccessHandleClose()");
+    await leaderWorker.evaluate("void deferAccessHandleClose()");
     // The second leader shuts down while it waits, and must not keep the files from the third.
     for (const [page, nextPage] of [
       [leaderPage, secondPage],
@@ -221,6 +257,29 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     }
     await thirdPage.evaluate(() => tab.commitNotes(["third"]));
     await leaderWorker.evaluate("closeAccessHandles()");
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["third"]);
+  });
+
+  test("a leader whose start ends after its shutdown does not stall the next one's tab", async () => {
+    const [storeId, options] = [createStoreId(), { sessionId: "first" }];
+    const openTab = await launchBrowser(storeId, options);
+    const firstPage = await openTab();
+    options.sessionId = "deferred";
+    const secondPage = await openTab();
+    options.sessionId = "third";
+    const thirdPage = await openTab();
+    for (const [page, nextPage, text] of [
+      [firstPage, secondPage, /^deferred$/],
+      [secondPage, thirdPage, /NoModificationAllowedError/],
+    ] as const) {
+      await Promise.all([
+        nextPage.waitForEvent("console", (message) => text.test(message.text())),
+        page.evaluate(() => tab.shutDownAfter([])),
+      ]);
+    }
+    await secondPage.workers()[0]?.evaluate("closeAccessHandles()");
+    await thirdPage.evaluate(() => tab.commitNotes(["third"]));
+    await expect.poll(() => thirdPage.evaluate(() => tab.getPendingCount())).toBe(0);
     await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["third"]);
   });
 

@@ -13,14 +13,40 @@ globalThis.tab = {
   async openStore(
     storeId,
     url,
-    { disableFastPath, awaitSharedWorkerTermination, rejectsPushes = false, delaysPull, isGuarded = true },
+    {
+      disableFastPath,
+      awaitSharedWorkerTermination,
+      rejectsPushes = false,
+      delaysPull,
+      isGuarded = true,
+      sessionId,
+      abortDelayMs,
+    },
   ) {
     const experimental = { disableFastPath, awaitSharedWorkerTermination };
-    const persisted = makePersistedAdapter({ storage: { type: "opfs" }, worker, sharedWorker, experimental });
+    const controller = new AbortController();
+    controller.signal.onabort = () => tab.onAbort?.();
+    const createWorker = (options) => {
+      if (abortDelayMs !== undefined) setTimeout(() => controller.abort(), abortDelayMs);
+      return new worker(options);
+    };
+    const persisted = makePersistedAdapter({
+      storage: { type: "opfs" },
+      worker: createWorker,
+      sharedWorker,
+      sessionId,
+      experimental,
+    });
     const guarded = isGuarded ? guardAdapter(persisted) : persisted;
     const delayPull = () => delaysPull && new Promise((resolve) => Object.assign(tab, { startPull: resolve }));
     const adapter = (options) => Effect.tap(guarded(options), delayPull);
-    store = await createStorePromise({ schema, adapter, storeId, syncPayload: { url, rejectsPushes } });
+    store = await createStorePromise({
+      schema,
+      adapter,
+      storeId,
+      syncPayload: { url, rejectsPushes },
+      signal: controller.signal,
+    });
     // Like a push, this request would block the shared worker if it waited for a closed leader.
     setInterval(() => Effect.runFork(store.networkStatus.get), 5);
   },

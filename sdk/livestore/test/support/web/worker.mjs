@@ -5,6 +5,7 @@ import { schema } from "../schema.ts";
 
 function createBackend(store) {
   const { url, rejectsPushes } = store.payload;
+  if (self.name.endsWith("-deferred")) deferResponses();
   const rejectPush = (input, options) =>
     options?.method === "POST" ? Promise.reject(new TypeError("offline")) : fetch(input, options);
   return makeLinealSync({ urls: [url], ...(rejectsPushes && { fetch: rejectPush }) })(store);
@@ -33,6 +34,20 @@ globalThis.deferAccessHandleClose = () => {
       void promise.then(() => close.call(this));
     };
   }
+  return promise;
 };
+
+/** Holds the leader's responses and files until the test calls closeAccessHandles. */
+function deferResponses() {
+  const released = deferAccessHandleClose();
+  const { postMessage } = MessagePort.prototype;
+  MessagePort.prototype.close = () => {};
+  MessagePort.prototype.postMessage = function (message, transfer) {
+    // Effect's scheduler also uses a port.
+    if (!Array.isArray(message)) return postMessage.call(this, message, transfer);
+    console.log("deferred");
+    void released.then(() => postMessage.call(this, message, transfer));
+  };
+}
 
 makeWorker({ schema, sync: { backend: createBackend } });

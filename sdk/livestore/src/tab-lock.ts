@@ -1,0 +1,78 @@
+// The Web Locks of a guarded tab: the one with which the web adapter elects the leader's tab, and a marker.
+import { Effect, ExecutionStrategy, Fiber, FiberRef, Option, Scope } from "@livestore/utils/effect";
+
+type LockCallback = (lock: Lock | null) => unknown;
+
+const TAB_LOCK_PREFIX = "livestore-tab-lock-";
+const MARKER_PREFIX = "lineal-guarded-tab-";
+
+/** Aborts before the adapter of the fiber releases the leader's lock. */
+const releaseController = FiberRef.unsafeMake<AbortController | undefined>(undefined);
+let isRequestWrapped = false;
+
+/**
+ * Ends the adapter's start and releases its lock with the store's scope. LiveStore does neither until the start has
+ * finished. Outside a tab it does nothing.
+ */
+export function guardTabLock<Value, Failure, Services>(
+  storeId: string,
+  startAdapter: Effect.Effect<Value, Failure, Services>,
+): Effect.Effect<Value, Failure, Services | Scope.Scope> {
+  if (!("window" in globalThis && "LockManager" in globalThis)) return startAdapter;
+  if (!isRequestWrapped) wrapRequest();
+  return Effect.gen(function* () {
+    const controller = new AbortController();
+    let startingFiber = Option.getOrUndefined(Fiber.getCurrentFiber());
+    yield* Effect.addFinalizer(() => Effect.sync(() => controller.abort()));
+    const adapterScope = yield* Scope.fork(yield* Effect.scope, ExecutionStrategy.sequential);
+    // This precedes the adapter's finalizers, one of which waits for the snapshot request of startingFiber.
+    yield* Effect.addFinalizer(() => (startingFiber ? Fiber.interruptFork(startingFiber) : Effect.void));
+    yield* Effect.promise(() => acquireMarker(storeId, controller.signal));
+    const exit = yield* startAdapter.pipe(
+      Effect.locally(releaseController, controller),
+      Scope.extend(adapterScope),
+      Effect.exit,
+    );
+    startingFiber = undefined;
+    return yield* exit;
+  });
+}
+
+/** Returns undefined unless a fiber of a guarded adapter calls it. */
+export function findReleaseController(): AbortController | undefined {
+  return Option.getOrUndefined(Fiber.getCurrentFiber())?.getFiberRef(releaseController);
+}
+
+export async function hasGuardedTab(storeId: string): Promise<boolean> {
+  const { held = [] } = await navigator.locks.query();
+  return held.some(({ name }) => name === MARKER_PREFIX + storeId);
+}
+
+/** Also resolves if the browser denies locks, which the single-tab adapter does not need. */
+function acquireMarker(storeId: string, releaseSignal: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const holdMarker = () => {
+      resolve();
+      return waitForAbort(releaseSignal);
+    };
+    navigator.locks.request(MARKER_PREFIX + storeId, { mode: "shared" }, holdMarker).catch(() => resolve());
+  });
+}
+
+function wrapRequest(): void {
+  isRequestWrapped = true;
+  LockManager.prototype.request = new Proxy(LockManager.prototype.request, {
+    apply(target, manager, parameters: [string, LockOptions, LockCallback]) {
+      const [name, options, callback] = parameters;
+      const controller = findReleaseController();
+      if (!controller || !name.startsWith(TAB_LOCK_PREFIX)) return Reflect.apply(target, manager, parameters);
+      const holdLock: LockCallback = (lock) =>
+        Promise.race([callback(lock), waitForAbort(controller.signal)]).finally(() => controller.abort());
+      return Reflect.apply(target, manager, [name, options, holdLock]);
+    },
+  });
+}
+
+async function waitForAbort(signal: AbortSignal): Promise<void> {
+  if (!signal.aborted) await new Promise((resolve) => signal.addEventListener("abort", resolve));
+}
