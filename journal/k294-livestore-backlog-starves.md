@@ -15,7 +15,7 @@ The 1,200 notes now took 15, 24 and 46 s on a loaded machine.
 ## What stays open
 A turn lasts at most 8 s. A device whose rebase takes longer misses every turn while another writer is active.
 
-The provider could renumber the events itself and push them before the rebase. That was rejected: it would commit an event whose materializer fails on the new state, which then stops every device instead of one.
+The provider could renumber the events itself and push them before the rebase. That was rejected: it would commit an event whose materializer fails on the new state, which then stops every device instead of one. Trying the pushed events first in a transaction that is rolled back, as for [K310](k310-livestore-ignores-marks.md), might make it safe. That is untried, and still reverts every pending event within the turn.
 
 ## Test
 "a backlog that needs a turn for every push takes fewer turns than batches" in `sdk/livestore/test/store.test.ts` fails without the fix. `repro/sdk/livestore-leader-backlog-starves` is the expected failure for the open case.

@@ -15,6 +15,8 @@ These follow from the source of LiveStore 0.4.0. None was implemented.
 - Renaming every marked event of an unknown type during the pull makes devices diverge. A device that knows the type applies a marked event whose args are valid, and an upgraded one would skip it permanently.
 - The provider's constructor runs before the rebuild, but gets only `storeId`, `clientId`, the payload and a key-value store for the backend ID. It has neither the schema nor the event log.
 - The recovery of [K326](k326-livestore-kill-during-rebuild.md) never runs. When `recreateDb` fails, it destroys the state database, and no leader context is created.
+- A wrapper of `EncodedWithMeta.make` can rename each event of the rebuild, but is synchronous and gets no schema. It can neither request the marks nor tell a failing event from a valid one.
+- A failed start could record the event for the next one. The only storage for that is the backend ID, whose change makes another backend reset the device, and each such event would still fail one start.
 
 A fix must intercept LiveStore's rebuild, or wrap the app's schema in the leader's thread. It also needs the marks at that time, from a stored copy or from a request that delays the start.
 

@@ -84,6 +84,14 @@ export function readAnnotatedSuffix(dbState: SqliteDb): readonly LocalEvent[] {
   return selectChangesets(dbState, last ? `(seqNumGlobal, seqNumClient) > (${last.global}, ${last.client})` : "TRUE");
 }
 
+/** Undoes the writes of events, which are in the order of the log. */
+export function revertChangesets(dbState: SqliteDb, events: readonly LocalEvent[]): void {
+  for (const { meta } of [...events].reverse()) {
+    const changeset = meta.sessionChangeset;
+    if (changeset._tag === "sessionChangeset") dbState.makeChangeset(changeset.data).invert().apply();
+  }
+}
+
 function selectChangesets(dbState: SqliteDb, condition: string): readonly LocalEvent[] {
   const rows = dbState.select<SystemTables.SessionChangesetMetaRow>(
     `SELECT * FROM ${SESSION_CHANGESET_META_TABLE} WHERE ${condition} ORDER BY seqNumGlobal, seqNumClient`,

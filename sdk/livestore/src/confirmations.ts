@@ -59,8 +59,12 @@ function findPendingIndex(pending: readonly LocalEvent[], { batch }: Page): numb
  * The rebase onto that prefix gives the event the same number, so the remainder confirms it.
  */
 export function splitConfirmations(pending: readonly LocalEvent[], page: Page): [Page, Option.Option<Page>] {
+  return splitPageAt(page, findConfirmedEvents(pending, page).length || findPendingIndex(pending, page));
+}
+
+/** Returns the whole page if prefixLength is not positive. */
+export function splitPageAt(page: Page, prefixLength: number): [Page, Option.Option<Page>] {
   const { batch, pageInfo } = page;
-  const prefixLength = findConfirmedEvents(pending, page).length || findPendingIndex(pending, page);
   if (prefixLength <= 0 || prefixLength === batch.length) return [page, Option.none()];
   const remainingCount = batch.length - prefixLength + (pageInfo._tag === "MoreKnown" ? pageInfo.remaining : 0);
   return [

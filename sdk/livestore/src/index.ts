@@ -17,7 +17,7 @@ import { selectSyncedEvents } from "./confirmations.js";
 import { LeaderGuard } from "./leader-guard.js";
 import { findCurrentLeader, findLeader, hasPendingEvents, type Leader, LocalLogVerifier } from "./local-log.js";
 import { LocalSession } from "./local-session.js";
-import { renameMarkedEvents } from "./marks.js";
+import { Marks } from "./marks.js";
 import { installAccessHandleRetry } from "./opfs.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
@@ -120,16 +120,15 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
             { afterSeq, metadata, verifyLocalLog, minHeadSeq: pusher.minBaseSeq, clientId: store.clientId, isLive },
             signal,
           );
+          const marks = new Marks(log);
           let connectTime = Infinity;
           const readPage = Effect.tryPromise({
             try: async () => {
               const { value: page } = await pages.next();
               if (!page) return undefined;
-              const localEvents = leader
-                ? await renameMarkedEvents(log, leader.schema, page.events, signal)
-                : page.events;
+              if (leader) await marks.refreshSeqs(leader.schema, page.events, signal);
               pusher.verifyPage(page.events);
-              return { ...page, localEvents };
+              return page;
             },
             catch: (error) => {
               if (!signal.aborted) reportError(error);
@@ -148,10 +147,10 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
               pusher.recordPage(page.events, page.cursor);
               if (isLive && page.remainingCount === 0) pusher.setPullState("current");
               yield* setConnected(true);
-              return convertPage({ ...page, events: page.localEvents });
+              return convertPage(page);
             }),
           );
-          return leaderGuard?.guardPages(items) ?? items;
+          return leaderGuard?.guardPages(items, marks) ?? items;
         }).pipe(Stream.unwrapScoped);
 
       // After a crash, the leader would not recognize an event that the server has at a number that was never stored.

@@ -2,10 +2,11 @@
 import { LeaderAheadError, type SyncBackend, UnknownError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Cause, Effect, Exit, Stream } from "@livestore/utils/effect";
-import { assignNonce, prepareLeaderMerge, splitConfirmations } from "./confirmations.js";
+import { assignNonce, prepareLeaderMerge, splitConfirmations, splitPageAt } from "./confirmations.js";
 import { decodeRequest, type SeqNum } from "./handshake.js";
 import { findLeader, type Leader } from "./local-log.js";
 import type { LocalSession } from "./local-session.js";
+import type { Marks } from "./marks.js";
 import { recoverDatabases } from "./recovery.js";
 import { emitBetween } from "./session-guard.js";
 import { SessionTurns } from "./session-turns.js";
@@ -87,6 +88,7 @@ export class LeaderGuard {
    */
   guardPages<Failure>(
     pages: Stream.Stream<SyncBackend.PullResItem, Failure>,
+    marks: Marks,
   ): Stream.Stream<SyncBackend.PullResItem, Failure> {
     let isHeld = false;
     let isInTransaction = false;
@@ -125,6 +127,8 @@ export class LeaderGuard {
       Effect.map(readPending, (pending) => splitConfirmations(pending, page));
     return pages.pipe(
       Stream.tap(() => acquire),
+      Stream.flatMap((page) => Stream.paginate(page, (rest) => splitPageAt(rest, marks.findSplitIndex(rest)))),
+      Stream.mapEffect((page) => marks.renameFailingEvent(this.#leader, transactions, page)),
       Stream.flatMap((page) => Stream.paginateEffect(page, splitPage)),
       Stream.flatMap((page) => emitBetween(startPage, page, page.pageInfo._tag === "NoMore" ? endSeries : commit)),
       Stream.mapEffect((page) => Effect.map(readPending, (pending) => prepareLeaderMerge(pending, page, clientId))),

@@ -6,7 +6,6 @@ import { EventSequenceNumber, SystemTables } from "@livestore/common/schema";
 import { Context, Effect, Fiber, Option } from "@livestore/utils/effect";
 import { decodeEvent, type StoreEvent } from "./encoding.js";
 import type { LocalEvent } from "./handshake.js";
-import { getMarkedName } from "./marks.js";
 
 export type Leader = typeof LeaderThreadCtx.Service;
 
@@ -41,6 +40,11 @@ export function readEventsAfter({ dbEventlog, dbState }: Leader, seq: number): r
   const global = EventSequenceNumber.Global.make(seq);
   const since = { global, client: EventSequenceNumber.Client.DEFAULT, rebaseGeneration: Infinity };
   return Eventlog.getEventsSince({ dbEventlog, dbState, since });
+}
+
+/** LiveStore skips an event of an unknown type, also when it rebuilds the state before it calls the provider. */
+export function getMarkedName(name: string): string {
+  return `lineal/marked/${name}`;
 }
 
 /** Compares two events without their numbers and marks. LiveStore stores absent args as {}. */

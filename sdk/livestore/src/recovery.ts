@@ -3,7 +3,7 @@ import { LinealError } from "@lineal/client";
 import { Eventlog } from "@livestore/common/leader-thread";
 import { EventSequenceNumber, type LiveStoreEvent, SystemTables } from "@livestore/common/schema";
 import { Cause, Effect } from "@livestore/utils/effect";
-import { type EventType, needsChangeset, readAnnotatedSuffix, readChangesets } from "./changesets.js";
+import { type EventType, needsChangeset, readAnnotatedSuffix, readChangesets, revertChangesets } from "./changesets.js";
 import type { LocalEvent, SeqNum, Update } from "./handshake.js";
 import { isSameEvent, type Leader, readEventsAfter } from "./local-log.js";
 import { discardState, isRebuildUnfinished, rebuildState } from "./rebuild.js";
@@ -124,10 +124,7 @@ function repairState(leader: Leader): Effect.Effect<Update, unknown> {
     const { dbState, schema } = leader;
     const isKnown = ({ name }: LocalEvent) => schema.eventsDefsMap.has(name);
     const rollbackEvents = readChangesets(dbState);
-    for (const { meta } of [...rollbackEvents].reverse()) {
-      const changeset = meta.sessionChangeset;
-      if (changeset._tag === "sessionChangeset") dbState.makeChangeset(changeset.data).invert().apply();
-    }
+    revertChangesets(dbState, rollbackEvents);
     dbState.execute(`DELETE FROM ${SESSION_CHANGESET_META_TABLE}`);
     const newEvents = readEventsFrom(leader, rollbackEvents[0]?.seqNum ?? ROOT);
     for (const event of newEvents.filter(isKnown)) yield* leader.materializeEvent(event, { skipEventlog: true });

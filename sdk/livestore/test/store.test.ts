@@ -5,6 +5,7 @@ import { join } from "node:path";
 // @ts-expect-error The types are those of Node.js 20, but this package runs its tests on Node.js 24.
 import { DatabaseSync } from "node:sqlite";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { SqliteDb } from "@livestore/common";
 import { Effect, Stream } from "@livestore/utils/effect";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { createTemporaryDirectory, mintToken, TestNode } from "../../client/test/support/server.js";
@@ -380,6 +381,44 @@ test("a store passes a malformed event once it is marked, also in a rebuild of i
     const stateFileName = readdirSync(join(directory, storeId)).find((name) => name.startsWith("state")) as string;
     rmSync(join(directory, storeId, stateFileName));
   }
+});
+
+/** Opens a device with the pending note "pending", whose state database has the trigger that body defines. */
+async function openWithTrigger(storeId: string, directory: string, body: string): Promise<Device> {
+  const post = (database: SqliteDb) =>
+    database.execute(`CREATE TRIGGER fault AFTER INSERT ON positions BEGIN ${body}; END`);
+  const options = { urls: cluster.urls, directory, hooks: { post } };
+  const offline = await openDevice(storeId, "a", { ...options, fetch: () => Promise.reject(new Error("down")) });
+  await offline.addNotes("pending");
+  await offline.close();
+  return openDevice(storeId, "a", options);
+}
+
+test("a store passes a marked event only if its materializer fails on the confirmed state", async () => {
+  const [storeId, { urls }, directory] = [createStoreId(), cluster, createDirectory()];
+  const batch = [1, 2, 3, 4].map((seq) => createEvent(seq, "b"));
+  await Effect.runPromise((await openProvider(storeId, "b", { urls })).push(batch));
+  // b3 would fail only after the pending note or b2.
+  const body = "SELECT RAISE(ABORT, 'rejected') WHERE new.text = 'b2' OR (new.text = 'b3' AND new.position != 1)";
+  await waitForShutdown((await openWithTrigger(storeId, directory, body)).store);
+  for (const seq of [2, 3]) await cluster.markEvent(storeId, seq);
+
+  const device = await openDevice(storeId, "a", { urls, directory });
+  await device.waitForHead(5);
+  await expect.poll(device.listOrderedNotes).toEqual(["b1", "b3", "b4", "pending"]);
+  expect(device.listNotes()).not.toContain("b2");
+  expect(device.errors).toEqual([]);
+});
+
+test("a store does not pass a marked event that fails on a full disk", async () => {
+  const [storeId, { urls }] = [createStoreId(), cluster];
+  const batch = [createEvent(1, "b", { text: "x".repeat(50_000) })];
+  await Effect.runPromise((await openProvider(storeId, "b", { urls })).push(batch));
+  await cluster.markEvent(storeId, 1);
+  const post = (database: SqliteDb) => void database.select("PRAGMA max_page_count = 1");
+  const device = await openDevice(storeId, "a", { urls, hooks: { post } });
+  await waitForShutdown(device.store);
+  expect(device.errors.map(String)).toEqual([expect.stringContaining("full")]);
 });
 
 test("stores continue after the leader is killed", async () => {
