@@ -19,3 +19,10 @@ bin/lineal-harness run workloads/small_stores.json --rate 30 --conflict-scope ke
 The whole runs, with their devices, took 5.6% more CPU time. In store scope, the p99 rose with two seeds of three, by 11 and 16%.
 
 The later fixes left the store scope's latency unchanged. In three alternating runs of 45 s with seed 8002, the p99 from commit to outcome was 2.16 to 2.26 s at commit 5cb4fc9, and 2.19 to 2.26 s at a94e5d5. The devices used 2.3 to 2.5 cores instead of 2.2 to 2.3.
+
+The fixes from K281 to K348 cost nothing measurable under the two heaviest loads, with seeds 8001 to 8003:
+
+| Load; six cores | p99 in ms, 38a9365 | 5cb4282 | Nodes' cores, 38a9365 | 5cb4282 |
+|---|---|---|---|---|
+| One store, 50,000 events/s | 42, 50, 39 | 40, 41, 39 | 4.52 to 4.62 | 4.48 to 4.68 |
+| 1,000 stores, 30,000 events/s | 110, 91, 74 | 99, 77, 75 | 5.01 to 5.16 | 5.09 to 5.19 |
