@@ -12,29 +12,86 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// dropLookupInterval separates two lookups of the same event IDs if the first has found nothing or failed.
+// dropLookupInterval separates two lookups of the same event IDs.
 const dropLookupInterval = time.Minute
 
+// dropLookup is a call of findRemoteDrops, which all reads share.
+type dropLookup struct {
+	done chan struct{}
+	// drops is valid once done is closed.
+	drops []eventstream.Drop
+}
+
+func (l *dropLookup) isDone() bool {
+	select {
+	case <-l.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // advancePosition yields the messages of position.Advance, and then the drops that only the server knows.
-func (s *Store) advancePosition(ctx context.Context, position *eventstream.Position, records []Record, snapshot storeSnapshot, filter apiwire.Filter) iter.Seq[Message] {
+// If isLive, it does not wait for those, because their arrival wakes the stream.
+func (s *Store) advancePosition(ctx context.Context, position *eventstream.Position, records []Record, snapshot storeSnapshot, filter apiwire.Filter, isLive bool) iter.Seq[Message] {
 	return func(yield func(Message) bool) {
 		for message := range position.Advance(records, snapshot.device, filter) {
 			if !yield(message) {
 				return
 			}
 		}
-		if ids := position.ListUnknownIDs(snapshot.device); len(ids) > 0 && snapshot.State.isAtHead() {
-			position.ReportDrops(s.findRemoteDrops(ctx, ids, snapshot.device))(yield)
+		ids := position.ListUnknownIDs(snapshot.device)
+		if len(ids) == 0 || !snapshot.State.isAtHead() {
+			return
+		}
+		lookup := s.startDropLookup(ids, snapshot.device, isLive)
+		if !isLive {
+			select {
+			case <-lookup.done:
+			case <-ctx.Done():
+			}
+		}
+		if lookup != nil && lookup.isDone() {
+			position.ReportDrops(lookup.drops)(yield)
 		}
 	}
 }
 
+// startDropLookup returns the running or recent lookup of ids, or starts one. The ids of a live
+// stream may change at each step, so if isLive, it returns nil while any other lookup runs.
+func (s *Store) startDropLookup(ids []string, device *eventstream.Device, isLive bool) *dropLookup {
+	key := strings.Join(ids, "\n")
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if recent := s.recentDropLookups[key]; recent != nil || (isLive && s.runningDropLookupCount > 0) {
+		return recent
+	}
+	if s.recentDropLookups == nil {
+		s.recentDropLookups = map[string]*dropLookup{}
+	}
+	lookup := &dropLookup{done: make(chan struct{})}
+	s.recentDropLookups[key] = lookup
+	s.runningDropLookupCount++
+	go func() {
+		lookup.drops = s.findRemoteDrops(s.ctx, ids, device)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		close(lookup.done)
+		s.runningDropLookupCount--
+		s.notifyChange()
+		time.AfterFunc(dropLookupInterval, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			delete(s.recentDropLookups, key)
+			// A new tombstone wakes no live stream.
+			s.notifyChange()
+		})
+	}()
+	return lookup
+}
+
 // findRemoteDrops returns those of ids that have a tombstone. A failure leaves them open, and fails no local read.
 func (s *Store) findRemoteDrops(ctx context.Context, ids []string, device *eventstream.Device) (drops []eventstream.Drop) {
-	key := strings.Join(ids, "\n")
-	if _, isRecent := s.recentDropLookups.Load(key); isRecent {
-		return nil
-	}
 	clientID := device.ClientID
 	if device.HasRandomClientID {
 		clientID = "" // The other copy may have replaced it.
@@ -55,15 +112,5 @@ func (s *Store) findRemoteDrops(ctx context.Context, ids []string, device *event
 		}
 		return nil
 	})
-	if len(drops) == 0 && ctx.Err() == nil {
-		s.recentDropLookups.Store(key, true)
-		time.AfterFunc(dropLookupInterval, func() {
-			s.recentDropLookups.Delete(key)
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			// A new tombstone wakes no live stream.
-			s.notifyChange()
-		})
-	}
 	return drops
 }

@@ -75,7 +75,8 @@ type Store struct {
 	// streamBacklogs holds, for each live stream, the latest events that it has not read.
 	streamBacklogs []*retainedLog
 	// recentDropLookups has a key for each list of event IDs whose lookup is not due.
-	recentDropLookups sync.Map
+	recentDropLookups      map[string]*dropLookup
+	runningDropLookupCount int
 	// fetched holds the events that a read last had to get from the server.
 	fetched retainedLog
 	// fetchPauseEndTime bounds yieldToSync.

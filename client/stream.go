@@ -48,7 +48,7 @@ func (s *Store) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Mes
 			return err
 		}
 		for {
-			isAtEnd, err := s.streamBatch(c, snapshot, backlog)
+			isAtEnd, err := s.streamBatch(c, snapshot, backlog, options.IsLive)
 			switch {
 			case err == nil && isAtEnd && !options.IsLive:
 				return signalFreshness(c, snapshot, true)
@@ -121,13 +121,13 @@ func (s *Store) resolvePosition(cursor string, snapshot storeSnapshot) (*eventst
 	return parsePosition(s.options.StoreID, cursor, func() (Cursor, error) { return snapshot.Cursor, nil })
 }
 
-func (s *Store) streamBatch(c *consumer, snapshot storeSnapshot, backlog *retainedLog) (isAtEnd bool, err error) {
+func (s *Store) streamBatch(c *consumer, snapshot storeSnapshot, backlog *retainedLog, isLive bool) (isAtEnd bool, err error) {
 	s.mutex.Lock()
 	backlog.discardThrough(c.position.Confirmed.Seq)
 	s.mutex.Unlock()
 	records, err := s.readConfirmed(c.ctx, c.position.Confirmed, snapshot, batchEventCount, backlog)
 	if err == nil {
-		err = c.sendMessages(s.advancePosition(c.ctx, c.position, records, snapshot, c.filter))
+		err = c.sendMessages(s.advancePosition(c.ctx, c.position, records, snapshot, c.filter, isLive))
 	}
 	if err != nil {
 		return false, err
@@ -271,7 +271,7 @@ func (s *Store) readPage(ctx context.Context, options PageOptions) (page Page, e
 	if err != nil {
 		return Page{}, err
 	}
-	for message := range s.advancePosition(ctx, position, records, snapshot, filter) {
+	for message := range s.advancePosition(ctx, position, records, snapshot, filter, false) {
 		if message.Kind == MessageProgress {
 			continue
 		}

@@ -1,8 +1,12 @@
 package client_test
 
 import (
+	"context"
+	"net/http"
 	"os"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,5 +89,51 @@ func TestRestoredDeviceReportsTheDropsOfItsLaterFile(t *testing.T) {
 			require.NoError(t, store.WaitUntilSynced(newContext(t)))
 			require.Equal(t, []client.MessageKind{client.MessageConfirmed, client.MessageConfirmed, client.MessageDropped, client.MessageRefused}, readAndClose(store))
 		})
+	}
+}
+
+func TestLiveStreamContinuesDuringDropLookup(t *testing.T) {
+	urls, path := startCluster(t).URLs(), newPath(t)
+	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Bob"), newClaim(2, "Bob"))
+	options := client.Options{Storage: client.SQLite(path), ClientID: "tablet"}
+	store := openStore(t, nil, options)
+	commit(t, store, newClaim(1, "Alice"), newClaim(2, "Alice"))
+	var logs [2]timeline
+	for index := range logs {
+		readUntil := pullStream(t, &logs[index], store.Stream(newContext(t), client.StreamOptions{IncludePending: true}))
+		for range index + 1 {
+			readUntil(client.MessagePending)
+		}
+	}
+	require.NoError(t, store.Close())
+	store = openStore(t, urls, options)
+	require.NoError(t, store.WaitUntilSynced(newContext(t)))
+	require.NoError(t, store.Close())
+
+	delay, endDelay := context.WithCancel(t.Context())
+	defer endDelay()
+	var requestCount atomic.Int32
+	proxy := newReverseProxy(t, urls[0])
+	proxyURL := startServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/drops") {
+			requestCount.Add(1)
+			<-delay.Done()
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	store = openStore(t, []string{proxyURL}, client.Options{ClientID: "tablet"})
+	require.NoError(t, store.WaitUntilSynced(newContext(t)))
+	var readers []func(client.MessageKind) client.Message
+	for index := range logs {
+		readUntil := pullStream(t, &logs[index], store.Stream(newContext(t), client.StreamOptions{After: logs[index].cursor, IncludePending: true, IsLive: true}))
+		readUntil(client.MessageCaughtUp)
+		confirm(t, store, newEvent("note", 1))
+		readUntil(client.MessageConfirmed)
+		readers = append(readers, readUntil)
+	}
+	require.LessOrEqual(t, requestCount.Load(), int32(1), "a stream has waited for a timeout, or started a concurrent lookup")
+	endDelay()
+	for _, readUntil := range readers {
+		readUntil(client.MessageDropped)
 	}
 }

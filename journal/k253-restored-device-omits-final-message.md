@@ -12,6 +12,8 @@ It precedes that fix, except that a device with 4,096 drops gave `dropped` inste
 
 **What remains has no fix.** If the event was never pushed, no message is safe. The device and the server are in the same state whether the later file was overwritten or is an offline copy, which C15 permits. That copy can still get the event confirmed, so `dropped` may be wrong, and a tombstone would destroy its commit.
 
+Such events stay in the cursor as one range for each open of the store. In TypeScript, the cursor had 118 characters for 20,000 events of one open, and 45,402 for 1,000 opens with one event each. It cannot exceed the header limit, because the SDKs send only its confirmed part; the HTTP API accepts no cursor with pending events.
+
 **Tests.** `TestRestoredDeviceReportsTheDropsOfItsLaterFile`, and "a restored device reports a drop of its later file" in `sdk/client/test/stream-drops.test.ts`, failed without the fix. The latter replaces an expected failure that resumed the stream only offline. A device first learns the event's ID from the cursor, so the new test resumes offline and then online. The unpushed event is an expected failure there.
 
-**Cost.** One read a minute waits for that request while its cursor has such an event, which is for ever if the event was never pushed. A node of 0.2.0 lacks the path. The browser bundle grew by 0.5 KB, and a search found no unused method in it, so its limit rose from 68 to 69 KB.
+**Cost.** Reads make that request once a minute while their cursor has such an event, which is for ever if the event was never pushed. A page or a bounded stream waits for it; a live stream [does not](k369-drop-lookup-blocks-live-stream.md). A node of 0.2.0 lacks the path. The browser bundle grew by 0.5 KB, and a search found no unused method in it, so its limit rose from 68 to 69 KB.

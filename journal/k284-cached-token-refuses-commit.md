@@ -17,6 +17,6 @@ Status: fixed
 
 **Replacements.** The first fix checked only the type of the commit, so a type from the rebase function was still refused. Now a push stops before such a version. A replay cannot, so the device ends its chain and pushes a new one. `TestTokenIsRefreshedBeforeAForbiddenReplacementIsPushed`, `TestReplayWithADelayedReplacementBecomesANewChain` and their two twins failed without this.
 
-**Limits.** A token that a proxy exchanges for the JWT cannot be read.
+**Limits.** A token that a proxy exchanges for the JWT cannot be read. Among tabs, only the owner's `getToken` is asked. In Chromium, a commit was refused if only its own tab's source had the new right, and confirmed if both had. Tabs are one device, and another tab's token would not suffice either, because that tab may close before the push.
 
 **Cost.** A commit of a forbidden type takes a call of the token source and one more round trip. While the source fails, it and all later commits stay pending. If the first event of an ended chain waits, its offer stays unanswered, so conflicting writers wait for the token source or for the eviction of that chain. With K285 and K286, the browser bundle grew by 0.6 KB to 69.1 KB, and its limit to 69.5 KB.

@@ -1,3 +1,4 @@
+import { once } from "node:events";
 import { copyFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { MAX_DROP_COUNT } from "../src/eventstream/drops.js";
@@ -39,7 +40,7 @@ async function createFixture() {
     expect((await collect(store.stream({ after, includePending: true }))).slice(0, -1)).toEqual(messages);
     return messages.map(({ kind }) => kind);
   };
-  return { path, readOffline, readOnline, syncEvents };
+  return { storeId, path, readOffline, readOnline, syncEvents };
 }
 
 test.each(["a restore", "a new clientId"])("a confirmed event is not reported as dropped after %s", async (trigger) => {
@@ -91,6 +92,32 @@ test.each([{}, { clientId: "tablet-7" }])(
     expect([...kinds, ...(await readOnline(cursor))]).toEqual(["confirmed", "dropped"]);
   },
 );
+
+test("a live stream continues while the request for drops is unanswered", async () => {
+  const [{ storeId, path, readOffline, syncEvents }, backupPath] = [await createFixture(), createTemporaryPath()];
+  await readOffline([]);
+  copyFileSync(path, backupPath);
+  const { cursor } = await readOffline(createClaims(1));
+  await syncEvents([]);
+  const release = new AbortController();
+  // Only the first attempt can succeed, so a stream that waits for its timeout gets no drop.
+  let requestCount = 0;
+  const delayRequest: typeof fetch = async (url, init) => {
+    if (!String(url).includes("/drops")) return fetch(url, init);
+    if (++requestCount > 1) throw new Error("the request for drops was repeated");
+    await Promise.all([once(release.signal, "abort"), store.commitAll(createNotes(1))]);
+    return fetch(url, init);
+  };
+  const server = { urls: [getNode().url], fetch: delayRequest };
+  const store = await openDevice(storeId, getNode().url, { storage: sqliteFileStorage(backupPath), server });
+  await store.waitUntilSynced();
+  const options = { after: cursor, isLive: true, includePending: true, signal: AbortSignal.timeout(15_000) };
+  for await (const message of store.stream(options)) {
+    if (message.kind === "confirmed" && message.event.type === "note") release.abort();
+    if (message.kind === "dropped") break;
+  }
+  expect([options.signal.aborted, requestCount]).toEqual([false, 1]);
+});
 
 /** Returns the messages for an event that only the overwritten file had, and the number of requests for its drop. */
 async function readUnpushedEvent() {

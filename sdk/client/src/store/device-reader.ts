@@ -1,10 +1,11 @@
 import type { Reader } from "../api.js";
-import { deriveController, type Notifier, sleep, throwIfAborted, yieldToEventLoop } from "../async.js";
+import { deriveController, type Notifier, sleep, yieldToEventLoop } from "../async.js";
 import { getMessage, hasCode, LinealError } from "../errors.js";
 import { advanceOverRecords, sliceBatch } from "../eventlog/batch.js";
 import { advanceCursor, type Cursor, checkCursor, formatCursor, getStartCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { advancePosition, type Device, isFilterEmpty, matchesFilter, reportDrops } from "../eventstream/advance.js";
+import type { Drop } from "../eventstream/drops.js";
 import { createPosition, formatPosition, type Position } from "../eventstream/token.js";
 import type { RemoteLog } from "../transport/remote-log.js";
 import type { Message, Page, PageOptions, Status, StreamOptions } from "../types.js";
@@ -19,7 +20,7 @@ const BATCH_EVENT_COUNT = 2048;
 const MAX_FETCH_SIZE = 4 << 20;
 /** The longest pause after such a request, as a multiple of its duration. */
 const FETCH_PAUSE_FACTOR = 3;
-/** Separates two lookups of the same event IDs if the first has found nothing or failed. */
+/** Separates two lookups of the same event IDs. */
 const DROP_LOOKUP_INTERVAL_MS = 60_000;
 
 /** The parts of a store that its reads use. */
@@ -47,8 +48,8 @@ export class DeviceReader implements Reader {
   /** The events that a page last had to get from the server. */
   #fetched = new RetainedLog();
   #pauseEndTime = 0;
-  /** Has a key for each list of event IDs whose lookup is not due. */
-  readonly #recentDropLookups = new Set<string>();
+  /** Has a key for each list of event IDs whose lookup is not due. The value is undefined while it runs. */
+  readonly #recentDropLookups = new Map<string, Drop[] | undefined>();
 
   constructor(source: ReadSource) {
     this.#source = source;
@@ -109,7 +110,7 @@ export class DeviceReader implements Reader {
           await yieldToEventLoop();
           continue;
         }
-        if (position.unknownIds.length > 0) yield await this.#reportRemoteDrops(position, snapshot, signal);
+        if (position.unknownIds.length > 0) yield await this.#reportRemoteDrops(position, snapshot, signal, isLive);
         yield reportFreshness(consumer, snapshot.status, !isLive);
         if (!isLive) return;
       } catch (error) {
@@ -129,30 +130,34 @@ export class DeviceReader implements Reader {
   /** Ends the unknown events that have a tombstone. A failure leaves them open, and fails no local read. */
   async #reportRemoteDrops(
     position: Position,
-    { device, status }: ReadSnapshot,
+    snapshot: ReadSnapshot,
     signal: AbortSignal | undefined,
+    isLive?: boolean,
   ): Promise<Iterable<Message>> {
-    const { remoteLog, notifier, stopSignal } = this.#source;
+    const [{ notifier }, lookups] = [this.#source, this.#recentDropLookups];
     const key = position.unknownIds.join("\n");
-    if (!key || !isAtHead(status.state) || this.#recentDropLookups.has(key)) return [];
+    if (!key || !isAtHead(snapshot.status.state)) return [];
+    // The IDs of a live stream may change at each step, so it starts no lookup beside another.
+    const isDeferred = isLive && [...lookups.values()].includes(undefined);
+    // It rejects when the store stops.
+    if (!lookups.has(key) && !isDeferred) this.#runDropLookup(key, position.unknownIds, snapshot).catch(() => {});
+    // A live stream continues meanwhile, and the result wakes it.
+    while (!isLive && !lookups.get(key)) await notifier.waitForChange(notifier.version, signal);
+    return reportDrops(position, lookups.get(key) ?? []);
+  }
+
+  async #runDropLookup(key: string, ids: readonly string[], { device, status }: ReadSnapshot): Promise<void> {
+    const { remoteLog, notifier, stopSignal } = this.#source;
     // The other copy may have replaced a random client ID.
     const clientId = device?.hasRandomId ? undefined : device?.clientId;
-    const drops = await this.#callServer(status.seq, signal, (callSignal) =>
-      remoteLog.findDrops(clientId, position.unknownIds, callSignal),
-    ).catch(() => []);
-    throwIfAborted(signal);
-    if (drops.length === 0) {
-      this.#recentDropLookups.add(key);
-      sleep(DROP_LOOKUP_INTERVAL_MS, stopSignal).then(
-        () => {
-          this.#recentDropLookups.delete(key);
-          // A new tombstone wakes no live stream.
-          notifier.notify();
-        },
-        () => {},
-      );
-    }
-    return reportDrops(position, drops);
+    this.#recentDropLookups.set(key, undefined);
+    const request = this.#callServer(status.seq, undefined, (signal) => remoteLog.findDrops(clientId, ids, signal));
+    this.#recentDropLookups.set(key, await request.catch(() => []));
+    notifier.notify();
+    await sleep(DROP_LOOKUP_INTERVAL_MS, stopSignal);
+    this.#recentDropLookups.delete(key);
+    // A new tombstone wakes no live stream.
+    notifier.notify();
   }
 
   /** Returns up to maxCount of the events from after to the snapshot's cursor, and at least one if there are any. */
