@@ -111,6 +111,33 @@ func TestOverwriteAtStartOfFirstCheckpointFailsIt(t *testing.T) {
 	}
 }
 
+func TestOverwriteIsDetectedAfterFailedFirstCheckpoint(t *testing.T) {
+	database, path := openTestDatabase(t)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, database.save(&storageChange{isStoreDeleted: new(false)}))
+	require.NoError(t, database.runCheckpoint())
+	require.NoError(t, database.save(&storageChange{isStoreDeleted: new(false)}))
+
+	// This is an open after a crash. The active statement makes its checkpoint fail, as a full disk does.
+	database.markerNonce, database.unchangedMarkerTable = nil, ""
+	func() {
+		rows, err := database.connection.QueryContext(t.Context(), `SELECT name FROM sqlite_schema`)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, errors.Join(rows.Err(), rows.Close())) }()
+		require.True(t, rows.Next())
+		require.NoError(t, database.checkpointFirstMarker())
+	}()
+
+	require.NoError(t, database.save(&storageChange{isStoreDeleted: new(true)}))
+	err = database.guardCheckpoint(func() {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		_, err := database.connection.ExecContext(t.Context(), `PRAGMA wal_checkpoint(PASSIVE)`)
+		require.NoError(t, err)
+	})
+	require.ErrorContains(t, err, "modified by another writer")
+}
+
 func TestOverwriteOfWALFailsTransaction(t *testing.T) {
 	for name, selectContent := range map[string]func(current, earlier, foreign []byte) []byte{
 		"truncated":    func(_, _, _ []byte) []byte { return nil },

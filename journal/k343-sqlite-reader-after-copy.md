@@ -23,4 +23,4 @@ Status: partly fixed
 
 **Test.** `TestSQLiteProgramsAreExcludedAfterCopyOfDirectory`, and "after a copy of the directory, another program's … changes nothing" in `sqlite-file.test.ts`, failed without the fix. The exclusive reader is an expected failure there. The script (`repro/sdk/sqlite-reader-after-copy-loses-commits` in commit 5cb4282) and its control hold. In 3 runs for each SDK, a device copied its file in a loop beside over 2,400 runs of `sqlite3`, and kept all 4,010 commits.
 
-**Cost.** In Go, one descriptor for each open store. In Node.js, one `lstat` for each write, and code that copies or deletes `PATH-shm` must accept a directory.
+**Cost.** In Go, one descriptor for each open store. In Node.js, one `lstat` for each write, a write fails if the disk has no room for the directory, and code that copies or deletes `PATH-shm` must accept a directory.

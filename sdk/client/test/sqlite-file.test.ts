@@ -190,27 +190,31 @@ async function prepareCrashedFiles(path: string): Promise<void> {
 test("a commit fails if the database is overwritten at the start of the first checkpoint after a crash", () =>
   expectFailureAfterOverwrite("before", prepareCrashedFiles));
 
-expectFailure(
-  "K6",
-  "an overwrite at the start of the first checkpoint fails a commit after an open on a full disk",
-  () =>
-    expectFailureAfterOverwrite("before", async (path) => {
-      await prepareCrashedFiles(path);
-      // Only the checkpoint of the next open fails.
-      const { pragma } = Database.prototype;
-      const spy = vi.spyOn(Database.prototype, "pragma").mockImplementation(function (this: unknown, source) {
-        if (source !== "wal_checkpoint(PASSIVE)") return pragma.call(this as Database.Database, source);
-        spy.mockRestore();
-        throw new Database.SqliteError("database or disk is full", "SQLITE_FULL");
-      });
-      onTestFinished(() => spy.mockRestore());
-    }),
-);
+function failNextCheckpoint(): void {
+  const { pragma } = Database.prototype;
+  const spy = vi.spyOn(Database.prototype, "pragma").mockImplementation(function (this: unknown, source) {
+    if (source !== "wal_checkpoint(PASSIVE)") return pragma.call(this as Database.Database, source);
+    spy.mockRestore();
+    throw new Database.SqliteError("database or disk is full", "SQLITE_FULL");
+  });
+  onTestFinished(() => spy.mockRestore());
+}
+
+test("an overwrite at the start of the first checkpoint fails a commit after an open on a full disk", () =>
+  expectFailureAfterOverwrite("before", (path) => prepareCrashedFiles(path).then(failNextCheckpoint)));
+
+async function removeMarkers(path: string): Promise<void> {
+  new Database(path).exec("DROP TABLE checkpoint_marker_0; DROP TABLE checkpoint_marker_1").close();
+}
 
 test("a commit fails if the database is overwritten at the start of the first checkpoint after an upgrade", () =>
-  expectFailureAfterOverwrite("before", async (path) => {
-    new Database(path).exec("DROP TABLE checkpoint_marker_0; DROP TABLE checkpoint_marker_1").close();
-  }));
+  expectFailureAfterOverwrite("before", removeMarkers));
+
+expectFailure(
+  "K6",
+  "an overwrite at the start of the first checkpoint fails a commit after an upgrade on a full disk",
+  () => expectFailureAfterOverwrite("before", (path) => removeMarkers(path).then(failNextCheckpoint)),
+);
 
 describe.runIf(process.platform === "linux")("on Linux", () => {
   function hideFlockProgram(): void {

@@ -22,6 +22,18 @@ export class CheckpointMarkers {
     this.#nonce = undefined;
   }
 
+  /** Continues the cycle that a crash has interrupted, so the older marker stays out of the WAL if a checkpoint fails. */
+  resumeCycle(isInWal: (nonce: Buffer) => boolean): void {
+    if (!this.#hasTables()) return;
+    const query = `${TABLE_NAMES.map((name) => `SELECT nonce, cycle FROM ${name}`).join(" UNION ")} ORDER BY cycle DESC`;
+    const nonce = this.database.prepare(query).pluck().get() as Buffer | undefined;
+    if (nonce && isInWal(nonce)) this.#nonce = nonce;
+  }
+
+  #hasTables(): boolean {
+    return this.#readNumber(`count(*) FROM sqlite_master WHERE name = '${TABLE_NAMES[0]}'`) > 0;
+  }
+
   /** Commits the transaction, with a marker if it is the first of the cycle. Returns the nonce that the WAL has. */
   commitWithMarker(): Buffer {
     const nonce = this.#nonce ?? this.#writeMarker();
@@ -32,7 +44,7 @@ export class CheckpointMarkers {
 
   /** Adds a marker to a file of an earlier release. */
   tryCreateFirstMarker(): void {
-    if (this.#readNumber(`count(*) FROM sqlite_master WHERE name = '${TABLE_NAMES[0]}'`) > 0) return;
+    if (this.#hasTables()) return;
     try {
       this.database.exec("BEGIN");
       this.commitWithMarker();

@@ -114,6 +114,10 @@ function createDriver(
       isFirstTransaction = false;
       // The next checkpoint needs a marker that is only in the main file. The store has not read its state yet.
       markers.tryCreateFirstMarker();
+      markers.resumeCycle((storedNonce) => {
+        walFrameCount = walReader.countRecoverableFrames(storedNonce);
+        return walFrameCount > 0;
+      });
       walFile.recordState();
       runCheckpoint();
     } else if (
