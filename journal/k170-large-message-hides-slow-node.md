@@ -18,10 +18,12 @@ Status: partly fixed
 
 **Limits.** One blocked link evicts nobody while another is free, so a large push through a slow node delays that node's traffic to one peer. Beside a node of 0.2.0, the slow leader was replaced after 6.5 s, in one run.
 
+**Paused leader.** A leader that was paused, or stopped receiving, during a transfer at 5 Mbit/s was replaced after 3.6 to 4.5 s, where 1 s is promised. The kernel went on sending megabytes from the socket's buffer, and those bytes count as contact. Ignoring them would bring K115 back. A live connection now leaves at most 128 KiB unsent in the kernel, except on Windows. In [the script](../repro/serving/paused-leader-during-slow-transfer/README.md), the failover took 3.0 and 3.6 s before that, and 0.9 to 1.1 s in four runs after it. `TestKernelHoldsLittleUnsentDataOfALiveConnection` failed without the limit. A backlog now reaches the limit of the node's own queue sooner.
+
 **Open.**
 
-- A leader that was paused, or stopped receiving, during a transfer at 5 Mbit/s was replaced after 3.6 to 4.5 s, where 1 s is promised. The kernel goes on sending from the socket's buffer, and those bytes count as contact. Ignoring them would bring K115 back. `TestKnownBugLeaderPausedDuringASlowTransferIsReplacedLate` measures 4.5 s of simulated time.
-- When a 4 MB entry fills a real 5 Mbit/s queue that drops packets, its sender is usually evicted once the first copy has arrived, also if all links are that slow: in 4 of 5 runs before this fix and 3 of 5 after it, and the other two also had elections. This has no test, because the suite's links drop no packets when they are full.
+- A proxy or tunnel between nodes that buffers megabytes still delays that failover. `TestKnownBugLeaderPausedDuringASlowTransferIsReplacedLate` measures 4.5 s of simulated time. The limit does not affect a leader that only stops receiving.
+- When a 4 MB entry fills a real 5 Mbit/s queue that drops packets, its sender is usually evicted once the first copy has arrived, also if all links are that slow: in 4 of 5 runs before this fix and 3 of 5 after it, and the other two also had elections. This has no test, because the suite's links drop no packets when they are full. With the script's links, whose queue holds 100 ms, three runs with the limit on unsent data had no election in the store's partition. The earlier setup was not repeated.
 
 **Test.** `TestFollowersReplaceASlowLeaderBehindALargeEntry` took 41 s without the fix, against a limit of 25 s. `TestSlowNodeIsEvictedBehindLargeMessages` and `TestLargeMessagesAloneEvictNobody` cover the rules.
 

@@ -56,7 +56,7 @@ func TestLargeEntryCrossesASlowLinkOnceWithoutAnElection(t *testing.T) {
 	}
 }
 
-// The network goes on delivering the entry, as the kernel does from a socket's buffer, and its bytes count as contact.
+// The network goes on delivering the entry, as a proxy does from its buffer, and its bytes count as contact.
 func TestKnownBugLeaderPausedDuringASlowTransferIsReplacedLate(t *testing.T) {
 	knownbug.ExpectFailure(t, "K170")
 	const entrySize, rate = 2 << 20, 5_000_000 / 8

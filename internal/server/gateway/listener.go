@@ -55,7 +55,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return accepted, err
 		}
 		if l.openCount.Add(1) <= l.maxCount-l.getFurtherReserve() || l.unusedSockets.evictOldest() || l.anonymous.evictOldest() {
-			limitUnsentSize(tcpConn)
+			rawsocket.LimitUnsentSize(tcpConn)
 			return &countedConn{TCPConn: tcpConn, listener: l}, nil
 		}
 		l.openCount.Add(-1)

@@ -58,7 +58,7 @@ func (s *socket) open(conn net.Conn, owner *connection) {
 	// Only abortLocked closes conn, and no write follows it.
 	s.direct.OpenExclusive(conn)
 	// Heartbeats make TCP's keep-alives redundant.
-	disableKeepAlive(conn)
+	rawsocket.DisableKeepAlive(conn)
 	if s.isFinished {
 		conn.Close()
 	}

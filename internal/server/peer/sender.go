@@ -202,6 +202,10 @@ func (s *sender) writeFrames(connection net.Conn) error {
 
 	idleTicker := time.NewTicker(idleTimeout)
 	defer idleTicker.Stop()
+	if s.class == ClassLive {
+		// Received bytes count as contact, and the kernel goes on sending for a paused process.
+		rawsocket.LimitUnsentSize(connection)
+	}
 	var direct rawsocket.Writer
 	direct.Open(connection)
 	s.segments.setConnection(connection)
