@@ -1,6 +1,6 @@
 # K186: pushes with an invalid token took a store's whole rate
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the queue's fixes. With `--store-event-rate 100`, one writer sent the token of no turn, under a new client ID each time. Five other writers made no commit in 35 s, in 2 of 2 runs. Without the token, they made 20 to 27 each.
 
@@ -12,4 +12,6 @@ Status: partly fixed
 
 **Rerun.** The script held, with and without its control: 21 to 29 commits each.
 
-**Cost.** Such a push reaches the leader before its refusal, and counts in the metric of refusals even if it commits. A leader of 0.2.0 ignores the flag, so the bug can occur until a rolling upgrade ends. Through an upgraded node with two peers of 0.2.0, the other writers made no commit in 3 of 3 runs of [`repro/serving/invalid-token-during-upgrade`](../repro/serving/invalid-token-during-upgrade/README.md).
+**Cost.** Such a push reaches the leader before its refusal, and counts in the metric of refusals even if it commits.
+
+**During an upgrade.** A leader of 0.2.0 ignored the flag and committed the push. Through an upgraded node, the other writers made no commit in 3 of 3 runs of [the script](../repro/serving/invalid-token-during-upgrade/README.md). The events of such a push now travel in a new field, so that leader sees none and refuses it, and the node answers 429. The other writers made 15 to 20 commits each, and 14 to 19 in the control. `TestLeaderThatIgnoresRequiresTurnSeesNoRecords` failed before that. Until its leader is upgraded, a push with a valid token gets 429 beyond the rate too, as in 0.2.0.

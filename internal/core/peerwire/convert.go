@@ -14,6 +14,9 @@ func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request 
 		Records: request.Records, BaseSeq: request.BaseSeq, Refusal: request.Refusal,
 		WaitForTurn: request.WaitForTurn, Turn: request.Turn, RequiresTurn: request.RequiresTurn,
 	}
+	if request.RequiresTurn {
+		message.Records, message.TurnRecords = nil, request.Records
+	}
 	if request.Import != nil {
 		message.Import = wire.EncodeBlock(*request.Import)
 	}
@@ -40,6 +43,9 @@ func (a *Append) Decode() sequencer.AppendRequest {
 	request := sequencer.AppendRequest{
 		Records: a.GetRecords(), BaseSeq: a.GetBaseSeq(), Refusal: a.GetRefusal(),
 		WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn(), RequiresTurn: a.GetRequiresTurn(),
+	}
+	if records := a.GetTurnRecords(); len(records) > 0 {
+		request.Records = records
 	}
 	if a.GetImport() != nil {
 		request.Import = new(a.GetImport().Decode())

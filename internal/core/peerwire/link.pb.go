@@ -1128,14 +1128,16 @@ func (x *Response) GetAppliedIndex() uint64 {
 
 // See sequencer.AppendRequest.
 type Append struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []byte                 `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
-	BaseSeq       uint64                 `protobuf:"varint,2,opt,name=base_seq,json=baseSeq,proto3" json:"base_seq,omitempty"`
-	Import        *wire.Block            `protobuf:"bytes,3,opt,name=import,proto3" json:"import,omitempty"`
-	WaitForTurn   bool                   `protobuf:"varint,4,opt,name=wait_for_turn,json=waitForTurn,proto3" json:"wait_for_turn,omitempty"`
-	Turn          string                 `protobuf:"bytes,5,opt,name=turn,proto3" json:"turn,omitempty"`
-	RequiresTurn  bool                   `protobuf:"varint,6,opt,name=requires_turn,json=requiresTurn,proto3" json:"requires_turn,omitempty"`
-	Refusal       string                 `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Records      []byte                 `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
+	BaseSeq      uint64                 `protobuf:"varint,2,opt,name=base_seq,json=baseSeq,proto3" json:"base_seq,omitempty"`
+	Import       *wire.Block            `protobuf:"bytes,3,opt,name=import,proto3" json:"import,omitempty"`
+	WaitForTurn  bool                   `protobuf:"varint,4,opt,name=wait_for_turn,json=waitForTurn,proto3" json:"wait_for_turn,omitempty"`
+	Turn         string                 `protobuf:"bytes,5,opt,name=turn,proto3" json:"turn,omitempty"`
+	RequiresTurn bool                   `protobuf:"varint,6,opt,name=requires_turn,json=requiresTurn,proto3" json:"requires_turn,omitempty"`
+	// Replaces records if requires_turn is set. A leader of release 0.2.0 ignores both, and so refuses the push.
+	TurnRecords   []byte `protobuf:"bytes,7,opt,name=turn_records,json=turnRecords,proto3" json:"turn_records,omitempty"`
+	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1210,6 +1212,13 @@ func (x *Append) GetRequiresTurn() bool {
 		return x.RequiresTurn
 	}
 	return false
+}
+
+func (x *Append) GetTurnRecords() []byte {
+	if x != nil {
+		return x.TurnRecords
+	}
+	return nil
 }
 
 func (x *Append) GetRefusal() string {
@@ -1444,14 +1453,15 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\thead_hash\x18\x04 \x01(\x06R\bheadHash\x12!\n" +
 	"\fapplied_term\x18\n" +
 	" \x01(\x04R\vappliedTerm\x12#\n" +
-	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\"\xde\x01\n" +
+	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\"\x81\x02\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
 	"\x06import\x18\x03 \x01(\v2\x10.lineal.v1.BlockR\x06import\x12\"\n" +
 	"\rwait_for_turn\x18\x04 \x01(\bR\vwaitForTurn\x12\x12\n" +
 	"\x04turn\x18\x05 \x01(\tR\x04turn\x12#\n" +
-	"\rrequires_turn\x18\x06 \x01(\bR\frequiresTurn\x12\x18\n" +
+	"\rrequires_turn\x18\x06 \x01(\bR\frequiresTurn\x12!\n" +
+	"\fturn_records\x18\a \x01(\fR\vturnRecords\x12\x18\n" +
 	"\arefusal\x18\f \x01(\tR\arefusal\"\xc7\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +
