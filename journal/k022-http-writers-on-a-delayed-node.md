@@ -26,6 +26,7 @@ An independent tester found that five writers on each of two keys need up to 43 
 - Shortening only the pause of known clients, to half a turn, left the first commit at 84.5 s.
 - A store cannot tell a new writer from an abandoned request. When any slow writer's turn served as the estimate for new clients, four abandoning clients beside one slow writer held 68% of the time. Now only a new client's recent push does, and they hold 45%.
 - Shortening nothing if the new clients could not all meet the target left twelve of them at 146 s.
+- One pause for all IDs of a token took five writers with that token to 84 s ([K211](k211-slow-ids-hold-store-against-fast-turns.md)).
 
 **Not tried.** A degraded node could refuse pushes that need a turn, which would move the writers that know other nodes. It would stop those that know only this one.
 
