@@ -17,7 +17,7 @@ Status: partly fixed
 | 155 MiB, 232 MiB | Also no reclaimer pass without room | 34 MiB of log, 199 MiB of tables |
 | 1,016 MiB, 1,523 MiB | None | 172 MiB of log, 1,352 MiB of tables |
 
-**Second fix.** The overflow of the refill is a bug of its own, [K302](k302-refill-overflows-disk.md). A node now refuses the snapshots that would fill the disk, and the copy of the intact groups ends before that too. The status names `db.damaged`, and the repair continues once an operator has deleted it. `TestNodeWithoutRoomKeepsAndReportsItsDamagedCopy` tests that.
+**Second fix.** The overflow of the refill is a bug of its own, [K302](k302-refill-overflows-disk.md). A node now refuses the snapshots that would fill the disk, and the copy of the intact groups ends before that too. The status names `db.damaged`, and the repair continues once an operator has deleted it. `TestNodeWithoutRoomKeepsAndReportsItsDamagedCopy` tests that. Since [K348](k348-waiting-repair-exits-under-pushes.md), the node also waits under pushes and during a catch-up from the Raft log.
 
 **Second failed attempt.** With K302 fixed, the deletion after the peers' verification repaired databases of 154 and 969 MiB on volumes of 1.5 times their size. It was removed again, because it could delete the last copy of events ([K341](k341-accepted-loss-deletes-damaged-copy.md)).
 

@@ -1,14 +1,18 @@
 package node_test
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/node"
 )
@@ -20,8 +24,8 @@ type smallVolumeFS struct {
 }
 
 func hasDamagedCopy(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, "db.damaged"))
-	return err == nil
+	paths, _ := filepath.Glob(filepath.Join(directory, "db.damaged*"))
+	return len(paths) > 0
 }
 
 func (f smallVolumeFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
@@ -47,6 +51,39 @@ func TestNodeWithoutRoomKeepsAndReportsItsDamagedCopy(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "db.damaged")))
 	require.Equal(t, []string{"first"}, readAgreedLog(t, c, "store", 0, 1, 2))
 	c.WaitUntilReady()
+}
+
+func TestNodeWithoutRoomBesideADamagedCopyStoresNoEntriesAndIsExcluded(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
+		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
+	}})
+	appendToReplicas(t, c, "store", "first", 0, 1, 2)
+	c.Stop(2)
+	damagedCopy := filepath.Join(c.DataDirectory(2), "db.damaged.1")
+	require.NoError(t, os.Mkdir(damagedCopy, 0o700))
+	c.Restart(2)
+	appendToReplicas(t, c, "store", "second", 0, 1)
+	waitForProblem(c, 0, damagedCopy)
+	c.WaitUntil(func(ctx context.Context) error {
+		status := c.Node(0).Cluster.DescribeCluster(ctx)
+		for _, member := range status.Nodes[:2] {
+			if member.Status != nil && slices.ContainsFunc(member.TroubledReplicas, func(replica replication.GroupStatus) bool {
+				return replica.Group == 0 && slices.Equal(replica.Voters, []uint64{1, 2})
+			}) {
+				return nil
+			}
+		}
+		return fmt.Errorf("node 3 is not excluded: %v", status.Problems)
+	})
+	waitForProblem(c, 0, "Node 3 has suspended replication")
+	replica, err := c.Node(2).Status.DescribeReplica(t.Context(), "store")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, replica.HeadSeq)
+
+	require.NoError(t, os.Remove(damagedCopy))
+	c.WaitUntilReady()
+	require.Equal(t, []string{"first", "second"}, readAgreedLog(t, c, "store", 0, 1, 2))
 }
 
 func requireStoppedPartition(t *testing.T, c *testcluster.Cluster) {

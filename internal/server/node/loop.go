@@ -29,6 +29,7 @@ type loop struct {
 	metrics *metrics
 	disk    *disk
 	inbox   *inbox
+	gate    replicationGate
 
 	// These are set before start.
 	engine    *engine.Engine // used in iterations only
@@ -105,6 +106,9 @@ func (l *loop) dispatchOutput(output engine.Output) {
 	}
 	for _, read := range output.Reads {
 		l.storeReads <- read
+	}
+	if l.gate.isSuspended.Load() {
+		output.Messages = nil
 	}
 	// A busy loop has no time for writes, and many writes are faster in parallel.
 	canWrite := !l.inbox.iterations.isBusy.Load() && len(output.Messages) <= maxDirectWriteCount

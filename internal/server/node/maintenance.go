@@ -39,9 +39,13 @@ type Maintenance struct {
 	leadership *Leadership
 	// canRebuild reports whether a damaged database may be replaced now.
 	canRebuild func(*outage.Salvage) bool
+	// lowHeadroomTime is when updateReplicationGate last measured less than resumeRepairHeadroom.
+	lowHeadroomTime time.Time
 }
 
 func (m *Maintenance) start() {
+	m.updateReplicationGate()
+	m.goroutines.Go(m.monitorRepairSpace)
 	m.goroutines.Go(m.maintainStorage)
 	m.goroutines.Go(m.monitorDisk)
 	m.goroutines.Go(m.monitorDamage)

@@ -27,7 +27,7 @@ type peerHandler struct {
 	foreignCount int
 }
 
-func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) error {
+func (h *peerHandler) OnMessage(from uint64, class peer.TrafficClass, data []byte) error {
 	envelope := &peerwire.Envelope{}
 	if err := envelope.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("decode an envelope from node %d: %w", from, err)
@@ -43,7 +43,7 @@ func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) e
 		h.calls.deliverReply(from, envelope.GetReply())
 	case envelope.GetCall() != nil:
 		h.calls.acceptCall(from, envelope.GetCall())
-	default:
+	case h.loop.gate.admitEnvelope(class, len(data)):
 		h.loop.inbox.addBlocking(func(now time.Time) {
 			if err := h.loop.engine.Receive(now, from, envelope); err != nil {
 				h.logger.Error("ignored a malformed message", "peer", from, "error", err)

@@ -115,6 +115,9 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 	status.IsReady = s.judgeReadiness(status.Replicas) == nil
 	verdict := s.health.verdict.Load()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
+	if s.loop.gate.isSuspended.Load() {
+		status.Health.Reason = "has suspended replication for lack of disk space, so it sees the other nodes as down"
+	}
 	status.Disk = s.measureDisk()
 	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource.IsDisk()
 	return status, nil

@@ -33,6 +33,8 @@ const (
 	// The delay after a refused compaction doubles while further ones are refused.
 	minCompactionRetryDelay = 2 * time.Second
 	maxCompactionRetryDelay = time.Minute
+	// minRetrySpaceGain is the growth of the free space, in bytes, that ends that delay.
+	minRetrySpaceGain = 32 << 20
 )
 
 // errLowSpace does not fail the engine.
@@ -129,13 +131,27 @@ func (p *Pebble) retryCompactions(ctx context.Context) {
 		if time.Since(retryTime) > 2*maxCompactionRetryDelay {
 			delay = minCompactionRetryDelay
 		}
-		if !sleep(ctx, delay) {
+		if !p.waitForRetry(ctx, delay) {
 			return
 		}
 		p.space.isCompactionRefused.Store(false)
 		p.scheduler.start()
 		retryTime, delay = time.Now(), min(2*delay, maxCompactionRetryDelay)
 	}
+}
+
+// waitForRetry reports whether ctx is still live after delay, or once space has been freed.
+func (p *Pebble) waitForRetry(ctx context.Context, delay time.Duration) bool {
+	deadline := time.Now().Add(delay)
+	// Pebble deletes the abandoned output meanwhile, which must not count as a gain.
+	sleep(ctx, minCompactionRetryDelay)
+	initialFreeSize, _ := p.space.measureSpace()
+	for time.Now().Before(deadline) && sleep(ctx, releaseCheckInterval) {
+		if freeSize, _ := p.space.measureSpace(); freeSize-min(freeSize, initialFreeSize) >= minRetrySpaceGain {
+			break
+		}
+	}
+	return ctx.Err() == nil
 }
 
 func (p *Pebble) getLogSizeLimit() uint64 {
@@ -167,11 +183,22 @@ func (p *Pebble) PrepareBulkWrite() error {
 	return nil
 }
 
-func (p *Pebble) checkBulkSpace() error {
-	// A flush needs up to the size of the log before it frees any of it.
+// getLogSize returns the unreleased bytes of the log. A flush needs up to that much space before it frees any.
+func (p *Pebble) getLogSize() uint64 {
 	p.writeMutex.Lock()
-	logSize := p.log.End() - p.releasedPosition
-	p.writeMutex.Unlock()
+	defer p.writeMutex.Unlock()
+	return p.log.End() - p.releasedPosition
+}
+
+// MeasureHeadroom returns the free bytes of the volume, less those that a flush may need.
+func (p *Pebble) MeasureHeadroom() uint64 {
+	logSize := p.getLogSize()
+	freeSize, _ := p.space.measureSpace()
+	return freeSize - min(freeSize, logSize)
+}
+
+func (p *Pebble) checkBulkSpace() error {
+	logSize := p.getLogSize()
 	freeSize, volumeSize := p.space.measureSpace()
 	if reserveSize := logSize + min(volumeSize/bulkReserveDivisor, maxBulkReserve); freeSize < reserveSize {
 		return fmt.Errorf("%d MiB are free, and a copy must leave %d MiB: %w", freeSize>>20, reserveSize>>20, errLowSpace)

@@ -149,3 +149,44 @@ func TestBulkWriteTakesTheSpaceOfRecycledLogFiles(t *testing.T) {
 	engine.space.bulkWriteTime.Store(new(time.Now().Add(time.Second)))
 	require.NoError(t, engine.PrepareBulkWrite())
 }
+
+func TestScatteredDeletionsFreeSpaceWithoutRoomForACopyOfTheDatabase(t *testing.T) {
+	t.Parallel()
+	engine, volume := openOnVolume(t, 1<<30)
+	require.NoError(t, writeChunks(engine, 96))
+	require.NoError(t, engine.releaseLog(time.Now().Add(time.Hour)))
+	require.Eventually(t, func() bool { return tryCompactAll(engine) }, time.Minute, time.Millisecond)
+	engine.db.TestOnlyWaitForCleaning()
+	require.NoError(t, engine.log.DeleteRecycledFiles())
+	usage, err := volume.GetDiskUsage("")
+	require.NoError(t, err)
+	volume.foreignSize.Store(usage.AvailBytes - 40<<20)
+	engine.space.bulkWriteTime.Store(nil) // The copy has ended.
+	require.Eventually(t, func() bool {
+		keys := engine.splitKeys.Load()
+		return keys != nil && len(*keys) > 0
+	}, time.Minute, 10*time.Millisecond, "the engine must be idle")
+
+	var deletion kv.Batch
+	for index := range 12 {
+		deletion.DeleteRange(fmt.Appendf(nil, "s%02d-", index), fmt.Appendf(nil, "s%02d-0024", index))
+	}
+	require.NoError(t, engine.Write(&deletion, true))
+	require.NoError(t, engine.db.Flush())
+	require.Eventually(t, func() bool {
+		freeSize, _ := engine.space.measureSpace()
+		return freeSize > 58<<20
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestFreedSpaceEndsTheBackoffOfCompactions(t *testing.T) {
+	t.Parallel()
+	engine, volume := openOnVolume(t, 1<<30)
+	var hasReturned atomic.Bool
+	go func() { hasReturned.Store(engine.waitForRetry(t.Context(), time.Hour)) }()
+	require.Never(t, hasReturned.Load, minCompactionRetryDelay+time.Second, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		volume.size.Add(minRetrySpaceGain)
+		return hasReturned.Load()
+	}, time.Minute, 100*time.Millisecond)
+}

@@ -94,7 +94,7 @@ func (p *Pebble) recoverDirectory(directory string, options Options) error {
 	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, pacedFS{guardedFS{pebbleOptions.FS, p}, &p.isPacing, options.PauseCompaction}
 	p.blockCache = pebble.NewCache(pebbleOptions.CacheSize)
 	defer p.blockCache.Unref() // The open database has its own reference.
-	pebbleOptions.Cache = p.blockCache
+	pebbleOptions.Cache, pebbleOptions.Experimental.SpanPolicyFunc = p.blockCache, p.findTableEnd
 	if p.db, err = pebble.Open(directory, pebbleOptions); err != nil {
 		return err
 	}

@@ -37,6 +37,9 @@ type Pebble struct {
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
 	isPacing       atomic.Bool
+	isReclaiming   atomic.Bool
+	// splitKeys is sorted. A new table does not continue beyond any of them.
+	splitKeys atomic.Pointer[[][]byte]
 
 	// releaseMutex guards the following fields, and is locked before writeMutex.
 	releaseMutex    sync.Mutex

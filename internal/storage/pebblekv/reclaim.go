@@ -3,6 +3,7 @@ package pebblekv
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	passPauseFactor = 3
 	// reclaimStepSize is the size of the tables in one compaction.
 	reclaimStepSize = 64 << 20
+	// With fewer than lowSpaceSize free bytes, a step is smaller than most tables, and so takes one.
+	lowSpaceSize     = 512 << 20
+	lowSpaceStepSize = 4 << 20
 )
 
 // reclaimer compacts all tables into the bottom level. Pebble compacts only when writes fill
@@ -40,9 +44,12 @@ func (p *Pebble) runReclaimer(ctx context.Context) {
 	r := reclaimer{Pebble: p, sampleTime: time.Now(), samplePosition: p.log.End()}
 	for pause := reclaimCheckInterval; sleep(ctx, pause) && p.Err() == nil; {
 		var duration time.Duration
-		var err error
-		if r.isDue() {
+		err, wasSpaceLow := r.updateSplitKeys(), r.isSpaceLow()
+		if p.isReclaiming.Store(err == nil && r.isDue()); p.IsReclaiming() {
 			duration, err = r.runPass(ctx)
+		}
+		if wasSpaceLow {
+			duration = 0 // It includes the backoff of retryCompactions.
 		}
 		if err != nil && ctx.Err() == nil {
 			p.reportBackgroundError(err)
@@ -51,6 +58,9 @@ func (p *Pebble) runReclaimer(ctx context.Context) {
 		pause = max(passPauseFactor*duration, reclaimCheckInterval)
 	}
 }
+
+// IsReclaiming reports whether the engine has dead keys that it is trying to compact.
+func (p *Pebble) IsReclaiming() bool { return p.isReclaiming.Load() }
 
 func (r *reclaimer) isBusy() bool {
 	now, position := time.Now(), r.log.End()
@@ -87,7 +97,8 @@ func (r *reclaimer) runPass(ctx context.Context) (duration time.Duration, err er
 			continue
 		}
 		startTime := time.Now()
-		if err := r.db.Compact(ctx, start, end, false); err != nil {
+		// A later step may fit, and free the space for an abandoned one.
+		if err := r.db.Compact(ctx, start, end, false); err != nil && !errors.Is(err, errLowSpace) {
 			return duration, err
 		}
 		stepDuration := time.Since(startTime)
@@ -102,6 +113,30 @@ func (r *reclaimer) runPass(ctx context.Context) (duration time.Duration, err er
 	return duration, nil
 }
 
+func (r *reclaimer) isSpaceLow() bool { return r.space.freeSize.Load() < lowSpaceSize }
+
+// updateSplitKeys makes new tables end with the steps while space is low. A compaction rewrites all that lies
+// below its input, so one table with scattered deletions would need the space for a copy of the database.
+// A busy engine would write too many small tables that way.
+func (r *reclaimer) updateSplitKeys() (err error) {
+	var keys [][]byte
+	if r.isSpaceLow() && !r.isBusy() {
+		keys, err = r.listStepEnds()
+	}
+	r.splitKeys.Store(&keys)
+	return err
+}
+
+// findTableEnd implements pebble.SpanPolicyFunc.
+func (p *Pebble) findTableEnd(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
+	if keys := p.splitKeys.Load(); keys != nil {
+		if index, _ := slices.BinarySearchFunc(*keys, start, bytes.Compare); index < len(*keys) {
+			end = buildSuccessor((*keys)[index])
+		}
+	}
+	return policy, end, nil
+}
+
 func (r *reclaimer) listStepEnds() (ends [][]byte, err error) {
 	levels, err := r.db.SSTables()
 	if err != nil {
@@ -110,9 +145,12 @@ func (r *reclaimer) listStepEnds() (ends [][]byte, err error) {
 	// After a bulk write, most of the data can be above the bottom level, and a step needs space for a copy of its tables.
 	tables := slices.Concat(levels[1:]...)
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
-	var size uint64
+	size, stepSize := uint64(0), uint64(reclaimStepSize)
+	if r.isSpaceLow() {
+		stepSize = lowSpaceStepSize
+	}
 	for _, table := range tables {
-		if size += table.Size; size >= reclaimStepSize {
+		if size += table.Size; size >= stepSize {
 			ends, size = append(ends, table.Largest.UserKey), 0
 		}
 	}
