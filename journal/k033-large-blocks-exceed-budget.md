@@ -15,9 +15,36 @@ Status: partly fixed
 
 **Cost.** An idle node with 2 GiB runs about 16 local reads of the log at once, and one with 256 MiB two. The effect on a reconnect storm was not measured.
 
+**Large writes.** Later profiles showed three more causes.
+- Each read and compaction holds one block for every sublevel of the engine's level 0, and pushes of 3 MB built up to 46 sublevels. A large push now [waits for compactions](../docs/delivery.md#isolation), which costs it up to 2 s. With the default budget, no push waits.
+- The windows of an import retained confirmed blocks that its reservation no longer counted.
+- The write-ahead log kept three buffers of up to 8 MiB with any budget. That size now follows the budget.
+
+Peak MiB of the fullest node, for each run on a busy machine. The 24 imports of 15 MB ran on three nodes.
+
+| Load | Budget | Before | After |
+|---|---|---|---|
+| 200 pushes of 3 MB, two writers | 256 | 289, 343 | 213, 217, 218, 233 |
+| The same, eight writers | 256 | 314 | 232 |
+| The same, two writers and three nodes | 256 | 275 | 217 |
+| All imports at once, then a backup and a restore | 256 | | 212 |
+| The same, eight at a time with events of 900 KB | 256 | | 223 |
+| Imports, eight at a time | 128 | 141 | 119, 121 |
+| All imports at once | 128 | 156, 157, 162, 212 | 118, 120, 126, 168, 180 |
+| A restore | 128 | 131, 163 | 121, 142, 147 |
+| 200 pushes of 3 MB, two writers | 128 | 255 | 164 |
+
+`TestOnlyLargePushesWithoutATurnWaitForStorageAndThenProceed`, `TestImportRetainsNoConfirmedBlock` and `TestRetainedBuffersFollowTheSegmentSize` failed without these fixes.
+
+**Failed attempts.**
+- Unpaced compactions left 299 MiB. The engine's own limit of 10 sublevels gave 224 MiB, but stops all writes.
+- With a wait before every block of an import, a refusal can reach the client 16 s late. Two of 24 imports failed in each of two runs.
+- A limit on the bytes of one disk task only moved the peak to other uses.
+
 **Open.**
-- The pushes alone took a node with 256 MiB to 270 to 295 MiB, and version 0.2.0 to 271 to 311 MiB. A compaction holds a whole block for each of its input files, 120 MB in one profile, and the engine has no setting that bounds this. With 2 GiB the peak stayed below the budget.
-- Imports exceed the smallest budget further. With 128 MiB, 24 imports of 15 MB and a backup took the nodes to 196 to 248 MiB, and version 0.2.0 to 181 to 271 MiB. A restore took them to 208 to 276 MiB, and version 0.2.0 to 216 to 229 MiB.
+- A budget of 128 MiB is still exceeded, up to about 220 MiB. The program's code takes 27 MiB, and the storage holds several copies of each block that it writes.
+- A push waits only for the compactions of the node that receives it, so a slower replica has no bound.
+- With 128 MiB, and two cores for three nodes and 24 imports, the nodes often get so slow that 9 to 19 imports fail with `overloaded` after their retry timeout. That happened in 3 of 4 runs with these fixes and in 2 of 5 without them. The cause was not traced.
 - Another store's read still waits for the first block of every stalled store. The lane had a budget of 0.2 to 0.3 cores and charges 18 ms for such a block, so one round of the 200 stores takes over 10 s. The size of a block is unknown until it is read.
 
 `repro/overload/large-blocks-exceed-budget` shows what is open.

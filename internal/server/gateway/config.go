@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"time"
 
@@ -38,6 +39,8 @@ type Config struct {
 	Steering Steering
 	// ReadMarks serves the devices whose reducer has failed. By default no event is marked.
 	ReadMarks MarkReader
+	// WaitForStorage returns when the storage has memory for a push of size bytes, or ctx ends. By default no push waits.
+	WaitForStorage func(ctx context.Context, size int)
 	// GetPeerCount returns the number of nodes for which file descriptors are reserved.
 	GetPeerCount func() int
 	Registerer   prometheus.Registerer

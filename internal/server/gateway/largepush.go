@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -16,6 +17,8 @@ const (
 	pushWindowTimeout = 2 * time.Second
 	// importWindowTimeout is longer, because a refusal wastes the upload of the following blocks.
 	importWindowTimeout = 20 * time.Second
+	// After storageWaitTimeout a push proceeds, because small pushes alone can keep the storage behind.
+	storageWaitTimeout = 2 * time.Second
 	// A compressed block counts at least as its records divided by plainSizeDivisor, since every replica decodes them.
 	plainSizeDivisor = 4
 	// BlockingFlowSuffix follows a store ID, which has no control character, to give a separate share of the window to
@@ -29,7 +32,19 @@ var ErrPushWindowFull = errors.New("too many large pushes are waiting on this no
 // AcquirePushWindow waits until a push with size bytes of events may go to its leader.
 // A small one never waits. release should follow once the push has its result.
 func (g *Gateway) AcquirePushWindow(ctx context.Context, storeID string, size int) (release func(), err error) {
+	if !strings.HasSuffix(storeID, BlockingFlowSuffix) {
+		g.WaitForStorage(ctx, size)
+	}
 	return g.acquireWindow(ctx, storeID, size, pushWindowTimeout)
+}
+
+// WaitForStorage delays a large push of size bytes while the storage is behind, for at most storageWaitTimeout.
+func (g *Gateway) WaitForStorage(ctx context.Context, size int) {
+	if size >= admission.MinLargePushSize && g.config.WaitForStorage != nil {
+		ctx, cancel := context.WithTimeout(ctx, storageWaitTimeout)
+		defer cancel()
+		g.config.WaitForStorage(ctx, size)
+	}
 }
 
 // AcquireImportWindow is AcquirePushWindow for one block of an import.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -84,4 +85,18 @@ func TestReplayIsChargedOnceForItsGrowth(t *testing.T) {
 	require.Equal(t, 2*unit, chargeReplay(1, 3*unit))
 	require.Zero(t, chargeReplay(1, 3*unit))
 	require.Equal(t, 3*unit, chargeReplay(2, 3*unit))
+}
+
+func TestOnlyLargePushesWithoutATurnWaitForStorageAndThenProceed(t *testing.T) {
+	var sizes []int
+	f := startFixture(t, Config{WaitForStorage: func(ctx context.Context, size int) {
+		sizes = append(sizes, size)
+		<-ctx.Done()
+	}})
+	for flow, size := range map[string]int{"small": admission.MinLargePushSize - 1, "turn" + BlockingFlowSuffix: 2 * admission.MinLargePushSize, "large": admission.MinLargePushSize} {
+		release, err := f.gateway.AcquirePushWindow(f.ctx, flow, size)
+		require.NoError(t, err)
+		release()
+	}
+	require.Equal(t, []int{admission.MinLargePushSize}, sizes)
 }

@@ -119,9 +119,12 @@ func (i *blockImport) drainWindows(ctx context.Context, maxCount int) error {
 	for len(i.validating) > maxCount || len(i.submitting) > maxCount {
 		var err error
 		if len(i.validating) > maxCount && len(i.submitting) <= importWindowCount {
-			err, i.validating = i.submitBlock(ctx, i.validating[0]), i.validating[1:]
+			err = i.submitBlock(ctx, i.validating[0])
+			// Unlike a subslice, Delete clears the reference to a block that is no longer reserved.
+			i.validating = slices.Delete(i.validating, 0, 1)
 		} else {
-			err, i.submitting = i.confirmBlock(ctx, i.submitting[0]), i.submitting[1:]
+			err = i.confirmBlock(ctx, i.submitting[0])
+			i.submitting = slices.Delete(i.submitting, 0, 1)
 		}
 		if err != nil {
 			return err
@@ -164,6 +167,10 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 			return fmt.Errorf("store %q has events up to seq %d that differ from the import: %w", i.storeID, i.head.Seq, eventlog.ErrHistoryMismatch)
 		}
 		block.Block = rest.Compress()
+	}
+	if len(i.submitting) == 0 {
+		// A wait for each block of the window would hide the refusal of its first from the client for too long.
+		i.config.Gateway.WaitForStorage(ctx, len(block.Data))
 	}
 	release, err := i.config.Gateway.AcquireImportWindow(ctx, i.storeID, block.Block)
 	if err != nil {

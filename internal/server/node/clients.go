@@ -41,6 +41,7 @@ type clientServer struct {
 	http          *http.Server
 	snapshots     *viewSnapshots
 	acceptOnce    sync.Once
+	compactions   compactionWaiter
 	// isServing is false while only the probes are answered.
 	isServing atomic.Bool
 }
@@ -60,6 +61,7 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	config.Gateway.ReadMarks = marks.readMarks
 	config.Gateway.GetPeerCount = func() int { return int(b.nodeCount.Load()) }
 	s := &clientServer{environment: b.environment, authenticator: authenticator, mux: http.NewServeMux()}
+	s.compactions.maxBlocksSize, config.Gateway.WaitForStorage = int(config.MemoryBudget/sublevelBlocksDivisor), s.compactions.waitForCompactions
 	// A node answers its peers' steering whether or not it steers itself.
 	if deviceSteering := newSteering(b.environment, b.calls, func() time.Duration { return s.gateway.Scheduler().GetLaneDelay() }); config.SteersDevices {
 		config.Gateway.Steering = deviceSteering

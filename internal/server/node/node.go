@@ -165,6 +165,7 @@ func (n *Node) startGoroutines() {
 	if listener := n.Membership.openPeerListener(); listener != nil {
 		n.transport.Serve(listener)
 	}
+	n.clients.compactions.expediteCompactions = n.disk.pebble.ExpediteCompactions
 	n.clients.serve()
 }
 

@@ -66,3 +66,17 @@ func (p *Pebble) runCompactionPacer(ctx context.Context) {
 		p.isPacing.Store(shouldPace)
 	}
 }
+
+// ExpediteCompactions suspends the pacing for up to pacingCheckInterval. It returns the number of sublevels
+// in level 0, or 0 if no compaction runs, because a wait would then not reduce them.
+func (p *Pebble) ExpediteCompactions() (sublevelCount int) {
+	if p.Err() != nil || p.stored.lifetime.enter() != nil {
+		return 0
+	}
+	defer p.stored.lifetime.leave()
+	p.isPacing.Store(false)
+	if metrics := p.db.Metrics(); metrics.Compact.NumInProgress > 0 {
+		return int(metrics.Levels[0].Sublevels)
+	}
+	return 0
+}

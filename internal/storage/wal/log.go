@@ -17,8 +17,6 @@ import (
 const (
 	// firstSegmentDivisor keeps the first segment small, because it is not filled with zeros.
 	firstSegmentDivisor = 8
-	// maxRetainedSize bounds the capacity of a buffer that is kept for reuse.
-	maxRetainedSize = 8 << 20
 )
 
 // Options configures a Log. All fields are required.
@@ -129,7 +127,8 @@ func (l *Log) Sync() error {
 		l.err = fmt.Errorf("write %s: %w", l.getPath(l.active.getName()), err)
 		return l.err
 	}
-	if l.syncedEnd, l.spareBuffer = end, record; cap(record) > maxRetainedSize {
+	// SegmentSize follows the memory budget, so it also bounds the buffers that are kept for reuse.
+	if l.syncedEnd, l.spareBuffer = end, record; int64(cap(record)) > l.options.SegmentSize {
 		l.spareBuffer, l.compressed = nil, nil
 	}
 	l.err = l.writeSyncedEnd(end)
