@@ -285,6 +285,14 @@ func (m *Map) Nodes() []Node {
 	return slices.DeleteFunc(slices.Clone(m.nodes), func(node Node) bool { return node.State == NodeRemoved })
 }
 
+// CountExpectedReplicas returns ReplicaCount once the cluster has had that many nodes, and until then its number of nodes.
+func (m *Map) CountExpectedReplicas() int {
+	if len(m.nodes) >= m.ReplicaCount {
+		return m.ReplicaCount
+	}
+	return len(m.Nodes())
+}
+
 // ListRemovedNodes returns the IDs of the nodes that have left for good, in ascending order.
 func (m *Map) ListRemovedNodes() (nodeIDs []uint64) {
 	for _, node := range m.nodes {

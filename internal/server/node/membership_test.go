@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/server/node"
@@ -176,4 +177,27 @@ func TestJoinWithTheIDOfAnotherNodeIsRefused(t *testing.T) {
 		}
 	}})
 	require.ErrorContains(t, c.TryRestart(3), "node 1 is registered at")
+}
+
+func TestPartitionsAreAtRiskUntilARemovedNodeIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 1})
+	c.Stop(0)
+	changeNode(c, 1, placement.ActionRemove, 0)
+	c.WaitUntil(func(ctx context.Context) error {
+		status, degradedCount := c.Node(1).Cluster.DescribeCluster(ctx), 0
+		for _, member := range status.Nodes {
+			// The removed node counts as lagging until it has left its groups.
+			if member.Status != nil && !slices.ContainsFunc(member.TroubledReplicas, func(replica replication.GroupStatus) bool { return replica.LaggingNodes != nil }) {
+				degradedCount += member.Replicas.Degraded
+			}
+		}
+		if len(status.PartitionsAtRisk) != status.PartitionCount || degradedCount != status.PartitionCount+1 {
+			return fmt.Errorf("partitions %v are at risk and %d groups degraded, expected all", status.PartitionsAtRisk, degradedCount)
+		}
+		return nil
+	})
+	waitForProblem(c, 1, "The cluster has 2 nodes for 3 replicas")
+	c.Restart(3)
+	waitUntilHeldBy(c, 1, 2, 3)
 }

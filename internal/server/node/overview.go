@@ -168,6 +168,9 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 			status.PartitionsAtRisk = append(status.PartitionsAtRisk, partition)
 		}
 	}
+	if nodeCount := len(current.Nodes()); nodeCount < current.CountExpectedReplicas() {
+		status.Problems = append(status.Problems, fmt.Sprintf("The cluster has %d nodes for %d replicas. Add nodes to replace the removed ones.", nodeCount, current.ReplicaCount))
+	}
 	status.explainOutages(current)
 	slices.SortFunc(status.BusiestStores, leader.CompareActivity)
 	status.BusiestStores = status.BusiestStores[:min(len(status.BusiestStores), maxBusyStoreCount)]

@@ -145,7 +145,7 @@ func isCatchingUpWithLeader(group replication.GroupStatus) bool {
 
 func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (counts ReplicaCounts, troubled []replication.GroupStatus) {
 	counts.Total, counts.lacksContact = len(groups), len(groups) == 0 && !s.loop.engine.Manager.HasControllerContact()
-	expectedVoterCount := min(s.loop.engine.Placement().ReplicaCount, len(s.loop.engine.Placement().Nodes()))
+	expectedVoterCount := s.loop.engine.Placement().CountExpectedReplicas()
 	for _, group := range groups {
 		before := counts
 		isLeader := group.State == replication.StateLeader
