@@ -14,4 +14,4 @@ Status: fixed
 
 **Test.** `TestNodeWithAStalledDiskIsRebuilt` fails without the fix. `repro/replication/stalled-disk-prevents-rebuild` held with and without its control.
 
-**Cost.** None.
+**Cost.** It caused [K380](k380-uniform-stall-starts-rebuild.md).

@@ -144,11 +144,19 @@ func (c *controller) recordUptime(now time.Duration, health *nodeHealth, uptime 
 	health.isStartRecent = now < health.stableTime || (uptime > 0 && uptime < stableUptime)
 	health.isCrashLooping = health.isStartRecent && (health.isCrashLooping || hasRestartedEarly)
 	// An inherited silence may be a crash loop that the previous controller saw.
-	if health.isCrashLooping || (health.isStartRecent && health.priorSilence > 0) {
-		health.priorSilence = health.measureSilence(now)
-	} else {
+	if mayBeCrashLooping := health.isCrashLooping || (health.isStartRecent && health.priorSilence > 0); !mayBeCrashLooping {
 		health.priorSilence = 0
+	} else if c.hasStableNode(now) {
+		health.priorSilence = health.measureSilence(now)
 	}
+}
+
+// hasStableNode is false during a fault of all nodes, which a rebuild would only aggravate.
+func (c *controller) hasStableNode(now time.Duration) bool {
+	return slices.ContainsFunc(c.current.nodes, func(node Node) bool {
+		health := c.nodes[node.ID]
+		return node.State == NodeActive && health != nil && c.isLive(now, health) && !health.isStartRecent
+	})
 }
 
 func (c *controller) receiveReport(now time.Duration, from uint64, incoming *report) {

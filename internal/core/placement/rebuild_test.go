@@ -379,3 +379,23 @@ func TestNewControllerRemovesANodeThatIsDown(t *testing.T) {
 	c.Run(time.Second)
 	require.NoError(t, c.submit(placement.ActionRemove, failed.ID).Err)
 }
+
+func TestStallOfAllDisksMovesNoReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8})
+	c.waitUntilSettled()
+	initialVersion, normalDelay := c.getControllerMap().Version, c.GetNode(1).SyncDelay
+	stopWrites := c.StartWrites(100*time.Millisecond, c.groups...)
+	for _, node := range c.listRunningNodes() {
+		// The stalls last between a half and 1.5 times that, so they end within one rebuild delay.
+		node.SyncDelay = rebuildDelay
+	}
+	c.Run(2 * time.Second)
+	for _, node := range c.listRunningNodes() {
+		node.SyncDelay = normalDelay
+	}
+	c.Run(2 * rebuildDelay)
+	stopWrites()
+	c.waitUntilSettled()
+	require.Equal(t, initialVersion, c.getControllerMap().Version)
+}
