@@ -188,7 +188,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K183](k183-existing-storage-ignores-snapshot.md) | fixed | An existing storage silently ignored a recovery snapshot |
 | [K184](k184-empty-scope-fails-by-seq.md) | fixed | An event with an empty scope committed at a `seq` on which its reducer failed |
 | [K185](k185-ready-during-catch-up-after-failover.md) | fixed | A failover made a node ready while it was still catching up |
-| [K186](k186-invalid-token-takes-store-rate.md) | **partly fixed** | Pushes with an invalid token took a store's whole rate |
+| [K186](k186-invalid-token-takes-store-rate.md) | fixed | Pushes with an invalid token took a store's whole rate |
 | [K187](k187-independent-pushes-lock-out-turn-holder.md) | fixed | Pushes with empty scopes kept a turn's holder from pushing |
 | [K188](k188-rate-credit-for-new-events.md) | fixed | A WebSocket client could exceed the rates |
 | [K189](k189-refused-events-are-charged-again.md) | fixed | Each refused event made a backlog count against the rates again |
@@ -311,8 +311,8 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K306](k306-unreachable-node-never-rebuilt.md) | fixed | A node that no peer can reach is never rebuilt |
 | [K307](k307-unreachable-joined-node-is-ready.md) | fixed | A joined node that no peer can reach is ready |
 | [K308](k308-livestore-tab-with-another-token.md) | fixed | A LiveStore tab with another token shuts down when the leader's tab closes |
-| [K309](k309-livestore-snapshot-lock-remains.md) | **partly fixed** | A kill after a guarded open leaves a LiveStore database locked |
-| [K310](k310-livestore-ignores-marks.md) | **partly fixed** | A LiveStore device does not pass a marked event |
+| [K309](k309-livestore-snapshot-lock-remains.md) | fixed | A kill after a guarded open leaves a LiveStore database locked |
+| [K310](k310-livestore-ignores-marks.md) | fixed | A LiveStore device does not pass a marked event |
 | [K311](k311-deleted-directory-keeps-acknowledging.md) | fixed | A node keeps acknowledging after its data directory was deleted |
 | [K312](k312-sealed-block-missing-after-kill.md) | fixed | A sealed block's URL gets 404 after a crash |
 | [K313](k313-feed-head-decreases-during-upgrade.md) | fixed | During an upgrade, a store's head in the change feed decreases |
@@ -339,15 +339,47 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K334](k334-scan-misses-cached-block.md) | fixed | The scan missed a damaged block that was in the block cache |
 | [K335](k335-snapshots-to-full-disk-lack-backoff.md) | fixed | Snapshots to a node without room were repeated without a backoff |
 | [K336](k336-empty-destination-hides-loss.md) | fixed | One lost disk during a rebuild stops partitions, and no command resumes them |
-| [K337](k337-admin-exceeds-retry-timeout.md) | **open** | Without a metadata leader, admin commands take 34 s to fail |
+| [K337](k337-admin-exceeds-retry-timeout.md) | fixed | Without a metadata leader, admin commands take 34 s to fail |
 | [K338](k338-catching-up-stream-omits-stale.md) | fixed | A stream that reads history on an isolated node omits `stale` |
 | [K339](k339-stalled-calls-block-peer-replies.md) | fixed | Stalled peer calls delay a node's reads of other stores |
-| [K340](k340-livestore-second-leader-shutdown-stalls-tabs.md) | **open** | A LiveStore tab that shuts down soon after it became the leader stalls the others |
+| [K340](k340-livestore-second-leader-shutdown-stalls-tabs.md) | fixed | A LiveStore tab that shuts down soon after it became the leader stalls the others |
 | [K341](k341-accepted-loss-deletes-damaged-copy.md) | fixed | A node deletes the last copy of events after `accept-data-loss` |
-| [K342](k342-empty-crash-loop-prevents-rebuild.md) | **open** | A crash loop with an empty directory prevents the rebuild |
-| [K343](k343-sqlite-reader-after-copy.md) | **open** | After an app copies its open SQLite file, a SQLite reader corrupts the file |
+| [K342](k342-empty-crash-loop-prevents-rebuild.md) | fixed | A crash loop with an empty directory prevents the rebuild |
+| [K343](k343-sqlite-reader-after-copy.md) | **partly fixed** | After an app copies its open SQLite file, a SQLite reader corrupts the file |
 | [K344](k344-exposed-copy-revives-old-history.md) | fixed | An old disk copy that its watermarks have exposed revives an earlier history |
-| [K345](k345-partial-deletion-frees-no-space.md) | **open** | A deletion frees no space in a larger database on a nearly full disk |
+| [K345](k345-partial-deletion-frees-no-space.md) | fixed | A deletion frees no space in a larger database on a nearly full disk |
 | [K346](k346-repair-creates-second-cluster.md) | fixed | A node in repair and two wiped peers create a second cluster |
-| [K347](k347-moved-damaged-copy-creates-second-cluster.md) | **open** | A restart without `db.damaged` creates a second cluster |
-| [K348](k348-waiting-repair-exits-under-pushes.md) | **open** | A repair that waits for room exits under pushes |
+| [K347](k347-moved-damaged-copy-creates-second-cluster.md) | fixed | A restart without `db.damaged` creates a second cluster |
+| [K348](k348-waiting-repair-exits-under-pushes.md) | fixed | A repair that waits for room exits under pushes |
+| [K349](k349-second-repair-deletes-damaged-copy.md) | fixed | A second repair deletes the earlier `db.damaged` |
+| [K350](k350-livestore-commit-after-reset.md) | fixed | After LiveStore's reset, a store accepts commits and never stores them |
+| [K351](k351-rebuild-deletes-last-copy.md) | fixed | A node that returns during its rebuild deletes the last copy |
+| [K352](k352-repair-stops-node-with-last-copy.md) | fixed | A node restarts for a repair while its open files hold the last copy |
+| [K353](k353-deleted-manifest-goes-unnoticed.md) | fixed | A deleted manifest is noticed only at the next start |
+| [K354](k354-recovery-commits-dropped-event.md) | **open** | A TypeScript recovery commits an event that was dropped |
+| [K355](k355-recovery-after-atomic-commit-stalls.md) | **open** | After one atomic commit, a recovery takes quadratic time |
+| [K356](k356-pauses-prevent-rebuild.md) | fixed | A node that keeps pausing is never rebuilt |
+| [K357](k357-stalled-disk-prevents-rebuild.md) | fixed | A node whose disk stalls for good is never rebuilt |
+| [K358](k358-new-controller-refuses-removal.md) | fixed | A new controller refuses to remove a dead node |
+| [K359](k359-status-advises-starting-running-node.md) | fixed | The status advises starting a node that runs |
+| [K360](k360-resumed-owner-receipts-hang.md) | **open** | The receipts of a resumed owner tab never settle |
+| [K361](k361-large-calls-block-peer-replies.md) | fixed | Stalled writes of snapshot parts delay a node's reads of other stores |
+| [K362](k362-one-store-takes-all-upload-slots.md) | fixed | One store's slow or stalled uploads delay a worker's other snapshots |
+| [K363](k363-reused-address-duplicates-node-id.md) | **open** | A reused peer address gives two running nodes one ID |
+| [K364](k364-reused-seed-address-stops-nodes.md) | **open** | Running nodes exit when another cluster uses their seed's former address |
+| [K365](k365-retired-machine-joins-former-cluster.md) | **open** | A retired machine joins its former cluster instead of its seed |
+| [K366](k366-wiped-node-takes-dead-node-id.md) | **open** | A node at a dead node's address takes that node's ID after a lost disk |
+| [K367](k367-replaced-node-with-moved-seed.md) | **open** | A replaced machine cannot join after its seeds have moved |
+| [K368](k368-dev-returns-to-first-port.md) | **open** | `lineal dev` does not start on its first port after a run on another |
+| [K369](k369-drop-lookup-blocks-live-stream.md) | fixed | An unanswered `POST drops` blocks a live stream |
+| [K370](k370-empty-nodes-cut-off-survivors.md) | **open** | Stopped nodes that no majority needs make all running nodes unready |
+| [K371](k371-large-push-overflows-peer-queues.md) | **open** | With a small budget, one large push makes other stores' pushes fail |
+| [K372](k372-resumed-tab-keeps-replaced-client-id.md) | **open** | A resumed tab keeps a replaced client ID, and commits an event twice |
+| [K373](k373-upgraded-predecessor-disk-is-accepted.md) | **open** | A cluster accepts the disk of an upgraded predecessor |
+| [K374](k374-livestore-aborted-open-keeps-lock.md) | fixed | A LiveStore store hangs after a signal has aborted its opening |
+| [K375](k375-slow-reducer-livelocks-tabs.md) | **open** | With a slow reducer, tabs livelock in a catch-up |
+| [K376](k376-cut-link-stops-store-list.md) | **open** | In a large cluster, a cut link stops the store list and the change feed |
+| [K377](k377-slow-link-fails-requests.md) | **open** | Over one very slow link, ready nodes fail a third of the stores |
+| [K378](k378-distant-nodes-split-votes.md) | **open** | Between distant nodes, a failover takes up to 25 s |
+| [K379](k379-removal-hides-missing-replica.md) | fixed | Removing a dead node hides the missing replica |
+| [K380](k380-uniform-stall-starts-rebuild.md) | fixed | A stall of all disks starts rebuilds |
