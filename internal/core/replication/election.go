@@ -8,6 +8,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/storage"
 )
 
 const (
@@ -23,6 +25,8 @@ type election struct {
 	// Without a leader, the replica campaigns at campaignTime.
 	campaignTime  time.Duration
 	campaignCount int
+	// isPreVoteCanceled makes the replica ignore the grants of its latest pre-vote.
+	isPreVoteCanceled bool
 }
 
 // updateRole follows a change of Raft's term, state or leader.
@@ -67,14 +71,28 @@ func (e *election) schedule() {
 // All replicas compute the same order, which differs by group and so spreads the leaders.
 func (e *election) computeRank() int {
 	r := e.replica
-	rank, ownPriority := 0, HashGroupAndNode(r.group, r.host.nodeID)
+	rank := 0
 	for _, id := range r.members.voters {
-		p := r.host.peers.get(replicaID(id).nodeID())
-		if p != nil && p.isLive && !p.avoidsLeadership && HashGroupAndNode(r.group, p.nodeID) > ownPriority {
+		if p := r.host.peers.get(replicaID(id).nodeID()); p != nil && e.hasPriority(p) {
 			rank++
 		}
 	}
 	return rank
+}
+
+// hasPriority reports whether the replica on p should campaign before this one.
+func (e *election) hasPriority(p *peer) bool {
+	r := e.replica
+	return p.isLive && !p.avoidsLeadership && HashGroupAndNode(r.group, p.nodeID) > HashGroupAndNode(r.group, r.host.nodeID)
+}
+
+// resolveConcurrentPreVote cancels the replica's own pre-vote if p, which asks for term with a log that ends at last, is the
+// better candidate. Over a link that is slower than the stagger, both would win their pre-votes and then split the vote.
+func (e *election) resolveConcurrentPreVote(p *peer, term uint64, last storage.EntryID) {
+	r := e.replica
+	if term > r.hardState.GetTerm() && (isBehind(r.log.last, last) || (last == r.log.last && e.hasPriority(p))) {
+		e.isPreVoteCanceled = true
+	}
 }
 
 // HashGroupAndNode orders the nodes of a group pseudo-randomly, and alike on every node.
@@ -141,6 +159,7 @@ func (e *election) runTimers() {
 		e.campaignCount++
 		e.postpone()
 		if r.pendingWriteCount == 0 && r.canCampaign() {
+			e.isPreVoteCanceled = false
 			r.raft.startPreVote()
 		}
 	}

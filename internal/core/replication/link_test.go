@@ -196,3 +196,32 @@ func TestFailoverBesideASlowDiskTakesFewSyncs(t *testing.T) {
 		require.Less(t, c.TakeLongestGap(0), replication.DefaultPeerTimeout+5*syncDelay, "seed %d", seed)
 	}
 }
+
+func TestFailoverBetweenDistantNodesSplitsNoVote(t *testing.T) {
+	const roundTrip = 280 * time.Millisecond
+	for _, nodeCount := range []int{3, 5} {
+		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
+			c, groups := startCluster(t, nodeCount, nodeCount, 128, replicationtest.Options{Seed: 1}), listRange(uint64(0), 128)
+			waitForConvergence(t, c, groups...)
+			// With a delay, the last messages of node 1 would arrive after the notice of its crash.
+			for _, n := range c.Nodes[1:] {
+				n.SendDelay = roundTrip / 2
+			}
+			defer c.StartWrites(50*time.Millisecond, groups[:32]...)()
+			c.Run(3 * time.Second)
+			c.GetNode(1).Crash(true)
+			duration := c.RunUntil(time.Minute, func() error {
+				leaderCount := 0
+				for _, n := range c.Nodes[1:] {
+					leaderCount += n.Host.LeaderCount()
+				}
+				if leaderCount < len(groups) {
+					return fmt.Errorf("%d of %d groups have a leader", leaderCount, len(groups))
+				}
+				return nil
+			})
+			// One election takes two round trips, after the stagger.
+			require.Less(t, duration, 4*roundTrip)
+		})
+	}
+}

@@ -92,12 +92,17 @@ func (h *Host) receiveRaftMessage(p *peer, m *replicationpb.RaftMessage) {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		isAccepted = r.checkFollowerResponse(m)
 	case raftpb.MsgPreVote:
-		isAccepted = r.election.checkPreVote(p) && r.recovery.allowsCandidate(storage.EntryID{Index: m.Index, Term: m.LogTerm})
+		last := storage.EntryID{Index: m.Index, Term: m.LogTerm}
+		if isAccepted = r.election.checkPreVote(p) && r.recovery.allowsCandidate(last); isAccepted {
+			r.election.resolveConcurrentPreVote(p, m.Term, last)
+		}
 	case raftpb.MsgVote:
 		isAccepted = m.Term > r.recovery.termFloor && r.recovery.allowsCandidate(storage.EntryID{Index: m.Index, Term: m.LogTerm})
 	case raftpb.MsgTimeoutNow:
 		isAccepted = r.canCampaign()
-	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgPreVoteResp:
+		isAccepted = m.Reject || !r.election.isPreVoteCanceled
+	case raftpb.MsgVoteResp:
 	default:
 		isAccepted = false
 	}
