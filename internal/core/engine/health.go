@@ -50,6 +50,11 @@ func (e *Engine) ReportPartialMessage(now time.Time, nodeID uint64, isInbound bo
 	}
 }
 
+// ReportUnansweredCall reports that a call to a node, which bypasses the Engine, has failed or is overdue.
+func (e *Engine) ReportUnansweredCall(now time.Time, nodeID uint64) {
+	e.health.RecordUnansweredCall(now, nodeID)
+}
+
 // renewTimeouts restarts the timeouts for the messages that wait behind a large one from or to a node.
 func (e *Engine) renewTimeouts(now time.Time, nodeID uint64, isInbound bool) {
 	// The readers of an evicted node must learn that they are stale.

@@ -21,6 +21,8 @@ type testCluster struct {
 	arrivals     map[time.Duration][]func()
 	arrivalTimes map[[2]uint64]time.Duration
 	isCut        func(from, to *testNode) bool
+	// linkDelays holds one-way delays by the IDs of the sender and the receiver.
+	linkDelays map[[2]uint64]time.Duration
 	// zoneDelay is the one-way delay between failure domains.
 	zoneDelay  time.Duration
 	probeCount int
@@ -124,7 +126,7 @@ func (c *testCluster) transmit(from, to *testNode, receive func()) {
 		delay += 1400 * ms
 	}
 	key := [2]uint64{from.ID, to.ID}
-	arrivalTime := max(c.arrivalTimes[key], c.now+delay)
+	arrivalTime := max(c.arrivalTimes[key], c.now+delay+c.linkDelays[key])
 	c.arrivalTimes[key] = arrivalTime
 	c.arrivals[arrivalTime] = append(c.arrivals[arrivalTime], func() {
 		to.inbox = append(to.inbox, func() {

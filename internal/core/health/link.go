@@ -23,7 +23,7 @@ const (
 	reconnectTime = time.Second
 	// A silent node is unreachable once minUnansweredCount probes through third nodes have had no answer.
 	minUnansweredCount = 3
-	// unusedTimeout ends the probes of a link to a node that is no neighbor.
+	// unusedTimeout ends the probes of a link to a node that is no neighbor, unless it has a detour.
 	unusedTimeout = 5 * time.Second
 )
 
@@ -40,7 +40,9 @@ type link struct {
 	isWaiting     bool
 	waitStartTime time.Duration
 	requestTime   time.Duration
-	// useTime is the last time that this node sent anything but a probe.
+	// hasUnansweredCall makes probes repeat the request, until a direct message arrives.
+	hasUnansweredCall bool
+	// useTime is the last time that this node sent anything but a probe, or the peer searched for a detour.
 	useTime   time.Duration
 	transfers linkTransfers
 
@@ -54,6 +56,9 @@ type link struct {
 
 	// Until cutEndTime, the direct link counts as cut, because the peer has said so.
 	cutEndTime time.Duration
+	// Until slowEndTime, a detour replaces the direct link because of slowPeriod.
+	slowEndTime time.Duration
+	slowPeriod  slowPeriod
 	// A complaint before holdEndTime continues the cut from cutStartTime, even if that has ended early.
 	cutStartTime, holdEndTime time.Duration
 	// While hasComplaint, every answer since complaintTime has said so.
@@ -102,13 +107,15 @@ func (m *Monitor) isReceiving(l *link) bool {
 	return l.hasReceived && m.now-l.receiveTime < m.getSilenceTimeout(l)
 }
 
+func (m *Monitor) needsDetour(l *link) bool { return m.now < max(l.cutEndTime, l.slowEndTime) }
+
 func (m *Monitor) hasWorkingDetour(l *link) bool {
 	return l.via != 0 && m.now-l.viaTime < m.getSilenceTimeout(l)
 }
 
 // FindDetour returns the node that should forward the messages for nodeID, or 0 for the direct link.
 func (m *Monitor) FindDetour(nodeID uint64) uint64 {
-	if l := m.links[nodeID]; l != nil && m.now < l.cutEndTime && m.hasWorkingDetour(l) {
+	if l := m.links[nodeID]; l != nil && m.needsDetour(l) && m.hasWorkingDetour(l) {
 		return l.via
 	}
 	return 0
@@ -125,11 +132,22 @@ func (m *Monitor) RecordSend(to uint64, isRequest bool) {
 	}
 }
 
+// RecordUnansweredCall starts a check of the link to a node. Unlike the requests of RecordSend, a call is not repeated.
+func (m *Monitor) RecordUnansweredCall(now time.Time, to uint64) {
+	m.now = m.clock.Advance(now)
+	if l := m.getLink(to); !slices.Contains(m.neighbors, l) {
+		m.RecordSend(to, true)
+		l.hasUnansweredCall = true
+		m.sendProbe(now, l, 0, true)
+	}
+}
+
 // RecordReceive notes any message that has arrived over the direct link.
 func (m *Monitor) RecordReceive(now time.Time, from uint64) {
 	m.now = m.clock.Advance(now)
 	l := m.getLink(from)
 	l.receiveTime, l.hasReceived, l.isWaiting, l.unansweredCount = m.now, true, false, 0
+	l.hasUnansweredCall = false
 }
 
 // ReceiveProbe handles a probe that has arrived directly or, if via is not 0, through that node. It retains probe.
@@ -141,21 +159,34 @@ func (m *Monitor) ReceiveProbe(now time.Time, from, via uint64, probe *peerwire.
 	}
 	m.updateCut(l, via, probe)
 	l.report, l.unansweredCount = probe, 0
+	elapsed, echoTime := now.Sub(m.startTime), time.Duration(probe.GetEchoTimeNs())
+	lateness := l.confirmationTime - time.Duration(probe.GetSendTimeNs())
+	if via == 0 && echoTime != 0 {
+		m.recordDirectRoundTrip(l, elapsed-echoTime)
+	} else if via == 0 && lateness > maxSilenceTimeout {
+		m.recordDirectRoundTrip(l, lateness)
+	}
 	switch {
-	case via == 0 && time.Duration(probe.GetSendTimeNs()) < l.confirmationTime-maxSilenceTimeout:
+	case via == 0 && lateness > maxSilenceTimeout && !l.slowPeriod.isSustained(m.now):
 		// A connection that failed in a partition may deliver its rest long afterwards.
 	case via == 0:
 		l.transfers.blockages[inbound] = blockage{}
-		elapsed := now.Sub(m.startTime)
 		if offset := time.Duration(probe.GetSendTimeNs()) - elapsed; !l.isEchoDue || offset < l.clockOffset {
 			l.clockOffset, l.isEchoDue = offset, true
 		}
-		if probe.GetEchoTimeNs() != 0 {
+		if echoTime != 0 {
 			l.transfers.blockages[outbound] = blockage{}
-			l.roundTrips.addSample(elapsed - time.Duration(probe.GetEchoTimeNs()))
+			l.roundTrips.addSample(elapsed - echoTime)
 		}
-	case !probe.GetIsRequest():
-		l.via, l.viaTime, l.contactTime = via, m.now, m.now
+	case probe.GetIsRequest():
+		// The replies to the peer's calls may need a detour too. If none is faster, the ends must not prolong each other's search.
+		if !l.slowPeriod.isSustained(m.now) {
+			l.useTime = m.now
+		}
+	default:
+		if l.via, l.viaTime, l.contactTime = via, m.now, m.now; echoTime != 0 {
+			m.recordDetourRoundTrip(l, elapsed-echoTime)
+		}
 	}
 	if probe.GetIsRequest() {
 		m.sendProbe(now, l, via, false)
@@ -192,24 +223,27 @@ func (m *Monitor) updateCut(l *link, via uint64, probe *peerwire.Probe) {
 	}
 }
 
-// probeLink probes a neighbor directly, and a link that may be cut also through a third
+// probeLink probes a neighbor directly, and a link that is slow or may be cut also through a third
 // node. The answer proves that the detour works, and says whether it is needed.
 func (m *Monitor) probeLink(now time.Time, l *link) {
 	isNeighbor := slices.Contains(m.neighbors, l)
-	if isNeighbor {
+	switch {
+	case isNeighbor:
 		m.RecordSend(l.nodeID, true)
-	} else if m.now-l.useTime >= unusedTimeout {
-		l.isWaiting = false
+	case m.now-l.useTime >= unusedTimeout && !m.needsDetour(l):
+		l.isWaiting, l.hasUnansweredCall = false, false
 		return
+	case l.hasUnansweredCall:
+		l.requestTime = m.now
 	}
 	if m.isUnreachable(l) || (isNeighbor && m.isSilent(l)) {
 		l.reconnectEndTime = m.now + reconnectTime
 	}
 	delay := suspicionDelay + m.timeoutExtension/2
-	isSuspect := (l.isWaiting && l.requestTime-l.waitStartTime >= delay) || m.now < l.cutEndTime ||
-		(l.report != nil && !l.report.GetIsReceiving() && m.now-l.contactTime >= delay)
-	if isNeighbor || isSuspect {
-		m.sendProbe(now, l, 0, isSuspect)
+	isSuspect := (l.isWaiting && l.requestTime-l.waitStartTime >= delay) || m.needsDetour(l) ||
+		l.slowPeriod.isSustained(m.now) || (l.report != nil && !l.report.GetIsReceiving() && m.now-l.contactTime >= delay)
+	if isNeighbor || isSuspect || l.hasUnansweredCall || l.slowPeriod.roundTrip > 0 {
+		m.sendProbe(now, l, 0, isSuspect || !isNeighbor)
 	}
 	if isSuspect {
 		if via := m.chooseForwarder(l); via != 0 {
@@ -244,6 +278,8 @@ func (m *Monitor) sendProbe(now time.Time, l *link, via uint64, isRequest bool) 
 	}
 	if via == 0 && l.isEchoDue && probe.IsReceiving {
 		probe.EchoTimeNs, l.isEchoDue = int64(elapsed+l.clockOffset), false
+	} else if via != 0 && !isRequest {
+		probe.EchoTimeNs = l.report.GetSendTimeNs()
 	}
 	m.config.Node.SendProbe(l.nodeID, via, probe)
 }

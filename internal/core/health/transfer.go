@@ -58,6 +58,8 @@ func (t *linkTransfers) getBlockedDuration(now time.Duration) time.Duration {
 func (m *Monitor) RecordPartialMessage(now time.Time, nodeID uint64, isInbound bool) bool {
 	m.now = m.clock.Advance(now)
 	l := m.getLink(nodeID)
+	// A large message delays the probes behind it, and would do the same on a detour.
+	l.slowPeriod = slowPeriod{}
 	current := &l.transfers.blockages[outbound]
 	if isInbound {
 		current = &l.transfers.blockages[inbound]

@@ -29,6 +29,8 @@ const (
 	maxServedCallCount = 64
 	suspicionPeriod    = 5 * time.Second
 	procedureTimeout   = 2 * time.Second
+	// linkCheckDelay is how long a call goes without a reply before its link is checked.
+	linkCheckDelay = 300 * time.Millisecond
 	// maxCallQueueDuration exceeds procedureTimeout, because only a timeout makes the caller prefer other replicas.
 	maxCallQueueDuration = 2 * procedureTimeout
 	// A call outlasts its timeout, up to maxCallDuration, while its peer sends minCallProgressSize bytes in each such period.
@@ -40,6 +42,7 @@ const (
 	argumentStallTimeout = procedureTimeout / 2
 	// unknownProcedureMessage is the same in every release.
 	unknownProcedureMessage = "unknown procedure"
+	connectionFailedMessage = "connection failed"
 
 	describeReplicaProcedure = "describe_replica"
 )
@@ -91,7 +94,7 @@ func (t *callTable) failCalls(nodeID uint64) {
 	t.update(nodeID, func(target *callee) {
 		target.failureTime = time.Now()
 		for _, replies := range target.replies {
-			replies <- &peerwire.Reply{Error: "connection failed"}
+			replies <- &peerwire.Reply{Error: connectionFailedMessage}
 		}
 		clear(target.replies)
 	})
@@ -139,6 +142,7 @@ func (c *peerCalls) callPeer(ctx context.Context, nodeID uint64, timeout time.Du
 	replies := make(chan *peerwire.Reply, 1)
 	c.update(nodeID, func(target *callee) { target.replies[call.GetId()] = replies })
 	c.sendBulk(nodeID, &peerwire.Envelope{Call: call})
+	defer time.AfterFunc(linkCheckDelay, func() { c.health.recordUnansweredCall(nodeID) }).Stop()
 
 	reply, err := receiveReply(ctx, c.environment, replies, timeout, func() uint64 {
 		return c.transport.GetReceivedBulkSize(cmp.Or(c.health.findDetour(nodeID), nodeID))
@@ -155,6 +159,9 @@ func (c *peerCalls) callPeer(ctx context.Context, nodeID uint64, timeout time.Du
 	case reply.GetIsStoreDeleted():
 		return nil, fmt.Errorf("node %d: %w", nodeID, backend.ErrStoreDeleted)
 	case reply.GetError() != "":
+		if reply.GetError() == connectionFailedMessage {
+			c.health.recordUnansweredCall(nodeID)
+		}
 		return nil, callError(fmt.Sprintf("node %d: %s", nodeID, reply.GetError()))
 	}
 	return reply, nil

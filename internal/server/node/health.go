@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,8 @@ type healthState struct {
 	verdict    atomic.Pointer[health.Verdict]
 	updated    chan struct{}
 	movedCount atomic.Uint64
+	// unansweredCallees holds the IDs of the nodes whose links the engine has yet to check.
+	unansweredCallees sync.Map
 }
 
 func newHealthState() *healthState {
@@ -32,6 +35,16 @@ func newHealthState() *healthState {
 func (s *healthState) publishVerdict(verdict *health.Verdict) {
 	s.verdict.Store(verdict)
 	signal(s.updated)
+}
+
+func (s *healthState) recordUnansweredCall(nodeID uint64) { s.unansweredCallees.Store(nodeID, nil) }
+
+func (s *healthState) takeUnansweredCallees() (nodeIDs []uint64) {
+	for nodeID := range s.unansweredCallees.Range {
+		s.unansweredCallees.Delete(nodeID)
+		nodeIDs = append(nodeIDs, nodeID.(uint64))
+	}
+	return nodeIDs
 }
 
 // findDetour returns the node that forwards the messages for the node to, or 0.

@@ -124,6 +124,18 @@ func TestAllStoresWorkThroughBothEndsOfACutLink(t *testing.T) {
 	waitForStatus(c, 0, func(status node.Status) bool { return len(status.Health.Detours) == 0 })
 }
 
+// Of 12 nodes, 5 and 8 are no neighbors and hold no replica, so they exchange nothing but calls.
+func TestCallsTakeADetourBetweenNodesThatAreNoNeighbors(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 12, PartitionCount: 1, IsInMemory: true})
+	// After the start, all nodes ping each other for about 10 s, which would reveal the cut.
+	time.Sleep(14 * time.Second)
+	c.Cut(4, 7)
+	c.Cut(7, 4)
+	// Node 8 learns this by a call, whose reply needs a detour too.
+	waitForProblem(c, 7, "Node 5 cannot reach node 8 directly")
+}
+
 func TestJoinedNodeIsNotReadyUntilItsPeersReachIt(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 1})

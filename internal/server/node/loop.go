@@ -73,7 +73,7 @@ func (l *loop) startIterations() {
 		if l.ctx.Err() != nil {
 			return
 		}
-		l.dispatchOutput(l.engine.Flush(now))
+		l.dispatchOutput(now, l.engine.Flush(now))
 		// An early wake-up is harmless, so the timer is only ever moved forward.
 		if next := l.engine.Deadline(); !now.Before(timerDeadline) || next.Before(timerDeadline) {
 			timerDeadline = next
@@ -100,7 +100,7 @@ func (l *loop) startIterations() {
 	})
 }
 
-func (l *loop) dispatchOutput(output engine.Output) {
+func (l *loop) dispatchOutput(now time.Time, output engine.Output) {
 	for _, task := range output.Tasks {
 		l.diskTasks[task.Worker] <- task
 	}
@@ -131,6 +131,9 @@ func (l *loop) dispatchOutput(output engine.Output) {
 		}
 		l.transport.EvictionNumber.Store(evictionNumber)
 		l.health.publishVerdict(output.Health)
+		for _, nodeID := range l.health.takeUnansweredCallees() {
+			l.engine.ReportUnansweredCall(now, nodeID)
+		}
 	}
 	l.observeMembership(output.Placement, output.Results)
 }
