@@ -155,9 +155,8 @@ func (c *devCommand) planNodes() ([]*devNode, error) {
 		command := []string{
 			executable, "serve", "--node-id", strconv.Itoa(index + 1), "--data-dir", directory, "--listen", address,
 			"--cluster-name", identity.ClusterName, "--peers", formatDevPeers(identity.Port, c.Nodes),
-		}
-		if c.Port != identity.Port {
-			command = append(command, "--peer-address", formatDevAddress(c.Port+maxDevNodeCount+index), "--peer-dial", formatDevPeers(c.Port, c.Nodes))
+			// The stored placement has the addresses of the previous run, which may have had any port.
+			"--peer-address", formatDevAddress(c.Port + maxDevNodeCount + index), "--peer-dial", formatDevPeers(c.Port, c.Nodes),
 		}
 		nodes = append(nodes, &devNode{
 			URL: "http://" + address, DataDirectory: directory, Command: append(command, c.ServeArguments...), logPath: directory + ".log",

@@ -182,9 +182,13 @@ func TestDevClusterSurvivesAWipedNodeAndARestart(t *testing.T) {
 	}
 
 	f.requireFailure("holds a cluster of 3", "", "dev", "--nodes", "2", "--data-dir", "dev", "--port", strconv.Itoa(port))
-	nodes, stop = startDev(f, reserveDevPort(t))
-	require.Contains(t, f.mustRun("", "export", "depot", "--url", nodes[2].URL), `{"marker":1}`)
-	stop()
+	for _, nextPort := range []int{reserveDevPort(t), port} {
+		nodes, stop = startDev(f, nextPort)
+		require.Contains(t, f.mustRun("", "export", "depot", "--url", nodes[2].URL), `{"marker":1}`)
+		// The nodes may or may not have stored the addresses of the previous run.
+		require.Contains(t, strings.Join(nodes[0].Command, " "), "--peer-dial "+formatDevPeers(nextPort, len(nodes)))
+		stop()
+	}
 }
 
 func TestNodeAtItsDescriptorLimitKeepsItsPeersAndItsDisk(t *testing.T) {
