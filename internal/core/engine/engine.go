@@ -160,6 +160,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, TakeReadDelay: config.TakeReadDelay,
 	})
 	e.health.SetMembers(current.Nodes())
+	e.health.SetReplicaCounts(current.CountReplicas())
 	e.fenceEarlierEpochs(now)
 	return e, nil
 }
@@ -256,6 +257,7 @@ func (e *Engine) Flush(now time.Time) Output {
 	}
 	if e.output.Placement != nil {
 		e.health.SetMembers(e.output.Placement.Nodes())
+		e.health.SetReplicaCounts(e.output.Placement.CountReplicas())
 	}
 	e.output.Messages = e.outbox.takeMessages()
 	e.routeMessages(e.output.Messages)

@@ -269,6 +269,26 @@ func TestCutOffNodeNoticesAndReturnsWithoutProbation(t *testing.T) {
 	}
 }
 
+func TestSilentMajorityCutsOffOnlyIfItHoldsMostReplicas(t *testing.T) {
+	for name, test := range map[string]struct {
+		replicaCounts map[uint64]int
+		runningCount  int
+		expected      health.State
+	}{
+		"two nodes are rebuilt":    {map[uint64]int{1: 9, 2: 9, 3: 9}, 2, health.Healthy},
+		"one domain has three":     {map[uint64]int{1: 9, 2: 9, 3: 3, 4: 3, 5: 3}, 2, health.Healthy},
+		"equal shares":             {map[uint64]int{1: 6, 2: 6, 3: 5, 4: 5, 5: 5}, 2, health.CutOff},
+		"all neighbors are silent": {map[uint64]int{1: 9}, 1, health.CutOff},
+	} {
+		c := startCluster(1, 5, func(n *testNode) { n.monitor.SetReplicaCounts(test.replicaCounts) })
+		for _, stopped := range c.nodes[test.runningCount:] {
+			stopped.monitor = nil
+		}
+		c.run(3 * time.Second)
+		require.Equal(t, test.expected, c.nodes[0].getState(), name)
+	}
+}
+
 func TestDetourFollowsACutLink(t *testing.T) {
 	for name, isCut := range map[string]func(from, to *testNode) bool{
 		"both directions": func(from, to *testNode) bool { return from.ID+to.ID == 3 },

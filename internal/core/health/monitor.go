@@ -70,6 +70,8 @@ type Monitor struct {
 	// orderedLinks holds the links in a reproducible order.
 	orderedLinks []*link
 	neighbors    []*link
+	// replicaCounts is indexed by node ID.
+	replicaCounts map[uint64]int
 
 	// A resource is as slow as the best of its gauges: a fault of this node delays all its links, and a fault of a peer only one.
 	gauges           [resourceCount][]*gauge

@@ -61,7 +61,23 @@ func (m *Monitor) countNeighborhood() (nodeCount, silentCount int) {
 
 func (m *Monitor) isCutOff() bool {
 	nodeCount, silentCount := m.countNeighborhood()
-	return 2*silentCount > nodeCount
+	return 2*silentCount > nodeCount && (silentCount == len(m.neighbors) || !m.reachesMostReplicas())
+}
+
+// SetReplicaCounts sets the number of replicas of each node ID.
+func (m *Monitor) SetReplicaCounts(replicaCounts map[uint64]int) { m.replicaCounts = replicaCounts }
+
+// reachesMostReplicas reports whether the silent nodes hold less than half of the neighborhood's replicas.
+func (m *Monitor) reachesMostReplicas() bool {
+	reachableCount, silentCount := m.replicaCounts[m.config.NodeID], 0
+	for _, neighbor := range m.neighbors {
+		if m.isSilent(neighbor) {
+			silentCount += m.replicaCounts[neighbor.nodeID]
+		} else {
+			reachableCount += m.replicaCounts[neighbor.nodeID]
+		}
+	}
+	return reachableCount > silentCount
 }
 
 // hasEvictionBudget reports whether at most about a third of the neighborhood is out of service

@@ -280,6 +280,17 @@ func (m *Map) ListGroups(nodeID uint64) []replication.Group {
 	return groups
 }
 
+// CountReplicas returns the number of groups that each node ID holds.
+func (m *Map) CountReplicas() map[uint64]int {
+	replicaCounts := map[uint64]int{}
+	for _, group := range m.groups {
+		for _, nodeID := range group.Replicas {
+			replicaCounts[nodeID]++
+		}
+	}
+	return replicaCounts
+}
+
 // Nodes returns the nodes that are not removed, in ascending order of ID.
 func (m *Map) Nodes() []Node {
 	return slices.DeleteFunc(slices.Clone(m.nodes), func(node Node) bool { return node.State == NodeRemoved })
