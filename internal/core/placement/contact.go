@@ -43,7 +43,10 @@ func (m *Manager) ConfirmNewSeeds() { m.config.HasUnknownSeeds = false }
 
 // ExchangeMaps makes this node and nodeID adopt the newer of their maps. The messages may be lost.
 func (m *Manager) ExchangeMaps(nodeID uint64) {
-	m.sendMessage(nodeID, message{Report: &report{MapVersion: m.current.Version, IsUnanswered: !m.HasControllerContact(), Uptime: m.now - m.uptimeStart}})
+	// A controller keeps only the settings of the last report.
+	m.sendMessage(nodeID, message{Report: &report{
+		MapVersion: m.current.Version, Node: m.findOwnChange(), IsUnanswered: !m.HasControllerContact(), Uptime: m.now - m.uptimeStart,
+	}})
 }
 
 // notifyRemovedNodes tells removed nodes that start again of their removal. On empty disks, the
@@ -59,9 +62,4 @@ func (m *Manager) notifyRemovedNodes() {
 			m.ExchangeMaps(nodeID)
 		}
 	}
-}
-
-// HasPeerAddress reports whether any node, removed or not, is listed at address.
-func (m *Map) HasPeerAddress(address string) bool {
-	return slices.ContainsFunc(m.nodes, func(node Node) bool { return node.PeerAddress == address })
 }

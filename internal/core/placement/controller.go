@@ -266,7 +266,7 @@ func (c *controller) planChanges(now time.Duration) {
 	next := c.current.clone(c.current.Version + 1)
 	for _, node := range c.current.nodes {
 		if settings := c.getNodeHealth(now, node.ID).settings; settings != nil {
-			next.updateNode(mergeSettings(node, *settings))
+			next.applyReportedSettings(node, *settings)
 		}
 	}
 	if c.hasDivergentMap {

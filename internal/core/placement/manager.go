@@ -107,6 +107,8 @@ type Manager struct {
 	requests    []pendingRequest
 	// uncheckedNodes lists the nodes whose maps the start still awaits.
 	uncheckedNodes []uint64
+	// needsStartAnswer: they are asked beyond startCheckTimeout, until any node has answered.
+	needsStartAnswer bool
 }
 
 type pendingRequest struct {

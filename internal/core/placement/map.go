@@ -60,6 +60,13 @@ type Node struct {
 	State         NodeState `json:"state"`
 	// Version is the version of the Map that last changed the node, or answered a request for it.
 	Version uint64 `json:"version"`
+	// DiskID, if not 0, identifies the node's data directory. HasAssignedID: it runs without a configured ID.
+	DiskID        uint64 `json:"disk_id,omitempty,string"`
+	HasAssignedID bool   `json:"has_assigned_id,omitempty"`
+	// AddressVersion is the version of the Map that last changed PeerAddress, or 0.
+	AddressVersion uint64 `json:"address_version,omitempty"`
+	// FormerAddresses holds earlier values of PeerAddress. Spaces separate them, so that Node is comparable.
+	FormerAddresses string `json:"former_addresses,omitempty"`
 }
 
 // SharesDomain reports whether n and other may fail together.
@@ -315,13 +322,15 @@ func (m *Map) ListRemovedNodes() (nodeIDs []uint64) {
 }
 
 // FindMember returns the node, unless it is removed, with the peer address of described and with its ID if that is set.
-func (m *Map) FindMember(described Node) (Node, bool) {
+// Of several nodes at one address, it returns the one that has moved there last.
+func (m *Map) FindMember(described Node) (member Node, isFound bool) {
 	for _, node := range m.nodes {
-		if node.State != NodeRemoved && node.PeerAddress == described.PeerAddress && (described.ID == 0 || described.ID == node.ID) {
-			return node, true
+		if node.State != NodeRemoved && node.PeerAddress == described.PeerAddress && (described.ID == 0 || described.ID == node.ID) &&
+			(!isFound || node.AddressVersion > member.AddressVersion) {
+			member, isFound = node, true
 		}
 	}
-	return Node{}, false
+	return member, isFound
 }
 
 // FindNode returns the node with nodeID, which may be a removed one.

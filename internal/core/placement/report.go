@@ -106,7 +106,7 @@ func (m *Manager) guessController() uint64 {
 // findOwnChange returns this node with its configured settings, or nil if the map has them.
 func (m *Manager) findOwnChange() *Node {
 	listed, isFound := m.current.FindNode(m.host.NodeID())
-	if changed := mergeSettings(listed, m.config.Self); isFound && changed != listed {
+	if changed := m.describeSelf(listed); isFound && changed != listed {
 		return &changed
 	}
 	return nil

@@ -101,8 +101,7 @@ func admitNode(next *Map, joining Node) (Node, error) {
 	if joining.ID > replication.MaxNodeID {
 		return joining, fmt.Errorf("ID %d is above the maximum %d", joining.ID, replication.MaxNodeID)
 	}
-	joining.State = NodeActive
-	return joining, nil
+	return mergeSettings(Node{ID: joining.ID, State: NodeActive}, joining), nil
 }
 
 // checkDrain refuses a drain that could never finish.

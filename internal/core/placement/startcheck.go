@@ -19,7 +19,9 @@ const (
 
 func (m *Manager) beginStartCheck() {
 	nodeID, nodes := m.host.NodeID(), m.current.Nodes()
-	if len(nodes) <= m.current.ReplicaCount {
+	// Likewise, only a newer map shows that another process has taken the node's ID.
+	m.needsStartAnswer = len(nodes) > 1 && !m.isOwnIdentityListed()
+	if len(nodes) <= m.current.ReplicaCount && !m.needsStartAnswer {
 		return
 	}
 	nodes = slices.DeleteFunc(nodes, func(node Node) bool { return node.ID == nodeID })
@@ -33,17 +35,19 @@ func (m *Manager) beginStartCheck() {
 }
 
 func (m *Manager) repeatStartCheck() {
-	for _, nodeID := range slices.Clone(m.uncheckedNodes) {
-		if m.now >= startCheckTimeout {
-			m.endStartCheck(nodeID)
-		} else {
-			m.ExchangeMaps(nodeID)
+	if m.now >= startCheckTimeout {
+		if m.host.HoldComparisons(false); !m.needsStartAnswer {
+			m.uncheckedNodes = nil
 		}
+	}
+	for _, nodeID := range m.uncheckedNodes {
+		m.ExchangeMaps(nodeID)
 	}
 }
 
 // endStartCheck must follow the adoption of the map of nodeID.
 func (m *Manager) endStartCheck(nodeID uint64) {
+	m.needsStartAnswer = m.needsStartAnswer && nodeID == m.host.NodeID()
 	m.uncheckedNodes = slices.DeleteFunc(m.uncheckedNodes, func(uncheckedID uint64) bool { return uncheckedID == nodeID })
-	m.host.HoldComparisons(len(m.uncheckedNodes) > 0)
+	m.host.HoldComparisons(len(m.uncheckedNodes) > 0 && m.now < startCheckTimeout)
 }

@@ -40,3 +40,6 @@ func (l *incarnationList) recordHeader(envelope *replicationpb.Envelope) (isNew,
 
 // Incarnation returns the number by which peers tell this process from earlier ones of the node.
 func (h *Host) Incarnation() uint64 { return h.incarnation }
+
+// GetDiskID returns the random ID of the node's data directory.
+func (h *Host) GetDiskID() uint64 { return h.origin.next.DiskID }

@@ -35,6 +35,8 @@ type Request struct {
 	Node      placement.Node `json:"node"`
 	// BaseVersion is the receiver's Identity.MapVersion, for KindJoin; see placement.Request.
 	BaseVersion uint64 `json:"base_version,omitempty"`
+	// FormerNodeID is the ID in the sender's peer file, or 0.
+	FormerNodeID uint64 `json:"former_node_id,omitempty"`
 	// SeedAddresses is set for KindIdentify.
 	SeedAddresses []string `json:"seed_addresses,omitempty"`
 	// Salvage is set for a KindRebuild that keeps some replicas. Version 0.2.0 ignores it.
@@ -65,6 +67,14 @@ func (s Settings) BuildRebuildRequest(initial *placement.Map) Request {
 	return request
 }
 
+// ResolveSender returns r.Node. Its ID defaults to FormerNodeID if current lists that node at its address.
+func (r Request) ResolveSender(current *placement.Map) placement.Node {
+	if _, isMember := current.FindMember(placement.Node{ID: r.FormerNodeID, PeerAddress: r.Node.PeerAddress}); isMember {
+		r.Node.ID = cmp.Or(r.Node.ID, r.FormerNodeID)
+	}
+	return r.Node
+}
+
 // Check is the first step of the node that receives r. For KindRebuild it returns the ID of the
 // sender, for outage.Survey.CheckRebuild. A KindJoin goes on to the placement.Manager.
 func (r Request) Check(current *placement.Map) (senderID uint64, err error) {
@@ -76,10 +86,11 @@ func (r Request) Check(current *placement.Map) (senderID uint64, err error) {
 	case r.Kind != KindRebuild:
 		return 0, fmt.Errorf("unknown request %.32q", r.Kind)
 	}
-	for _, member := range current.Nodes() {
-		if member.ID == r.Node.ID || (r.Node.ID == 0 && member.PeerAddress == r.Node.PeerAddress) {
-			return member.ID, nil
-		}
+	if member, isFound := current.FindNode(r.Node.ID); isFound && member.State != placement.NodeRemoved {
+		return member.ID, nil
+	}
+	if member, isMember := current.FindMember(r.ResolveSender(current)); isMember {
+		return member.ID, nil
 	}
 	return 0, fmt.Errorf("the cluster has no node with the ID %d or the address %s", r.Node.ID, r.Node.PeerAddress)
 }

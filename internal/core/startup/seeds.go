@@ -19,8 +19,12 @@ type Identity struct {
 	NodeID      uint64                  `json:"node_id,omitempty"`
 	Incarnation uint64                  `json:"incarnation,omitempty"`
 	Founder     replication.FounderDisk `json:"founder,omitzero"`
+	// HasAssignedID: the node runs without a configured ID.
+	HasAssignedID bool `json:"has_assigned_id,omitempty"`
 	// HasSeed: the node's map lists one of Request.SeedAddresses.
 	HasSeed bool `json:"has_seed,omitempty"`
+	// SenderID is the ID of Request.Node in the node's map, or 0 if that lacks it or has removed it.
+	SenderID uint64 `json:"sender_id,omitempty"`
 	// IsNew: the node waits to join, and has no sign of an earlier membership.
 	IsNew bool `json:"is_new,omitempty"`
 	// FormerClusterID is the cluster of that earlier membership, while the node waits to join.

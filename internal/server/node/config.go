@@ -77,6 +77,9 @@ type Config struct {
 	Replication replication.Tuning
 	// FileSystem replaces the operating system's under the storage engine, in tests.
 	FileSystem vfs.FS
+
+	// hasAssignedID: NodeID was 0 before the node established its identity.
+	hasAssignedID bool
 }
 
 func (c Config) applyDefaults() (Config, error) {
@@ -88,6 +91,7 @@ func (c Config) applyDefaults() (Config, error) {
 	c.Replication.MaxBacklogSize = int(min(c.MemoryBudget/raftEntriesDivisor, maxRaftEntriesSize))
 	c.Replication.CacheSize = cmp.Or(c.Replication.CacheSize, c.Replication.MaxBacklogSize/4)
 	c.StartTimeout = cmp.Or(c.StartTimeout, time.Minute)
+	c.hasAssignedID = c.NodeID == 0
 	c.Auth.Logger = c.Logger
 	if c.Sequencer.Counters == nil {
 		c.Sequencer = sequencer.DefaultConfig()
@@ -127,5 +131,5 @@ func (c Config) deriveURL() string {
 }
 
 func (c Config) describeSelf() placement.Node {
-	return placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, URL: c.URL, FailureDomain: c.FailureDomain}
+	return placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, URL: c.URL, FailureDomain: c.FailureDomain, HasAssignedID: c.hasAssignedID}
 }

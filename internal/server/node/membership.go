@@ -100,6 +100,9 @@ func (m *Membership) establishIdentity(ctx context.Context) (startup.Member, err
 		m.logger.Warn("the data directory is older than the peer file, so it is an old copy", "peer_file", record.path)
 		seeds, m.minMapVersion = slices.Concat(seeds, record.Peers), record.MapVersion
 	}
+	if err := m.checkListedAddress(ctx, current, member.NodeID); err != nil {
+		return member, err
+	}
 	m.unknownSeeds = startup.ListUnknownSeeds(current, seeds, config.PeerAddress)
 	_, err = m.identifySeeds(ctx, startup.Identity{ClusterID: current.ClusterID, NodeID: member.NodeID})
 	return member, err
@@ -160,9 +163,21 @@ func (m *Membership) acceptOldDisk() error {
 	return nil
 }
 
+// checkIdentity runs on the loop, or before its start.
+func (m *Membership) checkIdentity() error {
+	if err := m.loop.engine.Manager.CheckIdentity(); err != nil {
+		return fmt.Errorf("data directory %s: %w", m.config.DataDirectory, err)
+	}
+	return nil
+}
+
 // applyOutput runs on the loop. current is nil if the map has not changed.
 func (m *Membership) applyOutput(current *placement.Map, results []placement.Result) {
 	if current != nil {
+		if err := m.checkIdentity(); err != nil {
+			m.stop(err)
+			return
+		}
 		m.publishPlacement(current)
 		signal(m.changed)
 	}

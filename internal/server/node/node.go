@@ -134,6 +134,9 @@ func (n *Node) openEngine(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
+	if err := n.Membership.checkIdentity(); err != nil {
+		return err
+	}
 	n.publishPlacement(n.loop.engine.Placement())
 	n.Membership.recordPeers(n.placement.Load())
 	return nil

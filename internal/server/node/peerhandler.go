@@ -97,6 +97,8 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 			return nil, err
 		}
 		identity.HasSeed = slices.ContainsFunc(request.SeedAddresses, h.placement.Load().HasPeerAddress)
+		sender, _ := h.placement.Load().FindMember(request.Node)
+		identity.SenderID = sender.ID
 		return json.Marshal(identity)
 	}
 	senderID, err := request.Check(h.placement.Load())
@@ -107,7 +109,7 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 		return nil, h.cluster.checkRebuild(h.cluster.describeClusterWithout(ctx, senderID), senderID, request.Salvage)
 	}
 	h.membership.hasJoinRequest.Store(true)
-	result, err := h.membership.submitRequest(ctx, placement.Request{Action: placement.ActionJoin, Node: request.Node, BaseVersion: request.BaseVersion})
+	result, err := h.membership.submitRequest(ctx, placement.Request{Action: placement.ActionJoin, Node: request.ResolveSender(h.placement.Load()), BaseVersion: request.BaseVersion})
 	result.Err = err
 	return startup.EncodeJoinResponse(result)
 }

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/peer"
 )
@@ -30,7 +31,7 @@ func (m *Membership) identifyPeer(ctx context.Context, address, clusterID string
 }
 
 func (m *Membership) requestIdentity(ctx context.Context, address, clusterID string) (identity startup.Identity, err error) {
-	data, err := json.Marshal(startup.Request{Kind: startup.KindIdentify, ClusterID: clusterID, SeedAddresses: m.config.SeedAddresses})
+	data, err := json.Marshal(startup.Request{Kind: startup.KindIdentify, ClusterID: clusterID, Node: m.config.describeSelf(), SeedAddresses: m.config.SeedAddresses})
 	if err != nil {
 		return identity, err
 	}
@@ -61,11 +62,26 @@ func (m *Membership) identifySeeds(ctx context.Context, own startup.Identity) ([
 	return answers, nil
 }
 
+// checkListedAddress fails if the node has moved, and another process was assigned its ID at the address in current.
+// Without a majority of the metadata group, no map would show that.
+func (m *Membership) checkListedAddress(ctx context.Context, current *placement.Map, nodeID uint64) error {
+	listed, _ := current.FindNode(nodeID)
+	if listed.PeerAddress == "" || m.config.PeerAddress == "" || listed.PeerAddress == m.config.PeerAddress {
+		return nil
+	}
+	if answer, err := m.identifyPeer(ctx, listed.PeerAddress, current.ClusterID); err == nil && answer.ClusterID == current.ClusterID && answer.NodeID == nodeID &&
+		answer.HasAssignedID {
+		return fmt.Errorf("data directory %s: %w: node %d runs on it at %s", m.config.DataDirectory, placement.ErrReplaced, nodeID, listed.PeerAddress)
+	}
+	return nil
+}
+
 func (m *Membership) describeIdentity(ctx context.Context) (startup.Identity, error) {
 	return runOnLoop(ctx, m.loop, func(time.Time) startup.Identity {
 		host, current := m.loop.engine.Host, m.placement.Load()
 		return startup.Identity{
 			ClusterID: current.ClusterID, NodeID: host.NodeID(), Incarnation: host.Incarnation(), Founder: host.GetFounder(), MapVersion: current.Version,
+			HasAssignedID: m.config.hasAssignedID,
 		}
 	})
 }

@@ -73,11 +73,12 @@ func (m *Membership) listSeedAddresses() []string {
 	return addresses
 }
 
-// selectOwnPeers returns the candidates that are in the cluster with clusterID, or in one that lists a
-// seed. Any other cluster may dial this node too, if one of its nodes has had the same address.
+// selectOwnPeers returns the candidates that are in the cluster with clusterID or, if that is empty, in one that
+// lists this node and a seed. Any other cluster may dial this node too, if one of its nodes has had the same address.
 func (m *Membership) selectOwnPeers(ctx context.Context, candidates []string, clusterID string) []string {
 	selected := mapConcurrently(candidates, func(address string) string {
-		if answer, err := m.identifyPeer(ctx, address, ""); err == nil && (answer.HasSeed || (clusterID != "" && answer.ClusterID == clusterID)) {
+		if answer, err := m.identifyPeer(ctx, address, ""); err == nil &&
+			((clusterID == "" && answer.HasSeed && answer.SenderID != 0) || (clusterID != "" && answer.ClusterID == clusterID)) {
 			return address
 		}
 		return ""
@@ -97,6 +98,7 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 	if clusterID == "" && slices.Equal(record.SeedAddresses, m.config.SeedAddresses) {
 		clusterID = record.ClusterID
 	}
+	request.FormerNodeID = record.NodeID
 	handler := &startingHandler{}
 	if request.Kind == startup.KindJoin {
 		handler.identity = startup.Identity{IsNew: clusterID == "", FormerClusterID: clusterID}
@@ -110,6 +112,7 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 		defer transport.Close()
 	}
 	var failure error
+	seedCount := len(addresses)
 	for index := 0; ; index++ {
 		if index == len(addresses) {
 			candidates := slices.DeleteFunc(slices.Concat(record.Peers, handler.takeCallers()), func(address string) bool { return slices.Contains(addresses, address) })
@@ -117,7 +120,7 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 			addresses = append(addresses, m.selectOwnPeers(ctx, slices.Compact(candidates), clusterID)...)
 			index %= len(addresses)
 		}
-		response, err := m.sendStartRequest(ctx, addresses[index], request)
+		response, err := m.sendStartRequest(ctx, addresses[index], request, index >= seedCount && clusterID == "")
 		if err == nil {
 			return response, nil
 		}
@@ -135,7 +138,8 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 }
 
 // sendStartRequest makes a join conditional, because a paused node may receive it after this one has been removed.
-func (m *Membership) sendStartRequest(ctx context.Context, address string, request startup.Request) ([]byte, error) {
+// With mustBeMember, the join names the node's ID, so that a receiver whose map lags behind its removal cannot add it again.
+func (m *Membership) sendStartRequest(ctx context.Context, address string, request startup.Request, mustBeMember bool) ([]byte, error) {
 	if request.ClusterID == "" && m.config.ClusterName != "" {
 		var err error
 		if request.ClusterID, err = m.resolveClusterName(ctx, address); err != nil {
@@ -147,6 +151,11 @@ func (m *Membership) sendStartRequest(ctx context.Context, address string, reque
 		identity, err := m.requestIdentity(ctx, address, "")
 		if err != nil && !errors.Is(err, peer.ErrRefused) {
 			return nil, err
+		}
+		if mustBeMember {
+			if request.Node.ID = identity.SenderID; identity.SenderID == 0 {
+				return nil, fmt.Errorf("the node at %s lists no node at %s", address, request.Node.PeerAddress)
+			}
 		}
 		// A node that was still starting has named no version, but may run by now.
 		request.BaseVersion = max(identity.MapVersion, 1)

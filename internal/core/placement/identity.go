@@ -1,0 +1,79 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// The cluster gives a node's ID to any empty disk at its address, and a disk can take its ID to any address.
+// Both together would give two processes one ID. So the map records the disk, and only one of the two may change at a time.
+
+// ErrReplaced means that another process has taken this node's ID.
+var ErrReplaced = errors.New("the node ID belongs to another data directory")
+
+// maxFormerAddressCount bounds Node.FormerAddresses.
+const maxFormerAddressCount = 8
+
+// isReplacedBy reports whether the process that n describes has lost its ID to listed. If both
+// IDs are configured, the operator has stated that they are the same node.
+func (n Node) isReplacedBy(listed Node) bool {
+	return n.PeerAddress != listed.PeerAddress && listed.DiskID != 0 && n.DiskID != listed.DiskID && (n.HasAssignedID || listed.HasAssignedID)
+}
+
+// describeSelf returns listed with the settings and the disk of this process.
+func (m *Manager) describeSelf(listed Node) Node {
+	self := mergeSettings(listed, m.config.Self)
+	// A cluster of unmoved nodes with configured IDs keeps its initial map.
+	if m.config.Self.HasAssignedID || listed.DiskID != 0 || self.PeerAddress != listed.PeerAddress {
+		self.DiskID, self.HasAssignedID = m.host.GetDiskID(), m.config.Self.HasAssignedID
+	}
+	return self
+}
+
+// isOwnIdentityListed reports whether the map has the address and the disk of this process.
+func (m *Manager) isOwnIdentityListed() bool {
+	listed, _ := m.current.FindNode(m.host.NodeID())
+	self := m.describeSelf(listed)
+	return self.PeerAddress == listed.PeerAddress && self.DiskID == listed.DiskID
+}
+
+// CheckIdentity returns an error that wraps ErrReplaced if the node must stop.
+func (m *Manager) CheckIdentity() error {
+	listed, _ := m.current.FindNode(m.host.NodeID())
+	if !m.describeSelf(listed).isReplacedBy(listed) {
+		return nil
+	}
+	return fmt.Errorf("%w: node %d has run on it at %s; stop that node and use its peer address, or join as a new node with an empty directory",
+		ErrReplaced, listed.ID, listed.PeerAddress)
+}
+
+// applyReportedSettings changes listed in a map that is not published yet.
+func (m *Map) applyReportedSettings(listed, reported Node) {
+	node := mergeSettings(listed, reported)
+	node.DiskID, node.HasAssignedID = reported.DiskID, reported.HasAssignedID
+	if node.isReplacedBy(listed) {
+		return
+	}
+	if node.PeerAddress != listed.PeerAddress {
+		addresses := strings.Fields(listed.FormerAddresses)
+		if !slices.Contains(addresses, listed.PeerAddress) {
+			addresses = append(addresses, listed.PeerAddress)
+		}
+		if len(addresses) > maxFormerAddressCount {
+			// The first address is the likeliest one in the flags of other nodes.
+			addresses = slices.Delete(addresses, 1, 2)
+		}
+		node.FormerAddresses, node.AddressVersion = strings.Join(addresses, " "), m.Version
+	}
+	m.updateNode(node)
+}
+
+// HasPeerAddress reports whether any node, removed or not, is or was listed at address.
+func (m *Map) HasPeerAddress(address string) bool {
+	return slices.ContainsFunc(m.nodes, func(node Node) bool {
+		// A node that this map lacks may have joined at the former address of a single node.
+		return node.PeerAddress == address || (len(m.nodes) > 1 && slices.Contains(strings.Fields(node.FormerAddresses), address))
+	})
+}
