@@ -1,6 +1,6 @@
 # K354: a TypeScript recovery commits an event that was dropped
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the clients, by reading, and then in 3 of 3 runs.
 
@@ -10,6 +10,8 @@ Status: open
 
 The owner's first snapshot omits the event, but then no storage repeats the unfinished call. In one run of three Chromium tabs with a slow `onOutcome`, 372 events got no call. By reading, Go is not affected, because it does not connect during a callback.
 
-**Fix.** None was attempted.
+**Fix.** A snapshot lists the events with a known drop or refusal in `recovery.drops` instead of `pending`. A new storage begins with them as deferred outcomes, so it calls `onOutcome` in commit order and pushes none. An existing storage ignores them.
 
-**Test.** [`repro/sdk/recovery-commits-dropped-event`](../repro/sdk/recovery-commits-dropped-event/README.md).
+**Test.** Both cases of "a drop with an unfinished onOutcome stays a drop" in `recovery.test.ts` failed without the fix. The script (`repro/sdk/recovery-commits-dropped-event` in commit a7e7ab9) and its control hold.
+
+**Cost.** A call that the old store completes after the snapshot is repeated by the new one, as after a crash.

@@ -1,6 +1,6 @@
 # K360: the receipts of a resumed owner tab never settle
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the clients, with a checker of three Chromium tabs that were paused and reopened at random. Release 0.2.0 has it too.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `IndexedDatabase.runBatch` reads 128 rows in each transaction, and the successor deletes resolved commits between two of them. So the reloaded commits can have a gap. `Replica.reloadRows` keeps only the tab's earlier commits that precede the first reloaded one. Those in the gap never reach `onResolved`, so their receipts take no relayed outcome and start no timeout.
 
-**Fix.** None was attempted.
+**Fix.** The reload keeps every earlier commit that the reloaded rows lack, in the order of their keys.
 
-**Test.** [`repro/sdk/resumed-owner-receipts-hang`](../repro/sdk/resumed-owner-receipts-hang/README.md).
+**Test.** "a reload resolves the commits that the successor has deleted between two pages" in `replica.test.ts` failed without the fix. [`repro/sdk/resumed-owner-receipts-hang`](../repro/sdk/resumed-owner-receipts-hang/README.md) holds in 7 of 7 rounds, and so does its control.

@@ -1,6 +1,6 @@
 # K372: a resumed tab keeps a replaced client ID, and commits an event twice
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the clients, by reading, and then in 3 of 3 runs in Chromium. Release 0.2.0 has it too.
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** `adoptIdentity` permits the replacement if the ownership lock is free. A suspended tab whose lock was stolen neither holds it nor waits for it. When that tab resumes, it reads the new identity row, but uses only `isAbandoned`. So it connects with the random ID, and takes the events of the new ID for another client's.
 
-**Fix.** None was attempted.
+**Fix.** Every open store holds the shared lock of its reducer version, and the replacement requires that no other does. A tab that opens between that check and the write stops with `invalid` when it reads the new ID, before it can connect. The owner pushes its commits.
 
-**Test.** [`repro/sdk/resumed-tab-keeps-replaced-client-id`](../repro/sdk/resumed-tab-keeps-replaced-client-id/README.md).
+The stop alone was the first attempt. By reading, a resumed owner can push before it reads the storage, and the server finds no duplicate for an event of the current open.
+
+**Test.** "a suspended former owner prevents a new client ID …" in `tab-faults.test.ts` fails without the fix. The script (`repro/sdk/resumed-tab-keeps-replaced-client-id` in commit ed62663) and its control hold.
+
+**Cost.** A suspended or stopped tab prevents the replacement until it closes. A suspended former owner that still runs 0.2.0 holds no such lock, so it keeps the bug.

@@ -1,6 +1,6 @@
 # K375: with a slow reducer, tabs livelock in a catch-up
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the clients, by reading, and then in Chromium. Release 0.2.0 has it too.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The owner reduces a block, here 4,300 events, in one task, and answers no ping meanwhile. After 4 to 6 s another tab takes over. The former owner's checkpoint is then refused, so it discards its work. Its successor starts with the same block, and loses the ownership in the same way. The timeout never grows.
 
-**Fix.** None was attempted. By reading, `Rebuild.applyBatch` has the same long task.
+**Fix.** Between calls of `reduce`, `rebase` and `onOutcome`, the owner sends a heartbeat if it has sent no state for 1 s. Browsers deliver it during the task. That also covers rebuilds and replays, and tabs of 0.2.0 understand the message.
 
-**Test.** [`repro/sdk/slow-reducer-livelocks-tabs`](../repro/sdk/slow-reducer-livelocks-tabs/README.md).
+**Test.** "an owner keeps the ownership while it reduces one block for 8 s" in `tab-faults.test.ts` failed without the fix. The script (`repro/sdk/slow-reducer-livelocks-tabs` in commit 6cc68d7) and its control hold.
+
+**Cost.** With IndexedDB, one clock read for each call. The owner's page is still blocked for the whole block, and a single call that blocks it for over 3 s can still cost the ownership.

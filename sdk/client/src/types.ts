@@ -242,5 +242,13 @@ export interface Snapshot<Events = Untyped> {
     readonly randomClientId?: string | undefined;
     /** The number of leading pending events that the old storage has confirmed. */
     readonly confirmedCount?: number;
+    /** The dropped and refused events whose onOutcome has not completed. The new storage reports them and pushes none. */
+    readonly drops?: readonly {
+      readonly event: LogEvent<Events>;
+      readonly kind: OutcomeKind;
+      readonly reason: string;
+      /** The ID of the next event of `pending` in commit order, or "". */
+      readonly nextId: string;
+    }[];
   };
 }

@@ -161,7 +161,9 @@ describeBrowsers(({ browserName, loadPage }) => {
     const storeId = createStoreId();
     const stale = await loadPage();
     await stale.evaluate(() => {
-      navigator.locks.request = ((_name: string, _options: LockOptions, hold: (lock: object) => unknown) => {
+      const request = navigator.locks.request.bind(navigator.locks);
+      navigator.locks.request = ((name: string, options: LockOptions, hold: (lock: object | null) => unknown) => {
+        if (!name.startsWith("lineal:")) return request(name, options, hold);
         Reflect.deleteProperty(navigator.locks, "request");
         return Promise.resolve(hold({}));
       }) as LockManager["request"];

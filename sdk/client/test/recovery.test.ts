@@ -125,6 +125,42 @@ describe("after a restore", () => {
     },
   );
 
+  test.each([false, true])(
+    "a drop with an unfinished onOutcome stays a drop, with a restart: %s",
+    async (hasRestart) => {
+      const [storeId, node, storage] = [createStoreId(), await startOwnNode(), createStorage()];
+      await node.seed(storeId, 1);
+      const url = await restoreBackup(node.url);
+      await confirmEvents(await openDevice(storeId, node.url), createClaim("0"));
+      const onOutcome: Options["onOutcome"] = ({ event }) => event.type === "claim" && new Promise(() => {});
+      const store = await openDevice(storeId, node.url, { storage, onOutcome });
+      await store.waitUntilSynced();
+      const receipts = [
+        await store.commit(createOrder(1)),
+        ...(await store.commitAtomic([createOrder(2), createClaim("0")])),
+        await store.commit(createOrder(3)),
+      ];
+      await store.waitUntilSynced();
+      await store.close();
+      if (hasRestart) {
+        const stopped = await openDevice(storeId, url, { storage, onOutcome });
+        await expect(stopped.waitUntilSynced()).rejects.toMatchObject({ code: "history_mismatch" });
+        stopped.getRecoverySnapshot();
+        await stopped.close();
+      }
+
+      const outcomes: string[] = [];
+      const recovered = await openDevice(storeId, url, {
+        ...(await prepareRecovery(storeId, url, { storage, onOutcome })),
+        onOutcome: ({ kind, event }) => outcomes.push(`${kind} ${event.id}`),
+      });
+      await recovered.waitUntilSynced();
+      const [firstId, , claimId, lastId] = receipts.map(({ id }) => id);
+      expect((await readServerLog(storeId, url)).slice(1).map(({ id }) => id)).toEqual([firstId, lastId]);
+      expect(outcomes).toEqual([`confirmed ${firstId}`, `dropped ${claimId}`, `confirmed ${lastId}`]);
+    },
+  );
+
   test("a device counts the lost events that exceeded recoverySize", async () => {
     const [storeId, node] = [createStoreId(), await startOwnNode()];
     const oldOptions = { storage: createStorage(), recoverySize: 500 };

@@ -97,3 +97,20 @@ test("a tab that missed the deletion of rows reloads the view and invents no out
   expect(follower.outcomes).toEqual(["unknown a.0"]);
   expect(follower.getState()).toEqual(owner.getState());
 });
+
+test("a reload resolves the commits that the successor has deleted between two pages", async () => {
+  const [database, server] = [await createDatabase(), new ScriptedServer()];
+  const readRows = () => new SavedState(database, RETAINED_SIZE).runTransaction([], undefined, false);
+  const former = new Tab(database);
+  for (const counter of [1, 2, 3]) await former.runTransaction(`me/a.${counter}:note:0`);
+  const firstPage = (await readRows()).pending.slice(0, 1);
+  const successor = await new Tab(database).runTransaction();
+  await successor.receive(server, "welcome", "frame reset=1", "confirm me/a.1:note:0 me/a.2:note:0", "frame");
+  const rows = await readRows();
+  const outcomes: string[] = [];
+  former.replica.reloadRows({ ...rows, pending: firstPage.concat(rows.pending) }, (id, outcome) =>
+    outcomes.push(`${outcome?.kind} ${id}`),
+  );
+  expect(outcomes).toEqual(["confirmed a.1", "confirmed a.2"]);
+  expect(former.getState()).toEqual(successor.getState());
+});

@@ -4,7 +4,7 @@ import { createServer } from "node:http";
 import { setTimeout } from "node:timers/promises";
 import { expect, onTestFinished, test } from "vitest";
 import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
-import { openDevice, shareNode } from "./support/fixture.js";
+import { openDevice, readServerLog, shareNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
 import { expectFailure } from "./support/known-bug.js";
 import { createStoreId, listenOnLoopback } from "./support/server.js";
@@ -197,6 +197,45 @@ describeBrowsers(({ browserName, loadPage }) => {
     await page.evaluate(async (clientIds) => {
       await Promise.all([tab.store.close(), tab.reopenStores(tab.store.storeId, clientIds)]);
     }, Array<string>(openCount).fill("tablet-7"));
+  });
+
+  test("a suspended former owner prevents a new client ID, and an unnoticed tab stops after one", async () => {
+    const storeId = createStoreId();
+    const [former, successor] = [await openTab(storeId, false), await openTab(storeId, false)];
+    const replaceClientId = () =>
+      successor.evaluate(async (url) => {
+        await tab.store.close();
+        await tab.open(tab.store.storeId, url, false, { clientId: "tablet-7" });
+      }, getNode().url);
+    const resumePage = await blockPage(former, () => {});
+    await expect.poll(() => getState(successor)).toMatchObject({ isOwner: true });
+    await expect(replaceClientId()).rejects.toThrow("close its other tabs");
+
+    // This is the result for a tab that opens just after the query.
+    await successor.evaluate(() => void Object.assign(navigator.locks, { query: async () => ({}) }));
+    await replaceClientId();
+    await resumePage();
+    const ids = await former.evaluate((events) => tab.commitEach(events), createNotes(2));
+    expect((await getState(former)).error).toContain('changed clientId to "tablet-7"');
+    await expect.poll(() => getState(successor)).toMatchObject({ seq: 2, pendingCount: 0 });
+    expect(await readServerLog(storeId, getNode().url)).toMatchObject(ids.map((id) => ({ id, clientId: "tablet-7" })));
+  });
+
+  test("an owner keeps the ownership while it reduces one block for 8 s", async () => {
+    const [storeId, owner] = [createStoreId(), await loadPage()];
+    await getNode().seed(storeId, 80);
+    await owner.evaluate(
+      ([storeId, url]) =>
+        tab.open(storeId, url, true, {
+          reduce() {
+            for (const endTime = performance.now() + 100; performance.now() < endTime;);
+          },
+        }),
+      [storeId, getNode().url] as const,
+    );
+    const other = await openTab(storeId);
+    await syncStore(other);
+    expect(await getState(other)).toMatchObject({ seq: 80, isOwner: false });
   });
 
   test("a blocked open does not delay another database of the same store", async () => {

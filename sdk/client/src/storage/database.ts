@@ -91,10 +91,12 @@ export interface TabGroup {
    * another store takes over.
    */
   acquire(mode: "if_free" | "wait" | "steal", term: AbortController): Promise<boolean>;
-  /** Makes reducerVersion count for findNewestVersion until this store closes, also while it is suspended. */
+  /** Makes reducerVersion count for listVersions until this store closes, also while it is suspended. */
   announceVersion(reducerVersion: number): Promise<void>;
   /** Returns 0 if no open store has announced a version. */
   findNewestVersion(): Promise<number>;
+  /** Returns the announced version of each open store. */
+  listVersions(): Promise<number[]>;
   broadcast(message: unknown): void;
   listen(onMessage: (message: unknown) => void): void;
 }

@@ -164,12 +164,13 @@ export async function encodeInitialRows(
   view: (readonly [string, Json])[],
   pending: readonly Commit[],
   reducerVersion?: number,
+  deferred: readonly SavedOutcome[] = [],
 ): Promise<Batch["append"]> {
   const progress = { headSeq: cursor.seq, startSeq: cursor.seq, hasSynced: false };
   const header: CheckpointHeader = {
     cursor: formatCursor(cursor),
     resolvedKey: 0,
-    deferred: [],
+    deferred,
     reducerVersion,
     progress,
   };

@@ -131,12 +131,13 @@ export class BrowserTabGroup implements TabGroup {
   }
 
   async findNewestVersion(): Promise<number> {
+    return Math.max(0, ...(await this.listVersions()));
+  }
+
+  async listVersions(): Promise<number[]> {
     const { held = [] } = await navigator.locks.query();
     const prefix = this.#versionPrefix;
-    return Math.max(
-      0,
-      ...held.map(({ name = "" }) => (name.startsWith(prefix) ? Number(name.slice(prefix.length)) : 0)),
-    );
+    return held.flatMap(({ name = "" }) => (name.startsWith(prefix) ? Number(name.slice(prefix.length)) : []));
   }
 
   broadcast(message: unknown): void {

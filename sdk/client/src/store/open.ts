@@ -18,7 +18,7 @@ import { findNewerVersion } from "./newer-tabs.js";
 import { openInOrder } from "./open-order.js";
 import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
 import { Rebuilder, type RebuildStart } from "./rebuilder.js";
-import { createLateCommitBatch, createMissingRecovery } from "./recovery-snapshot.js";
+import { createLateCommitBatch, createMissingRecovery, listStartEvents } from "./recovery-snapshot.js";
 import { Replica } from "./replica.js";
 import { DEFAULT_RETAINED_SIZE } from "./retained.js";
 import { DeviceRuntime } from "./runtime.js";
@@ -49,23 +49,40 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
     throw wrapError("invalid", "the option start", error);
   });
   let database: Database | undefined;
+  let runtime: DeviceRuntime | undefined;
+  // One task can call a function of the app for thousands of events.
+  const addHeartbeat = <Values extends unknown[], Result>(callback: ((...values: Values) => Result) | undefined) =>
+    callback && database?.tabs
+      ? (...values: Values) => {
+          runtime?.sendHeartbeat();
+          return callback(...values);
+        }
+      : callback;
   const term = new AbortController();
   try {
     await waitForAbandonment(storeId);
     database = await options.storage.open(initialRows);
-    if (reducerVersion > DEFAULT_REDUCER_VERSION) await database.tabs?.announceVersion(reducerVersion);
+    await database.tabs?.announceVersion(reducerVersion);
     // Once this tab is the owner, no checkpoint can follow its first read.
     const isOwner = (await database.tabs?.acquire("if_free", term)) ?? true;
     const state = new SavedState(database, retainedSize);
     const rows = await state.runTransaction([], undefined, false);
     if (!rows.identity || rows.view.length === 0) throw new Error("the device row or the view is missing");
     const addedRecovery = createMissingRecovery(rows, options.start);
-    const identity = await adoptIdentity(state, rows.identity, options, isOwner);
+    // A suspended former owner neither holds the ownership nor waits for it, and may push as soon as it resumes.
+    const isOnlyTab = isOwner && ((await database.tabs?.listVersions())?.length ?? 0) <= 1;
+    const identity = await adoptIdentity(state, rows.identity, options, isOnlyTab);
     const { recoverySize = Math.max(DEFAULT_RECOVERY_SIZE, retainedSize), recoveryTimeoutMs } = options;
     const marks = new EventMarks();
     const skipEvent: StoreOptions["skipEvent"] = (event, error) =>
       options.skipEvent?.(event, error) || marks.passEvent(event.seq, error);
-    const config = { ...identity, reduce, rebase, skipEvent, recoveryTimeoutMs };
+    const config = {
+      ...identity,
+      reduce: addHeartbeat(reduce),
+      rebase: addHeartbeat(rebase),
+      skipEvent,
+      recoveryTimeoutMs,
+    };
     const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
     replica.applyRows(
       {
@@ -83,7 +100,7 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
       addedRecovery,
     );
     // The owner reads no recovery that another tab adds, so it would drop the events that must wait.
-    if (addedRecovery && !isOwner && lateBatch?.append.pending?.length)
+    if (addedRecovery && !isOnlyTab && lateBatch?.append.pending?.length)
       throw new LinealError("invalid", "the storage is open without the recovery of start; close its other tabs");
     if (lateBatch) {
       // At a full quota the store must still open, unless it would lack a commit.
@@ -96,7 +113,7 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
     }
     const rebuilder = new Rebuilder(replica, new RemoteLog(endpoint), chooseRebuildStart(start, identity, replica));
     const newerVersion = await findNewerVersion(database, replica.pending, reducerVersion);
-    const runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, marks, state, isOwner ? term : undefined);
+    runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, marks, state, isOwner ? term : undefined);
     if (newerVersion > reducerVersion) runtime.saver.checkVersion(newerVersion);
     else if (database.tabs && claimedVersion !== reducerVersion) runtime.saver.claimVersion();
     return runtime;
@@ -131,10 +148,10 @@ async function parseStart(
 ): Promise<{ initialRows: Batch["append"]; start: StartView; recoveredCommits: Commit[] }> {
   const clientId = chosenClientId ?? createRandomId();
   validateName("clientId", clientId);
-  const { history, formerClientId, randomClientId } = start.recovery ?? {};
+  const { history, formerClientId, randomClientId, drops = [] } = start.recovery ?? {};
   const groupIds = new Map(start.recovery?.groupIds);
   const ids = new Set<string>();
-  const pending = (start.pending ?? []).map(({ id, type, conflictKeys, dataJson, clientId: author }) => {
+  const pending = listStartEvents(start).map(({ id, type, conflictKeys, dataJson, clientId: author }) => {
     validateName("event id", id);
     if (author !== clientId)
       throw new Error(`event "${id}" belongs to client "${author}", but clientId is "${clientId}"`);
@@ -153,11 +170,13 @@ async function parseStart(
   if (history) for (const id of ids) recoveredIds.append(id);
   const isChosen = clientId === chosenClientId && clientId !== randomClientId;
   const identity = { storeId, clientId, isChosen, formerClientId, recoveredIds: recoveredIds.ranges };
-  const initialRows = await encodeInitialRows(identity, cursor, view, pending, viewVersion);
+  const deferred = drops.map(({ event, kind, reason }) => ({ id: event.id, kind, reason, seq: 0 }));
+  const droppedIds = new Set(deferred.map(({ id }) => id));
+  const initialRows = await encodeInitialRows(identity, cursor, view, pending, viewVersion, deferred);
   if (history) initialRows.recovery = [JSON.stringify([{ ...history, startTime: Date.now() }])];
   return {
     initialRows,
     start: { cursor, view, reducerVersion: start.reducerVersion },
-    recoveredCommits: history ? pending : [],
+    recoveredCommits: history ? pending.filter(({ record }) => !droppedIds.has(record.id)) : [],
   };
 }

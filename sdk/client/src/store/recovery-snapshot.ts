@@ -12,10 +12,8 @@ import type { RebuildStart } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 
 /** Implements Store.getRecoverySnapshot. It takes the view before the first event from where a rebuild would. */
-export function createRecoverySnapshot(
-  { machine, retained, own, pending, config, unreadUpload }: Replica,
-  rebuildStart: RebuildStart,
-): Snapshot {
+export function createRecoverySnapshot(replica: Replica, rebuildStart: RebuildStart): Snapshot {
+  const { machine, retained, own, pending, config, unreadUpload } = replica;
   const commits = [
     ...own.events.map(({ bytes, seq, groupId }) => ({ record: decodeRecord(bytes, seq), metadata: { groupId } })),
     ...pending,
@@ -26,6 +24,7 @@ export function createRecoverySnapshot(
     if (!eventById.has(record.id)) eventById.set(record.id, record.withClientId(config.clientId).event);
     if (metadata.groupId) groupIds.push([record.id, metadata.groupId]);
   }
+  const drops = extractDrops(replica, eventById);
   const batch = retained.select(0) ?? { start: machine.cursor, end: machine.cursor, records: [] };
   const discarded = mergeRanges(
     own.discarded,
@@ -43,8 +42,39 @@ export function createRecoverySnapshot(
   return {
     view: JSON.parse(formatJson([...(rebuildStart.cursor.seq === 0 ? rebuildStart.view : initialView)] as Json)),
     pending: [...eventById.values()],
-    recovery: { history, groupIds, formerClientId, randomClientId, confirmedCount: own.events.length },
+    recovery: { history, groupIds, formerClientId, randomClientId, confirmedCount: own.events.length, drops },
   };
+}
+
+/** Returns the drops and refusals whose onOutcome has not completed, and deletes their events from eventById. */
+function extractDrops(replica: Replica, eventById: Map<string, LogEvent>) {
+  let nextId = "";
+  return replica
+    .listUnreportedCommits()
+    .reverse()
+    .flatMap(({ record, resolution }) => {
+      if (!resolution || resolution.kind === "confirmed") {
+        if (eventById.has(record.id)) nextId = record.id;
+        return [];
+      }
+      eventById.delete(record.id);
+      const { event } = record.withClientId(replica.config.clientId);
+      return { event, kind: resolution.kind, reason: resolution.reason, nextId };
+    })
+    .reverse();
+}
+
+/** Returns the pending events of start and those of its drops, in commit order. */
+export function listStartEvents({ pending = [], recovery }: Snapshot): LogEvent[] {
+  const indexById = new Map(pending.map(({ id }, index) => [id, index]));
+  const drops = (recovery?.drops ?? []).map(({ event, nextId }) => ({
+    event,
+    index: indexById.get(nextId) ?? pending.length,
+  }));
+  // The sort is stable, so a drop precedes the pending event with the same index.
+  return [...drops, ...pending.map((event, index) => ({ event, index }))]
+    .sort((first, second) => first.index - second.index)
+    .map(({ event }) => event);
 }
 
 /** Returns the recovery that start begins in an existing storage. It throws unless an earlier release created that. */

@@ -125,6 +125,17 @@ export class Replica {
     return this.unreportedCursor ?? this.callbackCursor;
   }
 
+  /** Returns the commits for which onOutcome has not completed, in order, with their outcomes as far as they are known. */
+  listUnreportedCommits(): { record: LogRecord; resolution: Resolution | undefined }[] {
+    return [
+      ...this.#unreported.map(({ resolution }) => ({ record: resolution.record, resolution })),
+      ...this.pending.map(({ record }) => {
+        const relayed = this.relayed.get(record.id);
+        return { record, resolution: this.#deferred.get(record.id) ?? (relayed && decodeOutcome(relayed, record)) };
+      }),
+    ];
+  }
+
   isUnresolved(id: string): boolean {
     return this.#unresolved.has(id);
   }
@@ -271,8 +282,10 @@ export class Replica {
 
   /** Is like applyRows for all rows of the storage, and discards what only this former owner has. */
   reloadRows(rows: LoadedRows, onResolved: (id: string, resolution: Resolution | undefined) => void): void {
-    // The later owner has deleted these commits, and their receipts still wait.
-    const deleted = this.pending.splice(0).filter(({ key }) => key < (rows.pending[0]?.key ?? Infinity));
+    // The later owner has deleted these commits, possibly between two pages of rows, and their receipts still wait.
+    const storedKeys = new Set(rows.pending.map(({ key }) => key));
+    const deleted = this.pending.splice(0).filter(({ key }) => !storedKeys.has(key));
+    const pending = deleted.concat(rows.pending).sort((first, second) => first.key - second.key);
     this.pendingSize = 0;
     this.retained.clear();
     this.#view = new StoredView();
@@ -284,7 +297,7 @@ export class Replica {
     this.#unsaved = this.unreportedCursor = undefined;
     this.#unreported = [];
     this.machine = new Machine(this.config, { cursor: this.machine.cursor, view: this.#view, pending: [] });
-    this.applyRows({ ...rows, pending: deleted.concat(rows.pending) }, onResolved);
+    this.applyRows({ ...rows, pending }, onResolved);
   }
 
   #retainBatches(batches: readonly RecordBatch[]): void {

@@ -157,6 +157,10 @@ export class DeviceRuntime {
     }
   }
 
+  sendHeartbeat(): void {
+    this.#tabs.sendHeartbeat();
+  }
+
   /** Alternates between waiting for the ownership and holding it, until sync stops. */
   async #runTerms(ownedTerm: AbortController | undefined): Promise<void> {
     if (ownedTerm) await this.#runOwnedTerm(ownedTerm);
@@ -275,6 +279,7 @@ export class DeviceRuntime {
     for (const resolution of effects.checkpoint?.outcomes ?? []) {
       this.#receipts.resolveReceipt(resolution.record.id, resolution);
       if (onOutcome) callbacks.addOutcome(resolution);
+      this.sendHeartbeat();
     }
     const { checkpoint } = effects;
     this.#requestCheckpoint(checkpoint !== undefined, Boolean(checkpoint?.outcomes.length));
@@ -327,6 +332,11 @@ export class DeviceRuntime {
       this.#receipts.resolveReceipt(id, resolution),
     );
     if (rows.identity?.isAbandoned) this.#stop(createAbandonedError());
+    // This tab has opened between another's check for tabs and its replacement of the random ID.
+    if (rows.identity && rows.identity.clientId !== this.replica.config.clientId)
+      this.#stop(
+        new LinealError("invalid", `another tab has changed clientId to "${rows.identity.clientId}"; reload the page`),
+      );
     // An older version that opens beside this one must not downgrade the view.
     if ((rows.claimedVersion ?? Infinity) < this.replica.reducerVersion && !this.stopSignal.aborted)
       this.saver.claimVersion();

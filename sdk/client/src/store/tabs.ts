@@ -7,6 +7,7 @@ import type { LinkState } from "./syncer.js";
 const POLL_INTERVAL_MS = 2000;
 /** Each poll pings the owner. Pings are counted, not timed, because this tab may be suspended too. */
 const MAX_UNANSWERED_PING_COUNT = 2;
+const HEARTBEAT_INTERVAL_MS = 1000;
 const ANNOUNCED_FIELDS = ["state", "url", "error", "snapshotProgress", "passedEvents"] as const;
 
 /** The latest call of goOffline or goOnline in any tab. */
@@ -21,7 +22,7 @@ type TabMessage =
   | { kind: "join" }
   | { kind: "saved" }
   | { kind: "ping" }
-  /** Release 0.2.0 answers a ping with this, and omits setting and time. */
+  /** The heartbeat of a busy owner. Release 0.2.0 answers a ping with this, and omits setting and time. */
   | { kind: "pong" }
   | {
       kind: "link";
@@ -42,7 +43,7 @@ export interface TabHost {
   onTabJoined(): void;
   /** The owner must answer with its link state. */
   onPing(): void;
-  /** Reports an answer of release 0.2.0, which has no link state. */
+  /** Reports a heartbeat or an answer of release 0.2.0, which have no link state. */
   onPong(): void;
   onLinkState(link: LinkState, setting: OfflineSetting): void;
   onOfflineChanged(setting: OfflineSetting): void;
@@ -58,6 +59,8 @@ export class Tabs {
   #pollTimer: ReturnType<typeof setInterval> | undefined;
   #unansweredPingCount = 0;
   #sentLink: LinkState | undefined;
+  /** When this tab last sent its link state or a heartbeat. */
+  #heartbeatTime = 0;
   #receivedError: LinealError | undefined;
 
   constructor(
@@ -84,8 +87,16 @@ export class Tabs {
     const hasChanged = ANNOUNCED_FIELDS.some((name) => sent?.[name] !== link[name]);
     if (!this.#group || !(isForced || hasChanged)) return;
     this.#sentLink = link;
+    this.#heartbeatTime = performance.now();
     const { error, ...rest } = link;
     this.send({ kind: "link", link: rest, setting, error: error && { code: error.code, message: error.message } });
+  }
+
+  /** Prevents a takeover during a long task, in which the owner can answer no ping. */
+  sendHeartbeat(): void {
+    if (!this.#group || !this.host.isOwner() || performance.now() - this.#heartbeatTime < HEARTBEAT_INTERVAL_MS) return;
+    this.#heartbeatTime = performance.now();
+    this.send({ kind: "pong" });
   }
 
   /** Records that another tab exists. */

@@ -10,6 +10,7 @@ import {
   openStore,
   type Receipt,
   type Store,
+  type StoreOptions,
 } from "../../src/index.js";
 import { usePendingEvents, useSyncStatus, useView } from "../../src/react.js";
 import { collect, type Events, jobsApp, listEvents, type Values } from "./jobs.js";
@@ -21,7 +22,12 @@ class Tab {
   readonly messages: Message<Events>[] = [];
   jobRenderCount = 0;
 
-  async open(storeId: string, url: string, startOffline = false): Promise<void> {
+  async open(
+    storeId: string,
+    url: string,
+    startOffline = false,
+    options: Partial<StoreOptions<Events, Values>> = {},
+  ): Promise<void> {
     const onOutcome = (outcome: Outcome<Events>) => this.outcomes.push(outcome);
     this.store = await openStore({
       storeId,
@@ -30,6 +36,7 @@ class Tab {
       ...jobsApp,
       onOutcome,
       startOffline,
+      ...options,
     });
   }
 
