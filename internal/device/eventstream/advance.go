@@ -79,10 +79,10 @@ func (s *step) emit(message Message) bool {
 // prepare rolls back the shown events that this step cannot identify.
 func (s *step) prepare(confirmed []eventlog.Record) bool {
 	if s.device == nil {
-		s.open = nil
+		s.open = segmentedList{}
 		return s.rollBack(0)
 	}
-	if len(s.digests) == s.shown.countIDs() {
+	if len(s.digests) == s.shown.idCount {
 		return true
 	}
 	// The token held only the sum of the later digests. If the versions at hand
@@ -94,7 +94,7 @@ func (s *step) prepare(confirmed []eventlog.Record) bool {
 		}
 	}
 	digests := slices.Clone(s.digests)
-	for _, id := range slices.Collect(s.shown.all())[len(digests):] {
+	for _, id := range slices.Collect(s.shown.listRanges().all())[len(digests):] {
 		digests = append(digests, digestByID[id])
 	}
 	if sumDigests(digests) == s.digestSum {
@@ -112,7 +112,7 @@ func sumDigests(digests []uint64) (sum uint64) {
 
 // rollBack retracts the shown events after the first keptCount, if there are any.
 func (s *step) rollBack(keptCount int) bool {
-	if keptCount == s.shown.countIDs() {
+	if keptCount == s.shown.idCount {
 		return true
 	}
 	s.digests, s.shownRecords = s.digests[:keptCount], nil
@@ -123,12 +123,12 @@ func (s *step) rollBack(keptCount int) bool {
 
 func (s *step) confirm(record *eventlog.Record) bool {
 	// The log may have the event under the former client ID, or under that of a copy of the storage.
-	isOpen := len(s.open) > 0 && s.open.Contains(record.ID) && (record.ClientID == s.device.ClientID || (s.device.HasRandomClientID && IsGeneratedID(record.ID)))
+	isOpen := s.open.containsID(record.ID) && (record.ClientID == s.device.ClientID || (s.device.HasRandomClientID && IsGeneratedID(record.ID)))
 	// An event that was shown needs its final message, even if its replacement has left the filter.
 	isMatch := isOpen || s.filter.Matches(&record.Event)
 	switch {
 	case isOpen && len(s.digests) > 0 && s.digests[0] == computeDigest(record):
-		s.shown.Remove(record.ID)
+		s.shown.removeID(record.ID)
 		s.digestSum -= s.digests[0]
 		s.digests, s.shownRecords = s.digests[1:], nil
 	case isMatch:
@@ -137,7 +137,7 @@ func (s *step) confirm(record *eventlog.Record) bool {
 		}
 	}
 	if isOpen {
-		s.open.Remove(record.ID)
+		s.open.removeID(record.ID)
 	}
 	s.Confirmed = s.Confirmed.Advance(record.Bytes, 1)
 	if !isMatch {
@@ -170,10 +170,10 @@ func (s *step) showPending() bool {
 			continue
 		}
 		digest := computeDigest(record)
-		s.shown.Append(record.ID)
+		s.shown.appendID(record.ID)
 		s.digests, s.digestSum = append(s.digests, digest), s.digestSum+digest
-		if !s.open.Contains(record.ID) {
-			s.open.Append(record.ID)
+		if !s.open.containsID(record.ID) {
+			s.open.appendID(record.ID)
 		}
 		if !s.emit(Message{Kind: Pending, Event: record.Event}) {
 			return false
@@ -190,13 +190,14 @@ func hasEqualBytes(a, b eventlog.Record) bool { return bytes.Equal(a.Bytes, b.By
 // at the device's cursor, so it has already passed those that were confirmed.
 func (s *step) reportDrops() bool {
 	mayHaveForgotten := len(s.device.Drops) >= MaxDropCount
-	for _, part := range slices.DeleteFunc(slices.Clone(s.open), s.device.Unresolved.containsRange) {
+	unresolved := newIDSet(s.device.Unresolved)
+	for _, part := range slices.DeleteFunc(s.open.listRanges(), unresolved.containsRange) {
 		// Unknown events stay open, so a search for each would be repeated at every step.
 		if !slices.ContainsFunc(s.device.Drops, func(drop Drop) bool { return strings.HasPrefix(drop.EventID, part.Prefix) }) {
 			continue
 		}
 		for id := range (IDList{part}).all() {
-			if s.device.Unresolved.Contains(id) {
+			if unresolved.containsID(id) {
 				continue
 			}
 			found := Drop{EventID: id}
@@ -214,7 +215,7 @@ func (s *step) reportDrops() bool {
 }
 
 func (s *step) reportDrop(drop Drop) bool {
-	s.open.Remove(drop.EventID)
+	s.open.removeID(drop.EventID)
 	message := Message{Kind: Dropped, EventIDs: []string{drop.EventID}, Reason: drop.Reason}
 	if drop.Kind == syncstate.Refused {
 		message.Kind = Refused
@@ -228,8 +229,9 @@ func (p *Position) ListUnknownIDs(device *Device) []string {
 	if device == nil || p.Confirmed != device.Cursor {
 		return nil
 	}
-	candidates := slices.DeleteFunc(slices.Clone(p.open), device.Unresolved.containsRange)
-	return slices.DeleteFunc(slices.Collect(candidates.all()), device.Unresolved.Contains)
+	unresolved := newIDSet(device.Unresolved)
+	candidates := slices.DeleteFunc(p.open.listRanges(), unresolved.containsRange)
+	return slices.DeleteFunc(slices.Collect(candidates.all()), unresolved.containsID)
 }
 
 // ReportDrops yields the final messages for drops, whose IDs must come from ListUnknownIDs.

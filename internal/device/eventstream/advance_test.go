@@ -369,3 +369,18 @@ func TestMessageSurvivesJSON(t *testing.T) {
 		require.Equal(t, message, decoded)
 	}
 }
+
+// An online device skips a counter for each commit after an atomic one, and a recovery makes them all pending.
+func TestBacklogWithSkippedCountersResumesWithoutRollback(t *testing.T) {
+	device := &Device{ClientID: "own", Cursor: eventlog.StartCursor("store")}
+	for index := range 3 * maxSegmentRangeCount {
+		device.Pending = append(device.Pending, newRecord("own", fmt.Sprintf("prefix.%d", 2*index), "a", 0))
+		device.Unresolved.Append(device.Pending[index].ID)
+	}
+	position := &Position{Confirmed: device.Cursor}
+	require.Len(t, listKinds(position.Advance(nil, device, apiwire.Filter{})), len(device.Pending))
+	resumed, err := ParsePosition(position.String())
+	require.NoError(t, err)
+	require.Empty(t, listKinds(resumed.Advance(nil, device, apiwire.Filter{})))
+	require.Empty(t, resumed.ListUnknownIDs(device))
+}

@@ -1,6 +1,7 @@
 package eventstream
 
 import (
+	"cmp"
 	"encoding/json"
 	"iter"
 	"regexp"
@@ -32,6 +33,11 @@ func splitID(id string) (prefix string, counter int64) {
 		return id, noCounter
 	}
 	return id[:start], int64(value)
+}
+
+func newSingleRange(id string) idRange {
+	prefix, counter := splitID(id)
+	return idRange{prefix, counter, 1}
 }
 
 var generatedIDPattern = regexp.MustCompile(`^[\w-]{12}\.\d+$`)
@@ -67,6 +73,11 @@ func (l *IDList) Remove(id string) bool {
 		return false
 	}
 	found := (*l)[index]
+	// Outcomes follow the commit order, so this case must not move the other ranges.
+	if index == 0 && found.Count == 1 {
+		*l = (*l)[1:]
+		return true
+	}
 	parts := []idRange{
 		{found.Prefix, found.First, counter - found.First},
 		{found.Prefix, counter + 1, found.First + found.Count - counter - 1},
@@ -146,3 +157,24 @@ func (l IDList) all() iter.Seq[string] {
 		}
 	}
 }
+
+// idSet holds the ranges of an IDList in the order of compareRanges, for a binary search.
+type idSet []idRange
+
+func newIDSet(list IDList) idSet {
+	set := idSet(slices.Clone(list))
+	slices.SortFunc(set, compareRanges)
+	return set
+}
+
+func compareRanges(a, b idRange) int {
+	return cmp.Or(strings.Compare(a.Prefix, b.Prefix), cmp.Compare(a.First, b.First))
+}
+
+// containsRange reports whether one range of s has all IDs of part.
+func (s idSet) containsRange(part idRange) bool {
+	index, _ := slices.BinarySearchFunc(s, part, compareRanges)
+	return IDList(s[max(index-1, 0):min(index+1, len(s))]).containsRange(part)
+}
+
+func (s idSet) containsID(id string) bool { return s.containsRange(newSingleRange(id)) }

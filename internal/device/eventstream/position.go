@@ -28,7 +28,7 @@ const (
 type Position struct {
 	Confirmed eventlog.Cursor
 	// shown lists the pending events that the consumer holds.
-	shown IDList
+	shown segmentedList
 	// digests identifies the versions in shown. After ParsePosition it may cover
 	// only the first tokenDigestCount, until Advance restores the others.
 	digests []uint64
@@ -37,7 +37,7 @@ type Position struct {
 	// shownRecords is the Device.Pending that shown stands for, or nil. It spares each commit the digests of all earlier ones.
 	shownRecords []eventlog.Record
 	// open lists the events that were shown and have had no final message.
-	open IDList
+	open segmentedList
 }
 
 // pendingToken is the part of a token that follows the confirmed cursor and a dot,
@@ -64,7 +64,7 @@ func (p *Position) String() string {
 	buffer := tokenBuffers.Get().(*[]byte)
 	defer tokenBuffers.Put(buffer)
 	pending := (*buffer)[:0]
-	if len(p.open) > 0 {
+	if p.open.idCount > 0 {
 		pending = p.appendPendingToken(pending)
 	}
 	text, _ := p.Confirmed.AppendText(pending) // It never fails.
@@ -81,16 +81,19 @@ func (p *Position) appendPendingToken(text []byte) []byte {
 	for _, digest := range p.digests[:min(len(p.digests), tokenDigestCount)] {
 		digests = binary.BigEndian.AppendUint64(digests, digest)
 	}
-	if max(len(p.shown), len(p.open)) > maxPlainRangeCount {
-		token := pendingToken{Version: packedTokenFormatVersion, PackedShown: p.shown.pack(), PackedOpen: p.open.pack(), Digests: slices.Clone(digests)}
-		encoded, _ := json.Marshal(token) // Its fields cannot fail.
-		return append(text, encoded...)
+	if max(p.shown.countRanges(), p.open.countRanges()) > maxPlainRangeCount {
+		text = strconv.AppendInt(append(text, `{"v":`...), packedTokenFormatVersion, 10)
+		if p.shown.idCount > 0 {
+			text = p.shown.appendPackedJSON(append(text, `,"ps":`...))
+		}
+		text = p.open.appendPackedJSON(append(text, `,"po":`...))
+	} else {
+		text = strconv.AppendInt(append(text, `{"v":`...), tokenFormatVersion, 10)
+		if p.shown.idCount > 0 {
+			text = p.shown.listRanges().appendJSON(append(text, `,"s":`...))
+		}
+		text = p.open.listRanges().appendJSON(append(text, `,"o":`...))
 	}
-	text = strconv.AppendInt(append(text, `{"v":`...), tokenFormatVersion, 10)
-	if len(p.shown) > 0 {
-		text = p.shown.appendJSON(append(text, `,"s":`...))
-	}
-	text = p.open.appendJSON(append(text, `,"o":`...))
 	return append(base64.StdEncoding.AppendEncode(append(text, `,"d":"`...), digests), `"}`...)
 }
 
@@ -110,7 +113,7 @@ func ParsePosition(text string) (*Position, error) {
 	if err != nil || json.Unmarshal(encoded, &token) != nil || !token.unpackLists() || !token.isValid() {
 		return nil, fmt.Errorf("cursor %.64q is not a stream cursor of version %d or %d: %w", text, tokenFormatVersion, packedTokenFormatVersion, eventlog.ErrInvalid)
 	}
-	position.shown, position.open, position.digestSum = token.Shown, token.Open, binary.BigEndian.Uint64(token.Digests)
+	position.shown, position.open, position.digestSum = newSegmentedList(token.Shown), newSegmentedList(token.Open), binary.BigEndian.Uint64(token.Digests)
 	for digest := range slices.Chunk(token.Digests[8:], 8) {
 		position.digests = append(position.digests, binary.BigEndian.Uint64(digest))
 	}

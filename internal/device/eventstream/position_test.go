@@ -15,8 +15,8 @@ import (
 func newShownPosition(ids ...string) *Position {
 	position := &Position{}
 	for index, id := range ids {
-		position.shown.Append(id)
-		position.open.Append(id)
+		position.shown.appendID(id)
+		position.open.appendID(id)
 		position.digests, position.digestSum = append(position.digests, uint64(index)), position.digestSum+uint64(index)
 	}
 	return position
@@ -24,11 +24,11 @@ func newShownPosition(ids ...string) *Position {
 
 func TestTokenEqualsThatOfJSONEncoder(t *testing.T) {
 	rolledBack := newShownPosition("a.1")
-	rolledBack.shown, rolledBack.digests = nil, nil
+	rolledBack.shown, rolledBack.digests = segmentedList{}, nil
 	for _, position := range []*Position{rolledBack, newShownPosition("a.1", "a.2", "a.7", "b", `"\`+".1", "<ü\n\u2028>.3", "&", "c.1", "c.2", "c.3")} {
 		parsed, err := ParsePosition(position.String())
 		require.NoError(t, err)
-		require.Equal(t, []IDList{position.shown, position.open}, []IDList{parsed.shown, parsed.open})
+		require.Equal(t, []IDList{position.shown.listRanges(), position.open.listRanges()}, []IDList{parsed.shown.listRanges(), parsed.open.listRanges()})
 
 		_, pendingText, _ := strings.Cut(position.String(), ".")
 		encoded, err := base64.RawURLEncoding.DecodeString(pendingText)
@@ -48,6 +48,7 @@ func TestContainsRangeRequiresEveryID(t *testing.T) {
 		{"a.", 4, 2}: false, {"a.", 7, 2}: false, {"c.", 5, 3}: false, {"a.", noCounter, 1}: false,
 	} {
 		require.Equal(t, expected, list.containsRange(part), part)
+		require.Equal(t, expected, newIDSet(list).containsRange(part), part)
 	}
 }
 
@@ -81,7 +82,7 @@ func TestTokenPacksInterleavedIDs(t *testing.T) {
 		position := newShownPosition(ids...)
 		parsed, err := ParsePosition(position.String())
 		require.NoError(t, err)
-		require.Equal(t, []IDList{position.shown, position.open}, []IDList{parsed.shown, parsed.open})
+		require.Equal(t, []IDList{position.shown.listRanges(), position.open.listRanges()}, []IDList{parsed.shown.listRanges(), parsed.open.listRanges()})
 	})
 	var ids []string
 	for index := range 2000 {

@@ -6,7 +6,7 @@ import { advanceCursor, areCursorsEqual, type Cursor, getHash, hashBytes } from 
 import type { LogRecord } from "../eventlog/record.js";
 import type { Filter, Message, MessageBody } from "../types.js";
 import { type Drop, MAX_DROP_COUNT } from "./drops.js";
-import { GENERATED_EVENT_ID_PATTERN, IdList, isLaterId } from "./id-list.js";
+import { GENERATED_EVENT_ID_PATTERN, IdList, isLaterId, listIds } from "./id-list.js";
 import { formatPosition, type Position } from "./token.js";
 
 /** A device's state at one instant. */
@@ -58,7 +58,7 @@ export function* advancePosition(
     yield* step.rollBack(0);
   }
   for (const record of confirmed) {
-    const hasOpenEvents = position.open.ranges.length > 0;
+    const hasOpenEvents = position.open.size > 0;
     // The log may have the event under the former client ID, or under that of a copy of the storage.
     const isOpen =
       hasOpenEvents &&
@@ -166,8 +166,8 @@ class Step {
 
   /** Ends the open events that the device has resolved. The consumer has already passed those that were confirmed. */
   *#reportDrops({ unresolved, drops }: Device): Generator<Message> {
-    for (const range of [...this.position.open.ranges]) {
-      const ids = new IdList([range]).toArray().filter((id) => !unresolved.has(id));
+    for (const range of this.position.open.ranges) {
+      const ids = listIds(range).filter((id) => !unresolved.has(id));
       // Unknown events stay open, so a search of all drops for each would be repeated at every step.
       const related = ids.length > 0 ? drops.filter(({ id }) => id.startsWith(range.p)) : [];
       for (const id of ids) {

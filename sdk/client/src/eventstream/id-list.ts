@@ -24,62 +24,112 @@ export function isLaterId(id: string, earlierId: string): boolean {
   return prefix === earlierPrefix && counter > earlierCounter;
 }
 
+export function listIds({ p, f, n }: IdRange): string[] {
+  return f === NO_COUNTER ? [p] : Array.from({ length: n }, (_, offset) => p + (f + offset));
+}
+
+/** Bounds the ranges that a message searches and packs. Each segment adds about 70 bytes to a token. */
+const MAX_SEGMENT_RANGE_COUNT = 512;
+
+/** Adjacent ranges of an IdList. A filter or a recovery can make a range of each pending event. */
+export interface IdSegment {
+  readonly ranges: IdRange[];
+  /** For each prefix, limits of its counters in ranges. */
+  readonly bounds: Map<string, readonly [first: number, end: number]>;
+  /** Where the last search ended and the next begins, because most follow the order of the list. */
+  searchIndex: number;
+  /** Caches this segment's part of a token until ranges changes. */
+  encoded?: string | undefined;
+}
+
 /** An ordered list of distinct event IDs. Consecutive IDs of the form <prefix>.<counter> take constant space. */
 export class IdList {
-  readonly ranges: IdRange[];
+  /** None is empty. */
+  readonly segments: IdSegment[] = [];
+  size = 0;
 
   constructor(ranges: readonly IdRange[] = []) {
-    this.ranges = [...ranges];
+    for (const range of ranges) this.#appendRange(range);
   }
 
-  get size(): number {
-    return this.ranges.reduce((idCount, range) => idCount + range.n, 0);
+  /** Returns a copy. */
+  get ranges(): IdRange[] {
+    return ([] as IdRange[]).concat(...this.segments.map(({ ranges }) => ranges));
   }
 
   append(id: string): void {
     const [prefix, counter] = splitId(id);
-    const last = this.ranges.at(-1);
+    const ranges = this.segments.at(-1)?.ranges ?? [];
+    const last = ranges.at(-1);
     if (last && last.f !== NO_COUNTER && last.f + last.n === counter && last.p === prefix) {
-      this.ranges[this.ranges.length - 1] = { ...last, n: last.n + 1 };
+      ranges.pop();
+      this.size -= last.n;
+      this.#appendRange({ ...last, n: last.n + 1 });
     } else {
-      this.ranges.push({ p: prefix, f: counter, n: 1 });
+      this.#appendRange({ p: prefix, f: counter, n: 1 });
     }
   }
 
+  #appendRange(range: IdRange): void {
+    let segment = this.segments.at(-1);
+    if (!segment || segment.ranges.length >= MAX_SEGMENT_RANGE_COUNT) {
+      segment = { ranges: [], bounds: new Map(), searchIndex: 0 };
+      this.segments.push(segment);
+    }
+    const { f, n } = range;
+    // Equal strings are compared faster if they are one object.
+    const lastPrefix = segment.ranges.at(-1)?.p;
+    const p = lastPrefix === range.p ? lastPrefix : range.p;
+    const [first, end] = segment.bounds.get(p) ?? [f, f];
+    segment.bounds.set(p, [Math.min(first, f), Math.max(end, f + n)]);
+    segment.ranges.push({ p, f, n });
+    segment.encoded = undefined;
+    this.size += n;
+  }
+
   remove(id: string): void {
-    const [index, counter] = this.#findRange(id);
-    const range = this.ranges[index];
-    if (!range) return;
+    const [prefix, counter] = splitId(id);
+    const segment = this.#findSegment(prefix, counter);
+    if (!segment) return;
+    const range = segment.ranges[segment.searchIndex] as IdRange;
     const parts = [
       { ...range, n: counter - range.f },
       { ...range, f: counter + 1, n: range.f + range.n - counter - 1 },
     ];
-    this.ranges.splice(index, 1, ...parts.filter((part) => part.n > 0));
+    segment.ranges.splice(segment.searchIndex, 1, ...parts.filter((part) => part.n > 0));
+    segment.encoded = undefined;
+    this.size--;
+    if (segment.ranges.length === 0) this.segments.splice(this.segments.indexOf(segment), 1);
   }
 
   has(id: string): boolean {
-    return this.#findRange(id)[0] >= 0;
+    return this.#findSegment(...splitId(id)) !== undefined;
   }
 
-  #findRange(id: string): [index: number, counter: number] {
-    const [prefix, counter] = splitId(id);
-    return [this.ranges.findIndex(({ p, f, n }) => f <= counter && counter < f + n && p === prefix), counter];
+  /** Returns the segment that has the ID, with searchIndex at its range. */
+  #findSegment(prefix: string, counter: number): IdSegment | undefined {
+    return this.segments.find((segment) => {
+      const { ranges, bounds, searchIndex } = segment;
+      const bound = bounds.get(prefix);
+      if (!bound || counter < bound[0] || counter >= bound[1]) return false;
+      return ranges.some((_, offset) => {
+        segment.searchIndex = (searchIndex + offset) % ranges.length;
+        const { p, f, n } = ranges[segment.searchIndex] as IdRange;
+        return f <= counter && counter < f + n && p === prefix;
+      });
+    });
   }
 
   /** Keeps the first idCount IDs and returns the others. */
   truncate(idCount: number): string[] {
-    const removed = this.toArray().slice(idCount);
-    let remainingCount = idCount;
-    for (const range of this.ranges.splice(0)) {
-      if (remainingCount > 0) this.ranges.push({ ...range, n: Math.min(range.n, remainingCount) });
-      remainingCount -= range.n;
-    }
+    const [removed, { ranges }] = [this.toArray().slice(idCount), this];
+    this.segments.length = this.size = 0;
+    for (const range of ranges)
+      if (this.size < idCount) this.#appendRange({ ...range, n: Math.min(range.n, idCount - this.size) });
     return removed;
   }
 
   toArray(): string[] {
-    return this.ranges.flatMap(({ p, f, n }) =>
-      f === NO_COUNTER ? [p] : Array.from({ length: n }, (_, offset) => p + (f + offset)),
-    );
+    return this.ranges.flatMap(listIds);
   }
 }

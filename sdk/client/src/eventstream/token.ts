@@ -12,6 +12,8 @@ const FORMAT_VERSION = 1;
 const PACKED_FORMAT_VERSION = 2;
 /** How many shown versions a token identifies one by one. */
 const DIGEST_COUNT = 8;
+/** Up to this many segments, a list is packed as a whole, which gives a shorter token. */
+const MAX_UNCACHED_SEGMENT_COUNT = 4;
 /** Bounds the work that a damaged token can cause. */
 const MAX_ID_COUNT = 1 << 24;
 
@@ -39,16 +41,42 @@ export function createPosition(confirmed: Cursor): Position {
 
 /** Without open events, the result is the token of position.confirmed. */
 export function formatPosition({ confirmed, shown, digests, digestSum, open }: Position): string {
-  if (open.ranges.length === 0) return formatCursor(confirmed);
+  if (open.size === 0) return formatCursor(confirmed);
   const values = [digestSum, ...digests.slice(0, DIGEST_COUNT)];
   const view = new DataView(new ArrayBuffer(8 * values.length));
   for (const [index, value] of values.entries()) view.setBigUint64(8 * index, value);
-  const [s, d] = [shown.ranges.length > 0 ? shown.ranges : undefined, base64Encode(new Uint8Array(view.buffer))];
+  const [start, d] = [`${formatCursor(confirmed)}.`, base64Encode(new Uint8Array(view.buffer))];
+  if (Math.max(shown.segments.length, open.segments.length) > MAX_UNCACHED_SEGMENT_COUNT) {
+    return (
+      start +
+      encodeFragment(`{"v":${PACKED_FORMAT_VERSION},"ps":[`) +
+      encodeSegments(shown) +
+      encodeFragment('],"po":[') +
+      encodeSegments(open) +
+      encodeFragment(`],"d":"${d}"}`)
+    );
+  }
+  const [s, o] = [shown.size > 0 ? shown.ranges : undefined, open.ranges];
   const token =
-    Math.max(shown.ranges.length, open.ranges.length) > MAX_PLAIN_RANGE_COUNT
-      ? { v: PACKED_FORMAT_VERSION, ps: s && packRanges(s), po: packRanges(open.ranges), d }
-      : { v: FORMAT_VERSION, s, o: open.ranges, d };
-  return `${formatCursor(confirmed)}.${base64Encode(encodeText(JSON.stringify(token)), "url")}`;
+    Math.max(s?.length ?? 0, o.length) > MAX_PLAIN_RANGE_COUNT
+      ? { v: PACKED_FORMAT_VERSION, ps: s && packRanges(s), po: packRanges(o), d }
+      : { v: FORMAT_VERSION, s, o, d };
+  return start + base64Encode(encodeText(JSON.stringify(token)), "url");
+}
+
+/** Pads json with spaces to a multiple of 3 bytes, so that the base64 of fragments can be concatenated. */
+function encodeFragment(json: string): string {
+  const bytes = encodeText(`${json}  `);
+  return base64Encode(bytes.subarray(0, bytes.length - (bytes.length % 3)), "url");
+}
+
+/** Encodes the elements of the JSON array of packed ranges. Unlike join, + copies none of the cached text. */
+function encodeSegments({ segments }: IdList): string {
+  const separator = encodeFragment(",");
+  return segments.reduce((text, segment) => {
+    segment.encoded ??= encodeFragment(JSON.stringify(packRanges(segment.ranges)).slice(1, -1));
+    return text + (text && separator) + segment.encoded;
+  }, "");
 }
 
 export function parsePosition(text: string): Position {
