@@ -154,6 +154,7 @@ func (n *Node) startGoroutines() {
 		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: n.config.PeerAddress,
 		ResolveAddress: n.resolveAddress, FixedAddresses: n.config.DialAddresses, TLS: n.config.PeerTLS, Handler: handler, Logger: n.logger,
 		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor, ObservePartialMessage: handler.observePartialMessage,
+		OverflowMemory: n.memory.AddUse("peer_queue_overflow", 1),
 	})
 	n.loop.transport, n.calls.transport = n.transport, n.transport
 	n.scheduler.SetPeers(n.transport)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/server/rawsocket"
 )
 
@@ -48,6 +49,8 @@ type sender struct {
 	mutex     sync.Mutex
 	queue     frameBuffer
 	isRunning bool
+	// overflow covers the messages, queued or being written, for which the budget had no room.
+	overflow memory.Reservation
 	// Until directEndTime, the goroutine has nothing to write and needs no ping, so
 	// enqueue may write through direct.
 	direct        *rawsocket.Writer
@@ -58,17 +61,21 @@ type sender struct {
 }
 
 func newSender(transport *Transport, key senderKey) *sender {
-	return &sender{
+	s := &sender{
 		senderKey: key, transport: transport,
 		queued: make(chan struct{}, 1), contacted: make(chan struct{}, 1), drained: make(chan struct{}, 1),
 	}
+	if use := transport.config.OverflowMemory; use != nil {
+		s.overflow = use.NewReservation(fmt.Sprintf("%d/%d", key.nodeID, key.class))
+	}
+	return s
 }
 
 func (s *sender) enqueue(message Message, canWrite bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	budget, start := &s.transport.budget, len(s.queue)
-	if !budget.hasRoom(start) {
+	if !budget.hasRoom(start) && !s.reserveOverflow(message) {
 		return false
 	}
 	queue, err := appendFrame(s.queue.acquire(), message)
@@ -87,6 +94,13 @@ func (s *sender) enqueue(message Message, canWrite bool) bool {
 	}
 	signal(s.queued)
 	return true
+}
+
+// reserveOverflow requires the mutex. The copies of one large push can fill a small budget
+// while every peer is reading, and a dropped message would fail the requests of all stores.
+func (s *sender) reserveOverflow(message Message) bool {
+	return s.transport.config.OverflowMemory != nil && len(s.queue) < maxQueueSize &&
+		s.overflow.GrowTo(s.overflow.Size()+frameHeaderSize+message.SizeVT()) == nil
 }
 
 // writeDirectly reports whether it has written the whole queue. It requires the mutex.
@@ -112,15 +126,24 @@ func (s *sender) allowDirectWrites(direct *rawsocket.Writer, endTime time.Time) 
 	s.direct, s.directEndTime = direct, endTime
 }
 
-// takeQueue returns the queued frames, which go to queueBudget.release after their use.
-func (s *sender) takeQueue() frameBuffer {
+// takeQueue returns the queued frames and their part of s.overflow, which go to releaseFrames before the next call.
+func (s *sender) takeQueue() (frames frameBuffer, overflowSize int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	frames := s.queue
+	frames = s.queue
 	if s.queue = nil; len(frames) > 0 {
 		s.directEndTime = time.Time{}
 	}
-	return frames
+	return frames, s.overflow.Size()
+}
+
+func (s *sender) releaseFrames(frames frameBuffer, overflowSize int) {
+	s.transport.budget.release(frames)
+	if overflowSize > 0 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.overflow.Resize(s.overflow.Size() - overflowSize)
+	}
 }
 
 // stopIfIdle reports whether the goroutine must return.
@@ -178,7 +201,7 @@ func (s *sender) connect() (connection net.Conn, err error) {
 
 func (s *sender) reportFailure(err error) {
 	// Messages that waited for a failed connection are obsolete before the next one opens.
-	s.transport.budget.release(s.takeQueue())
+	s.releaseFrames(s.takeQueue())
 	s.endDrain()
 	// While a cluster starts, its nodes are expected to find each other missing.
 	if !s.isFailing && time.Since(s.transport.startTime) >= startupPeriod {
@@ -225,7 +248,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 		}
 		// Read after takeQueue, the flag could cover a message that is still queued.
 		needsFinalPing := s.isDraining.Load() && outstandingPing.Load() == nil
-		queued := s.takeQueue()
+		queued, overflowSize := s.takeQueue()
 		frames := queued
 		if len(frames) == 0 && !needsFinalPing {
 			continue
@@ -244,7 +267,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 			}
 		}
 		_, err := connection.Write(frames)
-		s.transport.budget.release(queued)
+		s.releaseFrames(queued, overflowSize)
 		if err != nil {
 			cancel(err)
 			return context.Cause(ctx)

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wistera/lineal/internal/base/memory"
 )
 
 // TrafficClass selects one of the connections to a peer.
@@ -71,6 +73,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// MaxQueuedSize bounds the unsent bytes for all peers together. The default is 128 MiB.
 	MaxQueuedSize int64
+	// OverflowMemory, which is optional, holds the messages for which MaxQueuedSize has no room.
+	OverflowMemory *memory.Use
 }
 
 // Counters are the totals of a Transport.
