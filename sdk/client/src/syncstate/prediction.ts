@@ -67,9 +67,15 @@ export function doesSeqAffectFailure(
       if (maxAccessCount === Infinity) maxAccessCount = 2 * target.accessCount + SPARE_ACCESS_COUNT;
     }
   };
+  // A probe beyond maxAccessCount decides the result, so the later ones are skipped.
+  let hasAccessLoop = false;
+  const probeSeq = (otherSeq: number) => {
+    hasAccessLoop ||= isResultDifferent(otherSeq) && target.accessCount > maxAccessCount;
+  };
   return (
     isResultDifferent(seq + 1) ||
-    target.loopGuard.detectLoop(seq, isResultDifferent) ||
+    target.loopGuard.detectLoop(seq, probeSeq) ||
+    hasAccessLoop ||
     isResultDifferent(DISTANT_SEQ) ||
     (minSeq !== seq && isResultDifferent(minSeq))
   );
