@@ -62,6 +62,20 @@ func TestAssertionSubstitutesOnlyInAGroupWhoseCommitsAreAllOnAnsweringNodes(t *t
 	}
 }
 
+func TestAssertionDoesNotCountOnASuspendedNode(t *testing.T) {
+	pairedVoter, restartedVoter := describeLog(9, 1, 2), describeLog(9, 1, 2, 3)
+	pairedVoter.Learners, restartedVoter.CanAssert = []uint64{3}, true
+	for _, voter := range []replication.GroupStatus{pairedVoter, restartedVoter} {
+		survey := buildSurvey(t, reports{2: voter, 3: describeLog(5, 1, 2, 3)})
+		require.Equal(t, 1, survey.PlanResumption().GroupCount)
+		survey.IsSuspended[3] = true
+		plan := survey.PlanResumption()
+		require.Zero(t, plan.GroupCount)
+		require.Empty(t, plan.Substitutions)
+		require.Equal(t, &outage.Refusal{GroupCount: 1, SilentNodes: []uint64{1}, SuspendedNodes: []uint64{3}}, plan.Refusal)
+	}
+}
+
 func TestRestartedVoterBesideAWipedOneNeedsTheExcludedNode(t *testing.T) {
 	restarted := describeLog(9, 1, 2)
 	restarted.State, restarted.Learners, restarted.AwaitedNodes = replication.StateComparing, []uint64{3}, []uint64{3}

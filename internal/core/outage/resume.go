@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,10 +24,16 @@ type Resumption struct {
 type Refusal struct {
 	GroupCount  int      `json:"group_count"`
 	SilentNodes []uint64 `json:"silent_nodes"`
+	// SuspendedNodes lists the nodes that must resume replication before an assertion can help.
+	SuspendedNodes []uint64 `json:"suspended_nodes,omitempty"`
 }
 
 // String gives the reason and the ways out.
 func (r Refusal) String() string {
+	if len(r.SuspendedNodes) > 0 {
+		return fmt.Sprintf("%d groups cannot resume without the nodes %v while the nodes %v have suspended replication. "+
+			"Start the former, or free disk space on the latter.", r.GroupCount, r.SilentNodes, r.SuspendedNodes)
+	}
 	return fmt.Sprintf("%d groups cannot resume without the nodes %v, because too few of their running replicas are certain to hold every acknowledged event. "+
 		"Start those nodes. Only if they are gone for good, name them in: lineal admin accept-data-loss --gone", r.GroupCount, r.SilentNodes)
 }
@@ -34,7 +41,7 @@ func (r Refusal) String() string {
 // PlanResumption returns what an assertion would do.
 func (s *Survey) PlanResumption() Resumption {
 	plan := Resumption{Substitutions: map[uint64][]replication.Substitution{}, Preparations: map[uint64][]replication.Substitution{}}
-	refusal, removedNodes := Refusal{}, s.Map.ListRemovedNodes()
+	removedNodes := s.Map.ListRemovedNodes()
 	for _, g := range s.listLeaderlessGroups(nil) {
 		answering := filterIDs(g.members, s.hasAnswered)
 		if (len(answering) == len(g.members) || len(g.voters) == 1) && s.awaitsSilentHolders(g) {
@@ -44,23 +51,37 @@ func (s *Survey) PlanResumption() Resumption {
 			continue
 		}
 		voterSets := g.listVoterSets()
-		hasMajority := 2*len(answering) > min(len(g.members), s.Map.ReplicaCount) &&
-			!slices.ContainsFunc(voterSets, func(voters []uint64) bool { return 2*len(g.filterIntact(voters)) <= len(voters) })
+		hasMajority := 2*len(answering) > min(len(g.members), s.Map.ReplicaCount) && g.hasIntactMajority(voterSets, nil)
 		g.learners = s.listSubstitutingLearners(g)
 		substitutes := filterIDs(mergeIDs(g.voters, g.learners), s.hasAnswered)
 		silent := filterIDs(g.members, func(nodeID uint64) bool { return !s.hasAnswered(nodeID) && !slices.Contains(removedNodes, nodeID) })
+		canSubstitute := !hasMajority && g.canSubstitute(substitutes, voterSets) && s.hasDomainMajority(g, substitutes)
+		suspended := filterIDs(substitutes, func(nodeID uint64) bool { return s.IsSuspended[nodeID] })
 		switch {
+		case (hasMajority && !g.hasIntactMajority(voterSets, suspended)) || (canSubstitute && len(suspended) > 0):
+			plan.addRefusal(silent, suspended)
 		case hasMajority:
 			if slices.ContainsFunc(answering, func(nodeID uint64) bool { return g.replicas[nodeID].CanAssert }) {
 				plan.GroupCount++
 			}
-		case g.canSubstitute(substitutes, voterSets) && s.hasDomainMajority(g, substitutes):
+		case canSubstitute:
 			plan.addSubstitution(g, substitutes)
 		case len(silent) > 0 && (len(filterIDs(g.voters, s.hasAnswered)) < len(g.voters) || g.awaitsAnyOf(silent)):
-			refusal, plan.Refusal = Refusal{refusal.GroupCount + 1, mergeIDs(refusal.SilentNodes, silent)}, &refusal
+			plan.addRefusal(silent, nil)
 		}
 	}
 	return plan
+}
+
+func (r *Resumption) addRefusal(silentNodes, suspendedNodes []uint64) {
+	previous := cmp.Or(r.Refusal, &Refusal{})
+	r.Refusal = &Refusal{previous.GroupCount + 1, mergeIDs(previous.SilentNodes, silentNodes), mergeIDs(previous.SuspendedNodes, suspendedNodes)}
+}
+
+func (g group) hasIntactMajority(voterSets [][]uint64, omittedNodes []uint64) bool {
+	return !slices.ContainsFunc(voterSets, func(voters []uint64) bool {
+		return 2*len(filterIDs(g.filterIntact(voters), func(nodeID uint64) bool { return !slices.Contains(omittedNodes, nodeID) })) <= len(voters)
+	})
 }
 
 // listSubstitutingLearners omits the destination of a move if it answers without data, and the remaining voter does not need it.

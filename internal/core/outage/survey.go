@@ -16,6 +16,8 @@ import (
 type Survey struct {
 	// Map is the newest map that is known.
 	Map *placement.Map
+	// IsSuspended is true, by node, for those that answer but have suspended replication.
+	IsSuspended map[uint64]bool
 	// nodeIDs lists the nodes that have answered, in ascending order.
 	nodeIDs []uint64
 	// replicas holds the reported replicas by node and by group.
@@ -26,7 +28,7 @@ type Survey struct {
 
 // NewSurvey returns a Survey without reports.
 func NewSurvey(current *placement.Map) *Survey {
-	return &Survey{Map: current, replicas: map[uint64]map[uint64]replication.GroupStatus{}}
+	return &Survey{Map: current, IsSuspended: map[uint64]bool{}, replicas: map[uint64]map[uint64]replication.GroupStatus{}}
 }
 
 // AddReport adds the result of Engine.DescribeReplicas on a node. Healthy replicas that have a leader may be left out.

@@ -53,18 +53,7 @@ func TestNodeWithoutRoomKeepsAndReportsItsDamagedCopy(t *testing.T) {
 	c.WaitUntilReady()
 }
 
-func TestNodeWithoutRoomBesideADamagedCopyStoresNoEntriesAndIsExcluded(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
-		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
-	}})
-	appendToReplicas(t, c, "store", "first", 0, 1, 2)
-	c.Stop(2)
-	damagedCopy := filepath.Join(c.DataDirectory(2), "db.damaged.1")
-	require.NoError(t, os.Mkdir(damagedCopy, 0o700))
-	c.Restart(2)
-	appendToReplicas(t, c, "store", "second", 0, 1)
-	waitForProblem(c, 0, damagedCopy)
+func waitUntilThirdNodeIsExcluded(c *testcluster.Cluster) {
 	c.WaitUntil(func(ctx context.Context) error {
 		status := c.Node(0).Cluster.DescribeCluster(ctx)
 		for _, member := range status.Nodes[:2] {
@@ -76,6 +65,18 @@ func TestNodeWithoutRoomBesideADamagedCopyStoresNoEntriesAndIsExcluded(t *testin
 		}
 		return fmt.Errorf("node 3 is not excluded: %v", status.Problems)
 	})
+}
+
+func TestNodeWithoutRoomBesideADamagedCopyStoresNoEntriesAndIsExcluded(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
+		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
+	}})
+	appendToReplicas(t, c, "store", "first", 0, 1, 2)
+	damagedCopy := suspendNode(t, c, 2)
+	appendToReplicas(t, c, "store", "second", 0, 1)
+	waitForProblem(c, 0, damagedCopy)
+	waitUntilThirdNodeIsExcluded(c)
 	waitForProblem(c, 0, "Node 3 has suspended replication")
 	replica, err := c.Node(2).Status.DescribeReplica(t.Context(), "store")
 	require.NoError(t, err)
@@ -84,6 +85,48 @@ func TestNodeWithoutRoomBesideADamagedCopyStoresNoEntriesAndIsExcluded(t *testin
 	require.NoError(t, os.Remove(damagedCopy))
 	c.WaitUntilReady()
 	require.Equal(t, []string{"first", "second"}, readAgreedLog(t, c, "store", 0, 1, 2))
+}
+
+// suspendNode requires a smallVolumeFS, and returns the path whose removal ends the suspension.
+func suspendNode(t *testing.T, c *testcluster.Cluster, index int) string {
+	c.Stop(index)
+	damagedCopy := filepath.Join(c.DataDirectory(index), "db.damaged.1")
+	require.NoError(t, os.Mkdir(damagedCopy, 0o700))
+	c.Restart(index)
+	return damagedCopy
+}
+
+func TestAssertionIsRefusedWhileItNeedsASuspendedNode(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
+		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
+	}})
+	appendToReplicas(t, c, "store", "first", 0, 1, 2)
+	damagedCopy := suspendNode(t, c, 2)
+	require.ErrorContains(t, c.Node(2).Status.CheckReadiness(t.Context()), "has suspended replication")
+	waitUntilThirdNodeIsExcluded(c)
+	c.Stop(1)
+	waitForProblem(c, 0, "2 groups cannot resume without the nodes [2] while the nodes [3] have suspended replication")
+	require.Zero(t, c.Node(0).Cluster.DescribeCluster(t.Context()).ResumableGroupCount)
+
+	require.NoError(t, os.Remove(damagedCopy))
+	waitForProblem(c, 0, "2 groups can resume")
+}
+
+func TestRebuiltReplicasOfASuspendedNodeAreNotAtRisk(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, PartitionCount: 4, Configure: func(config *node.Config) {
+		config.FileSystem, config.RebuildDelay = smallVolumeFS{vfs.Default, config.DataDirectory}, time.Second
+	}})
+	suspendNode(t, c, 2)
+	c.WaitUntil(func(ctx context.Context) error {
+		status := c.Node(0).Cluster.DescribeCluster(ctx)
+		if suspended := status.Nodes[2]; suspended.Status == nil || suspended.AssignedReplicaCount > 0 || len(status.PartitionsAtRisk)+len(status.UnavailablePartitions) > 0 {
+			return fmt.Errorf("node 3 has %d assigned replicas, and the partitions %v are at risk: %v", suspended.AssignedReplicaCount, status.PartitionsAtRisk, status.Problems)
+		}
+		require.NotContains(t, fmt.Sprint(status.Problems), "Node 3 has restarted")
+		return nil
+	})
 }
 
 func requireStoppedPartition(t *testing.T, c *testcluster.Cluster) {

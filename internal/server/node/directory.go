@@ -103,10 +103,11 @@ func (d dataDirectory) explainFullDisk(err error) error {
 	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err
 	}
-	if d.findDamagedCopy() == "" {
+	damagedCopy := d.findDamagedCopy()
+	if damagedCopy == "" {
 		return err
 	}
-	return fmt.Errorf("%w; enlarge the volume, or delete %s if lineal status shows no unavailable partition", err, d.getPath(quarantineName))
+	return fmt.Errorf("%w; enlarge the volume, or delete %s if lineal status shows no unavailable partition", err, damagedCopy)
 }
 
 // writeDamageMarker returns damage, together with ErrRestartNeeded if the next start will

@@ -153,7 +153,8 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 	for index, member := range status.Nodes {
 		status.Nodes[index].AssignedReplicaCount = assignedCounts[member.NodeID]
 		status.Problems = append(status.Problems, member.listProblems(status.Nodes)...)
-		if member.Status == nil {
+		// The leaders report a suspended node for as long as their groups have a replica on it.
+		if member.Status == nil || member.IsSuspended {
 			continue
 		}
 		for _, replica := range member.TroubledReplicas {
@@ -298,6 +299,9 @@ func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 	}
 	if m.Health.Reason != "" {
 		report("%s.", m.Health.Reason)
+	}
+	if m.IsSuspended {
+		return problems
 	}
 	for _, detour := range m.Health.Detours {
 		report("cannot reach node %d directly, and sends through node %d.", detour.To, detour.Via)

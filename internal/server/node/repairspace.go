@@ -20,6 +20,8 @@ const (
 	receiveQuotaDivisor = 16
 	// Envelopes up to maxExemptEnvelopeSize bytes pass beyond the quota, so that pings arrive.
 	maxExemptEnvelopeSize = 1 << 10
+	// suspensionReason continues a sentence that begins with the node.
+	suspensionReason = "has suspended replication for lack of disk space, so it sees the other nodes as down"
 )
 
 // replicationGate discards the engine's messages as a lossy network would. Calls, such as those

@@ -157,22 +157,24 @@ func TestNodeAnswersProbesWhileItCopiesItsReplicas(t *testing.T) {
 
 func TestFullDiskErrorNamesTheDamagedCopy(t *testing.T) {
 	t.Parallel()
-	var isFull atomic.Bool
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
-		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt {
-				return syscall.ENOSPC
-			}
-			return nil
-		}))
-	}})
-	require.NoError(t, os.Mkdir(filepath.Join(c.DataDirectory(0), "db.damaged"), 0o700))
-	isFull.Store(true)
-	record := eventlog.NewRecord(&eventlog.Event{ClientID: "writer", ID: "first", Type: "note", Data: []byte("1")})
-	_, err := c.Node(0).Backend.StartAppend(t.Context(), "crew", sequencer.AppendRequest{Records: record.Bytes})()
-	require.Error(t, err)
-	<-c.Node(0).Done()
-	require.ErrorContains(t, c.TryStop(0), "db.damaged")
+	for _, name := range []string{"db.damaged", "db.damaged.1"} {
+		var isFull atomic.Bool
+		c := testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
+			config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		}})
+		require.NoError(t, os.Mkdir(filepath.Join(c.DataDirectory(0), name), 0o700))
+		isFull.Store(true)
+		record := eventlog.NewRecord(&eventlog.Event{ClientID: "writer", ID: "first", Type: "note", Data: []byte("1")})
+		_, err := c.Node(0).Backend.StartAppend(t.Context(), "crew", sequencer.AppendRequest{Records: record.Bytes})()
+		require.Error(t, err)
+		<-c.Node(0).Done()
+		require.ErrorContains(t, c.TryStop(0), name+" ")
+	}
 }
 
 func TestInterruptedRepairKeepsTheIntactReplicas(t *testing.T) {

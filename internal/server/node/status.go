@@ -31,6 +31,8 @@ type Status struct {
 	Health          HealthStatus `json:"health"`
 	// HasOutdatedMap: the peer file shows that the disk is an old copy, and no node has supplied the newer map.
 	HasOutdatedMap bool `json:"has_outdated_map,omitempty"`
+	// IsSuspended: the node has suspended replication, so its replicas describe an earlier state of their groups.
+	IsSuspended bool `json:"is_suspended,omitempty"`
 	// StartID is random, and differs after each start of the node.
 	StartID string `json:"start_id"`
 	// LedPartitions lists the partitions that this node leads, in contact with a majority.
@@ -115,8 +117,8 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 	status.IsReady = s.judgeReadiness(status.Replicas) == nil
 	verdict := s.health.verdict.Load()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
-	if s.loop.gate.isSuspended.Load() {
-		status.Health.Reason = "has suspended replication for lack of disk space, so it sees the other nodes as down"
+	if status.IsSuspended = s.loop.gate.isSuspended.Load(); status.IsSuspended {
+		status.Health.Reason = suspensionReason
 	}
 	status.Disk = s.measureDisk()
 	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource.IsDisk()
