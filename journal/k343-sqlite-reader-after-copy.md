@@ -10,9 +10,11 @@ Status: partly fixed
 
 **Fix in Go.** Once SQLite has its exclusive lock, the SDK converts one of its bytes to an open file description lock (`F_OFD_SETLK`), which no other close releases. Every SQLite program then gets "database is locked". The code for macOS compiles, but was not run.
 
-**Fix in Node.js,** which has no call for a record lock. While the store is open, `PATH-shm` is an empty directory. The store's connection is in exclusive locking mode and does not use that path. Another program can open it only for reading, and SQLite then refuses its writes and checkpoints. After a kill the directory stays until the next open and close; SQLite 3.40 and 3.53 read every commit meanwhile.
+**Fix in Node.js,** which has no call for a record lock. The program `perl` takes the same kind of lock on a descriptor that it shares with the store. It cannot convert a byte of the store's POSIX lock, so it locks SQLite's pending byte, which every connection needs briefly before its first read. The store's own connection leaves that byte free, unless it changes the journal mode in exclusive locking mode, so it makes that change in normal mode.
 
-**What remains.** In Node.js, a program that sets `locking_mode = EXCLUSIVE` before its first query needs no `PATH-shm`, and can still corrupt the file. A store of release 0.2.0 is one. In Go, the BSDs lack the lock. These options for Node.js were rejected by reasoning:
+**Failed attempt.** An empty directory at `PATH-shm` made the file read-only for other programs. It did not stop one in exclusive locking mode, and it broke scripts that copy or delete the files ([K385](k385-shm-directory-breaks-file-copies.md)).
+
+**What remains.** Node.js without `perl`, as in Alpine images, has only SQLite's lock, and so have both SDKs on the BSDs. These options for Node.js were rejected by reasoning:
 
 | Option | Reason |
 |---|---|
@@ -20,7 +22,8 @@ Status: partly fixed
 | A symbolic link there, or a directory at `PATH-journal` | After a kill, plain SQLite could not open the database. |
 | Detect the lost lock in `/proc`, and reconnect | An asynchronous copy and the other program's open can both happen within one transaction. |
 | The program `flock` | On Linux, its lock does not conflict with SQLite's. |
+| Stop the store once `PATH-shm` appears | Its close runs a checkpoint, which can overlap the other program's. |
 
-**Test.** `TestSQLiteProgramsAreExcludedAfterCopyOfDirectory`, and "after a copy of the directory, another program's … changes nothing" in `sqlite-file.test.ts`, failed without the fix. The exclusive reader is an expected failure there. The script (`repro/sdk/sqlite-reader-after-copy-loses-commits` in commit 5cb4282) and its control hold. In 3 runs for each SDK, a device copied its file in a loop beside over 2,400 runs of `sqlite3`, and kept all 4,010 commits.
+**Test.** `TestSQLiteProgramsAreExcludedAfterCopyOfDirectory`, and "after a copy of the directory, another program's … changes nothing" in `sqlite-file.test.ts`, failed without the fix. The case without `perl` is an expected failure there. The script (`repro/sdk/sqlite-reader-after-copy-loses-commits` in commit 5cb4282) and its control hold. In 3 runs, a Go device copied its file in a loop beside over 2,400 runs of `sqlite3`, and kept all 4,010 commits. After a Node.js device had read its file, all 344 runs of `sqlite3` got "database is locked", in both locking modes.
 
-**Cost.** In Go, one descriptor for each open store. In Node.js, one `lstat` for each write, a write fails if the disk has no room for the directory, and code that copies or deletes `PATH-shm` must accept a directory.
+**Cost.** One descriptor for each open store. In Node.js, each open also runs `perl`.

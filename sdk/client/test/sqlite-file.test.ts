@@ -2,7 +2,7 @@ import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import * as fs from "node:fs";
 import { createServer } from "node:net";
-import { dirname, join } from "node:path";
+import { basename, dirname, join } from "node:path";
 import Database from "better-sqlite3";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { memoryStorage, sqliteStorage } from "../src/index.js";
@@ -333,6 +333,7 @@ async function runSqliteProgram(path: string, statement: string): Promise<string
 const COUNT_QUERY = "SELECT count(*) FROM pending";
 
 async function expectCommitsBesideSqliteProgram(path: string, ...statements: string[]): Promise<void> {
+  const hasShmFile = fs.existsSync(`${path}-shm`);
   const store = await openFile(path);
   for (let index = 0; index < 10; index++) await store.commitAll(createNotes(1));
   fs.cpSync(dirname(path), createTemporaryPath("copy"), { recursive: true });
@@ -340,8 +341,9 @@ async function expectCommitsBesideSqliteProgram(path: string, ...statements: str
   for (let index = 0; index < 100; index++) await store.commitAll(createNotes(1));
   await program.closeConnection();
   await expect(store.close()).resolves.toBeUndefined();
-  expect(fs.existsSync(`${path}-shm`)).toBe(false);
+  expect(fs.existsSync(`${path}-shm`)).toBe(hasShmFile);
   expect((await openFile(path)).getStatus().pendingCount).toBe(110);
+  expect(program.result).toBe("SQLITE_BUSY");
 }
 
 test.each([COUNT_QUERY, "DELETE FROM pending", "PRAGMA wal_checkpoint(TRUNCATE)", "PRAGMA journal_mode = DELETE"])(
@@ -357,14 +359,40 @@ test("the -shm file of an earlier SQLite program does not admit another", async 
   await expectCommitsBesideSqliteProgram(path, COUNT_QUERY);
 });
 
-expectFailure("K343", "after a copy of the directory, a reader in exclusive locking mode changes nothing", () =>
-  expectCommitsBesideSqliteProgram(createTemporaryPath(), "PRAGMA locking_mode = EXCLUSIVE", COUNT_QUERY),
-);
+test("after a copy of the directory, a reader in exclusive locking mode changes nothing", () =>
+  expectCommitsBesideSqliteProgram(createTemporaryPath(), "PRAGMA locking_mode = EXCLUSIVE", COUNT_QUERY));
 
-test.each([
-  ["process.exit()", false],
-  ['process.kill(process.pid, "SIGKILL")', true],
-])("a SQLite program reads every commit after %s", async (exitStatement, hasShmDirectory) => {
+test("a file that is not in WAL mode does not admit another SQLite program", async () => {
+  const path = createTemporaryPath();
+  await (await openFile(path)).close();
+  expect(await runSqliteProgram(path, "PRAGMA journal_mode = DELETE")).toBe("delete");
+  await expectCommitsBesideSqliteProgram(path, COUNT_QUERY);
+});
+
+describe.runIf(process.platform === "linux")("without the program perl", () => {
+  function hidePerlProgram(): void {
+    const linkPath = createTemporaryPath("flock");
+    fs.symlinkSync(execFileSync("sh", ["-c", "command -v flock"], { encoding: "utf8" }).trim(), linkPath);
+    vi.stubEnv("PATH", dirname(linkPath));
+    onTestFinished(() => void vi.unstubAllEnvs());
+  }
+
+  test("a store commits, and keeps SQLite's own lock", async () => {
+    hidePerlProgram();
+    const path = createTemporaryPath();
+    await (await openFile(path)).commitAll(createNotes(1));
+    expect(await runSqliteProgram(path, COUNT_QUERY)).toBe("SQLITE_BUSY");
+  });
+
+  expectFailure("K343", "after a copy of the directory, a reader changes nothing", () => {
+    hidePerlProgram();
+    return expectCommitsBesideSqliteProgram(createTemporaryPath(), COUNT_QUERY);
+  });
+});
+
+const EXIT_STATEMENTS = ["process.exit()", 'process.kill(process.pid, "SIGKILL")'];
+
+test.each(EXIT_STATEMENTS)("the files and their copies have every commit after %s", async (exitStatement) => {
   const path = createTemporaryPath();
   const script = `
     import { openStore } from "@lineal/client";
@@ -373,7 +401,11 @@ test.each([
     for (const data of [1, 2, 3]) await store.commit({ type: "note", data });
     ${exitStatement}`;
   spawnSync(process.execPath, ["--input-type=module", "--eval", script, path], { cwd: REPOSITORY_DIRECTORY });
-  expect(fs.existsSync(`${path}-shm`)).toBe(hasShmDirectory);
+  expect(fs.existsSync(`${path}-shm`)).toBe(false);
+  const copyPath = createTemporaryPath(basename(path));
+  for (const name of fs.readdirSync(dirname(path)))
+    fs.copyFileSync(join(dirname(path), name), join(dirname(copyPath), name));
+  expect((await openFile(copyPath)).getStatus().pendingCount).toBe(3);
   expect(await runSqliteProgram(path, COUNT_QUERY)).toBe("3");
   expect(openInOtherProcess(path)).toBe("opened");
   expect(await runSqliteProgram(path, "DELETE FROM pending")).toBe("3");

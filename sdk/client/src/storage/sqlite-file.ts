@@ -15,8 +15,8 @@ import { LinealError } from "../errors.js";
 import { CheckpointMarkers } from "./checkpoint-markers.js";
 import type { StorageBackend } from "./database.js";
 import { lockFile } from "./file-lock.js";
-import { ShmDirectory } from "./shm-directory.js";
 import { type SqliteDriver, type SqliteRow, sqliteStorage } from "./sqlite.js";
+import { enterWalMode, pinSqliteLock } from "./sqlite-lock.js";
 import { WalReader } from "./wal-reader.js";
 
 /** The WAL is copied into the database after this many transactions, or when it grows beyond MAX_WAL_SIZE bytes. */
@@ -56,8 +56,7 @@ export async function openSqliteFile(path: string): Promise<SqliteDriver> {
       new WatchedFile(`${realPath}-wal`),
       new WatchedFile(`${realPath}-lock`),
     ] as const;
-    const shmDirectory = new ShmDirectory(`${realPath}-shm`);
-    return createDriver(new Database(realPath, { timeout: 0 }), files, shmDirectory, releaseLock);
+    return createDriver(new Database(realPath, { timeout: 0 }), files, releaseLock);
   } catch (error) {
     releaseLock();
     throw error;
@@ -67,7 +66,6 @@ export async function openSqliteFile(path: string): Promise<SqliteDriver> {
 function createDriver(
   database: Database,
   files: readonly [main: WatchedFile, wal: WatchedFile, lock: WatchedFile],
-  shmDirectory: ShmDirectory,
   releaseLock: () => void,
 ): SqliteDriver {
   const statements = new Map<string, Statement>();
@@ -79,6 +77,7 @@ function createDriver(
   let walFrameCount = 0;
   let initialChangeCount: unknown;
   let isFirstTransaction = true;
+  let releasePinnedLock: (() => void) | undefined;
   const runStatement = (sql: string, parameters: unknown[] = []): SqliteRow[] => {
     const statement = statements.get(sql) ?? database.prepare(sql);
     statements.set(sql, statement);
@@ -90,15 +89,10 @@ function createDriver(
   /** Without automatic checkpoints a transaction writes only the WAL, so a change of the main file is another's. */
   const commitTransaction = () => {
     database.pragma("wal_autocheckpoint = 0");
-    if (isFirstTransaction) shmDirectory.tryReplaceFile();
     // A transaction that only reads must work on a full disk, and gets no marker.
     let nonce: Buffer | undefined;
-    if (readChangeCount() === initialChangeCount) {
-      runStatement("COMMIT");
-    } else {
-      shmDirectory.ensureCreated();
-      nonce = markers.commitWithMarker();
-    }
+    if (readChangeCount() === initialChangeCount) runStatement("COMMIT");
+    else nonce = markers.commitWithMarker();
     mainFile.checkState();
     // The first transaction may change the schema, which total_changes does not count.
     if (!nonce && !isFirstTransaction) walFile.checkState();
@@ -149,10 +143,17 @@ function createDriver(
         for (const file of files) file.removeWorldAccess();
         return [];
       }
+      // A foreign file is refused before this statement.
+      const needsPinnedLock = sql === "PRAGMA journal_mode = WAL" && !releasePinnedLock;
+      if (needsPinnedLock) enterWalMode(database);
       const rows = runStatement(sql, parameters);
       if (sql.startsWith("BEGIN")) initialChangeCount = readChangeCount();
       if (!database.inTransaction) for (const file of files) file.recordState();
-      return rows;
+      if (!needsPinnedLock) return rows;
+      return pinSqliteLock(database).then((release) => {
+        releasePinnedLock = release;
+        return rows;
+      });
     },
     close() {
       if (!database.open) return;
@@ -160,7 +161,7 @@ function createDriver(
       tryCheckpoint(database, "TRUNCATE");
       walReader.close();
       database.close();
-      shmDirectory.remove();
+      releasePinnedLock?.();
       releaseLock();
     },
   };
