@@ -26,4 +26,4 @@ Status: partly fixed
 
 **Test.** `TestSQLiteProgramsAreExcludedAfterCopyOfDirectory`, and "after a copy of the directory, another program's … changes nothing" in `sqlite-file.test.ts`, failed without the fix. The case without `perl` is an expected failure there. The script (`repro/sdk/sqlite-reader-after-copy-loses-commits` in commit 5cb4282) and its control hold. In 3 runs, a Go device copied its file in a loop beside over 2,400 runs of `sqlite3`, and kept all 4,010 commits. After a Node.js device had read its file, all 344 runs of `sqlite3` got "database is locked", in both locking modes.
 
-**Cost.** One descriptor for each open store. In Node.js, each open also runs `perl`.
+**Cost.** One descriptor for each open store. In Node.js, an open took 18 and 21 ms with `perl`, and 15 and 16 ms without (two medians of 41 opens, on a busy machine).
