@@ -8,6 +8,6 @@ It also destroys the events on intact disks. An upgraded cluster of 0.1.0 starte
 
 **Cause.** Only an original disk becomes a `FounderDisk` in `internal/core/replication/foreign.go`, and a cluster of 0.1.0 has none. So its directories stay unprotected after they have run in their own cluster, although [K10](k010-second-history-after-empty-start.md#a-predecessors-disks) says otherwise. `Contradicts` also needs equal node IDs. A cluster whose node 1 lost its disk under 0.2.0 names node 2, and mixed with its successor in 1 of 1 runs. `lineal status` showed no problem.
 
-**Fix.** None attempted. An upgraded disk could become the founder, and envelopes could name all original disks. Until then, give each new cluster a new name, and replace `--peers` by `--join`.
+**Fix.** In one attempt, envelopes named up to five original disks and said whether the cluster is from 0.1.0. Both cases were then refused. With the larger header, `TestCatchUpOfOneGroupDoesNotStopAnother` measured 1.51 s against its limit of 1.5 s, which 5 of 10 seeds also exceed without the change. Until it is fixed, give each new cluster a new name, and replace `--peers` by `--join`.
 
 **Test.** `repro/tools/upgraded-predecessor-disk-is-accepted`.
