@@ -10,6 +10,8 @@ Status: fixed
 
 **Rejected.** Refusing unstable nodes as destinations. The first node to recover would still get all replicas.
 
+**Limit.** A new controller takes a node for stable unless it inherits its silence. So if all nodes keep [pausing](k356-pauses-prevent-rebuild.md) in turn for longer than the delay, replicas can still move: in 5 of 14 runs, with pauses of 4.5 s every 14 s.
+
 **Test.** `TestStallOfAllDisksMovesNoReplica` fails without the fix. `repro/replication/uniform-stall-starts-rebuild` held with and without its control.
 
 **Cost.** After a restart of all nodes, one in a crash loop is rebuilt up to a tenth of `--rebuild-delay` later.

@@ -229,18 +229,24 @@ func TestNodeInACrashLoopIsRebuilt(t *testing.T) {
 	}
 }
 
-// startSlowRebuild returns while node 4 receives the replica of group 0 that replaces the one on the excluded node 2.
-func startSlowRebuild(t *testing.T, seed uint64) *testCluster {
+func startWithLargePartition(t *testing.T, seed uint64) *testCluster {
 	c := startCluster(t, seed, clusterSize{nodeCount: 3, partitionCount: 1})
 	c.PayloadSize = 256 << 10
 	for range 32 {
 		c.Write(0)
 		c.Run(100 * time.Millisecond)
 	}
+	c.PayloadSize = 0
+	return c
+}
+
+// startSlowRebuild returns while node 4 receives the replica of group 0 that replaces the one on the excluded node 2.
+func startSlowRebuild(t *testing.T, seed uint64) *testCluster {
+	c := startWithLargePartition(t, seed)
 	c.GetNode(2).Crash(false)
 	c.Run(rebuildDelay)
 	c.joinNodes(1)
-	c.PayloadSize, c.GetNode(4).ReceiveRate = 0, 1<<20
+	c.GetNode(4).ReceiveRate = 1 << 20
 	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool {
 		return leader.Group == 0 && slices.Contains(leader.Learners, 4)
 	})
@@ -281,6 +287,28 @@ func TestRebuildFinishesWhileItsSourceKeepsLosingItsDisk(t *testing.T) {
 		c.GetNode(2).Crash(true)
 		return c.checkVoters(2)
 	})
+}
+
+// Node 2 returns too soon for an exclusion, and is refilled faster than node 4.
+func TestRebuildFinishesWhileAVoterKeepsLosingItsDisk(t *testing.T) {
+	t.Parallel()
+	c := startWithLargePartition(t, 1)
+	repeatCrashes := func(duration time.Duration) {
+		for endTime := c.Elapsed() + duration; c.Elapsed() < endTime; {
+			c.GetNode(2).Crash(true)
+			c.Run(500 * time.Millisecond)
+			c.GetNode(2).Engine = kv.NewMemory()
+			c.GetNode(2).Start()
+			c.Run(2 * time.Second)
+		}
+	}
+	repeatCrashes(3 * rebuildDelay / 2)
+	c.joinNodes(1)
+	c.GetNode(4).ReceiveRate = 1 << 20
+	repeatCrashes(rebuildDelay)
+	require.NoError(t, c.checkVoters(2))
+	c.waitUntilSettled()
+	c.requirePlacementHolds()
 }
 
 // Each empty start of a member of the metadata group restarts the controller's term.

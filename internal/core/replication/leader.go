@@ -201,7 +201,7 @@ func (r *replica) checkFollowerResponse(m *replicationpb.RaftMessage) bool {
 		// Raft never lowers a follower's match index within a term.
 		r.host.logger.Debug("follower lost acknowledged entries", "group", r.group, "peer", f.peer.nodeID, "match_index", f.matchIndex)
 		r.host.counters.RollbackCount++
-		r.reconfiguration.rolledBackID = f.id
+		r.reconfiguration.recordRollback(f.id)
 		r.election.restartTerm()
 		return false
 	case !m.Reject && m.Index > f.matchIndex:

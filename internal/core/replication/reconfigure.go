@@ -15,6 +15,12 @@ type reconfiguration struct {
 	shouldReconcile bool
 	// rolledBackID is the last follower that has lost acknowledged entries since target was set, or 0.
 	rolledBackID replicaID
+	// isRollbackRepeated: that follower also had the previous loss.
+	isRollbackRepeated bool
+}
+
+func (c *reconfiguration) recordRollback(id replicaID) {
+	c.rolledBackID, c.isRollbackRepeated = id, id == c.rolledBackID
 }
 
 // SetTarget names the nodes that should hold group. A replica without a leader
@@ -43,7 +49,7 @@ func (h *Host) SetPendingSuccessorLookup(lookup PendingSuccessorLookup) {
 }
 
 // reconcileMembers proposes the next step from the membership towards the target.
-// A voter leaves only once its replacement has caught up, and in the change that promotes
+// An intact voter leaves only once its replacement has caught up, and in the change that promotes
 // that: they may share a failure domain, so no set of voters may contain both.
 func (c *reconfiguration) reconcileMembers() {
 	r := c.replica
@@ -65,6 +71,9 @@ func (c *reconfiguration) reconcileMembers() {
 		case !isTarget && !f.isVoter && c.shouldKeepLearner(f):
 		case !isTarget && !f.isVoter:
 			c.proposeLearnerChange(raftpb.ConfChangeRemoveNode, f.id)
+			return
+		case !isTarget && c.shouldDemoteEarly(f):
+			c.proposeVoterChange(0, f.id)
 			return
 		case !isTarget && (surplusVoter == nil || !f.isResponsive):
 			surplusVoter = f
@@ -91,6 +100,12 @@ func (c *reconfiguration) reconcileMembers() {
 		// The group shrinks, and the next leader proposes the demotion.
 		_ = slices.ContainsFunc(c.target, func(nodeID uint64) bool { return r.leader.startTransfer(nodeID) })
 	}
+}
+
+// shouldDemoteEarly reports whether a voter outside the target is excluded like a silent one.
+// Each of its rollbacks restarts the term, so its successor's snapshot may never finish.
+func (c *reconfiguration) shouldDemoteEarly(f *follower) bool {
+	return f.id == c.rolledBackID && c.isRollbackRepeated && c.replica.canExclude() && c.replica.canRemove(f)
 }
 
 // shouldKeepLearner reports whether a learner outside the target stays until its successor has a copy.

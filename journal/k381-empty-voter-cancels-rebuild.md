@@ -1,0 +1,15 @@
+# K381: a voter that keeps losing its disk cancels its own rebuild
+
+Status: fixed
+
+**Found** by an independent tester of the fix of [K342](k342-empty-crash-loop-prevents-rebuild.md), whose test had almost no data. One of three nodes restarted with an empty directory every 3 s, and its successor had a slower link. After 100 s no replica had moved (R10), and one leader had sent 850 MB. The rebuild of a dead node took 25 s.
+
+**Cause.** The node returned too soon for an exclusion, and was refilled before each crash. Each loss of acknowledged entries restarts the leader's term, which cancels the successor's snapshot. [K351](k351-rebuild-deletes-last-copy.md) removes such a source only if it is a learner.
+
+**Fix.** After its second loss during a move, the source is excluded like a silent voter (`shouldDemoteEarly` in `internal/core/replication/reconfigure.go`), and then removed. One loss is not enough, because a restored disk soon catches up.
+
+**Limit.** An even number of voters excludes none. Stop such a node.
+
+**Test.** `TestRebuildFinishesWhileAVoterKeepsLosingItsDisk` fails without the fix. `repro/replication/empty-voter-cancels-rebuild` held with and without its control.
+
+**Cost.** The partition has one voter fewer until the successor has its copy.
