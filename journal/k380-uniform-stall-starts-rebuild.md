@@ -12,6 +12,8 @@ Status: fixed
 
 **Limit.** A new controller takes a node for stable unless it inherits its silence. So if all nodes keep [pausing](k356-pauses-prevent-rebuild.md) in turn for longer than the delay, replicas can still move: in 5 of 14 runs, with pauses of 4.5 s every 14 s.
 
+**Unexplained.** After one such run of five idle nodes, one refused connections, and its log was not kept. That did not recur in 43 further runs, or in 150 simulated ones.
+
 **Test.** `TestStallOfAllDisksMovesNoReplica` fails without the fix. `repro/replication/uniform-stall-starts-rebuild` held with and without its control.
 
 **Cost.** After a restart of all nodes, one in a crash loop is rebuilt up to a tenth of `--rebuild-delay` later.
