@@ -76,6 +76,25 @@ func TestAssertionDoesNotCountOnASuspendedNode(t *testing.T) {
 	}
 }
 
+func TestRebuildWaitsForASuspendedVoter(t *testing.T) {
+	for _, salvage := range []*outage.Salvage{nil, {}} {
+		survey := buildSurvey(t, reports{2: describeLog(9, 1, 2, 3), 3: describeLog(5, 1, 2, 3)})
+		require.NoError(t, survey.CheckRebuild(1, salvage, nil))
+		survey.IsSuspended[3] = true
+		require.ErrorContains(t, survey.CheckRebuild(1, salvage, nil), "replica on node 3")
+	}
+}
+
+func TestRebuildIgnoresTheOutdatedMembershipOfASuspendedNode(t *testing.T) {
+	outdated := describeLog(5, 1, 2, 4)
+	outdated.HasLostData = true
+	survey := buildSurvey(t, reports{4: outdated})
+	survey.AddReport(2, nil)
+	survey.AddReport(3, nil)
+	survey.IsSuspended[4] = true
+	require.NoError(t, survey.CheckRebuild(1, nil, nil))
+}
+
 func TestRestartedVoterBesideAWipedOneNeedsTheExcludedNode(t *testing.T) {
 	restarted := describeLog(9, 1, 2)
 	restarted.State, restarted.Learners, restarted.AwaitedNodes = replication.StateComparing, []uint64{3}, []uint64{3}

@@ -6,6 +6,7 @@ package outage
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/wistera/lineal/internal/core/placement"
@@ -103,6 +104,14 @@ func (s *Survey) listLeaderlessGroups(goneNodes []uint64) (groups []group) {
 
 func (s *Survey) hasAnswered(nodeID uint64) bool { return s.replicas[nodeID] != nil }
 
+// omitSuspendedNodes returns a copy in which they are silent: they answer no comparison, and their memberships may be outdated.
+func (s *Survey) omitSuspendedNodes() *Survey {
+	copied := *s
+	copied.nodeIDs, copied.replicas = filterIDs(s.nodeIDs, func(nodeID uint64) bool { return !s.IsSuspended[nodeID] }), maps.Clone(s.replicas)
+	maps.DeleteFunc(copied.replicas, func(nodeID uint64, _ map[uint64]replication.GroupStatus) bool { return s.IsSuspended[nodeID] })
+	return &copied
+}
+
 // Salvage describes a rebuild that keeps every replica of the node except those of LostGroups.
 type Salvage struct {
 	LostGroups []uint64 `json:"lost_groups"`
@@ -115,6 +124,7 @@ type Salvage struct {
 // keeps its replica, those voters need only answer, since the replica compares its state with theirs after the restart.
 // A kept replica of the metadata group needs nothing, because stores work while that group waits.
 func (s *Survey) CheckRebuild(damagedID uint64, salvage *Salvage, leaderlessPartitions []uint64) error {
+	s = s.omitSuspendedNodes()
 	for _, groupID := range s.Map.ListGroupIDs() {
 		g := s.describeGroup(groupID)
 		isKept := salvage != nil && !slices.Contains(salvage.LostGroups, groupID)
