@@ -14,7 +14,7 @@ The provider reads the marks when a catch-up starts, or when the args of a pulle
 
 Skipping the event only in memory would fail LiveStore's rebuild of the state, which runs before the provider has access to the leader. The first fix only decoded the args, and so missed a materializer that fails on valid ones.
 
-The trial does not commit, so it misses a violation of a deferred foreign key. LiveStore's tables cannot declare one; a migration hook can.
+[K383](k383-livestore-mark-misses-failure.md) has two failures that the trial missed.
 
 ## Test
 The three tests with "marked" in their names in `sdk/livestore/test/store.test.ts`.

@@ -12,7 +12,7 @@ The web adapter takes the leader's Web Lock early in its start, but adds the fin
 
 The first attempt interrupted the start after the adapter's finalizers. It still hung at an abort after 400 ms, because the worker pool's finalizer waits for the snapshot request.
 
-LiveStore ignores an abort in the same task as the call, and that store opens. The provider never sees the signal.
+[K382](k382-livestore-ignores-early-abort.md) covers an abort in the same task as the call.
 
 ## Test
 "a store opens after a signal has aborted its opening" in `sdk/livestore/test/tabs.test.ts`, and `repro/sdk/livestore-reopen-after-abort`.

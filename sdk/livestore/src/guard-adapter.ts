@@ -12,7 +12,7 @@ import { guardSharedWorker, hasSharedWorkers } from "./shared-worker.js";
 import { ShutdownGuard } from "./shutdown-guard.js";
 import { setSnapshotLock } from "./snapshot-lock.js";
 import { observeStore } from "./stores.js";
-import { guardTabLock } from "./tab-lock.js";
+import { guardTabLock, reserveSessionId } from "./tab-lock.js";
 import { checkLiveStoreVersion } from "./version.js";
 
 type LeaderThread = ClientSession["leaderThread"];
@@ -35,6 +35,7 @@ export function guardAdapter(adapter: Adapter): Adapter {
         guardTabLock(options.storeId, adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) })),
       );
       setSnapshotLock(session.sqliteDb, false);
+      const sessionId = yield* Effect.promise(() => reserveSessionId(options.storeId, session, shutdown.closeSignal));
       observeStore(session.leaderThread.syncState, (store) => shutdown.attachStore(store));
       const leaderThread = hasSharedWorkers() ? yield* resumeStreams(session.leaderThread) : session.leaderThread;
       const log = new SessionLog(leaderThread.initialState.leaderHead, readAnnotatedSuffix(session.sqliteDb));
@@ -44,6 +45,7 @@ export function guardAdapter(adapter: Adapter): Adapter {
         Stream.unwrap(Effect.as(shutdown.addFinalizer(scope), events.pull(options)));
       return {
         ...session,
+        sessionId,
         leaderThread: { ...leaderThread, events: { ...events, pull }, initialState },
         shutdown: (exit) => shutdown.closeAfterDrain(exit),
       };

@@ -13,6 +13,7 @@ import {
 import { BackendIdMismatchError, IsOfflineError, ServerAheadError, SyncBackend, UnknownError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Effect, Option, Stream, SubscriptionRef } from "@livestore/utils/effect";
+import { installAbortCheck } from "./abort-signal.js";
 import { selectSyncedEvents } from "./confirmations.js";
 import { LeaderGuard } from "./leader-guard.js";
 import { findCurrentLeader, findLeader, hasPendingEvents, type Leader, LocalLogVerifier } from "./local-log.js";
@@ -29,6 +30,7 @@ export { guardAdapter } from "./guard-adapter.js";
 
 // A leader opens its files before it calls the provider.
 installAccessHandleRetry();
+installAbortCheck();
 
 /** How long a pull must last to reset the backoff. */
 const STABLE_DURATION_MS = 3000;

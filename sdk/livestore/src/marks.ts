@@ -1,6 +1,6 @@
 // Lets a device pass a marked event that its schema or its materializer rejects. See docs/malformed-events.md.
 import { hasCode, type RemoteLog } from "@lineal/client/protocol";
-import { getExecStatementsFromMaterializer, type SyncBackend } from "@livestore/common";
+import { getExecStatementsFromMaterializer, type SqliteDb, type SyncBackend } from "@livestore/common";
 import { EventSequenceNumber, LiveStoreEvent, type LiveStoreSchema } from "@livestore/common/schema";
 import { Effect, Schema } from "@livestore/utils/effect";
 import { readChangesets, revertChangesets } from "./changesets.js";
@@ -72,16 +72,33 @@ function canMaterialize({ dbState, schema }: Leader, event: StoreEvent): boolean
   const encoded = LiveStoreEvent.Global.toClientEncoded(event);
   const pending = readChangesets(dbState).filter(({ seqNum }) => isGreaterThan(seqNum, encoded.parentSeqNum));
   revertChangesets(dbState, pending);
-  try {
-    const options = { eventDef, materializer, dbState, event: { decoded: undefined, encoded } };
-    for (const { statementSql, bindValues } of getExecStatementsFromMaterializer(options)) {
-      dbState.execute(statementSql, bindValues);
+  const violationCount = countForeignKeyViolations(dbState);
+  // An error of the app can have a numeric code too, so only those of the database are classified.
+  let storageError: unknown;
+  const runSql = <Result>(run: () => Result): Result => {
+    try {
+      return run();
+    } catch (error) {
+      if (isStorageError(error)) storageError = error;
+      throw error;
     }
-    return true;
-  } catch (error) {
-    if (isStorageError(error)) throw error;
+  };
+  const select = (...parameters: unknown[]) => runSql(() => Reflect.apply(dbState.select, dbState, parameters));
+  try {
+    const options = { eventDef, materializer, dbState: { ...dbState, select }, event: { decoded: undefined, encoded } };
+    for (const { statementSql, bindValues } of getExecStatementsFromMaterializer(options)) {
+      runSql(() => dbState.execute(statementSql, bindValues));
+    }
+  } catch {
+    if (storageError) throw storageError;
     return false;
   }
+  return countForeignKeyViolations(dbState) <= violationCount;
+}
+
+/** SQLite itself checks a deferred foreign key only at COMMIT. */
+function countForeignKeyViolations(dbState: SqliteDb): number {
+  return dbState.select("SELECT 1 FROM pragma_foreign_keys, pragma_foreign_key_check WHERE foreign_keys").length;
 }
 
 function isStorageError(error: unknown): boolean {

@@ -5,6 +5,7 @@ import { Effect, Exit, Fiber, Scope } from "@livestore/utils/effect";
 import { type SessionGuard, startTask } from "./session-guard.js";
 import { hasSharedWorkers } from "./shared-worker.js";
 import type { StoreInternals } from "./stores.js";
+import { waitForAbort } from "./tab-lock.js";
 
 type Shutdown = ClientSession["shutdown"];
 type ShutdownExit = Parameters<Shutdown>[0];
@@ -19,7 +20,9 @@ const closingGuards = new Set<ShutdownGuard>();
 export class ShutdownGuard {
   readonly #closed = Effect.unsafeMakeLatch();
   readonly #adapterClosed = Effect.unsafeMakeLatch();
-  #isClosed = false;
+  readonly #closeController = new AbortController();
+  /** Aborts once the session accepts no commit and waits for none. */
+  readonly closeSignal = this.#closeController.signal;
   #hasFinalizer = false;
   #store: StoreInternals | undefined;
 
@@ -33,11 +36,13 @@ export class ShutdownGuard {
   waitForClosingSessions(): Effect.Effect<void, never, Scope.Scope> {
     return Effect.gen(this, function* () {
       yield* Effect.addFinalizer(() => this.#recordAdapterClose());
-      // The web adapter has a lock, and its close can wait for other tabs.
-      if (hasSharedWorkers()) return;
       // A scope that began to close in this task has not reached its drain yet.
       yield* startTask;
-      for (const guard of closingGuards) if (guard.storeId === this.storeId) yield* guard.#adapterClosed.await;
+      for (const guard of closingGuards) {
+        if (guard.storeId !== this.storeId) continue;
+        // The web adapter has a lock, and its close can wait for other tabs.
+        yield* hasSharedWorkers() ? Effect.promise(() => waitForAbort(guard.closeSignal)) : guard.#adapterClosed.await;
+      }
     });
   }
 
@@ -64,7 +69,7 @@ export class ShutdownGuard {
   /** LiveStore keeps accepting commits after a failure, a reset or a signal has ended the session. store throws instead. */
   attachStore(store: StoreInternals): void {
     this.#store = store;
-    store.isShutdown ||= this.#isClosed;
+    store.isShutdown ||= this.closeSignal.aborted;
   }
 
   /** For a shutdown that the adapter starts, because the leader has failed or its storage is being reset. */
@@ -89,7 +94,7 @@ export class ShutdownGuard {
   }
 
   #recordClose(): void {
-    this.#isClosed = true;
+    this.#closeController.abort();
     if (this.#store) this.#store.isShutdown = true;
   }
 
@@ -103,7 +108,7 @@ export class ShutdownGuard {
 
   #drainCommits(): Effect.Effect<void, LinealError> {
     return Effect.gen(this, function* () {
-      if (this.#isClosed) return;
+      if (this.closeSignal.aborted) return;
       closingGuards.add(this);
       const failAfterClose = Effect.zipRight(this.#closed.await, Effect.fail(new Error("the session has ended")));
       yield* Effect.raceFirst(this.session.waitUntilStored(DRAIN_TIMEOUT_MS), failAfterClose);

@@ -1,10 +1,12 @@
-// The Web Locks of a guarded tab: the one with which the web adapter elects the leader's tab, and a marker.
+// The Web Locks of a guarded tab: the web adapter's lock for the leader's tab, a marker, and one for its sessionId.
+import type { ClientSession } from "@livestore/common";
 import { Effect, ExecutionStrategy, Fiber, FiberRef, Option, Scope } from "@livestore/utils/effect";
 
 type LockCallback = (lock: Lock | null) => unknown;
 
 const TAB_LOCK_PREFIX = "livestore-tab-lock-";
 const MARKER_PREFIX = "lineal-guarded-tab-";
+const SESSION_PREFIX = "lineal-session-";
 
 /** Aborts before the adapter of the fiber releases the leader's lock. */
 const releaseController = FiberRef.unsafeMake<AbortController | undefined>(undefined);
@@ -18,7 +20,7 @@ export function guardTabLock<Value, Failure, Services>(
   storeId: string,
   startAdapter: Effect.Effect<Value, Failure, Services>,
 ): Effect.Effect<Value, Failure, Services | Scope.Scope> {
-  if (!("window" in globalThis && "LockManager" in globalThis)) return startAdapter;
+  if (!hasTabLocks()) return startAdapter;
   if (!isRequestWrapped) wrapRequest();
   return Effect.gen(function* () {
     const controller = new AbortController();
@@ -27,7 +29,7 @@ export function guardTabLock<Value, Failure, Services>(
     const adapterScope = yield* Scope.fork(yield* Effect.scope, ExecutionStrategy.sequential);
     // This precedes the adapter's finalizers, one of which waits for the snapshot request of startingFiber.
     yield* Effect.addFinalizer(() => (startingFiber ? Fiber.interruptFork(startingFiber) : Effect.void));
-    yield* Effect.promise(() => acquireMarker(storeId, controller.signal));
+    yield* Effect.promise(() => acquireLock(MARKER_PREFIX + storeId, { mode: "shared" }, controller.signal));
     const exit = yield* startAdapter.pipe(
       Effect.locally(releaseController, controller),
       Scope.extend(adapterScope),
@@ -48,14 +50,35 @@ export async function hasGuardedTab(storeId: string): Promise<boolean> {
   return held.some(({ name }) => name === MARKER_PREFIX + storeId);
 }
 
-/** Also resolves if the browser denies locks, which the single-tab adapter does not need. */
-function acquireMarker(storeId: string, releaseSignal: AbortSignal): Promise<void> {
+/**
+ * Returns sessionId, with a suffix if another open session has it. Each would take the other's equal commit for the
+ * confirmation of its own. See journal/k384-livestore-shared-session-id.md.
+ */
+export async function reserveSessionId(
+  storeId: string,
+  { clientId, sessionId }: ClientSession,
+  releaseSignal: AbortSignal,
+): Promise<string> {
+  if (!hasTabLocks()) return sessionId;
+  for (let sessionCount = 1; ; sessionCount++) {
+    const candidateId = sessionCount === 1 ? sessionId : `${sessionId}-${sessionCount}`;
+    const name = SESSION_PREFIX + JSON.stringify([storeId, clientId, candidateId]);
+    if (await acquireLock(name, { ifAvailable: true }, releaseSignal)) return candidateId;
+  }
+}
+
+function hasTabLocks(): boolean {
+  return "window" in globalThis && "LockManager" in globalThis;
+}
+
+/** Also gives true if the browser denies locks, which the single-tab adapter does not need. */
+function acquireLock(name: string, options: LockOptions, releaseSignal: AbortSignal): Promise<boolean> {
   return new Promise((resolve) => {
-    const holdMarker = () => {
-      resolve();
-      return waitForAbort(releaseSignal);
+    const holdLock: LockCallback = (lock) => {
+      resolve(lock !== null);
+      return lock && waitForAbort(releaseSignal);
     };
-    navigator.locks.request(MARKER_PREFIX + storeId, { mode: "shared" }, holdMarker).catch(() => resolve());
+    navigator.locks.request(name, options, holdLock).catch(() => resolve(true));
   });
 }
 
@@ -73,6 +96,6 @@ function wrapRequest(): void {
   });
 }
 
-async function waitForAbort(signal: AbortSignal): Promise<void> {
+export async function waitForAbort(signal: AbortSignal): Promise<void> {
   if (!signal.aborted) await new Promise((resolve) => signal.addEventListener("abort", resolve));
 }

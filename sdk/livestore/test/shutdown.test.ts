@@ -4,7 +4,7 @@ import { makeAdapter, makeWorkerAdapter } from "@livestore/adapter-node";
 import { type Adapter, provideOtel, UnknownError } from "@livestore/common";
 import { createStore, createStorePromise } from "@livestore/livestore";
 import { Effect, Exit, LogLevel } from "@livestore/utils/effect";
-import { afterAll, expect, onTestFinished, test } from "vitest";
+import { afterAll, expect, onTestFinished, test, vi } from "vitest";
 import { createTemporaryDirectory } from "../../client/test/support/server.js";
 import { guardAdapter, makeLinealSync } from "../src/index.js";
 import { createStoreId, createTexts, waitForShutdown } from "./support/device.js";
@@ -115,6 +115,20 @@ test.each([
     controller.abort();
   }
   await waitForShutdown(store);
+});
+
+test.each([false, true])("an abort in the task of the call starts no leader, usesWorker=%s", async (usesWorker) => {
+  const adapter = vi.fn(usesWorker ? guardAdapter(createAdapter(true)) : createAdapter(false));
+  const options = { schema, adapter, storeId: createStoreId(), logLevel: LogLevel.None };
+  const controller = new AbortController();
+  const opening = createStorePromise({ ...options, signal: controller.signal });
+  controller.abort();
+  await expect(opening.then((store) => store.shutdownPromise())).rejects.toThrow("aborted");
+  expect(adapter).not.toHaveBeenCalled();
+
+  // The app can still add its own listener to an aborted signal.
+  const boot = () => controller.signal.addEventListener("abort", () => {});
+  await (await createStorePromise({ ...options, boot })).shutdownPromise();
 });
 
 test("shutdownPromise rejects if the leader fails before it has stored the commits", async () => {

@@ -410,6 +410,31 @@ test("a store passes a marked event only if its materializer fails on the confir
   expect(device.errors).toEqual([]);
 });
 
+test("a store passes a marked event only if it violates a deferred foreign key", async () => {
+  const [storeId, { urls }] = [createStoreId(), cluster];
+  const batch = [1, 2, 3].map((seq) => createEvent(seq, "b"));
+  await Effect.runPromise((await openProvider(storeId, "b", { urls })).push(batch));
+  for (const seq of [2, 3]) await cluster.markEvent(storeId, seq);
+  const post = (database: SqliteDb) => {
+    database.execute("CREATE TABLE links (id PRIMARY KEY, parent REFERENCES links DEFERRABLE INITIALLY DEFERRED)");
+    database.execute(`CREATE TEMPORARY TRIGGER fault AFTER INSERT ON notes WHEN new.text = 'b2'
+      BEGIN INSERT INTO links VALUES (1, 2); END`);
+  };
+  const device = await openDevice(storeId, "a", { urls, hooks: { post } });
+  await expect.poll(() => device.errors[0] ?? device.listNotes()[1]).toBeDefined();
+  expect([device.errors, device.listNotes()]).toEqual([[], ["b1", "b3"]]);
+});
+
+test("a store passes a marked event whose materializer throws a DOMException", async () => {
+  const [storeId, { urls }] = [createStoreId(), cluster];
+  const batch = [{ ...createEvent(1, "b", { base64: "%" }), name: "fileAdded" }, createEvent(2, "b")];
+  await Effect.runPromise((await openProvider(storeId, "b", { urls })).push(batch));
+  await cluster.markEvent(storeId, 1);
+  const device = await openDevice(storeId, "a", { urls });
+  await expect.poll(() => device.errors[0] ?? device.listNotes()[0]).toBeDefined();
+  expect([device.errors, device.listNotes()]).toEqual([[], ["b2"]]);
+});
+
 test("a store does not pass a marked event that fails on a full disk", async () => {
   const [storeId, { urls }] = [createStoreId(), cluster];
   const batch = [createEvent(1, "b", { text: "x".repeat(50_000) })];

@@ -31,6 +31,9 @@ interface TabOptions {
 declare const tab: {
   startPull?(): void;
   onAbort?(): void;
+  abortSignal(): void;
+  commitImmediately(texts: string[]): void;
+  getSessionId(): string;
   getPendingCount(): number;
   getHead(): string;
   streamedTexts: string[];
@@ -161,6 +164,50 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     expect(results).toEqual(["rejected", "fulfilled"]);
     await page.evaluate(() => tab.commitNotes(["b"]));
     await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a", "b"]);
+  });
+
+  test("a duplicated tab stores a commit that equals the original tab's", async () => {
+    const storeId = createStoreId();
+    const page = await (await launchBrowser(storeId))();
+    // Like the browser's command that duplicates a tab, window.open copies sessionStorage.
+    const [copy] = await Promise.all([page.waitForEvent("popup"), page.evaluate(() => void open(location.href))]);
+    await copy.waitForFunction(() => "tab" in globalThis);
+    const committed = copy.evaluate((values) => tab.openStore(...values).then(() => tab.shutDownAfter(["equal"])), [
+      storeId,
+      node.url,
+      { delaysPull: true },
+    ] as const);
+    await expect.poll(() => copy.evaluate(() => !!tab.startPull)).toBe(true);
+    await page.evaluate(() => tab.commitImmediately(["equal"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["equal"]);
+    await copy.evaluate(() => tab.startPull?.());
+    await committed;
+    await page.evaluate(() => tab.commitImmediately(["last"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toContain("last");
+    expect(await readServerNotes(storeId, [node.url])).toEqual(["equal", "equal", "last"]);
+  });
+
+  test("a store that reopens during its shutdown keeps equal commits and its sessionId", async () => {
+    const [storeId, texts] = [createStoreId(), Array<string>(300).fill("equal")];
+    const openTab = await launchBrowser(storeId);
+    await openTab();
+    const page = await openTab();
+    const sessionId = await page.evaluate(() => tab.getSessionId());
+    await page.evaluate(
+      async ({ storeId, url, texts }) => {
+        tab.commitImmediately(texts);
+        tab.abortSignal();
+        await tab.openStore(storeId, url, {});
+        tab.commitImmediately(["equal", "last"]);
+      },
+      { storeId, url: node.url, texts },
+    );
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toContain("last");
+    expect(await readServerNotes(storeId, [node.url])).toEqual([...texts, "equal", "last"]);
+    expect(await page.evaluate(() => tab.getSessionId())).toBe(sessionId);
+    await page.reload();
+    await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, {}] as const);
+    expect(await page.evaluate(() => tab.getSessionId())).toBe(sessionId);
   });
 
   test.each([false, true])("a tab that starts after an unknown event syncs, closesLeader=%s", async (closesLeader) => {

@@ -10,6 +10,7 @@ export const positions = State.SQLite.table({
 export const events = {
   noteAdded: Events.synced({ name: "noteAdded", schema: Schema.Struct({ text: Schema.String }) }),
   valueSet: Events.synced({ name: "valueSet", schema: Schema.Any }),
+  fileAdded: Events.synced({ name: "fileAdded", schema: Schema.Struct({ base64: Schema.String }) }),
   pinged: Events.synced({ name: "pinged", schema: Schema.Void }),
   draftChanged: Events.clientOnly({ name: "draftChanged", schema: Schema.Struct({}) }),
   draftAdded: Events.clientOnly({ name: "draftAdded", schema: Schema.Struct({ text: Schema.String }) }),
@@ -20,6 +21,7 @@ const materializers = State.SQLite.materializers(events, {
     { sql: "INSERT INTO positions SELECT count(*), $text FROM positions", bindValues: { text } },
   ],
   valueSet: () => [],
+  fileAdded: ({ base64 }) => notes.insert({ text: atob(base64) }),
   pinged: () => [],
   draftChanged: () => [],
   draftAdded: ({ text }) => notes.insert({ text }),

@@ -26,6 +26,7 @@ globalThis.tab = {
     const experimental = { disableFastPath, awaitSharedWorkerTermination };
     const controller = new AbortController();
     controller.signal.onabort = () => tab.onAbort?.();
+    tab.abortSignal = () => controller.abort();
     const createWorker = (options) => {
       if (abortDelayMs !== undefined) setTimeout(() => controller.abort(), abortDelayMs);
       return new worker(options);
@@ -57,8 +58,11 @@ globalThis.tab = {
       store.commit(events.noteAdded({ text }));
     }
   },
-  shutDownAfter(texts) {
+  commitImmediately(texts) {
     for (const text of texts) store.commit(events.noteAdded({ text }));
+  },
+  shutDownAfter(texts) {
+    tab.commitImmediately(texts);
     return store.shutdownPromise();
   },
   async readEvents(eventCount, options) {
@@ -66,6 +70,7 @@ globalThis.tab = {
     for await (const { args } of store.events(options)) if (tab.streamedTexts.push(args.text) === eventCount) break;
     return tab.streamedTexts;
   },
+  getSessionId: () => store.sessionId,
   getHead: () => store.syncStatus().upstreamHead,
   getPendingCount: () => store.syncStatus().pendingCount,
   listNotes: () => store.query(positions.orderBy("position", "asc")).map(({ text }) => text),
