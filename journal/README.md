@@ -356,30 +356,38 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K351](k351-rebuild-deletes-last-copy.md) | fixed | A node that returns during its rebuild deletes the last copy |
 | [K352](k352-repair-stops-node-with-last-copy.md) | fixed | A node restarts for a repair while its open files hold the last copy |
 | [K353](k353-deleted-manifest-goes-unnoticed.md) | fixed | A deleted manifest is noticed only at the next start |
-| [K354](k354-recovery-commits-dropped-event.md) | **open** | A TypeScript recovery commits an event that was dropped |
-| [K355](k355-recovery-after-atomic-commit-stalls.md) | **open** | After one atomic commit, a recovery takes quadratic time |
+| [K354](k354-recovery-commits-dropped-event.md) | fixed | A TypeScript recovery commits an event that was dropped |
+| [K355](k355-recovery-after-atomic-commit-stalls.md) | fixed | After one atomic commit, a recovery takes quadratic time |
 | [K356](k356-pauses-prevent-rebuild.md) | fixed | A node that keeps pausing is never rebuilt |
 | [K357](k357-stalled-disk-prevents-rebuild.md) | fixed | A node whose disk stalls for good is never rebuilt |
 | [K358](k358-new-controller-refuses-removal.md) | fixed | A new controller refuses to remove a dead node |
 | [K359](k359-status-advises-starting-running-node.md) | fixed | The status advises starting a node that runs |
-| [K360](k360-resumed-owner-receipts-hang.md) | **open** | The receipts of a resumed owner tab never settle |
+| [K360](k360-resumed-owner-receipts-hang.md) | fixed | The receipts of a resumed owner tab never settle |
 | [K361](k361-large-calls-block-peer-replies.md) | fixed | Stalled writes of snapshot parts delay a node's reads of other stores |
 | [K362](k362-one-store-takes-all-upload-slots.md) | fixed | One store's slow or stalled uploads delay a worker's other snapshots |
-| [K363](k363-reused-address-duplicates-node-id.md) | **open** | A reused peer address gives two running nodes one ID |
-| [K364](k364-reused-seed-address-stops-nodes.md) | **open** | Running nodes exit when another cluster uses their seed's former address |
-| [K365](k365-retired-machine-joins-former-cluster.md) | **open** | A retired machine joins its former cluster instead of its seed |
-| [K366](k366-wiped-node-takes-dead-node-id.md) | **open** | A node at a dead node's address takes that node's ID after a lost disk |
-| [K367](k367-replaced-node-with-moved-seed.md) | **open** | A replaced machine cannot join after its seeds have moved |
-| [K368](k368-dev-returns-to-first-port.md) | **open** | `lineal dev` does not start on its first port after a run on another |
+| [K363](k363-reused-address-duplicates-node-id.md) | **partly fixed** | A reused peer address gives two running nodes one ID |
+| [K364](k364-reused-seed-address-stops-nodes.md) | **partly fixed** | Running nodes exit when another cluster uses their seed's former address |
+| [K365](k365-retired-machine-joins-former-cluster.md) | fixed | A retired machine joins its former cluster instead of its seed |
+| [K366](k366-wiped-node-takes-dead-node-id.md) | fixed | A node at a dead node's address takes that node's ID after a lost disk |
+| [K367](k367-replaced-node-with-moved-seed.md) | **partly fixed** | A replaced machine cannot join after its seeds have moved |
+| [K368](k368-dev-returns-to-first-port.md) | fixed | `lineal dev` does not start on its first port after a run on another |
 | [K369](k369-drop-lookup-blocks-live-stream.md) | fixed | An unanswered `POST drops` blocks a live stream |
-| [K370](k370-empty-nodes-cut-off-survivors.md) | **open** | Stopped nodes that no majority needs make all running nodes unready |
-| [K371](k371-large-push-overflows-peer-queues.md) | **open** | With a small budget, one large push makes other stores' pushes fail |
-| [K372](k372-resumed-tab-keeps-replaced-client-id.md) | **open** | A resumed tab keeps a replaced client ID, and commits an event twice |
+| [K370](k370-empty-nodes-cut-off-survivors.md) | fixed | Stopped nodes that no majority needs make all running nodes unready |
+| [K371](k371-large-push-overflows-peer-queues.md) | fixed | With a small budget, one large push makes other stores' pushes fail |
+| [K372](k372-resumed-tab-keeps-replaced-client-id.md) | fixed | A resumed tab keeps a replaced client ID, and commits an event twice |
 | [K373](k373-upgraded-predecessor-disk-is-accepted.md) | **open** | A cluster accepts the disk of an upgraded predecessor |
 | [K374](k374-livestore-aborted-open-keeps-lock.md) | fixed | A LiveStore store hangs after a signal has aborted its opening |
-| [K375](k375-slow-reducer-livelocks-tabs.md) | **open** | With a slow reducer, tabs livelock in a catch-up |
-| [K376](k376-cut-link-stops-store-list.md) | **open** | In a large cluster, a cut link stops the store list and the change feed |
-| [K377](k377-slow-link-fails-requests.md) | **open** | Over one very slow link, ready nodes fail a third of the stores |
-| [K378](k378-distant-nodes-split-votes.md) | **open** | Between distant nodes, a failover takes up to 25 s |
+| [K375](k375-slow-reducer-livelocks-tabs.md) | fixed | With a slow reducer, tabs livelock in a catch-up |
+| [K376](k376-cut-link-stops-store-list.md) | fixed | In a large cluster, a cut link stops the store list and the change feed |
+| [K377](k377-slow-link-fails-requests.md) | fixed | Over one very slow link, ready nodes fail a third of the stores |
+| [K378](k378-distant-nodes-split-votes.md) | fixed | Between distant nodes, a failover takes up to 25 s |
 | [K379](k379-removal-hides-missing-replica.md) | fixed | Removing a dead node hides the missing replica |
 | [K380](k380-uniform-stall-starts-rebuild.md) | fixed | A stall of all disks starts rebuilds |
+| [K381](k381-empty-voter-cancels-rebuild.md) | fixed | A voter that keeps losing its disk cancels its own rebuild |
+| [K382](k382-livestore-ignores-early-abort.md) | fixed | A LiveStore store that reopens after an early abort has two leaders |
+| [K383](k383-livestore-mark-misses-failure.md) | fixed | A LiveStore device does not pass two kinds of marked events |
+| [K384](k384-livestore-shared-session-id.md) | fixed | Two LiveStore sessions with one sessionId lose equal commits |
+| [K385](k385-shm-directory-breaks-file-copies.md) | fixed | A directory at `PATH-shm` breaks copies and deletions of a device's files |
+| [K386](k386-suspended-node-misleads-status.md) | fixed | The status counts on a node that has suspended replication |
+| [K387](k387-full-disk-error-names-missing-copy.md) | fixed | The error of a full disk names a damaged copy that does not exist |
+| [K388](k388-restart-waits-for-suspended-node.md) | **partly fixed** | Restarted nodes wait for a node that has suspended replication |
