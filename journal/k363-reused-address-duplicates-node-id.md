@@ -14,8 +14,10 @@ A node whose address or disk is not listed asks its peers for their maps before 
 
 At first those requests for maps omitted the node's settings, so a controller of 0.2.0 never listed a new address. `repro/replication/support/check_upgrade.py` showed that.
 
-**Remaining.** Both processes still run while the map cannot list the new disk and the moved node cannot reach the new one. That takes a metadata group without a majority, or a controller of 0.2.0. A process that was cut off during its first second takes part until it gets the map. A moved node cannot wait for the controller, because the metadata group may need its vote.
+[K389](k389-listed-disk-cannot-move.md) was a regression of this fix. [K390](k390-join-takes-id-of-moved-node.md) and [K391](k391-replaced-disk-never-gets-placement.md) were gaps in it.
 
-**Tests.** `TestDiskCannotTakeItsIDToAnotherAddressAfterItsReplacement` and `TestMovedNodeFindsItsReplacementWithoutAController` fail without the fix. `repro/replication/reused-address-duplicates-node-id` holds with and without its control.
+**Remaining.** Both processes still run while the map cannot list the new disk and the moved node cannot reach the new one. That takes a metadata group without a majority, or a controller of 0.2.0. A process that is cut off from all nodes runs until that ends. A moved node cannot wait for the controller, because the metadata group may need its vote.
 
-**Cost.** One more map version for each new disk of a node that has moved or has no `--node-id`. A start at a new address takes up to 2 s longer. A node cannot move before it has stored the map that lists its new disk, which takes about 2 s.
+**Tests.** `TestDiskCannotTakeItsIDToAnotherAddressAfterItsReplacement` and `TestMovedNodeFindsItsReplacementWithoutAController` fail without the fix. `repro/replication/reused-address-duplicates-node-id` holds with and without its control. `repro/replication/duplicate-node-id-without-controller` shows the remaining case.
+
+**Cost.** One more map version for each new disk of a node that has moved or has no `--node-id`. A start at a new address takes up to 2 s longer. A node cannot move before the map lists its new disk, which takes about 1 s.

@@ -12,6 +12,6 @@ Status: partly fixed
 
 **Rejected.** A caller with the configured cluster name may be a predecessor that still runs.
 
-**Tests.** `TestFormerAddressOfASeedStillNamesItsCluster` fails without the fix. `repro/replication/replaced-node-with-moved-seed` holds with and without its control.
+**Tests.** `TestFormerAddressOfASeedStillNamesItsCluster` fails without the fix. `repro/replication/replaced-node-with-moved-seed` holds with and without its control. `repro/replication/replaced-node-with-seed-moved-before-upgrade` shows the remaining case.
 
 **Cost.** None measured.

@@ -39,12 +39,18 @@ func (m *Manager) isOwnIdentityListed() bool {
 	return self.PeerAddress == listed.PeerAddress && self.DiskID == listed.DiskID
 }
 
+func (m *Manager) isReplacedIn(current *Map) bool {
+	listed, _ := current.FindNode(m.host.NodeID())
+	return m.describeSelf(listed).isReplacedBy(listed)
+}
+
 // CheckIdentity returns an error that wraps ErrReplaced if the node must stop.
 func (m *Manager) CheckIdentity() error {
-	listed, _ := m.current.FindNode(m.host.NodeID())
-	if !m.describeSelf(listed).isReplacedBy(listed) {
+	// The stored map may still list this disk's predecessor, so the maps of the peers decide.
+	if !m.isReplacedIn(m.current) || (len(m.uncheckedNodes) > 0 && m.isReplacedIn(m.config.Map)) {
 		return nil
 	}
+	listed, _ := m.current.FindNode(m.host.NodeID())
 	return fmt.Errorf("%w: node %d has run on it at %s; stop that node and use its peer address, or join as a new node with an empty directory",
 		ErrReplaced, listed.ID, listed.PeerAddress)
 }

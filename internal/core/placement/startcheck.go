@@ -35,11 +35,10 @@ func (m *Manager) beginStartCheck() {
 }
 
 func (m *Manager) repeatStartCheck() {
-	if m.now >= startCheckTimeout {
-		if m.host.HoldComparisons(false); !m.needsStartAnswer {
-			m.uncheckedNodes = nil
-		}
+	if m.now >= startCheckTimeout && !m.needsStartAnswer {
+		m.uncheckedNodes = nil
 	}
+	m.updateComparisonHold()
 	for _, nodeID := range m.uncheckedNodes {
 		m.ExchangeMaps(nodeID)
 	}
@@ -49,5 +48,9 @@ func (m *Manager) repeatStartCheck() {
 func (m *Manager) endStartCheck(nodeID uint64) {
 	m.needsStartAnswer = m.needsStartAnswer && nodeID == m.host.NodeID()
 	m.uncheckedNodes = slices.DeleteFunc(m.uncheckedNodes, func(uncheckedID uint64) bool { return uncheckedID == nodeID })
-	m.host.HoldComparisons(len(m.uncheckedNodes) > 0 && m.now < startCheckTimeout)
+	m.updateComparisonHold()
+}
+
+func (m *Manager) updateComparisonHold() {
+	m.host.HoldComparisons((len(m.uncheckedNodes) > 0 && m.now < startCheckTimeout) || m.isReplacedIn(m.current))
 }

@@ -25,6 +25,10 @@ type Identity struct {
 	HasSeed bool `json:"has_seed,omitempty"`
 	// SenderID is the ID of Request.Node in the node's map, or 0 if that lacks it or has removed it.
 	SenderID uint64 `json:"sender_id,omitempty"`
+	// UnlistedAddress is set if node SenderID has last advertised another address than the map's.
+	UnlistedAddress string `json:"unlisted_address,omitempty"`
+	// SenderAddress is the peer address that the node's map lists for the ID of Request.Node.
+	SenderAddress string `json:"sender_address,omitempty"`
 	// IsNew: the node waits to join, and has no sign of an earlier membership.
 	IsNew bool `json:"is_new,omitempty"`
 	// FormerClusterID is the cluster of that earlier membership, while the node waits to join.
@@ -41,6 +45,11 @@ func IsNewSeed(seed Identity, clusterName string) bool {
 // ListUnknownSeeds returns the seeds that current does not list. The others show that it is their cluster's map.
 func ListUnknownSeeds(current *placement.Map, seedAddresses []string, ownAddress string) []string {
 	return slices.DeleteFunc(slices.Clone(seedAddresses), func(address string) bool { return address == ownAddress || current.HasPeerAddress(address) })
+}
+
+// SharesCluster reports whether nothing shows own and other to be in different clusters.
+func (own Identity) SharesCluster(other Identity) bool {
+	return own.ClusterID == other.ClusterID && !own.Founder.Contradicts(other.Founder)
 }
 
 // CheckSeed compares the answer of the seed at address with own, whose Incarnation and Founder are zero before the engine runs.

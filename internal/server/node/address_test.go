@@ -52,21 +52,22 @@ func TestDiskCannotTakeItsIDToAnotherAddressAfterItsReplacement(t *testing.T) {
 	firstDirectory, secondDirectory := directory, t.TempDir()
 	directory = secondDirectory
 	c.Restart(3)
-	waitForListedNode(t, c, 0, 4, func(listed placement.Node) bool { return listed.DiskID != first.DiskID })
+	for index := range 3 {
+		c.Cut(index, 3)
+	}
+	for index := range 3 {
+		waitForListedNode(t, c, index, 4, func(listed placement.Node) bool { return listed.DiskID != first.DiskID })
+	}
+	c.Stop(3)
+	c.Heal()
 
 	isMoved, directory = true, firstDirectory
 	c.Restart(3)
 	require.ErrorIs(t, waitForFailure(c, 3), placement.ErrReplaced)
 
-	// The listed disk may move once it has stored a map that lists it.
+	// The listed disk may move, although its stored map lists the first one.
 	directory = secondDirectory
-	c.WaitUntil(func(context.Context) error {
-		isMoved = false
-		c.Restart(3)
-		waitForListedNode(t, c, 3, 4, func(listed placement.Node) bool { return listed.DiskID != first.DiskID })
-		isMoved = true
-		return c.TryRestart(3)
-	})
+	c.Restart(3)
 	for index := range 3 {
 		waitForListedNode(t, c, index, 4, func(listed placement.Node) bool { return listed.PeerAddress != first.PeerAddress })
 	}
@@ -102,6 +103,62 @@ func TestMovedNodeFindsItsReplacementWithoutAController(t *testing.T) {
 		// On a busy machine the replacement may answer only after the start.
 		return fmt.Errorf("the node started on %s", directories[5])
 	})
+}
+
+// startWithMovableDisks runs node 4 at index 3. Each start at index 3 or 4 uses directories[index], without a configured ID.
+func startWithMovableDisks(t *testing.T) (c *testcluster.Cluster, directories map[int]string, first placement.Node) {
+	directories = map[int]string{3: t.TempDir()}
+	c = testcluster.Start(t, testcluster.Options{SpareNodeCount: 2, Configure: func(config *node.Config) {
+		delete(config.DialAddresses, 4)
+		delete(config.DialAddresses, 5)
+		if index := int(config.NodeID) - 1; index >= 3 {
+			config.NodeID, config.DataDirectory, config.SeedAddresses = 0, directories[index], config.SeedAddresses[:3]
+		}
+	}})
+	c.Restart(3)
+	return c, directories, waitForListedNode(t, c, 0, 4, func(listed placement.Node) bool { return listed.DiskID != 0 })
+}
+
+func TestReplacedDiskStopsAtItsOwnAddressAfterItsReplacementHasMoved(t *testing.T) {
+	t.Parallel()
+	c, directories, first := startWithMovableDisks(t)
+	firstDirectory := directories[3]
+	directories[3] = t.TempDir()
+	c.Restart(3)
+	waitForListedNode(t, c, 0, 4, func(listed placement.Node) bool { return listed.DiskID != first.DiskID })
+	c.Stop(3)
+	directories[3], directories[4] = firstDirectory, directories[3]
+	c.Restart(4)
+	for index := range 3 {
+		waitForListedNode(t, c, index, 4, func(listed placement.Node) bool { return listed.PeerAddress != first.PeerAddress })
+	}
+	c.Restart(3)
+	require.ErrorIs(t, waitForFailure(c, 3), placement.ErrReplaced)
+}
+
+func TestJoinWaitsForTheMoveOfTheNodeAtItsAddress(t *testing.T) {
+	t.Parallel()
+	c, directories, _ := startWithMovableDisks(t)
+	for _, index := range []int{1, 2, 3} {
+		c.Stop(index)
+	}
+	directories[3], directories[4] = t.TempDir(), directories[3]
+	c.Restart(4)
+	c.WaitUntil(func(context.Context) error {
+		if _, body := sendRequest(t, http.MethodGet, c.URL(0)+"/v1/admin/cluster", ""); strings.Count(body, `"start_id"`) != 2 {
+			return fmt.Errorf("node 1 does not reach node 4: %s", body)
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if c.TryRestartContext(ctx, 3) != nil {
+		for _, index := range []int{1, 2, 3} {
+			c.Restart(index)
+		}
+	}
+	_, body := sendRequest(t, http.MethodGet, c.URL(3)+"/v1/admin/node", "")
+	require.Contains(t, body, `"node_id":5`)
 }
 
 func TestWipedNodeKeepsItsIDAtTheAddressOfADeadNode(t *testing.T) {

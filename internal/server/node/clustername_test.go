@@ -40,6 +40,22 @@ func TestJoinChecksTheClusterName(t *testing.T) {
 	require.Equal(t, []string{"first"}, readAgreedLog(t, c, testStoreID, 0, 1, 2))
 }
 
+func TestNamedNodeIgnoresASeedWithAnotherClusterName(t *testing.T) {
+	t.Parallel()
+	var foreignAddress string
+	testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) { foreignAddress = config.DialAddresses[1] }})
+	hasJoined := false
+	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 1, Configure: func(config *node.Config) {
+		if config.ClusterName = "production"; hasJoined {
+			config.SeedAddresses = []string{foreignAddress}
+		}
+	}})
+	c.Restart(3)
+	hasJoined = true
+	c.Restart(3)
+	appendEvent(c, 3, "restarted")
+}
+
 func TestSingleNodeGrowsBesideThePeerFilesOfAClusterWithAnotherName(t *testing.T) {
 	t.Parallel()
 	for _, isFounderNamed := range []bool{true, false} {

@@ -32,6 +32,9 @@ type Membership struct {
 	// waiters is used on the loop only. Its keys are request IDs.
 	waiters map[uint64]chan<- placement.Result
 
+	// unlistedAddress is the last Identity.UnlistedAddress that a seed has named during the join.
+	unlistedAddress string
+
 	// establishIdentity sets these four. peerRecord and sharedListener may be nil.
 	peerRecord     *peerRecord
 	sharedListener *peer.SharedListener
@@ -100,11 +103,13 @@ func (m *Membership) establishIdentity(ctx context.Context) (startup.Member, err
 		m.logger.Warn("the data directory is older than the peer file, so it is an old copy", "peer_file", record.path)
 		seeds, m.minMapVersion = slices.Concat(seeds, record.Peers), record.MapVersion
 	}
-	if err := m.checkListedAddress(ctx, current, member.NodeID); err != nil {
+	own := startup.Identity{ClusterID: current.ClusterID, NodeID: member.NodeID, HasAssignedID: config.hasAssignedID}
+	listed, _ := current.FindNode(member.NodeID)
+	if err := m.checkListedAddress(ctx, own, listed.PeerAddress); err != nil {
 		return member, err
 	}
 	m.unknownSeeds = startup.ListUnknownSeeds(current, seeds, config.PeerAddress)
-	_, err = m.identifySeeds(ctx, startup.Identity{ClusterID: current.ClusterID, NodeID: member.NodeID})
+	_, err = m.identifySeeds(ctx, own)
 	return member, err
 }
 
@@ -163,21 +168,13 @@ func (m *Membership) acceptOldDisk() error {
 	return nil
 }
 
-// checkIdentity runs on the loop, or before its start.
-func (m *Membership) checkIdentity() error {
-	if err := m.loop.engine.Manager.CheckIdentity(); err != nil {
-		return fmt.Errorf("data directory %s: %w", m.config.DataDirectory, err)
-	}
-	return nil
-}
-
 // applyOutput runs on the loop. current is nil if the map has not changed.
 func (m *Membership) applyOutput(current *placement.Map, results []placement.Result) {
+	if err := m.loop.engine.Manager.CheckIdentity(); err != nil {
+		m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, err))
+		return
+	}
 	if current != nil {
-		if err := m.checkIdentity(); err != nil {
-			m.stop(err)
-			return
-		}
 		m.publishPlacement(current)
 		signal(m.changed)
 	}

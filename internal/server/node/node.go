@@ -134,9 +134,6 @@ func (n *Node) openEngine(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
-	if err := n.Membership.checkIdentity(); err != nil {
-		return err
-	}
 	n.publishPlacement(n.loop.engine.Placement())
 	n.Membership.recordPeers(n.placement.Load())
 	return nil
@@ -164,6 +161,7 @@ func (n *Node) startGoroutines() {
 	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })
 	n.goroutines.Go(n.Membership.storePlacements)
 	n.goroutines.Go(n.Membership.checkSeeds)
+	n.goroutines.Go(n.Membership.watchListedAddress)
 	n.goroutines.Go(n.readProbe.probeTables)
 	n.goroutines.Go(n.watermarks.storePeriodically)
 	if listener := n.Membership.openPeerListener(); listener != nil {

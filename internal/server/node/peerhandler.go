@@ -98,7 +98,10 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 		}
 		identity.HasSeed = slices.ContainsFunc(request.SeedAddresses, h.placement.Load().HasPeerAddress)
 		sender, _ := h.placement.Load().FindMember(request.Node)
-		identity.SenderID = sender.ID
+		identity.SenderID, identity.SenderAddress = sender.ID, h.resolveAddress(request.Node.ID)
+		if address := h.loop.transport.GetAdvertisedAddress(sender.ID); address != sender.PeerAddress {
+			identity.UnlistedAddress = address
+		}
 		return json.Marshal(identity)
 	}
 	senderID, err := request.Check(h.placement.Load())

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/peer"
 )
@@ -52,6 +51,10 @@ func (m *Membership) requestIdentity(ctx context.Context, address, clusterID str
 func (m *Membership) identifySeeds(ctx context.Context, own startup.Identity) ([]startup.Identity, error) {
 	answers := mapConcurrently(m.unknownSeeds, func(address string) startup.Identity {
 		answer, _ := m.identifyPeer(ctx, address, own.ClusterID) // The seed is asked again.
+		if answer.ClusterID != "" && !startup.MatchesClusterName(answer.ClusterID, m.config.ClusterName) {
+			// The directory has the configured name, so another cluster has taken the seed's address.
+			return startup.Identity{}
+		}
 		return answer
 	})
 	for index, answer := range answers {
@@ -60,20 +63,6 @@ func (m *Membership) identifySeeds(ctx context.Context, own startup.Identity) ([
 		}
 	}
 	return answers, nil
-}
-
-// checkListedAddress fails if the node has moved, and another process was assigned its ID at the address in current.
-// Without a majority of the metadata group, no map would show that.
-func (m *Membership) checkListedAddress(ctx context.Context, current *placement.Map, nodeID uint64) error {
-	listed, _ := current.FindNode(nodeID)
-	if listed.PeerAddress == "" || m.config.PeerAddress == "" || listed.PeerAddress == m.config.PeerAddress {
-		return nil
-	}
-	if answer, err := m.identifyPeer(ctx, listed.PeerAddress, current.ClusterID); err == nil && answer.ClusterID == current.ClusterID && answer.NodeID == nodeID &&
-		answer.HasAssignedID {
-		return fmt.Errorf("data directory %s: %w: node %d runs on it at %s", m.config.DataDirectory, placement.ErrReplaced, nodeID, listed.PeerAddress)
-	}
-	return nil
 }
 
 func (m *Membership) describeIdentity(ctx context.Context) (startup.Identity, error) {

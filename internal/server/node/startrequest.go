@@ -152,6 +152,9 @@ func (m *Membership) sendStartRequest(ctx context.Context, address string, reque
 		if err != nil && !errors.Is(err, peer.ErrRefused) {
 			return nil, err
 		}
+		if err := m.checkUnlistedMove(ctx, identity); err != nil {
+			return nil, err
+		}
 		if mustBeMember {
 			if request.Node.ID = identity.SenderID; identity.SenderID == 0 {
 				return nil, fmt.Errorf("the node at %s lists no node at %s", address, request.Node.PeerAddress)

@@ -199,10 +199,15 @@ func (t *Transport) listAddresses(nodeID uint64) []string {
 	if address := t.config.FixedAddresses[nodeID]; address != "" {
 		return []string{address}
 	}
-	resolved := t.config.ResolveAddress(nodeID)
+	addresses := []string{t.config.ResolveAddress(nodeID), t.GetAdvertisedAddress(nodeID)}
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == "" })
+}
+
+// GetAdvertisedAddress returns the address with which a node has last connected or answered, or "".
+func (t *Transport) GetAdvertisedAddress(nodeID uint64) string {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Compact([]string{resolved, t.advertisedAddresses[nodeID]}), func(address string) bool { return address == "" })
+	return t.advertisedAddresses[nodeID]
 }
 
 // RecordAddress notes that a node has answered at address.

@@ -50,3 +50,32 @@ def forward_bytes(source: socket.socket, target: socket.socket, delay_seconds: f
             time.sleep(delay_seconds)
             target.sendall(data)
     shut_down_sockets(source, target)
+
+
+class SenderFirewall(Firewall):
+    """Refuses the connections whose handshake has one of blocked_addresses."""
+
+    blocked_addresses: list[str] = []
+
+    def accept_connections(self, listener: socket.socket) -> None:
+        while True:
+            threading.Thread(target=self.forward_connection, args=(listener.accept()[0],), daemon=True).start()
+
+    def forward_connection(self, incoming: socket.socket) -> None:
+        self.connections.append(incoming)
+        handshake, outgoing = incoming.recv(4096, socket.MSG_PEEK), socket.socket()
+        if any(address.encode() in handshake for address in self.blocked_addresses) or outgoing.connect_ex((HOST, self.target_port)) != 0:
+            incoming.close()
+            outgoing.close()
+            return
+        for source, target in (incoming, outgoing), (outgoing, incoming):
+            target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            threading.Thread(target=forward_bytes, args=(source, target, 0), daemon=True).start()
+
+
+def partition_network(firewalls: dict[Node, SenderFirewall], minority: list[Node]) -> None:
+    """Separates minority from the other nodes, and resets all connections."""
+    for node, firewall in firewalls.items():
+        firewall.blocked_addresses = [sender.peer_address for sender in firewalls if (sender in minority) != (node in minority)]
+    for firewall in firewalls.values():
+        shut_down_sockets(*firewall.connections)

@@ -25,3 +25,8 @@ def change_peer_port(node: Node, peer_port: int, members: list[Node]) -> None:
 
     wait_until(is_listed, 30, f"the placement lists {node.name} at {node.peer_address}")
     wait_until(node.is_ready, 30, f"{node.name} is ready")
+
+
+def get_listed_disk_id(member: Node, node_id: int) -> str | None:
+    placement = member.get_json("/v1/admin/placement") or {"nodes": []}
+    return next((listed.get("disk_id") for listed in placement["nodes"] if listed["id"] == node_id), None)
