@@ -24,7 +24,7 @@ Status: partly fixed
 ## A predecessor's disks
 **Cause.** The cluster ID is a digest of the flags.
 
-**Fix.** Within one cluster a node has at most one original disk. Every envelope carries that of the lowest node known to have had one, and nodes that disagree refuse all of each other's messages (`replication/foreign.go`). For directories of 0.2.0, two original disks also refuse each other if each knows the other's node with another disk. A directory of 0.2.0 that is not original, or one of 0.1.0, has no such ID until it has run in its own cluster, so only `--cluster-name` protects it.
+**Fix.** Within one cluster a node has at most one original disk. Every envelope carries those of the five lowest nodes known to have had one, and nodes that disagree refuse all of each other's messages (`replication/foreign.go`). For directories of 0.2.0, two original disks also refuse each other if each knows the other's node with another disk. [K373](k373-upgraded-predecessor-disk-is-accepted.md) covers the other directories of earlier versions.
 
 **Rejected.** A random ID in the map would be dropped by a controller of 0.2.0 during an upgrade, and then drawn again. Comparing only the first ID that a node has seen of a peer refuses the real disk of a peer that first ran on a temporary one.
 

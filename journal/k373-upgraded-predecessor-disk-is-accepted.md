@@ -1,13 +1,19 @@
 # K373: a cluster accepts the disk of an upgraded predecessor
 
-Status: open
+Status: partly fixed
 
 **Found** by an independent tester of the operator's tools. A cluster of 0.1.0 is upgraded and backed up. It is created again with the same flags, and the backup is restored. Then node 1 starts on its directory of the earlier cluster. They serve both histories: reads of 8 to 12 of 20 stores get 200 without an acknowledged event.
 
 It also destroys the events on intact disks. An upgraded cluster of 0.1.0 started once with all volumes unmounted, and took ten pushes. Its nodes were then restarted on their disks, one at a time. In 6 of 8 runs, 313 to 478 of about 600 acknowledged events were lost. Clusters that 0.2.0 or 0.3.0 had created lost none in 3 runs.
 
-**Cause.** Only an original disk becomes a `FounderDisk` in `internal/core/replication/foreign.go`, and a cluster of 0.1.0 has none. So its directories stay unprotected after they have run in their own cluster, although [K10](k010-second-history-after-empty-start.md#a-predecessors-disks) says otherwise. `Contradicts` also needs equal node IDs. A cluster whose node 1 lost its disk under 0.2.0 names node 2, and mixed with its successor in 1 of 1 runs. `lineal status` showed no problem.
+**Cause.** A `FounderDisk` (`internal/core/replication/foreign.go`) was one original disk, and a cluster of 0.1.0 has none. A cluster whose node 1 lost its disk under 0.2.0 named node 2, which contradicted nothing about its successor's node 1.
 
-**Fix.** In one attempt, envelopes named up to five original disks and said whether the cluster is from 0.1.0. Both cases were then refused. With the larger header, `TestCatchUpOfOneGroupDoesNotStopAnother` measured 1.51 s against its limit of 1.5 s, which 5 of 10 seeds also exceed without the change. Until it is fixed, give each new cluster a new name, and replace `--peers` by `--join`.
+**Fix.** Envelopes name the original disks of the five lowest nodes. They also say whether the cluster has had an upgraded disk, which contradicts every original one.
 
-**Test.** `repro/tools/upgraded-predecessor-disk-is-accepted`.
+**Rejected.** The ID of an upgraded disk cannot identify its cluster: a restored copy from before the upgrade draws another, and would be refused.
+
+**Open.** Only `--cluster-name` protects against a predecessor that replaced all its original or upgraded disks under 0.2.0, against a refilled or joined directory of 0.2.0 that has not run in its own cluster since the upgrade, and between two clusters that 0.1.0 created. `TestKnownBugDiskOfAPredecessorWithoutOriginalDisksIsRefused` shows the first.
+
+**Tests.** `TestDiskOfAnUpgradedPredecessorIsRefused`, `TestPredecessorDiskWithoutNodeRecordIsRefused` and `TestRefilledDiskOfAnUpgradedPredecessorIsRefused` fail without the fix. `TestDiskCopyFromBeforeTheUpgradeIsAccepted` checks for wrong refusals. The script is `repro/tools/upgraded-predecessor-disk-is-accepted`.
+
+**Cost.** Envelopes grow by 20 bytes with three initial nodes, and by at most 38. A directory that 0.1.0 has initialized within a cluster of a later version is refused, and must be emptied.

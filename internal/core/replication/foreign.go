@@ -1,42 +1,103 @@
 package replication
 
-import "github.com/wistera/lineal/internal/core/replication/replicationpb"
+import (
+	"slices"
+
+	"github.com/wistera/lineal/internal/core/replication/replicationpb"
+)
 
 // Clusters that are created with the same settings have the same cluster ID, and different entries at
-// the same indexes and terms. Their disks tell them apart: within one cluster, a node has at most one original disk.
+// the same indexes and terms. Their disks tell them apart: within one cluster, a node has at most one
+// original disk, and a cluster that is older than disk IDs has none.
 
-// FounderDisk is the original disk of the lowest node that is known to have had one. Every envelope
-// carries it, so the nodes of a cluster converge on one value. It is zero if the cluster is older than disk IDs.
+// maxFounderDiskCount bounds the header of an envelope.
+const maxFounderDiskCount = 5
+
+type originalDisk struct {
+	NodeID uint64 `json:"node_id,omitempty"`
+	DiskID uint64 `json:"disk_id,omitempty"`
+}
+
+// FounderDisk is what a node knows of the disks on which its cluster was created. Every envelope
+// carries it, so the nodes of a cluster converge on one value. The zero value contradicts no other.
 type FounderDisk struct {
-	NodeID uint64 `json:"node_id"`
-	DiskID uint64 `json:"disk_id"`
+	// OriginalDisks holds those of the lowest nodes in ascending order, and then zeros. One would
+	// not suffice, because a cluster may have lost it under a version without this record.
+	OriginalDisks [maxFounderDiskCount]originalDisk `json:"original_disks,omitzero"`
+	// IsUpgraded: the cluster is older than disk IDs. The ID of an upgraded disk identifies
+	// no cluster, because each copy from before the upgrade draws another.
+	IsUpgraded bool `json:"is_upgraded,omitempty"`
 }
 
 // Contradicts reports whether f and other are from different clusters.
 func (f FounderDisk) Contradicts(other FounderDisk) bool {
-	return f.NodeID != 0 && f.NodeID == other.NodeID && f.DiskID != other.DiskID
+	disks, otherDisks := f.OriginalDisks[:f.countDisks()], other.OriginalDisks[:other.countDisks()]
+	for _, disk := range disks {
+		for _, otherDisk := range otherDisks {
+			if disk.NodeID == otherDisk.NodeID && disk.DiskID != otherDisk.DiskID {
+				return true
+			}
+		}
+	}
+	return (f.IsUpgraded && len(otherDisks) > 0) || (other.IsUpgraded && len(disks) > 0)
+}
+
+func (f FounderDisk) countDisks() int {
+	if index := slices.Index(f.OriginalDisks[:], originalDisk{}); index >= 0 {
+		return index
+	}
+	return maxFounderDiskCount
 }
 
 // GetFounder returns what this node's envelopes carry.
 func (h *Host) GetFounder() FounderDisk { return h.origin.stored.getFounder(h.nodeID) }
 
+func (f FounderDisk) fillHeader(envelope *replicationpb.Envelope) {
+	diskCount := f.countDisks()
+	envelope.IsClusterUpgraded = f.IsUpgraded
+	envelope.OriginalNodeIds, envelope.OriginalDiskIds = make([]uint64, diskCount), make([]uint64, diskCount)
+	for index, disk := range f.OriginalDisks[:diskCount] {
+		envelope.OriginalNodeIds[index], envelope.OriginalDiskIds[index] = disk.NodeID, disk.DiskID
+	}
+}
+
 func decodeFounder(envelope *replicationpb.Envelope) FounderDisk {
-	return FounderDisk{envelope.FounderNodeId, envelope.FounderDiskId}
+	founder := FounderDisk{IsUpgraded: envelope.IsClusterUpgraded}
+	for index := range min(len(envelope.OriginalNodeIds), len(envelope.OriginalDiskIds)) {
+		founder = founder.addDisk(originalDisk{envelope.OriginalNodeIds[index], envelope.OriginalDiskIds[index]})
+	}
+	return founder
+}
+
+// addDisk returns f unchanged if it has a disk of that node, or maxFounderDiskCount of lower nodes.
+func (f FounderDisk) addDisk(disk originalDisk) FounderDisk {
+	disks := f.OriginalDisks[:]
+	index := slices.IndexFunc(disks, func(known originalDisk) bool { return known.NodeID == 0 || known.NodeID >= disk.NodeID })
+	if disk.NodeID != 0 && index >= 0 && disks[index].NodeID != disk.NodeID {
+		copy(disks[index+1:], disks[index:])
+		disks[index] = disk
+	}
+	return f
 }
 
 func (f FounderDisk) merge(other FounderDisk) FounderDisk {
-	if other.NodeID != 0 && (f.NodeID == 0 || other.NodeID < f.NodeID) {
-		return other
+	f.IsUpgraded = f.IsUpgraded || other.IsUpgraded
+	for _, disk := range other.OriginalDisks[:other.countDisks()] {
+		f = f.addDisk(disk)
 	}
 	return f
 }
 
 // getFounder includes the node's own disk, so it also covers a record from before Founder was stored.
 func (record *nodeRecord) getFounder(nodeID uint64) FounderDisk {
-	if record.Origin == originOriginal {
-		return record.Founder.merge(FounderDisk{nodeID, record.DiskID})
+	switch record.Origin {
+	case originOriginal:
+		return record.Founder.addDisk(originalDisk{nodeID, record.DiskID})
+	case originUpgraded:
+		return record.Founder.merge(FounderDisk{IsUpgraded: true})
+	default:
+		return record.Founder
 	}
-	return record.Founder
 }
 
 func (o *diskOrigin) rememberFounder(envelope *replicationpb.Envelope) {

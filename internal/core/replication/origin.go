@@ -129,8 +129,7 @@ func (o *diskOrigin) fillHeader(to uint64, envelope *replicationpb.Envelope) {
 	if envelope.ReceiverDiskId == 0 && slices.Contains(o.host.peers.removedNodes, to) {
 		envelope.ReceiverDiskId = unknownDiskID
 	}
-	founder := o.host.GetFounder()
-	envelope.FounderNodeId, envelope.FounderDiskId = founder.NodeID, founder.DiskID
+	o.host.GetFounder().fillHeader(envelope)
 }
 
 func (o *diskOrigin) hasAllInitialDiskIDs() bool {
@@ -174,7 +173,7 @@ func (o *diskOrigin) rememberPeer(from uint64, envelope *replicationpb.Envelope)
 	case origin != originUndecided || o.next.Origin == originUpgraded:
 		// A cluster that is older than its records has no new initial node.
 		diskID = unknownDiskID
-	case o.next.Origin == originAdded && (o.next.HasReplacedDatabase || o.next.Founder.NodeID != 0 || o.host.knowsOfCommits()):
+	case o.next.Origin == originAdded && (o.next.HasReplacedDatabase || o.next.Founder != FounderDisk{} || o.host.knowsOfCommits()):
 		// The cluster exists, and this node has lost its record of the peer's first disk.
 	case knownID == 0 && len(o.initialNodes) > 0:
 		// A node that has joined records no undecided disk, because checkPeer takes its word as proof.
@@ -199,7 +198,7 @@ func (o *diskOrigin) recordConfirmation(from uint64, envelope *replicationpb.Env
 	case envelope.DiskOrigin == replicationpb.DiskOrigin_DISK_ORIGIN_UNSPECIFIED:
 		// A node of an earlier version confirms nothing, and shows that the cluster is being upgraded.
 		o.next.Origin, o.isChanged = originAdded, true
-	case decodeFounder(envelope).Contradicts(FounderDisk{o.host.nodeID, o.next.DiskID}):
+	case decodeFounder(envelope).Contradicts(FounderDisk{}.addDisk(originalDisk{o.host.nodeID, o.next.DiskID})):
 		o.next.Origin, o.isChanged = originAdded, true
 	case envelope.ReceiverDiskId == 0:
 	case envelope.ReceiverDiskId != o.next.DiskID:

@@ -163,10 +163,12 @@ type Envelope struct {
 	ReceiverDiskId uint64 `protobuf:"fixed64,22,opt,name=receiver_disk_id,json=receiverDiskId,proto3" json:"receiver_disk_id,omitempty"`
 	// The nodes that share a group with the sender and have been out of contact for long enough to be excluded.
 	SilentNodes []uint64 `protobuf:"varint,23,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
-	// The lowest node that the sender knows to have had an original disk, and that disk. They tell
-	// apart clusters that were created with the same settings. 0 if the sender knows of none.
-	FounderNodeId uint64 `protobuf:"varint,30,opt,name=founder_node_id,json=founderNodeId,proto3" json:"founder_node_id,omitempty"`
-	FounderDiskId uint64 `protobuf:"fixed64,31,opt,name=founder_disk_id,json=founderDiskId,proto3" json:"founder_disk_id,omitempty"`
+	// The lowest nodes that the sender knows to have had an original disk, and those disks in the same order.
+	// They tell apart clusters that were created with the same settings.
+	OriginalNodeIds []uint64 `protobuf:"varint,32,rep,packed,name=original_node_ids,json=originalNodeIds,proto3" json:"original_node_ids,omitempty"`
+	OriginalDiskIds []uint64 `protobuf:"fixed64,33,rep,packed,name=original_disk_ids,json=originalDiskIds,proto3" json:"original_disk_ids,omitempty"`
+	// The sender knows of an upgraded disk in its cluster, which therefore has no original one.
+	IsClusterUpgraded bool `protobuf:"varint,34,opt,name=is_cluster_upgraded,json=isClusterUpgraded,proto3" json:"is_cluster_upgraded,omitempty"`
 	// The highest sequence that the sender has received from the receiver, or 0, and the time since its arrival.
 	ReceivedSequence       uint64 `protobuf:"varint,40,opt,name=received_sequence,json=receivedSequence,proto3" json:"received_sequence,omitempty"`
 	AcknowledgementDelayMs uint32 `protobuf:"varint,41,opt,name=acknowledgement_delay_ms,json=acknowledgementDelayMs,proto3" json:"acknowledgement_delay_ms,omitempty"`
@@ -293,18 +295,25 @@ func (x *Envelope) GetSilentNodes() []uint64 {
 	return nil
 }
 
-func (x *Envelope) GetFounderNodeId() uint64 {
+func (x *Envelope) GetOriginalNodeIds() []uint64 {
 	if x != nil {
-		return x.FounderNodeId
+		return x.OriginalNodeIds
 	}
-	return 0
+	return nil
 }
 
-func (x *Envelope) GetFounderDiskId() uint64 {
+func (x *Envelope) GetOriginalDiskIds() []uint64 {
 	if x != nil {
-		return x.FounderDiskId
+		return x.OriginalDiskIds
 	}
-	return 0
+	return nil
+}
+
+func (x *Envelope) GetIsClusterUpgraded() bool {
+	if x != nil {
+		return x.IsClusterUpgraded
+	}
+	return false
 }
 
 func (x *Envelope) GetReceivedSequence() uint64 {
@@ -1326,7 +1335,7 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xe7\b\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xab\t\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1340,9 +1349,10 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"diskOrigin\x12\x17\n" +
 	"\adisk_id\x18\x15 \x01(\x06R\x06diskId\x12(\n" +
 	"\x10receiver_disk_id\x18\x16 \x01(\x06R\x0ereceiverDiskId\x12!\n" +
-	"\fsilent_nodes\x18\x17 \x03(\x04R\vsilentNodes\x12&\n" +
-	"\x0ffounder_node_id\x18\x1e \x01(\x04R\rfounderNodeId\x12&\n" +
-	"\x0ffounder_disk_id\x18\x1f \x01(\x06R\rfounderDiskId\x12+\n" +
+	"\fsilent_nodes\x18\x17 \x03(\x04R\vsilentNodes\x12*\n" +
+	"\x11original_node_ids\x18  \x03(\x04R\x0foriginalNodeIds\x12*\n" +
+	"\x11original_disk_ids\x18! \x03(\x06R\x0foriginalDiskIds\x12.\n" +
+	"\x13is_cluster_upgraded\x18\" \x01(\bR\x11isClusterUpgraded\x12+\n" +
 	"\x11received_sequence\x18( \x01(\x04R\x10receivedSequence\x128\n" +
 	"\x18acknowledgement_delay_ms\x18) \x01(\rR\x16acknowledgementDelayMs\x12#\n" +
 	"\rbulk_sequence\x18* \x01(\x04R\fbulkSequence\x124\n" +
@@ -1354,7 +1364,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\adigests\x18\v \x03(\v2\x1d.lineal.replication.v1.DigestR\adigests\x12M\n" +
 	"\x0fsnapshot_chunks\x18\f \x03(\v2$.lineal.replication.v1.SnapshotChunkR\x0esnapshotChunks\x12G\n" +
 	"\rsnapshot_acks\x18\r \x03(\v2\".lineal.replication.v1.SnapshotAckR\fsnapshotAcks\x12\x1a\n" +
-	"\bcontrols\x18\x0e \x03(\fR\bcontrols\"\xee\x02\n" +
+	"\bcontrols\x18\x0e \x03(\fR\bcontrolsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\xee\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
