@@ -20,12 +20,14 @@ const (
 )
 
 // appendQueue holds the appends that wait for room in the send window of a peer. The groups get equal
-// shares of the link by self-clocked fair queueing, so the backlog of one does not delay the others.
+// shares of the link by fair queueing, so the backlog of one does not delay the others.
 type appendQueue struct {
 	// appends is sorted by finishTag.
 	appends []queuedAppend
 	size    int
-	// virtualTime is the finishTag of the last append that was sent.
+	// groupCount counts the groups that have an append in the queue.
+	groupCount int
+	// virtualTime counts the bytes that a group with a permanent backlog has been due. It exceeds no queued finishTag.
 	virtualTime uint64
 }
 
@@ -87,12 +89,13 @@ func (l *leaderState) queueAppend(p *peer, message *replicationpb.RaftMessage) b
 		// Raft has gone back in the log, and will repeat the rest.
 		q.discardAppends(func(queued queuedAppend) bool { return queued.to == f })
 	}
-	if f.queuedAppendCount == 0 {
-		f.finishTag = q.virtualTime
-	}
 	size := measureEntries(message.Entries) + messageOverhead
 	if !l.replica.host.peers.hasQueueRoom(p, appendQueueDivisor) && (f.queuedAppendCount > 0 || size > maxProbeSize) {
 		return true
+	}
+	if f.queuedAppendCount == 0 {
+		f.finishTag = q.virtualTime
+		q.groupCount++
 	}
 	f.finishTag += uint64(size)
 	f.queuedAppendCount, f.queuedIndex = f.queuedAppendCount+1, message.Index+uint64(len(message.Entries))
@@ -113,7 +116,16 @@ func (q *appendQueue) discardAppends(shouldDiscard func(queuedAppend) bool) {
 
 func (q *appendQueue) releaseAppend(queued queuedAppend) {
 	q.size -= queued.size
-	queued.to.queuedAppendCount--
+	if queued.to.queuedAppendCount--; queued.to.queuedAppendCount == 0 {
+		q.groupCount--
+	}
+}
+
+// advanceVirtualTime adds one group's share of sent, which must not be released yet. A jump to its
+// finishTag would put a new small append behind one large append of every group with a backlog.
+func (q *appendQueue) advanceVirtualTime(sent queuedAppend) {
+	startTag, share := sent.finishTag-uint64(sent.size), uint64(max(sent.size/q.groupCount, 1))
+	q.virtualTime = min(max(q.virtualTime, startTag)+share, sent.finishTag)
 }
 
 // sendQueuedAppends fills the send window of p.
@@ -121,8 +133,8 @@ func (t *peerTable) sendQueuedAppends(p *peer) {
 	q, count := &p.appendQueue, 0
 	for ; count < len(q.appends) && !p.isWindowFull(); count++ {
 		queued := q.appends[count]
+		q.advanceVirtualTime(queued)
 		q.releaseAppend(queued)
-		q.virtualTime = queued.finishTag
 		if r := queued.leader.replica; r.leader == queued.leader && !r.isClosed {
 			t.addRaftMessage(p, queued.message)
 		}

@@ -121,16 +121,21 @@ func TestSnapshotOutlastsSlowChunksAndABriefCut(t *testing.T) {
 }
 
 func TestCatchUpOfOneGroupDoesNotStopAnother(t *testing.T) {
-	c, groups := startIdleCluster(t, 1, 16)
-	crashUntilExcluded(t, c, groups)
-	c.GetNode(1).ReceiveRate, c.GetNode(2).ReceiveRate = 1<<20, 1<<20
-	writeEvents(c, groups[1:], 8, 128<<10)
-	defer c.StartWrites(50*time.Millisecond, 0)()
-	c.TakeLongestGap(0)
-	c.Run(15 * time.Second)
-	require.Less(t, c.TakeLongestGap(0), 1500*time.Millisecond)
-	for _, group := range groups[1:] {
-		require.EqualValues(t, 8, c.CountCommits(group), "group %d", group)
+	for seed := uint64(1); seed <= 10; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c, groups := startIdleCluster(t, seed, 16)
+			crashUntilExcluded(t, c, groups)
+			c.GetNode(1).ReceiveRate, c.GetNode(2).ReceiveRate = 1<<20, 1<<20
+			writeEvents(c, groups[1:], 8, 128<<10)
+			defer c.StartWrites(50*time.Millisecond, 0)()
+			c.TakeLongestGap(0)
+			c.Run(15 * time.Second)
+			require.Less(t, c.TakeLongestGap(0), 1500*time.Millisecond)
+			for _, group := range groups[1:] {
+				require.EqualValues(t, 8, c.CountCommits(group), "group %d", group)
+			}
+		})
 	}
 }
 
