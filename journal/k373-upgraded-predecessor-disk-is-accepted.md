@@ -14,6 +14,6 @@ It also destroys the events on intact disks. An upgraded cluster of 0.1.0 starte
 
 **Open.** Only `--cluster-name` protects against a predecessor that replaced all its original or upgraded disks under 0.2.0, against a refilled or joined directory of 0.2.0 that has not run in its own cluster since the upgrade, and between two clusters that 0.1.0 created. `TestKnownBugDiskOfAPredecessorWithoutOriginalDisksIsRefused` shows the first.
 
-**Tests.** `TestDiskOfAnUpgradedPredecessorIsRefused`, `TestPredecessorDiskWithoutNodeRecordIsRefused` and `TestRefilledDiskOfAnUpgradedPredecessorIsRefused` fail without the fix. `TestDiskCopyFromBeforeTheUpgradeIsAccepted` checks for wrong refusals. The script is `repro/tools/upgraded-predecessor-disk-is-accepted`.
+**Tests.** `TestDiskOfAnUpgradedPredecessorIsRefused`, `TestPredecessorDiskWithoutNodeRecordIsRefused` and `TestRefilledDiskOfAnUpgradedPredecessorIsRefused` fail without the fix. `TestDiskCopyFromBeforeTheUpgradeIsAccepted` checks for wrong refusals. `repro/tools/upgraded-predecessor-disk-is-accepted` now holds, with and without its control.
 
-**Cost.** Envelopes grow by 20 bytes with three initial nodes, and by at most 38. A directory that 0.1.0 has initialized within a cluster of a later version is refused, and must be emptied.
+**Cost.** Envelopes grow by 20 bytes with three initial nodes, and by at most 38, which exposed [K398](k398-small-append-waits-for-every-backlog.md). A directory that 0.1.0 has initialized within a cluster of a later version is refused, and must be emptied.
