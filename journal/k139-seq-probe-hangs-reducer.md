@@ -16,6 +16,8 @@ A loop that never accesses the view, or that catches the failure, cannot be inte
 | A timeout around the run | JavaScript cannot end a synchronous call, and an abandoned goroutine would spin for ever. |
 | No probe, by widening more | See [K78](k078-replay-without-seq.md). |
 
+**Skipped probes.** With the smaller steps of K208, many timed runs can each reach the limit of accesses, and the test in `view.test.ts` sometimes counted over 10,000. TypeScript now skips the timed runs after one that fails by that limit, and widens the version. By reading, that is safe for [K78](k078-replay-without-seq.md): the skip always ends in a widening, and an event that is not widened has passed every probe. Go does not skip them. Each of its runs has the same limit and the distant `seq` then widens such a loop, so the skip would only save time. Its test passes no clock, so its count does not vary.
+
 **Limits.** These steps assumed a linear duration; [K208](k208-quadratic-reducer-blocks-device.md) has replaced them.
 
 **Tests.** `TestReducerMayLoopUpToSeq` and `TestReducerMayLoopUpToSeqWithoutTheView` in `internal/device/syncstate`, the latter also in `client`, and the tests of loops in `view.test.ts` fail without the fix. `TestSlowOrPreemptedReducerIsNoLoop` covers false alarms. The tester's script holds, with and without its trigger.
