@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** "an owner keeps the ownership while it reduces one block for 8 s" in `tab-faults.test.ts` failed without the fix. The script (`repro/sdk/slow-reducer-livelocks-tabs` in commit 6cc68d7) and its control hold.
 
-**Cost.** With IndexedDB, one clock read for each call. The owner's page is still blocked for the whole block, and a single call that blocks it for over 3 s can still cost the ownership.
+**Cost.** With IndexedDB, one clock read for each call. The owner's page is still blocked for the whole block, and a single call that blocks it for over 3 s can still cost the ownership ([K394](k394-slow-callback-livelocks-tabs.md)).

@@ -266,4 +266,29 @@ describeBrowsers(({ browserName, loadPage }) => {
     await expect.poll(getText).toEqual(["other", "live seq=6 notes=5 pending="]);
     expect(await page.evaluate(() => tab.jobRenderCount)).toBe(renderCount);
   });
+
+  test.each(["before", "after"])("two hooks show a whole atomic commit if one mounts %s it", async (mountOrder) => {
+    const page = await openTab(createStoreId(), getNode().url, true);
+    const texts = await page.evaluate(async (mountOrder) => {
+      const timers: (() => void)[] = [];
+      const { setTimeout } = globalThis;
+      const readText = async () => {
+        await new Promise((resolve) => setTimeout(resolve));
+        return document.getElementById("root")?.textContent;
+      };
+      Object.assign(globalThis, { setTimeout: (callback: () => void) => -timers.push(callback) });
+      tab.renderJobs(mountOrder === "before" ? ["1", "2"] : ["1"]);
+      await tab.store.commit({ type: "claim", data: { job: "3", by: "me" } });
+      await tab.store.commitAtomic(["1", "2"].map((job) => ({ type: "claim", data: { job, by: "me" } })));
+      tab.renderJobs(["1", "2"]);
+      const texts = [await readText()];
+      for (const runTimer of timers.splice(0)) {
+        runTimer();
+        texts.push(await readText());
+      }
+      Object.assign(globalThis, { setTimeout });
+      return [...new Set(texts)];
+    }, mountOrder);
+    expect(texts).toEqual(mountOrder === "before" ? ["nobodynobody", "meme"] : ["meme"]);
+  });
 });

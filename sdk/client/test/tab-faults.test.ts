@@ -238,6 +238,46 @@ describeBrowsers(({ browserName, loadPage }) => {
     expect(await getState(other)).toMatchObject({ seq: 80, isOwner: false });
   });
 
+  test("an owner without a server yields to a tab that has one", async () => {
+    const storeId = createStoreId();
+    const [owner, waiter] = [await loadPage(), await loadPage()];
+    for (const page of [owner, waiter])
+      await page.evaluate((storeId) => tab.open(storeId, "", false, { server: undefined }), storeId);
+    await owner.evaluate((events) => tab.commitEach(events), createNotes(1));
+    const other = await openTab(storeId, false);
+    await expect.poll(() => getState(other)).toMatchObject({ seq: 1, isOwner: true });
+    expect(await waitForOutcomes(owner)).toEqual(["confirmed 1"]);
+    expect(await owner.evaluate(() => tab.store.getStatus().state)).toBe("offline");
+  });
+
+  test.runIf(browserName === "chromium")("tabs complete a call of onConfirmed that blocks for 7 s", async () => {
+    const [storeId, pages] = [createStoreId(), [await loadPage(), await loadPage()]];
+    await getNode().seed(storeId, 1);
+    for (const page of pages) {
+      await page.evaluate(
+        ([storeId, url]) =>
+          tab.open(storeId, url, true, {
+            async onConfirmed() {
+              sessionStorage.callCount = Number(sessionStorage.callCount ?? 0) + 1;
+              await null;
+              for (const endTime = performance.now() + 7000; performance.now() < endTime;);
+              await new Promise((resolve) => globalThis.setTimeout(resolve, 300));
+            },
+          }),
+        [storeId, getNode().url] as const,
+      );
+    }
+    await pages[1]?.evaluate(() => tab.store.goOnline());
+    const readProgress = () => {
+      const { state, seq, callbackLag } = tab.store.getStatus();
+      return { state, seq, callbackLag, callCount: Number(sessionStorage.callCount ?? 0) };
+    };
+    const expected = { state: "live", seq: 1, callbackLag: 0, callCount: expect.toSatisfy((count) => count <= 1) };
+    await expect
+      .poll(() => Promise.all(pages.map((page) => page.evaluate(readProgress))))
+      .toEqual([expected, expected]);
+  });
+
   test("a blocked open does not delay another database of the same store", async () => {
     const page = await loadPage();
     await page.evaluate(async (storeId) => {

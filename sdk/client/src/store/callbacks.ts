@@ -27,6 +27,8 @@ export function toOutcome({ kind, record, isReplaced, reason }: Resolution): Out
 export class CallbackQueue {
   /** The failure of the current call. */
   error: LinealError | undefined;
+  /** The result of the current call, until it has succeeded. */
+  pendingResult: Promise<unknown> | undefined;
   /** The current call and the waiting ones. It stays as it is once signal has aborted. */
   readonly #calls: Call[] = [];
   #backlogSize = 0;
@@ -88,7 +90,9 @@ export class CallbackQueue {
         const result = this.#startCall(call) as Partial<PromiseLike<unknown>> | undefined;
         if (result?.then) {
           hasWaited = true;
-          await (result as PromiseLike<unknown>);
+          this.pendingResult = Promise.resolve(result);
+          await this.pendingResult;
+          this.pendingResult = undefined;
         }
       } catch (cause) {
         hasWaited = true;

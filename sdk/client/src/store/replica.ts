@@ -125,6 +125,16 @@ export class Replica {
     return this.unreportedCursor ?? this.callbackCursor;
   }
 
+  /** The last seq that the reducer of reducerVersion has applied. */
+  get reducedSeq(): number {
+    return this.isViewOutdated ? (this.rebuild?.cursor.seq ?? 0) : this.machine.cursor.seq;
+  }
+
+  /** Returns a number that grows with each reduced event and each completed callback. */
+  measureProgress(): number {
+    return this.reducedSeq + (this.reportedCursor ?? this.machine.cursor).seq + this.#resolvedKey;
+  }
+
   /** Returns the commits for which onOutcome has not completed, in order, with their outcomes as far as they are known. */
   listUnreportedCommits(): { record: LogRecord; resolution: Resolution | undefined }[] {
     return [

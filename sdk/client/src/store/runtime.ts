@@ -62,6 +62,7 @@ export class DeviceRuntime {
   /** Resolves when sync has stopped and the ownership is given up. */
   readonly #ownership: Promise<void>;
   #closing: Promise<void> | undefined;
+  /** The setting that all tabs share. A tab without a server is offline regardless. */
   #isOffline: boolean;
   /** The time of the OfflineSetting that #isOffline follows. */
   #settingTime = 0;
@@ -79,7 +80,7 @@ export class DeviceRuntime {
     state: SavedState,
     ownedTerm: AbortController | undefined,
   ) {
-    this.#isOffline = Boolean(options.startOffline) || endpoint.urls.length === 0;
+    this.#isOffline = Boolean(options.startOffline);
     if (ownedTerm && options.startOffline) this.#settingTime = Date.now();
     const isOwner = () => this.#syncer !== undefined;
     this.saver = new Saver(state, replica, {
@@ -91,6 +92,8 @@ export class DeviceRuntime {
     });
     this.#tabs = new Tabs(state.database.tabs, {
       isOwner,
+      canConnect: () => this.#hasServer && !this.stopSignal.aborted,
+      measureProgress: () => replica.measureProgress(),
       onOwnerSilent: () => {
         this.#isOwnerSilent = true;
         this.#term?.abort();
@@ -106,7 +109,10 @@ export class DeviceRuntime {
         });
       },
       onQuotaExceeded: () => this.saver.requestSpace(),
-      onPing: () => this.#shareLinkState(true),
+      onPing: (canSenderConnect) => {
+        this.#shareLinkState(true);
+        if (canSenderConnect && this.#syncer && !this.#hasServer) this.#yieldOwnership();
+      },
       onPong: () => {
         // Only a join gets the state of such an owner. It cannot replace the ping, because it makes failed tabs yield again.
         if (!this.#syncer && this.#ownerLink === INITIAL_LINK) this.#tabs.send({ kind: "join" });
@@ -135,6 +141,14 @@ export class DeviceRuntime {
 
   get isClosed(): boolean {
     return this.#closing !== undefined;
+  }
+
+  get #hasServer(): boolean {
+    return this.endpoint.urls.length > 0;
+  }
+
+  get #isSyncDisabled(): boolean {
+    return this.#isOffline || !this.#hasServer;
   }
 
   getStatus(): Status {
@@ -216,14 +230,14 @@ export class DeviceRuntime {
         this.#stop(error);
       },
     };
-    const syncer = new Syncer(this.replica.machine, this.rebuilder, this.endpoint, host, signal, this.#isOffline);
+    const syncer = new Syncer(this.replica.machine, this.rebuilder, this.endpoint, host, signal, this.#isSyncDisabled);
     this.#syncer = syncer;
     let reloaded: Promise<void> | undefined;
     term.signal.addEventListener("abort", () => {
       this.#syncer = undefined;
       this.#ownerLink = INITIAL_LINK;
       if (this.stopSignal.aborted) return this.saver.keepDeferredState();
-      reloaded = this.saver.reload();
+      reloaded = this.#discardTerm(term, callbacks);
       // This tab has ignored the link state of its successor so far.
       this.#tabs.send({ kind: "ping" });
     });
@@ -242,6 +256,18 @@ export class DeviceRuntime {
     this.#publishStatus(false);
     // A checkpoint of this term must not run with the fence of the next.
     await reloaded;
+  }
+
+  /** Reloads the storage, and records the work that a successor must repeat. */
+  async #discardTerm(term: AbortController, { pendingResult }: CallbackQueue): Promise<void> {
+    const progress = this.replica.measureProgress();
+    const { hasDeferredCheckpoint } = this.saver.state.database;
+    await this.saver.reload();
+    // At a full quota, a longer timeout would not let a successor store the work.
+    if (hasDeferredCheckpoint) return;
+    this.#tabs.recordLostTerm(term, progress);
+    // That call may have blocked this tab. One that never completes must not delay takeovers.
+    pendingResult?.then(() => this.#tabs.recordLostTerm(term, progress + 1)).catch(() => {});
   }
 
   #createSnapshotLoader(): SnapshotLoader {
@@ -301,9 +327,14 @@ export class DeviceRuntime {
 
   /** Another tab may have a reducer that accepts the event. */
   #yieldAfterReducerError(): void {
-    const [{ state, seq }, term] = [this.#status, this.#term];
+    const { state, seq } = this.#status;
     if (state !== "stopped" || this.stopSignal.aborted || !this.#tabs.hasPeers || seq === this.#yieldedSeq) return;
     this.#yieldedSeq = seq;
+    this.#yieldOwnership();
+  }
+
+  #yieldOwnership(): void {
+    const term = this.#term;
     this.saver.saveCheckpoint().then(() => term?.abort());
   }
 
@@ -368,7 +399,7 @@ export class DeviceRuntime {
   }
 
   setOffline(isOffline: boolean): void {
-    if (this.endpoint.urls.length === 0 || this.isClosed) return;
+    if (!this.#hasServer || this.isClosed) return;
     const setting = { isOffline, time: Math.max(Date.now(), this.#settingTime + 1) };
     this.#tabs.send({ kind: "offline", ...setting });
     this.#applyOffline(setting);
@@ -376,10 +407,10 @@ export class DeviceRuntime {
 
   #applyOffline({ isOffline, time }: OfflineSetting): void {
     if (time >= this.#settingTime) {
-      this.#isOffline = isOffline || this.endpoint.urls.length === 0;
+      this.#isOffline = isOffline;
       this.#settingTime = time;
     }
-    this.#syncer?.setOffline(this.#isOffline);
+    this.#syncer?.setOffline(this.#isSyncDisabled);
     this.#publishStatus(false);
     this.#saveIfDisconnected();
   }
@@ -405,14 +436,13 @@ export class DeviceRuntime {
   #computeStatus(): Status {
     const link = this.#syncer?.getLinkState() ?? this.#ownerLink;
     const { cursor } = this.replica.machine;
-    const { progress, rebuild, isViewOutdated } = this.replica;
+    const { progress, reducedSeq, isViewOutdated } = this.replica;
     const headSeq = Math.max(link.headSeq, progress.headSeq, cursor.seq);
     let { state } = link;
     if (this.stopSignal.aborted || state === "stopped") state = "stopped";
-    else if (this.#isOffline) state = "offline";
+    else if (this.#isSyncDisabled) state = "offline";
     else if (state === "offline") state = "connecting";
     else if (state === "live" && (cursor.seq < link.liveSeq || isViewOutdated)) state = "catching_up";
-    const reducedSeq = isViewOutdated ? (rebuild?.cursor.seq ?? 0) : cursor.seq;
     const snapshotProgress = state === "catching_up" ? link.snapshotProgress : undefined;
     const lag = headSeq - cursor.seq;
     return {

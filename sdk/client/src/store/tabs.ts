@@ -7,6 +7,8 @@ import type { LinkState } from "./syncer.js";
 const POLL_INTERVAL_MS = 2000;
 /** Each poll pings the owner. Pings are counted, not timed, because this tab may be suspended too. */
 const MAX_UNANSWERED_PING_COUNT = 2;
+/** Multiplies that limit for each lost term whose work no successor has stored. */
+const TAKEOVER_BACKOFF_FACTOR = 4;
 const HEARTBEAT_INTERVAL_MS = 1000;
 const ANNOUNCED_FIELDS = ["state", "url", "error", "snapshotProgress", "passedEvents"] as const;
 
@@ -21,7 +23,8 @@ export interface OfflineSetting {
 type TabMessage =
   | { kind: "join" }
   | { kind: "saved" }
-  | { kind: "ping" }
+  /** An owner without a server yields to a sender with canConnect. */
+  | { kind: "ping"; canConnect?: boolean }
   /** The heartbeat of a busy owner. Release 0.2.0 answers a ping with this, and omits setting and time. */
   | { kind: "pong" }
   | {
@@ -37,12 +40,16 @@ type TabMessage =
 
 export interface TabHost {
   isOwner(): boolean;
+  /** Whether this tab has a server and has not stopped for good. */
+  canConnect(): boolean;
+  /** Returns a number that grows with each event and callback that the replica covers. */
+  measureProgress(): number;
   /** Reports that no owner has answered for several seconds. */
   onOwnerSilent(): void;
   onStorageChanged(): void;
   onTabJoined(): void;
   /** The owner must answer with its link state. */
-  onPing(): void;
+  onPing(canSenderConnect?: boolean): void;
   /** Reports a heartbeat or an answer of release 0.2.0, which have no link state. */
   onPong(): void;
   onLinkState(link: LinkState, setting: OfflineSetting): void;
@@ -58,6 +65,8 @@ export class Tabs {
   #group: TabGroup | undefined;
   #pollTimer: ReturnType<typeof setInterval> | undefined;
   #unansweredPingCount = 0;
+  /** The result of measureProgress that each lost term would have stored. */
+  readonly #progressByLostTerm = new Map<AbortController, number>();
   #sentLink: LinkState | undefined;
   /** When this tab last sent its link state or a heartbeat. */
   #heartbeatTime = 0;
@@ -99,6 +108,11 @@ export class Tabs {
     this.send({ kind: "pong" });
   }
 
+  /** A successor repeats the work of a lost term, and may be silent for as long. Takeovers wait longer until it has stored progress. */
+  recordLostTerm(term: AbortController, progress: number): void {
+    this.#progressByLostTerm.set(term, progress);
+  }
+
   /** Records that another tab exists. */
   startPolling(): void {
     if (this.#group) this.#pollTimer ??= setInterval(() => this.#poll(), POLL_INTERVAL_MS);
@@ -107,11 +121,19 @@ export class Tabs {
   #poll(): void {
     this.host.onStorageChanged();
     if (this.host.isOwner()) this.#unansweredPingCount = 0;
-    else if (this.#unansweredPingCount++ < MAX_UNANSWERED_PING_COUNT) this.send({ kind: "ping" });
+    else if (this.#unansweredPingCount++ < this.#computePingLimit())
+      this.send({ kind: "ping", canConnect: this.host.canConnect() });
     else {
       this.#unansweredPingCount = 0;
       this.host.onOwnerSilent();
     }
+  }
+
+  #computePingLimit(): number {
+    const storedProgress = this.host.measureProgress();
+    for (const [term, progress] of this.#progressByLostTerm)
+      if (progress <= storedProgress) this.#progressByLostTerm.delete(term);
+    return MAX_UNANSWERED_PING_COUNT * TAKEOVER_BACKOFF_FACTOR ** this.#progressByLostTerm.size;
   }
 
   #receive(message: TabMessage): void {
@@ -120,7 +142,7 @@ export class Tabs {
     if (message.kind === "pong" || message.kind === "link") this.#unansweredPingCount = 0;
     switch (message.kind) {
       case "ping":
-        this.host.onPing();
+        this.host.onPing(message.canConnect);
         break;
       case "pong":
         this.host.onPong();

@@ -1,6 +1,7 @@
 // The page of the browser tests. They reach it through the global `tab`.
-import { StrictMode } from "react";
-import { createRoot } from "react-dom/client";
+import { memo, StrictMode } from "react";
+import { flushSync } from "react-dom";
+import { createRoot, type Root } from "react-dom/client";
 import {
   createReader,
   indexedDbStorage,
@@ -21,6 +22,7 @@ class Tab {
   readonly receipts: Receipt<Events>[] = [];
   readonly messages: Message<Events>[] = [];
   jobRenderCount = 0;
+  #jobsRoot: Root | undefined;
 
   async open(
     storeId: string,
@@ -79,6 +81,12 @@ class Tab {
     );
   }
 
+  /** Renders one component for each of jobs. An existing one renders again only through its hook. */
+  renderJobs(jobs: readonly string[]): void {
+    this.#jobsRoot ??= createRoot(document.getElementById("root") as HTMLElement);
+    flushSync(() => this.#jobsRoot?.render(jobs.map((job) => <MemoizedJob key={job} store={this.store} job={job} />)));
+  }
+
   render(): void {
     createRoot(document.getElementById("root") as HTMLElement).render(
       <StrictMode>
@@ -94,6 +102,8 @@ function Job({ store, job }: { store: Store<Events, Values>; job: string }) {
   tab.jobRenderCount++;
   return <p id="owner">{owner ?? "nobody"}</p>;
 }
+
+const MemoizedJob = memo(Job);
 
 function SyncSummary({ store }: { store: Store<Events, Values> }) {
   const { state, seq } = useSyncStatus(store);
