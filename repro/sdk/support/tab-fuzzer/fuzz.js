@@ -7,7 +7,7 @@
 //   OLD_CHECKOUT=DIR  the first pages run the SDK of that built release
 //   RECORD_PATH=FILE  receives the records as JSON Lines
 import { randomInt, randomUUID } from "node:crypto";
-import { writeFileSync } from "node:fs";
+import { writeFile } from "node:fs/promises";
 import { createRequire } from "node:module";
 import { connect, createServer } from "node:net";
 import { join, resolve } from "node:path";
@@ -79,11 +79,11 @@ async function reopenTab(tab) {
   );
   tab.page.on("console", (message) => {
     if (!message.text().startsWith("{")) return;
-    const record = { ...JSON.parse(message.text()), tabIndex, pageId };
+    const { cursor, ...record } = { ...JSON.parse(message.text()), tabIndex, pageId };
     if (record.kind === "stream") {
       // The next page resumes after the last recorded message.
       if (tab.pageId !== pageId) return;
-      cursors[record.epoch] = record.cursor;
+      cursors[record.epoch] = cursor;
     }
     addRecord(record);
   });
@@ -264,7 +264,7 @@ harness.runScenario(async () => {
   const logs = await Promise.all(
     (finalEpoch === 0 ? [nodes[epoch]] : nodes).map(({ url }) => harness.readLog(url, STORE_ID)),
   );
-  if (RECORD_PATH) writeFileSync(RECORD_PATH, records.map((record) => `${JSON.stringify(record)}\n`).join(""));
+  if (RECORD_PATH) await writeFile(RECORD_PATH, records.map((record) => `${JSON.stringify(record)}\n`));
   const violations = [...checkHistory({ records, logs, tabs, finalEpoch, reducerVersion })];
   for (const [rule, detail] of new Map(violations.toReversed()))
     console.log(`${rule}: ${JSON.stringify(detail).slice(0, 1000)}`);
