@@ -24,6 +24,8 @@ const (
 	// importWindowCount bounds the blocks of an import in each of its two stages,
 	// validation and replication.
 	importWindowCount = 8
+	// importMemoryTimeout is below the clients' silence timeout of 15 s, so that they get the refusal.
+	importMemoryTimeout = 10 * time.Second
 )
 
 // importedBlock is a block on its way through an import.
@@ -93,7 +95,8 @@ func (i *blockImport) importBlocks(ctx context.Context, body *bufio.Reader) erro
 	}
 }
 
-// reserveNextBlock empties the windows if the store's share of memory cannot hold them.
+// reserveNextBlock empties the windows if the store's share of memory cannot hold them. The share
+// is checked for each block, because it shrinks when other stores need memory.
 func (i *blockImport) reserveNextBlock(ctx context.Context, body *bufio.Reader) error {
 	if i.reservation == nil {
 		return nil
@@ -108,10 +111,17 @@ func (i *blockImport) reserveNextBlock(ctx context.Context, body *bufio.Reader) 
 	for _, block := range slices.Concat(i.validating, i.submitting) {
 		windowSize += len(block.Data)
 	}
-	if err := reserveBuffer(i.reservation, readSize+windowSize); err == nil || windowSize == 0 {
+	i.reservation.Resize(min(i.reservation.Size(), windowSize))
+	if readSize == 0 || !i.reservation.IsContended() && reserveBuffer(i.reservation, readSize+windowSize) == nil {
+		return nil
+	}
+	if err := i.drainWindows(ctx, 0); err != nil {
 		return err
 	}
-	return i.drainWindows(ctx, 0)
+	// A refusal would waste the upload. The import holds no memory now, so its wait cannot deadlock.
+	ctx, cancel := context.WithTimeoutCause(ctx, importMemoryTimeout, fmt.Errorf("reserve %d bytes for a block of an import: %w", readSize, memory.ErrExhausted))
+	defer cancel()
+	return i.reservation.WaitForSize(ctx, readSize)
 }
 
 // drainWindows advances the oldest blocks until each stage holds at most maxCount.

@@ -6,10 +6,12 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -36,17 +38,74 @@ func (b *slowBackend) StartAppend(context.Context, string, sequencer.AppendReque
 	}
 }
 
+func encodeImportBody(blockCount, dataSize int) *bufio.Reader {
+	var body []byte
+	for index, cursor := 0, eventlog.StartCursor("store"); index < blockCount; index++ {
+		event := eventlog.Event{ClientID: "importer", ID: fmt.Sprint(index), Type: "note", Data: bytes.Repeat([]byte("1"), dataSize)}
+		block := eventlog.NewBlock(cursor, eventlog.AppendRecord(nil, &event), 1)
+		body, cursor = apiwire.AppendBlock(body, block), block.End
+	}
+	return bufio.NewReader(bytes.NewReader(body))
+}
+
 func TestImportedBlocksPassTheWindowOfLargePushes(t *testing.T) {
 	target := &slowBackend{appendCount: 2, isComplete: make(chan struct{})}
 	server := New(Config{Backend: target, BackendTimeout: time.Minute, Gateway: gateway.New(nil, gateway.Config{})})
 	start := eventlog.StartCursor("store")
-	var body []byte
-	for index, cursor := 0, start; index < target.appendCount; index++ {
-		event := eventlog.Event{ClientID: "importer", ID: fmt.Sprint(index), Type: "note", Data: bytes.Repeat([]byte("1"), admission.PushWindowSize)}
-		block := eventlog.NewBlock(cursor, eventlog.AppendRecord(nil, &event), 1)
-		body, cursor = apiwire.AppendBlock(body, block), block.End
-	}
 	pipeline, startTime := &blockImport{Server: server, storeID: "store", head: start, maxBlockSize: apiwire.MaxImportBlockSize}, time.Now()
-	require.NoError(t, pipeline.importBlocks(t.Context(), bufio.NewReader(bytes.NewReader(body))))
+	require.NoError(t, pipeline.importBlocks(t.Context(), encodeImportBody(target.appendCount, admission.PushWindowSize)))
 	require.GreaterOrEqual(t, target.startTimes[1].Sub(startTime), admission.GetHoldTimeout(admission.PushWindowSize))
+}
+
+// callbackBackend commits each append after it has called onAppend.
+type callbackBackend struct {
+	backend.Backend
+	onAppend func(endSeq uint64)
+}
+
+func (b callbackBackend) StartAppend(_ context.Context, _ string, request sequencer.AppendRequest) func() (sequencer.AppendResult, error) {
+	b.onAppend(request.Import.End.Seq)
+	return func() (sequencer.AppendResult, error) {
+		return sequencer.AppendResult{Status: sequencer.AppendCommitted}, nil
+	}
+}
+
+const smallBlockSize, smallBlockCount = 20 << 10, 80
+
+// importSmallBlocks imports smallBlockCount blocks of one event each, with memory from use.
+func importSmallBlocks(ctx context.Context, use *memory.Use, onAppend func(endSeq uint64)) error {
+	server := New(Config{Backend: callbackBackend{onAppend: onAppend}, BackendTimeout: time.Minute, Gateway: gateway.New(nil, gateway.Config{})})
+	defer server.config.Gateway.Close()
+	reservation := use.NewReservation("store")
+	defer reservation.Release()
+	pipeline := &blockImport{Server: server, storeID: "store", head: eventlog.StartCursor("store"), maxBlockSize: apiwire.MaxImportBlockSize, reservation: &reservation}
+	return pipeline.importBlocks(ctx, encodeImportBody(smallBlockCount, smallBlockSize))
+}
+
+func TestImportShrinksToItsCurrentShare(t *testing.T) {
+	const accountSize = 100 * smallBlockSize
+	use := memory.NewAccount(accountSize).AddUse("request_bodies", 1)
+	second, third := use.NewReservation("second"), use.NewReservation("third")
+	require.NoError(t, importSmallBlocks(t.Context(), use, func(endSeq uint64) {
+		switch endSeq {
+		case smallBlockCount / 4:
+			second.Resize(accountSize / 3)
+			require.ErrorIs(t, third.GrowTo(2*smallBlockSize), memory.ErrExhausted)
+		case smallBlockCount * 3 / 4:
+			require.NoError(t, third.GrowTo(2*smallBlockSize))
+		}
+	}))
+}
+
+func TestImportWaitsForTheMemoryOfABlock(t *testing.T) {
+	const accountSize = 100 * smallBlockSize
+	for holdDuration, expected := range map[time.Duration]error{importMemoryTimeout / 2: nil, 2 * importMemoryTimeout: memory.ErrExhausted} {
+		synctest.Test(t, func(t *testing.T) {
+			use := memory.NewAccount(accountSize).AddUse("request_bodies", 1)
+			other := use.NewReservation("other")
+			other.Resize(accountSize / 2)
+			defer time.AfterFunc(holdDuration, other.Release).Stop()
+			require.ErrorIs(t, importSmallBlocks(t.Context(), use, func(uint64) {}), expected)
+		})
+	}
 }
