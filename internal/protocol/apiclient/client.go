@@ -137,26 +137,28 @@ func (c *Client) CallJSON(ctx context.Context, method, path string, body, result
 }
 
 func (c *Client) fetchJSON(ctx context.Context, request call, result any) error {
-	return c.retry(ctx, func(current *attempt) error {
-		response, err := current.send(ctx, request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		if err != nil {
-			return err
-		}
-		// json.Unmarshal would keep the members of an attempt that failed its check.
-		reflect.ValueOf(result).Elem().SetZero()
-		if err = json.Unmarshal(body, result); err == nil && request.checkResult != nil {
-			err = request.checkResult()
-		}
-		if err != nil {
-			return fmt.Errorf("response to %s %s%s is truncated or not from a node: %w", request.method, current.baseURL, request.path, err)
-		}
-		return nil
-	})
+	return c.retry(ctx, func(current *attempt) error { return current.fetchJSON(ctx, request, result) })
+}
+
+func (a *attempt) fetchJSON(ctx context.Context, request call, result any) error {
+	response, err := a.send(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	// json.Unmarshal would keep the members of an attempt that failed its check.
+	reflect.ValueOf(result).Elem().SetZero()
+	if err = json.Unmarshal(body, result); err == nil && request.checkResult != nil {
+		err = request.checkResult()
+	}
+	if err != nil {
+		return fmt.Errorf("response to %s %s%s is truncated or not from a node: %w", request.method, a.baseURL, request.path, err)
+	}
+	return nil
 }
 
 // send returns a successful response, or an *apiwire.Error for an error status.

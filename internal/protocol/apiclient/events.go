@@ -58,13 +58,22 @@ func (c *Client) hasHeadAdvanced(ctx context.Context, storeID string, headSeq *u
 }
 
 // ReadHead returns a position that includes every event acknowledged before the call.
-func (c *Client) ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
-	var position apiwire.Position
-	request := call{method: http.MethodGet, path: FormatStorePath(storeID, "head"), checkResult: requireCursor(&position.Cursor)}
-	if err := c.fetchJSON(ctx, request, &position); err != nil {
+func (c *Client) ReadHead(ctx context.Context, storeID string) (head eventlog.Cursor, err error) {
+	err = c.retry(ctx, func(current *attempt) error {
+		head, err = current.readHead(ctx, storeID)
+		return err
+	})
+	if err != nil {
 		return eventlog.Cursor{}, fmt.Errorf("read head of store %q: %w", storeID, err)
 	}
-	return position.Cursor, nil
+	return head, nil
+}
+
+func (a *attempt) readHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
+	var position apiwire.Position
+	request := call{method: http.MethodGet, path: FormatStorePath(storeID, "head"), checkResult: requireCursor(&position.Cursor)}
+	err := a.fetchJSON(ctx, request, &position)
+	return position.Cursor, err
 }
 
 // ReadPage returns one page of confirmed events, each with its cursor.

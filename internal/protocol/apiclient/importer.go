@@ -229,11 +229,22 @@ func (i *Importer) sendUntilRefusal(request importRequest) (err error) {
 	return i.sendUntilRefusal(newImportRequest(blocks[len(blocks)/2:]...))
 }
 
+// sendRequest counts each stored block as progress, and omits it from the next attempt.
 func (i *Importer) sendRequest(request importRequest) error {
 	upload := call{method: http.MethodPost, path: FormatStorePath(i.storeID, "import"), contentType: apiwire.BlocksContentType, body: request.body}
 	var position apiwire.Position
 	upload.checkResult = requireCursor(&position.Cursor)
-	err := i.client.fetchJSON(i.stageContext, upload, &position)
+	blocks := request.blocks
+	err := i.client.retry(i.stageContext, func(current *attempt) error {
+		stopWatching := current.watchHead(i.stageContext, i.storeID)
+		err := current.fetchJSON(i.stageContext, upload, &position)
+		// The last block is always sent. The node compares its hash, which covers the omitted blocks.
+		for headSeq := stopWatching(); len(blocks) > 1 && blocks[0].End.Seq <= headSeq; blocks = blocks[1:] {
+			upload.body = upload.body[len(apiwire.AppendBlockHeader(nil, blocks[0]))+len(blocks[0].Data):]
+			current.hasProgressed = true
+		}
+		return err
+	})
 	if err == nil && position.HeadSeq < request.endSeq {
 		err = fmt.Errorf("the response confirms only head_seq %d", position.HeadSeq)
 	}
