@@ -35,8 +35,9 @@ type Request struct {
 	Node      placement.Node `json:"node"`
 	// BaseVersion is the receiver's Identity.MapVersion, for KindJoin; see placement.Request.
 	BaseVersion uint64 `json:"base_version,omitempty"`
-	// FormerNodeID is the ID in the sender's peer file, or 0.
-	FormerNodeID uint64 `json:"former_node_id,omitempty"`
+	// FormerNodeID and FormerClusterID are those in the sender's peer file, or zero.
+	FormerNodeID    uint64 `json:"former_node_id,omitempty"`
+	FormerClusterID string `json:"former_cluster_id,omitempty"`
 	// SeedAddresses is set for KindIdentify.
 	SeedAddresses []string `json:"seed_addresses,omitempty"`
 	// Salvage is set for a KindRebuild that keeps some replicas. Version 0.2.0 ignores it.
@@ -75,6 +76,17 @@ func (r Request) ResolveSender(current *placement.Map) placement.Node {
 	return r.Node
 }
 
+// checkFormerNodeID keeps a member that has lost its disk from replacing another one, whose address it has got.
+func (r Request) checkFormerNodeID(current *placement.Map) error {
+	former, isFound := current.FindNode(r.FormerNodeID)
+	member, isMember := current.FindMember(r.ResolveSender(current))
+	if r.Node.ID != 0 || r.FormerClusterID != current.ClusterID || !isFound || former.State == placement.NodeRemoved || !isMember || member.ID == former.ID {
+		return nil
+	}
+	return fmt.Errorf("the peer file is that of node %d, but node %d is listed at %s; move or remove node %[2]d, or delete the peer file to replace it",
+		former.ID, member.ID, member.PeerAddress)
+}
+
 // Check is the first step of the node that receives r. For KindRebuild it returns the ID of the
 // sender, for outage.Survey.CheckRebuild. A KindJoin goes on to the placement.Manager.
 func (r Request) Check(current *placement.Map) (senderID uint64, err error) {
@@ -82,7 +94,7 @@ func (r Request) Check(current *placement.Map) (senderID uint64, err error) {
 	case r.ClusterID != "" && r.ClusterID != current.ClusterID:
 		return 0, fmt.Errorf("node %d belongs to cluster %s, the node that it asked to cluster %s", r.Node.ID, r.ClusterID, current.ClusterID)
 	case r.Kind == KindJoin:
-		return 0, nil
+		return 0, r.checkFormerNodeID(current)
 	case r.Kind != KindRebuild:
 		return 0, fmt.Errorf("unknown request %.32q", r.Kind)
 	}

@@ -192,6 +192,26 @@ func TestWipedNodeKeepsItsIDAtTheAddressOfADeadNode(t *testing.T) {
 	}
 }
 
+func TestWipedNodeDoesNotReplaceTheNodeWhoseAddressItGets(t *testing.T) {
+	t.Parallel()
+	var peerFile string
+	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 2, Configure: func(config *node.Config) {
+		if config.NodeID == 5 {
+			usePeerFile(config)
+			peerFile = config.PeerFile
+		} else if config.NodeID == 4 && peerFile != "" {
+			config.NodeID, config.PeerFile, config.StartTimeout = 0, peerFile, 3*time.Second
+		}
+	}})
+	c.Restart(3)
+	c.Restart(4)
+	for index := range 3 {
+		waitForListedNode(t, c, index, 5, func(placement.Node) bool { return true })
+	}
+	wipeDisks(t, c, 3, 4)
+	require.ErrorContains(t, c.TryRestart(3), "the peer file is that of node 5")
+}
+
 func TestFormerAddressOfASeedStillNamesItsCluster(t *testing.T) {
 	t.Parallel()
 	var seedAddress string

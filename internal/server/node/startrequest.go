@@ -98,7 +98,7 @@ func (m *Membership) askCluster(ctx context.Context, request startup.Request) ([
 	if clusterID == "" && slices.Equal(record.SeedAddresses, m.config.SeedAddresses) {
 		clusterID = record.ClusterID
 	}
-	request.FormerNodeID = record.NodeID
+	request.FormerNodeID, request.FormerClusterID = record.NodeID, record.ClusterID
 	handler := &startingHandler{}
 	if request.Kind == startup.KindJoin {
 		handler.identity = startup.Identity{IsNew: clusterID == "", FormerClusterID: clusterID}
