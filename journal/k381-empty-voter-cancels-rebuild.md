@@ -1,6 +1,6 @@
 # K381: a voter that keeps losing its disk cancels its own rebuild
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the fix of [K342](k342-empty-crash-loop-prevents-rebuild.md), whose test had almost no data. One of three nodes restarted with an empty directory every 3 s, and its successor had a slower link. After 100 s no replica had moved (R10), and one leader had sent 850 MB. The rebuild of a dead node took 25 s.
 
@@ -8,8 +8,8 @@ Status: fixed
 
 **Fix.** After its second loss during a move, the source is excluded like a silent voter (`shouldDemoteEarly` in `internal/core/replication/reconfigure.go`), and then removed. One loss is not enough, because a restored disk soon catches up.
 
-**Limit.** An even number of voters excludes none. Stop such a node.
+**Remaining.** An even number of voters excludes none, because that would shrink its majority. With `--replica-count 4`, the same steps prevented the rebuild (R10) in 2 of 2 runs. Their control held, and so did five replicas. Stop such a node.
 
-**Test.** `TestRebuildFinishesWhileAVoterKeepsLosingItsDisk` fails without the fix. `repro/replication/empty-voter-cancels-rebuild` held with and without its control.
+**Test.** `TestRebuildFinishesWhileAVoterKeepsLosingItsDisk` fails without the fix. `repro/replication/empty-voter-cancels-rebuild` held with and without its control. `TestKnownBugOneOfFourVotersKeepsLosingItsDisk` is expected to fail.
 
 **Cost.** The partition has one voter fewer until the successor has its copy.

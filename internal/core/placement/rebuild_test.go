@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/storage"
@@ -229,8 +230,8 @@ func TestNodeInACrashLoopIsRebuilt(t *testing.T) {
 	}
 }
 
-func startWithLargePartition(t *testing.T, seed uint64) *testCluster {
-	c := startCluster(t, seed, clusterSize{nodeCount: 3, partitionCount: 1})
+func startWithLargePartition(t *testing.T, seed uint64, replicaCount int) *testCluster {
+	c := startClusterWithReplicaCount(t, seed, clusterSize{nodeCount: replicaCount, partitionCount: 1}, replicaCount)
 	c.PayloadSize = 256 << 10
 	for range 32 {
 		c.Write(0)
@@ -242,7 +243,7 @@ func startWithLargePartition(t *testing.T, seed uint64) *testCluster {
 
 // startSlowRebuild returns while node 4 receives the replica of group 0 that replaces the one on the excluded node 2.
 func startSlowRebuild(t *testing.T, seed uint64) *testCluster {
-	c := startWithLargePartition(t, seed)
+	c := startWithLargePartition(t, seed, placement.DefaultReplicaCount)
 	c.GetNode(2).Crash(false)
 	c.Run(rebuildDelay)
 	c.joinNodes(1)
@@ -289,10 +290,8 @@ func TestRebuildFinishesWhileItsSourceKeepsLosingItsDisk(t *testing.T) {
 	})
 }
 
-// Node 2 returns too soon for an exclusion, and is refilled faster than node 4.
-func TestRebuildFinishesWhileAVoterKeepsLosingItsDisk(t *testing.T) {
-	t.Parallel()
-	c := startWithLargePartition(t, 1)
+// repeatDiskLosses restarts node 2 too soon for an exclusion, and joins a successor that is filled more slowly.
+func (c *testCluster) repeatDiskLosses() {
 	repeatCrashes := func(duration time.Duration) {
 		for endTime := c.Elapsed() + duration; c.Elapsed() < endTime; {
 			c.GetNode(2).Crash(true)
@@ -304,11 +303,24 @@ func TestRebuildFinishesWhileAVoterKeepsLosingItsDisk(t *testing.T) {
 	}
 	repeatCrashes(3 * rebuildDelay / 2)
 	c.joinNodes(1)
-	c.GetNode(4).ReceiveRate = 1 << 20
+	c.Nodes[len(c.Nodes)-1].ReceiveRate = 1 << 20
 	repeatCrashes(rebuildDelay)
+}
+
+func TestRebuildFinishesWhileAVoterKeepsLosingItsDisk(t *testing.T) {
+	t.Parallel()
+	c := startWithLargePartition(t, 1, placement.DefaultReplicaCount)
+	c.repeatDiskLosses()
 	require.NoError(t, c.checkVoters(2))
 	c.waitUntilSettled()
 	c.requirePlacementHolds()
+}
+
+func TestKnownBugOneOfFourVotersKeepsLosingItsDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, "K381")
+	c := startWithLargePartition(t, 1, 4)
+	c.repeatDiskLosses()
+	require.NotContains(t, c.getControllerMap().Replicas(0), uint64(2))
 }
 
 // Each empty start of a member of the metadata group restarts the controller's term.
@@ -426,4 +438,25 @@ func TestStallOfAllDisksMovesNoReplica(t *testing.T) {
 	stopWrites()
 	c.waitUntilSettled()
 	require.Equal(t, initialVersion, c.getControllerMap().Version)
+}
+
+func TestKnownBugPausesOfAllNodesInTurnMoveReplicas(t *testing.T) {
+	knownbug.ExpectFailure(t, "K380")
+	c := startCluster(t, 1, clusterSize{nodeCount: 5, partitionCount: 2})
+	// A tenth of it exceeds the 9.5 s between two pauses of a node.
+	c.rebuildDelay = 2 * time.Minute
+	for _, node := range c.Nodes {
+		node.Crash(false)
+		node.Start()
+	}
+	c.Run(20 * time.Second)
+	c.waitUntilSettled()
+	initialVersion := c.getControllerMap().Version
+	for endTime := c.Elapsed() + 3*c.rebuildDelay; c.Elapsed() < endTime; {
+		for _, node := range c.Nodes {
+			node.Pause(4500 * time.Millisecond)
+			c.Run(2800 * time.Millisecond)
+		}
+		require.Equal(t, initialVersion, getManager(c.GetNode(1)).Map().Version)
+	}
 }
