@@ -375,15 +375,15 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K370](k370-empty-nodes-cut-off-survivors.md) | fixed | Stopped nodes that no majority needs make all running nodes unready |
 | [K371](k371-large-push-overflows-peer-queues.md) | fixed | With a small budget, one large push makes other stores' pushes fail |
 | [K372](k372-resumed-tab-keeps-replaced-client-id.md) | fixed | A resumed tab keeps a replaced client ID, and commits an event twice |
-| [K373](k373-upgraded-predecessor-disk-is-accepted.md) | **open** | A cluster accepts the disk of an upgraded predecessor |
+| [K373](k373-upgraded-predecessor-disk-is-accepted.md) | **partly fixed** | A cluster accepts the disk of an upgraded predecessor |
 | [K374](k374-livestore-aborted-open-keeps-lock.md) | fixed | A LiveStore store hangs after a signal has aborted its opening |
 | [K375](k375-slow-reducer-livelocks-tabs.md) | fixed | With a slow reducer, tabs livelock in a catch-up |
 | [K376](k376-cut-link-stops-store-list.md) | fixed | In a large cluster, a cut link stops the store list and the change feed |
 | [K377](k377-slow-link-fails-requests.md) | fixed | Over one very slow link, ready nodes fail a third of the stores |
 | [K378](k378-distant-nodes-split-votes.md) | fixed | Between distant nodes, a failover takes up to 25 s |
 | [K379](k379-removal-hides-missing-replica.md) | fixed | Removing a dead node hides the missing replica |
-| [K380](k380-uniform-stall-starts-rebuild.md) | fixed | A stall of all disks starts rebuilds |
-| [K381](k381-empty-voter-cancels-rebuild.md) | fixed | A voter that keeps losing its disk cancels its own rebuild |
+| [K380](k380-uniform-stall-starts-rebuild.md) | **partly fixed** | A stall of all disks starts rebuilds |
+| [K381](k381-empty-voter-cancels-rebuild.md) | **partly fixed** | A voter that keeps losing its disk cancels its own rebuild |
 | [K382](k382-livestore-ignores-early-abort.md) | fixed | A LiveStore store that reopens after an early abort has two leaders |
 | [K383](k383-livestore-mark-misses-failure.md) | fixed | A LiveStore device does not pass two kinds of marked events |
 | [K384](k384-livestore-shared-session-id.md) | fixed | Two LiveStore sessions with one sessionId lose equal commits |
@@ -391,3 +391,14 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K386](k386-suspended-node-misleads-status.md) | fixed | The status counts on a node that has suspended replication |
 | [K387](k387-full-disk-error-names-missing-copy.md) | fixed | The error of a full disk names a damaged copy that does not exist |
 | [K388](k388-restart-waits-for-suspended-node.md) | **partly fixed** | Restarted nodes wait for a node that has suspended replication |
+| [K389](k389-listed-disk-cannot-move.md) | fixed | A node's listed disk is refused at a new address |
+| [K390](k390-join-takes-id-of-moved-node.md) | fixed | A join takes the ID of a running node that has left its address |
+| [K391](k391-replaced-disk-never-gets-placement.md) | fixed | A replaced disk keeps running, because it never gets the map |
+| [K392](k392-hooks-split-atomic-commit.md) | fixed | Two React hooks show half of an atomic commit |
+| [K393](k393-serverless-owner-blocks-sync.md) | fixed | A tab without a server keeps the other tabs offline |
+| [K394](k394-slow-callback-livelocks-tabs.md) | fixed | With a slow callback, tabs livelock in a catch-up |
+| [K395](k395-running-imports-starve-others.md) | fixed | Running imports make the imports into other stores fail |
+| [K396](k396-import-timeout-ignores-progress.md) | fixed | An import that makes progress fails at its second interruption |
+| [K397](k397-wiped-container-takes-other-id.md) | fixed | A wiped node replaces the stopped node whose address it gets |
+| [K398](k398-small-append-waits-for-every-backlog.md) | fixed | A small append waited for every partition with a backlog |
+| [K401](k401-empty-disk-adopts-foreign-identity.md) | **open** | An empty disk adopts the identity of a predecessor |
