@@ -12,6 +12,6 @@ Status: fixed
 
 **Tests.** `TestNodeWithADeletedOpenFileRunsUntilItsPeersHoldItsData` fails without the fix. `TestReadFindsDamageOnceTheBlockCacheIsCleared` covers the cache, which was not shown on real processes. `repro/replication/repair-stops-node-with-last-copy` held in 2 of 2 runs, and with its control.
 
-**Limit.** The node examines its files once, at the first damage. It does not count a file that is deleted while it waits.
+**Limit.** This fix missed a file that is deleted while the node waits ([K399](k399-repair-ignores-file-deleted-while-waiting.md)).
 
 **Cost.** A damaged node loses its block cache once.

@@ -79,10 +79,18 @@ func (m *Maintenance) maintainStorage() {
 // monitorDamage stops the node once a damaged file can be replaced.
 func (m *Maintenance) monitorDamage() {
 	findSalvage := sync.OnceValue(m.disk.findSalvage)
-	findConfirmedSalvage := sync.OnceValue(func() *outage.Salvage { return m.disk.confirmSalvage(findSalvage()) })
+	canOpenFiles := true
 	for m.sleep(diskCheckInterval) {
 		damage := m.disk.pebble.Damage()
-		if damage == nil || !m.canRebuild(findConfirmedSalvage()) {
+		if damage == nil || !m.canRebuild(findSalvage()) {
+			continue
+		}
+		// The salvage may depend on an open file that was deleted before or during the wait.
+		var confirmedSalvage *outage.Salvage
+		if canOpenFiles = canOpenFiles && m.disk.pebble.VerifyFilesOpen(m.ctx) == nil; canOpenFiles {
+			confirmedSalvage = findSalvage()
+		}
+		if !m.canRebuild(confirmedSalvage) {
 			continue
 		}
 		if findSalvage() != nil {

@@ -64,14 +64,6 @@ func (d *disk) findSalvage() *outage.Salvage {
 	return &outage.Salvage{LostGroups: lostGroups}
 }
 
-// confirmSalvage returns salvage, or nil if it may depend on a file that cannot be opened again.
-func (d *disk) confirmSalvage(salvage *outage.Salvage) *outage.Salvage {
-	if d.pebble.VerifyFilesOpen(d.ctx) != nil {
-		return nil
-	}
-	return salvage
-}
-
 // copyIntactGroups opens the database, which the caller must close, and creates salvageName.
 func (d *disk) copyIntactGroups(ctx context.Context) (*outage.Salvage, error) {
 	d.beforeCopy()
