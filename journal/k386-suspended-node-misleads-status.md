@@ -16,6 +16,6 @@ Status: fixed
 
 **Tests.** `TestAssertionIsRefusedWhileItNeedsASuspendedNode` and `TestRebuiltReplicasOfASuspendedNodeAreNotAtRisk` fail without the fix. `TestAssertionDoesNotCountOnASuspendedNode` also covers a node that is not excluded yet. `repro/replication/suspended-node-misleads-status` held in 2 of 2 runs, and with its control.
 
-**Limit.** A suspended node keeps its last map, so a status through it has outdated replica counts. If it is removed, it exits only when it resumes. A partition that `accept-data-loss` continues with it can wait until then too.
+**Limit.** A suspended node keeps its last map, so a status through it has outdated replica counts. If it is removed, it exits only when it resumes. A partition that `accept-data-loss` continues with it can wait until then too ([K400](k400-accepted-loss-waits-for-suspended-node.md)).
 
 **Cost.** Optional fields in the status. A suspended node fails `/readyz` even if it is the cluster's only one.
