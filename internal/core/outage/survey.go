@@ -104,7 +104,7 @@ func (s *Survey) listLeaderlessGroups(goneNodes []uint64) (groups []group) {
 
 func (s *Survey) hasAnswered(nodeID uint64) bool { return s.replicas[nodeID] != nil }
 
-// omitSuspendedNodes returns a copy in which they are silent: they answer no comparison, and their memberships may be outdated.
+// omitSuspendedNodes returns a copy in which they are silent: they store no entries, and their memberships may be outdated.
 func (s *Survey) omitSuspendedNodes() *Survey {
 	copied := *s
 	copied.nodeIDs, copied.replicas = filterIDs(s.nodeIDs, func(nodeID uint64) bool { return !s.IsSuspended[nodeID] }), maps.Clone(s.replicas)

@@ -165,23 +165,33 @@ func (t *peerTable) runTimers() {
 	}
 }
 
-// Receive handles an envelope from another node, and may retain data. An error means that data is malformed.
-func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
-	h.advanceClock(now)
+// decodeEnvelope returns a nil envelope for one that must be ignored.
+func (h *Host) decodeEnvelope(from uint64, data []byte) (*replicationpb.Envelope, error) {
 	envelope := &replicationpb.Envelope{}
 	if err := envelope.UnmarshalVTUnsafe(data); err != nil {
-		return fmt.Errorf("decode envelope from node %d: %w", from, err)
+		return nil, fmt.Errorf("decode envelope from node %d: %w", from, err)
 	}
 	if envelope.Version != formatVersion {
-		return fmt.Errorf("decode envelope from node %d: version is %d, expected %d", from, envelope.Version, formatVersion)
+		return nil, fmt.Errorf("decode envelope from node %d: version is %d, expected %d", from, envelope.Version, formatVersion)
 	}
 	if from == 0 || from > MaxNodeID || from == h.nodeID {
-		return fmt.Errorf("receive envelope on node %d: invalid sender %d", h.nodeID, from)
+		return nil, fmt.Errorf("receive envelope on node %d: invalid sender %d", h.nodeID, from)
 	}
 	p := h.peers.getPeer(from)
 	if p.incarnations.isObsolete(envelope) || !h.origin.checkPeer(p, envelope) {
-		return nil
+		return nil, nil
 	}
+	return envelope, nil
+}
+
+// Receive handles an envelope from another node, and may retain data. An error means that data is malformed.
+func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
+	h.advanceClock(now)
+	envelope, err := h.decodeEnvelope(from, data)
+	if envelope == nil {
+		return err
+	}
+	p := h.peers.getPeer(from)
 	h.peers.receiveHeader(p, envelope)
 	h.peers.sendQueuedAppends(p)
 	for _, probe := range envelope.Probes {
@@ -206,6 +216,23 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 		h.output.Controls = append(h.output.Controls, Control{From: from, Data: control})
 	}
 	return nil
+}
+
+// AnswerComparisons replaces Receive on a node that discards all other messages in both directions. It returns
+// an envelope for from, or nil. That does not make this node live there, so its groups still exclude it.
+func (h *Host) AnswerComparisons(now time.Time, from uint64, data []byte) ([]byte, error) {
+	h.advanceClock(now)
+	envelope, err := h.decodeEnvelope(from, data)
+	answer := &replicationpb.Envelope{Version: formatVersion}
+	for _, probe := range envelope.GetProbes() {
+		if probe.IsComparing && replicaID(probe.ReplicaId).nodeID() == from {
+			answer.ProbeReplies = append(answer.ProbeReplies, h.buildProbeReply(probe))
+		}
+	}
+	if len(answer.ProbeReplies) == 0 {
+		return nil, err
+	}
+	return h.peers.encodeWithHeader(h.peers.getPeer(from), answer), nil
 }
 
 func (t *peerTable) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
@@ -271,19 +298,21 @@ func (t *peerTable) sealEnvelopes() {
 }
 
 func (t *peerTable) sealEnvelope(p *peer) {
-	envelope := p.outbox
+	p.outbox.IsReceiving, p.outbox.IsWatching = p.isReceiving, t.isWatching(p)
+	t.host.output.Envelopes = append(t.host.output.Envelopes, Envelope{To: p.nodeID, Data: t.encodeWithHeader(p, p.outbox)})
+	p.outbox, p.outboxSize, p.sendTime = nil, 0, t.host.now
+}
+
+func (t *peerTable) encodeWithHeader(p *peer, envelope *replicationpb.Envelope) []byte {
 	envelope.Incarnation = t.host.incarnation
 	p.link.fillHeader(t.host.now, envelope)
 	t.host.origin.fillHeader(p.nodeID, envelope)
 	envelope.SilentNodes = t.silentNodes
-	envelope.IsReceiving = p.isReceiving
-	envelope.IsWatching = t.isWatching(p)
 	envelope.AvoidsLeadership = t.host.avoidsLeadership
 	envelope.DiskDelayMs = uint32(t.host.measureDiskDelay().Milliseconds())
 	data := encodeEnvelope(envelope)
 	p.link.live.recordSend(t.host.now, len(data))
-	t.host.output.Envelopes = append(t.host.output.Envelopes, Envelope{To: p.nodeID, Data: data})
-	p.outbox, p.outboxSize, p.sendTime = nil, 0, t.host.now
+	return data
 }
 
 func encodeEnvelope(envelope *replicationpb.Envelope) []byte {

@@ -136,7 +136,7 @@ func (c *recovery) sendProbes() {
 	slices.Sort(nodeIDs)
 	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: c.nonce, IsComparing: c.isComparing}
 	for _, nodeID := range slices.Compact(nodeIDs) {
-		if nodeID != r.host.nodeID && r.host.peers.watchPeer(nodeID).isLive {
+		if nodeID != r.host.nodeID && c.shouldProbe(r.host.peers.watchPeer(nodeID)) {
 			outbox := r.host.peers.reserveOutbox(r.host.peers.getPeer(nodeID), 0)
 			outbox.Probes = append(outbox.Probes, probe)
 		}
@@ -144,6 +144,12 @@ func (c *recovery) sendProbes() {
 	c.probeTime = r.host.scheduleScan(r.host.now + 2*r.host.tuning.HeartbeatInterval<<min(c.probeCount, 3))
 	c.probeCount++
 	c.evaluateAnswers()
+}
+
+// shouldProbe includes a silent peer that the comparison awaits, because it may use Host.AnswerComparisons.
+func (c *recovery) shouldProbe(p *peer) bool {
+	h := c.replica.host
+	return p.isLive || (c.isComparing && h.now >= h.tuning.PeerTimeout && slices.Contains(c.listAwaitedNodes(), p.nodeID))
 }
 
 // describeGroup returns what this node knows of group, with or without a replica.
@@ -180,13 +186,8 @@ func (t *peerTable) sendProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 	outbox.ProbeReplies = append(outbox.ProbeReplies, reply)
 }
 
-func (h *Host) receiveProbe(p *peer, probe *replicationpb.Probe) {
-	id := replicaID(probe.ReplicaId)
-	if id.nodeID() != p.nodeID {
-		return
-	}
-	r := h.replicas.get(probe.Group)
-	if r != nil {
+func (h *Host) buildProbeReply(probe *replicationpb.Probe) *replicationpb.ProbeReply {
+	if r := h.replicas.get(probe.Group); r != nil {
 		r.process()
 	}
 	reply := h.describeGroup(probe.Group)
@@ -196,7 +197,16 @@ func (h *Host) receiveProbe(p *peer, probe *replicationpb.Probe) {
 	if reply.DataState != dataComplete && h.findSuccessors != nil {
 		reply.SuccessorNodes = h.findSuccessors(probe.Group)
 	}
-	h.peers.sendProbeReply(p, reply)
+	return reply
+}
+
+func (h *Host) receiveProbe(p *peer, probe *replicationpb.Probe) {
+	id := replicaID(probe.ReplicaId)
+	if id.nodeID() != p.nodeID {
+		return
+	}
+	r := h.replicas.get(probe.Group)
+	h.peers.sendProbeReply(p, h.buildProbeReply(probe))
 	if r == nil || r.isClosed {
 		return
 	}

@@ -73,7 +73,7 @@ func TestNodeWithoutRoomBesideADamagedCopyStoresNoEntriesAndIsExcluded(t *testin
 		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
 	}})
 	appendToReplicas(t, c, "store", "first", 0, 1, 2)
-	damagedCopy := suspendNode(t, c, 2)
+	damagedCopy := suspendNode(t, c)
 	appendToReplicas(t, c, "store", "second", 0, 1)
 	waitForProblem(c, 0, damagedCopy)
 	waitUntilThirdNodeIsExcluded(c)
@@ -87,13 +87,36 @@ func TestNodeWithoutRoomBesideADamagedCopyStoresNoEntriesAndIsExcluded(t *testin
 	require.Equal(t, []string{"first", "second"}, readAgreedLog(t, c, "store", 0, 1, 2))
 }
 
-// suspendNode requires a smallVolumeFS, and returns the path whose removal ends the suspension.
-func suspendNode(t *testing.T, c *testcluster.Cluster, index int) string {
-	c.Stop(index)
-	damagedCopy := filepath.Join(c.DataDirectory(index), "db.damaged.1")
+// suspendNode suspends node 3, which requires a smallVolumeFS, and returns the path whose removal ends the suspension.
+func suspendNode(t *testing.T, c *testcluster.Cluster) string {
+	c.Stop(2)
+	damagedCopy := filepath.Join(c.DataDirectory(2), "db.damaged.1")
 	require.NoError(t, os.Mkdir(damagedCopy, 0o700))
-	c.Restart(index)
+	c.Restart(2)
 	return damagedCopy
+}
+
+func TestRestartedNodesResumeAndExcludeASuspendedNode(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
+		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
+	}})
+	appendToReplicas(t, c, "store", "first", 0, 1, 2)
+	c.Stop(2)
+	c.Stop(1)
+	c.Stop(0)
+	damagedCopy := suspendNode(t, c)
+	c.Restart(0)
+	c.Restart(1)
+	waitUntilThirdNodeIsExcluded(c)
+	appendToReplicas(t, c, "store", "second", 0, 1)
+	replica, err := c.Node(2).Status.DescribeReplica(t.Context(), "store")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, replica.HeadSeq)
+
+	require.NoError(t, os.Remove(damagedCopy))
+	c.WaitUntilReady()
+	require.Equal(t, []string{"first", "second"}, readAgreedLog(t, c, "store", 0, 1, 2))
 }
 
 func TestAssertionIsRefusedWhileItNeedsASuspendedNode(t *testing.T) {
@@ -102,7 +125,7 @@ func TestAssertionIsRefusedWhileItNeedsASuspendedNode(t *testing.T) {
 		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
 	}})
 	appendToReplicas(t, c, "store", "first", 0, 1, 2)
-	damagedCopy := suspendNode(t, c, 2)
+	damagedCopy := suspendNode(t, c)
 	require.ErrorContains(t, c.Node(2).Status.CheckReadiness(t.Context()), "has suspended replication")
 	waitUntilThirdNodeIsExcluded(c)
 	c.Stop(1)
@@ -118,7 +141,7 @@ func TestRebuiltReplicasOfASuspendedNodeAreNotAtRisk(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, PartitionCount: 4, Configure: func(config *node.Config) {
 		config.FileSystem, config.RebuildDelay = smallVolumeFS{vfs.Default, config.DataDirectory}, time.Second
 	}})
-	suspendNode(t, c, 2)
+	suspendNode(t, c)
 	c.WaitUntil(func(ctx context.Context) error {
 		status := c.Node(0).Cluster.DescribeCluster(ctx)
 		if suspended := status.Nodes[2]; suspended.Status == nil || suspended.AssignedReplicaCount > 0 || len(status.PartitionsAtRisk)+len(status.UnavailablePartitions) > 0 {

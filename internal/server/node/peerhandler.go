@@ -50,6 +50,8 @@ func (h *peerHandler) OnMessage(from uint64, class peer.TrafficClass, data []byt
 			}
 			h.updateForeignNodes(from)
 		}, len(data))
+	case h.loop.gate.isSuspended.Load() && class == peer.ClassLive:
+		h.loop.inbox.addBlocking(func(now time.Time) { h.loop.answerComparisons(now, from, envelope) }, len(data))
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
@@ -28,7 +29,7 @@ const (
 // of the status, bypass it. The zero value passes everything.
 type replicationGate struct {
 	// isSuspended discards all messages in both directions, so that the groups exclude this node.
-	// They would keep counting on a voter that answers but stores no entries.
+	// They would keep counting on a voter that answers but stores no entries. The exception is answerComparisons.
 	isSuspended atomic.Bool
 	hasQuota    atomic.Bool
 	// remainingQuota is in bytes.
@@ -47,6 +48,15 @@ func (g *replicationGate) admitEnvelope(class peer.TrafficClass, size int) bool 
 	}
 	g.remainingQuota.Add(-int64(size))
 	return true
+}
+
+// answerComparisons lets restarted peers continue without this node while it is suspended. It must run on the loop.
+func (l *loop) answerComparisons(now time.Time, from uint64, envelope *peerwire.Envelope) {
+	if answer, err := l.engine.AnswerComparisons(now, from, envelope); err != nil {
+		l.logger.Error("ignored a malformed message", "peer", from, "error", err)
+	} else if answer != nil {
+		l.transport.Send(from, peer.ClassLive, answer)
+	}
 }
 
 // monitorRepairSpace keeps replication from filling a disk that holds a damaged copy. The node

@@ -85,6 +85,8 @@ type Node struct {
 	ClockOffset time.Duration
 	// ExpectedError, if set, stops the node when its Host reports it. Any other error fails the test.
 	ExpectedError error
+	// IsSuspended discards the node's envelopes in both directions, except for Host.AnswerComparisons.
+	IsSuspended bool
 
 	cluster     *Cluster
 	disk        *replication.Disk
@@ -213,8 +215,20 @@ func (c *Cluster) sendEnvelope(from uint64, envelope replication.Envelope) {
 	for isCopy := true; isCopy; isCopy = c.Random.Float64() < c.DuplicateRate {
 		c.Schedule(transferDelay+500*time.Microsecond+c.GetNode(from).SendDelay+c.DrawDuration(c.MaxDelay), func() {
 			receiver := c.GetNode(envelope.To)
-			receiver.schedule(0, func() { require.NoError(c.t, receiver.Host.Receive(receiver.Now(), from, envelope.Data)) })
+			receiver.schedule(0, func() { receiver.receiveEnvelope(from, envelope.Data) })
 		})
+	}
+}
+
+func (n *Node) receiveEnvelope(from uint64, data []byte) {
+	if !n.IsSuspended {
+		require.NoError(n.cluster.t, n.Host.Receive(n.Now(), from, data))
+		return
+	}
+	answer, err := n.Host.AnswerComparisons(n.Now(), from, data)
+	require.NoError(n.cluster.t, err)
+	if answer != nil {
+		n.cluster.sendEnvelope(n.ID, replication.Envelope{To: from, Data: answer})
 	}
 }
 
@@ -311,6 +325,9 @@ func (n *Node) flush() {
 	c := n.cluster
 	n.flushTime = -1
 	output := n.Host.Flush(n.Now())
+	if n.IsSuspended {
+		output.Envelopes = nil
+	}
 	for _, envelope := range output.Envelopes {
 		c.sendEnvelope(n.ID, envelope)
 	}
