@@ -369,6 +369,35 @@ test("a file that is not in WAL mode does not admit another SQLite program", asy
   await expectCommitsBesideSqliteProgram(path, COUNT_QUERY);
 });
 
+test.runIf(process.platform === "linux")("an open fails if a copy admits a reader before perl runs", async () => {
+  // The copy of an open file has its commits in the WAL, as after a kill.
+  const [sourcePath, path] = [createTemporaryPath(), createTemporaryPath()];
+  await (await openFile(sourcePath)).commitAll(createNotes(3));
+  for (const suffix of ["", "-wal"]) fs.copyFileSync(sourcePath + suffix, path + suffix);
+  const wrapperPath = createTemporaryPath("perl");
+  const perlPath = execFileSync("sh", ["-c", "command -v perl"], { encoding: "utf8" }).trim();
+  const script = `#!/bin/sh\n: > "$0.paused"; while [ -e "$0.paused" ]; do sleep 0.01; done; exec "${perlPath}" "$@"`;
+  fs.writeFileSync(wrapperPath, script, { mode: 0o700 });
+  vi.stubEnv("PATH", `${dirname(wrapperPath)}:${process.env.PATH}`);
+  onTestFinished(() => void vi.unstubAllEnvs());
+  const opened = openFile(path);
+  await vi.waitUntil(() => fs.existsSync(`${wrapperPath}.paused`), { timeout: 20_000 });
+  vi.unstubAllEnvs();
+  fs.readFileSync(path);
+  const program = await startSqliteProgram(path, COUNT_QUERY);
+  expect(program.result).not.toBe("SQLITE_BUSY");
+  fs.rmSync(`${wrapperPath}.paused`);
+  await expect(opened.then(() => "opened")).rejects.toMatchObject({ code: "locked" });
+  await program.closeConnection();
+  expect((await openFile(path)).getStatus().pendingCount).toBe(3);
+});
+
+test("PERL5OPT=-Mstrict does not admit another SQLite program", () => {
+  vi.stubEnv("PERL5OPT", "-Mstrict");
+  onTestFinished(() => void vi.unstubAllEnvs());
+  return expectCommitsBesideSqliteProgram(createTemporaryPath(), COUNT_QUERY);
+});
+
 describe.runIf(process.platform === "linux")("without the program perl", () => {
   function hidePerlProgram(): void {
     const linkPath = createTemporaryPath("flock");

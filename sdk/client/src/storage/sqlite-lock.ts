@@ -5,15 +5,26 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { closeSync, openSync } from "node:fs";
 import type { Database } from "better-sqlite3";
+import { LinealError } from "../errors.js";
 
 /** Each SQLite connection locks this byte briefly before its first read. */
 const PENDING_BYTE_OFFSET = 1 << 30;
 
 /** F_OFD_SETLKW, and a struct flock with F_WRLCK for that byte. On Windows, SQLite's lock belongs to its handle. */
 const FCNTL_ARGUMENTS: Partial<Record<NodeJS.Platform, string>> = {
-  linux: `38, $lock = pack("s x6 q q x8", 1, ${PENDING_BYTE_OFFSET}, 1)`,
-  darwin: `91, $lock = pack("q q x4 s x2", ${PENDING_BYTE_OFFSET}, 1, 3)`,
+  linux: `38, my $lock = pack("s x6 q q x8", 1, ${PENDING_BYTE_OFFSET}, 1)`,
+  darwin: `91, my $lock = pack("q q x4 s x2", ${PENDING_BYTE_OFFSET}, 1, 3)`,
 };
+
+/** It is above every errno, which is what perl exits with after an error. */
+const READER_EXIT_CODE = 200;
+
+/**
+ * A reader can enter if the app copies the file before perl has its lock. F_OFD_GETLK then reports F_RDLCK (0) for
+ * SQLite's shared bytes, on which the store has only a write lock. The constants are those of Linux.
+ */
+const READER_CHECK = `my $query = pack("s x6 q q x8", 1, ${PENDING_BYTE_OFFSET + 2}, 510);
+  exit ${READER_EXIT_CODE} if fcntl(FILE, 36, $query) and unpack("s", $query) == 0`;
 
 /**
  * Keeps other SQLite programs out of database, which is in exclusive locking mode, if the system permits that.
@@ -23,13 +34,18 @@ export async function pinSqliteLock(database: Database): Promise<() => void> {
   const fcntlArguments = FCNTL_ARGUMENTS[process.platform];
   if (!fcntlArguments) return () => {};
   const descriptor = openSync(database.name, "r+");
+  const readerCheck = process.platform === "linux" ? READER_CHECK : "";
+  const script = `alarm 1; open(FILE, "+<&=3") and fcntl(FILE, ${fcntlArguments}); ${readerCheck}`;
+  let exitCode: unknown;
   try {
-    const script = `alarm 1; open(FILE, "+<&=3") and fcntl(FILE, ${fcntlArguments})`;
-    await once(spawn("perl", ["-e", script], { stdio: ["ignore", "ignore", "ignore", descriptor] }), "close");
+    const child = spawn("perl", ["-e", script], { stdio: ["ignore", "ignore", "ignore", descriptor] });
+    [exitCode] = await once(child, "close");
   } catch {
     // Without perl, the store has only SQLite's own lock.
   }
-  return () => closeSync(descriptor);
+  if (exitCode !== READER_EXIT_CODE) return () => closeSync(descriptor);
+  closeSync(descriptor);
+  throw new LinealError("locked", `another program has the SQLite file "${database.name}" open`);
 }
 
 /** In exclusive locking mode, the connection would keep the pending byte after this change, and block pinSqliteLock. */
