@@ -229,6 +229,9 @@ async function drainTabs() {
     const status = tab.store?.getStatus();
     return { ...status, epoch: tab.epoch, lastError: status?.lastError?.message };
   };
+  // A slow onOutcome takes 10 ms on average, and all calls may still be due.
+  const eventCount = records.flatMap(({ ids = [] }) => ids).length;
+  const timeoutMs = 40_000 + (config.hasSlowCallbacks ? 10 * eventCount : 0);
   let statuses;
   const isSynced = await harness.pollUntil(async () => {
     await sleep(500);
@@ -237,7 +240,7 @@ async function drainTabs() {
       (status) =>
         status?.state === "live" && !status.pendingCount && !status.callbackLag && status.seq === statuses[0].seq,
     );
-  }, 40_000);
+  }, timeoutMs);
   if (!isSynced) addRecord({ kind: "violation", rule: "the tabs do not sync", statuses });
   for (let recordCount = -1; recordCount !== records.length; await sleep(2500)) recordCount = records.length;
   return statuses[0]?.epoch ?? epoch;
