@@ -401,4 +401,8 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K396](k396-import-timeout-ignores-progress.md) | fixed | An import that makes progress fails at its second interruption |
 | [K397](k397-wiped-container-takes-other-id.md) | fixed | A wiped node replaces the stopped node whose address it gets |
 | [K398](k398-small-append-waits-for-every-backlog.md) | fixed | A small append waited for every partition with a backlog |
+| [K399](k399-repair-ignores-file-deleted-while-waiting.md) | fixed | A repair ignores a file that is deleted while it waits |
+| [K400](k400-accepted-loss-waits-for-suspended-node.md) | **open** | Partitions wait for a suspended node after an accepted loss |
 | [K401](k401-empty-disk-adopts-foreign-identity.md) | **open** | An empty disk adopts the identity of a predecessor |
+| [K402](k402-sqlite-reader-enters-during-open.md) | **partly fixed** | A copy during a Node.js open admits a SQLite reader |
+| [K403](k403-reopen-locked-beside-worker-threads.md) | **open** | Beside other worker threads, a closed SQLite file is briefly still locked |
