@@ -9,9 +9,16 @@ import type { LogEvent, Status, View } from "./types.js";
 const MIN_RENDER_INTERVAL_MS = 32;
 const throttleByStore = new WeakMap<object, RenderThrottle>();
 
+interface RenderThrottle {
+  /** Counts the store's changes. */
+  version: number;
+  subscribe(listener: () => void): () => void;
+  /** Renders a delayed change before the next paint. */
+  flushChange(): void;
+}
+
 /** A hook's last result, and the throttle's version and the dependency for which it is current. */
 interface Selection<Result> {
-  readonly throttle: RenderThrottle;
   result?: Result;
   version?: number;
   dependency?: unknown;
@@ -36,16 +43,15 @@ export function usePendingEvents<Events, Values>(store: Store<Events, Values>): 
 
 /** Calls select again only after a change of store or of dependency. */
 function useSelection<Result>(store: Pick<Store, "subscribe">, select: () => Result, dependency?: unknown): Result {
-  const selection = useMemo((): Selection<Result> => {
-    const throttle = throttleByStore.get(store) ?? new RenderThrottle(store);
-    throttleByStore.set(store, throttle);
-    return { throttle };
+  const [throttle, selection] = useMemo((): [RenderThrottle, Selection<Result>] => {
+    const shared = throttleByStore.get(store) ?? createThrottle(store);
+    throttleByStore.set(store, shared);
+    return [shared, {}];
   }, [store]);
-  const { throttle } = selection;
   const getSnapshot = () => {
     if (selection.version !== throttle.version || selection.dependency !== dependency) {
       // A component that mounts or renders for another reason reads the current state, so the others must follow.
-      throttle.expediteRender();
+      throttle.flushChange();
       const result = select();
       if (!areValuesEqual(selection.result, result)) selection.result = result;
       selection.version = throttle.version;
@@ -57,34 +63,28 @@ function useSelection<Result>(store: Pick<Store, "subscribe">, select: () => Res
 }
 
 /** Notifies all hooks of a store together. With a timer for each, two could show different parts of an atomic commit. */
-class RenderThrottle {
-  /** Counts the store's changes. */
-  version = 0;
-  readonly #notifier = new Notifier();
-  #timer: Timer | undefined;
-  #hasChanged = false;
-
-  /** The subscription lasts as long as store. */
-  constructor(store: Pick<Store, "subscribe">) {
-    store.subscribe(() => {
-      this.version++;
-      this.#hasChanged = true;
-      if (!this.#timer) this.#renderChange();
-    });
-  }
-
-  readonly subscribe = (listener: () => void) => this.#notifier.subscribe(listener);
-
-  /** Renders a delayed change before the next paint. React permits no notification during a render. */
-  expediteRender(): void {
-    if (this.#hasChanged) queueMicrotask(() => this.#hasChanged && this.#renderChange());
-  }
-
-  #renderChange(): void {
-    clearTimeout(this.#timer);
-    this.#timer = this.#hasChanged ? setTimeout(() => this.#renderChange(), MIN_RENDER_INTERVAL_MS) : undefined;
-    if (!this.#hasChanged) return;
-    this.#hasChanged = false;
-    this.#notifier.notify();
-  }
+function createThrottle(store: Pick<Store, "subscribe">): RenderThrottle {
+  const notifier = new Notifier();
+  let timer: Timer | undefined;
+  let hasChanged = false;
+  const render = () => {
+    clearTimeout(timer);
+    timer = hasChanged ? setTimeout(render, MIN_RENDER_INTERVAL_MS) : undefined;
+    if (!hasChanged) return;
+    hasChanged = false;
+    notifier.notify();
+  };
+  const throttle: RenderThrottle = {
+    version: 0,
+    subscribe: (listener) => notifier.subscribe(listener),
+    // React permits no notification during a render.
+    flushChange: () => hasChanged && queueMicrotask(() => hasChanged && render()),
+  };
+  // The subscription lasts as long as store.
+  store.subscribe(() => {
+    throttle.version++;
+    hasChanged = true;
+    if (timer === undefined) render();
+  });
+  return throttle;
 }

@@ -41,6 +41,24 @@ describeBrowsers((fixture) => {
     expect((await readServerLog(storeId, getNewNode().url)).map(({ id }) => id)).toEqual(ids);
   });
 
+  test("a newer tab adds the commit that an outdated tab's snapshot lacks", async () => {
+    const [storeId, older, newer, { url }] = [createStoreId(), await loadPage(), await loadPage(), getNewNode()];
+    await openStore(older, storeId, getOldNode().url);
+    const ids = await commitNote(older);
+    await older.evaluate(() => tab.store.waitUntilSynced().then(() => tab.store.close()));
+    await openStore(older, storeId, url);
+    await expect.poll(() => getState(older)).toEqual(MISMATCH);
+    await newer.evaluate((parameters) => tab.open(...parameters, false, { reducerVersion: 2 }), [
+      storeId,
+      url,
+    ] as const);
+    for (const page of [newer, older]) ids.push(...(await commitNote(page)));
+    await recoverStore(older);
+    await newer.evaluate((url) => tab.recover(url, undefined, 2), url);
+    await syncStore(newer);
+    expect((await readServerLog(storeId, url)).map(({ id }) => id).toSorted()).toEqual(ids.toSorted());
+  });
+
   test("only the owner begins a recovery in a storage of an earlier release", async () => {
     const [storeId, page] = [createStoreId(), await loadPage()];
     await openStore(page, storeId, getOldNode().url);

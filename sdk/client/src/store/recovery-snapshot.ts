@@ -102,14 +102,17 @@ export function createLateCommitBatch(
   const storedIds = new Set(own.events.map(({ bytes, seq }) => decodeRecord(bytes, seq).id));
   for (const { record } of pending) storedIds.add(record.id);
   const addedIds = new IdList(recoveredIds);
-  let startIndex = commits.findLastIndex(({ record }) => storedIds.has(record.id) || addedIds.has(record.id)) + 1;
+  const isKnown = ({ record }: Commit) => storedIds.has(record.id) || addedIds.has(record.id);
+  let startIndex = commits.findLastIndex(isKnown) + 1;
+  // The snapshot of a tab with an older reducer lacks the later commits of other tabs, even those before its own.
+  if (recoveredIds) startIndex = Math.min(startIndex, confirmedCount);
   // Any event that the old storage has not confirmed may be late. The server recognizes the others as duplicates.
-  if (!recoveredIds && !addedRecovery && own.discarded.eventCount > 0)
-    startIndex = Math.max(startIndex, confirmedCount);
-  if (startIndex === commits.length && recoveredIds) return undefined;
-  for (const { record } of commits.slice(recoveredIds ? startIndex : 0)) addedIds.append(record.id);
+  else if (!addedRecovery && own.discarded.eventCount > 0) startIndex = Math.max(startIndex, confirmedCount);
+  const unknownCommits = commits.slice(startIndex).filter((commit) => !isKnown(commit));
+  if (unknownCommits.length === 0 && recoveredIds) return undefined;
+  for (const { record } of recoveredIds ? unknownCommits : commits) addedIds.append(record.id);
   const droppedIds = new Set(replica.getDevice().drops.map(({ id }) => id));
-  const lateCommits = commits.slice(startIndex).filter(({ record }) => !droppedIds.has(record.id));
+  const lateCommits = unknownCommits.filter(({ record }) => !droppedIds.has(record.id));
   const batch = createIdentityBatch({ recoveredIds: addedIds.ranges }, lateCommits);
   if (addedRecovery) batch.append.recovery = [JSON.stringify([addedRecovery])];
   return batch;

@@ -49,10 +49,18 @@ class Tab {
   }
 
   /** Replaces store with the one of its recovered storage. */
-  async recover(url: string, name = `${this.store.storeId}.recovered`): Promise<void> {
+  async recover(url: string, name = `${this.store.storeId}.recovered`, reducerVersion = 1): Promise<void> {
     const { storeId, clientId } = this.store;
     const [start, storage] = [this.store.getRecoverySnapshot(), indexedDbStorage(name)];
-    this.store = await openStore({ storeId, clientId, start, storage, server: { urls: [url] }, ...jobsApp });
+    this.store = await openStore({
+      storeId,
+      clientId,
+      reducerVersion,
+      start,
+      storage,
+      server: { urls: [url] },
+      ...jobsApp,
+    });
   }
 
   /** Returns the IDs. Each event has its own transaction. */
