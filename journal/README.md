@@ -406,3 +406,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K401](k401-empty-disk-adopts-foreign-identity.md) | **open** | An empty disk adopts the identity of a predecessor |
 | [K402](k402-sqlite-reader-enters-during-open.md) | **partly fixed** | A copy during a Node.js open admits a SQLite reader |
 | [K403](k403-reopen-locked-beside-worker-threads.md) | **open** | Beside other worker threads, a closed SQLite file is briefly still locked |
+| [K405](k405-outdated-tab-recovery-loses-commit.md) | fixed | A recovery in an outdated tab loses another tab's commits |

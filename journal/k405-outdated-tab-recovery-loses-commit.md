@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A later snapshot adds each unconfirmed event that `recoveredIds` lacks. Go has no tabs, so its snapshots have no such gaps.
 
-**Test.** "a newer tab adds the commit that an outdated tab's snapshot lacks" in `recovery-tabs.test.ts` failed without the fix. The script (`repro/sdk/outdated-tab-recovery-loses-commit` in commit 85908f8) and its control hold.
+**Test.** "a newer tab adds the commit that an outdated tab's snapshot lacks" in `recovery-tabs.test.ts` failed without the fix. The script `repro/sdk/outdated-tab-recovery-loses-commit` and its control hold.
 
 **Cost.** Such a commit follows the older tab's later ones in the log.
