@@ -407,3 +407,5 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K402](k402-sqlite-reader-enters-during-open.md) | **partly fixed** | A copy during a Node.js open admits a SQLite reader |
 | [K403](k403-reopen-locked-beside-worker-threads.md) | **open** | Beside other worker threads, a closed SQLite file is briefly still locked |
 | [K405](k405-outdated-tab-recovery-loses-commit.md) | fixed | A recovery in an outdated tab loses another tab's commits |
+| [K406](k406-paused-machine-votes-after-replacement.md) | **open** | A paused machine votes after its replacement, and events are lost |
+| [K407](k407-damaged-container-cannot-start.md) | **open** | A joined node with a lost or damaged disk cannot start at a new address |
