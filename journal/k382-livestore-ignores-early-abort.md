@@ -12,6 +12,8 @@ LiveStore adds its listener after the call has returned, and does not check `sig
 ## Fix
 Only that `addEventListener` call gives access to the signal. The package wraps the method, and throws the signal's reason if it has aborted and the caller is `createStorePromise`. The promise rejects before the adapter starts.
 
+The first wrapper kept the inherited method, so signals bypassed a later replacement of `EventTarget.prototype.addEventListener`. It now looks that method up at each call.
+
 ## Test
 "an abort in the task of the call starts no leader" in `sdk/livestore/test/shutdown.test.ts`, and `repro/sdk/livestore-abort-in-same-task`.
 

@@ -1,6 +1,6 @@
 # K384: two LiveStore sessions with one sessionId lose equal commits
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent tester of [K374](k374-livestore-aborted-open-keeps-lock.md)'s fix. A tab with `guardAdapter` commits 10 equal events, aborts its store's `signal`, opens the store again and commits 3 more.
 
@@ -14,10 +14,10 @@ Each guarded session holds a Web Lock for its ID. If another has that lock, it t
 
 A nonce, as in [K290](k290-livestore-equal-commit-is-lost.md), was rejected. LiveStore's own push drops the metadata, and a confirmation overwrites it.
 
-The ID is known only after the adapter has its snapshot. By reading, the loss remains possible if the other tab commits and closes between that snapshot and the lock.
+The ID is known only after the adapter has its snapshot. The loss remains if the other tab commits and closes between that snapshot and the lock. An untried fix is to hold the first push until the first status of the pull, and to take no event before that status for a confirmation.
 
 ## Test
-"a duplicated tab stores a commit that equals the original tab's" and "a store that reopens during its shutdown keeps equal commits and its sessionId" in `sdk/livestore/test/tabs.test.ts` fail without the fix. They run Chromium and a node.
+"a duplicated tab stores a commit that equals the original tab's" and "a store that reopens during its shutdown keeps equal commits and its sessionId" in `sdk/livestore/test/tabs.test.ts` fail without the fix. They run Chromium and a node. `repro/sdk/livestore-shared-session-id` shows the remaining loss, and is expected to fail.
 
 ## Cost
 Open tabs with one `sessionId` no longer share session-scoped client documents.

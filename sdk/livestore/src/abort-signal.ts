@@ -6,10 +6,13 @@ import { Fiber, Option } from "@livestore/utils/effect";
  * that nothing closes. Only that call gives access to the signal.
  */
 export function installAbortCheck(): void {
+  const basePrototype: EventTarget = Object.getPrototypeOf(AbortSignal.prototype);
+  const isInherited = !Object.hasOwn(AbortSignal.prototype, "addEventListener");
   AbortSignal.prototype.addEventListener = new Proxy(AbortSignal.prototype.addEventListener, {
     apply(target, signal: AbortSignal, parameters) {
       if (signal.aborted && isInCreateStorePromise()) throw signal.reason;
-      return Reflect.apply(target, signal, parameters);
+      // The app can replace the inherited method later.
+      return Reflect.apply(isInherited ? basePrototype.addEventListener : target, signal, parameters);
     },
   });
 }

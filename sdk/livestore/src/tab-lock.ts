@@ -11,6 +11,8 @@ const SESSION_PREFIX = "lineal-session-";
 /** Aborts before the adapter of the fiber releases the leader's lock. */
 const releaseController = FiberRef.unsafeMake<AbortController | undefined>(undefined);
 let isRequestWrapped = false;
+/** Only the first of a tab's open sessions saves its suffix. Otherwise the suffixes would grow with each reload. */
+const firstSessionSignalByKey = new Map<string, AbortSignal>();
 
 /**
  * Ends the adapter's start and releases its lock with the store's scope. LiveStore does neither until the start has
@@ -60,10 +62,27 @@ export async function reserveSessionId(
   releaseSignal: AbortSignal,
 ): Promise<string> {
   if (!hasTabLocks()) return sessionId;
-  for (let sessionCount = 1; ; sessionCount++) {
+  const formatName = (id: string) => SESSION_PREFIX + JSON.stringify([storeId, clientId, id]);
+  // A reload keeps the suffix, even if the other tab has closed.
+  const key = formatName(sessionId);
+  const savedCount = Number(accessSessionStorage((storage) => storage.getItem(key)));
+  for (let sessionCount = savedCount || 1; ; sessionCount++) {
     const candidateId = sessionCount === 1 ? sessionId : `${sessionId}-${sessionCount}`;
-    const name = SESSION_PREFIX + JSON.stringify([storeId, clientId, candidateId]);
-    if (await acquireLock(name, { ifAvailable: true }, releaseSignal)) return candidateId;
+    if (!(await acquireLock(formatName(candidateId), { ifAvailable: true }, releaseSignal))) continue;
+    if (firstSessionSignalByKey.get(key)?.aborted ?? true) {
+      firstSessionSignalByKey.set(key, releaseSignal);
+      if (sessionCount > 1) accessSessionStorage((storage) => storage.setItem(key, `${sessionCount}`));
+    }
+    return candidateId;
+  }
+}
+
+/** Returns undefined if the storage is full or the browser denies it. */
+function accessSessionStorage<Result>(access: (storage: Storage) => Result): Result | undefined {
+  try {
+    return access(sessionStorage);
+  } catch {
+    return undefined;
   }
 }
 

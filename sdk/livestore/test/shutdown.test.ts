@@ -131,6 +131,13 @@ test.each([false, true])("an abort in the task of the call starts no leader, use
   await (await createStorePromise({ ...options, boot })).shutdownPromise();
 });
 
+test("a signal uses an addEventListener that the app installs on EventTarget after the import", () => {
+  const addEventListener = vi.spyOn(EventTarget.prototype, "addEventListener");
+  onTestFinished(() => addEventListener.mockRestore());
+  new AbortController().signal.addEventListener("abort", () => {});
+  expect(addEventListener).toHaveBeenCalledOnce();
+});
+
 test("shutdownPromise rejects if the leader fails before it has stored the commits", async () => {
   let failLeader = () => {};
   const adapter: Adapter = (options) =>

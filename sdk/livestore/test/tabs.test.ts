@@ -187,6 +187,22 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     expect(await readServerNotes(storeId, [node.url])).toEqual(["equal", "equal", "last"]);
   });
 
+  test("a reload keeps the suffix of a sessionId after the other tab has closed", async () => {
+    const [storeId, options] = [createStoreId(), { sessionId: "shared" }];
+    const openTab = await launchBrowser(storeId, options);
+    const [original, copy] = [await openTab(), await openTab()];
+    expect(await copy.evaluate(() => tab.getSessionId())).toBe("shared-2");
+    await original.evaluate(() => tab.shutDownAfter([]));
+    await original.close();
+    for (const expectedIds of [["shared-2", "shared-3"], ["shared-2"]]) {
+      await copy.reload();
+      for (const expectedId of expectedIds) {
+        await copy.evaluate((values) => tab.openStore(...values), [storeId, node.url, options] as const);
+        expect(await copy.evaluate(() => tab.getSessionId())).toBe(expectedId);
+      }
+    }
+  });
+
   test("a store that reopens during its shutdown keeps equal commits and its sessionId", async () => {
     const [storeId, texts] = [createStoreId(), Array<string>(300).fill("equal")];
     const openTab = await launchBrowser(storeId);

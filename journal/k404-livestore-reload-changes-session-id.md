@@ -1,0 +1,17 @@
+# K404: a duplicated LiveStore tab gets the original's session at a reload
+
+Status: fixed
+
+Found by an independent tester of [K384](k384-livestore-shared-session-id.md)'s fix. A tab is duplicated and closed. The copy sets a session-scoped document and reloads. It then had the original's `sessionId` and document, in Chromium and in Firefox. No release has it.
+
+## Cause
+Each opening took the first free ID, and nothing recorded the suffix.
+
+## Fix
+The tab saves its suffix in `sessionStorage`, and starts its search there. Only the first of its open stores does so, or the suffixes of a tab with two would grow with each reload.
+
+## Test
+"a reload keeps the suffix of a sessionId after the other tab has closed" in `sdk/livestore/test/tabs.test.ts`, and `repro/sdk/livestore-reload-changes-session-id`.
+
+## Cost
+One item of `sessionStorage` in a duplicated tab.
