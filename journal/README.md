@@ -386,7 +386,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K381](k381-empty-voter-cancels-rebuild.md) | **partly fixed** | A voter that keeps losing its disk cancels its own rebuild |
 | [K382](k382-livestore-ignores-early-abort.md) | fixed | A LiveStore store that reopens after an early abort has two leaders |
 | [K383](k383-livestore-mark-misses-failure.md) | fixed | A LiveStore device does not pass two kinds of marked events |
-| [K384](k384-livestore-shared-session-id.md) | fixed | Two LiveStore sessions with one sessionId lose equal commits |
+| [K384](k384-livestore-shared-session-id.md) | **partly fixed** | Two LiveStore sessions with one sessionId lose equal commits |
 | [K385](k385-shm-directory-breaks-file-copies.md) | fixed | A directory at `PATH-shm` breaks copies and deletions of a device's files |
 | [K386](k386-suspended-node-misleads-status.md) | fixed | The status counts on a node that has suspended replication |
 | [K387](k387-full-disk-error-names-missing-copy.md) | fixed | The error of a full disk names a damaged copy that does not exist |
@@ -406,6 +406,8 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K401](k401-empty-disk-adopts-foreign-identity.md) | **open** | An empty disk adopts the identity of a predecessor |
 | [K402](k402-sqlite-reader-enters-during-open.md) | **partly fixed** | A copy during a Node.js open admits a SQLite reader |
 | [K403](k403-reopen-locked-beside-worker-threads.md) | **open** | Beside other worker threads, a closed SQLite file is briefly still locked |
+| [K404](k404-livestore-reload-changes-session-id.md) | fixed | A duplicated LiveStore tab gets the original's session at a reload |
 | [K405](k405-outdated-tab-recovery-loses-commit.md) | fixed | A recovery in an outdated tab loses another tab's commits |
 | [K406](k406-paused-machine-votes-after-replacement.md) | **open** | A paused machine votes after its replacement, and events are lost |
 | [K407](k407-damaged-container-cannot-start.md) | **open** | A joined node with a lost or damaged disk cannot start at a new address |
+| [K408](k408-livestore-directory-opened-twice.md) | **open** | Two Node.js processes on one LiveStore directory break the device |
