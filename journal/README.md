@@ -411,3 +411,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K406](k406-paused-machine-votes-after-replacement.md) | **open** | A paused machine votes after its replacement, and events are lost |
 | [K407](k407-damaged-container-cannot-start.md) | **open** | A joined node with a lost or damaged disk cannot start at a new address |
 | [K408](k408-livestore-directory-opened-twice.md) | **open** | Two Node.js processes on one LiveStore directory break the device |
+| [K409](k409-slow-voter-prolongs-elections.md) | **partly fixed** | A moving partition that needs a slow disk's vote repeats its elections |

@@ -193,8 +193,8 @@ func TestDemotedSourceSubstitutesAfterItsLeaderStepsDown(t *testing.T) {
 }
 
 // startDrainWithTwoDomains starts moves from node 1 to node 5, which share a domain with the excluded node 3.
-func startDrainWithTwoDomains(t *testing.T) *testCluster {
-	c := startCluster(t, 1, clusterSize{nodeCount: 5, partitionCount: 1})
+func startDrainWithTwoDomains(t *testing.T, seed uint64) *testCluster {
+	c := startCluster(t, seed, clusterSize{nodeCount: 5, partitionCount: 1})
 	c.drainNode(4)
 	// NewInitialMap refuses too few domains, so the nodes name theirs at a restart.
 	c.domainCount = 2
@@ -214,13 +214,22 @@ func startDrainWithTwoDomains(t *testing.T) *testCluster {
 
 func TestDrainAndAssertionWithFewerDomainsThanReplicas(t *testing.T) {
 	t.Parallel()
-	c := startDrainWithTwoDomains(t)
+	assertDisksDuringSlowDrain(t, 1).requireLeaders()
+}
+
+func TestKnownBugK409SlowVoterProlongsElections(t *testing.T) {
+	knownbug.ExpectFailure(t, "K409")
+	assertDisksDuringSlowDrain(t, 7).requireLeaders()
+}
+
+func assertDisksDuringSlowDrain(t *testing.T, seed uint64) *testCluster {
+	c := startDrainWithTwoDomains(t, seed)
 	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool { return slices.Contains(leader.Learners, 5) })
 	c.Run(100 * time.Millisecond)
 	c.GetNode(2).Crash(true)
 	c.GetNode(3).Start()
 	require.Nil(t, c.assertDisks().Refusal)
-	c.requireLeaders()
+	return c
 }
 
 // Only node 3 knows that the swap has ended, so it later asks the destination, although the source has led the substitution.
@@ -274,7 +283,7 @@ func TestDestinationStoresTheWatermarkOfASubstitution(t *testing.T) {
 // The voter fails after the source's removal, and before the map records the end of the move.
 func TestAssertionWithFewerDomainsThanReplicasAfterTheSourceIsRemoved(t *testing.T) {
 	t.Parallel()
-	c := startDrainWithTwoDomains(t)
+	c := startDrainWithTwoDomains(t, 1)
 	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool {
 		return slices.Equal(leader.Voters, []uint64{2, 5}) && slices.Equal(leader.Learners, []uint64{3})
 	})

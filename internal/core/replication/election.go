@@ -107,23 +107,29 @@ func HashGroupAndNode(group, nodeID uint64) uint64 {
 func (e *election) postpone() {
 	r := e.replica
 	timeout := 2*r.host.tuning.ElectionStagger<<min(max(e.campaignCount-1, 0), 4) + 3*r.host.measureDiskDelay()
-	timeout += min(e.estimateVoteDelay(), maxVoteDelayFactor*r.host.tuning.PeerTimeout)
+	// A joint configuration needs a majority of each set.
+	voteDelay := max(e.estimateVoteDelay(r.log.confState.GetVoters()), e.estimateVoteDelay(r.log.confState.GetVotersOutgoing()))
+	timeout += min(voteDelay, maxVoteDelayFactor*r.host.tuning.PeerTimeout)
 	e.campaignTime = r.host.scheduleScan(max(e.campaignTime, r.host.now+timeout+r.host.drawJitter(timeout/2)))
 }
 
 // estimateVoteDelay returns what the other live voters add to an election. A candidate waits a round trip for votes,
 // and a voter as long for the result. The candidate and a majority sync their votes, so faster disks hide a slow one.
-func (e *election) estimateVoteDelay() time.Duration {
+func (e *election) estimateVoteDelay(voters []uint64) time.Duration {
 	r := e.replica
 	var roundTrip time.Duration
 	diskDelays := []time.Duration{0}
-	for _, id := range r.members.voters {
+	majorityIndex := len(voters) / 2
+	if r.isJoint() && !slices.Contains(voters, uint64(r.id)) {
+		majorityIndex++
+	}
+	for _, id := range voters {
 		if p := r.host.peers.get(replicaID(id).nodeID()); p != nil && p.isLive {
 			roundTrip, diskDelays = max(roundTrip, p.link.getRoundTrip()), append(diskDelays, p.diskDelay)
 		}
 	}
 	slices.Sort(diskDelays)
-	return roundTrip*3/2 + 3*diskDelays[min(len(r.members.voters)/2, len(diskDelays)-1)]
+	return roundTrip*3/2 + 3*diskDelays[min(majorityIndex, len(diskDelays)-1)]
 }
 
 // postponeAfterVote keeps the replica from disrupting an election in which it takes part.
