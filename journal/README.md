@@ -412,3 +412,8 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K407](k407-damaged-container-cannot-start.md) | **open** | A joined node with a lost or damaged disk cannot start at a new address |
 | [K408](k408-livestore-directory-opened-twice.md) | **open** | Two Node.js processes on one LiveStore directory break the device |
 | [K409](k409-slow-voter-prolongs-elections.md) | **partly fixed** | A moving partition that needs a slow disk's vote repeats its elections |
+| [K410](k410-outdated-tab-snapshot-lacks-commits.md) | **open** | An outdated tab's recovery still loses a newer tab's commits |
+| [K411](k411-second-recovery-commits-dropped-event.md) | **open** | A tab that skips a recovery commits a dropped event |
+| [K412](k412-serverless-tab-livelocks-owner.md) | **open** | A tab without a server livelocks an owner with a slow callback |
+| [K413](k413-serverless-owner-ignores-offline.md) | **open** | Beside an owner without a server, an offline tab pushes |
+| [K414](k414-livestore-duplicate-reuses-session.md) | **open** | A duplicated LiveStore tab gets a closed duplicate's documents |
