@@ -1,0 +1,11 @@
+# K416: in Firefox, an `EventSource` with `from=head` skips events
+
+Status: open
+
+**Found** by an independent tester of the clients.
+
+**Symptom.** An `EventSource` with `from=head` loses its connection before its first event, as on a quiet store or with a filter. It never gets the events that commit until it reconnects, and reports no gap. That showed in 3 of 3 runs with Firefox ESR 153. One run in Chromium held, and so did one with `signals=true`.
+
+**Cause.** By default, the node sends the resolved head as an `id` without `data`. Firefox discards such a block, so its next request has no `Last-Event-ID`, and the node resolves `from=head` again. No browser dispatches that block, so a page that must create a new `EventSource`, as after its token's expiry, has no `lastEventId` either.
+
+**Test.** `repro/sdk/eventsource-from-head-skips-events` is expected to fail, and its control holds.
