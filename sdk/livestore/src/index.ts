@@ -15,6 +15,7 @@ import { EventSequenceNumber } from "@livestore/common/schema";
 import { Effect, Option, Stream, SubscriptionRef } from "@livestore/utils/effect";
 import { installAbortCheck } from "./abort-signal.js";
 import { selectSyncedEvents } from "./confirmations.js";
+import { installDirectoryLock } from "./directory-lock.js";
 import { LeaderGuard } from "./leader-guard.js";
 import { findCurrentLeader, findLeader, hasPendingEvents, type Leader, LocalLogVerifier } from "./local-log.js";
 import { LocalSession } from "./local-session.js";
@@ -30,6 +31,7 @@ export { guardAdapter } from "./guard-adapter.js";
 
 // A leader opens its files before it calls the provider.
 installAccessHandleRetry();
+installDirectoryLock();
 installAbortCheck();
 
 /** How long a pull must last to reset the backoff. */

@@ -4,6 +4,7 @@ import { type ClientSession, UnknownError } from "@livestore/common";
 import { Effect, Exit, Fiber, Scope } from "@livestore/utils/effect";
 import { type SessionGuard, startTask } from "./session-guard.js";
 import { hasSharedWorkers } from "./shared-worker.js";
+import { waitForClosingScopes } from "./store-scope.js";
 import type { StoreInternals } from "./stores.js";
 import { waitForAbort } from "./tab-lock.js";
 
@@ -27,23 +28,22 @@ export class ShutdownGuard {
   #store: StoreInternals | undefined;
 
   constructor(
-    private readonly storeId: string,
+    readonly storeId: string,
     private readonly session: SessionGuard,
     private readonly shutdown: Shutdown,
   ) {}
 
   /** Call it before the leader starts, in its scope. The Node adapter would run two leaders on one database. */
   waitForClosingSessions(): Effect.Effect<void, never, Scope.Scope> {
-    return Effect.gen(this, function* () {
-      yield* Effect.addFinalizer(() => this.#recordAdapterClose());
-      // A scope that began to close in this task has not reached its drain yet.
-      yield* startTask;
-      for (const guard of closingGuards) {
-        if (guard.storeId !== this.storeId) continue;
-        // The web adapter has a lock, and its close can wait for other tabs.
-        yield* hasSharedWorkers() ? Effect.promise(() => waitForAbort(guard.closeSignal)) : guard.#adapterClosed.await;
-      }
-    });
+    return Effect.zipRight(
+      Effect.addFinalizer(() => this.#recordAdapterClose()),
+      waitForClosingStores(this.storeId),
+    );
+  }
+
+  waitUntilClosed(): Effect.Effect<void> {
+    // The web adapter has a lock, and its close can wait for other tabs.
+    return hasSharedWorkers() ? Effect.promise(() => waitForAbort(this.closeSignal)) : this.#adapterClosed.await;
   }
 
   /**
@@ -114,6 +114,16 @@ export class ShutdownGuard {
       yield* Effect.raceFirst(this.session.waitUntilStored(DRAIN_TIMEOUT_MS), failAfterClose);
     }).pipe(Effect.mapError((cause) => new LinealError("storage", `commits may be lost: ${cause.message}`, { cause })));
   }
+}
+
+/** Waits for the stores of this thread that have storeId and have begun to close. */
+export function waitForClosingStores(storeId: string): Effect.Effect<void> {
+  return Effect.gen(function* () {
+    // A scope that began to close in this task has not reached its drain yet.
+    yield* startTask;
+    for (const guard of closingGuards) if (guard.storeId === storeId) yield* guard.waitUntilClosed();
+    yield* waitForClosingScopes(storeId);
+  });
 }
 
 /** `store.shutdownPromise` pipes this effect into a promise of its fork alone. That promise must wait for fiber too. */

@@ -9,9 +9,11 @@ import { getMessage, LinealError } from "../errors.js";
 
 /** Makes open take a flock on macOS and the BSDs. */
 const O_EXLOCK = 0x20;
-const LOCKED_ERROR_CODES = ["EAGAIN", "SQLITE_BUSY"];
+/** Makes open deny all sharing on Windows. */
+const UV_FS_O_EXLOCK = 0x10000000;
+const LOCKED_ERROR_CODES = ["EAGAIN", "EBUSY", "SQLITE_BUSY"];
 
-/** Returns the function that releases the lock. */
+/** Returns the function that releases the lock. It is exported for @lineal/livestore, and may change with any version. */
 export async function lockFile(path: string): Promise<() => void> {
   try {
     return await (process.platform === "win32" ? acquireSqliteLock : acquireFlock)(`${path}-lock`);
@@ -47,8 +49,13 @@ async function runFlock(descriptor: number): Promise<"locked" | "busy"> {
 
 /** On Windows, SQLite's lock belongs to its file handle, so a copy of the file does not release it. */
 async function acquireSqliteLock(lockPath: string): Promise<() => void> {
-  const { default: Database } = await import("better-sqlite3");
-  const database = new Database(lockPath, { timeout: 0 });
+  const sqlite = await import("better-sqlite3").catch(() => undefined);
+  if (!sqlite) {
+    // A LiveStore app has no better-sqlite3. Unlike SQLite's lock, this one makes a copy of lockPath fail.
+    const descriptor = openSync(lockPath, constants.O_CREAT | constants.O_RDWR | UV_FS_O_EXLOCK);
+    return () => closeSync(descriptor);
+  }
+  const database = new sqlite.default(lockPath, { timeout: 0 });
   try {
     // Unlike EXCLUSIVE, IMMEDIATE does not conflict with the shared lock of a simultaneous open.
     database.exec("PRAGMA journal_mode = MEMORY; BEGIN IMMEDIATE");
