@@ -258,6 +258,35 @@ describe.runIf(process.platform === "linux")("on Linux", () => {
     expect((await openFile(path)).getStatus().pendingCount).toBe(1);
   });
 
+  test("a closed file opens while a child process still has its descriptors", async () => {
+    const path = createTemporaryPath();
+    const store = await openFile(path);
+    const descriptors = fs.readdirSync("/proc/self/fd").filter((name) => {
+      const linkPath = `/proc/self/fd/${name}`;
+      return fs.existsSync(linkPath) && fs.readlinkSync(linkPath).startsWith(fs.realpathSync(path));
+    });
+    // The child of another thread has them between its fork and its exec.
+    const child = spawn("cat", { stdio: ["pipe", "ignore", "ignore", ...descriptors.map(Number)] });
+    onTestFinished(() => void child.kill());
+    await store.close();
+    expect((await openFile(path)).getStatus().state).toBe("offline");
+  });
+
+  test.each([
+    ["flock", "did not end within 10 s"],
+    ["perl", "opened"],
+  ])("an open ends although the program %s hangs", async (program, expected) => {
+    const programPath = createTemporaryPath(program);
+    fs.writeFileSync(programPath, '#!/bin/sh\n: > "$0.started"; exec sleep 60', { mode: 0o700 });
+    vi.stubEnv("PATH", `${dirname(programPath)}:${process.env.PATH}`);
+    onTestFinished(() => void vi.useRealTimers().unstubAllEnvs());
+    vi.useFakeTimers({ toFake: ["setInterval", "clearInterval"] });
+    const result = openFile(createTemporaryPath()).then(() => "opened", String);
+    while (!fs.existsSync(`${programPath}.started`)) await new Promise((resolve) => setTimeout(resolve, 5));
+    vi.unstubAllEnvs().advanceTimersByTime(10_000);
+    expect(await result).toContain(expected);
+  });
+
   test("an open reports the error of the program flock", async () => {
     hideFlockProgram();
     const script = "#!/bin/sh\necho 'flock: No locks available' >&2\nexit 1\n";

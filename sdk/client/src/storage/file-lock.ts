@@ -1,11 +1,9 @@
 // SQLite's own POSIX lock ends when the process closes any descriptor of the file, as a copy does, and two
 // simultaneous opens can both fail to get it. So the owner holds a flock on a separate file, as in the Go SDK.
 // Node.js has no call for that, and each system needs another substitute.
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { closeSync, constants, openSync } from "node:fs";
-import { text } from "node:stream/consumers";
 import { getMessage, LinealError } from "../errors.js";
+import { runLockProgram, unlockAndClose } from "./lock-programs.js";
 
 /** Makes open take a flock on macOS and the BSDs. */
 const O_EXLOCK = 0x20;
@@ -28,7 +26,8 @@ async function acquireFlock(lockPath: string): Promise<() => void> {
   const flags = constants.O_CREAT | constants.O_RDWR | (isBsd ? constants.O_NONBLOCK | O_EXLOCK : 0);
   const descriptor = openSync(lockPath, flags, 0o600);
   try {
-    if (isBsd || (await runFlock(descriptor)) === "locked") return () => closeSync(descriptor);
+    if (isBsd) return () => closeSync(descriptor);
+    if ((await runFlock(descriptor)) === "locked") return () => unlockAndClose("flock", ["-u", "3"], descriptor);
   } catch (cause) {
     closeSync(descriptor);
     const requirement = 'it requires the program "flock" of util-linux or BusyBox on PATH';
@@ -38,13 +37,11 @@ async function acquireFlock(lockPath: string): Promise<() => void> {
   throw Object.assign(new Error(`flock "${lockPath}": held by another`), { code: "EAGAIN" });
 }
 
-/** The lock belongs to the open file, which the program shares with this process, so it outlasts the program. */
 async function runFlock(descriptor: number): Promise<"locked" | "busy"> {
-  const child = spawn("flock", ["-x", "-n", "3"], { stdio: ["ignore", "ignore", "pipe", descriptor] });
-  const [[exitCode, signal], message] = await Promise.all([once(child, "close"), child.stderr && text(child.stderr)]);
+  const { exitCode, signal, errorOutput } = await runLockProgram("flock", ["-x", "-n", "3"], descriptor);
   if (exitCode === 0) return "locked";
-  if (exitCode === 1 && !message) return "busy";
-  throw new Error(message?.trim() || `flock ended with ${signal ?? `exit code ${exitCode}`}`);
+  if (exitCode === 1 && !errorOutput) return "busy";
+  throw new Error(errorOutput.trim() || `flock ended with ${signal ?? `exit code ${exitCode}`}`);
 }
 
 /** On Windows, SQLite's lock belongs to its file handle, so a copy of the file does not release it. */

@@ -1,11 +1,10 @@
 // SQLite's POSIX lock ends when the app closes any descriptor of the file. Another SQLite program could then write,
 // or copy outdated frames of the WAL into the file as it closes. An open file description lock outlasts that close.
 // Node.js has no call for one, so the program perl takes it on a descriptor that it shares with this process.
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { closeSync, openSync } from "node:fs";
 import type { Database } from "better-sqlite3";
 import { LinealError } from "../errors.js";
+import { runLockProgram, unlockAndClose } from "./lock-programs.js";
 
 /** Each SQLite connection locks this byte briefly before its first read. */
 const PENDING_BYTE_OFFSET = 1 << 30;
@@ -26,6 +25,9 @@ const READER_EXIT_CODE = 200;
 const READER_CHECK = `my $query = pack("s x6 q q x8", 1, ${PENDING_BYTE_OFFSET + 2}, 510);
   exit ${READER_EXIT_CODE} if fcntl(FILE, 36, $query) and unpack("s", $query) == 0`;
 
+/** F_OFD_SETLK with F_UNLCK for the whole file, on Linux. */
+const UNLOCK_SCRIPT = 'open(FILE, "+<&=3") and fcntl(FILE, 37, my $lock = pack("s x30", 2))';
+
 /**
  * Keeps other SQLite programs out of database, which is in exclusive locking mode, if the system permits that.
  * The returned function must follow the close of database, because it ends SQLite's lock too.
@@ -36,15 +38,12 @@ export async function pinSqliteLock(database: Database): Promise<() => void> {
   const descriptor = openSync(database.name, "r+");
   const readerCheck = process.platform === "linux" ? READER_CHECK : "";
   const script = `alarm 1; open(FILE, "+<&=3") and fcntl(FILE, ${fcntlArguments}); ${readerCheck}`;
-  let exitCode: unknown;
-  try {
-    const child = spawn("perl", ["-e", script], { stdio: ["ignore", "ignore", "ignore", descriptor] });
-    [exitCode] = await once(child, "close");
-  } catch {
-    // Without perl, the store has only SQLite's own lock.
-  }
-  if (exitCode !== READER_EXIT_CODE) return () => closeSync(descriptor);
-  closeSync(descriptor);
+  // Without perl, the store has only SQLite's own lock.
+  const result = await runLockProgram("perl", ["-e", script], descriptor).catch(() => undefined);
+  if (!result) return () => closeSync(descriptor);
+  const releaseLock = () => unlockAndClose("perl", ["-e", UNLOCK_SCRIPT], descriptor);
+  if (result.exitCode !== READER_EXIT_CODE) return releaseLock;
+  releaseLock();
   throw new LinealError("locked", `another program has the SQLite file "${database.name}" open`);
 }
 
