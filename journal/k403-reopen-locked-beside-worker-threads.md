@@ -14,4 +14,4 @@ A hanging `flock` or `perl` also blocked an open forever. Each is now killed aft
 
 **Test.** "a closed file opens while a child process still has its descriptors" and "an open ends although the program … hangs" in `sqlite-file.test.ts` failed without the fix. The script (`repro/sdk/reopen-locked-beside-worker-threads` in commit 12df9202) had 217 failures in 612 opens before it, and none in 1,043 after it.
 
-**Cost.** A close starts two processes, and blocks its thread until they end.
+**Cost.** A close starts two processes, and blocks its thread until they end. It took 13 ms, and 1.5 ms with release 0.2.0 (medians of 41, on a busy machine).
