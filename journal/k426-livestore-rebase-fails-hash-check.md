@@ -1,0 +1,11 @@
+# K426: outside production, a LiveStore rebase shuts the store down
+
+Status: open
+
+**Found** by an independent tester of the clients, with the Node adapter.
+
+**Symptom.** `NODE_ENV` is unset, and a rebase changes the statements of a materializer that uses `query`. The store shuts down with a `MaterializerHashMismatchError`, which blames a pure materializer, in 3 of 3 runs.
+
+**Cause.** Outside production, LiveStore 0.4.0's leader compares a hash of each materializer's statements with the session's. A rebased event keeps `meta.materializerHashSession`, which is from the state before the rebase. The provider shuts the store down after any failure of a materializer.
+
+**Test.** `repro/sdk/livestore-rebase-fails-hash-check` is expected to fail, and its control holds.
