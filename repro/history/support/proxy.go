@@ -21,6 +21,7 @@ type link struct {
 	baseDelayMs, delayMs, bytesPerSecond atomic.Int64
 	bandwidthMutex                       [2]sync.Mutex
 	connections                          sync.Map
+	blockedConnections                   sync.Map // The keys are the sockets to which nothing is written.
 }
 
 // readPeerHandshake returns the peer address of the dialing node, and the bytes that it has read.
@@ -83,7 +84,7 @@ func (l *link) copyBytes(direction int, source io.Reader, target net.Conn) {
 	}()
 	for next := range chunks {
 		time.Sleep(time.Until(next.dueTime))
-		for l.isBlocked[direction].Load() {
+		for l.isBlocked[direction].Load() || l.isConnectionBlocked(target) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		if rate := l.bytesPerSecond.Load(); rate > 0 {
@@ -94,6 +95,22 @@ func (l *link) copyBytes(direction int, source io.Reader, target net.Conn) {
 		_, _ = target.Write(next.data) // The opposite direction detects a closed target.
 	}
 	target.Close()
+}
+
+func (l *link) isConnectionBlocked(target net.Conn) bool {
+	_, isBlocked := l.blockedConnections.Load(target)
+	return isBlocked
+}
+
+// blockSomeConnections blocks each open connection with a probability of 1/3. New connections pass.
+func (l *link) blockSomeConnections() {
+	l.connections.Range(func(incoming, outgoing any) bool {
+		if rand.IntN(3) == 0 {
+			l.blockedConnections.Store(outgoing, true)
+			l.blockedConnections.Store(chooseItem(incoming, outgoing), true)
+		}
+		return true
+	})
 }
 
 func (l *link) closeConnections() {
@@ -143,6 +160,8 @@ func (r *run) injectNetworkFault(ctx context.Context, name string) {
 			l.isBlocked[1].Store(true)
 		case "one-way":
 			l.isBlocked[(direction+index)%2].Store(true)
+		case "block-connections":
+			l.blockSomeConnections()
 		case "delay":
 			l.delayMs.Store(delayMs)
 		case "throttle":
@@ -150,6 +169,9 @@ func (r *run) injectNetworkFault(ctx context.Context, name string) {
 		case "reset":
 			l.closeConnections()
 		}
+	}
+	if name == "block-connections" {
+		sleepRandomly(ctx, 3000, 4000) // The sender replaces a connection after 3 s, so the held messages arrive out of order.
 	}
 	if !strings.HasSuffix(name, "reset") {
 		sleepRandomly(ctx, 100, chooseItem(1000, 3000, 9000))
@@ -162,6 +184,7 @@ func (r *run) injectNetworkFault(ctx context.Context, name string) {
 		}
 		l.isBlocked[0].Store(false)
 		l.isBlocked[1].Store(false)
+		l.blockedConnections.Clear()
 		l.delayMs.Store(0)
 		l.bytesPerSecond.Store(0)
 	}
