@@ -1,6 +1,6 @@
 # K384: two LiveStore sessions with one sessionId lose equal commits
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent tester of [K374](k374-livestore-aborted-open-keeps-lock.md)'s fix. A tab with `guardAdapter` commits 10 equal events, aborts its store's `signal`, opens the store again and commits 3 more.
 
@@ -10,14 +10,17 @@ The log had 10 events, with none pending, in Chromium and in Firefox. Rounds wit
 A session takes a leader's event for the confirmation of its commit if the number, the content and the `sessionId` are equal. The web adapter keeps that ID in `sessionStorage`, which both stores of a tab share and a duplicated tab copies.
 
 ## Fix
-Each guarded session holds a Web Lock for its ID. If another has that lock, it takes the first free ID with a suffix. An opening also waits until a closing store of its tab has stored its commits, so it keeps the ID and starts with those commits.
+Each guarded session holds a Web Lock for its ID. If another has that lock, it appends a random suffix. An opening also waits until a closing store of its tab has stored its commits, so it keeps the ID and starts with those commits.
 
-A nonce, as in [K290](k290-livestore-equal-commit-is-lost.md), was rejected. LiveStore's own push drops the metadata, and a confirmation overwrites it.
+That first fix left a loss. The ID is known only after the adapter has its snapshot, and the other tab can commit and close between that snapshot and the lock. Two rules now decide a confirmation, whatever the ID:
 
-The ID is known only after the adapter has its snapshot. The loss remains if the other tab commits and closes between that snapshot and the lock. An untried fix is to hold the first push until the first status of the pull, and to take no event before that status for a confirmation.
+- No event that arrives before the session has sent a push confirms a commit. The first push waits for the leader's channel, which follows all earlier events. With a leader of another provider or release it does not wait.
+- The leader starts the [nonce](k290-livestore-equal-commit-is-lost.md) of each event from a channel with a random prefix of that opening. An event with another nonce confirms nothing. That covers a closed tab's push that still waits at the leader.
+
+A nonce alone is not enough, because LiveStore's own push drops the metadata and the server's confirmation overwrites it. After a change of the leader, a session therefore still finds its confirmed events by its ID, and the lock stays. By reading, a loss would need a closed tab's waiting push to be stored and confirmed by a leader that ends before it delivers that update.
 
 ## Test
-"a duplicated tab stores a commit that equals the original tab's" and "a store that reopens during its shutdown keeps equal commits and its sessionId" in `sdk/livestore/test/tabs.test.ts` fail without the fix. They run Chromium and a node. `repro/sdk/livestore-shared-session-id` shows the remaining loss, and is expected to fail.
+"a duplicated tab stores a commit that equals the original tab's", "a store that reopens during its shutdown keeps equal commits and its sessionId", "a tab stores a commit that equals that of a tab with its sessionId, which closed during its start" and "a push confirms no equal commit of another tab with its sessionId" in `sdk/livestore/test/tabs.test.ts` each failed before their fix. They run Chromium and a node. The script (`repro/sdk/livestore-shared-session-id` in commit 12df9202) and its control hold.
 
 ## Cost
-Open tabs with one `sessionId` no longer share session-scoped client documents.
+Open tabs with one `sessionId` no longer share session-scoped client documents. The nonce of a tab's event has up to 8 more bytes.

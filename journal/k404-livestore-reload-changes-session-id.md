@@ -8,7 +8,7 @@ Found by an independent tester of [K384](k384-livestore-shared-session-id.md)'s 
 Each opening took the first free ID, and nothing recorded the suffix.
 
 ## Fix
-The tab saves its suffix in `sessionStorage`, and starts its search there. Only the first of its open stores does so, or the suffixes of a tab with two would grow with each reload.
+The tab saves its suffix in `sessionStorage`, and tries that one first. Only the first of its open stores saves it, or a reload would give that store the suffix of the last.
 
 ## Test
 "a reload keeps the suffix of a sessionId after the other tab has closed" in `sdk/livestore/test/tabs.test.ts`, and `repro/sdk/livestore-reload-changes-session-id`.

@@ -12,17 +12,26 @@ type Page = SyncBackend.PullResItem;
 /** The merge discards both a confirmed event and its confirmation, so nothing reads this content. */
 const PLACEHOLDER_CONTENT = { name: "lineal/confirmed", args: null };
 
-/** The payloads that prepareSessionMerge has returned. */
-let sessionPayloads: WeakSet<object> | undefined;
+/** Reports whether an event of the leader can be the confirmation of a session's commit. */
+export type OriginCheck = (event: LocalEvent) => boolean;
+
+/** Has the payloads that prepareSessionMerge has returned. */
+let originCheckByPayload: WeakMap<object, OriginCheck> | undefined;
 
 /** Distinguishes event from every equal one. LiveStore stores the metadata, and keeps it through a rebase. */
-export function assignNonce(event: LocalEvent): void {
+export function assignNonce(event: LocalEvent, noncePrefix: string): void {
   const [value = 0n] = crypto.getRandomValues(new BigUint64Array(1));
-  event.meta.syncMetadata = Option.some({ linealNonce: value.toString(36) });
+  event.meta.syncMetadata = Option.some({ linealNonce: noncePrefix + value.toString(36) });
+}
+
+/** Returns 32 random bits, which distinguish a session from the others of its browser. */
+export function createSessionToken(): string {
+  const [value = 0] = crypto.getRandomValues(new Uint32Array(1));
+  return value.toString(36);
 }
 
 /** An event that release 0.2.0 or another backend stored has no nonce. */
-function getNonce({ meta }: LocalEvent): string | undefined {
+export function getNonce({ meta }: LocalEvent): string | undefined {
   return (Option.getOrUndefined(meta.syncMetadata) as { linealNonce?: string } | null | undefined)?.linealNonce;
 }
 
@@ -105,30 +114,31 @@ export function prepareLeaderMerge(pending: readonly LocalEvent[], page: Page, c
 }
 
 /** Returns the update to merge. Until the app's `boot` has returned, only the merge exposes the pending events. */
-export function prepareSessionMerge(update: Update): Update {
+export function prepareSessionMerge(update: Update, canBeOwn: OriginCheck): Update {
   if (update.payload._tag !== "upstream-advance") return update;
-  if (!sessionPayloads) {
-    sessionPayloads = new WeakSet();
+  if (!originCheckByPayload) {
+    originCheckByPayload = new WeakMap();
     SyncState.MergeContext.make = new Proxy(SyncState.MergeContext.make, {
       apply(target, receiver, parameters: [SyncState.MergeContext]) {
         const [{ payload, syncState }] = parameters;
-        if (sessionPayloads?.has(payload)) {
-          replaceSessionOperands(syncState.pending as LocalEvent[], payload.newEvents as LocalEvent[]);
+        const checkOrigin = originCheckByPayload?.get(payload);
+        if (checkOrigin) {
+          replaceSessionOperands(syncState.pending as LocalEvent[], payload.newEvents as LocalEvent[], checkOrigin);
         }
         return Reflect.apply(target, receiver, parameters);
       },
     });
   }
   const copy = createAdvance([...update.payload.newEvents]);
-  sessionPayloads.add(copy.payload);
+  originCheckByPayload.set(copy.payload, canBeOwn);
   return copy;
 }
 
-function replaceSessionOperands(pending: LocalEvent[], newEvents: LocalEvent[]): void {
+function replaceSessionOperands(pending: LocalEvent[], newEvents: LocalEvent[], canBeOwn: OriginCheck): void {
   for (const [index, incoming] of newEvents.entries()) {
     const event = pending[index];
     if (!event) return;
-    if (!isSameEvent(event, incoming)) {
+    if (!isSameEvent(event, incoming) || !canBeOwn(incoming)) {
       pending[index] = createDivergentCopy(event, incoming.sessionId);
       return;
     }

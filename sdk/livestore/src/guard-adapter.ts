@@ -10,7 +10,7 @@ import { SessionGuard, startTask } from "./session-guard.js";
 import { SessionLog } from "./session-log.js";
 import { guardSharedWorker, hasSharedWorkers } from "./shared-worker.js";
 import { ShutdownGuard } from "./shutdown-guard.js";
-import { setSnapshotLock } from "./snapshot-lock.js";
+import { hasSnapshotLock, setSnapshotLock } from "./snapshot-lock.js";
 import { observeStore } from "./stores.js";
 import { guardTabLock, reserveSessionId } from "./tab-lock.js";
 import { checkLiveStoreVersion } from "./version.js";
@@ -34,13 +34,14 @@ export function guardAdapter(adapter: Adapter): Adapter {
       const session = yield* disableFastPath(
         guardTabLock(options.storeId, adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) })),
       );
+      const expectsChannel = hasSharedWorkers() && hasSnapshotLock(session.sqliteDb);
       setSnapshotLock(session.sqliteDb, false);
       const sessionId = yield* Effect.promise(() => reserveSessionId(options.storeId, session, shutdown.closeSignal));
       observeStore(session.leaderThread.syncState, (store) => shutdown.attachStore(store));
       const leaderThread = hasSharedWorkers() ? yield* resumeStreams(session.leaderThread) : session.leaderThread;
       const log = new SessionLog(leaderThread.initialState.leaderHead, readAnnotatedSuffix(session.sqliteDb));
       const initialState = { ...leaderThread.initialState, leaderHead: log.head };
-      const events = guardEvents(leaderThread.events, log, guard);
+      const events = guardEvents(leaderThread.events, log, guard, expectsChannel);
       const pull: Events["pull"] = (options) =>
         Stream.unwrap(Effect.as(shutdown.addFinalizer(scope), events.pull(options)));
       return {
@@ -88,15 +89,15 @@ function cacheLatest<Value>(
   );
 }
 
-function guardEvents(events: Events, log: SessionLog, guard: SessionGuard): Events {
+function guardEvents(events: Events, log: SessionLog, guard: SessionGuard, expectsChannel: boolean): Events {
   const direct = repeatInterrupted(events);
-  const canPush = Effect.unsafeMakeLatch(true);
+  const canPush = Effect.unsafeMakeLatch(!expectsChannel);
   let sendPush = direct.push;
 
   const useChannel = (channelName: string) =>
     Effect.gen(function* () {
       if (!hasSharedWorkers()) return;
-      sendPush = yield* connectPushes(channelName);
+      sendPush = yield* connectPushes(channelName, log.noncePrefix);
       yield* Effect.acquireRelease(canPush.open, () => {
         sendPush = direct.push;
         return canPush.close;
@@ -127,12 +128,19 @@ function guardEvents(events: Events, log: SessionLog, guard: SessionGuard): Even
 
   return {
     ...events,
-    pull: (options) => guard.pull(pull(options), (update) => log.recordUpdate(update)),
+    pull: (options) =>
+      guard.pull(
+        pull(options),
+        (update) => log.recordUpdate(update),
+        (event) => log.canBeOwn(event),
+      ),
     push: (batch) =>
-      guard.push(batch, (unconfirmed) => {
-        log.recordPush(unconfirmed as readonly LocalEvent[]);
-        return canPush.whenOpen(Effect.suspend(() => sendPush(unconfirmed)));
-      }),
+      guard.push(batch, (unconfirmed) =>
+        Effect.suspend(() => {
+          log.recordPush(unconfirmed as readonly LocalEvent[], sendPush !== direct.push);
+          return sendPush(unconfirmed);
+        }).pipe((send) => canPush.whenOpen(send)),
+      ),
   };
 }
 

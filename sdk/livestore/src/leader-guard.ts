@@ -3,7 +3,7 @@ import { LeaderAheadError, type SyncBackend, UnknownError } from "@livestore/com
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Cause, Effect, Exit, Stream } from "@livestore/utils/effect";
 import { assignNonce, prepareLeaderMerge, splitConfirmations, splitPageAt } from "./confirmations.js";
-import { decodeRequest, type SeqNum } from "./handshake.js";
+import { decodeRequest, type LocalEvent, type SeqNum } from "./handshake.js";
 import { findLeader, type Leader } from "./local-log.js";
 import type { LocalSession } from "./local-session.js";
 import type { Marks } from "./marks.js";
@@ -15,6 +15,7 @@ import { disablePreemption, Transactions } from "./transactions.js";
 import { streamUpdates, type UpdateSource } from "./updates.js";
 
 type Processor = Leader["syncProcessor"];
+type PushOptions = Parameters<Processor["push"]>[1];
 
 /**
  * Admits a session's push only if it directly follows the leader's head, and applies no page meanwhile. LiveStore
@@ -42,14 +43,20 @@ export class LeaderGuard {
     this.#leader = leader;
     const { push } = processor;
     const turns = new SessionTurns(this.#mutex);
-    const pushAtHead: Processor["push"] = (batch, options) => {
+    const pushAtHead = (
+      batch: readonly LocalEvent[],
+      options: PushOptions,
+      noncePrefix = "",
+    ): ReturnType<Processor["push"]> => {
       const [first] = batch;
       if (!first) return Effect.void;
       const { seqNum: providedNum, sessionId } = first;
       const attempt = Effect.flatMap(processor.syncState.get, ({ localHead }) =>
         isSuccessor(providedNum, localHead)
           ? Effect.zipRight(
-              Effect.sync(() => batch.forEach(assignNonce)),
+              Effect.sync(() => {
+                for (const event of batch) assignNonce(event, noncePrefix);
+              }),
               push(batch, options),
             )
           : Effect.fail(new LeaderAheadError({ minimumExpectedNum: localHead, providedNum, sessionId })),
@@ -61,7 +68,7 @@ export class LeaderGuard {
       leader,
       transactions,
       recoveryUpdate,
-      push: (batch) => pushAtHead(batch, { waitForProcessing: true }),
+      push: (batch, noncePrefix) => pushAtHead(batch, { waitForProcessing: true }, noncePrefix),
     };
     // A worker's request handlers have the leader in their context. The fibers of a session in this thread do not.
     const session = localSession.guard;

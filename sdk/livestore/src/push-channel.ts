@@ -10,6 +10,7 @@ type Batch = readonly LiveStoreEvent.Client.Encoded[];
 interface PushRequest {
   readonly requestId: number;
   readonly batch: Batch;
+  readonly noncePrefix: string;
 }
 
 interface PushResponse {
@@ -19,14 +20,15 @@ interface PushResponse {
 
 /** Passes the batches of a new channel to push until the scope closes, and returns the channel's name. */
 export function servePushes(
-  push: (batch: readonly LocalEvent[]) => Effect.Effect<void, unknown>,
+  push: (batch: readonly LocalEvent[], noncePrefix: string) => Effect.Effect<void, unknown>,
 ): Effect.Effect<string, never, Scope.Scope> {
   return Effect.gen(function* () {
     const channel = yield* openChannel(`lineal/push/${crypto.getRandomValues(new Uint32Array(4)).join("-")}`);
     const runFork = Runtime.runFork(yield* Effect.runtime());
     channel.onmessage = ({ data }) => {
-      const { requestId, batch } = data as PushRequest;
-      runFork(push(batch.map((event) => new LiveStoreEvent.Client.EncodedWithMeta(event)))).addObserver((exit) => {
+      const { requestId, batch, noncePrefix } = data as PushRequest;
+      const events = batch.map((event) => new LiveStoreEvent.Client.EncodedWithMeta(event));
+      runFork(push(events, noncePrefix)).addObserver((exit) => {
         const response: PushResponse = { requestId, isAccepted: Exit.isSuccess(exit) };
         if (channel.onmessage) channel.postMessage(response);
       });
@@ -38,6 +40,7 @@ export function servePushes(
 /** Returns the push function of a channel. A push that has no response when the scope closes counts as rejected. */
 export function connectPushes(
   channelName: string,
+  noncePrefix: string,
 ): Effect.Effect<(batch: Batch) => Effect.Effect<void, LeaderAheadError>, never, Scope.Scope> {
   return Effect.gen(function* () {
     const channel = yield* openChannel(channelName);
@@ -61,7 +64,7 @@ export function connectPushes(
           const batch = events.map(({ name, args, seqNum, parentSeqNum, clientId, sessionId }) => {
             return { name, args, seqNum, parentSeqNum, clientId, sessionId };
           });
-          channel.postMessage({ requestId: ++requestId, batch } satisfies PushRequest);
+          channel.postMessage({ requestId: ++requestId, batch, noncePrefix } satisfies PushRequest);
           if (yield* result) return;
         }
         const { seqNum, sessionId } = first;

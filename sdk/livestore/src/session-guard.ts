@@ -4,7 +4,7 @@ import { Notifier, yieldToEventLoop } from "@lineal/client/protocol";
 import { isRejectedPushError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Duration, Effect, FiberRef, Stream } from "@livestore/utils/effect";
-import { prepareSessionMerge } from "./confirmations.js";
+import { type OriginCheck, prepareSessionMerge } from "./confirmations.js";
 import type { SeqNum, Update } from "./handshake.js";
 
 export const startTask = Effect.promise(() => yieldToEventLoop());
@@ -35,6 +35,7 @@ export class SessionGuard {
   pull<Failure>(
     updates: Stream.Stream<Update, Failure>,
     onUpdate?: (update: Update) => void,
+    canBeOwn: OriginCheck = () => true,
   ): Stream.Stream<Update, Failure> {
     const recordUpdate = ({ payload }: Update) => {
       this.#head = payload.newEvents.at(-1)?.seqNum ?? this.#head;
@@ -50,7 +51,7 @@ export class SessionGuard {
     );
     const prepared = Stream.map(delivered, (update) => {
       onUpdate?.(update);
-      return prepareSessionMerge(update);
+      return prepareSessionMerge(update, canBeOwn);
     });
     return Stream.unwrapScoped(Effect.as(disableYields, prepared));
   }

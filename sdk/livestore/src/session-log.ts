@@ -1,5 +1,6 @@
 // A new leader lacks the updates that the old one stored but did not deliver. The session derives them from the log.
 import { EventSequenceNumber } from "@livestore/common/schema";
+import { createSessionToken, getNonce } from "./confirmations.js";
 import { createAdvance, type LeaderStatus, type LocalEvent, type SeqNum, type Update } from "./handshake.js";
 import { hasRemoteMetadata, hasSameContent, isSameEvent } from "./local-log.js";
 
@@ -9,6 +10,10 @@ const { isGreaterThan, ROOT } = EventSequenceNumber.Client;
 export class SessionLog {
   /** It is undefined while neither the snapshot nor a status has provided it. */
   confirmedSeq: number | undefined;
+  /** Starts the nonce of each event that the session pushes through a channel. */
+  readonly noncePrefix = `${createSessionToken()}-`;
+  #hasPushed = false;
+  #hasPushedWithoutPrefix = false;
   #head: SeqNum;
   /** The leader's events after confirmedSeq, as the session has applied them. */
   #applied: readonly LocalEvent[] = [];
@@ -34,15 +39,24 @@ export class SessionLog {
     return this.#head;
   }
 
-  recordPush(batch: readonly LocalEvent[]): void {
+  /** A closed tab can have pushed an equal event with this sessionId. A confirmed event no longer has its nonce. */
+  canBeOwn(event: LocalEvent): boolean {
+    return this.#hasPushed && (this.#hasPushedWithoutPrefix || (getNonce(event)?.startsWith(this.noncePrefix) ?? true));
+  }
+
+  /** Call it as the session sends batch. */
+  recordPush(batch: readonly LocalEvent[], hasNoncePrefix: boolean): void {
+    this.#hasPushed = true;
+    this.#hasPushedWithoutPrefix ||= !hasNoncePrefix;
     this.#pushed = replaceSuffix(this.#filterAfterHead(this.#pushed), batch);
   }
 
   /** Call it in the task in which the session applies the update, so that no push comes between the two. */
   recordUpdate({ payload }: Update): void {
-    const isDivergent = this.#filterAfterHead(this.#pushed)
-      .slice(0, payload.newEvents.length)
-      .some((event, index) => !isSameEvent(event, payload.newEvents[index]));
+    const isDivergent = this.#filterAfterHead(this.#pushed).some((event, index) => {
+      const incoming = payload.newEvents[index];
+      return incoming && !(isSameEvent(event, incoming) && this.canBeOwn(incoming));
+    });
     // After a rebase, the session pushes its pending events again with new numbers.
     if (isDivergent || payload._tag === "upstream-rebase") this.#pushed = [];
     this.#head = payload.newEvents.at(-1)?.seqNum ?? this.#head;
@@ -94,7 +108,7 @@ export class SessionLog {
     // A duplicated tab has the same sessionId, so the count alone is not enough.
     for (const event of events.filter(isOwn).slice(this.#applied.filter(isOwn).length)) {
       const next = pushed[storedCount];
-      if (next && hasSameContent(event, next)) storedCount++;
+      if (next && hasSameContent(event, next) && this.canBeOwn(event)) storedCount++;
     }
     return pushed.slice(0, storedCount);
   }

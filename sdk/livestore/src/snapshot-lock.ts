@@ -8,6 +8,7 @@ import { hasGuardedTab } from "./tab-lock.js";
 const MESSAGE = "@lineal/livestore: the leader runs in a worker, so wrap the adapter in guardAdapter";
 /** The Store's constructor uses this built-in virtual table. The lock shadows it with one whose module is MESSAGE. */
 const TABLE_NAME = "tables_used";
+const LOCK_ROWS = `FROM sqlite_master WHERE name = '${TABLE_NAME}' AND rootpage = 0`;
 
 /** Reports whether all open tabs use the web adapter's fast path, which reads the state file itself. */
 export async function detectFastPath(storeId: string): Promise<boolean> {
@@ -56,10 +57,13 @@ export class SnapshotLock {
   }
 }
 
+/** In a session's snapshot, the lock shows that the leader has this provider. */
+export function hasSnapshotLock(database: SqliteDb): boolean {
+  return database.select(`SELECT 1 ${LOCK_ROWS}`).length > 0;
+}
+
 export function setSnapshotLock(database: SqliteDb, isLocked: boolean): void {
-  const rows = `FROM sqlite_master WHERE name = '${TABLE_NAME}' AND rootpage = 0`;
-  const wasLocked = database.select(`SELECT 1 ${rows}`).length > 0;
-  if (wasLocked === isLocked) return;
+  if (hasSnapshotLock(database) === isLocked) return;
   const definition = `CREATE VIRTUAL TABLE ${TABLE_NAME} USING "${MESSAGE}"`;
   // CREATE and DROP would look the module up. LiveStore's reset drops every row whose type is 'table' in lowercase.
   database.execute("PRAGMA writable_schema = ON");
@@ -67,7 +71,7 @@ export function setSnapshotLock(database: SqliteDb, isLocked: boolean): void {
     database.execute(
       isLocked
         ? `INSERT INTO sqlite_master VALUES ('TABLE', '${TABLE_NAME}', '${TABLE_NAME}', 0, '${definition}')`
-        : `DELETE ${rows}`,
+        : `DELETE ${LOCK_ROWS}`,
     );
   } finally {
     database.execute("PRAGMA writable_schema = RESET");

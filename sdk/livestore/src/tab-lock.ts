@@ -1,6 +1,7 @@
 // The Web Locks of a guarded tab: the web adapter's lock for the leader's tab, a marker, and one for its sessionId.
 import type { ClientSession } from "@livestore/common";
 import { Effect, ExecutionStrategy, Fiber, FiberRef, Option, Scope } from "@livestore/utils/effect";
+import { createSessionToken } from "./confirmations.js";
 
 type LockCallback = (lock: Lock | null) => unknown;
 
@@ -11,7 +12,7 @@ const SESSION_PREFIX = "lineal-session-";
 /** Aborts before the adapter of the fiber releases the leader's lock. */
 const releaseController = FiberRef.unsafeMake<AbortController | undefined>(undefined);
 let isRequestWrapped = false;
-/** Only the first of a tab's open sessions saves its suffix. Otherwise the suffixes would grow with each reload. */
+/** Only the first of a tab's open sessions saves its suffix. Otherwise a reload would give it that of the last. */
 const firstSessionSignalByKey = new Map<string, AbortSignal>();
 
 /**
@@ -53,8 +54,8 @@ export async function hasGuardedTab(storeId: string): Promise<boolean> {
 }
 
 /**
- * Returns sessionId, with a suffix if another open session has it. Each would take the other's equal commit for the
- * confirmation of its own. See journal/k384-livestore-shared-session-id.md.
+ * Returns sessionId, with a random suffix if another open session has it. After a change of the leader, a session finds
+ * its confirmed events by that ID. See journal/k384-livestore-shared-session-id.md.
  */
 export async function reserveSessionId(
   storeId: string,
@@ -65,13 +66,13 @@ export async function reserveSessionId(
   const formatName = (id: string) => SESSION_PREFIX + JSON.stringify([storeId, clientId, id]);
   // A reload keeps the suffix, even if the other tab has closed.
   const key = formatName(sessionId);
-  const savedCount = Number(accessSessionStorage((storage) => storage.getItem(key)));
-  for (let sessionCount = savedCount || 1; ; sessionCount++) {
-    const candidateId = sessionCount === 1 ? sessionId : `${sessionId}-${sessionCount}`;
+  const savedSuffix = accessSessionStorage((storage) => storage.getItem(key)) ?? "";
+  for (let suffix = savedSuffix; ; suffix = `-${createSessionToken()}`) {
+    const candidateId = sessionId + suffix;
     if (!(await acquireLock(formatName(candidateId), { ifAvailable: true }, releaseSignal))) continue;
     if (firstSessionSignalByKey.get(key)?.aborted ?? true) {
       firstSessionSignalByKey.set(key, releaseSignal);
-      if (sessionCount > 1) accessSessionStorage((storage) => storage.setItem(key, `${sessionCount}`));
+      if (suffix) accessSessionStorage((storage) => storage.setItem(key, suffix));
     }
     return candidateId;
   }

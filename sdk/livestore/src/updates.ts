@@ -14,7 +14,7 @@ export interface UpdateSource {
   readonly transactions: Transactions;
   /** The result of recoverDatabases. */
   readonly recoveryUpdate: Update | undefined;
-  readonly push: (batch: readonly LocalEvent[]) => Effect.Effect<void, unknown>;
+  readonly push: (batch: readonly LocalEvent[], noncePrefix: string) => Effect.Effect<void, unknown>;
 }
 
 /** Emits the updates after cursor once they are stored, so that no session is ahead of the next leader. */

@@ -20,6 +20,8 @@ interface TabOptions {
   readonly rejectsPushes?: boolean;
   /** Makes the tab wait for startPull after it has its snapshot. */
   readonly delaysPull?: boolean;
+  /** The same, but before the tab reserves its sessionId. */
+  readonly delaysSessionLock?: boolean;
   /** The default is true. */
   readonly isGuarded?: boolean;
   /** "deferred" makes the tab's leader hold its responses. */
@@ -191,16 +193,68 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     const [storeId, options] = [createStoreId(), { sessionId: "shared" }];
     const openTab = await launchBrowser(storeId, options);
     const [original, copy] = [await openTab(), await openTab()];
-    expect(await copy.evaluate(() => tab.getSessionId())).toBe("shared-2");
+    const copyId = await copy.evaluate(() => tab.getSessionId());
+    expect(copyId).toMatch(/^shared-./);
     await original.evaluate(() => tab.shutDownAfter([]));
     await original.close();
-    for (const expectedIds of [["shared-2", "shared-3"], ["shared-2"]]) {
+    for (const storeCount of [2, 1]) {
       await copy.reload();
-      for (const expectedId of expectedIds) {
+      for (let storeIndex = 0; storeIndex < storeCount; storeIndex++) {
         await copy.evaluate((values) => tab.openStore(...values), [storeId, node.url, options] as const);
-        expect(await copy.evaluate(() => tab.getSessionId())).toBe(expectedId);
+        const sessionId = await copy.evaluate(() => tab.getSessionId());
+        expect(sessionId).toMatch(/^shared-./);
+        expect(sessionId === copyId).toBe(storeIndex === 0);
       }
     }
+  });
+
+  test("a tab does not get the suffix of a closed tab's sessionId", async () => {
+    const openTab = await launchBrowser(createStoreId(), { sessionId: "shared" });
+    await openTab();
+    const firstCopy = await openTab();
+    const firstId = await firstCopy.evaluate(() => tab.getSessionId());
+    await firstCopy.evaluate(() => tab.shutDownAfter([]));
+    expect(await (await openTab()).evaluate(() => tab.getSessionId())).not.toBe(firstId);
+  });
+
+  test("a tab stores a commit that equals that of a tab with its sessionId, which closed during its start", async () => {
+    const [storeId, options] = [createStoreId(), { sessionId: "leader", delaysSessionLock: false }];
+    const openTab = await launchBrowser(storeId, options);
+    await openTab();
+    options.sessionId = "shared";
+    const original = await openTab();
+    const copy = await original.context().newPage();
+    await copy.goto(origin);
+    const committed = copy.evaluate(
+      (values) => tab.openStore(...values).then(() => tab.commitImmediately(["equal", "last"])),
+      [storeId, node.url, { ...options, delaysSessionLock: true }] as const,
+    );
+    await expect.poll(() => copy.evaluate(() => !!tab.startPull)).toBe(true);
+    await original.evaluate(() => tab.shutDownAfter(["equal"]));
+    await original.close();
+    await copy.evaluate(() => tab.startPull?.());
+    await committed;
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toContain("last");
+    expect(await readServerNotes(storeId, [node.url])).toEqual(["equal", "equal", "last"]);
+  });
+
+  test("a push confirms no equal commit of another tab with its sessionId", async () => {
+    const [storeId, texts] = [createStoreId(), Array<string>(100).fill("equal")];
+    const openTab = await launchBrowser(storeId, { sessionId: "shared" });
+    const original = await openTab();
+    // The push of a closed tab can also outlast the lock for its sessionId.
+    await original.evaluate(async () => {
+      for (const { name = "" } of (await navigator.locks.query()).held ?? []) {
+        if (name.startsWith("lineal-session-")) await navigator.locks.request(name, { steal: true }, () => {});
+      }
+    });
+    const copy = await openTab();
+    expect(await copy.evaluate(() => tab.getSessionId())).toBe("shared");
+    await Promise.all([original, copy].map((page) => page.evaluate((texts) => tab.commitNotes(texts), texts)));
+    await copy.evaluate(() => tab.shutDownAfter([]));
+    await original.evaluate(() => tab.commitImmediately(["last"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toContain("last");
+    expect(await readServerNotes(storeId, [node.url])).toEqual([...texts, ...texts, "last"]);
   });
 
   test("a store that reopens during its shutdown keeps equal commits and its sessionId", async () => {

@@ -18,6 +18,7 @@ globalThis.tab = {
       awaitSharedWorkerTermination,
       rejectsPushes = false,
       delaysPull,
+      delaysSessionLock,
       isGuarded = true,
       sessionId,
       abortDelayMs,
@@ -38,9 +39,12 @@ globalThis.tab = {
       sessionId,
       experimental,
     });
-    const guarded = isGuarded ? guardAdapter(persisted) : persisted;
-    const delayPull = () => delaysPull && new Promise((resolve) => Object.assign(tab, { startPull: resolve }));
-    const adapter = (options) => Effect.tap(guarded(options), delayPull);
+    const delayIf = (isDelayed, adapter) => (options) =>
+      Effect.tap(
+        adapter(options),
+        () => isDelayed && new Promise((resolve) => Object.assign(tab, { startPull: resolve })),
+      );
+    const adapter = delayIf(delaysPull, isGuarded ? guardAdapter(delayIf(delaysSessionLock, persisted)) : persisted);
     store = await createStorePromise({
       schema,
       adapter,
