@@ -20,9 +20,13 @@ func (p *Pebble) VerifyTables(ctx context.Context, pause func()) error {
 	return p.verifyFiles(ctx, pause, (*sstable.Reader).ValidateBlockChecksums)
 }
 
-// VerifyFilesOpen is VerifyTables without the blocks that opening a table does not read.
+// VerifyFilesOpen is VerifyTables without the blocks that opening a table does not read. It also checks
+// the write-ahead log, whose damage makes the whole database unreadable after a restart.
 func (p *Pebble) VerifyFilesOpen(ctx context.Context) error {
-	return p.verifyFiles(ctx, func() {}, func(*sstable.Reader) error { return nil })
+	if err := p.verifyFiles(ctx, func() {}, func(*sstable.Reader) error { return nil }); err != nil {
+		return err
+	}
+	return p.log.Verify()
 }
 
 // ClearBlockCache makes the next read of each block use its file.

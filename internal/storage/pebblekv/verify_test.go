@@ -79,3 +79,16 @@ func TestVerifyTablesFindsADeletedManifestOrMarker(t *testing.T) {
 		require.ErrorContains(t, engine.Damage(), prefix)
 	}
 }
+
+func TestVerifyFilesOpenFindsADamagedLog(t *testing.T) {
+	engine, files, _ := openWithCachedTable(t)
+	require.NoError(t, engine.VerifyFilesOpen(t.Context()))
+	names, err := files.List(testDirectory)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "000000000001-") {
+			flipBit(t, files, files.PathJoin(testDirectory, name), 80)
+		}
+	}
+	require.ErrorIs(t, engine.VerifyFilesOpen(t.Context()), eventlog.ErrCorrupt)
+}

@@ -51,8 +51,9 @@ type Log struct {
 
 	mutex sync.Mutex
 	// pending is the next record: room for its header, and the data up to end.
-	pending          []byte
-	end              uint64
+	pending []byte
+	// start is the position up to which the log is released.
+	start, end       uint64
 	sealed, recycled []segment
 }
 
@@ -60,7 +61,7 @@ type Log struct {
 func Open(directory string, recovered Recovered, options Options) (*Log, error) {
 	l := &Log{
 		options: options, directory: directory, closing: make(chan struct{}), spareRequests: make(chan bool, 1), spare: make(chan *openSegment, 1),
-		syncedEnd: recovered.end, pending: make([]byte, headerSize), end: recovered.end, sealed: recovered.segments,
+		syncedEnd: recovered.end, pending: make([]byte, headerSize), start: recovered.start, end: recovered.end, sealed: recovered.segments,
 	}
 	if count := len(l.sealed); count > 0 {
 		l.lastNumber = l.sealed[count-1].number

@@ -234,3 +234,30 @@ func TestUnusedRecycledFilesAreDeleted(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, size, uint64(2*testSegmentSize))
 }
+
+func TestVerifyFindsAMissingSegmentUnlessItIsReleased(t *testing.T) {
+	memory := vfs.NewMem()
+	var log *Log
+	var shouldRelease atomic.Bool
+	log, _ = openLog(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && shouldRelease.Swap(false) {
+			return errors.Join(log.Release(log.ListBoundaries()[1].End), log.DeleteRecycledFiles())
+		}
+		return nil
+	})), 0)
+	for len(log.ListBoundaries()) < 3 {
+		log.Append(make([]byte, 1<<10))
+		syncWithSpare(t, log)
+	}
+	start := log.ListBoundaries()[1].End
+	log.Append([]byte("unsynced"))
+	shouldRelease.Store(true)
+	require.NoError(t, log.Verify())
+	require.NoError(t, log.Close())
+
+	log, _ = openLog(t, memory, start)
+	require.NoError(t, log.Verify())
+	require.NoError(t, memory.Remove(log.getPath(log.sealed[0].getName())))
+	require.Error(t, log.Verify())
+	require.NoError(t, log.Close())
+}

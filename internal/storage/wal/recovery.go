@@ -15,9 +15,9 @@ import (
 // Recovered is the content of a log's directory. The zero value is an empty log.
 type Recovered struct {
 	// Records are consecutive.
-	Records  []Record
-	end      uint64
-	segments []segment
+	Records    []Record
+	start, end uint64
+	segments   []segment
 	// lastWrittenName is the segment that holds the last of Records.
 	lastWrittenName string
 }
@@ -29,12 +29,39 @@ func Read(files vfs.FS, directory string, start, minEnd uint64) (Recovered, erro
 	if err != nil {
 		return Recovered{}, err
 	}
+	return readSegments(files, directory, names, start, minEnd)
+}
+
+// Verify fails if Read could not recover every synced record that is not released. It delays Sync meanwhile.
+func (l *Log) Verify() error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	for {
+		start, names := l.listSealedNames()
+		_, err := readSegments(l.options.FS, l.directory, append(names, l.active.getName()), start, l.syncedEnd)
+		// Release may have deleted one of the files meanwhile.
+		if _, currentNames := l.listSealedNames(); err == nil || len(currentNames) == len(names) {
+			return err
+		}
+	}
+}
+
+func (l *Log) listSealedNames() (start uint64, names []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, sealed := range l.sealed {
+		names = append(names, sealed.getName())
+	}
+	return l.start, names
+}
+
+func readSegments(files vfs.FS, directory string, names []string, start, minEnd uint64) (Recovered, error) {
 	syncedEnd, err := readSyncedEnd(files, directory)
 	if err != nil {
 		return Recovered{}, err
 	}
 	slices.Sort(names)
-	result := Recovered{end: start}
+	result := Recovered{start: start, end: start}
 	// A gap lies in or after the segment with the last intact record.
 	var suspectNames []string
 	for _, name := range names {

@@ -169,6 +169,7 @@ func (l *Log) ListBoundaries() (boundaries []Boundary) {
 func (l *Log) Release(position uint64) error {
 	var unusable []segment
 	l.mutex.Lock()
+	l.start = position
 	released := takePrefix(&l.sealed, func(s segment) bool { return s.End <= position })
 	l.mutex.Unlock()
 	for _, current := range released {
