@@ -72,7 +72,7 @@ function canMaterialize({ dbState, schema }: Leader, event: StoreEvent): boolean
   const encoded = LiveStoreEvent.Global.toClientEncoded(event);
   const pending = readChangesets(dbState).filter(({ seqNum }) => isGreaterThan(seqNum, encoded.parentSeqNum));
   revertChangesets(dbState, pending);
-  const violationCount = countForeignKeyViolations(dbState);
+  const earlierViolations = new Set(listForeignKeyViolations(dbState));
   // An error of the app can have a numeric code too, so only those of the database are classified.
   let storageError: unknown;
   const runSql = <Result>(run: () => Result): Result => {
@@ -93,12 +93,25 @@ function canMaterialize({ dbState, schema }: Leader, event: StoreEvent): boolean
     if (storageError) throw storageError;
     return false;
   }
-  return countForeignKeyViolations(dbState) <= violationCount;
+  return listForeignKeyViolations(dbState).every((violation) => earlierViolations.has(violation));
 }
 
-/** SQLite itself checks a deferred foreign key only at COMMIT. */
-function countForeignKeyViolations(dbState: SqliteDb): number {
-  return dbState.select("SELECT 1 FROM pragma_foreign_keys, pragma_foreign_key_check WHERE foreign_keys").length;
+/** Returns a distinct text for each violation. SQLite itself checks a deferred foreign key only at COMMIT. */
+function listForeignKeyViolations(dbState: SqliteDb): string[] {
+  const tables = dbState.select<{ name: string }>(
+    "SELECT name FROM pragma_foreign_keys, sqlite_master WHERE foreign_keys AND type = 'table' AND rootpage > 0",
+  );
+  return tables.flatMap(({ name }) => {
+    try {
+      return dbState
+        .select<{ rowid: number | null; fkid: number }>(`PRAGMA foreign_key_check("${name.replaceAll('"', '""')}")`)
+        .map(({ rowid, fkid }, index) => `${name}/${fkid}/${rowid ?? index}`);
+    } catch (error) {
+      if (isStorageError(error)) throw error;
+      // The table's foreign key is invalid, so SQLite refuses every insertion by itself.
+      return [];
+    }
+  });
 }
 
 function isStorageError(error: unknown): boolean {

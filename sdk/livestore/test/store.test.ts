@@ -425,6 +425,42 @@ test("a store passes a marked event only if it violates a deferred foreign key",
   expect([device.errors, device.listNotes()]).toEqual([[], ["b1", "b3"]]);
 });
 
+test.each([
+  // No changeset covers a table without a primary key, so the rollback of a pending note leaves its tag.
+  [
+    "repairs another violation",
+    "CREATE TABLE tags (note REFERENCES parents DEFERRABLE INITIALLY DEFERRED)",
+    `CREATE TEMPORARY TRIGGER tag AFTER INSERT ON notes WHEN new.text IN ('a1', 'b1')
+      BEGIN INSERT OR IGNORE INTO parents VALUES (1); INSERT INTO tags VALUES (1); END`,
+  ],
+  [
+    "runs beside an invalid foreign key",
+    "CREATE TABLE labels (name)",
+    "CREATE TABLE tags (label REFERENCES labels (name))",
+  ],
+])("a store passes a marked event that violates a deferred foreign key and %s", async (_, ...statements) => {
+  const [storeId, { urls }] = [createStoreId(), cluster];
+  await Effect.runPromise((await openProvider(storeId, "b", { urls })).push([createEvent(1, "b")]));
+  await cluster.markEvent(storeId, 1);
+  const post = (database: SqliteDb) => {
+    database.execute("CREATE TABLE parents (id PRIMARY KEY)");
+    database.execute("CREATE TABLE links (id PRIMARY KEY, parent REFERENCES parents DEFERRABLE INITIALLY DEFERRED)");
+    database.execute(`CREATE TEMPORARY TRIGGER fault AFTER INSERT ON notes WHEN new.text = 'b1'
+      BEGIN INSERT INTO links VALUES (1, 2); END`);
+    for (const statement of statements) database.execute(statement);
+  };
+  let connect = () => {};
+  const connected = new Promise<void>((resolve) => {
+    connect = resolve;
+  });
+  const gatedFetch: Fetch = (url, init) => connected.then(() => fetch(url, init));
+  const device = await openDevice(storeId, "a", { urls, hooks: { post }, fetch: gatedFetch });
+  await device.addNotes("a1");
+  connect();
+  await expect.poll(async () => device.errors[0] ?? (await readServerNotes(storeId, urls))[1]).toBeDefined();
+  expect([device.errors, new Set(device.listNotes())]).toEqual([[], new Set(["a1"])]);
+});
+
 test("a store passes a marked event whose materializer throws a DOMException", async () => {
   const [storeId, { urls }] = [createStoreId(), cluster];
   const batch = [{ ...createEvent(1, "b", { base64: "%" }), name: "fileAdded" }, createEvent(2, "b")];
