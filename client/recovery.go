@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wistera/lineal/internal/device/eventstream"
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -22,17 +23,21 @@ type Recovery struct {
 	RandomClientID string `json:"random_client_id,omitempty"`
 	// ConfirmedCount is the number of leading pending events that the old storage has confirmed.
 	ConfirmedCount int `json:"confirmed_count,omitempty"`
+	// ResolvedIDs lists the dropped, refused or discarded events that another snapshot may still have.
+	// It must not add them again.
+	ResolvedIDs []string `json:"resolved_ids,omitempty"`
 }
 
 // recoverySource is the part of a RecoverySnapshot that is known at Open.
 type recoverySource struct {
 	initialView    []keyvalue.Entry
 	randomClientID string
+	recoveredIDs   eventstream.IDList
 }
 
 // newRecoverySource takes the view before the first event from where a rebuild would.
 func newRecoverySource(state, initial *storedState, start *Snapshot) recoverySource {
-	source := recoverySource{initialView: state.initialView}
+	source := recoverySource{initialView: state.initialView, recoveredIDs: state.recoveredIDs}
 	if start.canStartRebuild(initial.reducerVersion, Cursor{}) {
 		source.initialView = initial.initialView
 	}
@@ -87,6 +92,16 @@ func (s *Store) RecoverySnapshot() *Snapshot {
 	for _, receipt := range s.pending {
 		addEvent(receipt.record.Event, receipt.metadata.GroupID)
 	}
+	knownIDs := s.recoveredIDs.ListIDs()
+	for _, drop := range s.drops {
+		knownIDs = append(knownIDs, drop.EventID)
+	}
+	for _, id := range knownIDs {
+		if !isListed[id] {
+			isListed[id] = true
+			snapshot.Recovery.ResolvedIDs = append(snapshot.Recovery.ResolvedIDs, id)
+		}
+	}
 	return snapshot
 }
 
@@ -99,55 +114,76 @@ func checkRecoveryTarget(state, initial *storedState) error {
 	return nil
 }
 
-// addLateEvents saves the events that the old storage received after the recovery snapshot
-// from which state was created. initial is the state that start, the current snapshot, describes.
+// addLateEvents saves the events of a recovery snapshot that neither state nor one of its
+// predecessors has had. initial is the state that start, the current snapshot, describes.
 func addLateEvents(database *sqliteDatabase, state, initial *storedState, start *Snapshot) error {
 	if state == initial || initial.Recovery == nil {
 		return nil
 	}
-	change := storageChange{recoveredIDs: state.recoveredIDs}
+	change := storageChange{}
 	if state.Recovery == nil {
 		// checkRecoveryTarget admits only a storage of an earlier release, whose recovery begins now.
 		state.Recovery, change.recovery = initial.Recovery, initial.Recovery
 	}
-	isStored, isDropped := map[string]bool{}, map[string]bool{}
-	for _, own := range state.own.events {
-		record, _ := eventlog.DecodeRecord(own.Record) // It was decoded before.
-		isStored[record.ID] = true
-	}
-	for _, pending := range state.Pending {
-		isStored[pending.Event.ID] = true
-	}
-	for _, drop := range state.drops {
-		isDropped[drop.EventID] = true
-	}
-	startIndex := 0
-	for index, pending := range slices.Backward(initial.Pending) {
-		if isStored[pending.Event.ID] || state.recoveredIDs.Contains(pending.Event.ID) {
-			startIndex = index + 1
-			break
+	lateEvents := findLateEvents(state, initial.Pending, start.Recovery.ConfirmedCount, change.recovery != nil)
+	isRecovered := newIDSet(state.recoveredIDs)
+	for _, id := range initial.recoveredIDs.ListIDs() {
+		if !isRecovered[id] {
+			state.recoveredIDs.Append(id)
+			change.recoveredIDs = state.recoveredIDs
 		}
-	}
-	if state.recoveredIDs == nil && change.recovery == nil && state.own.discarded.EventCount > 0 {
-		// Any event that the old storage has not confirmed may be late. The server recognizes the others as duplicates.
-		startIndex = max(startIndex, min(start.Recovery.ConfirmedCount, len(initial.Pending)))
-	}
-	if startIndex == len(initial.Pending) && state.recoveredIDs != nil {
-		return nil
 	}
 	if state.recoveredIDs == nil {
 		change.recoveredIDs = initial.recoveredIDs
 	}
-	for _, pending := range initial.Pending[startIndex:] {
-		if state.recoveredIDs != nil {
-			change.recoveredIDs.Append(pending.Event.ID)
-		}
-		if !isDropped[pending.Event.ID] {
-			state.Pending = append(state.Pending, pending)
-			change.commits = append(change.commits, &Receipt{record: eventlog.NewRecord(&pending.Event), metadata: pending.Metadata})
-		}
+	if change.recoveredIDs == nil {
+		return nil
+	}
+	for _, pending := range lateEvents {
+		state.Pending = append(state.Pending, pending)
+		change.commits = append(change.commits, &Receipt{record: eventlog.NewRecord(&pending.Event), metadata: pending.Metadata})
 	}
 	return database.save(&change)
+}
+
+// findLateEvents returns those of a snapshot's events that state must add. The first confirmedCount were confirmed.
+func findLateEvents(state *storedState, events []syncstate.Pending, confirmedCount int, isNewRecovery bool) []syncstate.Pending {
+	knownIDs := newIDSet(state.recoveredIDs)
+	for _, own := range state.own.events {
+		record, _ := eventlog.DecodeRecord(own.Record) // It was decoded before.
+		knownIDs[record.ID] = true
+	}
+	for _, pending := range state.Pending {
+		knownIDs[pending.Event.ID] = true
+	}
+	isKnown := func(pending syncstate.Pending) bool { return knownIDs[pending.Event.ID] }
+	startIndex := 0
+	if state.recoveredIDs == nil {
+		for index, pending := range events {
+			if isKnown(pending) {
+				startIndex = index + 1
+			}
+		}
+		if !isNewRecovery && state.own.discarded.EventCount > 0 {
+			// Any event that the old storage has not confirmed may be late. The server recognizes the others as duplicates.
+			startIndex = max(startIndex, min(confirmedCount, len(events)))
+		}
+	} else if state.Recovery.Discarded.LastSeq > 0 {
+		// An earlier snapshot begins with events that are counted as discarded. They must not follow their successors.
+		startIndex = max(min(slices.IndexFunc(events, isKnown), confirmedCount), 0)
+	}
+	for _, drop := range state.drops {
+		knownIDs[drop.EventID] = true
+	}
+	return slices.DeleteFunc(slices.Clone(events[startIndex:]), isKnown)
+}
+
+func newIDSet(list eventstream.IDList) map[string]bool {
+	set := map[string]bool{}
+	for _, id := range list.ListIDs() {
+		set[id] = true
+	}
+	return set
 }
 
 // loadOwnEvents also takes the retained events, which in a file of schema version 2 are the only copy.

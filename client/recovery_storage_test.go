@@ -57,6 +57,44 @@ func TestLateCommitIsAddedOnceAfterTheRecoveredEventsAreDiscarded(t *testing.T) 
 	}
 }
 
+// syncRecoveredStore recovers old with options, and returns the closed store and the event IDs of its outcomes.
+func syncRecoveredStore(t *testing.T, old *client.Store, urls []string, options client.Options) (store *client.Store, outcomeIDs []string) {
+	options.ClientID, options.Start = old.ClientID(), old.RecoverySnapshot()
+	options.OnOutcome = func(outcome client.Outcome) { outcomeIDs = append(outcomeIDs, outcome.Event.ID) }
+	store = openStore(t, urls, options)
+	require.NoError(t, store.WaitUntilSynced(newContext(t)))
+	require.NoError(t, store.Close())
+	return store, outcomeIDs
+}
+
+func TestDropStaysFinalForASnapshotThatSkipsARecovery(t *testing.T) {
+	old := openStore(t, nil, client.Options{})
+	commit(t, old, newNotes(1)...)
+	first, _ := syncRecoveredStore(t, old, startCluster(t).URLs(), client.Options{
+		Reduce: reduce, Rebase: func(client.View, *client.Event) client.Decision { return client.Drop("conflict") },
+	})
+	second := openStore(t, nil, client.Options{ClientID: old.ClientID(), Start: first.RecoverySnapshot()})
+	urls, options := testcluster.Start(t, testcluster.Options{NodeCount: 1}).URLs(), client.Options{Storage: client.SQLite(newPath(t))}
+	syncRecoveredStore(t, second, urls, options)
+	late := commit(t, old, newNotes(1)...)
+	_, outcomeIDs := syncRecoveredStore(t, old, urls, options)
+	require.Equal(t, []string{late.ID}, outcomeIDs)
+}
+
+func TestLaterSnapshotAddsAConfirmedEventBeforeAKnownOne(t *testing.T) {
+	old := openStore(t, nil, client.Options{})
+	firstOptions := client.Options{ClientID: old.ClientID(), Storage: client.SQLite(newPath(t)), Start: old.RecoverySnapshot()}
+	first := openStore(t, nil, firstOptions)
+	own := commit(t, first, newNotes(1)...)
+	require.NoError(t, first.Close())
+	commit(t, old, newNotes(1)...)
+	first, _ = syncRecoveredStore(t, old, startCluster(t).URLs(), firstOptions)
+	urls, options := testcluster.Start(t, testcluster.Options{NodeCount: 1}).URLs(), client.Options{Storage: client.SQLite(newPath(t))}
+	syncRecoveredStore(t, old, urls, options)
+	_, outcomeIDs := syncRecoveredStore(t, first, urls, options)
+	require.Equal(t, []string{own.ID}, outcomeIDs)
+}
+
 func TestStorageWithoutARecoveryRefusesASnapshot(t *testing.T) {
 	old, path := openStore(t, nil, client.Options{}), newPath(t)
 	commit(t, old, newNotes(1)...)

@@ -43,7 +43,7 @@ type storedState struct {
 	origin            identityOrigin
 	// hasClientIDOption reports that Options.ClientID is set. It is not stored.
 	hasClientIDOption bool
-	// recoveredIDs lists the events that recovery snapshots have added. It is nil in a storage of release 0.2.0.
+	// recoveredIDs lists the events that recovery snapshots have added or reported as resolved. It is nil in a storage of release 0.2.0.
 	recoveredIDs eventstream.IDList
 	// isAbandoned is the mark of abandonStorage.
 	isAbandoned bool
@@ -98,6 +98,9 @@ func newStoredState(options *Options) (*storedState, error) {
 	if start.Recovery != nil {
 		for _, event := range start.Pending {
 			state.recoveredIDs.Append(event.ID)
+		}
+		for _, id := range recovery.ResolvedIDs {
+			state.recoveredIDs.Append(id)
 		}
 		state.Recovery = new(recovery.History)
 		state.Recovery.StartTime = time.Now().Round(0) // The monotonic clock stops while a device sleeps.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A later snapshot adds each unconfirmed event that `recoveredIds` lacks. Go has no tabs, so its snapshots have no such gaps.
 
-**Test.** "a newer tab adds the commit that an outdated tab's snapshot lacks" in `recovery-tabs.test.ts` failed without the fix. The script `repro/sdk/outdated-tab-recovery-loses-commit` and its control hold.
+**Test.** A test in `recovery-tabs.test.ts` failed without the fix. It is now "an outdated tab recovers the commit of a newer tab that is open". The script `repro/sdk/outdated-tab-recovery-loses-commit` and its control hold.
 
-**Cost.** Such a commit follows the older tab's later ones in the log.
+**Cost.** Such a commit followed the older tab's later ones in the log, until the fix of [K410](k410-outdated-tab-snapshot-lacks-commits.md) removed the gaps.

@@ -240,8 +240,12 @@ export interface Snapshot<Events = Untyped> {
     readonly formerClientId?: string | undefined;
     /** The client ID unless the app has chosen that. It stays replaceable. */
     readonly randomClientId?: string | undefined;
+    /** That of the old storage. While one of its tabs has a newer reducer, an older one must not replay the events. */
+    readonly tabGroupName?: string | undefined;
     /** The number of leading pending events that the old storage has confirmed. */
     readonly confirmedCount?: number;
+    /** The dropped, refused or discarded events that another snapshot may still have. It must not add them again. */
+    readonly resolvedIds?: readonly string[];
     /** The dropped and refused events whose onOutcome has not completed. The new storage reports them and pushes none. */
     readonly drops?: readonly {
       readonly event: LogEvent<Events>;

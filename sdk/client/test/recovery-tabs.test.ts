@@ -41,23 +41,72 @@ describeBrowsers((fixture) => {
     expect((await readServerLog(storeId, getNewNode().url)).map(({ id }) => id)).toEqual(ids);
   });
 
-  test("a newer tab adds the commit that an outdated tab's snapshot lacks", async () => {
+  const openNewerStore = (page: TestPage, storeId: string, url: string) =>
+    page.evaluate((parameters) => tab.open(...parameters, false, { reducerVersion: 2 }), [storeId, url] as const);
+
+  test.each(["open", "closed"])("an outdated tab recovers the commit of a newer tab that is %s", async (state) => {
     const [storeId, older, newer, { url }] = [createStoreId(), await loadPage(), await loadPage(), getNewNode()];
     await openStore(older, storeId, getOldNode().url);
     const ids = await commitNote(older);
     await older.evaluate(() => tab.store.waitUntilSynced().then(() => tab.store.close()));
     await openStore(older, storeId, url);
     await expect.poll(() => getState(older)).toEqual(MISMATCH);
-    await newer.evaluate((parameters) => tab.open(...parameters, false, { reducerVersion: 2 }), [
-      storeId,
-      url,
-    ] as const);
+    await openNewerStore(newer, storeId, url);
     for (const page of [newer, older]) ids.push(...(await commitNote(page)));
-    await recoverStore(older);
-    await newer.evaluate((url) => tab.recover(url, undefined, 2), url);
-    await syncStore(newer);
-    expect((await readServerLog(storeId, url)).map(({ id }) => id).toSorted()).toEqual(ids.toSorted());
+    if (state === "open") {
+      // The older reducer must not decide the newer tab's commit.
+      await expect(recoverStore(older)).rejects.toThrow("with reducerVersion 2");
+      expect(await readServerLog(storeId, url)).toEqual([]);
+      await newer.evaluate((url) => tab.recover(url, undefined, 2), url);
+      await syncStore(newer);
+    } else {
+      await newer.evaluate(() => tab.store.close());
+      await recoverStore(older);
+    }
+    expect((await readServerLog(storeId, url)).map(({ id }) => id)).toEqual(ids);
   });
+
+  test("an older owner of the recovered storage stops before it replays a newer tab's late commit", async () => {
+    const [storeId, owner, older, newer] = [createStoreId(), await loadPage(), await loadPage(), await loadPage()];
+    for (const page of [owner, older]) await openStore(page, storeId, getOldNode().url);
+    await recoverStore(owner);
+    await openNewerStore(newer, storeId, getOldNode().url);
+    for (const page of [newer, older]) await commitNote(page);
+    await expect(recoverStore(older)).rejects.toThrow("with reducerVersion 2");
+    await commitNote(owner);
+    expect(await getState(owner)).toEqual({ state: "stopped", code: "newer_version" });
+    expect(await readServerLog(storeId, getNewNode().url)).toEqual([]);
+    await newer.evaluate((url) => tab.recover(url, undefined, 2), getNewNode().url);
+    await syncStore(newer);
+    expect(await readServerLog(storeId, getNewNode().url)).toHaveLength(3);
+  });
+
+  test.each([false, true])(
+    "an outdated tab's snapshot has the outcomes of a newer owner, after a full quota: %s",
+    async (isQuotaFull) => {
+      const [storeId, older, newer] = [createStoreId(), await loadPage(), await loadPage()];
+      await older.evaluate((parameters) => tab.open(...parameters), [storeId, getOldNode().url, true] as const);
+      const ids = await commitNote(older);
+      const freeSpace = isQuotaFull ? await refuseAdditions(older) : undefined;
+      await syncStore(older);
+      await openNewerStore(newer, storeId, getOldNode().url);
+      const commitClaim = (by: string) => tab.commitEach([{ type: "claim", data: { job: "1", by } }]);
+      ids.push(...(await newer.evaluate(commitClaim, "ann")));
+      await syncStore(newer);
+      await freeSpace?.();
+      await older.evaluate(commitClaim, "bob");
+      ids.push(...(await commitNote(older)));
+      await expect.poll(() => newer.evaluate(() => tab.store.getStatus().seq)).toBe(3);
+      await newer.evaluate(() => tab.store.waitUntilSynced().then(() => tab.store.close()));
+      await older.evaluate(() => tab.store.close());
+      expect(await older.evaluate(() => tab.store.getRecoverySnapshot())).toMatchObject({
+        pending: ids.map((id) => ({ id })),
+        recovery: { confirmedCount: 3, drops: [] },
+      });
+      await recoverStore(older);
+      expect((await readServerLog(storeId, getNewNode().url)).map(({ id }) => id)).toEqual(ids);
+    },
+  );
 
   test("only the owner begins a recovery in a storage of an earlier release", async () => {
     const [storeId, page] = [createStoreId(), await loadPage()];

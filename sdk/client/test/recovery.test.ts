@@ -26,6 +26,7 @@ import {
   startProxy,
 } from "./support/fixture.js";
 import { createNotes, type Events, jobsApp, type Values } from "./support/jobs.js";
+import { expectFailure } from "./support/known-bug.js";
 import { FIXTURE_STORE_ID } from "./support/observe.js";
 import { createStoreId, LINEAL_PATH, mintToken } from "./support/server.js";
 
@@ -482,6 +483,73 @@ test.each(["none", "recoveredIds"])("a late commit is added once after discards,
     await recovered.close();
   }
   expect(outcomeIds).toEqual(expectedIds);
+});
+
+describe("snapshots of several storages", () => {
+  /** Returns the closed store after it has synced. outcomes receives "kind ID". */
+  async function syncRecovered(old: Store<Events, Values>, url: string, options: Options, outcomes: string[] = []) {
+    const store = await openDevice(old.storeId, url, {
+      reduce,
+      clientId: old.clientId,
+      start: JSON.parse(JSON.stringify(old.getRecoverySnapshot())),
+      onOutcome: ({ kind, event }) => outcomes.push(`${kind} ${event.id}`),
+      ...options,
+    });
+    await store.waitUntilSynced();
+    await store.close();
+    return store;
+  }
+
+  test.each([0, 1])("a refusal before %d commits stays final for a tab that skips recoveries", async (noteCount) => {
+    const [old, storage] = [await openDevice(createStoreId(), undefined), createStorage()];
+    await old.commit(createClaim("9"));
+    const receipts = await old.commitAll(createNotes(noteCount));
+    const first = await syncRecovered(old, (await startOwnNode()).url, {});
+    const second = await syncRecovered(first, (await startOwnNode()).url, {});
+    // On this history the claim would apply.
+    const [node, outcomes] = [await startOwnNode(), [] as string[]];
+    await node.seed(old.storeId, 10);
+    await syncRecovered(second, node.url, { storage }, outcomes);
+    receipts.push(await old.commit(createOrder(1)));
+    await syncRecovered(old, node.url, { storage }, outcomes);
+    expect(outcomes).toEqual(receipts.map(({ id }) => `confirmed ${id}`));
+  });
+
+  expectFailure("K431", "a refusal stays final if a tab that skips a recovery creates the next storage", async () => {
+    const [old, node, storage] = [await openDevice(createStoreId(), undefined), await startOwnNode(), createStorage()];
+    await old.commit(createClaim("0"));
+    const first = await syncRecovered(old, (await startOwnNode()).url, {});
+    await node.seed(old.storeId, 1);
+    for (const store of [old, first]) await syncRecovered(store, node.url, { storage });
+    expect((await readServerLog(old.storeId, node.url)).map(({ type }) => type)).toEqual(["note"]);
+  });
+
+  test("an earlier snapshot adds no event that its storage has since refused or discarded", async () => {
+    const [oldNode, { url }, storage] = [await startOwnNode(), await startOwnNode(), createStorage()];
+    const old = await openDevice(createStoreId(), oldNode.url, { reduce, recoverySize: 500 });
+    await confirmEvents(old, ...createNotes(30));
+    old.goOffline();
+    await old.commitAll([createClaim("99"), ...createNotes(3)]);
+    const [start, outcomes] = [old.getRecoverySnapshot(), [] as string[]];
+    old.goOnline();
+    await old.waitUntilSynced();
+    await old.close();
+    await syncRecovered(old, url, { storage });
+    await syncRecovered(old, url, { storage, start }, outcomes);
+    expect(outcomes).toEqual([]);
+  });
+
+  test("a later snapshot adds a confirmed event that precedes a known one", async () => {
+    const [oldNode, { url }, storage] = [await startOwnNode(), await startOwnNode(), createStorage()];
+    const old = await openDevice(createStoreId(), undefined);
+    const options = { clientId: old.clientId, storage: createStorage() };
+    const first = await openDevice(old.storeId, oldNode.url, { ...options, start: old.getRecoverySnapshot() });
+    const [own, late] = [await first.commit(createOrder(1)), await old.commit(createOrder(2))];
+    await first.close();
+    const reopened = await syncRecovered(old, oldNode.url, options);
+    for (const store of [old, reopened]) await syncRecovered(store, url, { storage });
+    expect((await readServerLog(old.storeId, url)).map(({ id }) => id)).toEqual([late.id, own.id]);
+  });
 });
 
 test("a recovery keeps a random client ID replaceable, and no other", async () => {

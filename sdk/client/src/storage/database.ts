@@ -50,6 +50,8 @@ export interface Batch {
   readonly readAfter: ByLog<number>;
   /** Makes the batch fail with OwnershipLostError if another store has become the owner. */
   readonly needsOwnership?: boolean;
+  /** Leaves a deferred checkpoint and quotaError as they are. The batch must have no writes. */
+  readonly isReadOnly?: boolean;
   /** The caller's last key of each log, counting the checkpoint's rows. With it, a full quota does not fail the batch. */
   readonly lastKeys?: ByLog<number>;
   /** Whether the checkpoint keeps no event for a recovery. */
@@ -94,9 +96,9 @@ export interface TabGroup {
   /** Makes reducerVersion count for listVersions until this store closes, also while it is suspended. */
   announceVersion(reducerVersion: number): Promise<void>;
   /** Returns 0 if no open store has announced a version. */
-  findNewestVersion(): Promise<number>;
-  /** Returns the announced version of each open store. */
-  listVersions(): Promise<number[]>;
+  findNewestVersion(tabGroupName?: string): Promise<number>;
+  /** Returns the announced version of each open store of a group, by default this one. */
+  listVersions(tabGroupName?: string): Promise<number[]>;
   broadcast(message: unknown): void;
   listen(onMessage: (message: unknown) => void): void;
 }

@@ -101,7 +101,7 @@ class IndexedDatabase implements Database {
   }
 
   async runBatch(batch: Batch): Promise<ByLog<Row[]>> {
-    if (this.#deferred?.termSignal?.aborted) {
+    if (this.#deferred?.termSignal?.aborted && !batch.isReadOnly) {
       this.#deferred = this.quotaError = undefined;
       // Unless the caller is reloading, it builds on rows that will never be stored.
       if (batch.needsOwnership || batch.readAfter.view) throw new OwnershipLostError();
@@ -156,6 +156,7 @@ class IndexedDatabase implements Database {
 
   /** Stores the deferred checkpoint and batch, and returns the results of reads. Without a write, it returns undefined. */
   async #writeBatch(batch: Batch, reads: readonly Operation[]): Promise<unknown[] | undefined> {
+    if (batch.isReadOnly) return undefined;
     const writes = listWrites(batch, this.#deferred);
     const startTime = performance.now();
     // A batch without lastKeys would report the failure of the probe as its own.

@@ -54,7 +54,7 @@ export interface Identity {
   readonly formerClientId?: string | undefined;
   /** The view before the first event, which the log cannot supply again. */
   readonly initialView?: readonly (readonly [string, Json])[] | undefined;
-  /** The events that recovery snapshots have added. Release 0.2.0 did not record them. */
+  /** The events that recovery snapshots have added or reported as resolved. Release 0.2.0 did not record them. */
   readonly recoveredIds?: readonly Readonly<IdRange>[] | undefined;
   /** Whether a recovery has replaced this storage (store/abandon.ts). */
   readonly isAbandoned?: boolean;
@@ -235,6 +235,7 @@ export class SavedState {
   constructor(
     readonly database: Database,
     retainedSize: number,
+    readonly isReadOnly = false,
   ) {
     this.#indexes = {
       device: new LogIndex(),
@@ -272,6 +273,7 @@ export class SavedState {
       append: { pending: encodePendingRows(commits) },
       deleteThrough: {},
       readAfter: {},
+      isReadOnly: this.isReadOnly,
       needsOwnership: checkpoint !== undefined,
       uploadMarker: checkpoint && { cursor: checkpoint.cursor, ownEventCount: countOwnEvents(checkpoint.own) },
     };

@@ -18,6 +18,10 @@ function getCursorKey(cursor: unknown): number {
   return Number((cursor as IDBCursor | null)?.key ?? 0);
 }
 
+function formatVersionPrefix(groupName: string): string {
+  return `lineal-version:${JSON.stringify(groupName)}:`;
+}
+
 function addTerm(termNumber: number): Operation {
   return [TERM_STORE_NAME, (store) => store.add(true, termNumber)];
 }
@@ -31,7 +35,6 @@ function addTerm(termNumber: number): Operation {
 export class BrowserTabGroup implements TabGroup {
   readonly #name: string;
   readonly #channel: BroadcastChannel;
-  readonly #versionPrefix: string;
   #releaseVersion: (() => Promise<unknown>) | undefined;
   /** The browser's ID of this tab or worker. */
   #holderId: Promise<string | undefined> | undefined;
@@ -42,11 +45,10 @@ export class BrowserTabGroup implements TabGroup {
   termSignal: AbortSignal | undefined;
 
   constructor(
-    name: string,
+    readonly groupName: string,
     readonly connection: IndexedDbConnection,
   ) {
-    this.#name = `lineal:${name}`;
-    this.#versionPrefix = `lineal-version:${JSON.stringify(name)}:`;
+    this.#name = `lineal:${groupName}`;
     this.#channel = new BroadcastChannel(this.#name);
   }
 
@@ -125,18 +127,18 @@ export class BrowserTabGroup implements TabGroup {
           resolve();
         });
       const request: Promise<unknown> = navigator.locks
-        .request(this.#versionPrefix + reducerVersion, { mode: "shared" }, holdLock)
+        .request(formatVersionPrefix(this.groupName) + reducerVersion, { mode: "shared" }, holdLock)
         .catch(reject);
     });
   }
 
-  async findNewestVersion(): Promise<number> {
-    return Math.max(0, ...(await this.listVersions()));
+  async findNewestVersion(tabGroupName?: string): Promise<number> {
+    return Math.max(0, ...(await this.listVersions(tabGroupName)));
   }
 
-  async listVersions(): Promise<number[]> {
+  async listVersions(tabGroupName = this.groupName): Promise<number[]> {
     const { held = [] } = await navigator.locks.query();
-    const prefix = this.#versionPrefix;
+    const prefix = formatVersionPrefix(tabGroupName);
     return held.flatMap(({ name = "" }) => (name.startsWith(prefix) ? Number(name.slice(prefix.length)) : []));
   }
 

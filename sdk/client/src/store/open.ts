@@ -2,7 +2,6 @@ import type { Store, StoreOptions } from "../api.js";
 import { LinealError, wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
-import { IdList } from "../eventstream/id-list.js";
 import type { Batch, Database } from "../storage/database.js";
 import { encodeInitialRows, type Identity, SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
@@ -18,7 +17,12 @@ import { findNewerVersion } from "./newer-tabs.js";
 import { openInOrder } from "./open-order.js";
 import { DEFAULT_RECOVERY_SIZE } from "./own-log.js";
 import { Rebuilder, type RebuildStart } from "./rebuilder.js";
-import { createLateCommitBatch, createMissingRecovery, listStartEvents } from "./recovery-snapshot.js";
+import {
+  createLateCommitBatch,
+  createMissingRecovery,
+  listStartEvents,
+  mergeRecoveredIds,
+} from "./recovery-snapshot.js";
 import { Replica } from "./replica.js";
 import { DEFAULT_RETAINED_SIZE } from "./retained.js";
 import { DeviceRuntime } from "./runtime.js";
@@ -93,16 +97,14 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
       () => {},
     );
     let { claimedVersion = DEFAULT_REDUCER_VERSION } = rows;
-    const lateBatch = createLateCommitBatch(
-      replica,
-      recoveredCommits,
-      options.start?.recovery?.confirmedCount,
-      addedRecovery,
-    );
+    const lateBatch = createLateCommitBatch(replica, recoveredCommits, options.start, addedRecovery);
     // The owner reads no recovery that another tab adds, so it would drop the events that must wait.
     if (addedRecovery && !isOnlyTab && lateBatch?.append.pending?.length)
       throw new LinealError("invalid", "the storage is open without the recovery of start; close its other tabs");
+    const newerVersion = await findNewerVersion(database, replica.pending, reducerVersion, options.start?.recovery);
     if (lateBatch) {
+      // An older owner must stop in the transaction in which it reads the commits.
+      if (newerVersion && lateBatch.append.pending?.length) lateBatch.append.versions = [String(newerVersion)];
       // At a full quota the store must still open, unless it would lack a commit.
       await database.runBatch(lateBatch).catch((error) => {
         if (error !== database?.quotaError || lateBatch.append.pending?.length) throw error;
@@ -112,7 +114,6 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
       claimedVersion = addedRows.claimedVersion ?? claimedVersion;
     }
     const rebuilder = new Rebuilder(replica, new RemoteLog(endpoint), chooseRebuildStart(start, identity, replica));
-    const newerVersion = await findNewerVersion(database, replica.pending, reducerVersion);
     runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, marks, state, isOwner ? term : undefined);
     if (newerVersion > reducerVersion) runtime.saver.checkVersion(newerVersion);
     else if (database.tabs && claimedVersion !== reducerVersion) runtime.saver.claimVersion();
@@ -166,8 +167,7 @@ async function parseStart(
   const view = normalizeEntries(start.view);
   const cursor = start.cursor ? parseCursor(start.cursor) : getStartCursor(storeId);
   const viewVersion = validatePositiveInteger("start.reducerVersion", start.reducerVersion ?? reducerVersion);
-  const recoveredIds = new IdList();
-  if (history) for (const id of ids) recoveredIds.append(id);
+  const recoveredIds = mergeRecoveredIds(start);
   const isChosen = clientId === chosenClientId && clientId !== randomClientId;
   const identity = { storeId, clientId, isChosen, formerClientId, recoveredIds: recoveredIds.ranges };
   const deferred = drops.map(({ event, kind, reason }) => ({ id: event.id, kind, reason, seq: 0 }));

@@ -4,7 +4,7 @@ import { decodeRecord } from "../eventlog/record.js";
 import { IdList } from "../eventstream/id-list.js";
 import type { Batch } from "../storage/database.js";
 import { countOwnEvents } from "../storage/own-rows.js";
-import { createIdentityBatch, type LoadedRows } from "../storage/saved-state.js";
+import { createIdentityBatch, type Identity, type LoadedRows } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
 import { EMPTY_RANGE, mergeRanges, type Recovery } from "../syncstate/recovery.js";
 import type { Json, LogEvent, Snapshot } from "../types.js";
@@ -12,7 +12,7 @@ import type { RebuildStart } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 
 /** Implements Store.getRecoverySnapshot. It takes the view before the first event from where a rebuild would. */
-export function createRecoverySnapshot(replica: Replica, rebuildStart: RebuildStart): Snapshot {
+export function createRecoverySnapshot(replica: Replica, rebuildStart: RebuildStart, tabGroupName?: string): Snapshot {
   const { machine, retained, own, pending, config, unreadUpload } = replica;
   const commits = [
     ...own.events.map(({ bytes, seq, groupId }) => ({ record: decodeRecord(bytes, seq), metadata: { groupId } })),
@@ -39,10 +39,13 @@ export function createRecoverySnapshot(replica: Replica, rebuildStart: RebuildSt
   const history = machine.describeHistory(batch, commits[own.events.length - 1]?.record.id ?? "", discarded);
   const { clientId, formerClientId, isChosen, initialView = [] } = config;
   const randomClientId = isChosen ? undefined : clientId;
+  const confirmedCount = own.events.length;
+  const knownIds = [...new IdList(replica.recoveredIds).toArray(), ...replica.getDevice().drops.map(({ id }) => id)];
+  const resolvedIds = [...new Set(knownIds)].filter((id) => !eventById.has(id));
   return {
     view: JSON.parse(formatJson([...(rebuildStart.cursor.seq === 0 ? rebuildStart.view : initialView)] as Json)),
     pending: [...eventById.values()],
-    recovery: { history, groupIds, formerClientId, randomClientId, confirmedCount: own.events.length, drops },
+    recovery: { history, groupIds, formerClientId, randomClientId, confirmedCount, drops, resolvedIds, tabGroupName },
   };
 }
 
@@ -86,34 +89,48 @@ export function createMissingRecovery({ recovery, identity }: LoadedRows, start?
   return { ...start.recovery.history, startTime: Date.now() };
 }
 
+/** Adds to recoveredIds the events of a recovery snapshot, also those that must not become pending. */
+export function mergeRecoveredIds(start: Snapshot, recoveredIds?: Identity["recoveredIds"]): IdList {
+  const merged = new IdList(recoveredIds);
+  if (!start.recovery) return merged;
+  const newIds = new Set([...listStartEvents(start).map(({ id }) => id), ...(start.recovery.resolvedIds ?? [])]);
+  for (const id of merged.toArray()) newIds.delete(id);
+  for (const id of newIds) merged.append(id);
+  return merged;
+}
+
 /**
- * Returns the transaction that adds those commits of a recovery snapshot that the old storage received
- * after replica's storage was created, if one is needed. It also stores addedRecovery.
+ * Returns the transaction that adds those commits of start that neither replica's storage nor one of its
+ * predecessors has had, if one is needed. It also stores addedRecovery.
  */
 export function createLateCommitBatch(
   replica: Replica,
   commits: readonly Commit[],
-  confirmedCount = 0,
+  start: Snapshot | undefined,
   addedRecovery?: Recovery,
 ): Batch | undefined {
-  const { machine, own, pending } = replica;
-  const { recoveredIds } = replica.config;
-  if (!machine.recovery || commits.length === 0) return undefined;
-  const storedIds = new Set(own.events.map(({ bytes, seq }) => decodeRecord(bytes, seq).id));
-  for (const { record } of pending) storedIds.add(record.id);
+  const { machine, own, pending, recoveredIds } = replica;
+  if (!machine.recovery || !start?.recovery || (commits.length === 0 && !recoveredIds)) return undefined;
+  const { confirmedCount = 0 } = start.recovery;
   const addedIds = new IdList(recoveredIds);
-  const isKnown = ({ record }: Commit) => storedIds.has(record.id) || addedIds.has(record.id);
-  let startIndex = commits.findLastIndex(isKnown) + 1;
-  // The snapshot of a tab with an older reducer lacks the later commits of other tabs, even those before its own.
-  if (recoveredIds) startIndex = Math.min(startIndex, confirmedCount);
-  // Any event that the old storage has not confirmed may be late. The server recognizes the others as duplicates.
-  else if (!addedRecovery && own.discarded.eventCount > 0) startIndex = Math.max(startIndex, confirmedCount);
-  const unknownCommits = commits.slice(startIndex).filter((commit) => !isKnown(commit));
-  if (unknownCommits.length === 0 && recoveredIds) return undefined;
-  for (const { record } of recoveredIds ? unknownCommits : commits) addedIds.append(record.id);
-  const droppedIds = new Set(replica.getDevice().drops.map(({ id }) => id));
-  const lateCommits = unknownCommits.filter(({ record }) => !droppedIds.has(record.id));
-  const batch = createIdentityBatch({ recoveredIds: addedIds.ranges }, lateCommits);
+  const knownIds = new Set(addedIds.toArray());
+  for (const { bytes, seq } of own.events) knownIds.add(decodeRecord(bytes, seq).id);
+  for (const { record } of pending) knownIds.add(record.id);
+  const isKnown = ({ record }: Commit) => knownIds.has(record.id);
+  let startIndex = 0;
+  if (!recoveredIds) {
+    startIndex = commits.findLastIndex(isKnown) + 1;
+    // Any event that the old storage has not confirmed may be late. The server recognizes the others as duplicates.
+    if (!addedRecovery && own.discarded.eventCount > 0) startIndex = Math.max(startIndex, confirmedCount);
+  } else if (machine.recovery.state.discarded.lastSeq > 0) {
+    // An earlier snapshot begins with events that are counted as discarded. They must not follow their successors.
+    startIndex = Math.min(Math.max(commits.findIndex(isKnown), 0), confirmedCount);
+  }
+  const mergedIds = mergeRecoveredIds(start, recoveredIds);
+  if (mergedIds.size === addedIds.size) return undefined;
+  for (const { id } of replica.getDevice().drops) knownIds.add(id);
+  const lateCommits = commits.slice(startIndex).filter((commit) => !isKnown(commit));
+  const batch = createIdentityBatch({ recoveredIds: mergedIds.ranges }, lateCommits);
   if (addedRecovery) batch.append.recovery = [JSON.stringify([addedRecovery])];
   return batch;
 }

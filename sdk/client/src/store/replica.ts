@@ -43,6 +43,8 @@ export class Replica {
   machine: Machine;
   readonly retained = new RetainedLog();
   own: OwnLog;
+  /** Unlike that of config, it includes the snapshots that any tab has added since the open. */
+  recoveredIds: Identity["recoveredIds"];
   /** The latest answer of a node. */
   isStoreDeleted = false;
   /** Whether the log may hold a pending event under the former client ID. */
@@ -177,6 +179,7 @@ export class Replica {
       this.#unresolved.append(row.record.id);
       this.machine.commit(row.record, row.metadata);
     }
+    this.recoveredIds = rows.identity?.recoveredIds;
     this.#uploadMarker = rows.uploadMarker;
     const header = rows.view.at(-1)?.header;
     if (!header) return;

@@ -5,6 +5,7 @@ import { type LoadedRows, readStoredCursor, type SavedCheckpoint, SavedState } f
 import type { Commit } from "../syncstate/pending.js";
 import { findNewerVersion } from "./newer-tabs.js";
 import type { Replica } from "./replica.js";
+import { StoredReplica } from "./stored-replica.js";
 
 /** How long changes accumulate before a checkpoint stores them. */
 const CHECKPOINT_DELAY_MS = 200;
@@ -36,6 +37,8 @@ export class Saver {
   unsavedSize = 0;
   /** The storage's cursor at the call of keepDeferredState. */
   storedCursor: string | undefined;
+  /** Is set from the first transaction whose rows replica ignores because of a newer tab. */
+  storedReplica: StoredReplica | undefined;
   #commits: Commit[] = [];
   #isCheckpointDue = false;
   #isReloadDue = false;
@@ -168,6 +171,13 @@ export class Saver {
         claimedVersion,
       );
       newerVersion = await findNewerVersion(this.state.database, rows.pending, this.replica.reducerVersion);
+      newerVersion = Math.max(rows.claimedVersion ?? 0, newerVersion);
+      // The app may take a recovery snapshot as soon as it learns of the newer version.
+      if (this.#isSuperseded || newerVersion > this.replica.reducerVersion) {
+        const storedReplica = this.storedReplica ?? new StoredReplica(this.state.database, this.replica);
+        await storedReplica.readRows();
+        this.storedReplica = storedReplica;
+      }
     } catch (cause) {
       if (cause instanceof OwnershipLostError) return false;
       this.fail(cause);
@@ -179,7 +189,7 @@ export class Saver {
     const hasClaimed = claimedVersion && !quotaError;
     if (hasClaimed) this.#isClaimDue = false;
     const hasWritten = Boolean(commits.length > 0 || checkpoint || hasClaimed);
-    this.checkVersion(Math.max(rows.claimedVersion ?? 0, newerVersion));
+    this.checkVersion(newerVersion);
     if (this.#isSuperseded) {
       // This tab's code would misread the newer view, so it keeps its own and adds only its own commits.
       rows = { ...rows, view: [], pending: quotaError ? [] : rows.pending.slice(rows.pending.length - commits.length) };

@@ -179,7 +179,9 @@ export class LocalStore implements Store {
 
   getRecoverySnapshot(): Snapshot {
     abandonStorage(this.#runtime);
-    return createRecoverySnapshot(this.#runtime.replica, this.#runtime.rebuilder.start);
+    const { saver, replica, rebuilder, options } = this.#runtime;
+    const source = saver.storedReplica?.getReplica() ?? replica;
+    return createRecoverySnapshot(source, rebuilder.start, options.storage.tabGroupName);
   }
 
   getRetainedEvents(): LogEvent[] {
