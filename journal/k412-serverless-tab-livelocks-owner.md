@@ -1,6 +1,6 @@
 # K412: a tab without a server livelocks an owner with a slow callback
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the fixes, in Chromium. It is a gap in the fix of [K394](k394-slow-callback-livelocks-tabs.md).
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause.** The tab without a server takes over from the busy owner and then yields. It discards no work, so its timeout never grows.
 
-**Test.** `repro/sdk/serverless-tab-livelocks-owner` is expected to fail, and its control holds.
+**Fix.** A takeover that ends with a yield counts as a lost term. The tab's timeout grows fourfold until another tab has stored progress. The same holds for a tab that yields because its reducer fails.
+
+Forbidding such a tab to take over was rejected: an app without any server needs an owner for its callbacks and rebuilds too.
+
+**Test.** "a tab without a server lets the owner complete a call of 7 s" in `tab-faults.test.ts` failed without the fix. The script `repro/sdk/serverless-tab-livelocks-owner` and its control hold.
+
+**Cost.** The owner still repeats a long call after each takeover, until the timeout exceeds it.

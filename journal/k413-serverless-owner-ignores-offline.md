@@ -1,6 +1,6 @@
 # K413: beside an owner without a server, an offline tab pushes
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the fixes, in Chromium. It is a regression of [K393](k393-serverless-owner-blocks-sync.md). Release 0.2.0 holds.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause.** `setOffline` does nothing without a server. The second tab adopts the owner's default setting, which is online.
 
-**Test.** `repro/sdk/serverless-owner-ignores-offline` is expected to fail, and its control holds.
+**Fix.** `goOffline` and `goOnline` count in every tab. A tab without a server shares its default with the time -1, which no tab adopts, so the next tab's `startOffline` counts.
+
+**Test.** Both cases of "holds beside an owner without a server" in `tab-faults.test.ts` failed without the fix. The script (`repro/sdk/serverless-owner-ignores-offline` in commit 12df920) and its control hold.
+
+**Cost.** None.

@@ -250,6 +250,77 @@ describeBrowsers(({ browserName, loadPage }) => {
     expect(await owner.evaluate(() => tab.store.getStatus().state)).toBe("offline");
   });
 
+  test.each(["goOffline", "startOffline"])("%s holds beside an owner without a server", async (trigger) => {
+    const [storeId, owner] = [createStoreId(), await loadPage()];
+    await owner.evaluate((storeId) => tab.open(storeId, "", false, { server: undefined }), storeId);
+    if (trigger === "goOffline") await owner.evaluate(() => tab.store.goOffline());
+    await owner.evaluate((events) => tab.commitEach(events), createNotes(1));
+    const other = await openTab(storeId, trigger === "startOffline");
+    await expect.poll(() => getState(other)).toMatchObject({ isOwner: true });
+    expect(await other.evaluate(() => tab.store.getStatus().state)).toBe("offline");
+    await owner.evaluate(() => tab.store.goOnline());
+    expect(await waitForOutcomes(owner)).toEqual(["confirmed 1"]);
+  });
+
+  test("a tab without a server lets the owner complete a call of 7 s", async () => {
+    const [storeId, owner, other] = [createStoreId(), await loadPage(), await loadPage()];
+    await getNode().seed(storeId, 1);
+    await owner.evaluate(
+      ([storeId, url]) =>
+        tab.open(storeId, url, true, {
+          async onConfirmed() {
+            sessionStorage.callCount = Number(sessionStorage.callCount ?? 0) + 1;
+            // A checkpoint in progress would block the takeover (K25).
+            await new Promise((resolve) => globalThis.setTimeout(resolve, 300));
+            for (const endTime = performance.now() + 7000; performance.now() < endTime;);
+            await new Promise((resolve) => globalThis.setTimeout(resolve, 300));
+          },
+        }),
+      [storeId, getNode().url] as const,
+    );
+    await other.evaluate(
+      (storeId) => tab.open(storeId, "", true, { server: undefined, onConfirmed: () => new Promise(() => {}) }),
+      storeId,
+    );
+    await owner.evaluate(() => tab.store.goOnline());
+    const readProgress = () => {
+      const { seq, callbackLag, isOwner } = tab.store.getStatus();
+      return { seq, callbackLag, isOwner };
+    };
+    await expect.poll(() => other.evaluate(readProgress)).toEqual({ seq: 1, callbackLag: 0, isOwner: false });
+    expect(await owner.evaluate(() => Number(sessionStorage.callCount))).toBeLessThanOrEqual(2);
+  });
+
+  test("tabs with a failed reducer yield again after a takeover from a suspended owner", async () => {
+    const storeId = createStoreId();
+    const [owner, failedTabs] = [await openTab(storeId), [await loadPage(), await loadPage()]];
+    await getNode().seed(storeId, 1);
+    await owner.evaluate(() => tab.store.close());
+    for (const page of failedTabs) {
+      await page.evaluate((parameters) => tab.open(...parameters, false, { reduce: () => JSON.parse("") }), [
+        storeId,
+        getNode().url,
+      ] as const);
+      await expect.poll(() => page.evaluate(() => tab.store.getStatus().state)).toBe("stopped");
+    }
+    // The owner gets no token, and so does not pass the event, before its suspension.
+    await owner.evaluate(
+      ([storeId, url]) => {
+        const token = new Promise<string>((resolve) => addEventListener("resume", () => resolve("")));
+        return tab.open(storeId, url, false, { server: { urls: [url], getToken: () => token } });
+      },
+      [storeId, getNode().url] as const,
+    );
+    await expect.poll(() => getState(owner)).toMatchObject({ isOwner: true });
+    const resumePage = await blockPage(owner, () => {});
+    await expect
+      .poll(async () => (await Promise.all(failedTabs.map(getState))).some(({ isOwner }) => isOwner))
+      .toBe(true);
+    await resumePage();
+    await owner.evaluate(() => dispatchEvent(new Event("resume")));
+    for (const page of failedTabs) await expect.poll(() => getState(page)).toMatchObject({ seq: 1 });
+  });
+
   test.runIf(browserName === "chromium")("tabs complete a call of onConfirmed that blocks for 7 s", async () => {
     const [storeId, pages] = [createStoreId(), [await loadPage(), await loadPage()]];
     await getNode().seed(storeId, 1);

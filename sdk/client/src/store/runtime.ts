@@ -31,7 +31,7 @@ import type { Replica } from "./replica.js";
 import { Saver } from "./saver.js";
 import { DEFAULT_MIN_SNAPSHOT_BACKLOG, SnapshotLoader } from "./snapshot-loader.js";
 import { type LinkState, Syncer, type SyncerHost } from "./syncer.js";
-import { type OfflineSetting, Tabs } from "./tabs.js";
+import { NO_SETTING_TIME, type OfflineSetting, Tabs } from "./tabs.js";
 
 /** How long the last checkpoint waits for a callback, which may itself be waiting for close. */
 const CALLBACK_GRACE_MS = 1000;
@@ -59,6 +59,8 @@ export class DeviceRuntime {
   /** Ends this tab's ownership, or its wait for it. */
   #term: AbortController | undefined;
   #isOwnerSilent = false;
+  /** Whether this tab has chosen to end its latest term, because it cannot sync. */
+  #hasYielded = false;
   /** Resolves when sync has stopped and the ownership is given up. */
   readonly #ownership: Promise<void>;
   #closing: Promise<void> | undefined;
@@ -184,12 +186,15 @@ export class DeviceRuntime {
       this.#tabs.startPolling();
       if (!(await this.saver.state.database.tabs?.acquire(isOwnerSilent ? "steal" : "wait", term))) continue;
       await this.saver.refresh();
+      const progress = this.replica.measureProgress();
       await this.#runOwnedTerm(term);
+      // This tab cannot repeat the work that its takeover has interrupted, so the next owner needs more time.
+      if (isOwnerSilent && this.#hasYielded) this.#tabs.recordLostTerm(term, progress + 1);
     }
   }
 
   async #runOwnedTerm(term: AbortController): Promise<void> {
-    this.#term = term;
+    [this.#term, this.#hasYielded] = [term, false];
     if (term.signal.aborted) return;
     const { signal } = deriveController(this.stopSignal, term.signal);
     const callbackTerm = deriveController(term.signal);
@@ -256,6 +261,8 @@ export class DeviceRuntime {
     this.#publishStatus(false);
     // A checkpoint of this term must not run with the fence of the next.
     await reloaded;
+    // A successor whose reducer fails must yield again, now that this tab is about to wait for the lock.
+    if (!this.#hasYielded && !this.stopSignal.aborted) this.#tabs.send({ kind: "join" });
   }
 
   /** Reloads the storage, and records the work that a successor must repeat. */
@@ -335,6 +342,7 @@ export class DeviceRuntime {
 
   #yieldOwnership(): void {
     const term = this.#term;
+    this.#hasYielded = true;
     this.saver.saveCheckpoint().then(() => term?.abort());
   }
 
@@ -384,7 +392,7 @@ export class DeviceRuntime {
   }
 
   #getOfflineSetting(): OfflineSetting {
-    return { isOffline: this.#isOffline, time: this.#settingTime };
+    return { isOffline: this.#isOffline, time: this.#settingTime || (this.#hasServer ? 0 : NO_SETTING_TIME) };
   }
 
   #followOwner(link: LinkState, setting: OfflineSetting): void {
@@ -394,12 +402,13 @@ export class DeviceRuntime {
     if (link.state !== this.#ownerLink.state || link.headSeq > this.replica.machine.cursor.seq) this.saver.refresh();
     this.#ownerLink = link;
     // An owner that has opened since the call does not know of it.
-    if (setting.time < this.#settingTime) this.#tabs.send({ kind: "offline", ...this.#getOfflineSetting() });
+    if (Math.max(setting.time, 0) < this.#settingTime)
+      this.#tabs.send({ kind: "offline", ...this.#getOfflineSetting() });
     this.#applyOffline(setting);
   }
 
   setOffline(isOffline: boolean): void {
-    if (!this.#hasServer || this.isClosed) return;
+    if (this.isClosed) return;
     const setting = { isOffline, time: Math.max(Date.now(), this.#settingTime + 1) };
     this.#tabs.send({ kind: "offline", ...setting });
     this.#applyOffline(setting);

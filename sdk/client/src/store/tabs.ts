@@ -12,6 +12,9 @@ const TAKEOVER_BACKOFF_FACTOR = 4;
 const HEARTBEAT_INTERVAL_MS = 1000;
 const ANNOUNCED_FIELDS = ["state", "url", "error", "snapshotProgress", "passedEvents"] as const;
 
+/** The time of the default setting of a tab without a server. No tab adopts it, so startOffline still counts. */
+export const NO_SETTING_TIME = -1;
+
 /** The latest call of goOffline or goOnline in any tab. */
 export interface OfflineSetting {
   readonly isOffline: boolean;
