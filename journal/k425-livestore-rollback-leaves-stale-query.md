@@ -1,6 +1,6 @@
 # K425: a LiveStore query keeps a row that a rebase has removed
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the clients, with the Node adapter.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause.** In LiveStore 0.4.0, a session refreshes only the tables that the new events of a rebase write. `SqliteDbWrapper.rollback` invalidates neither its result cache nor the live queries, so a table that only the rolled-back version wrote stays stale until its next write. The provider's session guard does not cover that.
 
-**Test.** `repro/sdk/livestore-rollback-leaves-stale-query` is expected to fail, and its control holds.
+**Fix.** The package wraps `SqliteDbWrapper.rollback`, and adds the tables of each changeset to the refresh that ends the rebase. After a rollback during the app's `boot`, live queries are refreshed when `boot` returns, because the store is not reachable before.
+
+**Test.** "a query and a subscription lose a row that a rebase removes" in `sdk/livestore/test/rollback.test.ts` failed without the fix. `repro/sdk/livestore-rollback-leaves-stale-query` and its control hold.
+
+**Cost.** `@livestore/livestore` is now a peer dependency.

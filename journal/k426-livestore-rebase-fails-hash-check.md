@@ -1,6 +1,6 @@
 # K426: outside production, a LiveStore rebase shuts the store down
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the clients, with the Node adapter.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** Outside production, LiveStore 0.4.0's leader compares a hash of each materializer's statements with the session's. A rebased event keeps `meta.materializerHashSession`, which is from the state before the rebase. The provider shuts the store down after any failure of a materializer.
 
-**Test.** `repro/sdk/livestore-rebase-fails-hash-check` is expected to fail, and its control holds.
+**Fix.** The leader removes that hash from its pending events before a rebase.
+
+**Test.** Three tests in `sdk/livestore/test/rollback.test.ts`, which run outside production, timed out without the fix. `repro/sdk/livestore-rebase-fails-hash-check` and its control hold.

@@ -1,6 +1,6 @@
 # K429: a LiveStore rebase shifts the IDs of an `autoIncrement` column
 
-Status: open
+Status: partly fixed
 
 **Found** by an independent tester of the clients, with the Node adapter.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause.** LiveStore 0.4.0 rolls back with SQLite changesets, which omit `sqlite_sequence`. The manual excepts only tables without a primary key ([K104](k104-livestore-example-duplicates-row.md)).
 
-**Test.** `repro/sdk/livestore-rebase-shifts-autoincrement` is expected to fail, and its control holds.
+**Fix.** A changeset that advances counters also carries their earlier values, and its rollback restores them, in the leader and in each session. The values are in the name of a table that does not exist. SQLite skips such a table, so LiveStore alone can still apply the changeset. Deriving them from the inserted IDs was rejected: an explicit ID, or a row that one event inserts and deletes, would give a wrong counter.
+
+**What stays open.** LiveStore rebuilds the state after a change of tables before the provider can reach the database. The changesets of events that are pending then lack the counters, as do those that release 0.2.0 stored. IDs that have shifted stay so until the next rebuild.
+
+**Test.** "a rebase after … rolls back autoIncrement" in `sdk/livestore/test/rollback.test.ts` failed without the fix. The case after a rebuild is an expected failure there. `repro/sdk/livestore-rebase-shifts-autoincrement` and its control hold.
+
+**Cost.** Two to four prepared queries for each materialized event.

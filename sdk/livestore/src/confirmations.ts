@@ -100,6 +100,8 @@ export function prepareLeaderMerge(pending: readonly LocalEvent[], page: Page, c
   const pulled = page.batch[0]?.eventEncoded;
   if (!pulled) return page;
   for (const [index, event] of pending.entries()) {
+    // Outside production, the leader would compare the rebased statements with this hash of the earlier ones.
+    event.meta.materializerHashSession = Option.none();
     if (event.seqNum.client > 0) {
       operands[index] = copyEvent(event, { rebase: (options) => event.rebase({ ...options, isClient: true }) });
     } else if (event.seqNum.global === pulled.seqNum) {

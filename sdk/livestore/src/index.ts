@@ -24,6 +24,7 @@ import { installAccessHandleRetry } from "./opfs.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
 import type { Fetch } from "./request.js";
+import { installSessionRollback } from "./session-rollback.js";
 import { detectFastPath } from "./snapshot-lock.js";
 import { checkLiveStoreVersion } from "./version.js";
 
@@ -33,6 +34,7 @@ export { guardAdapter } from "./guard-adapter.js";
 installAccessHandleRetry();
 installDirectoryLock();
 installAbortCheck();
+installSessionRollback();
 
 /** How long a pull must last to reset the backoff. */
 const STABLE_DURATION_MS = 3000;

@@ -2,6 +2,7 @@
 import { LeaderAheadError, type SyncBackend, UnknownError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Cause, Effect, Exit, Stream } from "@livestore/utils/effect";
+import { trackCounters } from "./auto-increment.js";
 import { assignNonce, prepareLeaderMerge, splitConfirmations, splitPageAt } from "./confirmations.js";
 import { decodeRequest, type LocalEvent, type SeqNum } from "./handshake.js";
 import { findLeader, type Leader } from "./local-log.js";
@@ -38,6 +39,7 @@ export class LeaderGuard {
       closeSessions();
     });
     this.transactions = transactions;
+    trackCounters(leader.dbState);
     const recoveryUpdate = recoverDatabases(leader, transactions, reportError);
     const processor = leader.syncProcessor;
     this.#leader = leader;

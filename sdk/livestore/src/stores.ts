@@ -2,8 +2,9 @@
 // __debugLiveStore before it returns it, also in production builds.
 import type { ClientSession } from "@livestore/common";
 import type { Scope } from "@livestore/utils/effect";
+import { type QueryInternals, refreshAfterRollbacks } from "./session-rollback.js";
 
-export interface StoreInternals {
+export interface StoreInternals extends QueryInternals {
   readonly clientSession: ClientSession;
   readonly effectContext: { readonly lifetimeScope: Scope.Scope };
   /** Makes the store's methods throw. */
@@ -25,6 +26,7 @@ export function observeStore(syncState: SyncState, callback: (store: StoreIntern
       set(target, storeId, value) {
         const store: StoreInternals | undefined = value?.[INTERNALS_KEY];
         if (store) {
+          refreshAfterRollbacks(store);
           const { syncState } = store.clientSession.leaderThread;
           callbacks?.get(syncState)?.(store);
           callbacks?.delete(syncState);
