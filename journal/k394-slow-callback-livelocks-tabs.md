@@ -14,4 +14,4 @@ The first version counted every unfinished call as discarded work. By reading, a
 
 **Test.** "tabs complete a call of onConfirmed that blocks for 7 s" in `tab-faults.test.ts` failed without the fix. The script (`repro/sdk/slow-callback-livelocks-tabs` in commit a0d86d5) and its control hold.
 
-**Cost.** Each tab may run a long call before one of them stores its result. A resumed tab with discarded work waits 16 to 18 s if its successor is suspended before it has stored that work. The timeout does not grow at a full quota, where no checkpoint fits, or in tabs of 0.2.0.
+**Cost.** Each tab may run a long call before one of them stores its result. A resumed tab with discarded work waits 16 to 18 s if its successor is suspended before it has stored that work. The timeout does not grow in tabs of 0.2.0. Until [K423](k423-full-quota-livelocks-tabs.md), it did not grow at a full quota either.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Tests.** `TestRepairNoticesAFileThatIsDeletedWhileItWaits` fails without the fix. `repro/replication/repair-ignores-file-deleted-while-waiting` held in 2 of 2 runs, and with its control.
 
-**Limit.** A file that is deleted between that check and the restart is still missed.
+**Limit.** A file that is deleted between that check and the restart is still missed. The check omitted the write-ahead log ([K422](k422-repair-ignores-damaged-log.md)).
 
 **Cost.** One more status request to each peer before a repair, and each second while a missing file delays it.

@@ -349,6 +349,33 @@ describeBrowsers(({ browserName, loadPage }) => {
       .toEqual([expected, expected]);
   });
 
+  test.runIf(browserName === "chromium")("tabs complete a long call of onConfirmed at a full quota", async () => {
+    const [storeId, owner, follower] = [createStoreId(), await loadPage(), await loadPage()];
+    await getNode().seed(storeId, 1);
+    for (const page of [owner, follower]) {
+      await page.evaluate(
+        ([storeId, url]) =>
+          tab.open(storeId, url, true, {
+            onConfirmed(events) {
+              if (events.at(-1)?.seq === 1) return;
+              sessionStorage.callCount = Number(sessionStorage.callCount ?? 0) + 1;
+              // The successor's call has both events, and outlasts the former owner's normal timeout.
+              for (const endTime = performance.now() + 3000 + 4000 * events.length; performance.now() < endTime;);
+            },
+          }),
+        [storeId, getNode().url] as const,
+      );
+    }
+    for (const page of [owner, follower]) await refuseAdditions(page);
+    await owner.evaluate(() => tab.store.goOnline());
+    await expect.poll(() => getState(owner)).toMatchObject({ seq: 1, error: expect.stringContaining("quota") });
+    await getNode().seed(storeId, 1);
+    const countCalls = () => Number(sessionStorage.callCount ?? 0);
+    await expect.poll(() => follower.evaluate(countCalls)).toBeGreaterThan(0);
+    expect(await owner.evaluate(countCalls)).toBe(1);
+    await expect.poll(() => getState(follower)).toMatchObject({ seq: 2, isOwner: true });
+  });
+
   test("a blocked open does not delay another database of the same store", async () => {
     const page = await loadPage();
     await page.evaluate(async (storeId) => {

@@ -10,6 +10,8 @@ import { measureRecords } from "./retained.js";
 
 /** Sync pauses while this many bytes of events wait for their calls. */
 const MAX_BACKLOG_SIZE = 4 << 20;
+/** A call of this duration may cause another tab's takeover. */
+const LONG_CALL_DURATION_MS = 2000;
 
 type Call = { size: number } & (
   | { readonly name: "onConfirmed"; readonly batches: RecordBatch[] }
@@ -29,6 +31,8 @@ export class CallbackQueue {
   error: LinealError | undefined;
   /** The result of the current call, until it has succeeded. */
   pendingResult: Promise<unknown> | undefined;
+  /** Whether a completed call has taken LONG_CALL_DURATION_MS. */
+  hasLongCall = false;
   /** The current call and the waiting ones. It stays as it is once signal has aborted. */
   readonly #calls: Call[] = [];
   #backlogSize = 0;
@@ -86,6 +90,7 @@ export class CallbackQueue {
   async #runCalls(): Promise<void> {
     let [hasWaited, failureCount] = [false, 0];
     for (let call = this.#calls[0]; call && !this.signal.aborted; call = this.#calls[0]) {
+      const startTime = performance.now();
       try {
         const result = this.#startCall(call) as Partial<PromiseLike<unknown>> | undefined;
         if (result?.then) {
@@ -101,6 +106,7 @@ export class CallbackQueue {
         await sleep(getBackoffMs(++failureCount), this.signal).catch(() => {});
         continue;
       }
+      this.hasLongCall ||= performance.now() - startTime >= LONG_CALL_DURATION_MS;
       if (this.signal.aborted) return;
       [this.error, failureCount] = [undefined, 0];
       // The call stays queued meanwhile, so that one which onChange adds starts no second loop.

@@ -266,13 +266,12 @@ export class DeviceRuntime {
   }
 
   /** Reloads the storage, and records the work that a successor must repeat. */
-  async #discardTerm(term: AbortController, { pendingResult }: CallbackQueue): Promise<void> {
+  async #discardTerm(term: AbortController, { pendingResult, hasLongCall }: CallbackQueue): Promise<void> {
     const progress = this.replica.measureProgress();
     const { hasDeferredCheckpoint } = this.saver.state.database;
     await this.saver.reload();
-    // At a full quota, a longer timeout would not let a successor store the work.
-    if (hasDeferredCheckpoint) return;
-    this.#tabs.recordLostTerm(term, progress);
+    // At a full quota no successor stores the work, so each suspension would lengthen the timeout.
+    if (!hasDeferredCheckpoint || hasLongCall) this.#tabs.recordLostTerm(term, progress);
     // That call may have blocked this tab. One that never completes must not delay takeovers.
     pendingResult?.then(() => this.#tabs.recordLostTerm(term, progress + 1)).catch(() => {});
   }
