@@ -1,13 +1,25 @@
 # K406: a paused machine votes after its replacement, and events are lost
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the fix of [K391](k391-replaced-disk-never-gets-placement.md). The machine of node 3 is paused, and the operator replaces it with the same flags and IP address. Node 2 and the replacement commit while node 1 is cut off. The replacement fails, and the paused machine resumes beside node 1. These two acknowledge a second history, and 60 acknowledged events are lost. When the network recovers, node 2 can panic with `can't leave a non-joint config`.
 
 The two processes never run at once there. If they do, `/v1/admin/cluster` lists no problem, and one network partition has the same result. Without a network partition, one run with four restarts lost none of 6,898 events.
 
-**Cause.** A replica compares its state with its peers' at a start, but a resumed one of three voters votes with the log that it had. Peers accept an earlier process again once its sequence number grows (`isObsolete` in `internal/core/replication/incarnation.go`), although they have heard its successor. `isReplacedBy` and `checkListedAddress` apply neither at the listed address nor to two configured IDs.
+**Cause.** The comparison at a start covers what earlier processes of the node have done, and assumed that they have stopped. Nothing enforced that. Process IDs were random, so peers accepted an earlier process again once its sequence number grew. `isReplacedBy` and `checkListedAddress` apply neither at the listed address nor to two configured IDs.
 
-**Workaround.** Destroy a silent machine before you replace it.
+**Fix.** Processes have ordered [generations](../docs/replication.md#two-processes-with-one-node-id) (`internal/core/replication/generation.go`). Peers store and pass on the highest one of each node, and ignore lower ones. A process that learns of a higher one exceeds it, and all its replicas compare again.
 
-**Tests.** `repro/replication/paused-machine-outlives-replacement` and `repro/replication/paused-machine-resumes-beside-replacement` fail, and hold with their controls. A first attempt held, because its network partition of 15 s ended before node 1's ARP entry expired.
+**Rejected designs.**
+
+- A comparison after every long pause misses a machine that was cut off or whose clock stopped, and adds a wait to ordinary pauses.
+- A record in each peer alone misses a peer that was wiped, and two of five that never heard the replacement.
+- Storing a generation before the answer to a probe would make a restart wait for a peer's stalled disk.
+- Ignoring every process of 0.2.0 once its node has had a generation would prevent a downgrade on an empty disk.
+- A first version sent the generations in new fields of every envelope, and raised an idle node's traffic to 4,687 bytes/s, above the limit of 4,000. The generation now replaces the random ID, and idle envelopes omit the other fields.
+
+**Tests.** `generation_test.go` in `internal/core/replication`: without the fix, all 32 cases of `TestReplacedProcessFormsNoMajority` and all 16 seeds of `TestRandomRoutesToTwoProcessesOfOneNode` fail. With it, 1,500 seeds pass. `spec/generation.pml` fails without any one of the rules. `repro/replication/paused-machine-outlives-replacement` and `repro/replication/paused-machine-resumes-beside-replacement` hold. A first script had held without the fix, because its network partition of 15 s ended before node 1's ARP entry expired.
+
+**Limits.** Peers of 0.2.0 ignore no process. The model also fails if both peers restart without the replacement's generation, which takes two crashes before one sync ends, or two lost disks.
+
+**Cost.** Each start of a node causes one synced write on every node. A start on an empty or old disk takes one more round trip if its clock is behind the node's last generation.

@@ -53,3 +53,17 @@ func TestRecoveryModel(t *testing.T) {
 		requireModelFails(t, model, "N=4", "WITH_REMOVAL", "ENTRIES_PER_TERM=3", "WITHOUT_BACKUPS", "FIRST_LEADER=1", "IGNORE_DEMOTION")
 	})
 }
+
+func TestGenerationModel(t *testing.T) {
+	const model = "generation.pml"
+	stored := []string{"WITH_STORED_GENERATIONS", "RESTART_LIMIT=2"}
+	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, model) })
+	t.Run("two restarts", func(t *testing.T) { requireModelHolds(t, model, stored...) })
+	t.Run("two restarts without STORAGE", func(t *testing.T) {
+		requireModelFails(t, model, slices.Concat(stored, []string{"IGNORE_STORAGE"})...)
+	})
+	t.Run("both peers lose a generation", func(t *testing.T) { requireModelFails(t, model, "RESTART_LIMIT=2") })
+	for _, rule := range []string{"SUPERSESSION", "REPEATED_COMPARISON", "PROPAGATION", "DISCARDED_ANSWERS"} {
+		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, model, "IGNORE_"+rule) })
+	}
+}

@@ -96,10 +96,12 @@ func (e *election) resolveConcurrentPreVote(p *peer, term uint64, last storage.E
 }
 
 // HashGroupAndNode orders the nodes of a group pseudo-randomly, and alike on every node.
-func HashGroupAndNode(group, nodeID uint64) uint64 {
+func HashGroupAndNode(group, nodeID uint64) uint64 { return hashPair(group, nodeID) }
+
+func hashPair(first, second uint64) uint64 {
 	var key [16]byte
-	binary.LittleEndian.PutUint64(key[:], group)
-	binary.LittleEndian.PutUint64(key[8:], nodeID)
+	binary.LittleEndian.PutUint64(key[:], first)
+	binary.LittleEndian.PutUint64(key[8:], second)
 	return xxh3.Hash(key[:])
 }
 

@@ -10,6 +10,7 @@
 //     state behind it is synced.
 //   - Every start is a possible rollback of the disk. A replica takes no part in
 //     Raft until it has compared its state with its peers (recovery.go).
+//   - Of two processes with one node ID, peers count only the one that compared last (generation.go).
 //   - A group stops if the voters that have lost their data could have committed
 //     without the others (loss.go). Only an operator resets it (reset.go).
 //   - A replica ID is never reused after its removal.
@@ -115,11 +116,12 @@ type Host struct {
 	findPossibleHolders HolderLookup
 	hasOldDisk          bool
 	// remnants holds what is known of groups whose replica was removed or damaged.
-	remnants   map[uint64]*remnant
-	peers      peerTable
-	origin     diskOrigin
-	lossLog    lossLog
-	watermarks watermarkTable
+	remnants    map[uint64]*remnant
+	peers       peerTable
+	origin      diskOrigin
+	lossLog     lossLog
+	watermarks  watermarkTable
+	generations generationTable
 
 	taskQueues       taskQueues
 	disk             diskHealth
@@ -154,6 +156,7 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 	h.taskQueues = taskQueues{host: h, barrierCounts: map[uint64]int{}}
 	h.origin = newDiskOrigin(config, stored, h.DrawNonce(), h.tuning.CreationDelay)
 	h.origin.host, h.peers.host, h.snapshotSender.host, h.snapshotReceiver.host = h, h, h, h
+	h.restoreGenerations(now)
 	h.restoreGroups(stored, config.InitialGroups)
 	h.restoreWatermarks(config.Watermarks)
 	return h, nil

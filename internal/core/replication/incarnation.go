@@ -17,8 +17,8 @@ func (l *incarnationList) findSender(envelope *replicationpb.Envelope) int {
 	return slices.IndexFunc(l[:], func(known incarnation) bool { return known.id == envelope.Incarnation })
 }
 
-// isObsolete reports whether envelope is a delayed one of an earlier process. IDs are random,
-// so one with a higher sequence number than any before may be from the current process.
+// isObsolete reports whether envelope is a delayed one of an earlier process. Up to release 0.2.0, IDs are
+// random, so one with a higher sequence number than any before may be from the current process.
 func (l *incarnationList) isObsolete(envelope *replicationpb.Envelope) bool {
 	index := l.findSender(envelope)
 	return index > 0 && envelope.Sequence != 0 && envelope.Sequence <= l[index].sequence
@@ -38,7 +38,7 @@ func (l *incarnationList) recordHeader(envelope *replicationpb.Envelope) (isNew,
 	return true, index > 0
 }
 
-// Incarnation returns the number by which peers tell this process from earlier ones of the node.
+// Incarnation returns a random number that tells this process from others of the node. Unlike its generation, it never changes.
 func (h *Host) Incarnation() uint64 { return h.incarnation }
 
 // GetDiskID returns the random ID of the node's data directory.

@@ -60,7 +60,7 @@ func (l *link) receiveHeader(now time.Duration, envelope *replicationpb.Envelope
 func (t *peerTable) sendBulkEnvelope(p *peer, chunks ...*replicationpb.SnapshotChunk) int {
 	window := &p.link.bulk
 	window.sequence++
-	data := encodeEnvelope(&replicationpb.Envelope{Version: formatVersion, Incarnation: t.host.incarnation, BulkSequence: window.sequence, SnapshotChunks: chunks})
+	data := encodeEnvelope(&replicationpb.Envelope{Version: formatVersion, Incarnation: t.host.generations.getOwnGeneration(), BulkSequence: window.sequence, SnapshotChunks: chunks})
 	window.recordSend(t.host.now, len(data))
 	t.host.output.Envelopes = append(t.host.output.Envelopes, Envelope{To: p.nodeID, Data: data, IsBulk: true})
 	return len(data)

@@ -44,6 +44,9 @@ type nodeRecord struct {
 	HasConflict bool `json:"has_conflict,omitempty"`
 	// HasReplacedDatabase: Config.HasReplacedDatabase was set at some start.
 	HasReplacedDatabase bool `json:"has_replaced_database,omitempty"`
+	// Generations and SupersededIncarnations are copies from the generationTable.
+	Generations            map[uint64]uint64 `json:"generations,omitempty"`
+	SupersededIncarnations map[uint64]uint64 `json:"superseded_incarnations,omitempty"`
 }
 
 // diskOrigin tells a new cluster from one whose nodes have lost their disks. The replicas of a
@@ -217,6 +220,8 @@ func (o *diskOrigin) takeChange() *nodeRecord {
 	}
 	record := o.next
 	record.PeerDiskIDs, o.isChanged = maps.Clone(record.PeerDiskIDs), false
+	record.Generations = maps.Clone(o.host.generations.byNodeID)
+	record.SupersededIncarnations = maps.Clone(o.host.generations.supersededIncarnations)
 	return &record
 }
 

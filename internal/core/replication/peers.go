@@ -23,6 +23,9 @@ const (
 type peer struct {
 	nodeID       uint64
 	incarnations incarnationList
+	// generationHash is the peer's last generationTable.hash. lacksGeneration: it runs a release up to 0.2.0.
+	generationHash  uint64
+	lacksGeneration bool
 	// isReceiving: envelopes from the peer arrive. isLive: the peer also receives ours.
 	isReceiving bool
 	isLive      bool
@@ -178,7 +181,7 @@ func (h *Host) decodeEnvelope(from uint64, data []byte) (*replicationpb.Envelope
 		return nil, fmt.Errorf("receive envelope on node %d: invalid sender %d", h.nodeID, from)
 	}
 	p := h.peers.getPeer(from)
-	if p.incarnations.isObsolete(envelope) || !h.origin.checkPeer(p, envelope) {
+	if p.incarnations.isObsolete(envelope) || !h.origin.checkPeer(p, envelope) || !h.generations.receiveHeader(p, envelope) {
 		return nil, nil
 	}
 	return envelope, nil
@@ -192,6 +195,15 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 		return err
 	}
 	p := h.peers.getPeer(from)
+	h.generations.requestWrite()
+	// A superseded process may have to report a new address before any envelope can reach it.
+	for _, control := range envelope.Controls {
+		h.output.Controls = append(h.output.Controls, Control{From: from, Data: control})
+	}
+	if h.generations.isSuperseded(p, envelope) {
+		h.generations.fillRejection(p, h.peers.reserveOutbox(p, 0))
+		return nil
+	}
 	h.peers.receiveHeader(p, envelope)
 	h.peers.sendQueuedAppends(p)
 	for _, probe := range envelope.Probes {
@@ -212,9 +224,6 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 	for _, ack := range envelope.SnapshotAcks {
 		h.snapshotSender.receiveAck(ack)
 	}
-	for _, control := range envelope.Controls {
-		h.output.Controls = append(h.output.Controls, Control{From: from, Data: control})
-	}
 	return nil
 }
 
@@ -223,16 +232,23 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 func (h *Host) AnswerComparisons(now time.Time, from uint64, data []byte) ([]byte, error) {
 	h.advanceClock(now)
 	envelope, err := h.decodeEnvelope(from, data)
-	answer := &replicationpb.Envelope{Version: formatVersion}
-	for _, probe := range envelope.GetProbes() {
+	if len(envelope.GetProbes()) == 0 {
+		return nil, err
+	}
+	p, answer := h.peers.getPeer(from), &replicationpb.Envelope{Version: formatVersion}
+	if h.generations.isSuperseded(p, envelope) {
+		h.generations.fillRejection(p, answer)
+		return h.peers.encodeWithHeader(p, answer), nil
+	}
+	for _, probe := range envelope.Probes {
 		if probe.IsComparing && replicaID(probe.ReplicaId).nodeID() == from {
 			answer.ProbeReplies = append(answer.ProbeReplies, h.buildProbeReply(probe))
 		}
 	}
 	if len(answer.ProbeReplies) == 0 {
-		return nil, err
+		return nil, nil
 	}
-	return h.peers.encodeWithHeader(h.peers.getPeer(from), answer), nil
+	return h.peers.encodeWithHeader(p, answer), nil
 }
 
 func (t *peerTable) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
@@ -304,9 +320,9 @@ func (t *peerTable) sealEnvelope(p *peer) {
 }
 
 func (t *peerTable) encodeWithHeader(p *peer, envelope *replicationpb.Envelope) []byte {
-	envelope.Incarnation = t.host.incarnation
 	p.link.fillHeader(t.host.now, envelope)
 	t.host.origin.fillHeader(p.nodeID, envelope)
+	t.host.generations.fillHeader(p, envelope)
 	envelope.SilentNodes = t.silentNodes
 	envelope.AvoidsLeadership = t.host.avoidsLeadership
 	envelope.DiskDelayMs = uint32(t.host.measureDiskDelay().Milliseconds())

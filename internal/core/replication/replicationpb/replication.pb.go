@@ -145,7 +145,8 @@ func (DataState) EnumDescriptor() ([]byte, []int) {
 type Envelope struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Random, and different on every start of the sender.
+	// Different on every start of the sender. An even value is the sender's generation, which
+	// orders the processes of its node. Nodes up to 0.2.0 send a random odd value.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Orders the header fields of one incarnation. 0: the header is to be ignored.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -175,13 +176,19 @@ type Envelope struct {
 	// Numbers the envelopes on the bulk connection, whose sequence is 0.
 	BulkSequence uint64 `protobuf:"varint,42,opt,name=bulk_sequence,json=bulkSequence,proto3" json:"bulk_sequence,omitempty"`
 	// The highest bulk_sequence that the sender has received from the receiver, or 0.
-	ReceivedBulkSequence uint64           `protobuf:"varint,43,opt,name=received_bulk_sequence,json=receivedBulkSequence,proto3" json:"received_bulk_sequence,omitempty"`
-	RaftMessages         []*RaftMessage   `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	Probes               []*Probe         `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
-	ProbeReplies         []*ProbeReply    `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
-	Digests              []*Digest        `protobuf:"bytes,11,rep,name=digests,proto3" json:"digests,omitempty"`
-	SnapshotChunks       []*SnapshotChunk `protobuf:"bytes,12,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
-	SnapshotAcks         []*SnapshotAck   `protobuf:"bytes,13,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
+	ReceivedBulkSequence uint64 `protobuf:"varint,43,opt,name=received_bulk_sequence,json=receivedBulkSequence,proto3" json:"received_bulk_sequence,omitempty"`
+	// The highest generation that the sender knows of the receiver's node. Pings and idle heartbeats omit it and the next two fields.
+	ReceiverGeneration uint64 `protobuf:"fixed64,50,opt,name=receiver_generation,json=receiverGeneration,proto3" json:"receiver_generation,omitempty"`
+	// The hash of all generations that the sender knows.
+	GenerationHash uint64 `protobuf:"fixed64,51,opt,name=generation_hash,json=generationHash,proto3" json:"generation_hash,omitempty"`
+	// Those generations, if the receiver's last generation_hash differs.
+	Generations    []*NodeGeneration `protobuf:"bytes,52,rep,name=generations,proto3" json:"generations,omitempty"`
+	RaftMessages   []*RaftMessage    `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Probes         []*Probe          `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
+	ProbeReplies   []*ProbeReply     `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
+	Digests        []*Digest         `protobuf:"bytes,11,rep,name=digests,proto3" json:"digests,omitempty"`
+	SnapshotChunks []*SnapshotChunk  `protobuf:"bytes,12,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
+	SnapshotAcks   []*SnapshotAck    `protobuf:"bytes,13,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
 	// Opaque messages of the placement layer.
 	Controls      [][]byte `protobuf:"bytes,14,rep,name=controls,proto3" json:"controls,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -344,6 +351,27 @@ func (x *Envelope) GetReceivedBulkSequence() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetReceiverGeneration() uint64 {
+	if x != nil {
+		return x.ReceiverGeneration
+	}
+	return 0
+}
+
+func (x *Envelope) GetGenerationHash() uint64 {
+	if x != nil {
+		return x.GenerationHash
+	}
+	return 0
+}
+
+func (x *Envelope) GetGenerations() []*NodeGeneration {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
 func (x *Envelope) GetRaftMessages() []*RaftMessage {
 	if x != nil {
 		return x.RaftMessages
@@ -393,6 +421,59 @@ func (x *Envelope) GetControls() [][]byte {
 	return nil
 }
 
+// NodeGeneration is the highest known generation of a node.
+type NodeGeneration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Generation    uint64                 `protobuf:"fixed64,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeGeneration) Reset() {
+	*x = NodeGeneration{}
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeGeneration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeGeneration) ProtoMessage() {}
+
+func (x *NodeGeneration) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeGeneration.ProtoReflect.Descriptor instead.
+func (*NodeGeneration) Descriptor() ([]byte, []int) {
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeGeneration) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeGeneration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // RaftMessage is a raftpb.Message of one group, without its pointer fields.
 type RaftMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -419,7 +500,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[1]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +512,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[1]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +525,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{1}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftMessage) GetGroup() uint64 {
@@ -549,7 +630,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[2]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +642,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[2]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +655,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{2}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -613,7 +694,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[3]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +706,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[3]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +719,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{3}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -690,7 +771,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[4]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +783,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[4]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +796,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{4}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Probe) GetGroup() uint64 {
@@ -778,7 +859,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[5]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +871,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[5]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +884,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{5}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProbeReply) GetGroup() uint64 {
@@ -916,7 +997,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[6]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1009,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[6]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1022,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{6}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Digest) GetGroup() uint64 {
@@ -981,7 +1062,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[7]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1074,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[7]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1087,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotChunk) GetGroup() uint64 {
@@ -1071,7 +1152,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[8]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1164,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[8]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1177,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -1148,7 +1229,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[9]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1241,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[9]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1254,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaRecord) GetVersion() uint32 {
@@ -1236,7 +1317,7 @@ type ValueBatch struct {
 
 func (x *ValueBatch) Reset() {
 	*x = ValueBatch{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[10]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1329,7 @@ func (x *ValueBatch) String() string {
 func (*ValueBatch) ProtoMessage() {}
 
 func (x *ValueBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[10]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1342,7 @@ func (x *ValueBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueBatch.ProtoReflect.Descriptor instead.
 func (*ValueBatch) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ValueBatch) GetVersion() uint32 {
@@ -1289,7 +1370,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[11]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1382,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[11]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1395,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Value) GetKey() string {
@@ -1335,7 +1416,8 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xab\t\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xce\n" +
+	"\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1356,7 +1438,10 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x11received_sequence\x18( \x01(\x04R\x10receivedSequence\x128\n" +
 	"\x18acknowledgement_delay_ms\x18) \x01(\rR\x16acknowledgementDelayMs\x12#\n" +
 	"\rbulk_sequence\x18* \x01(\x04R\fbulkSequence\x124\n" +
-	"\x16received_bulk_sequence\x18+ \x01(\x04R\x14receivedBulkSequence\x12G\n" +
+	"\x16received_bulk_sequence\x18+ \x01(\x04R\x14receivedBulkSequence\x12/\n" +
+	"\x13receiver_generation\x182 \x01(\x06R\x12receiverGeneration\x12'\n" +
+	"\x0fgeneration_hash\x183 \x01(\x06R\x0egenerationHash\x12G\n" +
+	"\vgenerations\x184 \x03(\v2%.lineal.replication.v1.NodeGenerationR\vgenerations\x12G\n" +
 	"\rraft_messages\x18\b \x03(\v2\".lineal.replication.v1.RaftMessageR\fraftMessages\x124\n" +
 	"\x06probes\x18\t \x03(\v2\x1c.lineal.replication.v1.ProbeR\x06probes\x12F\n" +
 	"\rprobe_replies\x18\n" +
@@ -1364,7 +1449,12 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\adigests\x18\v \x03(\v2\x1d.lineal.replication.v1.DigestR\adigests\x12M\n" +
 	"\x0fsnapshot_chunks\x18\f \x03(\v2$.lineal.replication.v1.SnapshotChunkR\x0esnapshotChunks\x12G\n" +
 	"\rsnapshot_acks\x18\r \x03(\v2\".lineal.replication.v1.SnapshotAckR\fsnapshotAcks\x12\x1a\n" +
-	"\bcontrols\x18\x0e \x03(\fR\bcontrolsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\xee\x02\n" +
+	"\bcontrols\x18\x0e \x03(\fR\bcontrolsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"I\n" +
+	"\x0eNodeGeneration\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x06R\n" +
+	"generation\"\xee\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1489,41 +1579,43 @@ func file_lineal_replication_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_replication_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_replication_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_lineal_replication_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_lineal_replication_v1_replication_proto_goTypes = []any{
-	(DiskOrigin)(0),       // 0: lineal.replication.v1.DiskOrigin
-	(DataState)(0),        // 1: lineal.replication.v1.DataState
-	(*Envelope)(nil),      // 2: lineal.replication.v1.Envelope
-	(*RaftMessage)(nil),   // 3: lineal.replication.v1.RaftMessage
-	(*Entry)(nil),         // 4: lineal.replication.v1.Entry
-	(*Membership)(nil),    // 5: lineal.replication.v1.Membership
-	(*Probe)(nil),         // 6: lineal.replication.v1.Probe
-	(*ProbeReply)(nil),    // 7: lineal.replication.v1.ProbeReply
-	(*Digest)(nil),        // 8: lineal.replication.v1.Digest
-	(*SnapshotChunk)(nil), // 9: lineal.replication.v1.SnapshotChunk
-	(*SnapshotAck)(nil),   // 10: lineal.replication.v1.SnapshotAck
-	(*ReplicaRecord)(nil), // 11: lineal.replication.v1.ReplicaRecord
-	(*ValueBatch)(nil),    // 12: lineal.replication.v1.ValueBatch
-	(*Value)(nil),         // 13: lineal.replication.v1.Value
+	(DiskOrigin)(0),        // 0: lineal.replication.v1.DiskOrigin
+	(DataState)(0),         // 1: lineal.replication.v1.DataState
+	(*Envelope)(nil),       // 2: lineal.replication.v1.Envelope
+	(*NodeGeneration)(nil), // 3: lineal.replication.v1.NodeGeneration
+	(*RaftMessage)(nil),    // 4: lineal.replication.v1.RaftMessage
+	(*Entry)(nil),          // 5: lineal.replication.v1.Entry
+	(*Membership)(nil),     // 6: lineal.replication.v1.Membership
+	(*Probe)(nil),          // 7: lineal.replication.v1.Probe
+	(*ProbeReply)(nil),     // 8: lineal.replication.v1.ProbeReply
+	(*Digest)(nil),         // 9: lineal.replication.v1.Digest
+	(*SnapshotChunk)(nil),  // 10: lineal.replication.v1.SnapshotChunk
+	(*SnapshotAck)(nil),    // 11: lineal.replication.v1.SnapshotAck
+	(*ReplicaRecord)(nil),  // 12: lineal.replication.v1.ReplicaRecord
+	(*ValueBatch)(nil),     // 13: lineal.replication.v1.ValueBatch
+	(*Value)(nil),          // 14: lineal.replication.v1.Value
 }
 var file_lineal_replication_v1_replication_proto_depIdxs = []int32{
 	0,  // 0: lineal.replication.v1.Envelope.disk_origin:type_name -> lineal.replication.v1.DiskOrigin
-	3,  // 1: lineal.replication.v1.Envelope.raft_messages:type_name -> lineal.replication.v1.RaftMessage
-	6,  // 2: lineal.replication.v1.Envelope.probes:type_name -> lineal.replication.v1.Probe
-	7,  // 3: lineal.replication.v1.Envelope.probe_replies:type_name -> lineal.replication.v1.ProbeReply
-	8,  // 4: lineal.replication.v1.Envelope.digests:type_name -> lineal.replication.v1.Digest
-	9,  // 5: lineal.replication.v1.Envelope.snapshot_chunks:type_name -> lineal.replication.v1.SnapshotChunk
-	10, // 6: lineal.replication.v1.Envelope.snapshot_acks:type_name -> lineal.replication.v1.SnapshotAck
-	4,  // 7: lineal.replication.v1.RaftMessage.entries:type_name -> lineal.replication.v1.Entry
-	5,  // 8: lineal.replication.v1.ProbeReply.membership:type_name -> lineal.replication.v1.Membership
-	1,  // 9: lineal.replication.v1.ProbeReply.data_state:type_name -> lineal.replication.v1.DataState
-	5,  // 10: lineal.replication.v1.ReplicaRecord.membership:type_name -> lineal.replication.v1.Membership
-	13, // 11: lineal.replication.v1.ValueBatch.values:type_name -> lineal.replication.v1.Value
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 1: lineal.replication.v1.Envelope.generations:type_name -> lineal.replication.v1.NodeGeneration
+	4,  // 2: lineal.replication.v1.Envelope.raft_messages:type_name -> lineal.replication.v1.RaftMessage
+	7,  // 3: lineal.replication.v1.Envelope.probes:type_name -> lineal.replication.v1.Probe
+	8,  // 4: lineal.replication.v1.Envelope.probe_replies:type_name -> lineal.replication.v1.ProbeReply
+	9,  // 5: lineal.replication.v1.Envelope.digests:type_name -> lineal.replication.v1.Digest
+	10, // 6: lineal.replication.v1.Envelope.snapshot_chunks:type_name -> lineal.replication.v1.SnapshotChunk
+	11, // 7: lineal.replication.v1.Envelope.snapshot_acks:type_name -> lineal.replication.v1.SnapshotAck
+	5,  // 8: lineal.replication.v1.RaftMessage.entries:type_name -> lineal.replication.v1.Entry
+	6,  // 9: lineal.replication.v1.ProbeReply.membership:type_name -> lineal.replication.v1.Membership
+	1,  // 10: lineal.replication.v1.ProbeReply.data_state:type_name -> lineal.replication.v1.DataState
+	6,  // 11: lineal.replication.v1.ReplicaRecord.membership:type_name -> lineal.replication.v1.Membership
+	14, // 12: lineal.replication.v1.ValueBatch.values:type_name -> lineal.replication.v1.Value
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_lineal_replication_v1_replication_proto_init() }
@@ -1537,7 +1629,7 @@ func file_lineal_replication_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_replication_v1_replication_proto_rawDesc), len(file_lineal_replication_v1_replication_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

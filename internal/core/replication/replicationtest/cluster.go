@@ -47,6 +47,8 @@ type Cluster struct {
 	ReadRate float64
 	// PayloadSize is the number of random bytes in the data of each event.
 	PayloadSize int
+	// IgnoresSenderRoutes delivers the envelopes of every machine of a node, whichever of them the receiver reaches.
+	IgnoresSenderRoutes bool
 	// EnvelopeCount, ByteCount and TraceHash summarize all envelopes that were sent.
 	EnvelopeCount, ByteCount, TraceHash uint64
 
@@ -59,6 +61,10 @@ type Cluster struct {
 	histories  map[uint64]*history
 	// initialNodes lists the nodes that have initial groups. The others count as having joined.
 	initialNodes []uint64
+	// duplicates holds the machines that share their ID with one in Nodes.
+	duplicates []*Node
+	// routes holds, by sender and receiver, the machine that gets the envelopes instead of the one in Nodes.
+	routes map[[2]uint64]*Node
 }
 
 // Node is one simulated machine.
@@ -121,7 +127,7 @@ func (q *eventQueue) Pop() any {
 func NewCluster(t testing.TB, nodeCount int, options Options) *Cluster {
 	c := &Cluster{
 		Random: rand.New(rand.NewPCG(options.Seed, 0)), ReadRate: 0.25, t: t, options: options,
-		cutLinks: map[[2]uint64]bool{}, histories: map[uint64]*history{},
+		cutLinks: map[[2]uint64]bool{}, histories: map[uint64]*history{}, routes: map[[2]uint64]*Node{},
 	}
 	c.options.Tuning.CreationDelay = cmp.Or(options.Tuning.CreationDelay, time.Millisecond)
 	for range nodeCount {
@@ -137,9 +143,13 @@ func NewCluster(t testing.TB, nodeCount int, options Options) *Cluster {
 
 // AddNode adds a stopped node with an empty disk.
 func (c *Cluster) AddNode() *Node {
-	node := &Node{ID: uint64(len(c.Nodes) + 1), Engine: kv.NewMemory(), SyncDelay: 2 * time.Millisecond, cluster: c, idleTimes: map[connectionKey]time.Duration{}}
+	node := c.createNode(uint64(len(c.Nodes) + 1))
 	c.Nodes = append(c.Nodes, node)
 	return node
+}
+
+func (c *Cluster) createNode(nodeID uint64) *Node {
+	return &Node{ID: nodeID, Engine: kv.NewMemory(), SyncDelay: 2 * time.Millisecond, cluster: c, idleTimes: map[connectionKey]time.Duration{}}
 }
 
 // GetNode returns the node with nodeID.
@@ -204,17 +214,19 @@ func (c *Cluster) UseDefaultCreationDelay() { c.options.Tuning.CreationDelay = 0
 // HealLinks restores all links.
 func (c *Cluster) HealLinks() { clear(c.cutLinks) }
 
-func (c *Cluster) sendEnvelope(from uint64, envelope replication.Envelope) {
+func (c *Cluster) sendEnvelope(sender *Node, envelope replication.Envelope) {
+	from := sender.ID
 	c.EnvelopeCount++
 	c.ByteCount += uint64(len(envelope.Data))
 	c.TraceHash = xxh3.HashSeed(envelope.Data, c.TraceHash+uint64(c.now))
-	if c.cutLinks[[2]uint64{from, envelope.To}] || c.Random.Float64() < c.LossRate {
+	isRouted := c.IgnoresSenderRoutes || c.findMachine(envelope.To, from) == sender
+	if !isRouted || c.cutLinks[[2]uint64{from, envelope.To}] || c.Random.Float64() < c.LossRate {
 		return
 	}
 	transferDelay := c.GetNode(envelope.To).reserveConnection(from, envelope)
 	for isCopy := true; isCopy; isCopy = c.Random.Float64() < c.DuplicateRate {
-		c.Schedule(transferDelay+500*time.Microsecond+c.GetNode(from).SendDelay+c.DrawDuration(c.MaxDelay), func() {
-			receiver := c.GetNode(envelope.To)
+		c.Schedule(transferDelay+500*time.Microsecond+sender.SendDelay+c.DrawDuration(c.MaxDelay), func() {
+			receiver := c.findMachine(from, envelope.To)
 			receiver.schedule(0, func() { receiver.receiveEnvelope(from, envelope.Data) })
 		})
 	}
@@ -228,7 +240,7 @@ func (n *Node) receiveEnvelope(from uint64, data []byte) {
 	answer, err := n.Host.AnswerComparisons(n.Now(), from, data)
 	require.NoError(n.cluster.t, err)
 	if answer != nil {
-		n.cluster.sendEnvelope(n.ID, replication.Envelope{To: from, Data: answer})
+		n.cluster.sendEnvelope(n, replication.Envelope{To: from, Data: answer})
 	}
 }
 
@@ -329,7 +341,7 @@ func (n *Node) flush() {
 		output.Envelopes = nil
 	}
 	for _, envelope := range output.Envelopes {
-		c.sendEnvelope(n.ID, envelope)
+		c.sendEnvelope(n, envelope)
 	}
 	for _, task := range output.Tasks {
 		delay := 200 * time.Microsecond

@@ -102,7 +102,7 @@ func (n *Node) checkOutput(output *replication.Output) {
 
 // Write makes every node that believes it leads group propose an event, and sometimes start a read.
 func (c *Cluster) Write(group uint64) {
-	for _, n := range c.Nodes {
+	for _, n := range slices.Concat(c.Nodes, c.duplicates) {
 		l := n.leaderships[group]
 		if n.Host == nil || l == nil || c.now < n.pauseEnd {
 			continue
