@@ -8,8 +8,10 @@ Status: partly fixed
 
 **Cause.** `estimateVoteDelay` took one majority of all voters, in which two fast disks hide the slow one. A joint configuration needs a majority of each set, so the next campaign began before the slow vote arrived.
 
-**Fix.** The estimate is the maximum over both sets. Two of the 60 seeds still fail, and their cause is not traced.
+**Fix.** The estimate is the maximum over both sets.
 
-**Test.** `TestDrainAndAssertionWithFewerDomainsThanReplicas` fails without the fix. `TestKnownBugK409SlowVoterProlongsElections` shows the remainder.
+**Remainder.** Three of 120 seeds still fail. In each, the group has regained a leader, and the check falls into the drain's handover to the slow node, which takes 0.5 to 0.9 s. The handover comes that late because three elections and several membership changes precede it, and each waits for the slow disk. The substitution's leader steps down when the swap demotes it, although the next entry promotes it again, and the election that ends the substitution takes two terms. Neither is changed, because the gain would be a few seconds.
+
+**Test.** `TestDrainAndAssertionWithFewerDomainsThanReplicas` fails without the fix. `TestKnownBugK409SlowVoterProlongsElections` shows the remainder. Its seed is 12 since the fix of K406 changed the order of messages, after which seed 7 passed.
 
 **Cost.** Beside a slow disk, a failed election of a moving partition is repeated later.

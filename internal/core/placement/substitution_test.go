@@ -219,7 +219,7 @@ func TestDrainAndAssertionWithFewerDomainsThanReplicas(t *testing.T) {
 
 func TestKnownBugK409SlowVoterProlongsElections(t *testing.T) {
 	knownbug.ExpectFailure(t, "K409")
-	assertDisksDuringSlowDrain(t, 7).requireLeaders()
+	assertDisksDuringSlowDrain(t, 12).requireLeaders()
 }
 
 func assertDisksDuringSlowDrain(t *testing.T, seed uint64) *testCluster {
