@@ -1,6 +1,6 @@
 // Connects a SessionGuard to a leader in another thread, and to the leaders that replace it.
 import { type Adapter, type ClientSession, UnknownError } from "@livestore/common";
-import { Cause, Effect, Exit, Fiber, Scope, Stream, Subscribable } from "@livestore/utils/effect";
+import { Cause, Effect, ExecutionStrategy, Exit, Fiber, Scope, Stream, Subscribable } from "@livestore/utils/effect";
 import { readAnnotatedSuffix } from "./changesets.js";
 import { repeatStream, resumeEventStreams } from "./event-stream.js";
 import { createAdvance, decodeStatus, encodeRequest, type LocalEvent, type Update } from "./handshake.js";
@@ -8,7 +8,7 @@ import { disableFastPath } from "./opfs.js";
 import { connectPushes } from "./push-channel.js";
 import { SessionGuard, startTask } from "./session-guard.js";
 import { SessionLog } from "./session-log.js";
-import { guardSharedWorker, hasSharedWorkers } from "./shared-worker.js";
+import { guardSharedWorker, hasSharedWorkers, leaderFailureHandler } from "./shared-worker.js";
 import { ShutdownGuard } from "./shutdown-guard.js";
 import { hasSnapshotLock, setSnapshotLock } from "./snapshot-lock.js";
 import { observeStore } from "./stores.js";
@@ -31,17 +31,22 @@ export function guardAdapter(adapter: Adapter): Adapter {
       const shutdown = new ShutdownGuard(options.storeId, guard, options.shutdown);
       const scope = yield* Effect.scope;
       yield* shutdown.waitForClosingSessions();
+      const closeWithFailure = (cause: unknown) =>
+        void Effect.runFork(shutdown.closeImmediately(Exit.fail(new UnknownError({ cause }))));
       const session = yield* disableFastPath(
         guardTabLock(options.storeId, adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) })),
-      );
+      ).pipe(Effect.locally(leaderFailureHandler, closeWithFailure));
       const expectsChannel = hasSharedWorkers() && hasSnapshotLock(session.sqliteDb);
       setSnapshotLock(session.sqliteDb, false);
       const sessionId = yield* Effect.promise(() => reserveSessionId(options.storeId, session, shutdown.closeSignal));
-      observeStore(session.leaderThread.syncState, (store) => shutdown.attachStore(store));
-      const leaderThread = hasSharedWorkers() ? yield* resumeStreams(session.leaderThread) : session.leaderThread;
+      // It closes after the drain. The adapter's worker pool would wait for open requests, and keep the leader running.
+      const requestScope = yield* Scope.fork(scope, ExecutionStrategy.sequential);
+      const scopedThread = closeStreamsWithScope(session.leaderThread, requestScope);
+      observeStore(scopedThread.syncState, (store) => shutdown.attachStore(store));
+      const leaderThread = hasSharedWorkers() ? yield* resumeStreams(scopedThread) : scopedThread;
       const log = new SessionLog(leaderThread.initialState.leaderHead, readAnnotatedSuffix(session.sqliteDb));
       const initialState = { ...leaderThread.initialState, leaderHead: log.head };
-      const events = guardEvents(leaderThread.events, log, guard, expectsChannel);
+      const events = guardEvents(leaderThread.events, log, guard, expectsChannel, requestScope);
       const pull: Events["pull"] = (options) =>
         Stream.unwrap(Effect.as(shutdown.addFinalizer(scope), events.pull(options)));
       return {
@@ -51,6 +56,25 @@ export function guardAdapter(adapter: Adapter): Adapter {
         shutdown: (exit) => shutdown.closeAfterDrain(exit),
       };
     });
+}
+
+function closeStreamsWithScope(leaderThread: LeaderThread, parentScope: Scope.Scope): LeaderThread {
+  // A consumer need not be pulling, so another fiber runs items. The shutdown of its queue ends the consumer's stream.
+  const bindStream = <Item, Failure>(items: Stream.Stream<Item, Failure>): Stream.Stream<Item, Failure> =>
+    Effect.acquireRelease(Scope.fork(parentScope, ExecutionStrategy.sequential), Scope.close).pipe(
+      Effect.flatMap((scope) => Scope.extend(Stream.toQueue(items, { capacity: 1 }), scope)),
+      Effect.map((queue) => Stream.flattenTake(Stream.fromQueue(queue))),
+      Stream.unwrapScoped,
+    );
+  const bindChanges = <Value, Failure>({ get, changes }: Subscribable.Subscribable<Value, Failure>) =>
+    Subscribable.make({ get, changes: bindStream(changes) });
+  const { events, networkStatus, syncState } = leaderThread;
+  return {
+    ...leaderThread,
+    events: { ...events, stream: (options) => bindStream(events.stream(options)) },
+    networkStatus: bindChanges(networkStatus),
+    syncState: bindChanges(syncState),
+  };
 }
 
 /** Continues the app's streams with the next leader. Each ends with its leader. */
@@ -89,8 +113,14 @@ function cacheLatest<Value>(
   );
 }
 
-function guardEvents(events: Events, log: SessionLog, guard: SessionGuard, expectsChannel: boolean): Events {
-  const direct = repeatInterrupted(events);
+function guardEvents(
+  events: Events,
+  log: SessionLog,
+  guard: SessionGuard,
+  expectsChannel: boolean,
+  requestScope: Scope.Scope,
+): Events {
+  const direct = repeatInterrupted(events, requestScope);
   const canPush = Effect.unsafeMakeLatch(!expectsChannel);
   let sendPush = direct.push;
 
@@ -148,10 +178,10 @@ function guardEvents(events: Events, log: SessionLog, guard: SessionGuard, expec
  * The web adapter's shared worker confuses the request IDs of tabs, so that a failed request of one tab can interrupt
  * another tab's. The session would shut down without an error.
  */
-function repeatInterrupted(events: Events): Pick<Events, "pull" | "push"> {
+function repeatInterrupted(events: Events, requestScope: Scope.Scope): Pick<Events, "pull" | "push"> {
   const push: Events["push"] = (batch) =>
     // A rebase waits for the interruption of a push, which must not depend on another thread.
-    Effect.forkDaemon(events.push(batch).pipe(Effect.exit)).pipe(
+    Effect.forkIn(events.push(batch).pipe(Effect.exit), requestScope).pipe(
       Effect.flatMap(Fiber.join),
       Effect.flatMap((exit) =>
         Exit.isFailure(exit) && Cause.isInterruptedOnly(exit.cause) ? Effect.zipRight(startTask, push(batch)) : exit,

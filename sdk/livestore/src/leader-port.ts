@@ -2,6 +2,7 @@
 // See journal/k308-livestore-tab-with-another-token.md.
 
 const RESPONSE = 1;
+const [ERROR, DEFECT] = [2, 3];
 
 interface InitialMessage {
   readonly syncPayloadEncoded?: unknown;
@@ -27,6 +28,7 @@ export function adaptPortUpdate(
   update: PortUpdate,
   probeResult: unknown,
   releaseSignal: AbortSignal | undefined,
+  onStartFailure: ((cause: unknown) => void) | undefined,
 ): PortUpdate {
   const previous = (probeResult as { payload?: { previous?: InitialMessage } } | undefined)?.payload?.previous;
   const { port1: relayPort, port2: port } = new MessageChannel();
@@ -34,8 +36,11 @@ export function adaptPortUpdate(
   update.port.onmessage = ({ data, ports }) => {
     // The shared worker installs a leader at its first response, even after the update of the next one.
     if (!hasStarted && releaseSignal?.aborted) return;
-    hasStarted ||= data[0] === RESPONSE;
     relayPort.postMessage(data, [...ports]);
+    if (hasStarted || data[0] !== RESPONSE) return;
+    hasStarted = true;
+    const [, kind, cause] = data[1];
+    if (kind === ERROR || kind === DEFECT) onStartFailure?.(cause);
   };
   relayPort.onmessage = ({ data, ports }) => {
     const request = data[1]?.[2];

@@ -1,6 +1,7 @@
 // Corrects a tab's side of the protocol between Effect's worker pool and LiveStore's shared worker.
 // See journal/k241-livestore-shutdown-kills-shared-worker.md and journal/k242-livestore-starting-tab-blocks-leader.md.
 import { sleep } from "@lineal/client/protocol";
+import { Fiber, FiberRef, Option } from "@livestore/utils/effect";
 import { adaptPortUpdate, createProbe, type PortUpdate } from "./leader-port.js";
 import { findReleaseController } from "./tab-lock.js";
 
@@ -30,6 +31,9 @@ const STREAM_TAG_PATTERN = /Stream|CreateConnection/;
 const MAX_POLL_DELAY_MS = 10_000;
 
 const storeIdByWorkerName = new Map<string | undefined, string>();
+
+/** Is called if the leader of the fiber's adapter fails to start. The shared worker would only wait for another. */
+export const leaderFailureHandler = FiberRef.unsafeMake<((cause: unknown) => void) | undefined>(undefined);
 
 export function hasSharedWorkers(): boolean {
   return "SharedWorker" in globalThis;
@@ -67,6 +71,7 @@ function guardPort(port: MessagePort, storeId: string): void {
   let nextId = Math.floor(Math.random() * 2 ** 52);
   let isClosing = false;
   const releaseSignal = findReleaseController()?.signal;
+  const onLeaderFailure = Option.getOrUndefined(Fiber.getCurrentFiber())?.getFiberRef(leaderFailureHandler);
 
   const cancelRequest = (attempt: Attempt): void => {
     if (!attempt.isCancelled) post([REQUEST, [attempt.id, CANCEL]]);
@@ -95,7 +100,9 @@ function guardPort(port: MessagePort, storeId: string): void {
     const sendUpdate = (update: PortUpdate, onResult?: Attempt["onResult"]) =>
       sendRequest([poolId, START, update, span], [update.port], REQUEST_TIMEOUT_MS, onResult);
     const update = payload as PortUpdate;
-    sendUpdate(createProbe(update), (result) => sendUpdate(adaptPortUpdate(update, result, releaseSignal)));
+    sendUpdate(createProbe(update), (result) =>
+      sendUpdate(adaptPortUpdate(update, result, releaseSignal, onLeaderFailure)),
+    );
   };
   // A response for a closed port terminates the shared worker.
   const closeIfIdle = (): void => {

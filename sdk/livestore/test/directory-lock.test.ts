@@ -6,12 +6,12 @@ import { join } from "node:path";
 import { makeAdapter, makeWorkerAdapter } from "@livestore/adapter-node";
 import type { Adapter } from "@livestore/common";
 import { createStorePromise } from "@livestore/livestore";
-import { Effect, FileSystem, LogLevel } from "@livestore/utils/effect";
+import { Effect, FileSystem, LogLevel, Stream } from "@livestore/utils/effect";
 import { PlatformNode } from "@livestore/utils/node";
 import { afterAll, describe, expect, onTestFinished, test } from "vitest";
 import { createTemporaryDirectory } from "../../client/test/support/server.js";
 import { guardAdapter, makeLinealSync } from "../src/index.js";
-import { createStoreId, waitForShutdown } from "./support/device.js";
+import { createStoreId, openDevice, waitForShutdown } from "./support/device.js";
 import { events, notes, schema } from "./support/schema.js";
 
 const LOCKED_MESSAGE = "another store has the directory";
@@ -113,6 +113,24 @@ describe.each([false, true])("usesWorker=%s", (usesWorker) => {
     expect(await readNotes(options)).toEqual([]);
   });
 
+  test("a shutdown ends the app's streams and releases the directory", async () => {
+    const options = createOptions();
+    const store = await createStorePromise(options);
+    const nextEvent = store.events()[Symbol.asyncIterator]().next();
+    // This consumer never pulls again.
+    await new Promise<void>((resolve) => {
+      const blockConsumer = () =>
+        Effect.zipRight(
+          Effect.sync(resolve),
+          Effect.async(() => {}),
+        );
+      Effect.runFork(Stream.runForEach(store.networkStatus.changes, blockConsumer));
+    });
+    await store.shutdownPromise();
+    expect(await readNotes(options)).toEqual([]);
+    if (usesWorker) expect((await nextEvent).done).toBe(true);
+  });
+
   test("a reset replaces an open store of its process", async () => {
     const options = createOptions(true);
     const store = await createStorePromise(options);
@@ -120,6 +138,24 @@ describe.each([false, true])("usesWorker=%s", (usesWorker) => {
     expect(await readNotes(options)).toEqual([]);
     await waitForShutdown(store);
   });
+});
+
+test("a worker that fails during a push releases the directory", async () => {
+  const [storeId, options] = [createStoreId(), { urls, directory: storage.baseDirectory, usesWorker: true }];
+  // Only the leader's materializer gets the invalid value.
+  const wrapAdapter =
+    (adapter: Adapter): Adapter =>
+    (args) =>
+      Effect.map(adapter(args), (session) => {
+        const { leaderThread } = session;
+        const push: typeof leaderThread.events.push = (batch) =>
+          leaderThread.events.push(batch.map((event) => ({ ...event, args: { base64: "!" } })));
+        return { ...session, leaderThread: { ...leaderThread, events: { ...leaderThread.events, push } } };
+      });
+  const { store } = await openDevice(storeId, "a", { ...options, wrapAdapter });
+  store.commit(events.fileAdded({ base64: "" }));
+  await waitForShutdown(store);
+  expect((await openDevice(storeId, "a", options)).listNotes()).toEqual([]);
 });
 
 test("the app's own FileSystem takes no lock", async () => {

@@ -24,7 +24,7 @@ interface TabOptions {
   readonly delaysSessionLock?: boolean;
   /** The default is true. */
   readonly isGuarded?: boolean;
-  /** "deferred" makes the tab's leader hold its responses. */
+  /** "deferred" makes the tab's leader hold its responses, and "failing" makes its migration hook throw. */
   readonly sessionId?: string;
   /** Aborts the store's signal this long after the tab has created its worker. */
   readonly abortDelayMs?: number;
@@ -167,6 +167,22 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await page.evaluate(() => tab.commitNotes(["b"]));
     await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a", "b"]);
   });
+
+  test.each([true, false])(
+    "a failing migration hook fails only that opening, hasSharedWorker=%s",
+    async (hasSharedWorker) => {
+      const storeId = createStoreId();
+      const browser = await launchChromium(join(directory, storeId));
+      onTestFinished(() => browser.close());
+      if (!hasSharedWorker) await browser.addInitScript("delete globalThis.SharedWorker");
+      const page = await browser.newPage();
+      await page.goto(origin);
+      const openStore = (options: TabOptions) =>
+        page.evaluate((values) => tab.openStore(...values), [storeId, node.url, options] as const);
+      await expect(openStore({ sessionId: "failing" })).rejects.toThrow();
+      await openStore({});
+    },
+  );
 
   test("a duplicated tab stores a commit that equals the original tab's", async () => {
     const storeId = createStoreId();

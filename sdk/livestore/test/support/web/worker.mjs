@@ -50,4 +50,11 @@ function deferResponses() {
   };
 }
 
+if (self.name.endsWith("-failing")) {
+  const init = () => {
+    throw new Error("hook failure");
+  };
+  schema.state.sqlite.migrations = { strategy: "auto", hooks: { init } };
+}
+
 makeWorker({ schema, sync: { backend: createBackend } });
