@@ -1,25 +1,53 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // The cluster gives a node's ID to any empty disk at its address, and a disk can take its ID to any address.
 // Both together would give two processes one ID. So the map records the disk, and only one of the two may change at a time.
+// The exception is reassignID, which needs a commit of the metadata group.
 
 // ErrReplaced means that another process has taken this node's ID.
 var ErrReplaced = errors.New("the node ID belongs to another data directory")
 
-// maxFormerAddressCount bounds Node.FormerAddresses.
-const maxFormerAddressCount = 8
+// ErrNodeInUse refuses a Request with MayReassignID while the listed node may run, or a group may need its disk.
+var ErrNodeInUse = errors.New("an empty directory at a new address gets its node ID only once that node could be removed; otherwise use the listed address")
+
+const (
+	// maxFormerAddressCount bounds Node.FormerAddresses.
+	maxFormerAddressCount = 8
+	// unreportedDiskID matches no disk, because their IDs are odd.
+	unreportedDiskID = 2
+)
 
 // isReplacedBy reports whether the process that n describes has lost its ID to listed. If both
 // IDs are configured, the operator has stated that they are the same node.
 func (n Node) isReplacedBy(listed Node) bool {
-	return n.PeerAddress != listed.PeerAddress && listed.DiskID != 0 && n.DiskID != listed.DiskID && (n.HasAssignedID || listed.HasAssignedID)
+	return n.PeerAddress != listed.PeerAddress && listed.DiskID != 0 && n.DiskID != listed.DiskID &&
+		(n.HasAssignedID || listed.HasAssignedID || listed.HasReassignedID)
+}
+
+// isReassignment reports whether request asks for the ID of a member with another address.
+func (m *Map) isReassignment(request Request) bool {
+	listed, isFound := m.FindNode(request.Node.ID)
+	return request.Action == ActionJoin && request.MayReassignID && isFound && listed.State != NodeRemoved && listed.PeerAddress != request.Node.PeerAddress
+}
+
+// reassignID returns listed with the address of joining, whose disk is empty. The earlier disk must then exit
+// if it returns, as after a removal. So the conditions of a removal apply: it is down, and no group needs its data.
+func (c *controller) reassignID(now time.Duration, next *Map, listed, joining Node) (Node, error) {
+	if now < c.getNodeHealth(now, listed.ID).reportTime+c.getSilenceLimit() {
+		return listed, fmt.Errorf("it is not known to be down at %s", listed.PeerAddress)
+	}
+	node := mergeSettings(listed, joining)
+	node.DiskID, node.HasReassignedID = unreportedDiskID, true
+	return next.recordAddressChange(listed, node), cmp.Or(checkSettings(joining), c.checkRemoval(now, next, listed.ID))
 }
 
 // describeSelf returns listed with the settings and the disk of this process.
@@ -59,9 +87,13 @@ func (m *Manager) CheckIdentity() error {
 func (m *Map) applyReportedSettings(listed, reported Node) {
 	node := mergeSettings(listed, reported)
 	node.DiskID, node.HasAssignedID = reported.DiskID, reported.HasAssignedID
-	if node.isReplacedBy(listed) {
-		return
+	if !node.isReplacedBy(listed) {
+		m.updateNode(m.recordAddressChange(listed, node))
 	}
+}
+
+// recordAddressChange returns node, with the address of listed as a former one if they differ.
+func (m *Map) recordAddressChange(listed, node Node) Node {
 	if node.PeerAddress != listed.PeerAddress {
 		addresses := strings.Fields(listed.FormerAddresses)
 		if !slices.Contains(addresses, listed.PeerAddress) {
@@ -73,7 +105,7 @@ func (m *Map) applyReportedSettings(listed, reported Node) {
 		}
 		node.FormerAddresses, node.AddressVersion = strings.Join(addresses, " "), m.Version
 	}
-	m.updateNode(node)
+	return node
 }
 
 // HasPeerAddress reports whether any node, removed or not, is or was listed at address.

@@ -355,6 +355,8 @@ func (m *Manager) receiveResponse(id uint64, incoming *response) {
 		return
 	case incoming.IsOutdated:
 		result.Err = fmt.Errorf("%s: %w", incoming.Refusal, ErrStateChanged)
+	case incoming.IsTemporary:
+		result.Err = fmt.Errorf("%w: %s", ErrNodeInUse, incoming.Refusal)
 	case incoming.Refusal != "":
 		result.Err = fmt.Errorf("%s: %w", incoming.Refusal, ErrInvalid)
 	}

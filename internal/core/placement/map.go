@@ -63,6 +63,8 @@ type Node struct {
 	// DiskID, if not 0, identifies the node's data directory. HasAssignedID: it runs without a configured ID.
 	DiskID        uint64 `json:"disk_id,omitempty,string"`
 	HasAssignedID bool   `json:"has_assigned_id,omitempty"`
+	// HasReassignedID: a join has given the ID to another address and disk. From then on it counts as assigned.
+	HasReassignedID bool `json:"has_reassigned_id,omitempty"`
 	// AddressVersion is the version of the Map that last changed PeerAddress, or 0.
 	AddressVersion uint64 `json:"address_version,omitempty"`
 	// FormerAddresses holds earlier values of PeerAddress. Spaces separate them, so that Node is comparable.

@@ -97,6 +97,8 @@ type Request struct {
 	// BaseVersion is the version of the Map that the caller has read. The request changes no node that has a later
 	// version, so a late copy cannot reverse a later request. With 0, each copy has the version of its sender's Map.
 	BaseVersion uint64 `json:"base_version,omitempty"`
+	// MayReassignID, for ActionJoin: the sender has run as Node.ID before, so it may replace that node from another address.
+	MayReassignID bool `json:"may_reassign_id,omitempty"`
 }
 
 type response struct {
@@ -105,12 +107,14 @@ type response struct {
 	Status  *ClusterStatus `json:"status,omitempty"`
 	// IsOutdated means that the refusal is due to Request.BaseVersion.
 	IsOutdated bool `json:"is_outdated,omitempty"`
+	// IsTemporary means that the same request may succeed later.
+	IsTemporary bool `json:"is_temporary,omitempty"`
 }
 
 // Result is the outcome of Manager.Submit.
 type Result struct {
 	RequestID uint64
-	// Err wraps ErrInvalid or ErrStateChanged for a refusal, or ErrUnavailable if the outcome is unknown.
+	// Err wraps ErrInvalid, ErrStateChanged or ErrNodeInUse for a refusal, or ErrUnavailable if the outcome is unknown.
 	Err error
 	// NodeID is the node that the request concerned, and Map includes the change.
 	NodeID uint64

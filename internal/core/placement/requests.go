@@ -21,7 +21,7 @@ func (c *controller) handleRequest(now time.Duration, next *Map, request Request
 	node, err := c.changeNode(now, next, request)
 	if err != nil {
 		c.raiseNodeVersion(now, next, node.ID)
-		return &response{Refusal: fmt.Sprintf("%s node %d: %v", request.Action, request.Node.ID, err)}
+		return &response{Refusal: fmt.Sprintf("%s node %d: %v", request.Action, request.Node.ID, err), IsTemporary: next.isReassignment(request)}
 	}
 	if listed, _ := next.FindNode(node.ID); listed != node {
 		if changed, isFound := next.findChangeAfter(request.BaseVersion, node); isFound {
@@ -65,6 +65,8 @@ func (c *controller) changeNode(now time.Duration, next *Map, request Request) (
 	switch {
 	case node.State == NodeRemoved && request.Action != ActionRemove:
 		return node, errors.New("it was removed, and an ID is never used again")
+	case next.isReassignment(request):
+		return c.reassignID(now, next, node, request.Node)
 	case request.Action == ActionJoin:
 		return admitNode(next, request.Node)
 	case !isFound:
@@ -82,9 +84,16 @@ func (c *controller) changeNode(now time.Duration, next *Map, request Request) (
 	return node, errors.New("unknown action")
 }
 
-func admitNode(next *Map, joining Node) (Node, error) {
+func checkSettings(joining Node) error {
 	if joining.PeerAddress == "" || max(len(joining.PeerAddress), len(joining.URL), len(joining.FailureDomain)) > maxSettingLength {
-		return joining, fmt.Errorf("the peer address is empty, or a setting is longer than %d bytes", maxSettingLength)
+		return fmt.Errorf("the peer address is empty, or a setting is longer than %d bytes", maxSettingLength)
+	}
+	return nil
+}
+
+func admitNode(next *Map, joining Node) (Node, error) {
+	if err := checkSettings(joining); err != nil {
+		return joining, err
 	}
 	if member, isMember := next.FindMember(joining); isMember {
 		return mergeSettings(member, joining), nil

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -39,4 +40,39 @@ func TestRequestWithoutEffectRefusesAnEarlierOneInItsBatch(t *testing.T) {
 	require.Empty(t, messages, "the responses wait for the commit")
 	require.Equal(t, NodeActive, proposal.nodes[1].State)
 	require.Equal(t, NodeDraining, proposal.nodes[0].State, "another node is independent")
+}
+
+func TestIDIsReassignedOnlyOnceNoGroupNeedsTheEarlierDisk(t *testing.T) {
+	current, err := NewInitialMap([]Node{{ID: 1, PeerAddress: "a"}, {ID: 2, PeerAddress: "b"}, {ID: 3, PeerAddress: "c"}}, 1, 0)
+	require.NoError(t, err)
+	c, next := newController(0, 1, current, Config{Logger: slog.New(slog.DiscardHandler)}), current.clone(current.Version+1)
+	request := Request{Action: ActionJoin, Node: Node{ID: 3, PeerAddress: "d"}, MayReassignID: true}
+	var now time.Duration
+	requireRefusal := func(expected string) {
+		answer := c.handleRequest(now, next, request)
+		require.Contains(t, answer.Refusal, expected)
+		require.True(t, answer.IsTemporary)
+	}
+	reportNeededNodes := func(nodeIDs ...uint64) {
+		for range 10 {
+			now += time.Second
+			for _, group := range current.ListGroupIDs() {
+				c.receiveReport(now, 1, &report{LedGroups: []groupReport{{Group: group, NeededNodes: nodeIDs}}})
+			}
+		}
+	}
+	requireRefusal("not known to be down")
+	now = time.Minute
+	requireRefusal("has no leader")
+	reportNeededNodes(3)
+	requireRefusal("still counts on it")
+	reportNeededNodes()
+	require.Equal(t, &response{NodeID: 3}, c.handleRequest(now, next, request))
+
+	earlierDisk, newDisk := Node{PeerAddress: "c", DiskID: 5}, Node{PeerAddress: "d", DiskID: 7}
+	for _, reported := range []Node{{PeerAddress: "c"}, earlierDisk, newDisk, earlierDisk} {
+		next.applyReportedSettings(next.nodes[2], reported)
+		require.Equal(t, "d", next.nodes[2].PeerAddress)
+	}
+	require.Equal(t, newDisk.DiskID, next.nodes[2].DiskID)
 }

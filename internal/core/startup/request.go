@@ -76,15 +76,29 @@ func (r Request) ResolveSender(current *placement.Map) placement.Node {
 	return r.Node
 }
 
+// BuildPlacementRequest returns what the receiver of a KindJoin submits. Only the peer file
+// tells a member with a new disk and address from another machine that has its ID by mistake.
+func (r Request) BuildPlacementRequest(current *placement.Map) placement.Request {
+	return placement.Request{
+		Action: placement.ActionJoin, Node: r.ResolveSender(current), BaseVersion: r.BaseVersion,
+		MayReassignID: r.Node.ID == r.FormerNodeID && r.isFormerNodeListed(current),
+	}
+}
+
+// isFormerNodeListed reports whether the sender's peer file is that of a member of current.
+func (r Request) isFormerNodeListed(current *placement.Map) bool {
+	former, isFound := current.FindNode(r.FormerNodeID)
+	return r.FormerClusterID == current.ClusterID && isFound && former.State != placement.NodeRemoved
+}
+
 // checkFormerNodeID keeps a member that has lost its disk from replacing another one, whose address it has got.
 func (r Request) checkFormerNodeID(current *placement.Map) error {
-	former, isFound := current.FindNode(r.FormerNodeID)
 	member, isMember := current.FindMember(r.ResolveSender(current))
-	if r.Node.ID != 0 || r.FormerClusterID != current.ClusterID || !isFound || former.State == placement.NodeRemoved || !isMember || member.ID == former.ID {
+	if r.Node.ID != 0 || !r.isFormerNodeListed(current) || !isMember || member.ID == r.FormerNodeID {
 		return nil
 	}
 	return fmt.Errorf("the peer file is that of node %d, but node %d is listed at %s; move or remove node %[2]d, or delete the peer file to replace it",
-		former.ID, member.ID, member.PeerAddress)
+		r.FormerNodeID, member.ID, member.PeerAddress)
 }
 
 // Check is the first step of the node that receives r. For KindRebuild it returns the ID of the
@@ -102,7 +116,10 @@ func (r Request) Check(current *placement.Map) (senderID uint64, err error) {
 		return member.ID, nil
 	}
 	if member, isMember := current.FindMember(r.ResolveSender(current)); isMember {
-		return member.ID, nil
+		return member.ID, r.checkFormerNodeID(current)
+	}
+	if r.Node.ID == 0 && r.isFormerNodeListed(current) {
+		return r.FormerNodeID, nil
 	}
 	return 0, fmt.Errorf("the cluster has no node with the ID %d or the address %s", r.Node.ID, r.Node.PeerAddress)
 }

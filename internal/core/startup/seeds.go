@@ -19,7 +19,7 @@ type Identity struct {
 	NodeID      uint64                  `json:"node_id,omitempty"`
 	Incarnation uint64                  `json:"incarnation,omitempty"`
 	Founder     replication.FounderDisk `json:"founder,omitzero"`
-	// HasAssignedID: the node runs without a configured ID.
+	// HasAssignedID: the node runs without a configured ID, or has placement.Node.HasReassignedID.
 	HasAssignedID bool `json:"has_assigned_id,omitempty"`
 	// HasSeed: the node's map lists one of Request.SeedAddresses.
 	HasSeed bool `json:"has_seed,omitempty"`

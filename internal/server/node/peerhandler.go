@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/peerwire"
-	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/peer"
 )
@@ -114,7 +113,7 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 		return nil, h.cluster.checkRebuild(h.cluster.describeClusterWithout(ctx, senderID), senderID, request.Salvage)
 	}
 	h.membership.hasJoinRequest.Store(true)
-	result, err := h.membership.submitRequest(ctx, placement.Request{Action: placement.ActionJoin, Node: request.ResolveSender(h.placement.Load()), BaseVersion: request.BaseVersion})
+	result, err := h.membership.submitRequest(ctx, request.BuildPlacementRequest(h.placement.Load()))
 	result.Err = err
 	return startup.EncodeJoinResponse(result)
 }

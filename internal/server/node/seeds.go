@@ -68,9 +68,10 @@ func (m *Membership) identifySeeds(ctx context.Context, own startup.Identity) ([
 func (m *Membership) describeIdentity(ctx context.Context) (startup.Identity, error) {
 	return runOnLoop(ctx, m.loop, func(time.Time) startup.Identity {
 		host, current := m.loop.engine.Host, m.placement.Load()
+		listed, _ := current.FindNode(host.NodeID())
 		return startup.Identity{
 			ClusterID: current.ClusterID, NodeID: host.NodeID(), Incarnation: host.Incarnation(), Founder: host.GetFounder(), MapVersion: current.Version,
-			HasAssignedID: m.config.hasAssignedID,
+			HasAssignedID: m.config.hasAssignedID || listed.HasReassignedID,
 		}
 	})
 }
