@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -31,9 +32,16 @@ const (
 	GracePeriod     = 10 * time.Minute
 	maxVersionCount = 4
 
-	storeIDName    = "store"
-	manifestPrefix = "manifest-"
-	checksumSize   = 8
+	storeIDName     = "store"
+	manifestPrefix  = "manifest-"
+	temporaryPrefix = "temporary-"
+	checksumSize    = 8
+)
+
+// The data directory may be shared, so only these names are deleted.
+var (
+	storeDirectoryPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+	storeFilePattern      = regexp.MustCompile(`^([0-9a-f]{64}|` + storeIDName + `|(` + manifestPrefix + `|` + temporaryPrefix + `)-?\d+)$`)
 )
 
 // Store is the directory of all snapshots.
@@ -67,7 +75,7 @@ func readFile(directory, name string) []byte {
 }
 
 func writeFile(directory, name string, data []byte) error {
-	file, err := os.CreateTemp(directory, "temporary-")
+	file, err := os.CreateTemp(directory, temporaryPrefix)
 	if err != nil {
 		return err
 	}
@@ -157,7 +165,9 @@ func (s *Store) RemoveUnused(now time.Time, isObsolete func(storeID string) bool
 		return err
 	}
 	for _, entry := range entries {
-		failures = errors.Join(failures, s.cleanDirectory(now, filepath.Join(s.directory, entry.Name()), isObsolete))
+		if entry.IsDir() && storeDirectoryPattern.MatchString(entry.Name()) {
+			failures = errors.Join(failures, s.cleanDirectory(now, filepath.Join(s.directory, entry.Name()), isObsolete))
+		}
 	}
 	return failures
 }
@@ -165,15 +175,17 @@ func (s *Store) RemoveUnused(now time.Time, isObsolete func(storeID string) bool
 func (s *Store) cleanDirectory(now time.Time, directory string, isObsolete func(storeID string) bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if storeID := readFile(directory, storeIDName); storeID == nil || isObsolete(string(storeID)) {
-		return os.RemoveAll(directory)
-	}
 	entries, err := os.ReadDir(directory)
 	var files []fs.FileInfo
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
+		if info, err := entry.Info(); err == nil && storeFilePattern.MatchString(entry.Name()) {
 			files = append(files, info)
 		}
+	}
+	if storeID := readFile(directory, storeIDName); storeID == nil && len(files) < len(entries) {
+		return err // Nothing shows that a node created this directory.
+	} else if storeID == nil || isObsolete(string(storeID)) {
+		return os.RemoveAll(directory)
 	}
 	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
 	isUsed, versionCount := map[string]bool{storeIDName: true}, 0

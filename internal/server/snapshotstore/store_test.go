@@ -3,6 +3,7 @@ package snapshotstore
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,4 +66,22 @@ func TestDamagedPartIsUploadedAgain(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(s.getDirectory(testStoreID), viewsnapshot.PartID{1}.String()), make([]byte, 9), 0o600))
 	require.Equal(t, []byte{2}, listPartsAt(t, s, now))
 	require.Equal(t, 1, publishParts(t, s, now, 1, 1, 2))
+}
+
+func TestRemoveUnusedKeepsFilesOfOtherPrograms(t *testing.T) {
+	s := New(t.TempDir())
+	// Other programs also name directories and files after SHA-256 hashes.
+	hash := strings.Repeat("ab", 32)
+	names := []string{"disk.img", "backup/manifest.json", "backup/store", hash + "/notes.txt", hash + "/" + hash, strings.Repeat("cd", 32)}
+	for _, name := range names {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(s.directory, name)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(s.directory, name), []byte("content"), 0o600))
+	}
+	publishParts(t, s, time.Now(), 1, 1)
+	require.NoError(t, os.Truncate(filepath.Join(s.getDirectory(testStoreID), storeIDName), 0))
+	require.Empty(t, listPartsAt(t, s, time.Now().Add(time.Hour)))
+	require.NoDirExists(t, s.getDirectory(testStoreID))
+	for _, name := range names {
+		require.FileExists(t, filepath.Join(s.directory, name))
+	}
 }
