@@ -94,9 +94,13 @@ func writeManifest(directory string, manifest *Manifest) error {
 		content, err = json.MarshalIndent(manifestFile{FormatVersion, hashJSON(content), content}, "", "  ")
 	}
 	if err == nil {
-		err = errors.Join(atomicfile.SyncDirectory(directory), atomicfile.SyncDirectory(filepath.Join(directory, "..")))
+		err = atomicfile.SyncDirectory(directory)
 	}
 	if err != nil {
+		return err
+	}
+	// Only a readable directory can be synced, and the parent may belong to another user.
+	if err := atomicfile.SyncDirectory(filepath.Join(directory, "..")); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	return atomicfile.Replace(filepath.Join(directory, ManifestName), append(content, '\n'))

@@ -1,0 +1,27 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestManifestIsWrittenBelowAnUnreadableDirectory(t *testing.T) {
+	parent := t.TempDir()
+	directory := filepath.Join(parent, "backup")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.Chmod(parent, 0o300))
+	t.Cleanup(func() { require.NoError(t, os.Chmod(parent, 0o700)) })
+	// Without capabilities, modes apply to root too. The locked thread ends with the test.
+	runtime.LockOSThread()
+	var capabilities [2]unix.CapUserData
+	require.NoError(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]))
+
+	require.NoError(t, writeManifest(directory, &Manifest{}))
+	_, err := ReadManifest(directory)
+	require.NoError(t, err)
+}
