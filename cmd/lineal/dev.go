@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -77,6 +78,9 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if err := os.Remove(descriptionPath); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
+	if err := c.checkClientPorts(ctx); err != nil {
+		return err
+	}
 	defer stopDevNodes(nodes)
 	for _, planned := range nodes {
 		if err := planned.start(); err != nil {
@@ -101,6 +105,18 @@ func (c *devCommand) Run(ctx context.Context) error {
 	}
 	fmt.Println("The cluster is ready. Press Ctrl-C to stop it.")
 	<-ctx.Done()
+	return nil
+}
+
+// checkClientPorts keeps another cluster's /readyz from passing for that of the new nodes.
+func (c *devCommand) checkClientPorts(ctx context.Context) error {
+	for index := range c.Nodes {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", formatDevAddress(c.Port+index))
+		if err != nil {
+			return fmt.Errorf("node %d cannot start: %w; choose another --port", index+1, err)
+		}
+		listener.Close()
+	}
 	return nil
 }
 

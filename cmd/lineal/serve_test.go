@@ -165,6 +165,7 @@ func TestDevClusterSurvivesAWipedNodeAndARestart(t *testing.T) {
 	nodes, stop := startDev(f, port)
 	require.Len(t, nodes, 3)
 	f.requireFailure("in use by another lineal dev", "", "dev", "--data-dir", "dev", "--port", strconv.Itoa(port))
+	f.requireFailure("address already in use", "", "dev", "--data-dir", "other", "--port", strconv.Itoa(port))
 
 	require.NoError(t, syscall.Kill(nodes[0].PID, syscall.SIGKILL))
 	f.mustRun(testEventLine, "push", "depot", "--client-id", "device", "--url", nodes[1].URL)
