@@ -34,6 +34,7 @@ func newParser(ctx context.Context) *kong.Kong {
 		kong.Description("Lineal gives every device of an app one shared, totally ordered event history."),
 		kong.DefaultEnvars("LINEAL"),
 		kong.ShortUsageOnError(),
+		kong.OptionFunc(useDecimalIntegers),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.PostBuild(hideExperimentalFlags),
 		kong.BindTo(ctx, (*context.Context)(nil)),

@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -131,6 +132,29 @@ func TestPushWithoutAStateDirectory(t *testing.T) {
 	f.mustRun(formatAnonymousLines(1, 1024), "push", "crew", "--state-dir=file")
 	f.mustRun(formatLines(1, 1025), "push", "crew", "--state-dir=file")
 	f.requireStored("crew", formatAnonymousLines(1, 1024)+formatLines(1, 1025))
+}
+
+func TestRerunWithAnUnusableStateDirectoryStoresNothing(t *testing.T) {
+	f := startClientFixture(t, nil)
+	input, lockPath := formatAnonymousLines(1, 5), filepath.Join(f.directory, "state", "pushes", "LOCK")
+	f.startStalledPush(1, input, "crew", "--state-dir=state")(os.Kill)
+	// Unlike a file mode, this also stops root.
+	require.NoError(t, os.Remove(lockPath))
+	require.NoError(t, os.Mkdir(lockPath, 0o700))
+	f.requireFailure("nothing was pushed", input, "push", "crew", "--state-dir=state")
+	f.mustRun(input, "push", "other", "--state-dir=state")
+	require.NoError(t, os.Remove(lockPath))
+	f.mustRun(input, "push", "crew", "--state-dir=state")
+	f.requireStored("crew", input)
+}
+
+func TestZeroPaddedNumbersAreDecimal(t *testing.T) {
+	f := startClientFixture(t, nil)
+	f.mustRun(formatLines(1, 10), "push", "crew")
+	f.mustRun(formatLines(11, 20), "push", "crew", "--base-seq=0010")
+	assert.Equal(t, listPayloads(formatLines(10, 12)), listPayloads(f.mustRun("", "export", "crew", "--after-seq=009", "--until-seq", "012")))
+	f.requireFailure("--nodes is 70,", "", "dev", "--nodes=070")
+	f.requireFailure("decimal", "", "export", "crew", "--until-seq=-1")
 }
 
 func TestCorrectedImportFromAPipeStoresEachEventOnce(t *testing.T) {

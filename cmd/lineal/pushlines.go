@@ -134,6 +134,9 @@ func (c *pushCommand) beginState(batchCount int, push pushstate.Push) (*pushstat
 		return nil, err
 	}
 	if slices.ContainsFunc(push.Lines, func(line pushstate.Line) bool { return line.NeedsID }) {
+		if state.MayHaveSavedIDs() {
+			return nil, fmt.Errorf("--state-dir may hold the event IDs of an interrupted push, but is unusable: %w", err)
+		}
 		if batchCount > 1 {
 			return nil, fmt.Errorf("save the generated event IDs: %w; set --state-dir, or give every line an \"id\"", err)
 		}

@@ -148,19 +148,32 @@ func readInterrupted(directory, prefix string) (files []*stateFile, err error) {
 		lock, err := filelock.TryAcquire(file.path)
 		if errors.Is(err, filelock.ErrLocked) || errors.Is(err, fs.ErrNotExist) {
 			continue // Its push is running.
-		} else if err != nil {
-			return nil, err
+		} else if err == nil {
+			lock.Release()
+			err = file.load(false)
 		}
-		lock.Release()
-		err = file.load(false)
 		if err == nil && (isExpired || file.progress.hasSucceeded()) {
 			err = os.Remove(file.path)
 		} else if err == nil && isOfStore {
 			err, files = file.load(true), append(files, file)
 		}
-		if err != nil {
+		if err != nil && isOfStore {
 			return nil, err
 		}
 	}
 	return files, nil
+}
+
+// MayHaveSavedIDs follows a failed Begin, and reports whether the directory may hold the IDs of
+// an interrupted push to the store. It needs no write access.
+func (s *State) MayHaveSavedIDs() bool {
+	if info, err := os.Stat(s.directory); err != nil || !info.IsDir() {
+		return false
+	}
+	entries, err := os.ReadDir(s.directory)
+	return err != nil || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		file, suffix := stateFile{path: filepath.Join(s.directory, entry.Name())}, filepath.Ext(entry.Name())
+		return strings.HasPrefix(entry.Name(), s.prefix) && (suffix == fileSuffix || suffix == releasedFileSuffix) &&
+			(file.load(false) != nil || !file.progress.hasSucceeded())
+	})
 }
