@@ -1,11 +1,11 @@
 # K434: `stores --follow` exits behind nginx while one node is paused
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the operator's tools. With one of three nodes paused behind the shipped nginx file, 5 to 7 of 12 followers exited within 95 s. Release 0.2.0 does the same.
 
 **Cause.** `attempt.send` in `internal/protocol/apiclient/client.go` neither hedges a request with a `holdDuration` nor probes its address. A poll that reaches the paused node waits 40 s, and a second one in a row exceeds the retry timeout.
 
-**Fix.** None was tried.
+**Fix.** The retry of a failed poll does not wait for changes, so it is hedged like any other request. No other request of the command line or the Go SDK is a long poll. The first silent poll still delays the feed by 40 s.
 
-**Test.** `repro/tools/feed-follower-exits-behind-nginx`.
+**Test.** `TestChangeFeedContinuesBehindABalancerWithAPausedNode`, which failed before the fix.

@@ -22,10 +22,15 @@ func (c *Client) ReadStorePages(ctx context.Context, path string, query apiwire.
 		for query := query; ; {
 			var page apiwire.StorePage
 			nextPoll := time.After(minStorePollInterval)
-			err := c.fetchJSON(ctx, call{
-				method: http.MethodGet, path: path, parameters: query.Encode(), holdDuration: query.Wait,
-				checkResult: requireMember(func() bool { return page.Cursor != "" }),
-			}, &page)
+			err := c.retry(ctx, func(current *attempt) error {
+				request := call{
+					method: http.MethodGet, path: path, parameters: query.Encode(), holdDuration: query.Wait,
+					checkResult: requireMember(func() bool { return page.Cursor != "" }),
+				}
+				// A retry does not wait for changes, so that it can be hedged.
+				query.Wait = 0
+				return current.fetchJSON(ctx, request, &page)
+			})
 			if !yield(page, err) || err != nil || (!page.HasMore && !isLive) {
 				return
 			}
