@@ -374,7 +374,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K369](k369-drop-lookup-blocks-live-stream.md) | fixed | An unanswered `POST drops` blocks a live stream |
 | [K370](k370-empty-nodes-cut-off-survivors.md) | fixed | Stopped nodes that no majority needs make all running nodes unready |
 | [K371](k371-large-push-overflows-peer-queues.md) | fixed | With a small budget, one large push makes other stores' pushes fail |
-| [K372](k372-resumed-tab-keeps-replaced-client-id.md) | fixed | A resumed tab keeps a replaced client ID, and commits an event twice |
+| [K372](k372-resumed-tab-keeps-replaced-client-id.md) | **partly fixed** | A resumed tab keeps a replaced client ID, and commits an event twice |
 | [K373](k373-upgraded-predecessor-disk-is-accepted.md) | **partly fixed** | A cluster accepts the disk of an upgraded predecessor |
 | [K374](k374-livestore-aborted-open-keeps-lock.md) | fixed | A LiveStore store hangs after a signal has aborted its opening |
 | [K375](k375-slow-reducer-livelocks-tabs.md) | fixed | With a slow reducer, tabs livelock in a catch-up |
@@ -386,7 +386,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K381](k381-empty-voter-cancels-rebuild.md) | **partly fixed** | A voter that keeps losing its disk cancels its own rebuild |
 | [K382](k382-livestore-ignores-early-abort.md) | fixed | A LiveStore store that reopens after an early abort has two leaders |
 | [K383](k383-livestore-mark-misses-failure.md) | fixed | A LiveStore device does not pass two kinds of marked events |
-| [K384](k384-livestore-shared-session-id.md) | **partly fixed** | Two LiveStore sessions with one sessionId lose equal commits |
+| [K384](k384-livestore-shared-session-id.md) | fixed | Two LiveStore sessions with one sessionId lose equal commits |
 | [K385](k385-shm-directory-breaks-file-copies.md) | fixed | A directory at `PATH-shm` breaks copies and deletions of a device's files |
 | [K386](k386-suspended-node-misleads-status.md) | fixed | The status counts on a node that has suspended replication |
 | [K387](k387-full-disk-error-names-missing-copy.md) | fixed | The error of a full disk names a damaged copy that does not exist |
@@ -405,15 +405,40 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K400](k400-accepted-loss-waits-for-suspended-node.md) | **open** | Partitions wait for a suspended node after an accepted loss |
 | [K401](k401-empty-disk-adopts-foreign-identity.md) | **open** | An empty disk adopts the identity of a predecessor |
 | [K402](k402-sqlite-reader-enters-during-open.md) | **partly fixed** | A copy during a Node.js open admits a SQLite reader |
-| [K403](k403-reopen-locked-beside-worker-threads.md) | **open** | Beside other worker threads, a closed SQLite file is briefly still locked |
+| [K403](k403-reopen-locked-beside-worker-threads.md) | fixed | Beside other worker threads, a closed SQLite file is briefly still locked |
 | [K404](k404-livestore-reload-changes-session-id.md) | fixed | A duplicated LiveStore tab gets the original's session at a reload |
 | [K405](k405-outdated-tab-recovery-loses-commit.md) | fixed | A recovery in an outdated tab loses another tab's commits |
-| [K406](k406-paused-machine-votes-after-replacement.md) | **open** | A paused machine votes after its replacement, and events are lost |
-| [K407](k407-damaged-container-cannot-start.md) | **open** | A joined node with a lost or damaged disk cannot start at a new address |
-| [K408](k408-livestore-directory-opened-twice.md) | **open** | Two Node.js processes on one LiveStore directory break the device |
+| [K406](k406-paused-machine-votes-after-replacement.md) | fixed | A paused machine votes after its replacement, and events are lost |
+| [K407](k407-damaged-container-cannot-start.md) | fixed | A joined node with a lost or damaged disk cannot start at a new address |
+| [K408](k408-livestore-directory-opened-twice.md) | fixed | Two Node.js processes on one LiveStore directory break the device |
 | [K409](k409-slow-voter-prolongs-elections.md) | **partly fixed** | A moving partition that needs a slow disk's vote repeats its elections |
-| [K410](k410-outdated-tab-snapshot-lacks-commits.md) | **open** | An outdated tab's recovery still loses a newer tab's commits |
-| [K411](k411-second-recovery-commits-dropped-event.md) | **open** | A tab that skips a recovery commits a dropped event |
-| [K412](k412-serverless-tab-livelocks-owner.md) | **open** | A tab without a server livelocks an owner with a slow callback |
-| [K413](k413-serverless-owner-ignores-offline.md) | **open** | Beside an owner without a server, an offline tab pushes |
-| [K414](k414-livestore-duplicate-reuses-session.md) | **open** | A duplicated LiveStore tab gets a closed duplicate's documents |
+| [K410](k410-outdated-tab-snapshot-lacks-commits.md) | fixed | An outdated tab's recovery still loses a newer tab's commits |
+| [K411](k411-second-recovery-commits-dropped-event.md) | fixed | A tab that skips a recovery commits a dropped event |
+| [K412](k412-serverless-tab-livelocks-owner.md) | fixed | A tab without a server livelocks an owner with a slow callback |
+| [K413](k413-serverless-owner-ignores-offline.md) | fixed | Beside an owner without a server, an offline tab pushes |
+| [K414](k414-livestore-duplicate-reuses-session.md) | fixed | A duplicated LiveStore tab gets a closed duplicate's documents |
+| [K415](k415-exclusion-relies-on-stalled-disk.md) | **open** | A pause beside a stalled disk stops partitions that have two healthy nodes |
+| [K416](k416-eventsource-from-head-skips-events.md) | **open** | In Firefox, an `EventSource` with `from=head` skips events |
+| [K417](k417-push-rerun-discards-saved-ids.md) | fixed | The rerun of a push on a full disk stores its events twice |
+| [K418](k418-zero-padded-number-is-octal.md) | fixed | The command line reads a zero-padded number as octal |
+| [K419](k419-backup-needs-readable-parent.md) | fixed | A backup fails if its directory's parent cannot be listed |
+| [K420](k420-failed-tab-keeps-ownership.md) | fixed | A tab with a failed reducer keeps the ownership after a takeover |
+| [K421](k421-close-in-subscriber-skips-recovery-mark.md) | **open** | A `close` in a subscriber keeps a recovery from marking the old storage |
+| [K422](k422-repair-ignores-damaged-log.md) | fixed | A node restarts for a repair although its write-ahead log is damaged |
+| [K423](k423-full-quota-livelocks-tabs.md) | fixed | At a full quota, tabs with a slow callback upload nothing |
+| [K424](k424-livestore-mark-counts-violations.md) | fixed | A LiveStore device misjudges the foreign keys of a marked event |
+| [K425](k425-livestore-rollback-leaves-stale-query.md) | fixed | A LiveStore query keeps a row that a rebase has removed |
+| [K426](k426-livestore-rebase-fails-hash-check.md) | fixed | Outside production, a LiveStore rebase shuts the store down |
+| [K427](k427-old-disk-revives-moved-partition.md) | **open** | One old disk revives a moved partition with three voters |
+| [K428](k428-livestore-rebase-reads-stale-cache.md) | fixed | In a LiveStore rebase, materializers read the state from before the rollback |
+| [K429](k429-livestore-rebase-shifts-autoincrement.md) | **partly fixed** | A LiveStore rebase shifts the IDs of an `autoIncrement` column |
+| [K430](k430-blocked-bulk-connection.md) | **open** | A blocked bulk connection gets no detour |
+| [K431](k431-skipped-recovery-creates-storage.md) | **open** | A tab that skips a recovery and begins the next commits a dropped event |
+| [K432](k432-cleanup-deletes-foreign-files.md) | fixed | A node deletes the operator's files in `snapshots/` |
+| [K433](k433-dev-reports-another-cluster-ready.md) | fixed | `dev` reports another cluster as its own |
+| [K434](k434-feed-follower-exits-behind-nginx.md) | fixed | `stores --follow` exits behind nginx while one node is paused |
+| [K435](k435-livestore-single-tab-reopen-hangs.md) | fixed | Without `SharedWorker`, a LiveStore store with an event stream cannot be reopened |
+| [K436](k436-livestore-worker-reopen-fails.md) | fixed | A LiveStore event stream keeps a Node.js directory locked after the shutdown |
+| [K437](k437-livestore-leader-start-failure-hangs.md) | fixed | A LiveStore tab's opening hangs if its leader fails to start |
+| [K438](k438-firefox-delays-reconnection.md) | **open** | Firefox delays a device's reconnection after an outage |
+| [K439](k439-livestore-single-tab-waiters-deadlock.md) | **open** | Without `SharedWorker`, two waiting LiveStore tabs block each other |
