@@ -17,10 +17,12 @@ That first fix left a loss. The ID is known only after the adapter has its snaps
 - No event that arrives before the session has sent a push confirms a commit. The first push waits for the leader's channel, which follows all earlier events. With a leader of another provider or release it does not wait.
 - The leader starts the [nonce](k290-livestore-equal-commit-is-lost.md) of each event from a channel with a random prefix of that opening. An event with another nonce confirms nothing. That covers a closed tab's push that still waits at the leader.
 
-A nonce alone is not enough, because LiveStore's own push drops the metadata and the server's confirmation overwrites it. After a change of the leader, a session therefore still finds its confirmed events by its ID, and the lock stays. By reading, a loss would need a closed tab's waiting push to be stored and confirmed by a leader that ends before it delivers that update.
+A nonce alone is not enough, because LiveStore's own push drops the metadata. After a change of the leader, a session also finds its stored events by its ID, so the lock stays.
+
+The second fix left a loss too: the server's confirmation overwrote the stored nonce. If the leader then ended before it delivered that event, the next leader's copy confirmed an equal commit. A confirmation now keeps the nonce.
 
 ## Test
-"a duplicated tab stores a commit that equals the original tab's", "a store that reopens during its shutdown keeps equal commits and its sessionId", "a tab stores a commit that equals that of a tab with its sessionId, which closed during its start" and "a push confirms no equal commit of another tab with its sessionId" in `sdk/livestore/test/tabs.test.ts` each failed before their fix. They run Chromium and a node. The script (`repro/sdk/livestore-shared-session-id` in commit 12df9202) and its control hold.
+"a duplicated tab stores a commit that equals the original tab's", "a store that reopens during its shutdown keeps equal commits and its sessionId", "a tab stores a commit that equals that of a tab with its sessionId, which closed during its start", "the next leader confirms no commit with an equal event that the server has confirmed" and "a push confirms no equal commit of another tab with its sessionId" in `sdk/livestore/test/tabs.test.ts` each failed before their fix. They run Chromium and a node. The script (`repro/sdk/livestore-shared-session-id` in commit 12df9202) and its control hold.
 
 ## Cost
-Open tabs with one `sessionId` no longer share session-scoped client documents. The nonce of a tab's event has up to 8 more bytes.
+Open tabs with one `sessionId` no longer share session-scoped client documents. The nonce of a tab's event has up to 8 more bytes, and stays in the local log.

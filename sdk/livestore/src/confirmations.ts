@@ -91,10 +91,14 @@ export function prepareLeaderMerge(pending: readonly LocalEvent[], page: Page, c
     // This also removes the client-only events before lastConfirmed, which are final.
     const placeholders = confirmed.map((event) => copyEvent(event, PLACEHOLDER_CONTENT));
     operands.splice(0, pending.indexOf(lastConfirmed) + 1, ...placeholders);
-    const batch = page.batch.map((item) => ({
-      ...item,
-      eventEncoded: { ...item.eventEncoded, ...PLACEHOLDER_CONTENT },
-    }));
+    const batch = page.batch.map(({ eventEncoded, metadata }, index) => {
+      // LiveStore replaces the stored metadata, and a session may not have seen the event yet.
+      const linealNonce = confirmed[index] && getNonce(confirmed[index]);
+      return {
+        eventEncoded: { ...eventEncoded, ...PLACEHOLDER_CONTENT },
+        metadata: linealNonce ? Option.some({ ...(Option.getOrNull(metadata) as object), linealNonce }) : metadata,
+      };
+    });
     return { ...page, batch };
   }
   const pulled = page.batch[0]?.eventEncoded;

@@ -39,7 +39,7 @@ export class SessionLog {
     return this.#head;
   }
 
-  /** A closed tab can have pushed an equal event with this sessionId. A confirmed event no longer has its nonce. */
+  /** A closed tab can have pushed an equal event with this sessionId. A leader of release 0.2.0 assigns no nonce. */
   canBeOwn(event: LocalEvent): boolean {
     return this.#hasPushed && (this.#hasPushedWithoutPrefix || (getNonce(event)?.startsWith(this.noncePrefix) ?? true));
   }

@@ -46,6 +46,13 @@ declare const tab: {
   listNotes(): string[];
 };
 
+/** Runs in a tab. */
+async function stealSessionLocks(): Promise<void> {
+  for (const { name = "" } of (await navigator.locks.query()).held ?? []) {
+    if (name.startsWith("lineal-session-")) await navigator.locks.request(name, { steal: true }, () => {});
+  }
+}
+
 describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
   let directory: string;
   let site: PreviewServer;
@@ -259,11 +266,7 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     const openTab = await launchBrowser(storeId, { sessionId: "shared" });
     const original = await openTab();
     // The push of a closed tab can also outlast the lock for its sessionId.
-    await original.evaluate(async () => {
-      for (const { name = "" } of (await navigator.locks.query()).held ?? []) {
-        if (name.startsWith("lineal-session-")) await navigator.locks.request(name, { steal: true }, () => {});
-      }
-    });
+    await original.evaluate(stealSessionLocks);
     const copy = await openTab();
     expect(await copy.evaluate(() => tab.getSessionId())).toBe("shared");
     await Promise.all([original, copy].map((page) => page.evaluate((texts) => tab.commitNotes(texts), texts)));
@@ -271,6 +274,31 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await original.evaluate(() => tab.commitImmediately(["last"]));
     await expect.poll(() => readServerNotes(storeId, [node.url])).toContain("last");
     expect(await readServerNotes(storeId, [node.url])).toEqual([...texts, ...texts, "last"]);
+  });
+
+  test("the next leader confirms no commit with an equal event that the server has confirmed", async () => {
+    const storeId = createStoreId();
+    const openTab = await launchBrowser(storeId, { sessionId: "shared" });
+    const original = await openTab();
+    await original.evaluate(stealSessionLocks);
+    const copy = await openTab();
+    expect(await copy.evaluate(() => tab.getSessionId())).toBe("shared");
+    await copy.evaluate(() => tab.commitImmediately(["first"]));
+    await expect.poll(() => original.evaluate(() => tab.listNotes())).toEqual(["first"]);
+    // The leader ends before it delivers another update. Effect's scheduler also uses a port.
+    await original.workers()[0]?.evaluate(() => {
+      MessagePort.prototype.postMessage = new Proxy(MessagePort.prototype.postMessage, {
+        apply: (target, port, parameters) => Array.isArray(parameters[0]) || Reflect.apply(target, port, parameters),
+      });
+    });
+    for (const text of ["equal", "second", "third"]) {
+      await original.evaluate((text) => tab.commitImmediately([text]), text);
+      await expect.poll(() => readServerNotes(storeId, [node.url])).toContain(text);
+    }
+    await copy.evaluate(() => tab.commitImmediately(["equal", "last"]));
+    await original.close();
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toContain("last");
+    expect(await readServerNotes(storeId, [node.url])).toEqual(["first", "equal", "second", "third", "equal", "last"]);
   });
 
   test("a store that reopens during its shutdown keeps equal commits and its sessionId", async () => {
