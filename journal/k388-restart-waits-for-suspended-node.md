@@ -19,6 +19,10 @@ Status: partly fixed
 
 **Open.** A partition still waits if the suspended node's log is more complete than the others, as after a power loss during a write. The status names the node, and the wait ends once it has space. `repro/replication/restart-waits-for-log-of-suspended-node` shows it. The peers cannot ignore those entries, because one of them may have acknowledged and forgotten them (`TestRestartedReplicasWaitForCommitsThatOnlyASuspendedNodeHolds`). A fix would have to let the suspended node lead or send its log. That was not attempted. By reading, a peer that reaches the node only by a detour waits too.
 
+**Third fix.** In that state, `assert-disk-current` did nothing and failed after 30 s, because `PlanResumption` skipped a group whose members all answer. It now resumes the group if the other voters are an intact majority, and otherwise refuses and names the suspended nodes. `TestAssertionEndsTheWaitForTheLogOfASuspendedNode` fails without that.
+
+**Not built.** Lifting the suspension for some seconds would let the node lead. But the quota admits one envelope of any size, and does not cover the node's own clients, so by reading it could fill its disk and exit.
+
 **Why the fix of K348 stays.** Without it, such a node exits under pushes, and restarted peers wait for it as well.
 
 **Cost.** A repair waits until the suspended node is excluded or resumes. A restarted replica repeats its probes to a node that is down.

@@ -19,6 +19,8 @@ type Loss struct {
 	LostNodes        []uint64 `json:"lost_nodes"`
 	// SilentNodes lists the other replicas that have not answered. The loss cannot be accepted without them.
 	SilentNodes []uint64 `json:"silent_nodes,omitempty"`
+	// SuspendedNodes lists the nodes that must resume replication before the loss can be accepted.
+	SuspendedNodes []uint64 `json:"suspended_nodes,omitempty"`
 	// HasCopy: an answering replica has intact data, or several damaged ones can be merged. Otherwise accepting the loss keeps
 	// the readable stores of a damaged one if HasDamagedCopy, or else empties the partitions.
 	HasCopy        bool `json:"has_copy"`
@@ -35,6 +37,15 @@ func (l Loss) String() string {
 		groups = append(groups, "the metadata group")
 	}
 	return fmt.Sprintf("The nodes %v have lost their data, which has stopped %s", l.LostNodes, strings.Join(groups, " and "))
+}
+
+// CheckSuspendedNodes returns an error that wraps placement.ErrInvalid if l has SuspendedNodes.
+func (l Loss) CheckSuspendedNodes() error {
+	if len(l.SuspendedNodes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%v. That loss is not accepted, because they cannot continue while the nodes %v have suspended replication; "+
+		"free disk space on those, and repeat the command: %w", l, l.SuspendedNodes, placement.ErrInvalid)
 }
 
 // Order holds the resets for one node.
@@ -85,7 +96,11 @@ func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) 
 			// It cannot send a snapshot until its damaged stores are deleted, so it must be able to commit alone.
 			voters, loss.HasCopy, loss.HasDamagedCopy = damaged[:1], false, true
 		}
-		if losses = addLoss(losses, loss, g.id); len(loss.SilentNodes) == 0 && len(voters) > 0 {
+		// A reset cannot be undone, and commits nothing without its source and a majority of its voters.
+		if suspended := s.filterSuspended(voters); len(suspended) > 0 && (s.IsSuspended[voters[0]] || 2*len(suspended) >= len(voters)) {
+			loss.SuspendedNodes = suspended
+		}
+		if losses = addLoss(losses, loss, g.id); len(loss.SilentNodes)+len(loss.SuspendedNodes) == 0 && len(voters) > 0 {
 			orders = s.addReset(orders, g, voters, goneNodes)
 		}
 	}
@@ -212,7 +227,7 @@ func (g group) isCompleteOnlyOnALearner() bool {
 func addLoss(losses []Loss, added Loss, groupID uint64) []Loss {
 	index := slices.IndexFunc(losses, func(loss Loss) bool {
 		return slices.Equal(loss.LostNodes, added.LostNodes) && slices.Equal(loss.SilentNodes, added.SilentNodes) &&
-			loss.HasCopy == added.HasCopy && loss.HasDamagedCopy == added.HasDamagedCopy
+			slices.Equal(loss.SuspendedNodes, added.SuspendedNodes) && loss.HasCopy == added.HasCopy && loss.HasDamagedCopy == added.HasDamagedCopy
 	})
 	if index < 0 {
 		index, losses = len(losses), append(losses, added)

@@ -16,7 +16,9 @@ type Resumption struct {
 	Substitutions map[uint64][]replication.Substitution
 	// Preparations holds, by node, the orders whose watermarks the other voters store before any of Substitutions starts.
 	Preparations map[uint64][]replication.Substitution
-	// Refusal is nil unless other groups wait for silent nodes as well.
+	// SuspendedNodes lists the suspended nodes for whose logs some of those groups wait.
+	SuspendedNodes []uint64
+	// Refusal is nil unless other groups wait for silent or suspended nodes as well.
 	Refusal *Refusal
 }
 
@@ -30,6 +32,9 @@ type Refusal struct {
 
 // String gives the reason and the ways out.
 func (r Refusal) String() string {
+	if len(r.SuspendedNodes) > 0 && len(r.SilentNodes) == 0 {
+		return fmt.Sprintf("%d groups cannot resume while the nodes %v have suspended replication. Free disk space on them.", r.GroupCount, r.SuspendedNodes)
+	}
 	if len(r.SuspendedNodes) > 0 {
 		return fmt.Sprintf("%d groups cannot resume without the nodes %v while the nodes %v have suspended replication. "+
 			"Start the former, or free disk space on the latter.", r.GroupCount, r.SilentNodes, r.SuspendedNodes)
@@ -48,6 +53,7 @@ func (s *Survey) PlanResumption() Resumption {
 			plan.GroupCount++
 			continue
 		} else if len(answering) == len(g.members) {
+			s.planWithoutSuspendedVoters(&plan, g)
 			continue
 		}
 		voterSets := g.listVoterSets()
@@ -71,6 +77,21 @@ func (s *Survey) PlanResumption() Resumption {
 		}
 	}
 	return plan
+}
+
+// planWithoutSuspendedVoters adds g, whose members all answer, if it waits for the vote or the log of a suspended one.
+func (s *Survey) planWithoutSuspendedVoters(plan *Resumption, g group) {
+	suspended := s.filterSuspended(g.voters)
+	others := filterIDs(g.voters, func(nodeID uint64) bool { return !s.IsSuspended[nodeID] })
+	switch {
+	case len(suspended) == 0:
+	case len(others) > len(suspended) && !s.IsSuspended[g.sortByLog(slices.Concat(others, suspended))[0]]:
+	case !g.hasIntactMajority(g.listVoterSets(), suspended):
+		plan.addRefusal(nil, suspended)
+	case slices.ContainsFunc(others, func(nodeID uint64) bool { return g.replicas[nodeID].CanAssert }):
+		plan.GroupCount++
+		plan.SuspendedNodes = mergeIDs(plan.SuspendedNodes, suspended)
+	}
 }
 
 func (r *Resumption) addRefusal(silentNodes, suspendedNodes []uint64) {

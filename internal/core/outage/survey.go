@@ -104,6 +104,10 @@ func (s *Survey) listLeaderlessGroups(goneNodes []uint64) (groups []group) {
 
 func (s *Survey) hasAnswered(nodeID uint64) bool { return s.replicas[nodeID] != nil }
 
+func (s *Survey) filterSuspended(nodeIDs []uint64) []uint64 {
+	return mergeIDs(filterIDs(nodeIDs, func(nodeID uint64) bool { return s.IsSuspended[nodeID] }))
+}
+
 // omitSuspendedNodes returns a copy in which they are silent: they store no entries, and their memberships may be outdated.
 func (s *Survey) omitSuspendedNodes() *Survey {
 	copied := *s

@@ -230,6 +230,13 @@ func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest) (
 	if err == nil && isPending {
 		err = fmt.Errorf("node %d has not stored its resets yet; repeat the command: %w", pendingNodeID, backend.ErrUnavailable)
 	}
+	for _, loss := range losses {
+		if refusal := loss.CheckSuspendedNodes(); err == nil && refusal != nil {
+			if err = refusal; len(orders) > 0 {
+				err = fmt.Errorf("only a part of the losses is accepted. %w", refusal)
+			}
+		}
+	}
 	return result, err
 }
 
@@ -288,6 +295,10 @@ func (s *ClusterStatus) explainOutages(current *placement.Map) {
 	if s.ResumableGroupCount > 0 && slices.ContainsFunc(s.Nodes, MemberStatus.awaitsNewerDisk) {
 		s.Problems = append(s.Problems, fmt.Sprintf("%d groups wait for newer disks. Start the nodes on those. "+
 			"Only if they are gone for good, or all disks were restored on purpose, give up everything newer than the copies: lineal admin assert-disk-current", s.ResumableGroupCount))
+	} else if len(resumption.SuspendedNodes) > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf("%d groups can resume without the suspended nodes %v and any that do not answer. Free disk space on the former. "+
+			"Only if the latter are stopped, and no running node's disk is a restored copy, you can instead run: lineal admin assert-disk-current",
+			s.ResumableGroupCount, resumption.SuspendedNodes))
 	} else if s.ResumableGroupCount > 0 {
 		s.Problems = append(s.Problems, fmt.Sprintf("%d groups can resume without the nodes that do not answer. "+
 			"Only if those are stopped and cannot be started, and no running node's disk is a restored copy, run: lineal admin assert-disk-current", s.ResumableGroupCount))
