@@ -5,9 +5,9 @@ Status: partly fixed
 
 **Cause.** The wiped voter had lost the tombstone that names the newer members, and its empty answer counted as proof that none exist.
 
-**Fix.** The replica with the old disk no longer relies on the wiped one ([K46](k046-grown-node-old-disk.md)). It awaits the partition's nodes in a map that the controller has confirmed, or else all nodes of its own map and those that they name. If its [peer file](k010-second-history-after-empty-start.md) is newer than its disk, it first waits for a map that is as new. With three or more voters, one keeps its tombstone or the group stops as a lost majority.
+**Fix.** The replica with the old disk no longer relies on the wiped one ([K46](k046-grown-node-old-disk.md)). It awaits the partition's nodes in a map that the controller has confirmed, or else all nodes of its own map and those that they name. If its [peer file](k010-second-history-after-empty-start.md) is newer than its disk, it first waits for a map that is as new. [K427](k427-old-disk-revives-moved-partition.md) extends this to three or more voters.
 
-**Open.** It needs all of: two voters without a learner, as with `--replica-count 2`; a partition that has moved only to nodes that joined after the copy; no peer file; and silence of all those nodes. The two nodes then see exactly what a two-node cluster sees after one lost disk, in which it must continue (R5). No rule on those inputs can tell the two apart. `TestKnownBugOldDiskWithoutAPeerFileBesideAWipedFormerVoter` shows it.
+**Open.** It needs all of: two voters without a learner, as with `--replica-count 2`, or further voters that have missed their removal; a partition that has moved only to nodes that joined after the copy; no peer file; and silence of all those nodes. The two nodes then see exactly what a two-node cluster sees after one lost disk, in which it must continue (R5). No rule on those inputs can tell the two apart. `TestKnownBugOldDiskWithoutAPeerFileBesideAWipedFormerVoter` shows it.
 
 **Tests.** `TestOldDiskBesideAWipedFormerVoterRevivesNothing` and `TestOldDiskThatIsKnownToLackNodesRevivesNothing` reproduce it, and fail without the fix. There is no script.
 

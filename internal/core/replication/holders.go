@@ -2,9 +2,10 @@ package replication
 
 import "slices"
 
-// A restarted replica learns from the other voters whether its disk is an old copy. If its membership
-// has no other voter with data, nobody in it can tell that the group has since grown or moved. Such a
-// replica also awaits the nodes that may hold the group now: those that the placement layer names, and those that these name.
+// A restarted replica learns from the other voters whether its disk is an old copy. A sole voter has
+// none to ask. A voter without data may have been the only other one to know that the group has moved, because the rest may
+// have missed their removal. In both cases, the replica also awaits the nodes that may hold the group now:
+// those that the placement layer names, and those that these name.
 
 // HolderLookup returns the nodes that would know a newer membership of group. isKnown is false
 // while the node has been told of peers whose IDs it has not learned.
@@ -28,9 +29,13 @@ func (c *recovery) needsHolders() bool {
 		// The other voters may run on copies of the same age.
 		return true
 	}
-	return len(members.voters) <= 2 && !slices.ContainsFunc(listNodes(members.voters), func(nodeID uint64) bool {
+	return len(members.voters) == 1 || slices.ContainsFunc(listNodes(members.voters), func(nodeID uint64) bool {
+		if nodeID == r.host.nodeID && members.hasVoterPairs() {
+			// Every election also needs the intact voters. They wait instead, and an assertion can release them.
+			return false
+		}
 		state := c.getDataState(nodeID)
-		return nodeID != r.host.nodeID && ((state != dataLost && state != dataUndecided) || c.hasConfirmedMembership(nodeID))
+		return (state == dataLost || state == dataUndecided) && !c.hasConfirmedMembership(nodeID)
 	})
 }
 

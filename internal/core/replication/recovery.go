@@ -87,12 +87,11 @@ func (c *recovery) listAwaitedNodes() []uint64 {
 	})
 }
 
-// listSuccessors returns the nodes that answer for the only other voter if it has no data and its
-// map says that the group has left it. It may have lost the tombstone that would name the newer
-// members. Of more voters, one still has its tombstone, or the group stops.
+// listSuccessors returns the nodes that answer for a voter that has no data and whose map says
+// that the group has left it. It may have lost the only tombstone that would name the newer members.
 func (c *recovery) listSuccessors() (nodeIDs []uint64) {
 	voters := c.replica.getNewestMembership().voters
-	if len(voters) != 2 || c.replica.isAwaitingFirstCommit() {
+	if len(voters) < 2 || c.replica.isAwaitingFirstCommit() {
 		return nil
 	}
 	for _, nodeID := range listNodes(voters) {

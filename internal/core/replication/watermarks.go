@@ -14,6 +14,7 @@ import (
 //  2. A voter that has taken part in a substitution awaits the learners until it knows a later membership.
 //  3. A replica that has lost its data still confirms to the other voter that the group has neither
 //     moved nor substituted that voter, if it had known no other membership and no later substitution.
+//     This rule applies to any number of voters.
 //  4. One of two voters also awaits the learners while no known log reaches its watermarks. If that
 //     is still so after their answers and the replica has lost data, it stays lost and the group stops.
 
@@ -184,11 +185,17 @@ func (c *recovery) findQuorumBehindWatermarks() []uint64 {
 	return slices.Sorted(slices.Values(append(learners, r.host.nodeID)))
 }
 
-// hasConfirmedMembership reports whether the answer of nodeID satisfies rule 3. The replica's log may
+// hasConfirmedMembership reports whether the watermarks of nodeID satisfy rule 3. The replica's log may
 // have uncommitted entries beyond a substitution, so an index alone counts only if it is committed.
 func (c *recovery) hasConfirmedMembership(nodeID uint64) bool {
 	answer, committedIndex := c.answers[nodeID], c.replica.getNewestMembership().entry.Index
-	index, term := answer.GetMembershipWatermark(), answer.GetMembershipWatermarkTerm()
+	mark := Watermark{
+		MembershipIndex: answer.GetMembershipWatermark(), MembershipTerm: answer.GetMembershipWatermarkTerm(), SubstitutionIndex: answer.GetSubstitutionWatermark(),
+	}
+	if h := c.replica.host; nodeID == h.nodeID {
+		mark = h.getWatermark(c.replica.group)
+	}
+	index, term := mark.MembershipIndex, mark.MembershipTerm
 	isKnown := index <= committedIndex || (term > 0 && c.replica.log.findTerm(index) == term)
-	return index > 0 && isKnown && answer.GetSubstitutionWatermark() < committedIndex
+	return index > 0 && isKnown && mark.SubstitutionIndex < committedIndex
 }
