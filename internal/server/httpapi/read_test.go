@@ -156,6 +156,15 @@ func TestPlainStreamHasOnlyEvents(t *testing.T) {
 	line, err := bufio.NewReader(fromHead.Body).ReadString('\n')
 	require.NoError(t, err)
 	assert.Equal(t, fmt.Sprintf("id: %s\n", second), line, "a reconnect must not start at a later head")
+
+	inFirefox := f.open(http.MethodGet, "/v1/stores/crew/stream?from=head", "",
+		"Accept", apiwire.StreamContentType, "User-Agent", "Mozilla/5.0 (X11; Linux x86_64; rv:153.0) Gecko/20100101 Firefox/153.0")
+	defer inFirefox.Body.Close()
+	lines := bufio.NewScanner(inFirefox.Body)
+	for _, expectedText := range []string{"event: progress", "id: " + second.String(), "data: "} {
+		require.True(t, lines.Scan())
+		require.Contains(t, lines.Text(), expectedText)
+	}
 }
 
 func TestIdleStreamSendsKeepAlives(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
@@ -76,6 +77,11 @@ func isEventSource(request *http.Request) bool {
 	return request.Header.Get("Accept") == apiwire.StreamContentType
 }
 
+// ignoresIDWithoutData recognizes the EventSource of Firefox. Other browsers are only "like Gecko".
+func ignoresIDWithoutData(request *http.Request) bool {
+	return isEventSource(request) && strings.Contains(request.UserAgent(), "Gecko/")
+}
+
 // requestReconnect reports a temporary failure as a stream that ends at once, because
 // any status but 200 stops an EventSource permanently.
 func (e *exchange) requestReconnect(failure *apiwire.Error) {
@@ -99,7 +105,8 @@ func (s *eventStream) run(ctx context.Context) error {
 	var signals []byte
 	if s.IsFromHead {
 		// Without an ID, a reconnect would start at a later head and skip events.
-		signals = s.appendSignal(nil, apiwire.KindProgress)
+		position := apiwire.Position{Cursor: s.cursor, HeadSeq: s.head.Seq}
+		signals = apiwire.AppendStreamSignal(nil, apiwire.KindProgress, position, s.HasSignals || ignoresIDWithoutData(s.exchange.request))
 	}
 	err := s.exchange.flushText(signals)
 	for err == nil && !s.isComplete(s.cursor.Seq) {
