@@ -402,7 +402,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K397](k397-wiped-container-takes-other-id.md) | fixed | A wiped node replaces the stopped node whose address it gets |
 | [K398](k398-small-append-waits-for-every-backlog.md) | fixed | A small append waited for every partition with a backlog |
 | [K399](k399-repair-ignores-file-deleted-while-waiting.md) | fixed | A repair ignores a file that is deleted while it waits |
-| [K400](k400-accepted-loss-waits-for-suspended-node.md) | **open** | Partitions wait for a suspended node after an accepted loss |
+| [K400](k400-accepted-loss-waits-for-suspended-node.md) | fixed | Partitions wait for a suspended node after an accepted loss |
 | [K401](k401-empty-disk-adopts-foreign-identity.md) | **open** | An empty disk adopts the identity of a predecessor |
 | [K402](k402-sqlite-reader-enters-during-open.md) | **partly fixed** | A copy during a Node.js open admits a SQLite reader |
 | [K403](k403-reopen-locked-beside-worker-threads.md) | fixed | Beside other worker threads, a closed SQLite file is briefly still locked |
@@ -418,12 +418,12 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K413](k413-serverless-owner-ignores-offline.md) | fixed | Beside an owner without a server, an offline tab pushes |
 | [K414](k414-livestore-duplicate-reuses-session.md) | fixed | A duplicated LiveStore tab gets a closed duplicate's documents |
 | [K415](k415-exclusion-relies-on-stalled-disk.md) | **open** | A pause beside a stalled disk stops partitions that have two healthy nodes |
-| [K416](k416-eventsource-from-head-skips-events.md) | **open** | In Firefox, an `EventSource` with `from=head` skips events |
+| [K416](k416-eventsource-from-head-skips-events.md) | fixed | In Firefox, an `EventSource` with `from=head` skips events |
 | [K417](k417-push-rerun-discards-saved-ids.md) | fixed | The rerun of a push on a full disk stores its events twice |
 | [K418](k418-zero-padded-number-is-octal.md) | fixed | The command line reads a zero-padded number as octal |
 | [K419](k419-backup-needs-readable-parent.md) | fixed | A backup fails if its directory's parent cannot be listed |
 | [K420](k420-failed-tab-keeps-ownership.md) | fixed | A tab with a failed reducer keeps the ownership after a takeover |
-| [K421](k421-close-in-subscriber-skips-recovery-mark.md) | **open** | A `close` in a subscriber keeps a recovery from marking the old storage |
+| [K421](k421-close-in-subscriber-skips-recovery-mark.md) | fixed | A `close` in a subscriber keeps a recovery from marking the old storage |
 | [K422](k422-repair-ignores-damaged-log.md) | fixed | A node restarts for a repair although its write-ahead log is damaged |
 | [K423](k423-full-quota-livelocks-tabs.md) | fixed | At a full quota, tabs with a slow callback upload nothing |
 | [K424](k424-livestore-mark-counts-violations.md) | fixed | A LiveStore device misjudges the foreign keys of a marked event |

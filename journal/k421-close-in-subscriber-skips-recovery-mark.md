@@ -1,6 +1,6 @@
 # K421: a `close` in a subscriber keeps a recovery from marking the old storage
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the clients, in Node.js.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** `Syncer.#recordFailure` publishes the error, through `#detachConnection`, before it calls `onFatalError`. The listener's `close` comes between the two, so the stop reason and `lastError` are `closed`. `abandonStorage` writes the mark only if `lastError` is `history_mismatch`.
 
-**Test.** `repro/sdk/close-in-subscriber-skips-recovery-mark` is expected to fail, and its control holds.
+**Fix.** The syncer no longer publishes `history_mismatch` or `store_deleted` itself. The status gets them only as the reason for the stop.
+
+**Test.** "A recovery stops an old storage that a subscriber has closed at the mismatch" in `sdk/client/test/recovery.test.ts`, which fails without the fix.

@@ -250,6 +250,21 @@ describe("after a restore", () => {
     }
   });
 
+  test("a recovery stops an old storage that a subscriber has closed at the mismatch", async () => {
+    const [storeId, options] = [createStoreId(), { storage: createStorage() }];
+    const { url } = await loseEvent(storeId, options, createOrder(2));
+    const old = await openDevice(storeId, url, { ...options, startOffline: true });
+    await new Promise<void>((resolve) => {
+      old.subscribe(() => {
+        if (old.getStatus().lastError?.code === "history_mismatch") resolve(old.close());
+      });
+      old.goOnline();
+    });
+    await openDevice(storeId, url, { clientId: old.clientId, start: old.getRecoverySnapshot() });
+    const reopened = await openDevice(storeId, url, { ...options, startOffline: true });
+    expect(reopened.getStatus()).toMatchObject({ state: "stopped", lastError: { code: "history_mismatch" } });
+  });
+
   test("a recovery keeps the start view", async () => {
     const [storeId, options] = [createStoreId(), { reduce, storage: createStorage() }];
     const view = [["note/7", { index: 7 }]] as const;

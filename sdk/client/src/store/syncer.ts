@@ -287,7 +287,8 @@ export class Syncer {
     const isFatal = hasCode(error, "reducer", "history_mismatch", "store_deleted");
     if (isFatal) this.#session?.close();
     if (this.#session?.primary) return;
-    if (error.code !== "redirect") this.#error = error;
+    // Subscribers see an error that stops the store only after the stop, because they may close it.
+    if (!hasCode(error, "redirect", "history_mismatch", "store_deleted")) this.#error = error;
     this.#detachConnection();
     if (isFatal) this.#handleFailure(error);
   }
