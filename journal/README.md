@@ -429,7 +429,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K424](k424-livestore-mark-counts-violations.md) | fixed | A LiveStore device misjudges the foreign keys of a marked event |
 | [K425](k425-livestore-rollback-leaves-stale-query.md) | fixed | A LiveStore query keeps a row that a rebase has removed |
 | [K426](k426-livestore-rebase-fails-hash-check.md) | fixed | Outside production, a LiveStore rebase shuts the store down |
-| [K427](k427-old-disk-revives-moved-partition.md) | **open** | One old disk revives a moved partition with three voters |
+| [K427](k427-old-disk-revives-moved-partition.md) | fixed | One old disk revives a moved partition with three voters |
 | [K428](k428-livestore-rebase-reads-stale-cache.md) | fixed | In a LiveStore rebase, materializers read the state from before the rollback |
 | [K429](k429-livestore-rebase-shifts-autoincrement.md) | **partly fixed** | A LiveStore rebase shifts the IDs of an `autoIncrement` column |
 | [K430](k430-blocked-bulk-connection.md) | **open** | A blocked bulk connection gets no detour |
