@@ -418,7 +418,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K413](k413-serverless-owner-ignores-offline.md) | fixed | Beside an owner without a server, an offline tab pushes |
 | [K414](k414-livestore-duplicate-reuses-session.md) | fixed | A duplicated LiveStore tab gets a closed duplicate's documents |
 | [K415](k415-exclusion-relies-on-stalled-disk.md) | **open** | A pause beside a stalled disk stops partitions that have two healthy nodes |
-| [K416](k416-eventsource-from-head-skips-events.md) | fixed | In Firefox, an `EventSource` with `from=head` skips events |
+| [K416](k416-eventsource-from-head-skips-events.md) | **partly fixed** | In Firefox, an `EventSource` with `from=head` skips events |
 | [K417](k417-push-rerun-discards-saved-ids.md) | fixed | The rerun of a push on a full disk stores its events twice |
 | [K418](k418-zero-padded-number-is-octal.md) | fixed | The command line reads a zero-padded number as octal |
 | [K419](k419-backup-needs-readable-parent.md) | fixed | A backup fails if its directory's parent cannot be listed |
@@ -428,7 +428,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K423](k423-full-quota-livelocks-tabs.md) | fixed | At a full quota, tabs with a slow callback upload nothing |
 | [K424](k424-livestore-mark-counts-violations.md) | fixed | A LiveStore device misjudges the foreign keys of a marked event |
 | [K425](k425-livestore-rollback-leaves-stale-query.md) | fixed | A LiveStore query keeps a row that a rebase has removed |
-| [K426](k426-livestore-rebase-fails-hash-check.md) | fixed | Outside production, a LiveStore rebase shuts the store down |
+| [K426](k426-livestore-rebase-fails-hash-check.md) | **partly fixed** | Outside production, a LiveStore rebase shuts the store down |
 | [K427](k427-old-disk-revives-moved-partition.md) | fixed | One old disk revives a moved partition with three voters |
 | [K428](k428-livestore-rebase-reads-stale-cache.md) | fixed | In a LiveStore rebase, materializers read the state from before the rollback |
 | [K429](k429-livestore-rebase-shifts-autoincrement.md) | **partly fixed** | A LiveStore rebase shifts the IDs of an `autoIncrement` column |
@@ -442,3 +442,8 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K437](k437-livestore-leader-start-failure-hangs.md) | fixed | A LiveStore tab's opening hangs if its leader fails to start |
 | [K438](k438-firefox-delays-reconnection.md) | **open** | Firefox delays a device's reconnection after an outage |
 | [K439](k439-livestore-single-tab-waiters-deadlock.md) | **open** | Without `SharedWorker`, two waiting LiveStore tabs block each other |
+| [K440](k440-livestore-unique-swap-diverges.md) | **open** | A LiveStore rebase mishandles a swap of unique values |
+| [K441](k441-livestore-throwing-query-stalls-sync.md) | **open** | A throwing query stalls a LiveStore development build |
+| [K442](k442-livestore-triggers-leave-stale-results.md) | **open** | SQL triggers leave stale LiveStore results |
+| [K443](k443-livestore-registry-opens-twice.md) | **open** | LiveStore's registry opens a store twice |
+| [K444](k444-reassigned-node-exits-after-restart.md) | **open** | A node with a reassigned ID exits after an immediate restart |

@@ -1,6 +1,6 @@
 # K416: in Firefox, an `EventSource` with `from=head` skips events
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the clients.
 
@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** An `EventSource` whose `User-Agent` has `Gecko/` gets that block as the named event `progress`, which `onmessage` does not see. Naming it for all clients was rejected: the manual promises that every `data` line is an event. Later blocks without data stay, because a reconnection only rescans the filtered range. A page that creates new `EventSource`s needs `signals=true`, as does a Firefox with another `User-Agent`.
 
 **Test.** `TestPlainStreamHasOnlyEvents`, which failed before the fix, and `repro/sdk/eventsource-from-head-skips-events`.
+
+**Open.** The two cases that need `signals=true` have no test.

@@ -1,6 +1,6 @@
 # K426: outside production, a LiveStore rebase shuts the store down
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the clients, with the Node adapter.
 
@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** The leader removes that hash from its pending events before a rebase.
 
 **Test.** Three tests in `sdk/livestore/test/rollback.test.ts`, which run outside production, timed out without the fix. `repro/sdk/livestore-rebase-fails-hash-check` and its control hold.
+
+**Open.** One run of a property test still got `MaterializerHashMismatchError` with pure materializers. Its cause is not traced, and the repository has no test of it.
