@@ -66,7 +66,7 @@ spec:
             matchLabels: { app: lineal }
       containers:
         - name: lineal
-          image: lineal:0.3.0
+          image: lineal:0.4.0
           env:
             - name: LINEAL_NODE_ID
               valueFrom:

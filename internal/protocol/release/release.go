@@ -7,7 +7,7 @@ import (
 )
 
 // Version is the release. A test requires that the npm packages and the deployment files name the same.
-const Version = "0.3.0"
+const Version = "0.4.0"
 
 // GetCommit returns the commit that the program was built from, or "unknown".
 func GetCommit() string {
