@@ -1,5 +1,5 @@
-// This test wrote device.db and state.json, here and in ../0ceb210. To repeat that, copy it and observe_test.go
-// to the directory client of a checkout of that commit, and run `go test -run TestGenerateFixture` there.
+// This test wrote device.db and state.json, here and in the directories of the later releases. To repeat that, copy it and
+// observe_test.go to the directory client of a checkout of the commit, and run `go test -run TestGenerateFixture` there.
 
 package client_test
 
