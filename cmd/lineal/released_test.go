@@ -21,7 +21,7 @@ import (
 
 const firstRelease = "4a471a4"
 
-var releases = []string{firstRelease, "0ceb210"}
+var releases = []string{firstRelease, "0ceb210", "02d9d12"}
 
 // extractReleasedData unpacks the files that testdata/README.md describes.
 func (f *clientFixture) extractReleasedData(release string) {

@@ -48,4 +48,4 @@ done
 lineal backup backup
 grep -oP '"pid": \K\d+' dev/cluster.json | xargs kill -KILL
 sleep 1
-tar --owner=0 --group=0 --numeric-owner -c dev/identity.json dev/node? backup ./*.jsonl ./*.dropped | gzip -9 >"$source_directory/$release/data.tar.gz"
+tar --owner=0 --group=0 --numeric-owner --exclude "dev/node?.log" -c dev/identity.json dev/node?* backup ./*.jsonl ./*.dropped | gzip -9 >"$source_directory/$release/data.tar.gz"
