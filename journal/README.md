@@ -156,7 +156,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K151](k151-reset-waits-for-gone-nodes.md) | fixed | A restart during `accept-data-loss --gone` left partitions waiting for the gone nodes |
 | [K152](k152-event-commits-below-predicted-seq.md) | fixed | An event committed below its predicted `seq`, where its reducer failed on every device |
 | [K153](k153-repair-of-two-nodes.md) | fixed | The repair of two damaged nodes stopped partitions |
-| [K154](k154-unrelated-push-deletes-saved-ids.md) | **partly fixed** | An unrelated `push` deleted the saved IDs of a failed one |
+| [K154](k154-unrelated-push-deletes-saved-ids.md) | fixed | An unrelated `push` deleted the saved IDs of a failed one |
 | [K155](k155-backup-start-fails-behind-nginx.md) | fixed | The first request of `backup` failed behind nginx while a node was paused |
 | [K156](k156-non-utf8-arguments-replaced.md) | fixed | The command line replaced the bytes of arguments that were not UTF-8 |
 | [K157](k157-admin-ignores-unknown-fields.md) | fixed | The admin endpoints ignored unknown fields and parameters |

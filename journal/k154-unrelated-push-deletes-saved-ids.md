@@ -1,6 +1,6 @@
 # K154: an unrelated `push` deleted the saved IDs of a failed one
 
-Status: partly fixed
+Status: fixed, by [removing the saved IDs](push-resumption.md#explicit-ids-replace-the-saved-ones). The rest of this file describes 0.3.0.
 
 An independent tester of the operator's tools found it. The fix of [K94](k094-push-discards-new-event.md) caused it, and no release had it. A push stored 1,024 lines and failed on its last one. Another file with the same last line was pushed. The unchanged rerun stored the 1,024 again.
 

@@ -80,7 +80,7 @@ func TestDevicesAheadOfARestoredLogGetAMismatchAndRecover(t *testing.T) {
 	tablet = f.openDevice("tablet", "tablet", nil)
 	f.waitForStop(tablet, wire.CodeHistoryMismatch, 3)
 	// The phone's sequence number exists again, in another history.
-	f.mustRun(strings.Repeat(`{"type":"later","data":2}`+"\n", 60), "push", "crew")
+	f.mustRun(strings.Repeat(`{"type":"later","data":2}`+"\n", 60), "push", "crew", "--run-id=later")
 	phone = f.openDevice("phone", "phone", nil)
 	f.waitForStop(phone, wire.CodeHistoryMismatch, 0)
 

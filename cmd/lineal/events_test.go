@@ -97,8 +97,8 @@ func TestPushAndTail(t *testing.T) {
 	assert.JSONEq(t, `{"id":"first","seq":1,"duplicate":true}`, f.mustRun("", single...))
 	f.requireFailure("server_ahead", "", "push", "crew", "--type=a", "--data=1", "--base-seq=0")
 	f.requireFailure("not JSON", "", "push", "crew", "--type=a", "--data={")
-	f.requireFailure("line 2", "{\"type\":\"b\",\"data\":1}\n{\"type\":\"b\"}", "push", "crew")
-	results := f.mustRun(strings.Repeat(`{"type":"b","data":2}`+"\r\n", eventlog.MaxPushEventCount+1), "push", "crew")
+	f.requireFailure("line 2", "{\"type\":\"b\",\"data\":1}\n{\"type\":\"b\"}", "push", "crew", "--run-id=b")
+	results := f.mustRun(strings.Repeat(`{"type":"b","data":2}`+"\r\n", eventlog.MaxPushEventCount+1), "push", "crew", "--run-id=b")
 	assert.Equal(t, eventlog.MaxPushEventCount+1, strings.Count(results, `"duplicate":false`))
 
 	assert.Regexp(t, `^\{"seq":1025,.*\n\{"seq":1026,.*\n$`, f.mustRun("", "tail", "crew", "-n2", "--no-follow"))

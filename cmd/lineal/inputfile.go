@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 )
 
 // maxBufferedInputSize is the size from which a pipe's content goes to a temporary file.
@@ -21,16 +20,6 @@ func sliceRegularFile(file *os.File) (*io.SectionReader, error) {
 	}
 	offset, err := file.Seek(0, io.SeekCurrent)
 	return io.NewSectionReader(file, offset, info.Size()-offset), err
-}
-
-// getRegularFilePath returns the absolute path of file, or "" for a pipe or the standard input.
-func getRegularFilePath(file *os.File) string {
-	info, statError := file.Stat()
-	path, err := filepath.Abs(file.Name())
-	if file == os.Stdin || statError != nil || err != nil || !info.Mode().IsRegular() {
-		return ""
-	}
-	return path
 }
 
 // startPass returns a reader of its own, because a read of the previous pass may still be running.

@@ -3,34 +3,31 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/jsonlines"
-	"github.com/wistera/lineal/internal/protocol/pushstate"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 type pushCommand struct {
-	Store          string      `arg:"" help:"ID of the store."`
-	File           *os.File    `arg:"" optional:"" default:"-" help:"JSON Lines file with the events; by default the standard input. Not read with --type."`
-	Type           string      `and:"event" env:"-" help:"Push one event of this type."`
-	Data           string      `and:"event" env:"-" placeholder:"JSON" help:"Its payload."`
-	ID             *string     `env:"-" help:"Its ID; random by default. With an ID, repeating the command adds nothing."`
-	ConflictKey    []string    `xor:"scope" sep:"none" env:"-" help:"A conflict key of it. Repeatable. By default it conflicts with the whole store."`
-	NoConflicts    bool        `xor:"scope" env:"-" help:"It conflicts with no event."`
-	ClientID       string      `default:"cli" env:"-" help:"Client ID of the events that have none."`
-	BaseSeq        *uint64     `env:"-" placeholder:"SEQ" help:"Fail if a conflicting event follows SEQ. By default the events are appended whatever precedes them."`
-	StateDirectory string      `name:"state-dir" type:"path" help:"Directory in which an interrupted push leaves its generated IDs, so that running it again resumes it (default: lineal in the user's cache directory)."`
-	Client         clientFlags `embed:""`
+	Store       string      `arg:"" help:"ID of the store."`
+	File        *os.File    `arg:"" optional:"" default:"-" help:"JSON Lines file with the events; by default the standard input. Not read with --type."`
+	Type        string      `and:"event" env:"-" help:"Push one event of this type."`
+	Data        string      `and:"event" env:"-" placeholder:"JSON" help:"Its payload."`
+	ID          *string     `env:"-" help:"Its ID; random by default. With an ID, repeating the command adds nothing."`
+	ConflictKey []string    `xor:"scope" sep:"none" env:"-" help:"A conflict key of it. Repeatable. By default it conflicts with the whole store."`
+	NoConflicts bool        `xor:"scope" env:"-" help:"It conflicts with no event."`
+	RunID       *string     `env:"-" placeholder:"NAME" help:"Give the Nth event of the input the ID NAME.N if its line has none. Use the same name for a rerun, and a new one for other input."`
+	ClientID    string      `default:"cli" env:"-" help:"Client ID of the events that have none."`
+	BaseSeq     *uint64     `env:"-" placeholder:"SEQ" help:"Fail if a conflicting event follows SEQ. By default the events are appended whatever precedes them."`
+	Client      clientFlags `embed:""`
 }
 
 func (c *pushCommand) Run(ctx context.Context) error {
@@ -40,91 +37,104 @@ func (c *pushCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Type != "" {
-		event, err := c.buildEvent()
-		if err != nil {
-			return err
-		}
-		return c.pushLines(ctx, client, func(yield func(*jsonlines.Line, error) bool) { yield(&jsonlines.Line{Event: event}, nil) })
+		return c.pushFlagEvent(ctx, client)
 	}
 	if c.ID != nil || c.ConflictKey != nil || c.NoConflicts {
 		return errors.New("--id, --conflict-key and --no-conflicts need --type and --data")
 	}
+	return c.pushInput(ctx, client)
+}
+
+// Validate is called by the parser.
+func (c *pushCommand) Validate() error {
+	switch {
+	case c.RunID == nil:
+		return nil
+	case c.Type != "":
+		return errors.New("--run-id applies to lines; with --type, use --id")
+	}
+	return eventlog.ValidateName("--run-id", *c.RunID)
+}
+
+func (c *pushCommand) pushFlagEvent(ctx context.Context, client *apiclient.Client) error {
+	if c.File != os.Stdin {
+		return fmt.Errorf("--type and the file %q exclude each other", c.File.Name())
+	}
+	event := eventlog.Event{
+		ClientID: c.ClientID, ID: *cmp.Or(c.ID, new(rand.Text())), Type: c.Type, Data: []byte(strings.TrimSpace(c.Data)), ConflictKeys: c.ConflictKey,
+	}
+	if c.NoConflicts {
+		event.ConflictKeys = eventlog.Scope{}
+	}
+	if err := event.Validate(); err != nil {
+		return err
+	}
+	head, err := client.ReadHead(ctx, c.Store)
+	if err != nil {
+		return err
+	}
+	_, err = c.sendBatches(ctx, client, head.Seq, func(yield func([]eventlog.Event, error) bool) { yield([]eventlog.Event{event}, nil) })
+	if err != nil && c.ID == nil && !apiwire.HasCode(err, wire.CodeEventRefused) {
+		// Even a refusal says nothing of an earlier attempt.
+		return fmt.Errorf("%w; retry with --id %s, so that the event is stored at most once", err, event.ID)
+	}
+	return err
+}
+
+func (c *pushCommand) pushInput(ctx context.Context, client *apiclient.Client) error {
 	input, err := readWholeInput(ctx, c.File)
 	if err != nil {
 		return err
 	}
-	return c.pushLines(ctx, client, func(yield func(*jsonlines.Line, error) bool) {
-		jsonlines.Read(ctx, startPass(input), jsonlines.Defaults{ClientID: c.ClientID, IsIDOptional: true})(yield)
-	})
-}
-
-func (c *pushCommand) buildEvent() (eventlog.Event, error) {
-	if c.File != os.Stdin {
-		return eventlog.Event{}, fmt.Errorf("--type and the file %q exclude each other", c.File.Name())
+	lines := c.readLines(ctx, input)
+	eventCount, err := c.checkInput(lines)
+	if err != nil {
+		return fmt.Errorf("%s: %w (nothing was pushed)", c.File.Name(), err)
 	}
-	event := eventlog.Event{ClientID: c.ClientID, Type: c.Type, Data: []byte(strings.TrimSpace(c.Data)), ConflictKeys: c.ConflictKey}
-	if c.NoConflicts {
-		event.ConflictKeys = eventlog.Scope{}
+	head, err := client.ReadHead(ctx, c.Store)
+	if err != nil {
+		return err
 	}
-	if c.ID != nil {
-		event.ID = *c.ID
+	storedCount, err := c.sendBatches(ctx, client, head.Seq, splitBatches(lines))
+	switch {
+	case apiwire.HasCode(err, wire.CodeEventRefused):
+		return fmt.Errorf("%w; the first %d events are stored, and a refused ID stays refused, so push the others with new IDs", err, storedCount)
+	case apiwire.HasCode(err, wire.CodeEventIDConflict) && c.RunID != nil:
+		return fmt.Errorf("%w; --run-id %q was used for other input, so push only new events, with a new --run-id", err, *c.RunID)
+	case err == nil && storedCount != eventCount:
+		return fmt.Errorf("%s has changed during the push: it had %d events, and then %d", c.File.Name(), eventCount, storedCount)
 	}
-	return event, jsonlines.Defaults{IsIDOptional: c.ID == nil}.ValidateEvent(event)
+	return err
 }
 
 // sendBatches prints the result of each event. headSeq is a recent head of the store.
-func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client, headSeq uint64, state *pushstate.State, batches iter.Seq2[[]eventlog.Event, error]) error {
-	var addedCount, duplicateCount int
+func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client, headSeq uint64, batches batchIterator) (storedCount int, _ error) {
+	duplicateCount := 0
 	defer func() {
 		if duplicateCount > 0 {
-			fmt.Fprintf(os.Stderr, "Added %d events to store %q. It already had %d, with the same IDs or from an interrupted push of equal events.\n", addedCount, c.Store, duplicateCount)
+			fmt.Fprintf(os.Stderr, "Added %d events to store %q. It already had %d with the same IDs.\n", storedCount-duplicateCount, c.Store, duplicateCount)
 		}
 	}()
 	output := json.NewEncoder(os.Stdout)
 	output.SetEscapeHTML(false)
 	for events, err := range batches {
-		if err == nil {
-			err = state.RecordProgress(addedCount + duplicateCount)
-		}
 		if err != nil {
-			return err
+			return storedCount, err
 		}
 		results, err := c.pushEvents(ctx, client, headSeq, events)
-		for apiwire.HasCode(err, wire.CodeEventRefused) {
-			if err := replaceRefusedID(state, addedCount+duplicateCount, events, err); err != nil {
-				return errors.Join(err, state.DiscardDrawnIDs(addedCount+duplicateCount))
-			}
-			results, err = c.pushEvents(ctx, client, headSeq, events)
-		}
 		if err != nil {
-			return err
+			return storedCount, err
 		}
 		for _, result := range results {
 			if err := output.Encode(result); err != nil {
-				return err
+				return storedCount, err
 			}
-			if headSeq = max(headSeq, result.Seq); result.IsDuplicate {
+			if headSeq, storedCount = max(headSeq, result.Seq), storedCount+1; result.IsDuplicate {
 				duplicateCount++
-			} else {
-				addedCount++
 			}
 		}
 	}
-	return nil
-}
-
-// replaceRefusedID returns refusal unless it names the generated ID of an interrupted push. events[0] is line firstIndex.
-func replaceRefusedID(state *pushstate.State, firstIndex int, events []eventlog.Event, refusal error) error {
-	response, _ := errors.AsType[*apiwire.Error](refusal)
-	index := slices.IndexFunc(events, func(event eventlog.Event) bool { return event.ID == response.ID })
-	if index < 0 {
-		return refusal
-	}
-	if isReplaced, err := state.ReplaceRefusedID(firstIndex + index); err != nil || !isReplaced {
-		return cmp.Or(err, refusal)
-	}
-	events[index].ID = state.GetID(firstIndex + index).String()
-	return nil
+	return storedCount, nil
 }
 
 func (c *pushCommand) pushEvents(ctx context.Context, client *apiclient.Client, headSeq uint64, events []eventlog.Event) ([]apiwire.PushResult, error) {

@@ -7,7 +7,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -41,7 +40,7 @@ func (f *clientFixture) requireStored(storeID, expectedLines string) {
 }
 
 // startStalledPush returns once the node has committed or refused request number requestNumber, whose response the command never gets.
-func (f *clientFixture) startStalledPush(requestNumber int64, input string, arguments ...string) (interrupt func(os.Signal)) {
+func (f *clientFixture) startStalledPush(requestNumber int64, input string, arguments ...string) (interrupt func(os.Signal) (message string)) {
 	target, err := url.Parse(f.URL(0))
 	require.NoError(f.t, err)
 	proxy, committed, exited := httputil.NewSingleHostReverseProxy(target), make(chan struct{}), make(chan error, 1)
@@ -57,7 +56,8 @@ func (f *clientFixture) startStalledPush(requestNumber int64, input string, argu
 	server := httptest.NewServer(proxy)
 	f.t.Cleanup(server.Close)
 	command := f.newCommand(append([]string{"push", "--url", server.URL}, arguments...)...)
-	command.Stdin = strings.NewReader(input)
+	var message strings.Builder
+	command.Stdin, command.Stderr = strings.NewReader(input), &message
 	require.NoError(f.t, command.Start())
 	go func() { exited <- command.Wait() }()
 	select {
@@ -65,9 +65,10 @@ func (f *clientFixture) startStalledPush(requestNumber int64, input string, argu
 	case err := <-exited:
 		f.t.Fatalf("the push ended before request %d: %v", requestNumber, err)
 	}
-	return func(signal os.Signal) {
+	return func(signal os.Signal) string {
 		require.NoError(f.t, command.Process.Signal(signal))
 		require.Error(f.t, <-exited)
+		return message.String()
 	}
 }
 
@@ -76,16 +77,21 @@ func TestPushWithABadLineStoresNothing(t *testing.T) {
 	valid := formatAnonymousLines(1, 1499) + testEventLine
 	for _, badLine := range []string{`{"type":`, `{"type":"t"}`, `{"type":"t","data":"` + strings.Repeat("x", 1<<20) + `"}`, testEventLine} {
 		f.writeFile("events.jsonl", valid+badLine)
-		f.requireFailure("line 1501", "", "push", "crew", "events.jsonl")
-		f.requireFailure("line 1501", valid+badLine, "push", "crew")
+		f.requireFailure("line 1501", "", "push", "crew", "--run-id=run", "events.jsonl")
+		f.requireFailure("line 1501", valid+badLine, "push", "crew", "--run-id=run")
 	}
-	f.requireFailure("fit one push", valid, "push", "crew", "--base-seq=0")
+	f.requireFailure("fit one push", valid, "push", "crew", "--run-id=run", "--base-seq=0")
+	f.requireFailure(`line 2 has no "id"`, testEventLine+valid, "push", "crew")
+	f.requireFailure(`"run.2" of client "cli" is also on line 1`, `{"id":"run.2","type":"t","data":1}`+"\n"+valid, "push", "crew", "--run-id=run")
+	f.requireFailure("--run-id is empty", valid, "push", "crew", "--run-id=")
+	f.requireFailure("line 100 with --run-id", valid, "push", "crew", "--run-id="+strings.Repeat("x", 253))
+	f.requireFailure("use --id", "", "push", "crew", "--type=t", "--data=1", "--run-id=run")
 	f.requireFailure("event id is empty", "", "push", "crew", "--type=t", "--data=1", "--id=")
 	f.requireStored("crew", "")
 
 	// This input exceeds the buffer in memory.
 	padding := strings.Repeat(strings.Repeat(" ", 1<<16)+"\n", maxBufferedInputSize>>16)
-	f.mustRun(valid+padding+formatAnonymousLines(1501, 2000), "push", "crew")
+	f.mustRun(valid+padding+formatAnonymousLines(1501, 2000), "push", "crew", "--run-id=run")
 	assert.Equal(t, listPayloads(valid+formatAnonymousLines(1501, 2000)), listPayloads(f.mustRun("", "export", "crew")))
 }
 
@@ -95,57 +101,45 @@ func TestInterruptedPushResumes(t *testing.T) {
 	for _, signal := range []os.Signal{os.Kill, os.Interrupt} {
 		storeID := signal.String()
 		f.writeFile("events.jsonl", original)
-		f.startStalledPush(1, "", storeID, "events.jsonl")(signal)
-		f.startStalledPush(2, original, storeID)(signal)
+		f.startStalledPush(1, "", storeID, "--run-id=first", "events.jsonl")(signal)
+		f.startStalledPush(2, original, storeID, "--run-id=first")(signal)
 		f.requireStored(storeID, formatAnonymousLines(1, 2048))
-		unrelated := formatAnonymousLines(7000, 7001)
-		f.mustRun(unrelated, "push", storeID)
 
-		// The edit inserts lines, and deletes a stored line and one that is not stored.
-		edited := formatAnonymousLines(5000, 5005) + formatAnonymousLines(2, 700) + formatAnonymousLines(6000, 6002) + formatAnonymousLines(701, 2999)
-		output := f.mustRun(strings.ReplaceAll(edited, "\n", "\r\n"), "push", storeID)
-		assert.Equal(t, 2047, strings.Count(output, `"duplicate":true`))
-		f.requireStored(storeID, formatAnonymousLines(1, 1)+unrelated+edited)
+		// Another input with equal lines is no rerun, and an edited one stores nothing.
+		unrelated := formatAnonymousLines(1, 2500)
+		assert.NotContains(t, f.mustRun(unrelated, "push", storeID, "--run-id=second"), `"duplicate":true`)
+		f.requireFailure("was used for other input", formatAnonymousLines(2, 3000), "push", storeID, "--run-id=first")
+
+		output := f.mustRun("\uFEFF"+strings.ReplaceAll(original, "\n", "\r\n\r\n"), "push", storeID, "--run-id=first")
+		assert.Equal(t, 2048, strings.Count(output, `"duplicate":true`))
+		f.requireStored(storeID, unrelated+original)
 	}
 }
 
-func TestSeparatePushesOfEqualEventsStaySeparate(t *testing.T) {
+func TestInterruptedPushOfOneEventNamesItsID(t *testing.T) {
 	f := startClientFixture(t, nil)
 	line, arguments := formatAnonymousLines(1, 1), []string{"push", "crew", "--type=t", "--data=1"}
-	interrupt := f.startStalledPush(1, "", arguments[1:]...)
+	message := f.startStalledPush(1, "", arguments[1:]...)(os.Interrupt)
 	f.mustRun("", arguments...)
-	f.mustRun(line, "push", "crew")
-	f.requireStored("crew", strings.Repeat(line, 3))
+	f.requireStored("crew", line+line)
 
-	interrupt(os.Kill)
-	output, err := f.newCommand(arguments...).CombinedOutput()
-	require.NoError(t, err)
-	assert.Contains(t, string(output), `Added 0 events to store "crew". It already had 1`)
-	f.mustRun("", arguments...)
-	f.requireStored("crew", strings.Repeat(line, 4))
+	match := regexp.MustCompile(`retry with --id (\w+),`).FindStringSubmatch(message)
+	require.NotNil(t, match, message)
+	assert.Contains(t, f.mustRun("", append(arguments, "--id", match[1])...), `"seq":1,"duplicate":true`)
+	f.requireStored("crew", line+line)
 }
 
-func TestPushWithoutAStateDirectory(t *testing.T) {
-	f := startClientFixture(t, nil)
-	f.writeFile("file", "")
-	f.requireFailure("set --state-dir", formatAnonymousLines(1, 1025), "push", "crew", "--state-dir=file")
-	f.mustRun(formatAnonymousLines(1, 1024), "push", "crew", "--state-dir=file")
-	f.mustRun(formatLines(1, 1025), "push", "crew", "--state-dir=file")
-	f.requireStored("crew", formatAnonymousLines(1, 1024)+formatLines(1, 1025))
-}
-
-func TestRerunWithAnUnusableStateDirectoryStoresNothing(t *testing.T) {
-	f := startClientFixture(t, nil)
-	input, lockPath := formatAnonymousLines(1, 5), filepath.Join(f.directory, "state", "pushes", "LOCK")
-	f.startStalledPush(1, input, "crew", "--state-dir=state")(os.Kill)
-	// Unlike a file mode, this also stops root.
-	require.NoError(t, os.Remove(lockPath))
-	require.NoError(t, os.Mkdir(lockPath, 0o700))
-	f.requireFailure("nothing was pushed", input, "push", "crew", "--state-dir=state")
-	f.mustRun(input, "push", "other", "--state-dir=state")
-	require.NoError(t, os.Remove(lockPath))
-	f.mustRun(input, "push", "crew", "--state-dir=state")
-	f.requireStored("crew", input)
+func TestRefusedPushNamesTheStoredEvents(t *testing.T) {
+	t.Parallel()
+	f := startRightsFixture(t, t.TempDir())
+	narrowToken, fullToken := f.mintToken("--right=write", "--event-type=t"), f.mintToken("--right=write")
+	stored := formatAnonymousLines(1, 1024)
+	rest := formatAnonymousLines(1025, 1030) + `{"type":"approved","data":1}` + "\n"
+	for _, token := range []string{narrowToken, fullToken} {
+		f.requireFailure("the first 1024 events are stored", stored+rest, "push", "crew", "--run-id=first", "--token", token)
+	}
+	f.mustRun(rest, "push", "crew", "--run-id=second", "--token", fullToken)
+	require.Equal(t, listPayloads(stored+rest), listPayloads(f.mustRun("", "export", "crew", "--token", fullToken)))
 }
 
 func TestZeroPaddedNumbersAreDecimal(t *testing.T) {

@@ -91,8 +91,8 @@ func TestDependentEventsSurviveEveryOrderOfRecovery(t *testing.T) {
 			expectedLog := old.mustRun("", "export", "crew")
 			// In every second case, later events displace the steps from the retained log.
 			photoCount := index % 2 * 5
-			for range photoCount {
-				old.mustRun(fmt.Sprintf(`{"type":"photo","data":"%s"}`, strings.Repeat("x", 500_000)), "push", "crew")
+			for photoIndex := range photoCount {
+				old.mustRun(fmt.Sprintf(`{"id":"photo.%d","type":"photo","data":"%s"}`, photoIndex, strings.Repeat("x", 500_000)), "push", "crew")
 			}
 			for _, device := range devices {
 				old.waitForSeq(device, uint64(12+photoCount))

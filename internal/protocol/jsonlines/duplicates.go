@@ -19,9 +19,7 @@ func CheckUniqueIDs(lines iter.Seq2[*Line, error]) error {
 		if err != nil {
 			return err
 		}
-		if line.ID != "" {
-			hashes = append(hashes, maphash.Comparable(seed, line.Key()))
-		}
+		hashes = append(hashes, maphash.Comparable(seed, line.Key()))
 	}
 	slices.Sort(hashes)
 	var repeatedHashes []uint64
@@ -38,7 +36,7 @@ func CheckUniqueIDs(lines iter.Seq2[*Line, error]) error {
 		if err != nil {
 			return err
 		}
-		if _, isRepeated := slices.BinarySearch(repeatedHashes, maphash.Comparable(seed, line.Key())); !isRepeated || line.ID == "" {
+		if _, isRepeated := slices.BinarySearch(repeatedHashes, maphash.Comparable(seed, line.Key())); !isRepeated {
 			continue
 		}
 		if firstNumber, isFound := numberByKey[line.Key()]; isFound {

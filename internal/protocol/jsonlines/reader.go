@@ -126,11 +126,11 @@ func parseLine(content []byte, defaults Defaults) (eventlog.Event, error) {
 		return event, err
 	}
 	event.ClientID = cmp.Or(event.ClientID, defaults.ClientID)
-	return event, defaults.ValidateEvent(event)
+	return event, defaults.validateEvent(event)
 }
 
-// ValidateEvent is like event.Validate, but honors IsIDOptional.
-func (d Defaults) ValidateEvent(event eventlog.Event) error {
+// validateEvent is like event.Validate, but honors IsIDOptional.
+func (d Defaults) validateEvent(event eventlog.Event) error {
 	if d.IsIDOptional {
 		event.ID = cmp.Or(event.ID, "without id")
 	}

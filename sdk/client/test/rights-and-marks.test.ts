@@ -68,7 +68,7 @@ test.each(["push", "replay"])("the token is refreshed before a %s with a forbidd
     runCommand("token", secretFlag, "--right=write", "--store=crew", "--all-clients", ...flags);
   const tokens = [createToken("--event-type=claim"), createToken("--event-type=claim", "--event-type=note")];
   const claim = { type: "claim", data: { job: "1", by: "ann" } } as const;
-  const pushArguments = ["push", `--url=${url}`, `--token=${createToken()}`, "crew"];
+  const pushArguments = ["push", `--url=${url}`, `--token=${createToken()}`, "--run-id=claim", "crew"];
   const pushClaim = () => execFileSync(LINEAL_PATH, pushArguments, { input: JSON.stringify(claim), stdio: "pipe" });
   let isConflictDue = false;
   const store = await openDevice("crew", url, {
