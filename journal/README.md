@@ -18,7 +18,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K12](k012-old-disk-beside-wiped-voter.md) | **partly fixed** | An old disk beside a wiped former voter revived a stale history |
 | [K13](k013-recovered-event-dropped-after-timeout.md) | **open** | An acknowledged event is dropped if its dependency returns after 1 to 24 hours |
 | [K14](k014-refusal-repeated-as-drop.md) | fixed | After a crash, a refusal is reported again as a drop |
-| [K15](k015-infinite-numbers-and-gateway-errors.md) | **partly fixed** | TypeScript stores `[1e999]` as `[null]`, and a gateway's error counts as a node's |
+| [K15](k015-infinite-numbers-and-gateway-errors.md) | fixed | TypeScript stores `[1e999]` as `[null]`, and a gateway's error counts as a node's |
 | [K16](k016-livestore-erases-pending-events.md) | fixed | `reportsBackendIdMismatch` erased pending events |
 | [K17](k017-late-commit-omitted.md) | fixed | A later recovery snapshot silently omits a commit of the old storage |
 | [K18](k018-store-scope-livelock.md) | **partly fixed** | In store scope, a depot committed almost nothing while its nodes lacked bandwidth |

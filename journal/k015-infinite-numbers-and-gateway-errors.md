@@ -1,6 +1,6 @@
 # K15: TypeScript stores `[1e999]` as `[null]`, and a gateway's error counts as a node's
 
-Status: partly fixed
+Status: fixed
 
 Both were known from [the comparison of the SDKs](sdk-parity.md).
 
@@ -14,4 +14,5 @@ Any error body with a lowercase code was taken for a node's. Nodes now send the 
 
 Every error of a released node's HTTP API has `Cache-Control: no-store`, which a browser can also read across origins. So a generic code without `Lineal-Node` needs that too. `TestFirstGatewayErrorWithoutANodesHeadersIsTemporary` and its twin failed without this rule. Behind a proxy that removes the directive, a released node's refusal is retried, and reported as a temporary failure.
 
-**What remains.** Before a client's first response from a node, a gateway's error with a generic code and that directive looks like that of a 0.2.0 node. Retrying it would hide every refusal of those nodes. A second request cannot tell them apart either, because a gateway may answer it in the same way, or forward only that one. `TestKnownBugGatewayErrorBeforeTheFirstResponseOfANode` shows it; the fix is to require the header once clients need not work with 0.2.0.
+**What remained in 0.3.0.** Before a client's first response from a node, a gateway's error with a generic code and that directive looks like that of a 0.2.0 node. Retrying it would hide every refusal of those nodes. A second request cannot tell them apart either, because a gateway may answer it in the same way, or forward only that one. 
+**The fix.** Clients of 0.4.0 need not work with nodes of 0.2.0, so an error without `Lineal-Node` is always temporary, and the lists of codes are gone. The cost: behind a proxy that removes the header, a refusal is retried, and the error names the missing header. `TestGatewayErrorInANodesFormIsTemporary` covers the first response too.

@@ -51,8 +51,7 @@ type Config struct {
 type Client struct {
 	config Config
 	// urlIndex selects the address in use. It advances when that address fails.
-	urlIndex          atomic.Uint64
-	hasSeenNodeHeader atomic.Bool
+	urlIndex atomic.Uint64
 	// successCount counts the operations that have succeeded.
 	successCount  atomic.Uint64
 	responseDelay decayingMaximum
@@ -207,15 +206,10 @@ func (a *attempt) sendOnce(ctx context.Context, request call) (*http.Response, e
 		a.responseDelay.addSample(time.Since(startTime))
 	}
 	watchdog.disarm()
-	if response.Header.Get(apiwire.NodeHeader) != "" {
-		a.hasSeenNodeHeader.Store(true)
-	}
 	response.Body = downloadReader{response.Body, watchdog}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
-		// A node of 0.1.0 has no such path. Another node may, and that one will after its upgrade.
-		mayBeOldNode := response.StatusCode == http.StatusNotFound && (request.path == apiwire.StoreListPath || request.path == apiwire.StoreChangesPath)
-		return nil, decodeError(response, mayBeOldNode || a.hasSeenNodeHeader.Load())
+		return nil, decodeError(response)
 	}
 	return response, nil
 }

@@ -31,7 +31,7 @@ func newTestClient(t *testing.T, config Config, handlers ...http.HandlerFunc) *C
 
 func respondWith(status int, body string) http.HandlerFunc {
 	return func(response http.ResponseWriter, _ *http.Request) {
-		response.Header().Set("Cache-Control", "no-store")
+		response.Header().Set(apiwire.NodeHeader, "1")
 		response.WriteHeader(status)
 		fmt.Fprint(response, body)
 	}

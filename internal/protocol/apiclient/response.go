@@ -6,14 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // A proxy, a captive portal or another server can answer with any status. Such a
@@ -21,33 +18,13 @@ import (
 
 const maxErrorBodySize = 64 << 10
 
-// The codes of the nodes that lack apiwire.NodeHeader. A gateway may use the generic ones too.
-var (
-	genericCodes = []string{
-		wire.CodeInvalidRequest, wire.CodeUnauthenticated, wire.CodeForbidden, wire.CodeTooLarge, apiwire.CodeNotFound, apiwire.CodeMethodNotAllowed,
-	}
-	// otherCodes are specific to Lineal, or temporary anyway.
-	otherCodes = []string{
-		wire.CodeServerAhead, wire.CodeEventIDConflict, wire.CodeEventDropped, wire.CodeEventRefused, wire.CodeHistoryMismatch, wire.CodeStoreDeleted,
-		wire.CodeRateLimited, wire.CodeUnavailable, wire.CodeOverloaded, apiwire.CodeNoReplica, apiwire.CodeInternal,
-	}
-)
-
-// isNodeError trusts a generic code without the header only if no node has sent that header yet,
-// and the response forbids caching, as every error of a released node does.
-func isNodeError(response *http.Response, code string, hasSeenNodeHeader bool) bool {
-	mayBeReleasedNode := !hasSeenNodeHeader && strings.Contains(strings.Join(response.Header.Values("Cache-Control"), ","), "no-store")
-	return (code != "" && response.Header.Get(apiwire.NodeHeader) != "") ||
-		slices.Contains(otherCodes, code) || (mayBeReleasedNode && slices.Contains(genericCodes, code))
-}
-
-func decodeError(response *http.Response, hasSeenNodeHeader bool) *apiwire.Error {
+func decodeError(response *http.Response) *apiwire.Error {
 	var body apiwire.ErrorResponse
 	err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&body)
-	if err != nil || body.Error == nil || !isNodeError(response, body.Error.Code, hasSeenNodeHeader) {
+	if err != nil || body.Error == nil || body.Error.Code == "" || response.Header.Get(apiwire.NodeHeader) == "" {
 		body.Error = &apiwire.Error{
 			Code:    apiwire.CodeHTTPError,
-			Message: fmt.Sprintf("%s from %s, without a node's error body", response.Status, response.Request.URL.Host),
+			Message: fmt.Sprintf("%s from %s, without a node's error body or its header %s", response.Status, response.Request.URL.Host, apiwire.NodeHeader),
 		}
 	}
 	body.Error.Status = response.StatusCode

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -30,11 +29,10 @@ type permanentError struct{ error }
 
 // attempt is one try of an operation, on one address with one token.
 type attempt struct {
-	config            *Config
-	hasSeenNodeHeader *atomic.Bool
-	responseDelay     *decayingMaximum
-	baseURL           string
-	token             string
+	config        *Config
+	responseDelay *decayingMaximum
+	baseURL       string
+	token         string
 	// sendHedged, if not nil, sends the requests.
 	sendHedged func(context.Context, *attempt, call) (*http.Response, error)
 	// hasProgressed restarts the backoff and the retry timeout.
@@ -61,7 +59,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 	for {
 		urlIndex := c.urlIndex.Load()
 		current := &attempt{
-			config: &c.config, hasSeenNodeHeader: &c.hasSeenNodeHeader, responseDelay: &c.responseDelay,
+			config: &c.config, responseDelay: &c.responseDelay,
 			baseURL: c.config.URLs[urlIndex%uint64(len(c.config.URLs))],
 		}
 		// A single address may be a load balancer, which can choose the silent node again.

@@ -27,7 +27,7 @@ const (
 	CodeHTTPError = "http_error"
 )
 
-// NodeHeader tells a node's response from a proxy's. Nodes up to 0.2.0 do not send it.
+// NodeHeader tells a node's response from a proxy's.
 const NodeHeader = "Lineal-Node"
 
 // ErrNoReplica answers a local read on a node that has no replica of the store.
