@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** The retry of a failed poll does not wait for changes, so it is hedged like any other request. No other request of the command line or the Go SDK is a long poll. The first silent poll still delays the feed by 40 s.
 
 **Test.** `TestChangeFeedContinuesBehindABalancerWithAPausedNode`, which failed before the fix.
+
+**A second cause.** With 120 followers and one node paused for 105 s, 8 or 9 still exited. An answer that had waited 2 s for the failover raised the hedge interval to over 6 s, so a retry had only two copies before its first one timed out. A cap on the interval would send needless copies on a slow link. Instead, a hedged request now fails only once seven copies were sent, in however many attempts. `TestSlowResponseDoesNotReduceTheCopiesOfALaterRequest` failed before.

@@ -70,6 +70,21 @@ func TestAnyRequestIsHedgedAfterASilentAttemptOnOneAddress(t *testing.T) {
 	require.NoError(t, client.CallMessage(t.Context(), "/", "test/message", &wire.Block{}, &wire.Block{}))
 }
 
+func TestSlowResponseDoesNotReduceTheCopiesOfALaterRequest(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	config := Config{HedgePolicy: HedgeAlways, SilenceTimeout: 5 * minHedgeDelay, RetryTimeout: 6 * minHedgeDelay}
+	client := newTestClient(t, config, func(response http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) <= maxHedgeCount {
+			holdRequest(response, request)
+		}
+		fmt.Fprint(response, "{}")
+	})
+	// With this delay, each attempt is silent before its second copy is due.
+	client.responseDelay.addSample(2 * minHedgeDelay)
+	require.NoError(t, client.CallJSON(t.Context(), http.MethodGet, "/", nil, nil))
+}
+
 func TestHedgeNeverSendsBoundedSequentialCopies(t *testing.T) {
 	t.Parallel()
 	var retryCount int

@@ -114,7 +114,7 @@ func (c *Client) sendHedged(ctx context.Context, first *attempt, request call) (
 			}
 			// Waiting for the silence of the repetitions too would exceed Config.RetryTimeout.
 			if failureCount == len(cancels) || isSilent || isResponse && !refusal.IsTemporary() {
-				first.failureDuration = time.Since(firstFailureTime)
+				first.failureDuration, first.copyCount = time.Since(firstFailureTime), len(cancels)
 				return nil, received.err
 			}
 		}
@@ -127,6 +127,7 @@ func (a *attempt) probeAddress(ctx context.Context) error {
 	if err == nil {
 		response.Body.Close()
 	} else if _, isResponse := errors.AsType[*apiwire.Error](err); !isResponse {
+		a.copyCount = 0 // These were copies of the probe.
 		return err
 	}
 	a.isProbeAnswered = true

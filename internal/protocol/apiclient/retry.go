@@ -38,6 +38,8 @@ type attempt struct {
 	// hasProgressed restarts the backoff and the retry timeout.
 	hasProgressed   bool
 	isProbeAnswered bool
+	// copyCount counts the copies of a hedged request.
+	copyCount int
 	// failureDuration is the time from the first failed copy of a hedged request to the failure of the attempt.
 	failureDuration time.Duration
 }
@@ -53,7 +55,7 @@ func (c *Client) PreferURL(url string) {
 // progress for Config.RetryTimeout.
 func (c *Client) retry(ctx context.Context, operation func(*attempt) error) error {
 	var firstFailureTime time.Time
-	var failureCount, untrustedCount, silentCount int
+	var failureCount, untrustedCount, silentCount, silentCopyCount int
 	var refusal tokenRefusal
 	successCount := c.successCount.Load()
 	for {
@@ -80,7 +82,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 		_, isSilent := errors.AsType[silenceError](err)
 		if isSilent {
 			// A request that is too large to hedge gets as many attempts, one after another.
-			silentCount++
+			silentCount, silentCopyCount = silentCount+1, silentCopyCount+max(current.copyCount, 1)
 			current.hasProgressed = current.hasProgressed || current.isProbeAnswered && silentCount <= maxHedgeCount
 		}
 		// Behind a load balancer, a silent node gets some attempts of an operation while the others succeed.
@@ -123,7 +125,8 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 			}
 		}
 		// Silent nodes must not use up the time of a working one.
-		hasUnsentCopy := c.config.HedgePolicy == HedgeNever && len(c.config.URLs) == 1 && silentCount <= maxHedgeCount
+		sendsCopies := c.config.HedgePolicy == HedgeNever || current.copyCount > 0
+		hasUnsentCopy := sendsCopies && len(c.config.URLs) == 1 && silentCopyCount <= maxHedgeCount
 		hasUntriedNode := isSilent && (failureCount < len(c.config.URLs) || hasUnsentCopy)
 		if timeout := c.config.RetryTimeout; timeout > 0 && !hasUntriedNode && time.Since(firstFailureTime)+delay > timeout {
 			return fmt.Errorf("no progress after %d attempts (retry timeout %s): %w", failureCount, timeout, err)
