@@ -57,7 +57,7 @@ func formatTotals(totals backup.Totals) string {
 }
 
 type backupCommand struct {
-	Directory string        `arg:"" help:"New or empty directory for the backup."`
+	Directory string        `arg:"" type:"path" help:"New or empty directory for the backup."`
 	DryRun    bool          `env:"-" help:"Read and verify everything, but write nothing."`
 	Transfer  transferFlags `embed:""`
 	Client    clientFlags   `embed:""`

@@ -35,6 +35,7 @@ func newParser(ctx context.Context) *kong.Kong {
 		kong.DefaultEnvars("LINEAL"),
 		kong.ShortUsageOnError(),
 		kong.OptionFunc(useDecimalIntegers),
+		kong.NamedMapper("path", kong.MapperFunc(decodeLocalPath)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.PostBuild(hideExperimentalFlags),
 		kong.BindTo(ctx, (*context.Context)(nil)),

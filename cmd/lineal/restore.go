@@ -4,18 +4,22 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/textfile"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
 
 type restoreCommand struct {
-	Directory string        `arg:"" help:"Directory that lineal backup wrote."`
-	DryRun    bool          `env:"-" help:"Only verify the backup. This needs no cluster."`
-	Transfer  transferFlags `embed:""`
-	Client    clientFlags   `embed:""`
+	Directory     string        `arg:"" type:"path" help:"Directory that lineal backup wrote."`
+	DeletedStores string        `env:"-" type:"path" placeholder:"FILE" help:"File with the IDs of the stores that were deleted after the backup, one on each line. They stay deleted."`
+	DryRun        bool          `env:"-" help:"Only verify the backup. This needs no cluster."`
+	Transfer      transferFlags `embed:""`
+	Client        clientFlags   `embed:""`
 }
 
 type restoreResult struct {
@@ -32,6 +36,10 @@ func (*restoreCommand) Help() string {
 func (c *restoreCommand) Run(ctx context.Context) error {
 	startTime := time.Now()
 	manifest, err := backup.ReadManifest(c.Directory)
+	if err != nil {
+		return err
+	}
+	deletedStoreIDs, err := readStoreIDs(c.DeletedStores)
 	if err != nil {
 		return err
 	}
@@ -53,6 +61,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if c.DryRun {
 		return c.Transfer.printResult(result, description)
 	}
+	if err := backup.MarkDeleted(ctx, client, deletedStoreIDs); err != nil {
+		return err
+	}
 	var report backup.Report
 	err = c.Transfer.runPhase("Restoring", manifest.EventCount, func(options backup.Options) (err error) {
 		report, err = backup.Restore(ctx, client, c.Directory, manifest, options)
@@ -68,6 +79,26 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	return fmt.Errorf("%d stores are not restored, because the cluster has other content for them; restore into a new cluster", report.ConflictCount)
 }
 
+// readStoreIDs returns the lines of the file at path, which may be empty.
+func readStoreIDs(path string) (storeIDs []string, _ error) {
+	if path == "" {
+		return nil, nil
+	}
+	text, err := textfile.Read(path)
+	for index, line := range strings.Split(text, "\n") {
+		switch storeID := strings.TrimSuffix(line, "\r"); {
+		case err != nil:
+		case strings.TrimSpace(storeID) == "":
+		case strings.TrimSpace(storeID) != storeID || strings.HasPrefix(storeID, `"`) || strings.HasPrefix(storeID, "{"):
+			// Taken as it is, it would match no store, and the intended one would be restored.
+			err = fmt.Errorf("%s: line %d is %q, expected a store ID without surrounding spaces or JSON", path, index+1, storeID)
+		default:
+			storeIDs, err = append(storeIDs, storeID), eventlog.ValidateName(fmt.Sprintf("%s: line %d: store ID", path, index+1), storeID)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(storeIDs))), err
+}
+
 func formatReport(report backup.Report, totals backup.Totals, duration time.Duration) string {
 	var text strings.Builder
 	for _, storeID := range report.SkippedStoreIDs {
@@ -77,6 +108,9 @@ func formatReport(report backup.Report, totals backup.Totals, duration time.Dura
 		fmt.Fprintf(&text, "Store %q has a conflict: %s.\n", conflict.StoreID, conflict.Message)
 	}
 	totalCount := int(totals.StoreCount + totals.DeletedStoreCount)
-	fmt.Fprintf(&text, "Restored %d of %d stores and deletion markers in %v.\n", totalCount-report.SkippedStoreCount-report.ConflictCount, totalCount, duration.Round(time.Millisecond))
+	fmt.Fprintf(&text, "Restored %d of %d stores and deletion markers in %v.\n", report.RestoredCount, totalCount, duration.Round(time.Millisecond))
+	if unchangedCount := totalCount - report.RestoredCount - report.SkippedStoreCount - report.ConflictCount; unchangedCount > 0 {
+		fmt.Fprintf(&text, "The cluster already had %d of them, and keeps their later events: a restore rolls nothing back.\n", unchangedCount)
+	}
 	return text.String()
 }

@@ -25,8 +25,10 @@ const (
 	maxListedStoreCount = 100
 )
 
-// Report describes the stores that a restore left as they were. Its lists hold examples.
+// Report describes the result of a restore. Its lists hold examples.
 type Report struct {
+	// RestoredCount counts the stores and deletion markers that the restore has added or extended.
+	RestoredCount int `json:"restored_count"`
 	// SkippedStoreCount counts the stores that are deleted in the cluster but not in the backup.
 	SkippedStoreCount int      `json:"skipped_store_count"`
 	SkippedStoreIDs   []string `json:"skipped_store_ids"`
@@ -66,14 +68,33 @@ func Restore(ctx context.Context, client *apiclient.Client, directory string, ma
 	return job.report, err
 }
 
+// MarkDeleted restores the deletion markers of stores that were deleted after the backup, so that
+// Restore skips them. It fails for a store that has events in the cluster.
+func MarkDeleted(ctx context.Context, client *apiclient.Client, storeIDs []string) error {
+	for chunk := range slices.Chunk(storeIDs, maxRequestStoreCount) {
+		page, result := &backupwire.Page{}, &backupwire.RestoreResult{}
+		for _, storeID := range chunk {
+			page.Fragments = append(page.Fragments, &backupwire.Fragment{StoreId: storeID, IsDeleted: true})
+		}
+		if err := client.CallMessage(ctx, backupwire.RestorePath, backupwire.ContentType, page, result); err != nil {
+			return err
+		}
+		if conflicts := result.GetConflicts(); len(conflicts) > 0 {
+			return fmt.Errorf("store %q is listed as deleted, but has events in the cluster; delete it with lineal admin delete-store", conflicts[0].GetStoreId())
+		}
+	}
+	return nil
+}
+
 // fileRestoration collects the fragments of one file into requests.
 type fileRestoration struct {
 	*restoration
 	batch                 []*backupwire.Fragment
 	batchSize, eventCount int
-	// previous is the latest fragment. abandonedStoreID is the latest store that the cluster refused.
-	previous         *backupwire.Fragment
-	abandonedStoreID string
+	// previous is the latest fragment. abandonedStoreID is the latest store that the cluster refused,
+	// and restoredStoreID the latest one in Report.RestoredCount.
+	previous                          *backupwire.Fragment
+	abandonedStoreID, restoredStoreID string
 }
 
 func (r *restoration) restoreFile(ctx context.Context, directory string, file File) error {
@@ -137,14 +158,25 @@ func (r *fileRestoration) recordResult(result *backupwire.RestoreResult) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report := &r.report
+	previousStoreID := r.restoredStoreID
+	for _, storeID := range result.GetRestoredStoreIds() {
+		if storeID != previousStoreID {
+			report.RestoredCount, r.restoredStoreID = report.RestoredCount+1, max(r.restoredStoreID, storeID)
+		}
+	}
+	abandonStore := func(storeID string) {
+		if r.abandonedStoreID = max(r.abandonedStoreID, storeID); storeID == previousStoreID {
+			report.RestoredCount--
+		}
+	}
 	for _, storeID := range result.GetDeletedStoreIds() {
-		r.abandonedStoreID = max(r.abandonedStoreID, storeID)
+		abandonStore(storeID)
 		if report.SkippedStoreCount++; report.SkippedStoreCount <= maxListedStoreCount {
 			report.SkippedStoreIDs = append(report.SkippedStoreIDs, storeID)
 		}
 	}
 	for _, conflict := range result.GetConflicts() {
-		r.abandonedStoreID = max(r.abandonedStoreID, conflict.GetStoreId())
+		abandonStore(conflict.GetStoreId())
 		if report.ConflictCount++; report.ConflictCount <= maxListedStoreCount {
 			report.Conflicts = append(report.Conflicts, Conflict{conflict.GetStoreId(), conflict.GetMessage()})
 		}

@@ -61,7 +61,10 @@ func (s *Server) NewRestoreHandler(target RestoreTarget) http.Handler {
 		stores, ctx := errgroup.WithContext(ctx)
 		stores.SetLimit(maxConcurrentStoreCount)
 		for _, fragment := range page.GetFragments() {
-			stores.Go(func() error { return job.recordOutcome(fragment.GetStoreId(), job.restoreFragment(ctx, fragment)) })
+			stores.Go(func() error {
+				isChanged, err := job.restoreFragment(ctx, fragment)
+				return job.recordOutcome(fragment.GetStoreId(), isChanged, err)
+			})
 		}
 		if err := stores.Wait(); err != nil {
 			return nil, err
@@ -124,12 +127,15 @@ type pageRestore struct {
 }
 
 // recordOutcome returns the errors that concern the whole request.
-func (r *pageRestore) recordOutcome(storeID string, err error) error {
-	if err == nil {
-		return nil
-	}
+func (r *pageRestore) recordOutcome(storeID string, isChanged bool, err error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err == nil {
+		if isChanged {
+			r.result.RestoredStoreIds = append(r.result.RestoredStoreIds, storeID)
+		}
+		return nil
+	}
 	switch failure := classifyError(err); failure.Status {
 	case http.StatusGone:
 		r.result.DeletedStoreIds = append(r.result.DeletedStoreIds, storeID)
@@ -141,38 +147,40 @@ func (r *pageRestore) recordOutcome(storeID string, err error) error {
 	return nil
 }
 
-func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.Fragment) error {
+func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.Fragment) (isChanged bool, _ error) {
 	storeID, end := fragment.GetStoreId(), fragment.End()
 	if err := eventlog.ValidateName("store ID", storeID); err != nil {
-		return err
+		return false, err
 	}
 	head, err := r.clusterLog.readHead(ctx, storeID)
 	switch {
 	case fragment.GetIsDeleted() && errors.Is(err, backend.ErrStoreDeleted):
-		return nil
+		return false, nil
 	case err != nil:
-		return err
+		return false, err
 	case fragment.GetIsDeleted() && head.Seq > 0:
-		return fmt.Errorf("store %q is deleted in the backup, but has %d events in the cluster: %w", storeID, head.Seq, eventlog.ErrHistoryMismatch)
+		return false, fmt.Errorf("store %q is deleted in the backup, but has %d events in the cluster: %w", storeID, head.Seq, eventlog.ErrHistoryMismatch)
 	case fragment.GetIsDeleted():
-		return r.deleteStore(ctx, storeID)
+		return true, r.deleteStore(ctx, storeID)
 	}
 	if head.Seq < end.Seq {
 		pipeline := &blockImport{Server: r.Server, storeID: storeID, head: head, maxBlockSize: eventlog.MaxPlainSize}
 		if err := pipeline.importBlocks(ctx, fragment.NewBlockReader()); err != nil {
-			return err
+			return false, err
 		}
-		head = pipeline.head
+		head, isChanged = pipeline.head, true
 	}
 	if err := r.clusterLog.Verify(ctx, storeID, end, head); err != nil {
-		return err
+		return false, err
 	}
 	for encoded := range slices.Chunk(fragment.GetTombstones(), maxTombstoneCount) {
-		if err := r.restoreTombstones(ctx, storeID, encoded, end.Seq); err != nil {
-			return err
+		isAppended, err := r.restoreTombstones(ctx, storeID, encoded, end.Seq)
+		if err != nil {
+			return false, err
 		}
+		isChanged = isChanged || isAppended
 	}
-	return nil
+	return isChanged, nil
 }
 
 // decodeTombstones returns the keys to restore in a store whose backup ends at headSeq. Version 0.2.0
@@ -198,10 +206,10 @@ func decodeTombstones(encoded []*backupwire.EventKey, headSeq uint64) (keys []ev
 }
 
 // restoreTombstones appends those of the result of decodeTombstones that the store lacks.
-func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, encoded []*backupwire.EventKey, headSeq uint64) error {
+func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, encoded []*backupwire.EventKey, headSeq uint64) (isAppended bool, _ error) {
 	keys, err := decodeTombstones(encoded, headSeq)
 	if err != nil {
-		return err
+		return false, err
 	}
 	for len(keys) > 0 {
 		var records []byte
@@ -210,22 +218,22 @@ func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, enc
 		}
 		result, err := r.config.Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Records: records})()
 		if err != nil || result.Status == sequencer.AppendCommitted {
-			return err
+			return true, err
 		}
 		if result.Status != sequencer.AppendDuplicate {
-			return r.describeRejection(ctx, storeID, 0, result)
+			return false, r.describeRejection(ctx, storeID, 0, result)
 		}
 		for _, duplicate := range result.Duplicates {
 			// An annotation without a tombstone has not kept its event from committing.
 			key := keys[duplicate.Index]
 			_, isAlias := eventlog.ParseAliasKey(key)
 			if !duplicate.Outcome.IsDropped() && !isAlias && slices.ContainsFunc(encoded, func(listed *backupwire.EventKey) bool { return listed.Decode() == key }) {
-				return fmt.Errorf("event %q of client %q is dropped in the backup, but committed at seq %d: %w",
+				return false, fmt.Errorf("event %q of client %q is dropped in the backup, but committed at seq %d: %w",
 					key.ID, key.ClientID, duplicate.Outcome.Seq, eventlog.ErrHistoryMismatch)
 			}
 			keys[duplicate.Index] = eventlog.EventKey{}
 		}
 		keys = slices.DeleteFunc(keys, func(key eventlog.EventKey) bool { return key == eventlog.EventKey{} })
 	}
-	return nil
+	return false, nil
 }

@@ -464,13 +464,14 @@ func (x *PageRequest) GetRequestId() string {
 	return ""
 }
 
-// Answers the restore of a Page. The stores that it does not list are restored.
+// Answers the restore of a Page. The stores that it does not list already had their content.
 type RestoreResult struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	DeletedStoreIds []string               `protobuf:"bytes,1,rep,name=deleted_store_ids,json=deletedStoreIds,proto3" json:"deleted_store_ids,omitempty"`
-	Conflicts       []*Conflict            `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	DeletedStoreIds  []string               `protobuf:"bytes,1,rep,name=deleted_store_ids,json=deletedStoreIds,proto3" json:"deleted_store_ids,omitempty"`
+	Conflicts        []*Conflict            `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	RestoredStoreIds []string               `protobuf:"bytes,3,rep,name=restored_store_ids,json=restoredStoreIds,proto3" json:"restored_store_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreResult) Reset() {
@@ -513,6 +514,13 @@ func (x *RestoreResult) GetDeletedStoreIds() []string {
 func (x *RestoreResult) GetConflicts() []*Conflict {
 	if x != nil {
 		return x.Conflicts
+	}
+	return nil
+}
+
+func (x *RestoreResult) GetRestoredStoreIds() []string {
+	if x != nil {
+		return x.RestoredStoreIds
 	}
 	return nil
 }
@@ -615,10 +623,11 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\x10min_applied_term\x18\x04 \x01(\x04R\x0eminAppliedTerm\x12*\n" +
 	"\x11min_applied_index\x18\x05 \x01(\x04R\x0fminAppliedIndex\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x06 \x01(\tR\trequestId\"u\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\"\xa3\x01\n" +
 	"\rRestoreResult\x12*\n" +
 	"\x11deleted_store_ids\x18\x01 \x03(\tR\x0fdeletedStoreIds\x128\n" +
-	"\tconflicts\x18\x02 \x03(\v2\x1a.lineal.backup.v1.ConflictR\tconflicts\"?\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x1a.lineal.backup.v1.ConflictR\tconflicts\x12,\n" +
+	"\x12restored_store_ids\x18\x03 \x03(\tR\x10restoredStoreIds\"?\n" +
 	"\bConflict\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessageB=Z;github.com/wistera/lineal/internal/server/backup/backupwireb\x06proto3"

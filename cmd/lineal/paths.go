@@ -1,0 +1,28 @@
+package main
+
+import (
+	"fmt"
+	"reflect"
+	"regexp"
+
+	"github.com/alecthomas/kong"
+)
+
+// urlPattern needs two letters, because C:/backups is a path.
+var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+://`)
+
+// decodeLocalPath replaces Kong's decoder of type:"path", with which s3://bucket/x is the local directory "s3:".
+func decodeLocalPath(ctx *kong.DecodeContext, target reflect.Value) error {
+	var path string
+	if err := ctx.Scan.PopValueInto("path", &path); err != nil {
+		return err
+	}
+	if urlPattern.MatchString(path) {
+		return fmt.Errorf("%q is a URL, expected a local path", path)
+	}
+	if path != "" && path != "-" {
+		path = kong.ExpandPath(path)
+	}
+	target.SetString(path)
+	return nil
+}
