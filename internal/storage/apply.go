@@ -62,8 +62,9 @@ type ApplyResult struct {
 	Entry   EntryID
 	StoreID string
 	Status  Status
-	// Head is the store's head afterwards.
-	Head eventlog.Cursor
+	// Head and QuotaSize are those of the store's head afterwards.
+	Head      eventlog.Cursor
+	QuotaSize uint64
 }
 
 // Apply applies requests in order. It returns one result for each commit and deletion,
@@ -260,7 +261,7 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 	case current.eventStart < current.eventEnd:
 		a.applyCommit(store, current.commit, a.events[current.eventStart:current.eventEnd])
 	}
-	result.Head = store.head.Cursor
+	result.Head, result.QuotaSize = store.head.Cursor, store.head.QuotaSize()
 	return result
 }
 

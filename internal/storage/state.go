@@ -29,6 +29,12 @@ type Head struct {
 	LogSize uint64
 }
 
+// tombstoneQuotaSize is what a tombstone counts in Head.QuotaSize, in bytes.
+const tombstoneQuotaSize = 128
+
+// QuotaSize returns the bytes of the store that count against quotas. They are the same on every replica.
+func (h Head) QuotaSize() uint64 { return h.LogSize + tombstoneQuotaSize*h.TombstoneCount }
+
 // StoreInfo names a store and its head.
 type StoreInfo struct {
 	ID   string

@@ -177,18 +177,6 @@ func (e *Engine) Receive(now time.Time, from uint64, envelope *peerwire.Envelope
 	return e.receiveContent(now, from, 0, envelope)
 }
 
-// AnswerComparisons replaces Receive while the node has suspended replication. It returns an envelope for from, or nil.
-func (e *Engine) AnswerComparisons(now time.Time, from uint64, envelope *peerwire.Envelope) (*peerwire.Envelope, error) {
-	if len(envelope.GetReplication()) == 0 {
-		return nil, nil
-	}
-	data, err := e.Host.AnswerComparisons(now, from, envelope.GetReplication())
-	if data == nil {
-		return nil, err
-	}
-	return &peerwire.Envelope{Replication: data}, nil
-}
-
 // receiveContent handles an envelope that has come directly or, if via is not 0, through that node.
 func (e *Engine) receiveContent(now time.Time, from, via uint64, envelope *peerwire.Envelope) error {
 	if data := envelope.GetReplication(); len(data) > 0 {

@@ -51,7 +51,10 @@ func (f *fixture) Propose(_, _ uint64, data []byte) bool {
 	return true
 }
 
-func (*fixture) StartRead(_, _ uint64)                     {}
+func (*fixture) StartRead(_, _ uint64) {}
+
+func (*fixture) CheckCapacity(uint64, string, uint64) sequencer.Refusal { return sequencer.Refusal{} }
+
 func (*fixture) IsCongested(uint64) bool                   { return false }
 func (f *fixture) Resign(_, _ uint64, err error)           { f.t.Fatal(err) }
 func (f *fixture) ReportDamage(_ uint64, err error) bool   { f.t.Fatal(err); return false }

@@ -255,7 +255,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		if target := owner.stores[result.StoreID]; target != nil && target.sequencer != nil && !owner.isFailed {
 			target.sequencer.Confirm()
 			target.eventRate.add(now, result.Head.Seq-target.head.Seq)
-			target.head = result.Head
+			target.head, target.size = result.Head, result.QuotaSize
 			l.markStoreDirty(target)
 		}
 	case storage.StatusDeleted, storage.StatusRefusedDeleted:

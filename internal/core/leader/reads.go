@@ -83,7 +83,7 @@ func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
 		l.closeDeletedStore(owner, target.id)
 	default:
 		waiting := target.headWaiters
-		target.head, target.hasHead, target.headWaiters = read.head.Cursor, true, nil
+		target.head, target.size, target.hasHead, target.headWaiters = read.head.Cursor, read.head.QuotaSize(), true, nil
 		// The resets come first, because a subscriber without one gets no message for its devices.
 		l.sendResets(target)
 		for _, waiter := range waiting {

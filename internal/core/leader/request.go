@@ -61,7 +61,9 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 		if added.isPending() {
 			added.origin.ID = l.newID()
 			target.partition.appends[added.origin.ID] = added
-			l.startSequencer(target).Append(now, added.origin, message.Decode())
+			request := message.Decode()
+			request.StoreRefusal = l.findRefusal(target)
+			l.startSequencer(target).Append(now, added.origin, request)
 		}
 	})
 }

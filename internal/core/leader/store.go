@@ -11,9 +11,6 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-// overloadRetryDelay is the least delay that a refused device is asked to keep.
-const overloadRetryDelay = 500 * time.Millisecond
-
 // store is the state of a store that has subscribers or recent pushes.
 type store struct {
 	id        string
@@ -36,6 +33,8 @@ type store struct {
 	hasHead, isReading bool
 	headWaiters        []headWaiter
 	headRetryTime      time.Time
+	// size is the storage.Head.QuotaSize at head.
+	size uint64
 }
 
 type subscription struct {
@@ -118,11 +117,7 @@ func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *
 		return
 	}
 	if push := input.GetMessage().GetPush(); push != nil && !l.admitPush(target, push) {
-		l.disconnectOrigin(target, origin)
-		delay := overloadRetryDelay + time.Duration(l.config.Random.Int64N(int64(overloadRetryDelay)))
-		l.sendToDevice(source, origin.ID, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{
-			Chain: input.GetMessage().GetPush().GetChain(), RetryAfterMs: uint32(delay.Milliseconds()), Code: wire.CodeOverloaded, Message: overloadMessage,
-		}}})
+		l.restartChain(source, origin, push, sequencer.Refusal{Code: wire.CodeOverloaded, Message: overloadMessage}, overloadRetryDelay)
 		return
 	}
 	if target.hasHead {
@@ -138,6 +133,13 @@ func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *
 
 func (l *Leader) sequenceDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
 	origin := source.getOrigin(input.GetConnectionId())
+	if push := input.GetMessage().GetPush(); len(push.GetVersions()) > 0 {
+		if refusal := l.findRefusal(source.store); refusal.Code != "" {
+			l.restartChain(source, origin, push, refusal, refusalRetryDelay)
+			l.markStoreDirty(source.store)
+			return
+		}
+	}
 	if source.store.sequencer == nil {
 		l.startSequencer(source.store)
 	}

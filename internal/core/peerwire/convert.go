@@ -56,7 +56,7 @@ func (a *Append) Decode() sequencer.AppendRequest {
 // EncodeAppendResult converts result.
 func EncodeAppendResult(result sequencer.AppendResult) *AppendResult {
 	message := &AppendResult{
-		Status: int32(result.Status), FirstSeq: result.FirstSeq, HeadSeq: result.HeadSeq, Turn: result.Turn, Message: result.Message,
+		Status: int32(result.Status), FirstSeq: result.FirstSeq, HeadSeq: result.HeadSeq, Turn: result.Turn, Code: result.Code, Message: result.Message,
 	}
 	for _, duplicate := range result.Duplicates {
 		message.Duplicates = append(message.Duplicates, &Duplicate{Index: uint32(duplicate.Index), Seq: duplicate.Outcome.Seq, IsRefused: duplicate.Outcome.IsRefused})
@@ -67,7 +67,7 @@ func EncodeAppendResult(result sequencer.AppendResult) *AppendResult {
 // Decode is the inverse of EncodeAppendResult.
 func (r *AppendResult) Decode() sequencer.AppendResult {
 	result := sequencer.AppendResult{
-		Status: sequencer.AppendStatus(r.GetStatus()), FirstSeq: r.GetFirstSeq(), HeadSeq: r.GetHeadSeq(), Turn: r.GetTurn(), Message: r.GetMessage(),
+		Status: sequencer.AppendStatus(r.GetStatus()), FirstSeq: r.GetFirstSeq(), HeadSeq: r.GetHeadSeq(), Turn: r.GetTurn(), Code: r.GetCode(), Message: r.GetMessage(),
 	}
 	for _, duplicate := range r.GetDuplicates() {
 		outcome := eventlog.Outcome{Seq: duplicate.GetSeq(), IsRefused: duplicate.GetIsRefused()}

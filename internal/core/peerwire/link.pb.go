@@ -1237,6 +1237,7 @@ type AppendResult struct {
 	Turn          string                 `protobuf:"bytes,4,opt,name=turn,proto3" json:"turn,omitempty"`
 	Duplicates    []*Duplicate           `protobuf:"bytes,5,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	Message       string                 `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	Code          string                 `protobuf:"bytes,60,opt,name=code,proto3" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1309,6 +1310,13 @@ func (x *AppendResult) GetDuplicates() []*Duplicate {
 func (x *AppendResult) GetMessage() string {
 	if x != nil {
 		return x.Message
+	}
+	return ""
+}
+
+func (x *AppendResult) GetCode() string {
+	if x != nil {
+		return x.Code
 	}
 	return ""
 }
@@ -1462,7 +1470,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x04turn\x18\x05 \x01(\tR\x04turn\x12#\n" +
 	"\rrequires_turn\x18\x06 \x01(\bR\frequiresTurn\x12!\n" +
 	"\fturn_records\x18\a \x01(\fR\vturnRecords\x12\x18\n" +
-	"\arefusal\x18\f \x01(\tR\arefusal\"\xc7\x01\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal\"\xdb\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x19\n" +
@@ -1471,7 +1479,8 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x05 \x03(\v2\x19.lineal.peer.v1.DuplicateR\n" +
 	"duplicates\x12\x18\n" +
-	"\amessage\x18\x06 \x01(\tR\amessage\"R\n" +
+	"\amessage\x18\x06 \x01(\tR\amessage\x12\x12\n" +
+	"\x04code\x18< \x01(\tR\x04code\"R\n" +
 	"\tDuplicate\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1d\n" +

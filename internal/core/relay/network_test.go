@@ -161,6 +161,8 @@ func (s leaderSide) StartRead(partition, readID uint64) {
 	}
 }
 
+func (leaderSide) CheckCapacity(uint64, string, uint64) sequencer.Refusal { return sequencer.Refusal{} }
+
 func (s leaderSide) IsCongested(uint64) bool { return false }
 
 func (leaderSide) ReportDamage(uint64, error) bool { return true }

@@ -152,7 +152,6 @@ func TestPeersThatNeverHeardReplacementIgnoreReplacedProcess(t *testing.T) {
 func TestStartWithEarlierClockDoesNotWaitForDiskOfPeer(t *testing.T) {
 	for name, impair := range map[string]func(*replicationtest.Node){
 		"stalled disk": func(n *replicationtest.Node) { n.SyncDelay = time.Hour },
-		"suspended":    func(n *replicationtest.Node) { n.IsSuspended = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := startIdleCluster(t, 1, 1)

@@ -125,6 +125,7 @@ type Host struct {
 
 	taskQueues       taskQueues
 	disk             diskHealth
+	diskSpace        DiskSpace
 	snapshotSender   snapshotSender
 	snapshotReceiver snapshotReceiver
 	// cacheSize is the size of the entries in memory, for all groups.

@@ -157,7 +157,7 @@ func (r *replica) checkLeaderMessage(m *replicationpb.RaftMessage) bool {
 	r.leaderTime = r.host.now
 	r.replicatedIndex = m.ReplicatedIndex
 	if raftpb.MessageType(m.Type) == raftpb.MsgApp {
-		return len(m.Entries) == 0 || r.host.cacheSize < r.host.tuning.MaxBacklogSize || !r.host.taskQueues.isWriting()
+		return r.canStoreEntries(m.Entries)
 	}
 	// Raft trusts that a follower has what it acknowledged. After a rollback it does
 	// not, and would commit a missing or a different entry.

@@ -39,6 +39,7 @@ type peer struct {
 	isForeign        bool
 	avoidsLeadership bool
 	diskDelay        time.Duration
+	diskSpace        DiskSpace
 
 	// sharedGroupCount counts the local replicas whose membership includes the peer.
 	sharedGroupCount int
@@ -227,30 +228,6 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 	return nil
 }
 
-// AnswerComparisons replaces Receive on a node that discards all other messages in both directions. It returns
-// an envelope for from, or nil. That does not make this node live there, so its groups still exclude it.
-func (h *Host) AnswerComparisons(now time.Time, from uint64, data []byte) ([]byte, error) {
-	h.advanceClock(now)
-	envelope, err := h.decodeEnvelope(from, data)
-	if len(envelope.GetProbes()) == 0 {
-		return nil, err
-	}
-	p, answer := h.peers.getPeer(from), &replicationpb.Envelope{Version: formatVersion}
-	if h.generations.isSuperseded(p, envelope) {
-		h.generations.fillRejection(p, answer)
-		return h.peers.encodeWithHeader(p, answer), nil
-	}
-	for _, probe := range envelope.Probes {
-		if probe.IsComparing && replicaID(probe.ReplicaId).nodeID() == from {
-			answer.ProbeReplies = append(answer.ProbeReplies, h.buildProbeReply(probe))
-		}
-	}
-	if len(answer.ProbeReplies) == 0 {
-		return nil, nil
-	}
-	return h.peers.encodeWithHeader(p, answer), nil
-}
-
 func (t *peerTable) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	if envelope.BulkSequence > p.link.receivedBulkSequence && p.incarnations.findSender(envelope) == 0 {
 		p.link.receivedBulkSequence = envelope.BulkSequence
@@ -273,6 +250,7 @@ func (t *peerTable) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	t.host.origin.receiveHeader(p, envelope)
 	p.silentNodes = envelope.SilentNodes
 	p.avoidsLeadership, p.diskDelay = envelope.AvoidsLeadership, time.Duration(envelope.DiskDelayMs)*time.Millisecond
+	p.diskSpace = DiskSpace(envelope.DiskSpace)
 	if envelope.IsWatching {
 		p.watchedTime = t.host.now + 2*t.host.tuning.PeerTimeout
 	}
@@ -326,6 +304,7 @@ func (t *peerTable) encodeWithHeader(p *peer, envelope *replicationpb.Envelope) 
 	envelope.SilentNodes = t.silentNodes
 	envelope.AvoidsLeadership = t.host.avoidsLeadership
 	envelope.DiskDelayMs = uint32(t.host.measureDiskDelay().Milliseconds())
+	envelope.DiskSpace = uint32(t.host.diskSpace)
 	data := encodeEnvelope(envelope)
 	p.link.live.recordSend(t.host.now, len(data))
 	return data

@@ -40,8 +40,11 @@ type appender struct {
 }
 
 func (a *appender) executeAppend(now time.Time, pending *pendingAppend) {
-	switch {
+	switch refusal := pending.request.StoreRefusal; {
 	case a.rejectDuplicateRecords(pending.from, pending.records):
+	case refusal.Code != "":
+		a.turns.removeTurn(a.turns.redeemTurn(now, pending.request.Turn, a.links.byClient.getLink(now, pending.records[0].ClientID)))
+		a.log.reply(pending.from, AppendResult{Status: AppendRefused, Code: refusal.Code, Message: refusal.Message})
 	case pending.request.Import != nil:
 		a.appendImport(now, pending.from, *pending.request.Import, pending.records)
 	default:

@@ -35,6 +35,14 @@ type AppendRequest struct {
 	RequiresTurn bool
 	// Refusal, if not empty, is the reason why Records holds tombstones for forbidden events.
 	Refusal string
+	// StoreRefusal is set by the leader. It does not apply to a request with duplicates, whose author must learn their outcomes.
+	StoreRefusal Refusal
+}
+
+// Refusal says why a store accepts no new events for now. The zero value accepts them.
+type Refusal struct {
+	// Code is one of the codes in package wire.
+	Code, Message string
 }
 
 // AppendStatus is the result code of an AppendRequest.
@@ -58,6 +66,8 @@ const (
 	AppendUnavailable
 	// AppendTurnInvalid means that a request with RequiresTurn holds no turn.
 	AppendTurnInvalid
+	// AppendRefused has the Code and the Message of AppendRequest.StoreRefusal.
+	AppendRefused
 )
 
 // Duplicate is the outcome of event Index of an AppendRequest.
@@ -73,6 +83,7 @@ type AppendResult struct {
 	HeadSeq    uint64
 	Turn       string
 	Duplicates []Duplicate
+	Code       string
 	Message    string
 }
 

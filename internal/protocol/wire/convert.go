@@ -32,6 +32,8 @@ const (
 	CodeRightsChanged   = "rights_changed"
 	CodeRateLimited     = "rate_limited"
 	CodeOverloaded      = "overloaded"
+	CodeDiskFull        = "disk_full"
+	CodeQuotaExceeded   = "quota_exceeded"
 	CodeUnavailable     = "unavailable"
 	CodeDuplicate       = "duplicate"
 	CodeSuperseded      = "superseded"

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
@@ -23,6 +24,9 @@ const pushMemoryFactor = 4
 
 // pushElementSize is the peak memory of a short conflict key, or of one member of an event.
 const pushElementSize = 64
+
+// refusalRetryDelay is the Retry-After of a refusal that may need an operator.
+const refusalRetryDelay = 3 * time.Second
 
 // pendingPush is a push whose events get their results in one or more appends.
 type pendingPush struct {
@@ -187,6 +191,8 @@ func (s *Server) describeRejection(ctx context.Context, storeID string, baseSeq 
 		return fmt.Errorf("leader of store %q was at seq %d, before base seq %d: %w", storeID, result.HeadSeq, baseSeq, backend.ErrUnavailable)
 	case sequencer.AppendInvalid:
 		return &apiwire.Error{Status: http.StatusBadRequest, Code: wire.CodeInvalidRequest, Message: result.Message}
+	case sequencer.AppendRefused:
+		return &apiwire.Error{Status: http.StatusServiceUnavailable, Code: result.Code, Message: result.Message, RetryAfter: refusalRetryDelay}
 	}
 	return fmt.Errorf("store %q: %s: %w", storeID, result.Message, errOverloaded)
 }

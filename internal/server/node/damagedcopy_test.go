@@ -1,18 +1,14 @@
 package node_test
 
 import (
-	"context"
-	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/node"
 )
@@ -51,105 +47,6 @@ func TestNodeWithoutRoomKeepsAndReportsItsDamagedCopy(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "db.damaged")))
 	require.Equal(t, []string{"first"}, readAgreedLog(t, c, "store", 0, 1, 2))
 	c.WaitUntilReady()
-}
-
-func waitUntilThirdNodeIsExcluded(c *testcluster.Cluster) {
-	c.WaitUntil(func(ctx context.Context) error {
-		status := c.Node(0).Cluster.DescribeCluster(ctx)
-		for _, member := range status.Nodes[:2] {
-			if member.Status != nil && slices.ContainsFunc(member.TroubledReplicas, func(replica replication.GroupStatus) bool {
-				return replica.Group == 0 && slices.Equal(replica.Voters, []uint64{1, 2})
-			}) {
-				return nil
-			}
-		}
-		return fmt.Errorf("node 3 is not excluded: %v", status.Problems)
-	})
-}
-
-func TestNodeWithoutRoomBesideADamagedCopyStoresNoEntriesAndIsExcluded(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
-		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
-	}})
-	appendToReplicas(t, c, "store", "first", 0, 1, 2)
-	damagedCopy := suspendNode(t, c)
-	appendToReplicas(t, c, "store", "second", 0, 1)
-	waitForProblem(c, 0, damagedCopy)
-	waitUntilThirdNodeIsExcluded(c)
-	waitForProblem(c, 0, "Node 3 has suspended replication")
-	replica, err := c.Node(2).Status.DescribeReplica(t.Context(), "store")
-	require.NoError(t, err)
-	require.EqualValues(t, 1, replica.HeadSeq)
-
-	require.NoError(t, os.Remove(damagedCopy))
-	c.WaitUntilReady()
-	require.Equal(t, []string{"first", "second"}, readAgreedLog(t, c, "store", 0, 1, 2))
-}
-
-// suspendNode suspends node 3, which requires a smallVolumeFS, and returns the path whose removal ends the suspension.
-func suspendNode(t *testing.T, c *testcluster.Cluster) string {
-	c.Stop(2)
-	damagedCopy := filepath.Join(c.DataDirectory(2), "db.damaged.1")
-	require.NoError(t, os.Mkdir(damagedCopy, 0o700))
-	c.Restart(2)
-	return damagedCopy
-}
-
-func TestRestartedNodesResumeAndExcludeASuspendedNode(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
-		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
-	}})
-	appendToReplicas(t, c, "store", "first", 0, 1, 2)
-	c.Stop(2)
-	c.Stop(1)
-	c.Stop(0)
-	damagedCopy := suspendNode(t, c)
-	c.Restart(0)
-	c.Restart(1)
-	waitUntilThirdNodeIsExcluded(c)
-	appendToReplicas(t, c, "store", "second", 0, 1)
-	replica, err := c.Node(2).Status.DescribeReplica(t.Context(), "store")
-	require.NoError(t, err)
-	require.EqualValues(t, 1, replica.HeadSeq)
-
-	require.NoError(t, os.Remove(damagedCopy))
-	c.WaitUntilReady()
-	require.Equal(t, []string{"first", "second"}, readAgreedLog(t, c, "store", 0, 1, 2))
-}
-
-func TestAssertionIsRefusedWhileItNeedsASuspendedNode(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
-		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
-	}})
-	appendToReplicas(t, c, "store", "first", 0, 1, 2)
-	damagedCopy := suspendNode(t, c)
-	require.ErrorContains(t, c.Node(2).Status.CheckReadiness(t.Context()), "has suspended replication")
-	waitUntilThirdNodeIsExcluded(c)
-	c.Stop(1)
-	waitForProblem(c, 0, "2 groups cannot resume without the nodes [2] while the nodes [3] have suspended replication")
-	require.Zero(t, c.Node(0).Cluster.DescribeCluster(t.Context()).ResumableGroupCount)
-
-	require.NoError(t, os.Remove(damagedCopy))
-	waitForProblem(c, 0, "2 groups can resume")
-}
-
-func TestRebuiltReplicasOfASuspendedNodeAreNotAtRisk(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, PartitionCount: 4, Configure: func(config *node.Config) {
-		config.FileSystem, config.RebuildDelay = smallVolumeFS{vfs.Default, config.DataDirectory}, time.Second
-	}})
-	suspendNode(t, c)
-	c.WaitUntil(func(ctx context.Context) error {
-		status := c.Node(0).Cluster.DescribeCluster(ctx)
-		if suspended := status.Nodes[2]; suspended.Status == nil || suspended.AssignedReplicaCount > 0 || len(status.PartitionsAtRisk)+len(status.UnavailablePartitions) > 0 {
-			return fmt.Errorf("node 3 has %d assigned replicas, and the partitions %v are at risk: %v", suspended.AssignedReplicaCount, status.PartitionsAtRisk, status.Problems)
-		}
-		require.NotContains(t, fmt.Sprint(status.Problems), "Node 3 has restarted")
-		return nil
-	})
 }
 
 func requireStoppedPartition(t *testing.T, c *testcluster.Cluster) {

@@ -6,6 +6,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/wistera/lineal/internal/core/replication"
 )
 
 const (
@@ -18,9 +20,10 @@ const (
 // Leadership moves the leaderships of this node to other nodes.
 type Leadership struct {
 	*environment
-	loop *loop
-	// The node avoids leadership while either of these is set.
-	isStopping, isDiskFull atomic.Bool
+	loop       *loop
+	isStopping atomic.Bool
+	// diskSpace is a replication.DiskSpace.
+	diskSpace atomic.Uint32
 }
 
 // TransferLeadership starts to hand the partition of a store, which this node must lead, to another replica.
@@ -31,7 +34,9 @@ func (l *Leadership) TransferLeadership(ctx context.Context, storeID string, nod
 }
 
 func (l *Leadership) updateLeadershipPolicy(time.Time) {
-	l.loop.engine.SetAvoidLeadership(l.isStopping.Load() || l.isDiskFull.Load())
+	space := replication.DiskSpace(l.diskSpace.Load())
+	l.loop.engine.Host.SetDiskSpace(space)
+	l.loop.engine.SetAvoidLeadership(l.isStopping.Load() || space == replication.DiskSpaceExhausted)
 }
 
 // handOverLeaderships returns when this node leads nothing, or no other replica takes over.

@@ -29,7 +29,6 @@ type loop struct {
 	metrics *metrics
 	disk    *disk
 	inbox   *inbox
-	gate    replicationGate
 
 	// These are set before start.
 	engine    *engine.Engine // used in iterations only
@@ -106,9 +105,6 @@ func (l *loop) dispatchOutput(now time.Time, output engine.Output) {
 	}
 	for _, read := range output.Reads {
 		l.storeReads <- read
-	}
-	if l.gate.isSuspended.Load() {
-		output.Messages = nil
 	}
 	// A busy loop has no time for writes, and many writes are faster in parallel.
 	canWrite := !l.inbox.iterations.isBusy.Load() && len(output.Messages) <= maxDirectWriteCount

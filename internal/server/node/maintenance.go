@@ -16,8 +16,6 @@ import (
 const (
 	maintenanceInterval = 100 * time.Millisecond
 	diskCheckInterval   = time.Second
-	// minFreeDiskSize is the free space, in bytes, below which a node gives up its leaderships.
-	minFreeDiskSize = 256 << 20
 
 	// The scrubber starts after the load of a restart has passed, and then reads for
 	// at most one part in scrubPauseFactor of the time.
@@ -39,13 +37,10 @@ type Maintenance struct {
 	leadership *Leadership
 	// canRebuild reports whether a damaged database may be replaced now.
 	canRebuild func(*outage.Salvage) bool
-	// lowHeadroomTime is when updateReplicationGate last measured less than resumeRepairHeadroom.
-	lowHeadroomTime time.Time
 }
 
 func (m *Maintenance) start() {
-	m.updateReplicationGate()
-	m.goroutines.Go(m.monitorRepairSpace)
+	m.goroutines.Go(m.monitorDiskSpace)
 	m.goroutines.Go(m.maintainStorage)
 	m.goroutines.Go(m.monitorDisk)
 	m.goroutines.Go(m.monitorDamage)
@@ -100,25 +95,12 @@ func (m *Maintenance) monitorDamage() {
 	}
 }
 
-// monitorDisk stops the node when its disk fails. It moves leaderships away
-// before the disk is full, so that the stop causes no election.
+// monitorDisk stops the node when its disk fails.
 func (m *Maintenance) monitorDisk() {
-	ticker := time.NewTicker(diskCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-m.ctx.Done():
-			return
-		case <-m.disk.pebble.Failed():
-			m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, m.disk.pebble.Err()))
-			return
-		case <-ticker.C:
-		}
-		usage, err := m.config.FileSystem.GetDiskUsage(m.config.DataDirectory)
-		if isFull := err == nil && usage.AvailBytes < minFreeDiskSize; m.leadership.isDiskFull.Swap(isFull) != isFull {
-			m.logger.Warn("free disk space crossed the minimum for leadership", "free_bytes", usage.AvailBytes, "minimum_bytes", minFreeDiskSize, "is_below", isFull)
-			m.loop.inbox.add(m.leadership.updateLeadershipPolicy)
-		}
+	select {
+	case <-m.ctx.Done():
+	case <-m.disk.pebble.Failed():
+		m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, m.disk.pebble.Err()))
 	}
 }
 

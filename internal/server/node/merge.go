@@ -20,8 +20,8 @@ const (
 	mergePollInterval = 100 * time.Millisecond
 	// donorViewTimeout closes the view of a merge that has ended or failed.
 	donorViewTimeout = 5 * time.Minute
-	// minMergeFreeSize leaves minFreeDiskSize after the flush of the memtables that a merge has filled.
-	minMergeFreeSize = minFreeDiskSize + 2*maxMemTableSize
+	// minMergeFreeSize leaves 256 MiB after the flush of the memtables that a merge has filled.
+	minMergeFreeSize = 256<<20 + 2*maxMemTableSize
 )
 
 // storeMerger stages the stores of a replication.Reset's donors on its source, and serves this node's stores as a donor.

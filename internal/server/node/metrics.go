@@ -63,6 +63,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		newGauge("peer_connections", "Open connections to and from other nodes.", counters.OpenConnections.Load()),
 		newGauge("disk_used_bytes", "Size of the data directory's files.", disk.UsedBytes),
 		newGauge("disk_free_bytes", "Free space on the data directory's file system.", disk.FreeBytes),
+		newGauge("disk_reserve_bytes", "The free space below which pushes to this node's partitions are refused.", disk.ReserveBytes),
+		newFlag("disk_full", "1 while the free space is below the reserve.", disk.IsFull),
 		newGauge("memory_budget_bytes", "The configured memory budget.", c.config.MemoryBudget),
 	) {
 		output <- metric
@@ -105,4 +107,11 @@ func newCounter(name, help string, value uint64) prometheus.Metric {
 
 func newGauge[T int | int64 | uint64](name, help string, value T) prometheus.Metric {
 	return prometheus.MustNewConstMetric(prometheus.NewDesc("lineal_"+name, help, nil, nil), prometheus.GaugeValue, float64(value))
+}
+
+func newFlag(name, help string, isSet bool) prometheus.Metric {
+	if isSet {
+		return newGauge(name, help, 1)
+	}
+	return newGauge(name, help, 0)
 }

@@ -50,7 +50,6 @@ type nodeSurvey struct {
 	Replicas    []replication.GroupStatus `json:"replicas"`
 	HighestTerm uint64                    `json:"highest_term"`
 	StartID     string                    `json:"start_id"`
-	IsSuspended bool                      `json:"is_suspended,omitempty"`
 	err         error
 }
 
@@ -107,7 +106,6 @@ func (r *Recovery) surveyOwnReplicas(ctx context.Context, _ struct{}) (nodeSurve
 	return runOnLoop(ctx, r.loop, func(time.Time) nodeSurvey {
 		return nodeSurvey{
 			Placement: r.loop.engine.Placement(), Replicas: r.loop.engine.DescribeReplicas().Groups, HighestTerm: r.loop.engine.FindHighestTerm(), StartID: r.startID,
-			IsSuspended: r.loop.gate.isSuspended.Load(),
 		}
 	})
 }
@@ -128,7 +126,6 @@ func (r *Recovery) surveyCluster(ctx context.Context) (*outage.Survey, StartIDs,
 			}
 			startIDs[members[index].ID] = answer.StartID
 			survey.AddTerm(answer.HighestTerm)
-			survey.IsSuspended[members[index].ID] = answer.IsSuspended
 			if survey.AddReport(members[index].ID, answer.Replicas); answer.Placement.Version > current.Version {
 				current = answer.Placement
 			}
@@ -144,7 +141,6 @@ func (s *ClusterStatus) buildSurvey(current *placement.Map) *outage.Survey {
 	for _, member := range s.Nodes {
 		if member.Status != nil {
 			survey.AddReport(member.NodeID, member.TroubledReplicas)
-			survey.IsSuspended[member.NodeID] = member.IsSuspended
 		}
 	}
 	return survey

@@ -153,8 +153,7 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 	for index, member := range status.Nodes {
 		status.Nodes[index].AssignedReplicaCount = assignedCounts[member.NodeID]
 		status.Problems = append(status.Problems, member.listProblems(status.Nodes)...)
-		// The leaders report a suspended node for as long as their groups have a replica on it.
-		if member.Status == nil || member.IsSuspended {
+		if member.Status == nil {
 			continue
 		}
 		for _, replica := range member.TroubledReplicas {
@@ -288,8 +287,11 @@ func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 		report("does not answer (%s).", m.Error)
 		return problems
 	}
-	if m.Disk.IsFull {
-		report("has only %d MiB of free disk space. It hands over its leaderships and stops when the disk is full.", m.Disk.FreeBytes>>20)
+	if m.Disk.IsExhausted {
+		report("has only %d MiB of free disk space, so its replicas store no new events. Free space on its volume, or enlarge it.", m.Disk.FreeBytes>>20)
+	} else if m.Disk.IsFull {
+		report("has %d MiB of free disk space and needs a reserve of %d MiB, so its partitions refuse pushes. Delete stores, enlarge its volume or add nodes.",
+			m.Disk.FreeBytes>>20, m.Disk.ReserveBytes>>20)
 	}
 	if m.Disk.DamagedCopy != "" {
 		report("may lack the space for its repair. Enlarge its volume, or delete %s unless other nodes have lost data since the repair began.", m.Disk.DamagedCopy)
@@ -299,9 +301,6 @@ func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 	}
 	if m.Health.Reason != "" {
 		report("%s.", m.Health.Reason)
-	}
-	if m.IsSuspended {
-		return problems
 	}
 	for _, detour := range m.Health.Detours {
 		report("cannot reach node %d directly, and sends through node %d.", detour.To, detour.Via)

@@ -26,7 +26,7 @@ type peerHandler struct {
 	foreignCount int
 }
 
-func (h *peerHandler) OnMessage(from uint64, class peer.TrafficClass, data []byte) error {
+func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) error {
 	envelope := &peerwire.Envelope{}
 	if err := envelope.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("decode an envelope from node %d: %w", from, err)
@@ -42,15 +42,13 @@ func (h *peerHandler) OnMessage(from uint64, class peer.TrafficClass, data []byt
 		h.calls.deliverReply(from, envelope.GetReply())
 	case envelope.GetCall() != nil:
 		h.calls.acceptCall(from, envelope.GetCall())
-	case h.loop.gate.admitEnvelope(class, len(data)):
+	default:
 		h.loop.inbox.addBlocking(func(now time.Time) {
 			if err := h.loop.engine.Receive(now, from, envelope); err != nil {
 				h.logger.Error("ignored a malformed message", "peer", from, "error", err)
 			}
 			h.updateForeignNodes(from)
 		}, len(data))
-	case h.loop.gate.isSuspended.Load() && class == peer.ClassLive:
-		h.loop.inbox.addBlocking(func(now time.Time) { h.loop.answerComparisons(now, from, envelope) }, len(data))
 	}
 	return nil
 }

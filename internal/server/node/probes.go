@@ -65,8 +65,6 @@ func (s *StatusReporter) judgeReadiness(counts ReplicaCounts) error {
 	switch {
 	case s.leadership.isStopping.Load():
 		return errStopped
-	case s.loop.gate.isSuspended.Load():
-		return callError(fmt.Sprintf("node %d %s", s.config.NodeID, suspensionReason))
 	case verdict.State.ShedsDevices():
 		return callError(fmt.Sprintf("node %d %s", s.config.NodeID, verdict.Describe()))
 	case counts.lacksContact && !s.wasReady.Load():

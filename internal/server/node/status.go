@@ -13,6 +13,7 @@ import (
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/release"
 	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
 const maxBusyStoreCount = 10
@@ -31,8 +32,6 @@ type Status struct {
 	Health          HealthStatus `json:"health"`
 	// HasOutdatedMap: the peer file shows that the disk is an old copy, and no node has supplied the newer map.
 	HasOutdatedMap bool `json:"has_outdated_map,omitempty"`
-	// IsSuspended: the node has suspended replication, so its replicas describe an earlier state of their groups.
-	IsSuspended bool `json:"is_suspended,omitempty"`
 	// StartID is random, and differs after each start of the node.
 	StartID string `json:"start_id"`
 	// LedPartitions lists the partitions that this node leads, in contact with a majority.
@@ -65,8 +64,11 @@ type ReplicaCounts struct {
 type DiskStatus struct {
 	UsedBytes uint64 `json:"used_bytes"`
 	FreeBytes uint64 `json:"free_bytes"`
-	IsFull    bool   `json:"is_full"`
-	IsSlow    bool   `json:"is_slow"`
+	// Below ReserveBytes the disk IsFull, and pushes to its partitions are refused. If it IsExhausted, its replicas lag instead.
+	ReserveBytes uint64 `json:"reserve_bytes"`
+	IsFull       bool   `json:"is_full"`
+	IsExhausted  bool   `json:"is_exhausted,omitempty"`
+	IsSlow       bool   `json:"is_slow"`
 	// Damage names a damaged file, if a read has found one.
 	Damage string `json:"damage,omitempty"`
 	// DamagedCopy is the path of the database that a repair has replaced, if the disk IsFull.
@@ -117,9 +119,6 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 	status.IsReady = s.judgeReadiness(status.Replicas) == nil
 	verdict := s.health.verdict.Load()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
-	if status.IsSuspended = s.loop.gate.isSuspended.Load(); status.IsSuspended {
-		status.Health.Reason = suspensionReason
-	}
 	status.Disk = s.measureDisk()
 	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource.IsDisk()
 	return status, nil
@@ -175,7 +174,11 @@ func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (cou
 func (s *StatusReporter) measureDisk() DiskStatus {
 	usedSize, _ := s.disk.pebble.DiskUsage()
 	usage, _ := s.config.FileSystem.GetDiskUsage(s.config.DataDirectory)
-	status := DiskStatus{UsedBytes: usedSize, FreeBytes: usage.AvailBytes, IsFull: s.leadership.isDiskFull.Load()}
+	space := replication.DiskSpace(s.leadership.diskSpace.Load())
+	status := DiskStatus{
+		UsedBytes: usedSize, FreeBytes: usage.AvailBytes, ReserveBytes: pebblekv.ComputeReserve(usage.TotalBytes),
+		IsFull: space != replication.DiskSpaceAvailable, IsExhausted: space == replication.DiskSpaceExhausted,
+	}
 	if damage := s.disk.pebble.Damage(); damage != nil {
 		status.Damage = damage.Error()
 	}

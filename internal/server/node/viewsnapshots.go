@@ -14,13 +14,14 @@ import (
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 	"github.com/wistera/lineal/internal/server/snapshotstore"
 	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
 const (
 	snapshotDirectoryName   = "snapshots"
 	snapshotCleanupInterval = 30 * time.Second
-	// minSnapshotFreeSize keeps snapshots, which can be computed again, from filling the disk of the log.
-	minSnapshotFreeSize = 4 * minFreeDiskSize
+	// minSnapshotFreeSize keeps snapshots, which can be computed again, this far from the disk's reserve.
+	minSnapshotFreeSize = 1 << 30
 )
 
 // viewSnapshots implements httpapi.Snapshots.
@@ -103,8 +104,9 @@ func checkAcceptsParts(replicas *replicaReader, storeID string) error {
 		return err
 	}
 	config := &replicas.config
-	if usage, err := config.FileSystem.GetDiskUsage(config.DataDirectory); err == nil && usage.AvailBytes < minSnapshotFreeSize {
-		return fmt.Errorf("the disk of node %d has %d free bytes, but snapshots need %d", config.NodeID, usage.AvailBytes, minSnapshotFreeSize)
+	usage, err := config.FileSystem.GetDiskUsage(config.DataDirectory)
+	if minFreeSize := minSnapshotFreeSize + pebblekv.ComputeReserve(usage.TotalBytes); err == nil && usage.AvailBytes < minFreeSize {
+		return fmt.Errorf("the disk of node %d has %d free bytes, but snapshots need %d", config.NodeID, usage.AvailBytes, minFreeSize)
 	}
 	return nil
 }

@@ -20,9 +20,11 @@ const (
 	levelZeroSpaceDivisor = 4
 	// A compaction leaves a multiple of the log's limit to the log and to flushes. More would keep it from freeing deleted data.
 	compactionReserveFactor = 2
-	// A bulk write leaves a share of the volume, up to a size. For bulkPriorityPeriod after one, compactions leave a larger share.
+	// The reserve is a share of the volume, up to a size.
+	reserveDivisor, maxReserve = 8, 1 << 30
+	// A bulk write restores redundancy, so it may use a part of the reserve. For bulkPriorityPeriod after one, compactions leave a share of the volume.
 	compactionReserveDivisor, maxCompactionReserve = 4, 128 << 20
-	bulkReserveDivisor, maxBulkReserve             = 16, 64 << 20
+	bulkReserveDivisor                             = 2
 	bulkPriorityPeriod                             = 10 * time.Second
 	bulkSpaceTimeout                               = 2 * time.Second
 	// Otherwise they leave this multiple of recentWriteSize, up to that share.
@@ -190,18 +192,25 @@ func (p *Pebble) getLogSize() uint64 {
 	return p.log.End() - p.releasedPosition
 }
 
-// MeasureHeadroom returns the free bytes of the volume, less those that a flush may need.
-func (p *Pebble) MeasureHeadroom() uint64 {
+// Space describes the engine's volume, in bytes.
+type Space struct {
+	// FreeSize excludes what a flush may need. ReserveSize is the result of ComputeReserve.
+	FreeSize, ReserveSize uint64
+}
+
+// ComputeReserve returns the bytes of a volume that new data should leave to flushes and compactions.
+func ComputeReserve(volumeSize uint64) uint64 { return min(volumeSize/reserveDivisor, maxReserve) }
+
+// MeasureSpace returns the current state of the volume.
+func (p *Pebble) MeasureSpace() Space {
 	logSize := p.getLogSize()
-	freeSize, _ := p.space.measureSpace()
-	return freeSize - min(freeSize, logSize)
+	freeSize, volumeSize := p.space.measureSpace()
+	return Space{freeSize - min(freeSize, logSize), ComputeReserve(volumeSize)}
 }
 
 func (p *Pebble) checkBulkSpace() error {
-	logSize := p.getLogSize()
-	freeSize, volumeSize := p.space.measureSpace()
-	if reserveSize := logSize + min(volumeSize/bulkReserveDivisor, maxBulkReserve); freeSize < reserveSize {
-		return fmt.Errorf("%d MiB are free, and a copy must leave %d MiB: %w", freeSize>>20, reserveSize>>20, errLowSpace)
+	if space := p.MeasureSpace(); space.FreeSize < space.ReserveSize/bulkReserveDivisor {
+		return fmt.Errorf("%d MiB are free, and a copy must leave %d MiB: %w", space.FreeSize>>20, space.ReserveSize/bulkReserveDivisor>>20, errLowSpace)
 	}
 	return nil
 }

@@ -145,7 +145,7 @@ func TestBulkWriteTakesTheSpaceOfRecycledLogFiles(t *testing.T) {
 	engine.db.TestOnlyWaitForCleaning()
 	usage, err := volume.GetDiskUsage("")
 	require.NoError(t, err)
-	volume.foreignSize.Store(usage.AvailBytes - maxBulkReserve + 1<<20)
+	volume.foreignSize.Store(usage.AvailBytes - ComputeReserve(usage.TotalBytes)/bulkReserveDivisor + 1<<20)
 	engine.space.bulkWriteTime.Store(new(time.Now().Add(time.Second)))
 	require.NoError(t, engine.PrepareBulkWrite())
 }

@@ -37,7 +37,6 @@ type Pebble struct {
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
 	isPacing       atomic.Bool
-	isReclaiming   atomic.Bool
 	// splitKeys is sorted. A new table does not continue beyond any of them.
 	splitKeys atomic.Pointer[[][]byte]
 

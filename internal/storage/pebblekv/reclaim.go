@@ -45,7 +45,7 @@ func (p *Pebble) runReclaimer(ctx context.Context) {
 	for pause := reclaimCheckInterval; sleep(ctx, pause) && p.Err() == nil; {
 		var duration time.Duration
 		err, wasSpaceLow := r.updateSplitKeys(), r.isSpaceLow()
-		if p.isReclaiming.Store(err == nil && r.isDue()); p.IsReclaiming() {
+		if err == nil && r.isDue() {
 			duration, err = r.runPass(ctx)
 		}
 		if wasSpaceLow {
@@ -58,9 +58,6 @@ func (p *Pebble) runReclaimer(ctx context.Context) {
 		pause = max(passPauseFactor*duration, reclaimCheckInterval)
 	}
 }
-
-// IsReclaiming reports whether the engine has dead keys that it is trying to compact.
-func (p *Pebble) IsReclaiming() bool { return p.isReclaiming.Load() }
 
 func (r *reclaimer) isBusy() bool {
 	now, position := time.Now(), r.log.End()

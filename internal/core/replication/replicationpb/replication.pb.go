@@ -156,8 +156,10 @@ type Envelope struct {
 	IsWatching       bool `protobuf:"varint,5,opt,name=is_watching,json=isWatching,proto3" json:"is_watching,omitempty"`
 	AvoidsLeadership bool `protobuf:"varint,6,opt,name=avoids_leadership,json=avoidsLeadership,proto3" json:"avoids_leadership,omitempty"`
 	// How long the sender's disk currently takes for a write.
-	DiskDelayMs uint32     `protobuf:"varint,7,opt,name=disk_delay_ms,json=diskDelayMs,proto3" json:"disk_delay_ms,omitempty"`
-	DiskOrigin  DiskOrigin `protobuf:"varint,20,opt,name=disk_origin,json=diskOrigin,proto3,enum=lineal.replication.v1.DiskOrigin" json:"disk_origin,omitempty"`
+	DiskDelayMs uint32 `protobuf:"varint,7,opt,name=disk_delay_ms,json=diskDelayMs,proto3" json:"disk_delay_ms,omitempty"`
+	// A replication.DiskSpace.
+	DiskSpace  uint32     `protobuf:"varint,60,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
+	DiskOrigin DiskOrigin `protobuf:"varint,20,opt,name=disk_origin,json=diskOrigin,proto3,enum=lineal.replication.v1.DiskOrigin" json:"disk_origin,omitempty"`
 	// Random, and fixed when the sender's data directory is first used. 0 until it is durable.
 	DiskId uint64 `protobuf:"fixed64,21,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// The disk ID under which the sender first knew the receiver, or 0.
@@ -270,6 +272,13 @@ func (x *Envelope) GetAvoidsLeadership() bool {
 func (x *Envelope) GetDiskDelayMs() uint32 {
 	if x != nil {
 		return x.DiskDelayMs
+	}
+	return 0
+}
+
+func (x *Envelope) GetDiskSpace() uint32 {
+	if x != nil {
+		return x.DiskSpace
 	}
 	return 0
 }
@@ -1416,7 +1425,7 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xce\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xed\n" +
 	"\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
@@ -1426,7 +1435,9 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\vis_watching\x18\x05 \x01(\bR\n" +
 	"isWatching\x12+\n" +
 	"\x11avoids_leadership\x18\x06 \x01(\bR\x10avoidsLeadership\x12\"\n" +
-	"\rdisk_delay_ms\x18\a \x01(\rR\vdiskDelayMs\x12B\n" +
+	"\rdisk_delay_ms\x18\a \x01(\rR\vdiskDelayMs\x12\x1d\n" +
+	"\n" +
+	"disk_space\x18< \x01(\rR\tdiskSpace\x12B\n" +
 	"\vdisk_origin\x18\x14 \x01(\x0e2!.lineal.replication.v1.DiskOriginR\n" +
 	"diskOrigin\x12\x17\n" +
 	"\adisk_id\x18\x15 \x01(\x06R\x06diskId\x12(\n" +

@@ -91,8 +91,6 @@ type Node struct {
 	ClockOffset time.Duration
 	// ExpectedError, if set, stops the node when its Host reports it. Any other error fails the test.
 	ExpectedError error
-	// IsSuspended discards the node's envelopes in both directions, except for Host.AnswerComparisons.
-	IsSuspended bool
 
 	cluster     *Cluster
 	disk        *replication.Disk
@@ -233,15 +231,7 @@ func (c *Cluster) sendEnvelope(sender *Node, envelope replication.Envelope) {
 }
 
 func (n *Node) receiveEnvelope(from uint64, data []byte) {
-	if !n.IsSuspended {
-		require.NoError(n.cluster.t, n.Host.Receive(n.Now(), from, data))
-		return
-	}
-	answer, err := n.Host.AnswerComparisons(n.Now(), from, data)
-	require.NoError(n.cluster.t, err)
-	if answer != nil {
-		n.cluster.sendEnvelope(n, replication.Envelope{To: from, Data: answer})
-	}
+	require.NoError(n.cluster.t, n.Host.Receive(n.Now(), from, data))
 }
 
 // Now returns the time on the node's clock.
@@ -337,9 +327,6 @@ func (n *Node) flush() {
 	c := n.cluster
 	n.flushTime = -1
 	output := n.Host.Flush(n.Now())
-	if n.IsSuspended {
-		output.Envelopes = nil
-	}
 	for _, envelope := range output.Envelopes {
 		c.sendEnvelope(n, envelope)
 	}

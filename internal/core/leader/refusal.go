@@ -1,0 +1,33 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// The least delays that a device is asked to keep after an overload, and after a refusal that may need an operator.
+const (
+	overloadRetryDelay = 500 * time.Millisecond
+	refusalRetryDelay  = 3 * time.Second
+)
+
+// findRefusal returns why target accepts no new events, or the zero value. Every push,
+// import and restore passes it, once the head of target is known. Deletions do not.
+func (l *Leader) findRefusal(target *store) sequencer.Refusal {
+	size := target.size
+	if target.sequencer != nil {
+		size += uint64(target.sequencer.UnconfirmedSize())
+	}
+	return l.config.Cluster.CheckCapacity(target.partition.id, target.id, size)
+}
+
+// restartChain ends the chain of a refused push. Its device keeps the events pending, and reports refusal.
+func (l *Leader) restartChain(source *subscription, origin sequencer.Origin, push *wire.Push, refusal sequencer.Refusal, minDelay time.Duration) {
+	l.disconnectOrigin(source.store, origin)
+	delay := minDelay + time.Duration(l.config.Random.Int64N(int64(minDelay)))
+	l.sendToDevice(source, origin.ID, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{
+		Chain: push.GetChain(), RetryAfterMs: uint32(delay.Milliseconds()), Code: refusal.Code, Message: refusal.Message,
+	}}})
+}

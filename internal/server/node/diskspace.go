@@ -1,0 +1,46 @@
+package node
+
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/storage/pebblekv"
+)
+
+const (
+	diskSpaceInterval = 100 * time.Millisecond
+	// The space is exhausted below the reserve divided by exhaustionDivisor.
+	exhaustionDivisor = 8
+	// A state improves only with a margin of its threshold divided by hysteresisDivisor.
+	hysteresisDivisor = 8
+)
+
+// monitorDiskSpace tells the leaders when to refuse pushes for the sake of this node's disk.
+func (m *Maintenance) monitorDiskSpace() {
+	state := replication.DiskSpaceAvailable
+	for isRunning := true; isRunning; isRunning = m.sleep(diskSpaceInterval) {
+		space := m.disk.pebble.MeasureSpace()
+		next := classifyDiskSpace(space, state)
+		if next == state {
+			continue
+		}
+		state = next
+		m.logger.Warn("free disk space crossed a threshold", "free_bytes", space.FreeSize, "reserve_bytes", space.ReserveSize,
+			"is_full", next != replication.DiskSpaceAvailable, "stores_events", next != replication.DiskSpaceExhausted)
+		m.leadership.diskSpace.Store(uint32(next))
+		m.loop.inbox.add(m.leadership.updateLeadershipPolicy)
+	}
+}
+
+func classifyDiskSpace(space pebblekv.Space, previous replication.DiskSpace) replication.DiskSpace {
+	isBelow := func(threshold uint64, state replication.DiskSpace) bool {
+		return space.FreeSize < threshold || previous >= state && space.FreeSize < threshold+threshold/hysteresisDivisor
+	}
+	switch {
+	case isBelow(space.ReserveSize/exhaustionDivisor, replication.DiskSpaceExhausted):
+		return replication.DiskSpaceExhausted
+	case isBelow(space.ReserveSize, replication.DiskSpaceLow):
+		return replication.DiskSpaceLow
+	}
+	return replication.DiskSpaceAvailable
+}
