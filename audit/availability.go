@@ -99,11 +99,11 @@ func (p *availabilityProbe) commitEvent(ctx context.Context) {
 		return
 	}
 	event.ClientID, event.ID = p.device.Name, receipt.ID
-	result := resultUnknown
+	result, logged := resultUnknown, event.ToLogEvent()
 	if outcome, err := receipt.Wait(ctx); err == nil && outcome.Kind == client.Confirmed {
-		result, event.Seq = resultAccepted, outcome.Event.Seq
+		result, logged.Seq = resultAccepted, outcome.Event.Seq
 	}
-	p.device.addRecord(record{Kind: kindPush, Start: start, Result: result, Events: []eventSummary{summarizeEvent(&event)}})
+	p.device.addRecord(record{Kind: kindPush, Start: start, Result: result, Events: []eventSummary{summarizeEvent(&logged)}})
 	p.device.addRecord(record{Kind: kindProbe, Start: start, Result: result, Text: fmt.Sprintf("status=%+v", p.store.Status())})
 }
 

@@ -133,7 +133,7 @@ func (d *device) commitAndStream(random *rand.Rand) error {
 		}
 		for index, event := range events {
 			event.ClientID, event.ID = d.ClientID, receipts[index].ID
-			d.writeRecord(record{Kind: kindCommit, Event: summarizeEvent(&event)})
+			d.writeRecord(record{Kind: kindCommit, Event: summarizeEvent(new(event.ToLogEvent()))})
 		}
 	}
 	if status := d.store.Status(); status.State == client.StateStopped {
@@ -189,7 +189,7 @@ func readDigests(view client.View) scopeDigests {
 
 func reduceEvent(transaction client.Transaction, event *client.Event) error {
 	digests := readDigests(transaction)
-	digests.applyEvent(summarizeEvent(event))
+	digests.applyEvent(summarizeEvent(new(event.ToLogEvent())))
 	for scope, digest := range digests {
 		transaction.Set(scope, []byte(digest))
 	}
@@ -209,7 +209,7 @@ func (d *device) rebaseEvent(view client.View, event *client.Event) client.Decis
 	case event.Type == typeConditional && isRejectedStamp(stamp):
 		if key := event.ID + stamp; !d.isDropRecorded[key] {
 			d.isDropRecorded[key] = true
-			d.writeRecord(record{Kind: kindDrop, Event: summarizeEvent(event), Text: stamp})
+			d.writeRecord(record{Kind: kindDrop, Event: summarizeEvent(new(event.ToLogEvent())), Text: stamp})
 		}
 		return client.Drop(formatDropReason(stamp))
 	case event.Type == typeWidening && isRejectedStamp(stamp):

@@ -40,7 +40,7 @@ type eventSummary struct {
 	DataDigest         string // of the payload after the stamp
 }
 
-func summarizeEvent(event *client.Event) eventSummary {
+func summarizeEvent(event *client.LogEvent) eventSummary {
 	summary := eventSummary{Seq: event.Seq, ClientID: event.ClientID, ID: event.ID, Type: event.Type, Scope: formatScope(event.ConflictKeys)}
 	data := string(event.Data)
 	if rest, hasStamp := strings.CutPrefix(data, stampPrefix); hasStamp && len(rest) >= len(emptyStamp) {
@@ -105,7 +105,7 @@ func (d scopeDigests) stampEvents(events []client.Event) []client.Event {
 	var stamped []client.Event
 	for _, event := range events {
 		event = replaceStamp(event, digests.computeStamp(formatScope(event.ConflictKeys)))
-		digests.applyEvent(summarizeEvent(&event))
+		digests.applyEvent(summarizeEvent(new(event.ToLogEvent())))
 		stamped = append(stamped, event)
 	}
 	return stamped
@@ -158,5 +158,5 @@ func (e jsonEvent) summarize() eventSummary {
 	if e.DataText != "" {
 		e.Data = []byte(e.DataText)
 	}
-	return summarizeEvent(&client.Event{Seq: e.Seq, ClientID: e.ClientID, ID: e.ID, Type: e.Type, Data: e.Data, ConflictKeys: e.ConflictKeys})
+	return summarizeEvent(&client.LogEvent{Seq: e.Seq, ClientID: e.ClientID, ID: e.ID, Type: e.Type, Data: e.Data, ConflictKeys: e.ConflictKeys})
 }

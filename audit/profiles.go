@@ -55,7 +55,7 @@ func (d *device) commitEvents(random *rand.Rand) ([]client.Event, []*client.Rece
 		events := d.generateAtomicEvents(random)
 		attempt := record{Kind: kindAtomic}
 		for _, event := range events {
-			attempt.Events = append(attempt.Events, summarizeEvent(&event))
+			attempt.Events = append(attempt.Events, summarizeEvent(new(event.ToLogEvent())))
 		}
 		d.writeRecord(attempt)
 		receipts, err := d.store.CommitAtomic(events)

@@ -118,7 +118,7 @@ func (w *httpWriter) push(ctx context.Context, events []client.Event, turn strin
 	}
 	attempt := record{Kind: kindPush, Start: time.Now()}
 	for _, event := range events {
-		attempt.Events = append(attempt.Events, summarizeEvent(&event))
+		attempt.Events = append(attempt.Events, summarizeEvent(new(event.ToLogEvent())))
 	}
 	status, body, _ := sendRequest(requestContext, http.MethodPost, w.buildURL(endpoint), w.encodePush(events, turn))
 	isDecoded := json.Unmarshal(body, &response) == nil

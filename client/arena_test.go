@@ -16,12 +16,12 @@ func TestReducerMayKeepAndExtendItsEvents(t *testing.T) {
 	options.isolateFunctions()
 	newPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, index) }
 	for index := range arenaBufferSize / 4 {
-		require.NoError(t, options.Reduce(nil, &Event{Seq: uint64(index), Data: newPayload(index)}))
+		require.NoError(t, options.reduce(nil, &LogEvent{Data: newPayload(index)}))
 	}
 	for _, event := range kept {
 		event.Data = append(event.Data, "suffix"...)
 	}
 	for index, event := range kept {
-		require.Equal(t, &Event{Seq: uint64(index), Data: append(newPayload(index), "suffix"...)}, event)
+		require.Equal(t, &Event{Data: append(newPayload(index), "suffix"...)}, event)
 	}
 }

@@ -61,11 +61,16 @@ func newJSONReducer(isKeyedByEvent bool) client.Reducer {
 // BenchmarkCatchUp times a new device from Open until Close has made the head durable.
 func BenchmarkCatchUp(b *testing.B) {
 	urls, head, depot := startLoadedCluster(b)
+	depotApp := depot.NewDevice(0, nil)
 	for _, test := range []struct {
 		name   string
 		reduce client.Reducer
 	}{
-		{"depot app", depot.NewDevice(0, nil).Reduce},
+		{"depot app", func(transaction client.Transaction, event *client.Event) error {
+			numbered := event.ToLogEvent()
+			numbered.Seq = transaction.GetSeq()
+			return depotApp.Reduce(transaction, &numbered)
+		}},
 		{"JSON, key per job and type", newJSONReducer(false)},
 		{"JSON, key per event", newJSONReducer(true)},
 	} {

@@ -64,7 +64,7 @@ func (s *Store) saveEvents(events []Event, isAtomic bool) ([]*Receipt, error) {
 		}
 		// Validation runs outside the mutex, so errors name an event by its index.
 		event.ClientID, event.ID = s.options.ClientID, "#"+strconv.Itoa(index)
-		if err := event.Validate(); err != nil {
+		if err := new(event.ToLogEvent()).Validate(); err != nil {
 			return nil, err
 		}
 	}
@@ -122,7 +122,7 @@ func (s *Store) enqueueCommits(events []Event, isAtomic bool) ([]*Receipt, *comm
 	return receipts, s.addToGroup(receipts), nil
 }
 
-func (s *Store) newReceipt(event *Event) *Receipt {
+func (s *Store) newReceipt(event *LogEvent) *Receipt {
 	return &Receipt{ID: event.ID, store: s, record: eventlog.NewRecord(event)}
 }
 

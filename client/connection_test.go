@@ -138,7 +138,7 @@ func TestSlowMessageIsNotSilence(t *testing.T) {
 		text.WriteString(rand.Text())
 	}
 	event := newEvent("note", text.String())
-	block := eventlog.NewBlock(eventlog.StartCursor(storeID), eventlog.AppendRecord(nil, &event), 1)
+	block := eventlog.NewBlock(eventlog.StartCursor(storeID), eventlog.AppendRecord(nil, new(event.ToLogEvent())), 1)
 	data, err := proto.Marshal(&wire.ServerEnvelope{Messages: []*wire.ServerMessage{{Body: &wire.ServerMessage_Block{Block: wire.EncodeBlock(block)}}}})
 	require.NoError(t, err)
 	cursorSeqs := make(chan uint64, 100)

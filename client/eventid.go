@@ -36,8 +36,8 @@ func (g *idGenerator) encodeCommit(events []Event, clientID string, pendingCount
 	}
 	records, size := make([]Record, len(events)), 0
 	for index, event := range events {
-		event.Seq, event.ClientID, event.ID = 0, clientID, g.prefix+strconv.FormatUint(g.counter+uint64(index)+1, 10)
-		records[index] = eventlog.NewRecord(&event)
+		event.ClientID, event.ID = clientID, g.prefix+strconv.FormatUint(g.counter+uint64(index)+1, 10)
+		records[index] = eventlog.NewRecord(new(event.ToLogEvent()))
 		size += len(records[index].Bytes)
 	}
 	isRunFull := g.runEventCount+len(events) > eventlog.MaxGroupEventCount || g.runSize+size > maxSharedRunSize

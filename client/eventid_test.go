@@ -13,17 +13,17 @@ import (
 )
 
 // readGroups returns the group of each event of writer, as a new storage of its client would recover them.
-func readGroups(t *testing.T, urls []string, writer *client.Store) map[string][]client.Event {
+func readGroups(t *testing.T, urls []string, writer *client.Store) map[string][]client.LogEvent {
 	require.NoError(t, writer.WaitUntilSynced(newContext(t)))
 	reinstalled := openStore(t, urls, client.Options{ClientID: writer.ClientID()})
 	waitForSeq(t, reinstalled, writer.Status().Cursor.Seq)
 	require.NoError(t, reinstalled.Close())
-	snapshot, groups := reinstalled.RecoverySnapshot(), map[string][]client.Event{}
+	snapshot, groups := reinstalled.RecoverySnapshot(), map[string][]client.LogEvent{}
 	for _, event := range snapshot.Pending {
 		if groupID := snapshot.Recovery.GroupIDs[event.ID]; groupID != "" {
 			groups[groupID] = append(groups[groupID], event)
 		} else {
-			groups[event.ID] = []client.Event{event}
+			groups[event.ID] = []client.LogEvent{event}
 		}
 	}
 	return groups
@@ -87,7 +87,7 @@ func TestKnownBugNewStorageKeepsAnAtomicCommitOfAReleasedSDK(t *testing.T) {
 		events[index].ClientID, events[index].ID = "tablet", fmt.Sprint("q3Zk_0aB9xYw.", index+1)
 	}
 	groupIDs := map[string]string{events[0].ID: events[0].ID, events[1].ID: events[0].ID}
-	start := &client.Snapshot{Pending: events, Recovery: &client.Recovery{GroupIDs: groupIDs}}
+	start := &client.Snapshot{Pending: []client.LogEvent{events[0].ToLogEvent(), events[1].ToLogEvent()}, Recovery: &client.Recovery{GroupIDs: groupIDs}}
 	writer := openStore(t, cluster.URLs(), client.Options{ClientID: "tablet", Start: start})
 	require.Len(t, readGroups(t, cluster.URLs(), writer), 1)
 }

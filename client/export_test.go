@@ -1,10 +1,8 @@
 package client
 
-import "github.com/wistera/lineal/internal/device/syncstate"
-
-// IsConfirmedCall reports whether a call of the Reducer applies event to the confirmed view.
-func IsConfirmedCall(transaction Transaction, event *Event) bool {
-	return event.Seq > 0 && !syncstate.IsPredictedView(transaction.(*reducerCall).transaction)
+// IsConfirmedCall reports whether a call of the Reducer applies its event to the confirmed view.
+func IsConfirmedCall(transaction Transaction) bool {
+	return transaction.(*reducerCall).original.Seq > 0
 }
 
 // HasOpenCheckpoint reports whether s has changes that are not yet handed to the storage.

@@ -105,7 +105,7 @@ func waitForOutcome(t testing.TB, receipt *client.Receipt) client.Outcome {
 }
 
 // confirm commits events and returns the last as it is in the log.
-func confirm(t testing.TB, store *client.Store, events ...client.Event) client.Event {
+func confirm(t testing.TB, store *client.Store, events ...client.Event) client.LogEvent {
 	outcome := waitForOutcome(t, commit(t, store, events...))
 	require.Equal(t, client.Confirmed, outcome.Kind, outcome.Reason)
 	return outcome.Event
@@ -139,7 +139,7 @@ func newReader(t testing.TB, server client.Server) *client.Reader {
 	return reader
 }
 
-func readLog(t testing.TB, server client.Server) []client.Event {
+func readLog(t testing.TB, server client.Server) []client.LogEvent {
 	var log timeline
 	for message, err := range newReader(t, server).Stream(newContext(t), client.StreamOptions{}) {
 		require.NoError(t, err)
@@ -154,7 +154,7 @@ func readView(store *client.Store) (values map[string][]byte) {
 }
 
 // checkConvergence waits for stores to drain, and compares their views with a replay of the log.
-func checkConvergence(t testing.TB, server client.Server, stores ...*client.Store) []client.Event {
+func checkConvergence(t testing.TB, server client.Server, stores ...*client.Store) []client.LogEvent {
 	t.Helper()
 	for _, store := range stores {
 		require.NoError(t, store.WaitUntilSynced(newContext(t)))
@@ -173,7 +173,7 @@ func checkConvergence(t testing.TB, server client.Server, stores ...*client.Stor
 }
 
 type mapTransaction struct {
-	client.View
+	client.Transaction
 	values map[string][]byte
 }
 
@@ -181,17 +181,17 @@ func (m mapTransaction) Get(key string) ([]byte, bool) { return m.values[key], m
 func (m mapTransaction) Set(key string, value []byte)  { m.values[key] = value }
 func (m mapTransaction) Delete(key string)             { delete(m.values, key) }
 
-func replayEvents(t testing.TB, events []client.Event) map[string][]byte {
+func replayEvents(t testing.TB, events []client.LogEvent) map[string][]byte {
 	transaction := mapTransaction{values: map[string][]byte{}}
 	for _, event := range events {
-		require.NoError(t, reduce(transaction, &event))
+		require.NoError(t, reduce(transaction, new(client.ToEvent(event))))
 	}
 	return transaction.values
 }
 
 // timeline is a consumer that refuses any message that breaks the stream's rules.
 type timeline struct {
-	confirmed, pending []client.Event
+	confirmed, pending []client.LogEvent
 	cursor             string
 	kinds              []client.MessageKind
 }

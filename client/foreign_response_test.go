@@ -34,7 +34,7 @@ func TestResponsesOfProxiesAreTemporaryFailures(t *testing.T) {
 					response.WriteHeader(status)
 					fmt.Fprint(response, body)
 				}))}}
-				require.Equal(t, []client.Event{expected}, readLog(t, server))
+				require.Equal(t, []client.LogEvent{expected}, readLog(t, server))
 				page, err := newReader(t, server).ReadPage(newContext(t), client.PageOptions{Before: client.Head})
 				require.NoError(t, err)
 				require.Len(t, page.Messages, 1)

@@ -8,6 +8,7 @@ import (
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/instrument"
 	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -19,30 +20,34 @@ func init() {
 	instrument.ObserveView = func(options any, observeSnapshot func(Cursor, []keyvalue.Entry)) {
 		options.(*Options).observeSnapshot = observeSnapshot
 	}
-	instrument.ShareEvents = func(options any, cache *decoding.Cache) {
+	instrument.ShareEvents = func(options any, reduce syncstate.Reducer, rebase syncstate.RebaseFunc, cache *decoding.Cache) {
 		o := options.(*Options)
-		o.sharesEvents, o.decodeCache = true, cache
+		o.sharesEvents, o.reduce, o.rebase, o.decodeCache = true, reduce, rebase, cache
 	}
 }
 
-// isolateFunctions makes the app's functions in o work on copies. The devices of the
-// harness, which share even their decoded events, are exempt.
+// isolateFunctions makes the app's functions in o work on copies, and sets their internal forms.
+// The devices of the harness, which share even their decoded events, are exempt.
 func (o *Options) isolateFunctions() {
 	if o.sharesEvents {
 		return
 	}
 	if reduce := o.Reduce; reduce != nil {
-		o.Reduce = func(transaction Transaction, event *Event) error {
+		o.reduce = func(transaction Transaction, event *LogEvent) error {
 			call := newReducerCall(transaction, event)
 			defer func() { call.transaction = nil }()
 			return reduce(call, &call.event)
 		}
 	}
 	if rebase := o.Rebase; rebase != nil {
-		o.Rebase = func(view View, event *Event) Decision { return rebase(copyingView{view}, new(cloneEvent(*event))) }
+		o.rebase = func(view View, event *LogEvent) Decision {
+			return rebase(copyingView{view}, new(ToEvent(cloneEvent(*event))))
+		}
 	}
 	if skipEvent := o.SkipEvent; skipEvent != nil {
-		o.SkipEvent = func(event *Event, err error) bool { return skipEvent(new(cloneEvent(*event)), err) }
+		o.skipEvent = func(event *LogEvent, err error) bool {
+			return skipEvent(new(ToEvent(cloneEvent(*event))), &ReducerError{Seq: event.Seq, Err: err})
+		}
 	}
 	if onConfirmed := o.OnConfirmed; onConfirmed != nil {
 		o.OnConfirmed = func(records []Record) { onConfirmed(cloneRecords(records)) }
@@ -75,14 +80,14 @@ type reducerCall struct {
 	// transaction is nil after the call.
 	transaction Transaction
 	event       Event
-	// originalData is the payload that the app cannot reach.
-	originalData []byte
+	// original is the event that the app cannot reach.
+	original *LogEvent
 }
 
-func newReducerCall(transaction Transaction, event *Event) *reducerCall {
+func newReducerCall(transaction Transaction, event *LogEvent) *reducerCall {
 	arena := callArenas.Get().(*callArena)
 	call := arena.allocateCall()
-	*call = reducerCall{transaction, *event, event.Data}
+	*call = reducerCall{transaction, ToEvent(*event), event}
 	call.event.Data, call.event.ConflictKeys = arena.cloneBytes(event.Data), slices.Clone(event.ConflictKeys)
 	callArenas.Put(arena)
 	return call
@@ -114,7 +119,7 @@ func (c *reducerCall) Scan(prefix string) iter.Seq2[string, []byte] {
 
 func (c *reducerCall) Set(key string, value []byte) {
 	// Many reducers store the payload, which needs no second copy.
-	stored := c.originalData
+	stored := c.original.Data
 	if !bytes.Equal(value, stored) {
 		stored = bytes.Clone(value)
 	}
@@ -123,7 +128,9 @@ func (c *reducerCall) Set(key string, value []byte) {
 
 func (c *reducerCall) Delete(key string) { c.getTransaction().Delete(key) }
 
-func cloneEvent(event Event) Event {
+func (c *reducerCall) GetSeq() uint64 { return c.getTransaction().GetSeq() }
+
+func cloneEvent(event LogEvent) LogEvent {
 	event.Data, event.ConflictKeys = bytes.Clone(event.Data), slices.Clone(event.ConflictKeys)
 	return event
 }

@@ -10,6 +10,11 @@ import (
 	"github.com/wistera/lineal/client"
 )
 
+func overwriteLogEvent(event *client.LogEvent) {
+	overwriteEvent(new(client.ToEvent(*event)))
+	*event = client.LogEvent{}
+}
+
 func overwriteEvent(event *client.Event) {
 	clear(event.Data)
 	clear(event.ConflictKeys)
@@ -32,17 +37,17 @@ func overwriteResults(t *testing.T, store *client.Store) {
 		clear(record.Bytes)
 	}
 	for _, event := range store.RecoverySnapshot().Pending {
-		overwriteEvent(&event)
+		overwriteLogEvent(&event)
 	}
 	for message, err := range store.Stream(newContext(t), client.StreamOptions{IncludePending: true}) {
 		require.NoError(t, err)
-		overwriteEvent(&message.Event)
+		overwriteLogEvent(&message.Event)
 	}
 	for _, options := range []client.PageOptions{{IncludePending: true}, {Before: client.Head}} {
 		page, err := store.ReadPage(newContext(t), options)
 		require.NoError(t, err)
 		for _, message := range page.Messages {
-			overwriteEvent(&message.Event)
+			overwriteLogEvent(&message.Event)
 		}
 	}
 }
@@ -76,10 +81,10 @@ func TestInPlaceChangesHaveNoEffect(t *testing.T) {
 		OnConfirmed: func(records []client.Record) {
 			for index := range records {
 				clear(records[index].Bytes)
-				overwriteEvent(&records[index].Event)
+				overwriteLogEvent(&records[index].Event)
 			}
 		},
-		OnOutcome: func(outcome client.Outcome) { overwriteEvent(&outcome.Event) },
+		OnOutcome: func(outcome client.Outcome) { overwriteLogEvent(&outcome.Event) },
 	}
 	newKeyedEvent := func(eventType, key string) client.Event {
 		return client.Event{Type: eventType, Data: []byte(key), ConflictKeys: []string{key}}
@@ -93,7 +98,7 @@ func TestInPlaceChangesHaveNoEffect(t *testing.T) {
 	require.Equal(t, expected, readView(store))
 
 	store.GoOnline()
-	overwriteEvent(new(waitForOutcome(t, receipt).Event))
+	overwriteLogEvent(new(waitForOutcome(t, receipt).Event))
 	log := readLog(t, client.Server{URLs: urls})
 	require.Len(t, log, 3)
 	require.Equal(t, log[2], waitForOutcome(t, receipt).Event)

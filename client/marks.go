@@ -33,8 +33,8 @@ func (s *Store) PassedEvents() []ReducerError {
 }
 
 // skipEvent is the machine's SkipEvent.
-func (s *Store) skipEvent(event *Event, err error) bool {
-	if s.options.SkipEvent != nil && s.options.SkipEvent(event, err) {
+func (s *Store) skipEvent(event *LogEvent, err error) bool {
+	if s.options.skipEvent != nil && s.options.skipEvent(event, err) {
 		return true
 	}
 	if !slices.Contains(s.markedSeqs, event.Seq) {

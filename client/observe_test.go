@@ -14,7 +14,7 @@ import (
 type observedState struct {
 	ClientID, Cursor string
 	View             map[string][]byte
-	Retained         []client.Event
+	Retained         []client.LogEvent
 	// MessagesByToken holds the streams that resume at tokens from before the store was closed.
 	MessagesByToken map[string][]json.RawMessage
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/device/syncstate"
 )
 
 const (
@@ -58,7 +59,7 @@ type Options struct {
 	// Rebase checks each pending event against the events before it. Nil keeps all.
 	Rebase RebaseFunc
 	// SkipEvent is asked whether to pass a confirmed event on which Reduce failed.
-	// By default sync stops before that event, with a *ReducerError.
+	// err is a *ReducerError, with which sync stops before that event by default.
 	SkipEvent func(event *Event, err error) bool
 
 	// OnConfirmed receives each batch of confirmed events, in log order, once the
@@ -96,6 +97,10 @@ type Options struct {
 	// snapshot, which it takes if that is the smaller download; see Cluster.RunSnapshotWorker.
 	// The default is 10,000. With a negative value, it always reads the log.
 	MinSnapshotBacklog int
+	// isolateFunctions derives these from Reduce, Rebase and SkipEvent.
+	reduce    syncstate.Reducer
+	rebase    syncstate.RebaseFunc
+	skipEvent func(event *LogEvent, err error) bool
 	// Only package instrument sets these.
 	observeSnapshot func(at Cursor, view []keyvalue.Entry)
 	sharesEvents    bool
@@ -113,7 +118,7 @@ type Snapshot struct {
 	ReducerVersion int
 	// Pending holds this client's events that follow Cursor, with their IDs. They
 	// are pushed once the Store has reached the head of the log.
-	Pending []Event
+	Pending []LogEvent
 	// Recovery is set by RecoverySnapshot.
 	Recovery *Recovery
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestDecompressedBlockStaysPartial(t *testing.T) {
-	plain := eventlog.NewBlock(Cursor{}, eventlog.AppendRecord(nil, &Event{ClientID: "client", ID: "e", Type: "note", Data: []byte("1")}), 1)
+	plain := eventlog.NewBlock(Cursor{}, eventlog.AppendRecord(nil, &LogEvent{ClientID: "client", ID: "e", Type: "note", Data: []byte("1")}), 1)
 	message := &wire.ServerMessage{Body: &wire.ServerMessage_Block{Block: wire.EncodeBlock(plain.Compress())}}
 	message.GetBlock().IsPartial = true
 	decompressBlocks([]*wire.ServerMessage{message})

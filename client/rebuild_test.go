@@ -52,8 +52,8 @@ func withVersion(version int, options client.Options) client.Options {
 }
 
 func failAfterSeq(seq uint64) client.Options {
-	return client.Options{Reduce: func(_ client.Transaction, event *client.Event) error {
-		if event.Seq > seq {
+	return client.Options{Reduce: func(transaction client.Transaction, _ *client.Event) error {
+		if transaction.GetSeq() > seq {
 			return errors.New("bug")
 		}
 		return nil
@@ -201,8 +201,8 @@ func TestVersionAfterInterruptedRebuild(t *testing.T) {
 func runRebuildChild(path string, urls []string) error {
 	store, err := client.Open(withVersion(2, client.Options{
 		StoreID: storeID, Storage: client.SQLite(path), Server: client.Server{URLs: urls},
-		Reduce: func(_ client.Transaction, event *client.Event) error {
-			if event.Seq%10 == 1 {
+		Reduce: func(transaction client.Transaction, _ *client.Event) error {
+			if transaction.GetSeq()%10 == 1 {
 				time.Sleep(5 * time.Millisecond)
 			}
 			return nil

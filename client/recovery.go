@@ -72,7 +72,7 @@ func (s *Store) RecoverySnapshot() *Snapshot {
 		snapshot.View[entry.Key] = bytes.Clone(entry.Value)
 	}
 	isListed := map[string]bool{}
-	addEvent := func(event Event, groupID string) {
+	addEvent := func(event LogEvent, groupID string) {
 		if !isListed[event.ID] {
 			isListed[event.ID], event.ClientID = true, s.options.ClientID
 			snapshot.Pending = append(snapshot.Pending, cloneEvent(event))

@@ -40,7 +40,7 @@ func TestReleasedStorageKeepsItsOwnRetainedEvents(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/4a471a4")))
 	store := openStore(t, nil, client.Options{Storage: client.SQLite(filepath.Join(directory, "device.db"))})
-	var expected []client.Event
+	var expected []client.LogEvent
 	for _, record := range store.RetainedEvents() {
 		if record.Seq = 0; record.ClientID == store.ClientID() {
 			expected = append(expected, record.Event)
@@ -58,7 +58,7 @@ func TestCallbackPanicSkipsNoEvent(t *testing.T) {
 			seqs       []uint64
 			isRepaired atomic.Bool
 		)
-		receive := func(event client.Event) {
+		receive := func(event client.LogEvent) {
 			if !isRepaired.Load() {
 				panic("the export is down")
 			}

@@ -45,7 +45,7 @@ type snapshotState struct {
 type snapshotSelection struct {
 	localParts snapshotsync.LocalParts
 	// loggedEvents holds the pending events that the snapshot includes, once isDownloaded.
-	loggedEvents []Event
+	loggedEvents []LogEvent
 	isDownloaded bool
 }
 
@@ -59,7 +59,7 @@ func (s *Store) getViewSeq() uint64 {
 
 func (s *Store) hasLongBacklog() bool {
 	minBacklog := s.options.MinSnapshotBacklog
-	return minBacklog > 0 && s.machineStatus.HeadSeq >= s.getViewSeq()+uint64(minBacklog) && s.options.Reduce != nil && s.machine.CanSkipEvents()
+	return minBacklog > 0 && s.machineStatus.HeadSeq >= s.getViewSeq()+uint64(minBacklog) && s.options.reduce != nil && s.machine.CanSkipEvents()
 }
 
 // considerSnapshot follows each envelope. The caller holds the mutex.

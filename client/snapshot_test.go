@@ -31,7 +31,7 @@ func newAPIClient(t *testing.T, urls []string) *apiclient.Client {
 // countConfirmed returns reduceSlots with a counter of the confirmed events.
 func countConfirmed(eventCount *atomic.Int64) client.Reducer {
 	return func(transaction client.Transaction, event *client.Event) error {
-		if client.IsConfirmedCall(transaction, event) {
+		if client.IsConfirmedCall(transaction) {
 			eventCount.Add(1)
 		}
 		return reduceSlots(transaction, event)
@@ -124,7 +124,7 @@ func TestPendingEventsKeepTheirOutcomesAcrossASnapshot(t *testing.T) {
 func TestConsumersGetTheEventsThatASnapshotSkips(t *testing.T) {
 	f := newSnapshotFixture(t)
 	confirm(t, f.writer, newNotes(10)...)
-	var delivered []client.Event
+	var delivered []client.LogEvent
 	var isFailing atomic.Bool
 	options := client.Options{OnConfirmed: func(records []client.Record) {
 		if isFailing.Load() && len(delivered) > 1000 {
@@ -376,7 +376,7 @@ func TestSnapshotNeverTakesTheCheckpointPastACallback(t *testing.T) {
 				}
 				return isHeld
 			})
-			var delivered []client.Event
+			var delivered []client.LogEvent
 			addDelivered := func(records []client.Record) {
 				for _, record := range records {
 					delivered = append(delivered, record.Event)

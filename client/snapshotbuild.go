@@ -114,8 +114,8 @@ func (b *snapshotBuild) loadView(ctx context.Context, manifest *viewsnapshot.Man
 func (b *snapshotBuild) reduceLog(ctx context.Context, options *Options) error {
 	var markedSeqs []uint64
 	var marksErr error
-	machine := syncstate.New(syncstate.Config{Reduce: options.Reduce, SkipEvent: func(event *Event, err error) bool {
-		if (options.SkipEvent != nil && options.SkipEvent(event, err)) || slices.Contains(markedSeqs, event.Seq) {
+	machine := syncstate.New(syncstate.Config{Reduce: options.reduce, SkipEvent: func(event *LogEvent, err error) bool {
+		if (options.skipEvent != nil && options.skipEvent(event, err)) || slices.Contains(markedSeqs, event.Seq) {
 			return true
 		}
 		markedSeqs, marksErr = b.endpoint.getAPI().ListMarks(ctx, b.endpoint.storeID)

@@ -72,7 +72,7 @@ func (s *Store) runDownload(ctx context.Context, selection *snapshotSelection) e
 }
 
 // downloadSnapshot completes downloadView and downloadTail, and returns the pending events that the view includes.
-func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Manifest, parts []viewsnapshot.PartInfo, selection *snapshotSelection) (logged []Event, err error) {
+func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Manifest, parts []viewsnapshot.PartInfo, selection *snapshotSelection) (logged []LogEvent, err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() (err error) {
 		if logged, err = s.findIncludedEvents(ctx, manifest.Cursor); err != nil || manifest.Cursor.Seq <= s.Status().Cursor.Seq {
@@ -93,7 +93,7 @@ func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Man
 	return logged, err
 }
 
-func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor) ([]Event, error) {
+func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor) ([]LogEvent, error) {
 	// The cluster may have been restored since the device's or the snapshot's last event.
 	for _, cursor := range []Cursor{s.Status().Cursor, snapshotCursor} {
 		if err := s.endpoint.verifyCursor(ctx, cursor); err != nil {

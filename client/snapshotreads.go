@@ -75,7 +75,7 @@ func (e *endpoint) verifyCursor(ctx context.Context, cursor Cursor) error {
 }
 
 // readLoggedEvents returns the log's version of each of ids that is at or before cursor, in log order.
-func (e *endpoint) readLoggedEvents(ctx context.Context, cursor Cursor, clientIDs, ids []string) (logged []Event, err error) {
+func (e *endpoint) readLoggedEvents(ctx context.Context, cursor Cursor, clientIDs, ids []string) (logged []LogEvent, err error) {
 	idsBySeq := map[uint64]string{}
 	for _, clientID := range clientIDs {
 		for chunk := range slices.Chunk(ids, eventlog.MaxPushEventCount) {

@@ -149,7 +149,7 @@ func openStore(options Options) (*Store, error) {
 	s.machine = syncstate.New(syncstate.Config{
 		StoreID: options.StoreID, ClientID: options.ClientID, FormerClientID: s.formerClientID,
 		RecoveryTimeout: cmp.Or(options.RecoveryTimeout, defaultRecoveryTimeout),
-		Reduce:          options.Reduce, Rebase: options.Rebase, SkipEvent: s.skipEvent, DecodeCache: options.decodeCache,
+		Reduce:          options.reduce, Rebase: options.rebase, SkipEvent: s.skipEvent, DecodeCache: options.decodeCache,
 		GetTime: time.Now, CanPush: s.canPush,
 	}, state.State)
 	s.machineStatus = s.machine.Status()

@@ -15,12 +15,12 @@ import (
 )
 
 func TestOpenRefusesInvalidOptions(t *testing.T) {
-	foreignEvent := client.Event{ClientID: "other", ID: "a.1", Type: "note", Data: []byte("1")}
+	foreignEvent := client.LogEvent{ClientID: "other", ID: "a.1", Type: "note", Data: []byte("1")}
 	for expected, options := range map[string]client.Options{
 		"store ID is empty":  {Storage: client.InMemory()},
 		"Storage must be":    {StoreID: storeID},
 		"is not of the form": {StoreID: storeID, Storage: client.InMemory(), Server: client.Server{URLs: []string{"node:7400"}}},
-		"belongs to client":  {StoreID: storeID, Storage: client.InMemory(), Start: &client.Snapshot{Pending: []client.Event{foreignEvent}}},
+		"belongs to client":  {StoreID: storeID, Storage: client.InMemory(), Start: &client.Snapshot{Pending: []client.LogEvent{foreignEvent}}},
 	} {
 		_, err := client.Open(options)
 		require.ErrorIs(t, err, client.ErrInvalid)

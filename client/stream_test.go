@@ -32,7 +32,7 @@ func collectMessages(t testing.TB, stream iter.Seq2[client.Message, error]) (mes
 	return messages
 }
 
-func selectConfirmed(messages []client.Message) (events []client.Event) {
+func selectConfirmed(messages []client.Message) (events []client.LogEvent) {
 	for _, message := range messages {
 		if message.Kind == client.MessageConfirmed {
 			events = append(events, message.Event)
@@ -72,11 +72,11 @@ func TestEverySourceReadsTheSameEvents(t *testing.T) {
 	for name, from := range map[string]source{"reader": newReader(t, server), "store": store, "forgetful store": forgetful} {
 		for _, test := range []struct {
 			filter   client.Filter
-			expected []client.Event
+			expected []client.LogEvent
 		}{
 			{client.Filter{}, log},
 			{client.Filter{ClientIDs: []string{store.ClientID()}, Types: []string{"note"}}, log[2500:]},
-			{client.Filter{ConflictKeys: []string{"job/0", "job/24"}}, []client.Event{log[99], log[2499]}},
+			{client.Filter{ConflictKeys: []string{"job/0", "job/24"}}, []client.LogEvent{log[99], log[2499]}},
 		} {
 			messages := collectMessages(t, from.Stream(newContext(t), client.StreamOptions{Filter: test.filter}))
 			require.Equal(t, test.expected, selectConfirmed(messages), name)
@@ -254,7 +254,7 @@ func TestPagesFollowRandomCommitsRebasesAndRestarts(t *testing.T) {
 }
 
 // offsetPager is the wrong way to page: it counts rows of a list that rebases rewrite.
-type offsetPager struct{ rows []client.Event }
+type offsetPager struct{ rows []client.LogEvent }
 
 func (p *offsetPager) readPage(t *testing.T, store *client.Store) {
 	var table timeline
@@ -265,7 +265,7 @@ func (p *offsetPager) readPage(t *testing.T, store *client.Store) {
 	p.rows = append(p.rows, rows[min(len(p.rows), len(rows)):min(len(p.rows)+100, len(rows))]...)
 }
 
-func countSkipsAndRepeats(log, rows []client.Event) (skipCount, repeatCount int) {
+func countSkipsAndRepeats(log, rows []client.LogEvent) (skipCount, repeatCount int) {
 	readCountByID := map[string]int{}
 	for _, row := range rows {
 		readCountByID[row.ID]++

@@ -8,18 +8,43 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
+// Event is an event as Commit, a Reducer and a RebaseFunc see it. A Reducer gets the
+// sequence number from Transaction.GetSeq.
+//
+// Events and view values from the SDK are copies, which the app may keep and modify.
+type Event struct {
+	// ClientID and ID are set by Commit.
+	ClientID, ID string
+	Type         string
+	// Data is JSON, delivered byte for byte.
+	Data []byte
+	// ConflictKeys is the conflict scope. Nil means the whole store, and an empty list no conflicts.
+	ConflictKeys eventlog.Scope
+}
+
+// ToEvent returns event without its sequence number.
+func ToEvent(event LogEvent) Event {
+	return Event{event.ClientID, event.ID, event.Type, event.Data, event.ConflictKeys}
+}
+
+// ToLogEvent returns e as an unconfirmed LogEvent.
+func (e Event) ToLogEvent() LogEvent {
+	return LogEvent{ClientID: e.ClientID, ID: e.ID, Type: e.Type, Data: e.Data, ConflictKeys: e.ConflictKeys}
+}
+
+// Reducer applies one event to the view. It must be deterministic and have no other effects,
+// because its runs on unconfirmed events are rolled back. An error discards its writes.
+type Reducer = func(transaction Transaction, event *Event) error
+
+// RebaseFunc decides what becomes of a pending event on top of view. It runs whenever earlier
+// events change, always on the event as it was committed, and only its last result counts.
+type RebaseFunc = func(view View, event *Event) Decision
+
 type (
-	// Event is one entry of a store's log:
-	//
-	//	Seq          uint64   // sequence number; 0 until the event is confirmed
-	//	ClientID, ID string   // set by Commit
-	//	Type         string
-	//	Data         []byte   // JSON, delivered byte for byte
-	//	ConflictKeys []string // nil: the whole store; empty: no conflicts
-	//
-	// Events and view values from the SDK are copies, which the app may keep and modify.
-	Event = eventlog.Event
-	// Record is an Event together with its canonical encoding.
+	// LogEvent is an event in an outcome, a stream or a page. It has the fields of Event, and
+	// Seq: the sequence number, or 0 until the event is confirmed.
+	LogEvent = eventlog.Event
+	// Record is a LogEvent together with its canonical encoding.
 	Record = eventlog.Record
 	// Cursor is a position in the confirmed log: a sequence number (Seq) and a hash
 	// of the events up to it. String returns its token.
@@ -28,15 +53,9 @@ type (
 	// View reads the key-value state, with Get(key) and Scan(prefix). It is valid
 	// only until the function that received it returns.
 	View = syncstate.View
-	// Transaction is a View with Set(key, value) and Delete(key).
+	// Transaction is a View with Set(key, value), Delete(key) and GetSeq(). GetSeq returns the
+	// event's sequence number, and gives the event the whole store as its conflict scope.
 	Transaction = syncstate.Transaction
-	// Reducer applies one event to the view. It must be deterministic and have no
-	// other effects, because its runs on unconfirmed events are rolled back. A
-	// replay that decides an outcome passes them with the Seq that they are to get.
-	Reducer = syncstate.Reducer
-	// RebaseFunc decides what becomes of a pending event on top of a view. It runs
-	// whenever earlier events change, and only its last result counts.
-	RebaseFunc = syncstate.RebaseFunc
 	// Decision is the result of a RebaseFunc: see Keep, Replace and Drop.
 	Decision = syncstate.Decision
 
@@ -119,7 +138,7 @@ var (
 func Keep() Decision { return Decision{} }
 
 // Replace gives a pending event the Type, Data and ConflictKeys of replacement.
-func Replace(replacement Event) Decision { return Decision{Replacement: &replacement} }
+func Replace(replacement Event) Decision { return Decision{Replacement: new(replacement.ToLogEvent())} }
 
 // Drop withdraws a pending event. Its Outcome carries reason.
 func Drop(reason string) Decision { return Decision{IsDropped: true, Reason: reason} }

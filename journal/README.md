@@ -81,7 +81,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K75](k075-stopped-on-removed-event.md) | fixed | A device stays stopped on a malformed event that a restore has removed |
 | [K76](k076-recovery-fixes-random-client-id.md) | fixed | After a recovery, a random client ID cannot be replaced |
 | [K77](k077-resumed-tab-stays-connecting.md) | fixed | A former owner tab stayed `connecting` after it resumed |
-| [K78](k078-replay-without-seq.md) | **partly fixed** | Stale edits commit if the reducer stores `seq` |
+| [K78](k078-replay-without-seq.md) | fixed | Stale edits commit if the reducer stores `seq` |
 | [K79](k079-removed-initial-nodes-second-history.md) | fixed | Removed initial nodes that started empty acknowledged a second history beside the running cluster |
 | [K80](k080-store-cursor-reveals-foreign-stores.md) | fixed | List cursors named the stores outside the token's prefix |
 | [K81](k081-push-commits-after-token-expiry.md) | fixed | Events that were sent after the token's expiry committed |
@@ -210,7 +210,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K205](k205-livestore-leader-tab-closes.md) | fixed | Closing the tab of LiveStore's leader loses the later commits of another tab |
 | [K206](k206-livestore-gap-stops-pull.md) | fixed | A LiveStore database with a gap in its pending events silently stops pulling |
 | [K207](k207-imported-copy-applies-twice.md) | fixed | After an export and an import, a copy of a file commits an event again |
-| [K208](k208-quadratic-reducer-blocks-device.md) | **partly fixed** | Timing a reducer that is quadratic in `seq` blocks the device for over a minute |
+| [K208](k208-quadratic-reducer-blocks-device.md) | fixed | Timing a reducer that is quadratic in `seq` blocks the device for over a minute |
 | [K209](k209-catch-up-skips-after-shared-block.md) | fixed | A catch-up left a gap after a shared block, and devices had to connect again |
 | [K210](k210-small-independent-pushes-fill-requests.md) | fixed | Small pushes with empty scopes behind a turn locked out its holder and other stores |
 | [K211](k211-slow-ids-hold-store-against-fast-turns.md) | **open** | Six client IDs with turns of 0.9 s hold a store all the time against fast turns |

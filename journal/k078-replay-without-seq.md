@@ -1,6 +1,6 @@
 # K78: stale edits commit if the reducer stores `seq`
 
-Status: partly fixed
+Status: fixed, by [`seq` behind a method](seq-behind-a-method.md), which replaces the probes below
 
 An independent tester of views found it. A reducer stored `event.seq` as a job's version, and the rebase function dropped edits of an older version. About 70% of the confirmed edits were stale, in both SDKs and without a fault.
 

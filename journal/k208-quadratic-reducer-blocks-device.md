@@ -1,6 +1,6 @@
 # K208: timing a reducer that is quadratic in `seq` blocks the device for over a minute
 
-Status: partly fixed
+Status: fixed, by [`seq` behind a method](seq-behind-a-method.md), which replaces the probes below
 
 An independent tester of the fixes found it. It is a gap in the fix of [K198](k198-seq-timing-blocks-device.md). On a log of 3,000 events, a TypeScript device committed one event with a key, whose reducer had two nested loops up to `seq`. The outcome took 68 s in one run and over 80 s in another, on a loaded machine. With one loop up to `seq` it took 3 s, and with release 0.2.0 it took 62 ms. Go has the same rule, but was not run.
 

@@ -36,6 +36,7 @@ type effect struct {
 
 func (e *effect) Get(string) ([]byte, bool)             { return nil, false }
 func (e *effect) Scan(string) iter.Seq2[string, []byte] { return func(func(string, []byte) bool) {} }
+func (e *effect) GetSeq() uint64                        { return 0 }
 func (e *effect) Delete(string)                         {}
 func (e *effect) Set(key string, value []byte) {
 	if !strings.HasPrefix(key, "#") { // the keys of the checker's witness

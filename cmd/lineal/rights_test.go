@@ -65,7 +65,7 @@ func TestForbiddenTypesAreRefusedWithoutBlockingTheDevice(t *testing.T) {
 		},
 		Rebase: func(view client.View, event *client.Event) client.Decision {
 			if event.Type == "job.escalated" {
-				return client.Decision{Replacement: &newTypedEvents("approved")[0]}
+				return client.Replace(newTypedEvents("approved")[0])
 			}
 			_, isApproved := view.Get("approved")
 			return client.Decision{IsDropped: event.Type == "job.paid" && !isApproved}

@@ -11,7 +11,7 @@ import (
 type timeline struct {
 	store              *client.Store
 	filter             client.Filter
-	confirmed, pending []client.Event
+	confirmed, pending []client.LogEvent
 	cursor             string
 }
 
@@ -48,4 +48,4 @@ func (t *timeline) update(ctx context.Context) (drops []client.Message, err erro
 	return drops, nil
 }
 
-func (t *timeline) listEvents() []client.Event { return slices.Concat(t.confirmed, t.pending) }
+func (t *timeline) listEvents() []client.LogEvent { return slices.Concat(t.confirmed, t.pending) }

@@ -163,7 +163,15 @@ func (r *interleaving) generateEvent(clientID, eventType string) eventlog.Event 
 	return eventlog.Event{ClientID: clientID, ID: fmt.Sprint(index, clientID, r.lastID), Type: eventType, Data: []byte("0"), ConflictKeys: r.scopes[index]}
 }
 
+// isSeqHashed selects a part of the events, so that the others can depend on a widened one.
+func (r *interleaving) isSeqHashed(event *eventlog.Event) bool {
+	return r.hashesFields && xxh3.HashString(event.ID)%2 == 0
+}
+
 func (r *interleaving) appendToHistory(history []byte, event eventlog.Event) []byte {
+	if !r.isSeqHashed(&event) {
+		event.Seq = 0
+	}
 	if r.hashesFields {
 		event.Data = fmt.Appendf(nil, "%x", xxh3.HashString(fmt.Sprintf("%#v", event)))
 	}
@@ -176,7 +184,11 @@ func (r *interleaving) reduceEvent(transaction syncstate.Transaction, event *eve
 		r.missingPredecessorCount++
 		return fmt.Errorf("event %s precedes %s", event.ID, id)
 	}
-	transaction.Set("history", r.appendToHistory(history, *event))
+	numbered := *event
+	if r.isSeqHashed(event) {
+		numbered.Seq = transaction.GetSeq()
+	}
+	transaction.Set("history", r.appendToHistory(history, numbered))
 	return nil
 }
 

@@ -4,13 +4,14 @@ package instrument
 import (
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// ShareEvents makes the store of options, a *client.Options, pass events and values to
-// the app without copies, and share decoded messages through cache, which may be nil.
+// ShareEvents makes the store of options, a *client.Options, use reduce and rebase, pass events and
+// values to the app without copies, and share decoded messages through cache, which may be nil.
 // The package client sets it.
-var ShareEvents func(options any, cache *decoding.Cache)
+var ShareEvents func(options any, reduce syncstate.Reducer, rebase syncstate.RebaseFunc, cache *decoding.Cache)
 
 // ObserveView makes the OnConfirmed of options, a *client.Options, receive exactly the events that
 // the view applies, and observeSnapshot each snapshot that it installs. The store then downloads

@@ -224,9 +224,7 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 		return false
 	}
 	hasUnsent := m.findUnsentIndex() < len(m.pending.events)
-	m.loopGuard.totalDuration = 0
 	changed, err := m.replayChain(queue.Entries, max(offer.GetFirstIndex(), c.acknowledgedIndex), hasUnsent)
-	m.loopGuard.stopTimingIfLate(m.pending.events)
 	if isLogOffer && m.scratch.hasFailure {
 		// The replay lacks a kept version, so it proves nothing.
 		m.endChain()
@@ -327,12 +325,10 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 		push.WaitMs = c.window.getWaitMs(now)
 	}
 	pushed := selected
-	m.loopGuard.totalDuration = 0
 	// Replacements may be larger than their originals.
-	for len(selected) > 0 && m.loopGuard.totalDuration < maxPushTimingDuration && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
+	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
 		members := readGroup(selected)
 		results := m.replaySteps(members)
-		m.loopGuard.stopTimingIfLate(m.pending.events)
 		if m.holdGroup(now, members, results) || (results[0].isWidened && !m.connection.isInStep()) ||
 			slices.ContainsFunc(results, func(result version) bool { return m.isPushDelayed(&result.record) }) {
 			break

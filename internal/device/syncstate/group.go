@@ -34,16 +34,14 @@ func (m *Machine) replayGroup(target *layer, members group) []version {
 }
 
 // replayGroupAt is replayGroup with a predicted Seq for the first of members, unless firstSeq is 0.
-// The first version is widened if the Seq of a member can have affected the group's result.
 func (m *Machine) replayGroupAt(target *layer, members group, firstSeq uint64) []version {
 	versions, startWrite, size := make([]version, len(members)), target.getNextWrite(), 0
-	isWidened := false
-	defer func() { versions[0].isWidened = isWidened }()
+	hasReadSeq := false
 	dropGroup := func(kind OutcomeKind, reason string) []version {
 		target.rollBack(startWrite)
 		for index, member := range members {
 			versions[index] = newTombstone(&member.original, kind, reason)
-			versions[index].endWrite = startWrite
+			versions[index].endWrite, versions[index].hasReadSeq = startWrite, hasReadSeq
 		}
 		return versions
 	}
@@ -53,14 +51,7 @@ func (m *Machine) replayGroupAt(target *layer, members group, firstSeq uint64) [
 			seq += uint64(index)
 		}
 		result := m.replayEvent(target, &member.original, seq)
-		scope := member.original.ConflictKeys
-		if result.dropKind == "" {
-			scope = scope.Union(result.record.ConflictKeys)
-		}
-		isWidened = isWidened || result.seqUse == seqAffectsFailure || slices.ContainsFunc(versions[:index], func(earlier version) bool {
-			return earlier.seqUse > seqIgnored && scope.DependsOn(earlier.record.ConflictKeys)
-		})
-		if result.dropKind != "" {
+		if hasReadSeq = hasReadSeq || result.hasReadSeq; result.dropKind != "" {
 			return dropGroup(result.dropKind, result.dropReason)
 		}
 		result.endWrite = target.getNextWrite()

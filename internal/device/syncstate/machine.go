@@ -30,9 +30,8 @@ type Machine struct {
 	confirmed *layer
 	pending   pendingList
 
-	local     *localView
-	scratch   scratchView
-	loopGuard loopGuard
+	local   *localView
+	scratch scratchView
 
 	// recovery may be nil.
 	recovery *recoveryProgress

@@ -176,7 +176,7 @@ func (m *Machine) reduceConfirmed(records []eventlog.Record) (appliedCount int, 
 // reduceForeign applies an event that this device can no longer change. Only the reducer
 // sees seq, because a mark must not match a predicted one.
 func (m *Machine) reduceForeign(target *layer, event *eventlog.Event, seq uint64) error {
-	err := target.reduce(m.config.Reduce, withSeq(event, seq))
+	err := target.reduce(m.config.Reduce, event, seq)
 	if err != nil && m.config.SkipEvent != nil && m.config.SkipEvent(event, err) {
 		return nil
 	}

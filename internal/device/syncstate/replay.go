@@ -26,7 +26,8 @@ type version struct {
 	endWrite   int // the next write of the view that it was applied to
 	// isIgnored reports that the reducer read the view and then changed nothing.
 	isIgnored bool
-	seqUse    seqUse
+	// hasReadSeq reports that the reducer called GetSeq.
+	hasReadSeq bool
 	// isWidened gives the version the whole store as its scope; see prediction.go.
 	isWidened bool
 }
@@ -53,16 +54,12 @@ func (m *Machine) replayEvent(target *layer, original *eventlog.Record, seq uint
 	if err == nil {
 		startWrite := target.getNextWrite()
 		// An event that its author cannot reduce would stop every device.
-		event := withSeq(&result.record.Event, seq)
-		if seq != 0 && !original.ConflictKeys.IsWholeStore() {
-			result.seqUse, err = m.probeSeq(target, event)
-		} else {
-			err = target.reduce(m.config.Reduce, event)
-		}
+		err = target.reduce(m.config.Reduce, &result.record.Event, seq)
+		result.hasReadSeq = target.hasReadSeq
 		result.isIgnored = target.hasRead && target.getNextWrite() == startWrite
 	}
 	if err != nil {
-		return version{dropKind: Refused, dropReason: err.Error(), seqUse: result.seqUse}
+		return version{dropKind: Refused, dropReason: err.Error(), hasReadSeq: result.hasReadSeq}
 	}
 	return result
 }
@@ -208,7 +205,7 @@ func (r *chainReplay) applyKeptVersion(record *eventlog.Record) {
 	}
 	m.scratch.repeatCount++
 	seq := m.scratch.predictSeq(m.cursor)
-	if err := m.scratch.beginStep().reduce(m.config.Reduce, withSeq(&record.Event, seq)); err != nil {
+	if err := m.scratch.beginStep().reduce(m.config.Reduce, &record.Event, seq); err != nil {
 		// The version is outdated, or was replayed on queued events that this view lacks.
 		r.hasOutdatedVersion = true
 		r.failures = append(r.failures, queueFailure{&record.Event, err, false})
@@ -244,7 +241,7 @@ func (m *Machine) replaySteps(members group) []version {
 	m.widenVersions(members, results)
 	for index := range results {
 		result := &results[index]
-		m.scratch.addStep(step{&result.record, true, result.endWrite, m.scratch.predictSeq(m.cursor), result.seqUse})
+		m.scratch.addStep(step{&result.record, true, result.endWrite, m.scratch.predictSeq(m.cursor), result.hasReadSeq && result.dropKind == ""})
 	}
 	return results
 }

@@ -22,7 +22,7 @@ func reduceScenarioEvent(transaction syncstate.Transaction, event *eventlog.Even
 	trail, _ := transaction.Get("trail")
 	ids := append(strings.FieldsFunc(string(trail), func(character rune) bool { return character == '+' }), event.ID)
 	if event.Type == "number" {
-		ids[len(ids)-1] += fmt.Sprintf("~%d", event.Seq)
+		ids[len(ids)-1] += fmt.Sprintf("~%d", transaction.GetSeq())
 	}
 	transaction.Set("trail", []byte(strings.Join(ids[max(0, len(ids)-6):], "+")))
 	key := getDataKey(event)
@@ -31,8 +31,7 @@ func reduceScenarioEvent(transaction syncstate.Transaction, event *eventlog.Even
 		transaction.Set(key, []byte(event.ClientID))
 	case event.Type == "release":
 		transaction.Delete(key)
-	case event.Type == "fail" || (event.Type == "strict" && isSet) || (event.Type == "early" && event.Seq > 8) ||
-		(event.Type == "late" && event.Seq > 0 && event.Seq < 3):
+	case event.Type == "fail" || (event.Type == "strict" && isSet) || (event.Type == "early" && transaction.GetSeq() > 8):
 		return errConstraint
 	}
 	return nil

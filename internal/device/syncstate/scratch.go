@@ -27,8 +27,9 @@ type step struct {
 	isReplayed bool
 	endWrite   int
 	// seq is the predicted Seq of record or, for a tombstone, of the event before it.
-	seq    uint64
-	seqUse seqUse
+	seq uint64
+	// hasReadSeq reports that the reducer called GetSeq.
+	hasReadSeq bool
 }
 
 // rewind starts a replay on the confirmed view.
@@ -79,7 +80,7 @@ func (s *scratchView) predictSeq(cursor eventlog.Cursor) uint64 {
 
 // endStep follows the reducer's run on a record that was not replayed.
 func (s *scratchView) endStep(record *eventlog.Record, seq uint64) {
-	s.addStep(step{record: record, endWrite: s.getNextWrite(), seq: seq})
+	s.addStep(step{record: record, endWrite: s.getNextWrite(), seq: seq, hasReadSeq: s.hasReadSeq})
 }
 
 // addStep takes a step with the result of predictSeq.

@@ -26,12 +26,15 @@ type Transaction interface {
 	// Set stores value, which the caller must not modify afterwards.
 	Set(key string, value []byte)
 	Delete(key string)
+	// GetSeq returns the sequence number of the event: 0 for a pending event in the app's view, and
+	// the one that it is to get in a replay that decides an outcome. To make that exact, the call
+	// gives the event the whole store as its conflict scope.
+	GetSeq() uint64
 }
 
 // Reducer applies one event to the view. It must be deterministic and have no
 // other effects: it also runs on unconfirmed events, and those runs are rolled
-// back. Their Seq is 0 in the app's view, and predicted in a replay for the
-// server. An error discards its writes for that event.
+// back. The Seq field of such an event is 0. An error discards its writes for that event.
 type Reducer func(transaction Transaction, event *eventlog.Event) error
 
 // RebaseFunc decides what becomes of a pending event on top of view. It runs
@@ -152,7 +155,7 @@ type Config struct {
 	// SkipEvent, if not nil, is asked whether to pass a confirmed event that Reduce
 	// failed on. Otherwise the cursor stops before that event.
 	SkipEvent func(event *eventlog.Event, err error) bool
-	// GetTime, if not nil, times Reduce. Without it, Reduce must not loop up to Event.Seq; see loopGuard.
+	// GetTime, if not nil, measures the duration of replays; see replayUnlessPaused.
 	GetTime func() time.Time
 	// CanPush, if not nil, can delay the push of an event or its replacement, and so of all later ones, until another Flush.
 	CanPush func(eventID, eventType string) bool

@@ -33,10 +33,10 @@ type layer struct {
 	// firstWrite, and the others follow consecutively.
 	undo       deque[undoRecord]
 	firstWrite int
-	// hasRead reports a Get or Scan since the last call of reduce began.
-	hasRead bool
-	// accessCount counts the reads and writes. One beyond maxAccessCount panics, unless that is 0.
-	accessCount, maxAccessCount int
+	// hasRead reports a Get or Scan since the last call of reduce began, and hasReadSeq a GetSeq.
+	hasRead, hasReadSeq bool
+	// seq is the parameter of the last call of reduce.
+	seq uint64
 }
 
 type slot struct {
@@ -50,15 +50,13 @@ type undoRecord struct {
 	isFound  bool
 }
 
-func (l *layer) countAccess() {
-	if l.accessCount++; l.maxAccessCount > 0 && l.accessCount > l.maxAccessCount {
-		panic("too many accesses to the view for a probed Seq")
-	}
+func (l *layer) GetSeq() uint64 {
+	l.hasReadSeq = true
+	return l.seq
 }
 
 func (l *layer) Get(key string) ([]byte, bool) {
 	l.hasRead = true
-	l.countAccess()
 	if found, isFound := l.values[key]; isFound {
 		return found.value, found.value != nil
 	}
@@ -103,7 +101,7 @@ func (l *layer) Set(key string, value []byte) {
 func (l *layer) Delete(key string) { l.write(key, nil) }
 
 func (l *layer) write(key string, value []byte) {
-	if l.countAccess(); l.values == nil {
+	if l.values == nil {
 		l.values = make(map[string]slot, l.mergedCount)
 		l.undo.items = slices.Grow(l.undo.items, l.mergedCount)
 	}
@@ -113,18 +111,6 @@ func (l *layer) write(key string, value []byte) {
 }
 
 func (l *layer) getNextWrite() int { return l.firstWrite + len(l.undo.items) }
-
-// listWrites returns the key of each write from number start on, with its latest value.
-func (l *layer) listWrites(start int) []keyvalue.Entry {
-	records := l.undo.items[start-l.firstWrite:]
-	writes := make([]keyvalue.Entry, len(records))
-	for index, record := range records {
-		writes[index] = keyvalue.Entry{Key: record.key, Value: l.values[record.key].value}
-	}
-	// A reducer may write in the random order of a map.
-	slices.SortFunc(writes, func(a, b keyvalue.Entry) int { return strings.Compare(a.Key, b.Key) })
-	return writes
-}
 
 func (l *layer) clear() {
 	if len(l.undo.items) > maxRetainedWriteCount {
@@ -142,9 +128,9 @@ func (l *layer) clearForReuse() {
 	l.undo.truncate(0)
 }
 
-// reduce applies event, or leaves l unchanged if the reducer fails.
-func (l *layer) reduce(reducer Reducer, event *eventlog.Event) (err error) {
-	if l.hasRead = false; reducer == nil || event.IsTombstone() {
+// reduce applies event as number seq of the log, or leaves l unchanged if the reducer fails.
+func (l *layer) reduce(reducer Reducer, event *eventlog.Event, seq uint64) (err error) {
+	if l.hasRead, l.hasReadSeq, l.seq = false, false, seq; reducer == nil || event.IsTombstone() {
 		return nil
 	}
 	start := l.getNextWrite()

@@ -19,6 +19,7 @@ type mapView map[string][]byte
 
 func (v mapView) Get(key string) ([]byte, bool)         { value, isFound := v[key]; return value, isFound }
 func (v mapView) Set(key string, value []byte)          { v[key] = value }
+func (v mapView) GetSeq() uint64                        { panic("the app does not call GetSeq") }
 func (v mapView) Delete(key string)                     { delete(v, key) }
 func (v mapView) Scan(string) iter.Seq2[string, []byte] { panic("the app does not scan") }
 

@@ -56,16 +56,7 @@ func (d *Device) getRevision(view history.View, job *job) []byte {
 
 // Reduce is the syncstate.Reducer.
 func (d *Device) Reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
-	if syncstate.IsPredictedView(transaction) {
-		return d.reduceUnconfirmed(transaction, event)
-	}
 	return d.reduce(transaction, event)
-}
-
-// reduceUnconfirmed keeps the witness from taking a predicted Seq for one of the preload.
-func (d *Device) reduceUnconfirmed(transaction history.Transaction, event *eventlog.Event) error {
-	d.witness.ReduceHash(transaction, history.HashEvent(event), event.ConflictKeys)
-	return d.reduceRevision(transaction, event)
 }
 
 func (d *Device) reduce(transaction history.Transaction, event *eventlog.Event) error {

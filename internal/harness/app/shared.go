@@ -145,13 +145,13 @@ func (d *SharedDevice) Rebase(view syncstate.View, event *eventlog.Event) syncst
 
 // Reduce is the syncstate.Reducer. It fails if confirmed events are out of sequence.
 func (d *SharedDevice) Reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
-	if event.Seq == 0 || syncstate.IsPredictedView(transaction) {
+	if event.Seq == 0 {
 		d.view.overlay, d.view.writable = transaction, transaction
 		if syncstate.IsLocalView(transaction) {
 			return d.device.reduceRevision(&d.view, event)
 		}
 		if event.ClientID == d.clientID {
-			return d.device.reduceUnconfirmed(&d.view, event)
+			return d.device.reduce(&d.view, event)
 		}
 		effect, err := d.device.store.findEffect(event)
 		if d.device.witness.ReduceHash(&d.view, effect.hash, event.ConflictKeys); effect.job != nil {

@@ -81,7 +81,7 @@ func openGoDevice(storeID, clientID string, urls []string, store *history.StoreR
 }
 
 func (d *goDevice) reduceEvent(transaction client.Transaction, event *client.Event) error {
-	d.witness.Reduce(transaction, event)
+	d.witness.Reduce(transaction, new(event.ToLogEvent()))
 	if condition := history.ParseCondition(event.Data); condition != nil {
 		transaction.Set(condition.Job, []byte(condition.Revision))
 	}
@@ -94,13 +94,13 @@ func getRevision(view client.View, job string) *string {
 }
 
 func (d *goDevice) rebaseEvent(view client.View, event *client.Event) client.Decision {
-	condition := history.ParseCondition(event.Data)
+	condition, original := history.ParseCondition(event.Data), new(event.ToLogEvent())
 	if condition == nil || condition.ExpectedRevision == *getRevision(view, condition.Job) {
-		d.actor.RecordReplay(view, event, event)
+		d.actor.RecordReplay(view, original, original)
 		return client.Keep()
 	}
 	if event.Type == history.OnConflictDrop {
-		d.actor.RecordReplay(view, event, nil)
+		d.actor.RecordReplay(view, original, nil)
 		return client.Drop("conflict")
 	}
 	replacement, data := *event, payload{ID: condition.Revision, Job: condition.Job}
@@ -108,7 +108,7 @@ func (d *goDevice) rebaseEvent(view client.View, event *client.Event) client.Dec
 		data.ExpectedRevision = getRevision(view, condition.Job)
 	}
 	replacement.Data, _ = json.Marshal(data) // Strings always encode.
-	d.actor.RecordReplay(view, event, &replacement)
+	d.actor.RecordReplay(view, original, new(replacement.ToLogEvent()))
 	return client.Replace(replacement)
 }
 
@@ -131,7 +131,7 @@ func (d *goDevice) runSteps(steps []step) error {
 			return err
 		}
 		event.ClientID, event.ID = d.ClientID(), receipt.ID
-		d.actor.RecordCommit(0, &event, getConflictPolicy(s.Type))
+		d.actor.RecordCommit(0, new(event.ToLogEvent()), getConflictPolicy(s.Type))
 	}
 	return nil
 }

@@ -114,7 +114,7 @@ type differentialDevice struct {
 	outcomes []observedResult
 }
 
-func reportEvent(event client.Event) reportedEvent {
+func reportEvent(event client.LogEvent) reportedEvent {
 	return reportedEvent{event.Seq, event.ClientID, event.ID, event.Type, string(event.Data), event.ConflictKeys}
 }
 

@@ -152,7 +152,7 @@ func appendForeignEvents(t *testing.T, input operation, operationIndex int) {
 	require.NoError(t, err)
 	push := apiwire.Push{ClientID: "\ufeffother"}
 	for index, event := range input.Events {
-		push.Events = append(push.Events, event.convert())
+		push.Events = append(push.Events, event.convert().ToLogEvent())
 		push.Events[index].ID = fmt.Sprintf("%d.%d", operationIndex, index)
 	}
 	for _, storeID := range []string{input.StoreID + "-go", input.StoreID + "-typescript"} {

@@ -76,11 +76,11 @@ func newDevice(store *storeRun, index int) *device {
 func (d *device) open(ctx context.Context, hasReader bool) (err error) {
 	options := client.Options{
 		StoreID: d.store.ID, ClientID: d.ID, Storage: client.InMemory(), Server: d.store.endpoint.newServer(d.store.ID, d.ID, d.link),
-		Reduce: d.app.Reduce, Rebase: d.app.Rebase, OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
+		OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
 		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq]}, StartOffline: d.StartsOffline,
 		RecoverySize: -1,
 	}
-	instrument.ShareEvents(&options, d.store.decodeCache)
+	instrument.ShareEvents(&options, d.app.Reduce, d.app.Rebase, d.store.decodeCache)
 	instrument.ObserveView(&options, d.recordSnapshot)
 	if !hasReader {
 		options.RetainedSize = -1
@@ -184,7 +184,7 @@ func (d *device) commitDueEvents(ctx context.Context) {
 }
 
 func (d *device) commit(source *workload.Event) error {
-	var event client.Event
+	var event client.LogEvent
 	if source.Type.IsConditional() {
 		d.sdk.Query(func(view client.View) { event = d.app.NewEvent(view, source) })
 	} else {
@@ -202,7 +202,7 @@ func (d *device) commit(source *workload.Event) error {
 	d.mutex.Unlock()
 	d.store.timeline.addCommit(event.Data, timed)
 
-	receipt, err := d.sdk.Commit(event)
+	receipt, err := d.sdk.Commit(client.ToEvent(event))
 	if err != nil {
 		return fmt.Errorf("commit on %v: %w", d, err)
 	}

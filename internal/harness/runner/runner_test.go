@@ -81,7 +81,7 @@ func TestEachNodeIsMeasuredByOneGenerator(t *testing.T) {
 }
 
 func newTestRecord(seq uint64) client.Record {
-	return client.Record{Event: client.Event{Seq: seq, Data: fmt.Appendf(nil, `{"a":0,"id":"%036d"}`, seq)}}
+	return client.Record{Event: client.LogEvent{Seq: seq, Data: fmt.Appendf(nil, `{"a":0,"id":"%036d"}`, seq)}}
 }
 
 func TestAckGapsCountOnlyTimeWithWaitingEvents(t *testing.T) {

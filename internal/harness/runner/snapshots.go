@@ -26,7 +26,9 @@ func (g *generator) startSnapshotWorker(ctx context.Context) error {
 	reducers, timeout := map[string]client.Reducer{}, retryTimeout
 	for _, s := range g.stores {
 		reducers[s.ID] = func(transaction client.Transaction, event *client.Event) error {
-			return s.ReduceFullView(transaction, event)
+			numbered := event.ToLogEvent()
+			numbered.Seq = transaction.GetSeq()
+			return s.ReduceFullView(transaction, &numbered)
 		}
 		timeout += time.Duration(s.PreloadCount) * time.Second / minWorkerRate
 	}

@@ -107,7 +107,7 @@ func (d *device) start() {
 }
 
 func (d *device) reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
-	isConfirmed := event.Seq != 0 && !syncstate.IsPredictedView(transaction)
+	isConfirmed := event.Seq != 0
 	d.checkPermitted(event, isConfirmed)
 	if d.world.scenario.isReducerStrict && !isConfirmed && d.world.scenario.rebase(transaction, event) != event {
 		d.world.cover("device: reducer fails on a queued event")

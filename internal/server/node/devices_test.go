@@ -24,12 +24,12 @@ func openDevice(t *testing.T, storeID string, urls ...string) *client.Store {
 }
 
 // commitEvent returns an error unless the event is confirmed.
-func commitEvent(ctx context.Context, device *client.Store) (client.Event, error) {
+func commitEvent(ctx context.Context, device *client.Store) (client.LogEvent, error) {
 	ctx, cancel := context.WithTimeout(ctx, testcluster.Timeout)
 	defer cancel()
 	receipt, err := device.Commit(client.Event{Type: "noted", Data: []byte(`{}`)})
 	if err != nil {
-		return client.Event{}, err
+		return client.LogEvent{}, err
 	}
 	outcome, err := receipt.Wait(ctx)
 	if err == nil && outcome.Kind != client.Confirmed {

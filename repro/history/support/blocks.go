@@ -44,7 +44,7 @@ func advanceHash(hash uint64, data []byte) uint64 {
 	return uint64(crc32.Update(uint32(hash>>32), castagnoliTable, data))<<32 | uint64(crc32.Update(uint32(hash), crc32.IEEETable, data))
 }
 
-func encodeRecords(events ...client.Event) (records []byte) {
+func encodeRecords(events ...client.LogEvent) (records []byte) {
 	appendFields := func(fields ...string) {
 		for _, field := range fields {
 			records = protowire.AppendString(records, field)

@@ -88,7 +88,7 @@ func (r *run) runFaultyConnection(ctx context.Context, store storeConfig, client
 			for range chooseItem(1, 1, 3) {
 				// All faulty devices draw from the same few IDs.
 				id := fmt.Sprint(faultyPrefix, "0.", getTime()/5+rand.Int64N(chooseItem[int64](3, 200)))
-				group.originals = append(group.originals, client.Event{ClientID: clientID, ID: id, Type: "a", ConflictKeys: chooseKeys(store.wholeShare),
+				group.originals = append(group.originals, client.LogEvent{ClientID: clientID, ID: id, Type: "a", ConflictKeys: chooseKeys(store.wholeShare),
 					Data: encodePayload(Payload{Operation: "plain", Token: clientID + ":" + id}, 0)})
 			}
 			for _, version := range randomizeVersions(group, store.wholeShare) {

@@ -20,7 +20,7 @@ const maxModelEventCount = 150_000
 type storeModel struct {
 	*run
 	id         string
-	events     []client.Event
+	events     []client.LogEvent
 	hashes     []uint64          // The prefix hash of each seq, from 0.
 	lastWrites map[string]uint64 // By conflict key; "" is the whole store.
 	idCount    uint64
@@ -54,7 +54,7 @@ func (m *storeModel) checkAnswer(isCorrect bool, promise, format string, argumen
 	}
 }
 
-func (m *storeModel) createEvents(count int) (events []client.Event) {
+func (m *storeModel) createEvents(count int) (events []client.LogEvent) {
 	clientID, idStyle := chooseItem("a", "b", "twelve-bytes", fmt.Sprint("c", rand.IntN(5000))), rand.IntN(7)
 	paddingSize := min(chooseItem(1, 1, 30, 30, 200, 200, 600_000), 600_000/count)
 	for range count {
@@ -65,12 +65,12 @@ func (m *storeModel) createEvents(count int) (events []client.Event) {
 		if rand.IntN(100_000) == 0 {
 			keys = nil
 		}
-		events = append(events, client.Event{ClientID: clientID, ID: id, Type: "a", ConflictKeys: keys, Data: fmt.Appendf(nil, `"%x%s"`, rand.Uint64(), strings.Repeat("x", rand.IntN(paddingSize)))})
+		events = append(events, client.LogEvent{ClientID: clientID, ID: id, Type: "a", ConflictKeys: keys, Data: fmt.Appendf(nil, `"%x%s"`, rand.Uint64(), strings.Repeat("x", rand.IntN(paddingSize)))})
 	}
 	return events
 }
 
-func (m *storeModel) addEvents(events []client.Event) {
+func (m *storeModel) addEvents(events []client.LogEvent) {
 	for _, event := range events {
 		m.events, m.hashes = append(m.events, event), append(m.hashes, advanceHash(m.hashes[len(m.events)], encodeRecords(event)))
 		if event.ConflictKeys == nil {
@@ -114,7 +114,7 @@ func (m *storeModel) appendEvents(ctx context.Context) {
 	}
 }
 
-func (m *storeModel) pushNewEvents(ctx context.Context, events []client.Event, baseSeq uint64) {
+func (m *storeModel) pushNewEvents(ctx context.Context, events []client.LogEvent, baseSeq uint64) {
 	result := m.postUntilAnswered(ctx, "/events", encodePush(events, fmt.Sprint(`"base_seq":`, baseSeq), ""))
 	if result.Status == 200 {
 		m.addEvents(events)
@@ -125,16 +125,16 @@ func (m *storeModel) pushNewEvents(ctx context.Context, events []client.Event, b
 }
 
 func (m *storeModel) checkDuplicates(ctx context.Context) {
-	var events []client.Event
+	var events []client.LogEvent
 	for attempt, size := chooseItem(1, 20, 300), 0; attempt > 0 && size < 1<<20; attempt-- {
 		seq := 1 + rand.Uint64N(m.getHeadSeq())
 		event := m.events[seq-1]
-		if event.Seq = seq; !slices.ContainsFunc(events, func(other client.Event) bool { return other.Seq == seq || other.ClientID != event.ClientID }) {
+		if event.Seq = seq; !slices.ContainsFunc(events, func(other client.LogEvent) bool { return other.Seq == seq || other.ClientID != event.ClientID }) {
 			events, size = append(events, event), size+len(event.Data)
 		}
 	}
 	if result := m.postUntilAnswered(ctx, "/events", encodePush(events, `"base_seq":0`, "")); result.Status != 0 {
-		isCorrect := slices.EqualFunc(events, result.Results, func(event client.Event, actual EventSummary) bool {
+		isCorrect := slices.EqualFunc(events, result.Results, func(event client.LogEvent, actual EventSummary) bool {
 			return actual.IsDuplicate && actual.Seq == event.Seq
 		})
 		m.checkAnswer(isCorrect, "S3 retry of old events", "first seq %d: got %+v %+v", events[0].Seq, result.Error, result.Results)

@@ -41,7 +41,7 @@ var errReconnect = errors.New("the node has sent a temporary error")
 
 type queuedRecord struct {
 	ref   uint64
-	event *client.Event
+	event *client.LogEvent
 }
 
 type protocolConnection struct {
@@ -54,7 +54,7 @@ type protocolConnection struct {
 	maxAnswerDelay, progressDelay time.Duration
 
 	isWelcomed, isInStep bool
-	partialEvents        []*client.Event
+	partialEvents        []*client.LogEvent
 	term, revision       uint64
 	queue, staged        []queuedRecord
 
@@ -176,7 +176,7 @@ func (c *protocolConnection) receiveMessage(field protowire.Number, message deco
 		}
 	case droppedField:
 		for _, id := range message.lists[1] {
-			if index := c.findGroup(&client.Event{ClientID: c.clientID, ID: string(id)}); index >= 0 {
+			if index := c.findGroup(&client.LogEvent{ClientID: c.clientID, ID: string(id)}); index >= 0 {
 				c.recordOutcome(c.pending[index], "dropped", numbers[2])
 				c.progressTime = time.Now()
 			}
@@ -213,7 +213,7 @@ func (c *protocolConnection) receiveBlock(block decodedMessage) error {
 	return c.confirmEvents(nil, endSeq, block.numbers[4])
 }
 
-func (c *protocolConnection) confirmEvents(events []*client.Event, endSeq, endHash uint64) error {
+func (c *protocolConnection) confirmEvents(events []*client.LogEvent, endSeq, endHash uint64) error {
 	pendingCount := len(c.pending)
 	err := c.appendToLog(append(c.partialEvents, events...), endSeq, endHash)
 	if c.partialEvents = nil; len(c.pending) < pendingCount {
@@ -228,7 +228,7 @@ func (c *protocolConnection) receiveUpdate(update decodedMessage) (err error) {
 	} else if !c.isInStep {
 		return errors.New("update without a reset")
 	}
-	var confirmed []*client.Event
+	var confirmed []*client.LogEvent
 	for _, encoded := range update.lists[2] {
 		change := decodeMessage(encoded)
 		kind, ref, count, replacedRef, records := change.numbers[1], change.numbers[2], change.numbers[3], change.numbers[4], decodeRecords(change.getBytes(5))
@@ -239,7 +239,7 @@ func (c *protocolConnection) receiveUpdate(update decodedMessage) (err error) {
 			}
 			return index
 		}
-		removeRecords := func(list *[]queuedRecord, firstRef uint64) (events []*client.Event) {
+		removeRecords := func(list *[]queuedRecord, firstRef uint64) (events []*client.LogEvent) {
 			for offset := range count {
 				if index := findRef(*list, firstRef+offset); index >= 0 {
 					events = append(events, (*list)[index].event)
@@ -248,7 +248,7 @@ func (c *protocolConnection) receiveUpdate(update decodedMessage) (err error) {
 			}
 			return events
 		}
-		addRecords := func(list *[]queuedRecord, events []*client.Event) {
+		addRecords := func(list *[]queuedRecord, events []*client.LogEvent) {
 			for offset, event := range events {
 				*list = append(*list, queuedRecord{ref + uint64(offset), event})
 			}
@@ -257,7 +257,7 @@ func (c *protocolConnection) receiveUpdate(update decodedMessage) (err error) {
 		case confirmRecordsKind:
 			confirmed = append(confirmed, records...)
 		case confirmQueuedKind:
-			confirmed = append(confirmed, slices.DeleteFunc(removeRecords(&c.queue, ref), func(event *client.Event) bool { return len(event.Data) == 0 })...)
+			confirmed = append(confirmed, slices.DeleteFunc(removeRecords(&c.queue, ref), func(event *client.LogEvent) bool { return len(event.Data) == 0 })...)
 		case enqueueKind:
 			addRecords(&c.queue, records)
 		case replaceKind:
@@ -361,7 +361,7 @@ func (c *protocolConnection) pushGroups() {
 		pushedCount = 0
 	}
 	canPush := func(group *pendingGroup) bool {
-		return c.isInStep || !slices.ContainsFunc(group.originals, func(event client.Event) bool { return event.ConflictKeys == nil })
+		return c.isInStep || !slices.ContainsFunc(group.originals, func(event client.LogEvent) bool { return event.ConflictKeys == nil })
 	}
 	const maxGroupCount = 40
 	if !c.isWelcomed || pushedCount >= min(len(c.pending), maxGroupCount) || !canPush(c.pending[pushedCount]) || c.seq < c.restartSeq || time.Now().Before(c.restartTime) {

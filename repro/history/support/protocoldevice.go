@@ -32,38 +32,39 @@ func (v *overlayView) Get(key string) ([]byte, bool) {
 }
 func (v *overlayView) Set(key string, value []byte)          { v.changes[key] = value }
 func (v *overlayView) Delete(key string)                     { v.changes[key] = nil }
+func (v *overlayView) GetSeq() uint64                        { panic("the reducer does not call GetSeq") }
 func (v *overlayView) Scan(string) iter.Seq2[string, []byte] { panic("the reducer does not scan") }
 
 var reduceProtocolEvent = createReducer(1)
 
-func (v *overlayView) applyEvents(events ...*client.Event) {
+func (v *overlayView) applyEvents(events ...*client.LogEvent) {
 	for _, event := range events {
 		if len(event.Data) > 0 {
-			_ = reduceProtocolEvent(v, event)
+			_ = reduceProtocolEvent(v, new(client.ToEvent(*event)))
 		}
 	}
 }
 
 // pendingGroup is one event or an atomic group, without an outcome.
 type pendingGroup struct {
-	originals      []client.Event
+	originals      []client.LogEvent
 	commitTime     int64
 	randomClientID string
 	// dropDigests holds the scope digest of each replay that has dropped the first event.
 	dropDigests []uint32
 	// versions is nil unless the open chain has the group, from chainIndex.
-	versions   []*client.Event
+	versions   []*client.LogEvent
 	chainIndex uint64
 	// acknowledgedHash is that of the first version, once an Acknowledgement has covered it.
 	acknowledgedHash uint32
 }
 
-func (g *pendingGroup) containsRecord(clientID string, record *client.Event) bool {
-	return (record.ClientID == clientID || g.randomClientID != "") && slices.ContainsFunc(g.originals, func(event client.Event) bool { return event.ID == record.ID })
+func (g *pendingGroup) containsRecord(clientID string, record *client.LogEvent) bool {
+	return (record.ClientID == clientID || g.randomClientID != "") && slices.ContainsFunc(g.originals, func(event client.LogEvent) bool { return event.ID == record.ID })
 }
 
 // replayOn returns the versions of g, and applies them to view.
-func (g *pendingGroup) replayOn(view *overlayView, clientID string) (versions []*client.Event) {
+func (g *pendingGroup) replayOn(view *overlayView, clientID string) (versions []*client.LogEvent) {
 	attempt := createOverlay(view)
 	for _, event := range g.originals {
 		event.ClientID = clientID
@@ -72,7 +73,7 @@ func (g *pendingGroup) replayOn(view *overlayView, clientID string) (versions []
 			g.dropDigests = append(slices.Clip(g.dropDigests), digest)
 			versions = nil
 			for _, dropped := range g.originals {
-				versions = append(versions, &client.Event{ClientID: clientID, ID: dropped.ID, ConflictKeys: dropped.ConflictKeys})
+				versions = append(versions, &client.LogEvent{ClientID: clientID, ID: dropped.ID, ConflictKeys: dropped.ConflictKeys})
 			}
 			return versions
 		}
@@ -111,8 +112,8 @@ func (g *pendingGroup) encodeVersions(isIndependent bool) (messages []encodedMes
 	return messages
 }
 
-func areVersionsEqual(first, second []*client.Event) bool {
-	return slices.EqualFunc(first, second, func(a, b *client.Event) bool { return bytes.Equal(encodeRecords(*a), encodeRecords(*b)) })
+func areVersionsEqual(first, second []*client.LogEvent) bool {
+	return slices.EqualFunc(first, second, func(a, b *client.LogEvent) bool { return bytes.Equal(encodeRecords(*a), encodeRecords(*b)) })
 }
 
 // protocolDevice is the state that outlasts a connection.
@@ -181,7 +182,7 @@ func (d *protocolDevice) commitGroup() {
 		d.eventCount++
 		id := fmt.Sprint(d.idPrefix, ".", d.eventCount)
 		payload := Payload{Operation: chooseItem("plain", "plain", "stamp", "compare", "rekey"), Token: "protocol:" + id, GroupRest: eventCount - 1 - offset}
-		group.originals = append(group.originals, client.Event{ID: id, Type: chooseItem("a", "b"), ConflictKeys: chooseKeys(d.store.wholeShare), Data: encodePayload(payload, d.run.largeShare)})
+		group.originals = append(group.originals, client.LogEvent{ID: id, Type: chooseItem("a", "b"), ConflictKeys: chooseKeys(d.store.wholeShare), Data: encodePayload(payload, d.run.largeShare)})
 	}
 	d.pending = append(d.pending, group)
 }
@@ -199,12 +200,12 @@ func (d *protocolDevice) recordOutcome(group *pendingGroup, result string, seq u
 	d.pending = slices.DeleteFunc(d.pending, func(other *pendingGroup) bool { return other == group })
 }
 
-func (d *protocolDevice) findGroup(record *client.Event) int {
+func (d *protocolDevice) findGroup(record *client.LogEvent) int {
 	return slices.IndexFunc(d.pending, func(group *pendingGroup) bool { return group.containsRecord(d.clientID, record) })
 }
 
 // appendToLog applies events if they lead to endSeq and endHash.
-func (d *protocolDevice) appendToLog(events []*client.Event, endSeq, endHash uint64) error {
+func (d *protocolDevice) appendToLog(events []*client.LogEvent, endSeq, endHash uint64) error {
 	hash, entry := d.hash, Entry{Kind: "range", Source: "protocol", Store: d.store.id, AfterSeq: d.seq, Seq: endSeq}
 	for _, event := range events {
 		hash = advanceHash(hash, encodeRecords(*event))
@@ -273,7 +274,7 @@ func (v historicalView) Get(key string) ([]byte, bool) {
 	return changes[index-1].value, true
 }
 
-func (l *storeLog) recordDigestChanges(view viewReader, event *client.Event, seq uint64) {
+func (l *storeLog) recordDigestChanges(view viewReader, event *client.LogEvent, seq uint64) {
 	keys := []string{"all", "whole"}
 	for _, key := range event.ConflictKeys {
 		keys = append(keys, "key/"+key)

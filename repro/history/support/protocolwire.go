@@ -61,14 +61,14 @@ func (m decodedMessage) getBytes(field protowire.Number) []byte {
 	return bytes.Join(m.lists[field], nil)
 }
 
-func decodeRecords(data []byte) (events []*client.Event) {
+func decodeRecords(data []byte) (events []*client.LogEvent) {
 	readString := func() string {
 		text, size := protowire.ConsumeString(data)
 		data = data[size:]
 		return text
 	}
 	for len(data) > 0 {
-		event := &client.Event{ClientID: readString(), ID: readString(), Type: readString()}
+		event := &client.LogEvent{ClientID: readString(), ID: readString(), Type: readString()}
 		scope, size := binary.Uvarint(data)
 		if data = data[size:]; scope > 0 {
 			event.ConflictKeys = []string{}

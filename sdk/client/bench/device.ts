@@ -26,7 +26,7 @@ export const REDUCERS = {
     });
   },
   /** Up to 28 payloads of each job, which gives a depot a view of over 30 MB compressed. */
-  recent: (transaction, { seq, data }) => transaction.set(`job/${data.job_id}/${seq % 28}`, data),
+  recent: (transaction, { data }) => transaction.set(`job/${data.job_id}/${transaction.getSeq() % 28}`, data),
   /** The worst case: each payload under its own key. */
   rows: (transaction, { data }) => transaction.set(data.id, data),
   /** The app of bench/interfaces: the last payload of each entity. */

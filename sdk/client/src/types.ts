@@ -11,7 +11,7 @@ export type Untyped = Record<string, Json>;
 /** One entry of a store's log, as a union over the event types. It is frozen, with its payload. */
 export type LogEvent<Events = Untyped> = {
   [Type in keyof Events & string]: {
-    /** The sequence number, or 0 until the event is confirmed. In a replay that decides an outcome, the reducer gets a prediction. */
+    /** The sequence number, or 0 until the event is confirmed. */
     readonly seq: number;
     readonly clientId: string;
     readonly id: string;
@@ -23,6 +23,11 @@ export type LogEvent<Events = Untyped> = {
     /** Null is the whole store; an empty list conflicts with nothing. */
     readonly conflictKeys: readonly string[] | null;
   };
+}[keyof Events & string];
+
+/** An event as a reducer sees it. The sequence number comes from `transaction.getSeq()`, and a read of `seq` throws. */
+export type ReducerEvent<Events = Untyped> = {
+  [Type in keyof Events & string]: Omit<LogEvent<Pick<Events, Type>>, "seq">;
 }[keyof Events & string];
 
 /** An event to commit. Its payload is a value or JSON text; if both are given, they must be equal. */
@@ -54,6 +59,11 @@ export interface Transaction<Values = Untyped> extends View<Values> {
   /** Stores a frozen copy of value, which must be JSON data. Members that are undefined are omitted. */
   set<Key extends keyof Values & string>(key: Key, value: Values[Key]): void;
   delete(key: keyof Values & string): void;
+  /**
+   * Returns the event's sequence number: 0 for a pending event in the app's view, and the one that it is to get in a
+   * replay that decides an outcome. To make that exact, the call gives the event the whole store as its conflict scope.
+   */
+  getSeq(): number;
 }
 
 /**
@@ -62,7 +72,7 @@ export interface Transaction<Values = Untyped> extends View<Values> {
  */
 export type Reducer<Events = Untyped, Values = Untyped> = (
   transaction: Transaction<Values>,
-  event: LogEvent<Events>,
+  event: ReducerEvent<Events>,
 ) => void;
 
 /**

@@ -96,7 +96,7 @@ test("stopped, new and rebuilding stores pass a marked event", async () => {
   await writer.close();
   const reduce: typeof jobsApp.reduce = (transaction, event) => {
     jobsApp.reduce?.(transaction, event);
-    if (event.seq === 2) throw new Error("malformed");
+    if (transaction.getSeq() === 2) throw new Error("malformed");
   };
   const storage = memoryStorage();
   const stopped = await openDevice("crew", url, { reduce, storage, reducerVersion: 3 });

@@ -23,10 +23,10 @@ function startWorker(url: string, options: Partial<SnapshotWorkerOptions>) {
     signal: controller.signal,
     onPublished: ({ storeId, seq }) => (observed.seqs[storeId] = seq),
     onError: (_, error) => observed.errors.push(error),
-    reduce(transaction, { type, seq }) {
+    reduce(transaction, { type }) {
       if (type === "malformed") throw new Error("unknown type");
       observed.reducedCount++;
-      transaction.set("seq", seq);
+      transaction.set("seq", transaction.getSeq());
     },
     ...options,
   });

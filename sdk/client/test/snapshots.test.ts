@@ -177,7 +177,7 @@ describe("a device", () => {
     const reducedSeqs: number[] = [];
     const store = await open({
       reduce(transaction, event) {
-        reducedSeqs.push(event.seq);
+        reducedSeqs.push(transaction.getSeq());
         createApp(1).reduce?.(transaction, event);
       },
     });

@@ -215,7 +215,7 @@ describe("app functions", () => {
       storage,
       reduce(transaction, event) {
         jobsApp.reduce?.(transaction, event);
-        if (event.seq === 7) throw new Error("unknown format");
+        if (transaction.getSeq() === 7) throw new Error("unknown format");
       },
     });
     await expect(broken.waitUntilSynced()).rejects.toBeInstanceOf(ReducerError);

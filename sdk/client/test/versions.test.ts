@@ -179,7 +179,7 @@ describe("a new reducerVersion", () => {
     const store = await open(2, {
       reduce(transaction, event) {
         createApp(2).reduce?.(transaction, event);
-        if (event.seq === 5000) throw new Error("bug");
+        if (transaction.getSeq() === 5000) throw new Error("bug");
       },
     });
     await expect(store.waitUntilSynced()).rejects.toMatchObject({ code: "reducer", seq: 5000 });
@@ -242,8 +242,8 @@ test("a partial view says so after an offline restart", async () => {
   };
   expect(await readOfflineStatus()).toMatchObject({ hasSynced: false, catchUpProgress: 0 });
   const store = await open(1, {
-    reduce(_, { seq }) {
-      if (seq > 1500) throw new Error("interrupted");
+    reduce(transaction) {
+      if (transaction.getSeq() > 1500) throw new Error("interrupted");
     },
   });
   await expect(store.waitUntilSynced()).rejects.toThrow("interrupted");

@@ -123,7 +123,8 @@ test("in-place changes have no effect", async () => {
   const store = await openUntyped({
     server: { urls: [getNode().url] },
     reduce(transaction, event) {
-      overwriteMembers(event);
+      overwriteMembers([event.data, event.conflictKeys]);
+      Reflect.set(event, "type", "overwritten");
       const value = Object.freeze({ list: [event.data, event.conflictKeys] });
       transaction.set(event.type, value);
       overwriteMembers([value, transaction.get(event.type), transaction.scan("")]);
@@ -151,32 +152,34 @@ test("in-place changes have no effect", async () => {
   expect(store.query((view) => Object.fromEntries(view.scan("")))).toEqual({ first: expected, second: expected });
 });
 
-test.each(["get", "delete"] as const)("a reducer may call %s in a loop up to seq", async (method) => {
-  let accessCount = 0;
+test("a reducer gets only the sequence numbers that an event can have", async () => {
+  const seqs = new Set<number>();
   const store = await openUntyped({
     server: { urls: [getNode().url] },
-    reduce(transaction, { seq }) {
-      for (let index = 0; index < Math.min(seq, 100_000); index++, accessCount++) transaction[method]("entry");
-    },
+    reduce: (transaction) => void seqs.add(transaction.getSeq()),
   });
   const receipt = await store.commit({ type: "note", data: 1, conflictKeys: ["job"] });
   expect((await receipt.wait()).kind).toBe("confirmed");
-  expect(accessCount).toBeLessThan(10_000);
+  expect([...seqs].filter((seq) => seq > 0)).toEqual([1]);
+  expect(() => store.query((view) => (view as Transaction).getSeq())).toThrow("only during a call of reduce");
 });
 
-test("a reducer may loop up to seq without the view", async () => {
-  let maxSeq = 0;
-  const store = await openUntyped({
-    server: { urls: [getNode().url] },
-    reduce(transaction, { seq }) {
-      maxSeq = Math.max(maxSeq, seq);
-      let value = 1;
-      // The bound keeps the test from hanging.
-      for (let index = 0; index < Math.min(seq, 2 ** 25); index++) value = Math.sin(value);
-      transaction.set("value", value);
-    },
-  });
-  const receipt = await store.commit({ type: "note", data: 1, conflictKeys: ["job"] });
-  expect((await receipt.wait()).kind).toBe("confirmed");
-  expect(maxSeq).toBeLessThan(2 ** 25);
+test.each<[string, (event: object) => unknown]>([
+  ["reads event.seq", (event) => (event as { seq: number }).seq],
+  ["copies the event", (event) => ({ ...event })],
+])("a reducer that %s delays sync, and no event is refused or skipped", async (_, readEvent) => {
+  const options = { storeId: createStoreId(), server: { urls: [getNode().url] }, skipEvent: () => true };
+  const reduce: StoreOptions["reduce"] = (_, event) => void readEvent(event);
+  const expected = { lastError: { code: "reducer", message: expect.stringContaining("transaction.getSeq()") } };
+  const storage = sqliteFileStorage(createTemporaryPath());
+  const writer = await openUntyped({ ...options, storage, reduce });
+  await writer.commit({ type: "note", data: 1 });
+  await expect.poll(() => writer.getStatus()).toMatchObject({ ...expected, pendingCount: 1 });
+  await writer.close();
+
+  const upgraded = await openUntyped({ ...options, storage });
+  await upgraded.waitUntilSynced();
+  expect(upgraded.getStatus().seq).toBe(1);
+  const reader = await openUntyped({ ...options, reduce });
+  await expect.poll(() => reader.getStatus()).toMatchObject({ ...expected, state: "stopped", seq: 0 });
 });

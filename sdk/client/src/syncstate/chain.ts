@@ -13,7 +13,6 @@ import type {
 } from "../generated/lineal/v1/sync_pb.js";
 import { type ReplayResult, readGroup, replayGroup, SUCCESSOR_FLAG } from "./group.js";
 import type { PendingEvent, PendingList, Version } from "./pending.js";
-import { Prediction } from "./prediction.js";
 import type { QueueEntry, TentativeQueue } from "./queue.js";
 import { type AppFunctions, reduceForeign } from "./replay.js";
 import type { ScratchView } from "./scratch.js";
@@ -34,8 +33,6 @@ const STEPS_PER_MS = 64;
 // A late store has long chains, and would otherwise use up the processor time that it lacks.
 const REPEATS_PER_MS = 8;
 const MAX_PUSH_INTERVAL_MS = 100;
-/** A push takes no further event after timing the reducer for this long. Its response starts the next push. */
-const MAX_PUSH_TIMING_DURATION_MS = 250;
 const OLD_LEADER_HINT = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)";
 
 export type OutgoingMessage = NonNullable<ClientMessage["body"]>;
@@ -208,14 +205,12 @@ export class Chain {
     const { term, revision, entries } = isLogOffer ? { term: 0n, revision: 0n, entries: [] } : queue;
     if (offer.term !== term || revision < offer.minRevision || cursorSeq < offer.minSeq) return false;
     const hasUnsent = pending.findUnsentIndex() < pending.events.length;
-    scratch.loopGuard.totalDurationMs = 0;
     const versions = this.#replayChain(
       cursorSeq,
       entries,
       Math.max(Number(offer.firstIndex), this.#acknowledgedIndex),
       hasUnsent,
     );
-    scratch.loopGuard.stopTimingIfLate(pending.events);
     if (isLogOffer && scratch.hasFailure) {
       // The replay lacks a kept version, so it proves nothing.
       this.end();
@@ -229,7 +224,7 @@ export class Chain {
       this.#context.failConnection();
       return false;
     }
-    if (versions.length > 0 && this.#listSentEvents().some(({ sent }) => sent && !this.#context.canPush(sent.record))) {
+    if (versions.length > 0 && this.#listSentEvents().some(({ sent }) => sent && !this.#canPushVersion(sent))) {
       // A replay covers the whole chain, whereas a new chain can stop before that version.
       this.end();
       return false;
@@ -253,6 +248,11 @@ export class Chain {
       },
     });
     return hasUnsent && !isLogOffer;
+  }
+
+  #canPushVersion({ record, error }: Version): boolean {
+    if (error) this.#context.reportError(error);
+    return !error && this.#context.canPush(record);
   }
 
   /** Returns the groups that may be pushed now. During catch-up, only the leading ones with lists of keys. */
@@ -292,21 +292,18 @@ export class Chain {
     let isSpeculative = selected.flat().some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
     if (!hasQueueInScratch)
       this.#replayChain(cursorSeq, isSpeculative ? this.#context.queue.entries : [], Infinity, true);
-    const { hasFailure, stepCount, repeatCount, loopGuard } = this.#context.scratch;
+    const { hasFailure, stepCount, repeatCount } = this.#context.scratch;
     isSpeculative ||= hasFailure;
     const intervalMs = Math.floor(stepCount / STEPS_PER_MS) + Math.floor(repeatCount / REPEATS_PER_MS);
     this.#nextPushTime = now + Math.min(intervalMs, MAX_PUSH_INTERVAL_MS);
     const versions: VersionMessage[] = [];
     const waitMs = this.#eventCount === 0 ? this.#window.getWaitMs(now) : 0;
-    loopGuard.totalDurationMs = 0;
     for (const group of selected) {
-      if (loopGuard.totalDurationMs >= MAX_PUSH_TIMING_DURATION_MS) break;
       // Replacements can be larger than their originals.
       if (versions.length > 0 && this.#size >= this.#window.size) break;
       const steps = this.#replaySteps(group);
-      loopGuard.stopTimingIfLate(this.#context.pending.events);
       if (steps.some(({ pending, version }) => this.#context.holdVersion(now, pending, version))) break;
-      if (!steps.every(({ version }) => this.#context.canPush(version.record))) break;
+      if (!steps.every(({ version }) => this.#canPushVersion(version))) break;
       if (steps[0]?.version.isWidened && !this.#context.queue.isInStep) break;
       if (this.#eventCount === 0) {
         // With nothing in flight, a new chain lets the server forget idle devices.
@@ -380,11 +377,11 @@ export class Chain {
     let blockingFailure: (typeof failures)[number] | undefined;
     const applyRecord = (record: LogRecord, isOwn: boolean) => {
       if (isOwn) scratch.repeatCount++;
-      const prediction = new Prediction(scratch.predictSeq());
+      const seq = scratch.predictSeq();
       try {
-        if (isOwn) scratch.beginStep().reduce(app.reduce, record, prediction);
-        else reduceForeign(app, scratch.beginStep(), record, prediction);
-        scratch.endStep(record, false, prediction);
+        if (isOwn) scratch.beginStep().reduce(app.reduce, record, seq);
+        else reduceForeign(app, scratch.beginStep(), record, seq);
+        scratch.endStep(record, false);
       } catch (cause) {
         hasKeptVersionFailure ||= isOwn;
         failures.push({ record, cause, isCircular: !isOwn && (hasKeptVersionFailure || previousVersions.size > 0) });
@@ -454,16 +451,16 @@ export class Chain {
 
   #replaySteps(group: readonly PendingEvent[]): ReplayResult[] {
     const { app, scratch } = this.#context;
-    const results = replayGroup(app, scratch.beginStep(), group, scratch.createPrediction());
+    const results = replayGroup(app, scratch.beginStep(), group, scratch.predictSeq());
     // A group stays widened in its chain, because the server never narrows a scope.
     const needsWidening = ({ pending: { original, sent }, version }: ReplayResult) =>
-      version.isWidened ||
+      version.hasReadSeq ||
       sent?.isWidened ||
       (version.record.conflictKeys !== null &&
         [original, version.record].some(({ conflictKeys }) => scratch.dependsOnPrediction(conflictKeys)));
     const isWidened = group.every(({ original }) => original.conflictKeys !== null) && results.some(needsWidening);
-    for (const { version, prediction, endWrite } of results)
-      scratch.endStep(version.record, true, prediction, endWrite);
+    for (const { version, endWrite } of results)
+      scratch.endStep(version.record, true, !version.drop && !!version.hasReadSeq, endWrite);
     return results.map((result) => ({ ...result, version: { ...result.version, isWidened } }));
   }
 

@@ -1,11 +1,9 @@
 // An atomic group is a run of pending events with one outcome. Any other event is a group of one.
 import { getMessage } from "../errors.js";
 import { type RecordBatch, sliceBatch } from "../eventlog/batch.js";
-import { dependsOnScope } from "../eventlog/scope.js";
 import { validateGroup } from "../eventlog/validate.js";
 import type { Layer } from "./layer.js";
 import type { PendingEvent, PendingList, Version } from "./pending.js";
-import { Prediction } from "./prediction.js";
 import { type AppFunctions, createTombstone, replayEvent } from "./replay.js";
 
 /** Is set in the index of a version if the next version belongs to the same group. */
@@ -16,7 +14,6 @@ export interface ReplayResult {
   readonly version: Version;
   /** The target's next write after this version. */
   readonly endWrite: number;
-  readonly prediction?: Prediction | undefined;
 }
 
 /** Returns the event at startIndex and the unresolved rest of its group. */
@@ -28,42 +25,31 @@ export function readGroup(events: readonly PendingEvent[], startIndex: number): 
 
 /**
  * Replays group on target. If any event is dropped or refused, all are, and target stays unchanged.
- * first predicts the seq of the first event. A version is widened if such a seq can have affected the result.
+ * firstSeq is the predicted seq of the first event, or 0.
  */
 export function replayGroup(
   app: AppFunctions,
   target: Layer,
   group: readonly PendingEvent[],
-  first?: Prediction,
+  firstSeq = 0,
 ): ReplayResult[] {
   const startWrite = target.nextWrite;
-  let isWidened = false;
-  const dropGroup = (kind: "dropped" | "refused", reason: string) => {
+  let hasReadSeq = false;
+  const dropGroup = (kind: "dropped" | "refused", reason: string, error?: Version["error"]) => {
     target.rollBack(startWrite);
     return group.map((pending) => ({
       pending,
-      version: { ...createTombstone(pending.original, kind, reason), isWidened },
+      version: { ...createTombstone(pending.original, kind, reason), hasReadSeq, ...(error && { error }) },
       endWrite: startWrite,
     }));
   };
   const results: ReplayResult[] = [];
   let size = 0;
   for (const pending of group) {
-    const prediction = first && new Prediction(first.seq + results.length, first.minSeq);
-    const version = replayEvent(app, target, pending.original, prediction);
-    const dependsOnSeq = (earlier: ReplayResult) =>
-      earlier.prediction?.wasRead &&
-      [pending.original, version.record].some(({ conflictKeys }) =>
-        dependsOnScope(conflictKeys, earlier.version.record.conflictKeys),
-      );
-    isWidened ||= version.isWidened || results.some(dependsOnSeq);
-    if (version.drop) return dropGroup(version.drop.kind, version.drop.reason);
-    results.push({
-      pending,
-      version: isWidened ? { ...version, isWidened } : version,
-      endWrite: target.nextWrite,
-      prediction,
-    });
+    const version = replayEvent(app, target, pending.original, firstSeq && firstSeq + results.length);
+    hasReadSeq ||= version.hasReadSeq ?? false;
+    if (version.drop) return dropGroup(version.drop.kind, version.drop.reason, version.error);
+    results.push({ pending, version, endWrite: target.nextWrite });
     size += version.record.bytes.length;
   }
   try {

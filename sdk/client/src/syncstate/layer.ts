@@ -1,8 +1,6 @@
 import type { LogRecord } from "../eventlog/record.js";
 import type { Json, Reducer, Transaction } from "../types.js";
 import { checkKey, hasPrefix, sortKeys } from "./keys.js";
-import { LoopGuard } from "./loop-guard.js";
-import type { Prediction } from "./prediction.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
 import { normalizeValue } from "./values.js";
 
@@ -31,10 +29,9 @@ export class Layer implements Transaction {
   firstWrite = 0;
   /** Whether there was a get or scan since the last call of reduce began. */
   hasRead = false;
-  /** Counts the reads and writes. One beyond maxAccessCount throws. */
-  accessCount = 0;
-  maxAccessCount = Infinity;
-  readonly loopGuard = new LoopGuard();
+  /** The same for getSeq. */
+  hasReadSeq = false;
+  #seq = 0;
   #isReducing = false;
 
   constructor(base: Source) {
@@ -45,14 +42,14 @@ export class Layer implements Transaction {
     return this.firstWrite + this.#writes.length;
   }
 
-  #countAccess(): void {
-    if (++this.accessCount > this.maxAccessCount)
-      throw new RangeError("too many accesses to the view for a probed seq");
+  getSeq(): number {
+    if (!this.#isReducing) throw new TypeError("getSeq is available only during a call of reduce");
+    this.hasReadSeq = true;
+    return this.#seq;
   }
 
   get(key: string): Json | undefined {
     this.hasRead = true;
-    this.#countAccess();
     const write = this.#latest.get(key);
     return write ? write.value : this.#base.get(key);
   }
@@ -81,7 +78,6 @@ export class Layer implements Transaction {
   #addWrite(key: string, value: Json | undefined): void {
     // Queries and rebase functions receive a Layer too, and no rollback or replay would cover their writes.
     if (!this.#isReducing) throw new TypeError("the view is read-only outside a call of reduce");
-    this.#countAccess();
     const write = { key: checkKey(key), value, number: this.nextWrite, previous: this.#latest.get(key) };
     this.#latest.set(key, write);
     this.#writes.push(write);
@@ -98,14 +94,15 @@ export class Layer implements Transaction {
     this.#writes = [];
   }
 
-  /** Applies record, or leaves the layer unchanged and throws what the reducer threw. */
-  reduce(reducer: Reducer | undefined, record: LogRecord, prediction?: Prediction): void {
-    this.hasRead = false;
+  /** Applies record as number seq of the log, or leaves the layer unchanged and throws what the reducer threw. */
+  reduce(reducer: Reducer | undefined, record: LogRecord, seq = record.seq): void {
+    this.hasRead = this.hasReadSeq = false;
+    this.#seq = seq;
     if (!reducer || record.isTombstone) return;
     const startWrite = this.nextWrite;
     this.#isReducing = true;
     try {
-      if ((reducer(this, prediction?.createEvent(record) ?? record.event) as unknown) instanceof Promise) {
+      if ((reducer(this, record.createReducerEvent()) as unknown) instanceof Promise) {
         throw new TypeError("reduce returned a promise, but must be synchronous");
       }
     } catch (error) {

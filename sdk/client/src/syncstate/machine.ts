@@ -188,7 +188,8 @@ export class Machine {
       queue,
       send: (message) => this.#send(message),
       reportError: (error) => {
-        this.pushError = error;
+        // A new error would announce a change of the status at every flush.
+        if (this.pushError?.message !== error.message) this.pushError = error;
       },
       areCopiesExcluded: () => this.areCopiesExcluded,
       canPush: (record) => record.isTombstone || this.canPush(record),

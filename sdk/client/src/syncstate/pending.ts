@@ -1,3 +1,4 @@
+import type { LinealError } from "../errors.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { OutcomeKind } from "../types.js";
 
@@ -33,7 +34,11 @@ export interface Version {
   readonly record: LogRecord;
   /** Whether the reducer read the view and then changed nothing. */
   readonly isIgnored?: boolean;
-  /** Gives the version the whole store as its scope; see prediction.ts. */
+  /** Whether the reducer called getSeq. */
+  readonly hasReadSeq?: boolean;
+  /** Keeps the version from being pushed. */
+  readonly error?: LinealError;
+  /** Gives the version the whole store as its scope; see scratch.ts. */
   readonly isWidened?: boolean;
   /** Is set for a tombstone. */
   readonly drop?: { readonly kind: "dropped" | "refused"; readonly reason: string };

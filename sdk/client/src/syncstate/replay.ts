@@ -1,20 +1,19 @@
 import type { StoreOptions } from "../api.js";
-import { getMessage } from "../errors.js";
+import { getMessage, SeqReadError } from "../errors.js";
 import { createRecord, type LogRecord } from "../eventlog/record.js";
 import { createValidRecord } from "../eventlog/validate.js";
 import type { LogEvent, NewEvent } from "../types.js";
 import type { Layer } from "./layer.js";
 import type { Version } from "./pending.js";
-import { doesSeqAffectFailure, type Prediction } from "./prediction.js";
 
 /** The app's pure functions. */
 export type AppFunctions = Pick<StoreOptions, "reduce" | "rebase" | "skipEvent">;
 
-/** Rebases original on target and applies the result to it. */
-export function replayEvent(app: AppFunctions, target: Layer, original: LogRecord, prediction?: Prediction): Version {
+/** Rebases original on target and applies the result to it. seq is the predicted one, or 0. */
+export function replayEvent(app: AppFunctions, target: Layer, original: LogRecord, seq: number): Version {
   const startWrite = target.nextWrite;
   let record = original;
-  let version: Version;
+  target.hasReadSeq = false;
   try {
     const decision = app.rebase?.(target, original.event) ?? { kind: "keep" };
     if (decision.kind === "drop") return createTombstone(original, "dropped", String(decision.reason));
@@ -28,17 +27,12 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
       throw new TypeError("rebase must return keep(), replace(event) or drop(reason) synchronously");
     }
     // An event that its author cannot reduce would stop every device.
-    target.reduce(app.reduce, record, prediction);
-    version = { record, isIgnored: target.hasRead && target.nextWrite === startWrite };
+    target.reduce(app.reduce, record, seq);
+    return { record, isIgnored: target.hasRead && target.nextWrite === startWrite, hasReadSeq: target.hasReadSeq };
   } catch (error) {
-    version = createTombstone(original, "refused", getMessage(error));
+    const tombstone = createTombstone(original, "refused", getMessage(error));
+    return { ...tombstone, hasReadSeq: target.hasReadSeq, ...(error instanceof SeqReadError && { error }) };
   }
-  if (!prediction?.wasRead || original.conflictKeys === null) return version;
-  if (target.loopGuard.isExhausted) return { ...version, isWidened: true };
-  target.rollBack(startWrite);
-  const isWidened = doesSeqAffectFailure(app.reduce, target, record, prediction, version.drop !== undefined);
-  if (!version.drop) target.reduce(app.reduce, record, prediction);
-  return { ...version, isWidened };
 }
 
 /** Lets `{ ...event, data }` and `{ ...event, dataJson }` mean what their author intends. */
@@ -58,11 +52,11 @@ export function createTombstone(
 }
 
 /** Applies an event that this device can no longer change. It throws unless skipEvent accepts the failure. */
-export function reduceForeign(app: AppFunctions, target: Layer, record: LogRecord, prediction?: Prediction): void {
+export function reduceForeign(app: AppFunctions, target: Layer, record: LogRecord, seq = record.seq): void {
   try {
-    target.reduce(app.reduce, record, prediction);
+    target.reduce(app.reduce, record, seq);
   } catch (error) {
     // A mark must not match a predicted seq.
-    if (!app.skipEvent?.(record.event, error)) throw error;
+    if (error instanceof SeqReadError || !app.skipEvent?.(record.event, error)) throw error;
   }
 }

@@ -1,10 +1,13 @@
+// A replay for the server numbers the unconfirmed events from the cursor on, in the order in which it applies them.
+// For an event with the whole store as its scope, that prediction is exact: the server accepts only a replay on all
+// earlier events in their final order. For an event with keys, the log may put other events in between. So a version is
+// widened if the reducer has called getSeq for it, or for an unconfirmed event that it depends on: it is pushed with
+// the whole store as its scope, and keeps its keys in the log.
 import { areBytesEqual } from "../eventlog/bytes.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { dependsOnScope, type Scope } from "../eventlog/scope.js";
 import { Layer } from "./layer.js";
-import type { LoopGuard } from "./loop-guard.js";
 import type { PendingEvent } from "./pending.js";
-import { Prediction } from "./prediction.js";
 
 /** One applied version. */
 interface Step {
@@ -14,8 +17,8 @@ interface Step {
   readonly endWrite: number;
   /** The predicted seq of record or, for a tombstone, of the event before it. */
   readonly seq: number;
-  /** Whether the reducer has read seq. */
-  readonly isSeqRead: boolean;
+  /** Whether the reducer has called getSeq. */
+  readonly hasReadSeq: boolean;
 }
 
 /**
@@ -36,10 +39,6 @@ export class ScratchView {
 
   constructor(confirmed: Layer) {
     this.#layer = new Layer(confirmed);
-  }
-
-  get loopGuard(): LoopGuard {
-    return this.#layer.loopGuard;
   }
 
   get stepCount(): number {
@@ -80,18 +79,19 @@ export class ScratchView {
     return (this.#steps[this.#nextIndex - 1]?.seq ?? this.#baseSeq) + 1;
   }
 
-  createPrediction(): Prediction {
-    return new Prediction(this.predictSeq(), this.#baseSeq + 1);
-  }
-
-  endStep(record: LogRecord, isReplayed: boolean, prediction?: Prediction, endWrite = this.#layer.nextWrite): void {
+  endStep(
+    record: LogRecord,
+    isReplayed: boolean,
+    hasReadSeq = this.#layer.hasReadSeq,
+    endWrite = this.#layer.nextWrite,
+  ): void {
     const seq = this.predictSeq() - (record.isTombstone ? 1 : 0);
-    this.#nextIndex = this.#steps.push({ record, isReplayed, endWrite, seq, isSeqRead: prediction?.wasRead ?? false });
+    this.#nextIndex = this.#steps.push({ record, isReplayed, endWrite, seq, hasReadSeq });
   }
 
   /** Reports whether scope depends on a step whose seq the reducer has read. It follows beginStep. */
   dependsOnPrediction(scope: Scope): boolean {
-    return this.#steps.some((step) => step.isSeqRead && dependsOnScope(scope, step.record.conflictKeys));
+    return this.#steps.some((step) => step.hasReadSeq && dependsOnScope(scope, step.record.conflictKeys));
   }
 
   /** Follows the confirmed view, which has just applied record. */

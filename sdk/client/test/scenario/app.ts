@@ -5,9 +5,8 @@ import { drop, keep, type RebaseFunction, type Reducer, replace } from "../../sr
 
 export const reduce: Reducer = (transaction, event) => {
   const { type, data, clientId } = event;
-  const id = type === "number" ? `${event.id}~${event.seq}` : event.id;
-  if (type === "early" && event.seq > 8) throw new Error("constraint failed");
-  if (type === "late" && event.seq > 0 && event.seq < 3) throw new Error("constraint failed");
+  const id = type === "number" ? `${event.id}~${transaction.getSeq()}` : event.id;
+  if (type === "early" && transaction.getSeq() > 8) throw new Error("constraint failed");
   if (type === "handover" && !transaction.get(String(data))) return;
   const trail = (transaction.get("trail") as string | undefined)?.split("+") ?? [];
   transaction.set("trail", [...trail, id].slice(-6).join("+"));

@@ -17,7 +17,7 @@ class VersionedTab {
       server: { urls: [url] },
       ...app,
       reduce(transaction, event) {
-        if (event.seq === failedSeq) throw new Error("malformed");
+        if (transaction.getSeq() === failedSeq) throw new Error("malformed");
         app.reduce?.(transaction, event);
       },
       // A rebuild must download the log.
