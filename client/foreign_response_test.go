@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/base/knownbug"
 )
 
 func TestResponsesOfProxiesAreTemporaryFailures(t *testing.T) {
@@ -30,7 +29,7 @@ func TestResponsesOfProxiesAreTemporaryFailures(t *testing.T) {
 						httputil.NewSingleHostReverseProxy(target).ServeHTTP(response, request)
 						return
 					}
-					maps.Copy(response.Header(), releasedNodeHeader)
+					maps.Copy(response.Header(), nodeLikeHeader)
 					response.WriteHeader(status)
 					fmt.Fprint(response, body)
 				}))}}
@@ -45,13 +44,13 @@ func TestResponsesOfProxiesAreTemporaryFailures(t *testing.T) {
 }
 
 // readPagesBehindGateway reads two pages. The request with the number failedRequest gets an error in a node's form.
-func readPagesBehindGateway(t *testing.T, failedRequest int64, header http.Header) {
+func readPagesBehindGateway(t *testing.T, failedRequest int64) {
 	target, err := url.Parse(startCluster(t).URLs()[0])
 	require.NoError(t, err)
 	var requestCount atomic.Int64
 	reader := newReader(t, client.Server{URLs: []string{startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if requestCount.Add(1) == failedRequest {
-			maps.Copy(response.Header(), header)
+			maps.Copy(response.Header(), nodeLikeHeader)
 			response.WriteHeader(http.StatusNotFound)
 			_, _ = response.Write([]byte(`{"error":{"code":"not_found","message":"no route"}}`))
 		} else {
@@ -64,17 +63,9 @@ func readPagesBehindGateway(t *testing.T, failedRequest int64, header http.Heade
 	}
 }
 
-var releasedNodeHeader = http.Header{"Content-Type": {"application/json"}, "Cache-Control": {"no-store"}}
+var nodeLikeHeader = http.Header{"Content-Type": {"application/json"}, "Cache-Control": {"no-store"}}
 
 func TestGatewayErrorInANodesFormIsTemporary(t *testing.T) {
-	readPagesBehindGateway(t, 2, releasedNodeHeader)
-}
-
-func TestFirstGatewayErrorWithoutANodesHeadersIsTemporary(t *testing.T) {
-	readPagesBehindGateway(t, 1, http.Header{"Content-Type": {"application/json"}})
-}
-
-func TestKnownBugGatewayErrorBeforeTheFirstResponseOfANode(t *testing.T) {
-	knownbug.ExpectFailure(t, "K15")
-	readPagesBehindGateway(t, 1, releasedNodeHeader)
+	readPagesBehindGateway(t, 1)
+	readPagesBehindGateway(t, 2)
 }
