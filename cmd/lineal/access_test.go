@@ -12,10 +12,25 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/wistera/lineal/internal/harness/ports"
 	"github.com/wistera/lineal/internal/server/certificates"
 	"github.com/wistera/lineal/internal/server/certificates/certificatetest"
 	"github.com/wistera/lineal/internal/server/node"
 )
+
+func TestSecretIsReplacedOneNodeAtATime(t *testing.T) {
+	f, oldSecret, newSecret := startClientFixture(t, nil), strings.Repeat("o", 32), strings.Repeat("n", 32)
+	f.writeFile("new-secret", newSecret+"\r\n")
+	f.requireFailure("needs --jwt-secret", "", "serve", "--jwt-secondary-secret-file=new-secret")
+	addresses, err := ports.ReserveAddresses(1)
+	require.NoError(t, err)
+	startProcess(f, f.newCommand("serve", "--listen", addresses[0], "--jwt-secret", oldSecret, "--jwt-secondary-secret-file=new-secret").Args...)
+	waitUntilReady(t, "http://"+addresses[0])
+	for _, secret := range []string{oldSecret, newSecret} {
+		token := f.mustRun("", "token", "--jwt-secret", secret, "--right=read", "--store=crew")
+		f.mustRun("", "export", "crew", "--url", "http://"+addresses[0], "--token", token)
+	}
+}
 
 func TestEmptySettingIsRefused(t *testing.T) {
 	for _, name := range []string{

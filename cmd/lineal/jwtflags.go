@@ -13,24 +13,38 @@ import (
 
 // jwtFlags is embedded by the subcommands that verify or sign tokens.
 type jwtFlags struct {
-	JWTSecret     string `name:"jwt-secret" xor:"jwt-secret" help:"Shared secret of HS256 tokens, at least 32 bytes. Prefer the variable or --jwt-secret-file: other users can see flags."`
-	JWTSecretFile string `name:"jwt-secret-file" xor:"jwt-secret" type:"existingfile" help:"File with the shared secret."`
-	JWTIssuer     string `name:"jwt-issuer" help:"The \"iss\" claim of tokens."`
-	JWTAudience   string `name:"jwt-audience" help:"The \"aud\" claim of tokens. The default is \"lineal\", which a token that is signed with the secret may omit."`
+	JWTSecret              string `name:"jwt-secret" xor:"jwt-secret" help:"Shared secret of HS256 tokens, at least 32 bytes. Prefer the variable or --jwt-secret-file: other users can see flags."`
+	JWTSecretFile          string `name:"jwt-secret-file" xor:"jwt-secret" type:"existingfile" help:"File with the shared secret."`
+	JWTSecondarySecret     string `name:"jwt-secondary-secret" xor:"jwt-secondary-secret" help:"Another secret that verifies tokens, while the first is being replaced."`
+	JWTSecondarySecretFile string `name:"jwt-secondary-secret-file" xor:"jwt-secondary-secret" type:"existingfile" help:"File with that secret."`
+	JWTIssuer              string `name:"jwt-issuer" help:"The \"iss\" claim of tokens."`
+	JWTAudience            string `name:"jwt-audience" help:"The \"aud\" claim of tokens. The default is \"lineal\", which a token that is signed with the secret may omit."`
 }
 
 func (f *jwtFlags) loadAuthConfig() (auth.Config, error) {
-	secret := normalizeSecret(f.JWTSecret)
-	if secret == "" && f.JWTSecret != "" {
-		return auth.Config{}, errors.New("--jwt-secret or LINEAL_JWT_SECRET is empty except for a byte order mark")
+	secret, err := loadSecret("--jwt-secret", f.JWTSecret, f.JWTSecretFile)
+	secondarySecret, secondaryErr := loadSecret("--jwt-secondary-secret", f.JWTSecondarySecret, f.JWTSecondarySecretFile)
+	if err = errors.Join(err, secondaryErr); err == nil && secret == "" && secondarySecret != "" {
+		err = errors.New("--jwt-secondary-secret needs --jwt-secret")
 	}
-	if f.JWTSecretFile != "" {
-		var err error
-		if secret, err = readSecretFile(f.JWTSecretFile); err != nil {
-			return auth.Config{}, fmt.Errorf("--jwt-secret-file: %w", err)
+	return auth.Config{
+		Secret: []byte(secret), SecondarySecret: []byte(secondarySecret), Issuer: strings.TrimSpace(f.JWTIssuer), Audience: strings.TrimSpace(f.JWTAudience),
+	}, err
+}
+
+func loadSecret(flagName, value, path string) (string, error) {
+	if path != "" {
+		secret, err := readSecretFile(path)
+		if err != nil {
+			return "", fmt.Errorf("%s-file: %w", flagName, err)
 		}
+		return secret, nil
 	}
-	return auth.Config{Secret: []byte(secret), Issuer: strings.TrimSpace(f.JWTIssuer), Audience: strings.TrimSpace(f.JWTAudience)}, nil
+	secret := normalizeSecret(value)
+	if secret == "" && value != "" {
+		return "", fmt.Errorf("%s or its variable is empty except for a byte order mark", flagName)
+	}
+	return secret, nil
 }
 
 // readSecretFile refuses an empty file, so that it cannot disable authentication.

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
@@ -91,7 +92,7 @@ func TestAuthenticateWithKeySet(t *testing.T) {
 	defer server.Close()
 	authenticator := newAuthenticator(t, Config{JWKSURL: server.URL})
 	authenticate := func(method jwt.SigningMethod, key any, keyID string) error {
-		_, err := authenticator.Authenticate(signToken(t, method, key, keyID, nil))
+		_, err := authenticator.Authenticate(signToken(t, method, key, keyID, jwt.MapClaims{"iat": time.Now().Add(-time.Hour).Unix()}))
 		return err
 	}
 
@@ -254,5 +255,25 @@ func TestAudience(t *testing.T) {
 		token := signToken(t, jwt.SigningMethodHS256, testSecret, "", jwt.MapClaims{"aud": testCase.claim})
 		_, err := newAuthenticator(t, Config{Secret: testSecret, Audience: testCase.configured}).Authenticate(token)
 		assert.Equal(t, testCase.isAccepted, err == nil, "%+v: %v", testCase, err)
+	}
+}
+
+func TestEitherSecretVerifies(t *testing.T) {
+	secondary, foreign := bytes.Repeat([]byte("2"), MinSecretSize), bytes.Repeat([]byte("3"), MinSecretSize)
+	authenticator := newAuthenticator(t, Config{Secret: testSecret, SecondarySecret: secondary})
+	for _, secret := range [][]byte{testSecret, secondary, foreign} {
+		_, err := authenticator.Authenticate(signToken(t, jwt.SigningMethodHS256, secret, "", nil))
+		assert.Equal(t, bytes.Equal(secret, foreign), err != nil, "secret %q: %v", secret, err)
+	}
+	_, err := New(t.Context(), Config{Secret: testSecret, SecondarySecret: []byte("short")})
+	require.ErrorContains(t, err, "has 5 bytes")
+}
+
+func TestURLTokenOfAnIssuerWhoseClockIsAhead(t *testing.T) {
+	authenticator := newAuthenticator(t, Config{Secret: testSecret})
+	for skew, isAccepted := range map[time.Duration]bool{2 * time.Second: true, 90 * time.Second: false} {
+		token := signToken(t, jwt.SigningMethodHS256, testSecret, "", jwt.MapClaims{"exp": time.Now().Add(MaxURLTokenLifetime + skew).Unix()})
+		_, err := authenticator.AuthenticateRequest(httptest.NewRequest(http.MethodGet, "/?access_token="+token, nil))
+		assert.Equal(t, isAccepted, err == nil, "skew %v: %v", skew, err)
 	}
 }

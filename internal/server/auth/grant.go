@@ -14,7 +14,7 @@ var (
 	// ErrUnauthenticated marks a token that is missing, expired or not verifiable.
 	ErrUnauthenticated = errors.New("unauthenticated")
 	// ErrNoKeys says nothing about a token: another node may be able to verify it.
-	ErrNoKeys = errors.New("node lacks a key because it has not been able to fetch its JWKS")
+	ErrNoKeys = errors.New("no key of this node verifies the token, but its copy of the JWKS may be outdated")
 	// ErrForbidden marks an operation that a valid token does not permit.
 	ErrForbidden = errors.New("forbidden")
 )

@@ -26,27 +26,49 @@ const (
 	keySetTimeout      = 5 * time.Second
 	maxKeySetSize      = 1 << 20
 	maxRedirectCount   = 10
+	// ed25519Algorithm is the name that RFC 9864 gives to EdDSA with that curve.
+	ed25519Algorithm = "Ed25519"
 )
 
 var (
-	keySetAlgorithms = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA"}
+	keySetAlgorithms = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA", ed25519Algorithm}
 	errUnknownKey    = errors.New("JWKS has no key")
 )
+
+func init() {
+	jwt.RegisterSigningMethod(ed25519Algorithm, func() jwt.SigningMethod { return ed25519Method{jwt.SigningMethodEdDSA} })
+}
+
+type ed25519Method struct{ *jwt.SigningMethodEd25519 }
+
+func (ed25519Method) Alg() string { return ed25519Algorithm }
+
+func normalizeAlgorithm(name string) string {
+	if name == ed25519Algorithm {
+		return jwt.SigningMethodEdDSA.Alg()
+	}
+	return name
+}
 
 // keySet is a copy of the JWKS at address.
 type keySet struct {
 	// ctx bounds the fetches. They outlive the requests that cause them.
-	ctx          context.Context
-	address      *url.URL
-	logger       *slog.Logger
-	fetchLimiter *rate.Limiter
-	keys         atomic.Pointer[[]publicKey]
-	// hasFetchFailed refers to the latest fetch.
-	hasFetchFailed atomic.Bool
+	ctx     context.Context
+	address *url.URL
+	logger  *slog.Logger
+	// Tokens with a known key ID have their own limiter, so that a bad signature delays no new key.
+	fetchLimiter, knownKeyLimiter *rate.Limiter
+	keys                          atomic.Pointer[[]publicKey]
 
-	mutex sync.Mutex
+	mutex       sync.Mutex
+	latestFetch fetchResult
 	// fetchDone is nil unless a fetch is running.
 	fetchDone chan struct{}
+}
+
+type fetchResult struct {
+	startTime time.Time
+	hasFailed bool
 }
 
 // followKeySet keeps a copy of the JWKS at address. A failed fetch keeps the last
@@ -61,10 +83,10 @@ func followKeySet(ctx context.Context, address string, logger *slog.Logger) (*ke
 	}
 	set := &keySet{
 		ctx: ctx, address: parsed, logger: cmp.Or(logger, slog.Default()).With("url", parsed.Redacted()),
-		fetchLimiter: rate.NewLimiter(rate.Every(unknownKeyInterval), 1),
+		fetchLimiter: rate.NewLimiter(rate.Every(unknownKeyInterval), 1), knownKeyLimiter: rate.NewLimiter(rate.Every(unknownKeyInterval), 1),
 	}
 	set.keys.Store(new([]publicKey))
-	set.refreshKeys(false)
+	set.refreshKeys(nil)
 	go set.refreshPeriodically()
 	return set, nil
 }
@@ -89,7 +111,7 @@ func (s *keySet) refreshPeriodically() {
 		case <-s.ctx.Done():
 			return
 		case <-time.After(interval):
-			s.refreshKeys(false)
+			s.refreshKeys(nil)
 		}
 	}
 }
@@ -104,10 +126,17 @@ func (s *keySet) checkKeys() error {
 // isKeyMissing reports whether err, the result of parsing token, can mean that the copy of the JWKS is outdated.
 func isKeyMissing(token *jwt.Token, err error) bool {
 	if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
-		_, hasKeyID := token.Header["kid"].(string)
-		return !hasKeyID && slices.Contains(keySetAlgorithms, token.Method.Alg())
+		// An issuer may replace a key and keep its ID.
+		return slices.Contains(keySetAlgorithms, token.Method.Alg())
 	}
 	return errors.Is(err, errUnknownKey)
+}
+
+func (s *keySet) selectLimiter(token *jwt.Token, err error) *rate.Limiter {
+	if _, hasKeyID := token.Header["kid"].(string); hasKeyID && !errors.Is(err, errUnknownKey) {
+		return s.knownKeyLimiter
+	}
+	return s.fetchLimiter
 }
 
 func (s *keySet) findKeys(token *jwt.Token) (any, error) {
@@ -121,17 +150,17 @@ func (s *keySet) findKeys(token *jwt.Token) (any, error) {
 func (s *keySet) selectKeys(token *jwt.Token) (selected jwt.VerificationKeySet) {
 	keyID, hasKeyID := token.Header["kid"].(string)
 	for _, key := range *s.keys.Load() {
-		if (!hasKeyID || key.id == keyID) && (key.algorithm == "" || key.algorithm == token.Method.Alg()) {
+		if (!hasKeyID || key.id == keyID) && (key.algorithm == "" || normalizeAlgorithm(key.algorithm) == normalizeAlgorithm(token.Method.Alg())) {
 			selected.Keys = append(selected.Keys, key.key)
 		}
 	}
 	return selected
 }
 
-// refreshKeys waits for the running fetch, or else makes one. The result refers to the latest fetch.
-func (s *keySet) refreshKeys(isRateLimited bool) (hasFailed bool) {
+// refreshKeys waits for the running fetch, or else makes one. isSuppressed reports that limiter, which may be nil, prevented it.
+func (s *keySet) refreshKeys(limiter *rate.Limiter) (latest fetchResult, isSuppressed bool) {
 	s.mutex.Lock()
-	if s.fetchDone == nil && (!isRateLimited || s.fetchLimiter.Allow()) {
+	if s.fetchDone == nil && (limiter == nil || limiter.Allow()) {
 		s.fetchDone = make(chan struct{})
 		go s.runFetch()
 	}
@@ -140,19 +169,22 @@ func (s *keySet) refreshKeys(isRateLimited bool) (hasFailed bool) {
 	if fetchDone != nil {
 		<-fetchDone
 	}
-	return s.hasFetchFailed.Load()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.latestFetch, fetchDone == nil
 }
 
 func (s *keySet) runFetch() {
+	startTime := time.Now()
 	keys, err := s.fetchKeys()
 	if len(keys) == 0 {
 		s.logger.Warn("JWKS fetch failed; the previous keys stay in use", "error", cmp.Or(err, errors.New("response has no signature key")))
 	} else if s.keys.Store(&keys); err != nil {
 		s.logger.Warn("JWKS has unusable keys, which are skipped", "error", err)
 	}
-	s.hasFetchFailed.Store(len(keys) == 0)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.latestFetch = fetchResult{startTime, len(keys) == 0}
 	close(s.fetchDone)
 	s.fetchDone = nil
 }

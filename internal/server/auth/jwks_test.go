@@ -174,3 +174,48 @@ func TestRotationDuringAnOutage(t *testing.T) {
 		require.ErrorIs(t, authenticateKeyID(t, authenticator, "old"), ErrUnauthenticated)
 	}
 }
+
+func TestRotationThatKeepsTheKeyID(t *testing.T) {
+	authenticator, fetchCount := startProvider(t, formatKeySet(formatTestKey("new", "")), serveRotatedKey)
+	_, err := authenticator.Authenticate(signToken(t, jwt.SigningMethodEdDSA, rotatedKey, "new", nil))
+	require.NoError(t, err)
+	for range 20 {
+		require.ErrorIs(t, authenticateKeyID(t, authenticator, "new"), ErrUnauthenticated, "the replaced key")
+	}
+	require.EqualValues(t, 2, fetchCount.Load())
+}
+
+func TestSuppressedFetchRefusesOnlyEarlierTokensForGood(t *testing.T) {
+	body := formatKeySet(formatTestKey("old", ""))
+	authenticator, fetchCount := startProvider(t, body, func(response http.ResponseWriter, _ *http.Request) { fmt.Fprint(response, body) })
+	require.ErrorIs(t, authenticateKeyID(t, authenticator, "unknown"), ErrUnauthenticated)
+	_, err := authenticator.Authenticate(signToken(t, jwt.SigningMethodEdDSA, rotatedKey, "old", nil))
+	require.ErrorIs(t, err, ErrUnauthenticated)
+	now := time.Now().Unix()
+	for _, testCase := range []struct {
+		keyID    string
+		claims   jwt.MapClaims
+		expected error
+	}{
+		{"new", nil, ErrNoKeys},
+		{"new", jwt.MapClaims{"iat": now}, ErrNoKeys},
+		{"old", jwt.MapClaims{"iat": now}, ErrNoKeys},
+		{"new", jwt.MapClaims{"iat": now - 120}, ErrUnauthenticated},
+		{"old", jwt.MapClaims{"iat": now - 120}, ErrUnauthenticated},
+	} {
+		_, err := authenticator.Authenticate(signToken(t, jwt.SigningMethodEdDSA, rotatedKey, testCase.keyID, testCase.claims))
+		assert.ErrorIs(t, err, testCase.expected, "%+v", testCase)
+	}
+	require.EqualValues(t, 3, fetchCount.Load())
+}
+
+func TestBothNamesOfEd25519AreAccepted(t *testing.T) {
+	names := []string{"EdDSA", "Ed25519"}
+	for _, keyAlgorithm := range names {
+		authenticator, _ := startProvider(t, formatKeySet(formatTestKey("key", fmt.Sprintf(`,"alg":%q`, keyAlgorithm))), http.NotFound)
+		for _, tokenAlgorithm := range names {
+			_, err := authenticator.Authenticate(signToken(t, jwt.GetSigningMethod(tokenAlgorithm), testKey, "key", nil))
+			assert.NoError(t, err, "key %s, token %s", keyAlgorithm, tokenAlgorithm)
+		}
+	}
+}

@@ -29,8 +29,8 @@ const (
 	MaxURLTokenLifetime = 5 * time.Minute
 	// DefaultAudience identifies a node that has no Config.Audience.
 	DefaultAudience = "lineal"
-	// notBeforeLeeway admits a token from an issuer whose clock is ahead.
-	notBeforeLeeway = time.Minute
+	// maxClockSkew is the tolerated difference between the clocks of an issuer and a node.
+	maxClockSkew = time.Minute
 )
 
 // Config selects the keys that verify tokens. Without Secret and JWKSURL,
@@ -38,6 +38,8 @@ const (
 type Config struct {
 	// Secret verifies HS256, HS384 and HS512 tokens.
 	Secret []byte
+	// SecondarySecret verifies them too, so that Secret can be replaced on one node at a time.
+	SecondarySecret []byte
 	// JWKSURL serves the public keys for RSA, ECDSA and EdDSA tokens.
 	JWKSURL string
 	// Issuer and Audience, if set, must match the claims "iss" and "aud". Without Audience, a token
@@ -50,7 +52,7 @@ type Config struct {
 // Authenticator verifies tokens. A nil Authenticator grants everything.
 type Authenticator struct {
 	parser   *jwt.Parser
-	secret   []byte
+	secrets  jwt.VerificationKeySet
 	audience string
 	// keySet is nil without a JWKS URL.
 	keySet *keySet
@@ -61,12 +63,17 @@ var unrestrictedGrant = &Grant{Permissions: AllPermissions()}
 // New returns an Authenticator, which is nil if config disables authentication.
 // It refreshes the JWKS until ctx ends.
 func New(ctx context.Context, config Config) (*Authenticator, error) {
-	authenticator := &Authenticator{secret: config.Secret, audience: cmp.Or(config.Audience, DefaultAudience)}
+	authenticator := &Authenticator{audience: cmp.Or(config.Audience, DefaultAudience)}
 	var algorithms []string
-	if len(config.Secret) > 0 {
-		if err := validateSecret(config.Secret); err != nil {
-			return nil, err
+	for _, secret := range [][]byte{config.Secret, config.SecondarySecret} {
+		if len(secret) > 0 {
+			if err := validateSecret(secret); err != nil {
+				return nil, err
+			}
+			authenticator.secrets.Keys = append(authenticator.secrets.Keys, secret)
 		}
+	}
+	if len(authenticator.secrets.Keys) > 0 {
 		algorithms = append(algorithms, "HS256", "HS384", "HS512")
 	}
 	if config.JWKSURL != "" {
@@ -82,7 +89,7 @@ func New(ctx context.Context, config Config) (*Authenticator, error) {
 		}
 		return nil, nil
 	}
-	options := []jwt.ParserOption{jwt.WithValidMethods(algorithms), jwt.WithExpirationRequired(), jwt.WithLeeway(notBeforeLeeway)}
+	options := []jwt.ParserOption{jwt.WithValidMethods(algorithms), jwt.WithExpirationRequired(), jwt.WithLeeway(maxClockSkew)}
 	if config.Issuer != "" {
 		options = append(options, jwt.WithIssuer(config.Issuer))
 	}
@@ -125,11 +132,12 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	var content claims
 	parsed, err := a.parser.ParseWithClaims(token, &content, a.findKey)
 	if a.keySet != nil && isKeyMissing(parsed, err) {
-		hasFetchFailed := a.keySet.refreshKeys(true)
+		fetch, isSuppressed := a.keySet.refreshKeys(a.keySet.selectLimiter(parsed, err))
 		content = claims{}
 		parsed, err = a.parser.ParseWithClaims(token, &content, a.findKey)
+		isCopyOutdated := fetch.hasFailed || isSuppressed && content.mayBeSignedAfter(fetch.startTime, err)
 		// No key makes an expired token valid, and clients replace a token only after ErrUnauthenticated.
-		if hasFetchFailed && isKeyMissing(parsed, err) && !content.isExpired() {
+		if isCopyOutdated && isKeyMissing(parsed, err) && !content.isExpired() {
 			return nil, ErrNoKeys
 		}
 	}
@@ -152,6 +160,14 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 
 func (c *claims) isExpired() bool { return c.ExpiresAt != nil && !time.Now().Before(c.ExpiresAt.Time) }
 
+// mayBeSignedAfter reports whether a token that failed with err may use a key that was published after fetchTime.
+func (c *claims) mayBeSignedAfter(fetchTime time.Time, err error) bool {
+	if c.IssuedAt == nil {
+		return errors.Is(err, errUnknownKey)
+	}
+	return c.IssuedAt.Add(maxClockSkew).After(fetchTime)
+}
+
 func isSignedWithSecret(token *jwt.Token) bool {
 	_, isHMAC := token.Method.(*jwt.SigningMethodHMAC)
 	return isHMAC
@@ -164,7 +180,7 @@ func (a *Authenticator) findKey(token *jwt.Token) (any, error) {
 		return nil, errors.New(`header "crit" requires extensions, and a node supports none`)
 	}
 	if isSignedWithSecret(token) {
-		return a.secret, nil
+		return a.secrets, nil
 	}
 	return a.keySet.findKeys(token)
 }
@@ -184,7 +200,7 @@ func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, erro
 	if err != nil {
 		return nil, err
 	}
-	if lifetime := time.Until(grant.ExpiresAt); lifetime > MaxURLTokenLifetime {
+	if lifetime := time.Until(grant.ExpiresAt); lifetime > MaxURLTokenLifetime+maxClockSkew {
 		return nil, fmt.Errorf("access_token expires in %s, maximum %s in a URL; use the Authorization header: %w",
 			lifetime.Round(time.Second), MaxURLTokenLifetime, ErrUnauthenticated)
 	}

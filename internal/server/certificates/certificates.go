@@ -6,9 +6,9 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 )
@@ -20,52 +20,60 @@ const PeerName = "lineal-node"
 // reloadInterval is the least time between two reads of the files.
 const reloadInterval = time.Second
 
-// keyPair is a certificate that handshakes reload on demand.
-type keyPair struct {
-	certificateFile, keyFile string
-	logger                   *slog.Logger
+// reloadedFiles is the parsed content of PEM files, which handshakes reload on demand.
+type reloadedFiles[T any] struct {
+	paths  []string
+	parse  func(contents [][]byte) (T, error)
+	logger *slog.Logger
 
-	mutex                  sync.Mutex
-	current                *tls.Certificate
-	certificatePEM, keyPEM []byte
-	loadTime               time.Time
+	mutex    sync.Mutex
+	current  T
+	contents [][]byte
+	loadTime time.Time
 }
 
-func loadKeyPair(certificateFile, keyFile string, logger *slog.Logger) (*keyPair, error) {
-	pair := &keyPair{certificateFile: certificateFile, keyFile: keyFile, logger: logger}
+func loadKeyPair(certificateFile, keyFile string, logger *slog.Logger) (*reloadedFiles[*tls.Certificate], error) {
+	pair := &reloadedFiles[*tls.Certificate]{paths: []string{certificateFile, keyFile}, logger: logger}
+	pair.parse = func(contents [][]byte) (*tls.Certificate, error) {
+		certificate, err := tls.X509KeyPair(contents[0], contents[1])
+		if err != nil {
+			return nil, fmt.Errorf("certificate %s with key %s: %w", certificateFile, keyFile, err)
+		}
+		logger.Info("loaded a certificate", "file", certificateFile, "expires_at", certificate.Leaf.NotAfter)
+		return &certificate, nil
+	}
 	return pair, pair.load()
 }
 
-func (p *keyPair) load() error {
-	p.loadTime = time.Now()
-	certificatePEM, certificateErr := readPEMFile(p.certificateFile)
-	keyPEM, keyErr := readPEMFile(p.keyFile)
-	if err := errors.Join(certificateErr, keyErr); err != nil {
-		return err
-	}
-	if p.current != nil && bytes.Equal(certificatePEM, p.certificatePEM) && bytes.Equal(keyPEM, p.keyPEM) {
-		return nil
-	}
-	p.certificatePEM, p.keyPEM = certificatePEM, keyPEM
-	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	if err != nil {
-		return fmt.Errorf("certificate %s with key %s: %w", p.certificateFile, p.keyFile, err)
-	}
-	p.current = &certificate
-	p.logger.Info("loaded a certificate", "file", p.certificateFile, "expires_at", certificate.Leaf.NotAfter)
-	return nil
-}
-
-// get keeps the last valid pair, because the two files are not replaced atomically.
-func (p *keyPair) get() (*tls.Certificate, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if time.Since(p.loadTime) >= reloadInterval {
-		if err := p.load(); err != nil {
-			p.logger.Error("cannot reload a certificate; the previous one stays in use", "error", err)
+func (f *reloadedFiles[T]) load() (err error) {
+	f.loadTime = time.Now()
+	contents := make([][]byte, len(f.paths))
+	for index, path := range f.paths {
+		if contents[index], err = readPEMFile(path); err != nil {
+			return err
 		}
 	}
-	return p.current, nil
+	if slices.EqualFunc(contents, f.contents, bytes.Equal) {
+		return nil
+	}
+	f.contents = contents
+	parsed, err := f.parse(contents)
+	if err == nil {
+		f.current = parsed
+	}
+	return err
+}
+
+// get keeps the last valid content, because files are not replaced atomically.
+func (f *reloadedFiles[T]) get() T {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if time.Since(f.loadTime) >= reloadInterval {
+		if err := f.load(); err != nil {
+			f.logger.Error("cannot reload a certificate; the previous one stays in use", "error", err)
+		}
+	}
+	return f.current
 }
 
 // NewServerConfig returns the configuration of a listener for clients.
@@ -76,7 +84,7 @@ func NewServerConfig(certificateFile, keyFile string, logger *slog.Logger) (*tls
 	}
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.get() },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.get(), nil },
 	}, nil
 }
 
@@ -87,36 +95,40 @@ func NewPeerConfig(certificateFile, keyFile, authorityFile string, logger *slog.
 	if err != nil {
 		return nil, err
 	}
-	authorities, err := LoadAuthorities(authorityFile)
-	if err != nil {
+	authorities := &reloadedFiles[*x509.CertPool]{paths: []string{authorityFile}, logger: logger}
+	authorities.parse = func(contents [][]byte) (*x509.CertPool, error) { return parseAuthorities(authorityFile, contents[0]) }
+	if err := authorities.load(); err != nil {
 		return nil, err
 	}
-	if err := verifyPeerCertificate(pair.current, authorities); err != nil {
+	ownChain, err := x509.ParseCertificates(slices.Concat(pair.current.Certificate...))
+	if err == nil {
+		err = verifyPeerChain(ownChain, authorities.current)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("certificate %s must be valid for the DNS name %s, for servers and clients, under the authority in %s: %w",
 			certificateFile, PeerName, authorityFile, err)
 	}
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, ServerName: PeerName, RootCAs: authorities,
-		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: authorities, SessionTicketsDisabled: true,
-		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.get() },
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return pair.get() },
-		// A server verifies the chain of a client's certificate, but not its name.
-		VerifyConnection: func(state tls.ConnectionState) error { return state.PeerCertificates[0].VerifyHostname(PeerName) },
+		MinVersion: tls.VersionTLS13, ServerName: PeerName, ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.get(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return pair.get(), nil },
+		// RootCAs and ClientCAs cannot change, so VerifyConnection does their work on both ends.
+		InsecureSkipVerify: true, //nolint:gosec // See above.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return verifyPeerChain(state.PeerCertificates, authorities.get())
+		},
 	}, nil
 }
 
-func verifyPeerCertificate(certificate *tls.Certificate, authorities *x509.CertPool) error {
+// verifyPeerChain requires a chain that is not empty, as crypto/tls guarantees with RequireAnyClientCert.
+func verifyPeerChain(chain []*x509.Certificate, authorities *x509.CertPool) error {
 	intermediates := x509.NewCertPool()
-	for _, encoded := range certificate.Certificate[1:] {
-		intermediate, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return err
-		}
+	for _, intermediate := range chain[1:] {
 		intermediates.AddCert(intermediate)
 	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options := x509.VerifyOptions{DNSName: PeerName, Roots: authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
-		if _, err := certificate.Leaf.Verify(options); err != nil {
+		if _, err := chain[0].Verify(options); err != nil {
 			return err
 		}
 	}
@@ -129,6 +141,10 @@ func LoadAuthorities(authorityFile string) (*x509.CertPool, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseAuthorities(authorityFile, encoded)
+}
+
+func parseAuthorities(authorityFile string, encoded []byte) (*x509.CertPool, error) {
 	authorities := x509.NewCertPool()
 	if !authorities.AppendCertsFromPEM(encoded) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", authorityFile)
