@@ -37,7 +37,8 @@ func startNginx(f *clientFixture, nodes []devNode) string {
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		site += kind + "_temp_path temporary;\n"
 	}
-	f.writeFile("nginx.conf", "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n"+site+"}")
+	defaultSite := "server { listen " + addresses[0] + " default_server; server_name _; return 404; }\n"
+	f.writeFile("nginx.conf", "daemon off; master_process off; pid nginx.pid; events {} http { access_log access.log;\n"+defaultSite+site+"}")
 	startProcess(f, "nginx", "-p", f.directory, "-c", "nginx.conf", "-e", "nginx.log")
 	waitUntilReady(f.t, "http://"+addresses[0])
 	return "http://" + addresses[0]
@@ -86,6 +87,26 @@ func TestNginxCarriesTheLargestRedirect(t *testing.T) {
 	})
 	require.Equal(t, http.StatusTemporaryRedirect, status)
 	require.Greater(t, len(location), 3*len(token))
+}
+
+func TestNginxLogsNoToken(t *testing.T) {
+	skipWithoutNginx(t)
+	f := startClientFixture(t, nil)
+	unusedAddresses, err := ports.ReserveAddresses(1)
+	require.NoError(t, err)
+	url := startNginx(f, []devNode{{URL: f.URL(0)}, {URL: unusedAddresses[0]}, {URL: unusedAddresses[0]}})
+	for _, query := range []string{"access_token=secret-token", "local=false"} {
+		// One of three requests tries a stopped node first.
+		for range 3 {
+			f.getJSON(url+"/v1/stores/crew/head?"+query, new(any))
+		}
+	}
+	waitUntil(t, func(t *assert.CollectT) {
+		for _, name := range []string{"access.log", "nginx.log"} {
+			assert.Contains(t, f.readFile(name), "local=false", name)
+		}
+	})
+	assert.NotContains(t, f.readFile("access.log")+f.readFile("nginx.log"), "secret-token")
 }
 
 func TestNginxCarriesImportsStreamsAndARollingRestart(t *testing.T) {
