@@ -86,6 +86,22 @@ func TestPageStaysUsableWhileNodesStop(t *testing.T) {
 	}
 }
 
+func TestPausedEventsHideNoOutage(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{IsInMemory: true})
+	newEventPusher(t, c)("crew")
+	page.perform(chromedp.Navigate(c.URL(0) + "/ui/#store=crew"))
+	page.waitForText("replicas", "leader")
+	page.evaluate("document.getElementById('pause').click()")
+	page.waitForText("pause", "Resume")
+	c.Stop(2)
+	c.Stop(1)
+	page.waitUntil("[...document.querySelectorAll('#replicas .badge')].map((badge) => badge.innerText).join() === 'follower,unavailable,unavailable'", func() {})
+	c.Stop(0)
+	page.waitForText("replicas", "Unknown")
+}
+
 func TestPageShowsTheAgeAndOtherNodesWhenItsNodeHangsOrStops(t *testing.T) {
 	t.Parallel()
 	page := startBrowser(t)

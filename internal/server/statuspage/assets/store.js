@@ -96,6 +96,11 @@ function renderStatus(status) {
   );
 }
 
+function renderUnknownStatus() {
+  renderText("store-summary", "The store's state is unknown.");
+  renderTable("replicas", REPLICA_COLUMNS, [], "Unknown");
+}
+
 export function revealStore() {
   getElement("store-section").scrollIntoView();
   moveFocus(getElement("store-title"));
@@ -114,17 +119,11 @@ export function watchStore(storeId, signal) {
   renderTable("events", EVENT_COLUMNS, [], "No events have been read yet.");
 
   // The two loops are independent, because the replicas also answer for a store without a leader.
-  function pollResource(failureId, subject, fetchResource, renderResource) {
-    async function refresh() {
-      if (isPaused) return;
-      const resource = await fetchResource();
-      if (isPaused || signal.aborted) return;
-      renderResource(resource);
-      renderNotice(failureId, "");
-    }
-    poll(signal, REFRESH_INTERVAL_MS, refresh, (error) =>
-      renderNotice(failureId, `Cannot refresh ${subject} (${error.message}). Retrying.`),
-    );
+  function pollResource(failureId, subject, refresh, clearResource) {
+    poll(signal, REFRESH_INTERVAL_MS, refresh, (error) => {
+      clearResource?.();
+      renderNotice(failureId, `Cannot refresh ${subject} (${error.message}). Retrying.`);
+    });
   }
 
   let events = [];
@@ -139,7 +138,18 @@ export function watchStore(storeId, signal) {
     events = [...page.events.map(abbreviateEvent), ...(isContiguous ? events : [])].slice(0, MAX_EVENT_COUNT);
     renderTable("events", EVENT_COLUMNS, events, "The store has no events.", (event) => event.seq);
   }
-  const fetchStatus = () => fetchJson(formatStorePath("admin/stores/-", storeId), signal);
-  pollResource("store-failure", "the store's state", fetchStatus, renderStatus);
-  pollResource("events-failure", "the events", fetchEvents, renderEvents);
+  async function refreshEvents() {
+    const page = isPaused ? undefined : await fetchEvents();
+    if (!page || isPaused || signal.aborted) return;
+    renderEvents(page);
+    renderNotice("events-failure", "");
+  }
+  async function refreshStatus() {
+    const status = await fetchJson(formatStorePath("admin/stores/-", storeId), signal);
+    if (signal.aborted) return;
+    renderStatus(status);
+    renderNotice("store-failure", "");
+  }
+  pollResource("store-failure", "the store's state", refreshStatus, renderUnknownStatus);
+  pollResource("events-failure", "the events", refreshEvents);
 }
