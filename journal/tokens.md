@@ -47,3 +47,18 @@ A node without `--jwt-audience` accepted a token for any other service of the sa
 A check of the secret alone would have left an empty `LINEAL_JWT_ISSUER` (no check of the issuer), `LINEAL_PEERS` (a cluster of one) and `LINEAL_DATA_DIR`. One hook now refuses every empty setting but three harmless ones.
 
 Pebble has no option for file modes, so `serve` sets the umask. It restricts an existing data directory itself only if that holds nothing else: `--data-dir .` must not close a home directory.
+
+## Replacing keys
+A tester who acted as the customer's backend team found that a node gave a final 401 for tokens that were about to become valid: after a key was replaced under the same `kid`, and for a new `kid` within 10 s of a fetch for another. A 401 ends an `EventSource`.
+
+| Option for a token that no key verifies, while the rate limit suppresses a fetch | Verdict |
+|---|---|
+| 401, as before | Wrong for a new key. |
+| Wait for the next permitted fetch | Exact, but an unauthenticated request holds a socket for up to 10 s. With a shorter interval, bad tokens cause a fetch each. |
+| Always retryable | A device with a withdrawn key would keep its token until it expires, since only a 401 makes it ask for another. |
+| Remember each token until the next fetch | Exact, but state that anyone can fill. |
+| Retryable only if `iat`, plus the clock skew, follows the last fetch; without `iat`, if the `kid` is unknown | Chosen. It needs no state, and a false `iat` only changes the kind of refusal. |
+
+The first version let bad signatures under a known `kid` share the limiter of unknown ones. An existing test then failed: one forged token delayed a real rotation. They now have a limiter each, so a node fetches at most twice in 10 s.
+
+The peer authority was read once, so a node that restarted with a certificate of the new authority was refused by the running ones. `RootCAs` of a `tls.Config` cannot change, so both ends now verify the chain in `VerifyConnection`, against a file that is reloaded like the certificates.
