@@ -92,7 +92,7 @@ func (e *endpoint) readLoggedEvents(ctx context.Context, cursor Cursor, clientID
 	for seqs := slices.Sorted(maps.Keys(idsBySeq)); len(logged) < len(seqs); {
 		nextSeq, previousCount := seqs[len(logged)], len(logged)
 		page, err := e.getAPI().ReadPage(ctx, e.storeID, apiwire.Query{
-			AfterSeq: new(nextSeq - 1), Limit: min(len(seqs)-len(logged), 1000), Filter: apiwire.Filter{ClientIDs: clientIDs},
+			AfterSeq: new(nextSeq - 1), TrustsSeq: true, Limit: min(len(seqs)-len(logged), 1000), Filter: apiwire.Filter{ClientIDs: clientIDs},
 		})
 		if err != nil {
 			return nil, err

@@ -82,7 +82,7 @@ func (t *sqliteTransaction) saveTail(change *tailChange) {
 func (e *endpoint) readEventsBefore(ctx context.Context, end Cursor, eventCount uint64) (*retainedLog, error) {
 	var events retainedLog
 	var reached Cursor
-	query := apiwire.Query{AfterSeq: new(end.Seq - min(end.Seq, eventCount)), UntilSeq: &end.Seq}
+	query := apiwire.Query{AfterSeq: new(end.Seq - min(end.Seq, eventCount)), UntilSeq: &end.Seq, TrustsSeq: true}
 	for block, err := range e.getAPI().ReadFromBlockStart(ctx, e.storeID, query) {
 		if err != nil {
 			return nil, err

@@ -418,7 +418,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K413](k413-serverless-owner-ignores-offline.md) | fixed | Beside an owner without a server, an offline tab pushes |
 | [K414](k414-livestore-duplicate-reuses-session.md) | fixed | A duplicated LiveStore tab gets a closed duplicate's documents |
 | [K415](k415-exclusion-relies-on-stalled-disk.md) | **open** | A pause beside a stalled disk stops partitions that have two healthy nodes |
-| [K416](k416-eventsource-from-head-skips-events.md) | **partly fixed** | In Firefox, an `EventSource` with `from=head` skips events |
+| [K416](k416-eventsource-from-head-skips-events.md) | fixed | In Firefox, an `EventSource` with `from=head` skips events |
 | [K417](k417-push-rerun-discards-saved-ids.md) | fixed | The rerun of a push on a full disk stores its events twice |
 | [K418](k418-zero-padded-number-is-octal.md) | fixed | The command line reads a zero-padded number as octal |
 | [K419](k419-backup-needs-readable-parent.md) | fixed | A backup fails if its directory's parent cannot be listed |

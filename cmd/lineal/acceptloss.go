@@ -36,6 +36,11 @@ func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error 
 				descriptions = append(descriptions, description)
 			}
 		}
+		if len(result.ProvenLosses) > 0 {
+			if description := node.DescribeProvenLosses(result.ProvenLosses); !slices.Contains(earlier, description) {
+				descriptions = append(descriptions, description)
+			}
+		}
 		return err
 	}
 	err := repeatIfStateChanged(func() error {
@@ -60,6 +65,8 @@ func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error 
 		summary = "No partition has stopped for lost data."
 	case !c.Yes:
 		return errors.New("nothing has changed; pass --yes to give up those events for good")
+	case len(result.Losses) == 0 && len(result.ProvenLosses) > 0:
+		summary = "The loss is accepted for all stores. They take pushes again, but refuse a base_seq or after_seq other than 0 until: lineal admin trust-sequence-numbers"
 	case len(result.Losses) == 0:
 		summary = "An earlier request has accepted the loss, unless the lost data returned during this command. Follow the partitions with: lineal status"
 	}

@@ -22,14 +22,15 @@ const (
 type adminCommand struct {
 	Client clientFlags `embed:"" set:"retry_timeout=3s"`
 
-	Add               addCommand         `cmd:"" help:"Register a node before it starts. lineal serve --join does this by itself."`
-	Drain             drainCommand       `cmd:"" help:"Move all replicas off a node."`
-	Activate          activateCommand    `cmd:"" help:"Let a draining or drained node hold replicas again."`
-	Remove            removeCommand      `cmd:"" help:"Retire a node that is drained or down, for good. A down node's replicas are rebuilt at once."`
-	MarkEvent         markEventCommand   `cmd:"" help:"Let devices pass a malformed event that their reducer fails on. The mark is permanent."`
-	DeleteStore       deleteStoreCommand `cmd:"" help:"Delete a store on every replica, for good. Its ID can never be used again."`
-	AcceptDataLoss    acceptLossCommand  `cmd:"" help:"Resume the partitions that have stopped because a majority of their replicas have lost their data."`
-	AssertDiskCurrent assertDiskCommand  `cmd:"" help:"Let the running nodes resume without those that cannot be started."`
+	Add                  addCommand          `cmd:"" help:"Register a node before it starts. lineal serve --join does this by itself."`
+	Drain                drainCommand        `cmd:"" help:"Move all replicas off a node."`
+	Activate             activateCommand     `cmd:"" help:"Let a draining or drained node hold replicas again."`
+	Remove               removeCommand       `cmd:"" help:"Retire a node that is drained or down, for good. A down node's replicas are rebuilt at once."`
+	MarkEvent            markEventCommand    `cmd:"" help:"Let devices pass a malformed event that their reducer fails on. The mark is permanent."`
+	DeleteStore          deleteStoreCommand  `cmd:"" help:"Delete a store on every replica, for good. Its ID can never be used again."`
+	AcceptDataLoss       acceptLossCommand   `cmd:"" help:"Resume the partitions that have stopped because they have lost data."`
+	TrustSequenceNumbers trustNumbersCommand `cmd:"" help:"Accept base_seq and after_seq again where a restore or an accepted loss has cut the history."`
+	AssertDiskCurrent    assertDiskCommand   `cmd:"" help:"Let the running nodes resume without those that cannot be started."`
 }
 
 // callAdmin calls the endpoint at path, which is relative to node.AdminPrefix.

@@ -143,7 +143,7 @@ func TestDeletedStoreNeverReturns(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.StatusCode)
 		blockPath = response.Request.URL.Path
 	}
-	stream := fetchPath(1, "/v1/stores/crew/stream?from=head") //nolint:bodyclose // The cleanup closes it.
+	stream := fetchPath(1, "/v1/stores/crew/stream?after_seq=2000") //nolint:bodyclose // The cleanup closes it.
 	f.Stop(2)
 
 	f.requireFailure("has 2000 events; pass --yes", "", "admin", "delete-store", "crew", "--retry-timeout=1m")

@@ -35,7 +35,7 @@ func (c *markEventCommand) previewEvent(ctx context.Context, admin *adminCommand
 	if err != nil {
 		return err
 	}
-	page, err := client.ReadPage(ctx, c.Store, apiwire.Query{AfterSeq: new(c.Seq - 1), Limit: 1})
+	page, err := client.ReadPage(ctx, c.Store, apiwire.Query{AfterSeq: new(c.Seq - 1), Limit: 1, TrustsSeq: true})
 	if err != nil {
 		return err
 	}

@@ -143,7 +143,7 @@ func TestNginxCarriesImportsStreamsAndARollingRestart(t *testing.T) {
 	// Over HTTP/1.0, nginx could not report the cut of a range.
 	for resource, expectedStatus := range map[string]int{
 		"stream?after_seq=0&until_seq=1": http.StatusHTTPVersionNotSupported, "blocks": http.StatusHTTPVersionNotSupported,
-		"next-block?after_seq=0": http.StatusHTTPVersionNotSupported, "stream?from=head": http.StatusOK,
+		"next-block?after_seq=0": http.StatusHTTPVersionNotSupported, "stream?type=none": http.StatusOK,
 		"events?until=head&type=" + strings.Repeat("t", 200) + strings.Repeat("&type="+strings.Repeat("t", 200), 63): http.StatusOK,
 	} {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(url, "http://"))

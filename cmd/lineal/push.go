@@ -138,7 +138,7 @@ func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client,
 }
 
 func (c *pushCommand) pushEvents(ctx context.Context, client *apiclient.Client, headSeq uint64, events []eventlog.Event) ([]apiwire.PushResult, error) {
-	push := apiwire.Push{ClientID: events[0].ClientID, BaseSeq: *cmp.Or(c.BaseSeq, &headSeq), Events: events, WaitForTurn: c.BaseSeq == nil}
+	push := apiwire.Push{ClientID: events[0].ClientID, BaseSeq: *cmp.Or(c.BaseSeq, &headSeq), Events: events, WaitForTurn: c.BaseSeq == nil, TrustsSeq: c.BaseSeq == nil}
 	results, err := client.Push(ctx, c.Store, push)
 	for c.BaseSeq == nil && apiwire.HasCode(err, wire.CodeServerAhead) {
 		// The events depend on no state, so replaying them changes only the base.

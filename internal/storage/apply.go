@@ -50,10 +50,12 @@ const (
 	StatusInvalid
 	// StatusPostponed means that the commit's store is damaged; see postponed.go.
 	StatusPostponed
+	// StatusValuesStored is the result of Command.Values. It has no store.
+	StatusValuesStored
 )
 
 func (s Status) String() string {
-	return [...]string{"committed", "deleted", "refused: store deleted", "head mismatch", "term mismatch", "invalid", "postponed: store damaged"}[s]
+	return [...]string{"committed", "deleted", "refused: store deleted", "head mismatch", "term mismatch", "invalid", "postponed: store damaged", "values stored"}[s]
 }
 
 // ApplyResult is the result of one commit or deletion.
@@ -113,6 +115,8 @@ type operation struct {
 	store  *activeStore
 	damage error
 	commit *eventlog.Commit
+	// command is set only for the operation that stores its values.
+	command *Command
 	// The operation's events and tombstones are application.events[eventStart:eventEnd].
 	eventStart, eventEnd int
 }
@@ -202,7 +206,23 @@ func (a *application) prepareCommand(request *ApplyRequest, space space, entry E
 			return err
 		}
 	}
+	if len(command.Values) > 0 {
+		result := ApplyResult{Group: space.group, Entry: entry, Status: StatusValuesStored}
+		if command.Term != entry.Term {
+			result.Status = StatusTermMismatch
+		}
+		a.operations = append(a.operations, operation{result: result, command: new(command)})
+	}
 	return nil
+}
+
+func (a *application) storeValues(group uint64, command *Command) {
+	space := a.db.getSpace(group)
+	if command.ClearsValues {
+		a.batch.deletePrefix(space.buildKey(tableValue))
+	}
+	_ = writeGroupState(a.batch, space, nil, command.Values) // Only a membership can fail.
+	a.dueGroups = append(a.dueGroups, group)
 }
 
 func (a *application) loadOperation(current *operation) error {
@@ -242,6 +262,9 @@ func (a *application) decodeCommit(commit *eventlog.Commit) (isValid bool) {
 
 func (a *application) applyOperation(current *operation) ApplyResult {
 	result, store := current.result, current.store
+	if result.Status == StatusValuesStored {
+		a.storeValues(result.Group, current.command)
+	}
 	if store == nil {
 		return result
 	}

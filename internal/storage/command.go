@@ -9,10 +9,12 @@ import (
 const (
 	// commandVersion changes with every new kind of operation: a replica that does
 	// not know one must stop, because skipping it would make the replicas diverge.
-	commandVersion = 1
+	commandVersion = 2
 
 	operationCommit      = 1
 	operationDeleteStore = 2
+	operationClearValues = 3
+	operationSetValue    = 4
 
 	maxCommitHeaderSize = 64
 )
@@ -30,6 +32,9 @@ type Command struct {
 	Commits []StoreCommit
 	// DeletedStores lists the stores to delete for ever, after Commits.
 	DeletedStores []string
+	// Values are stored in order, after all earlier ones are deleted if ClearsValues. They have one result together.
+	Values       []Value
+	ClearsValues bool
 }
 
 // EncodeCommand returns the data of a Raft entry.
@@ -38,7 +43,8 @@ func EncodeCommand(command Command) []byte {
 	for index := range command.Commits {
 		size += maxCommitHeaderSize + len(command.Commits[index].StoreID) + len(command.Commits[index].Commit.Block.Data)
 	}
-	data := appendUints(make([]byte, 0, size), commandVersion, command.Term, uint64(len(command.Commits)+len(command.DeletedStores)))
+	data := appendUints(make([]byte, 0, size), commandVersion, command.Term,
+		uint64(len(command.Commits)+len(command.DeletedStores)+len(command.Values))+encodeFlags(command.ClearsValues))
 	for index := range command.Commits {
 		storeID, commit := command.Commits[index].StoreID, &command.Commits[index].Commit
 		data = appendBytes(appendUints(data, operationCommit), storeID)
@@ -51,6 +57,12 @@ func EncodeCommand(command Command) []byte {
 	for _, storeID := range command.DeletedStores {
 		data = appendBytes(appendUints(data, operationDeleteStore), storeID)
 	}
+	if command.ClearsValues {
+		data = appendBytes(appendUints(data, operationClearValues), "")
+	}
+	for _, value := range command.Values {
+		data = appendBytes(appendBytes(appendUints(data, operationSetValue), value.Key), value.Data)
+	}
 	return appendChecksum(data)
 }
 
@@ -61,21 +73,25 @@ func DecodeCommand(data []byte) (Command, error) {
 		return Command{}, fmt.Errorf("command of %d bytes has a wrong checksum: %w", len(data), eventlog.ErrCorrupt)
 	}
 	decoder := decoder{data: payload}
-	if version := decoder.readUint(); version != commandVersion {
-		return Command{}, fmt.Errorf("command has version %d, expected %d: %w", version, commandVersion, ErrUnsupportedVersion)
+	if version := decoder.readUint(); version == 0 || version > commandVersion {
+		return Command{}, fmt.Errorf("command has version %d, expected 1 to %d: %w", version, commandVersion, ErrUnsupportedVersion)
 	}
 	command := Command{Term: decoder.readUint()}
 	for remainingCount := decoder.readCount(2); remainingCount > 0 && !decoder.isMalformed; remainingCount-- {
-		switch kind, storeID := decoder.readUint(), string(decoder.readBytes()); kind {
+		switch kind, name := decoder.readUint(), string(decoder.readBytes()); kind {
 		case operationCommit:
 			commit := eventlog.Commit{Block: decoder.readBlockHeader()}
 			commit.Block.Data = decoder.readBytes()
 			for range decoder.readCount(2) {
 				commit.Tombstones = append(commit.Tombstones, eventlog.EventKey{ClientID: string(decoder.readBytes()), ID: string(decoder.readBytes())})
 			}
-			command.Commits = append(command.Commits, StoreCommit{storeID, commit})
+			command.Commits = append(command.Commits, StoreCommit{name, commit})
 		case operationDeleteStore:
-			command.DeletedStores = append(command.DeletedStores, storeID)
+			command.DeletedStores = append(command.DeletedStores, name)
+		case operationClearValues:
+			command.ClearsValues = true
+		case operationSetValue:
+			command.Values = append(command.Values, Value{name, decoder.readBytes()})
 		default:
 			decoder.fail()
 		}

@@ -31,6 +31,8 @@ type Listener interface {
 	// one, and the first after any interruption, has ResetTerm set: it confirms no
 	// events, its head is at or after the previous head, and every open chain has ended.
 	OnUpdate(update *wire.Update)
+	// OnEpochKey delivers the key for the heads of the updates. It precedes the first update.
+	OnEpochKey(key eventlog.EpochKey)
 	// OnMessage delivers a sequencer's message for one connection.
 	OnMessage(connectionID uint64, message *wire.ServerMessage)
 	// OnStatus reports nil while the leader has recent contact with a majority, and
@@ -48,6 +50,14 @@ type Connection struct {
 	RoundTrip time.Duration
 	// FlushInterval is the time between two writes to the store's connections on this node, or 0.
 	FlushInterval time.Duration
+}
+
+// History is a fresh head of a store, with the state of its partition at that time.
+type History struct {
+	Head eventlog.Cursor
+	Key  eventlog.EpochKey
+	// CutSeq, if not nil, is the last sequence number that has named the same event before a restore or an accepted loss.
+	CutSeq *uint64
 }
 
 // Backend is the cluster as one node sees it.
@@ -69,6 +79,10 @@ type Backend interface {
 	StartAppend(ctx context.Context, storeID string, request sequencer.AppendRequest) (wait func() (sequencer.AppendResult, error))
 	// ReadHead returns a head that includes every event acknowledged before the call.
 	ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error)
+	// ReadHistory is like ReadHead.
+	ReadHistory(ctx context.Context, storeID string) (History, error)
+	// ReportLoss stops the store's partition, unless its epoch has changed: the log lacks a position at seq that is signed with key.
+	ReportLoss(ctx context.Context, storeID string, seq uint64, key eventlog.EpochKey) error
 	// ReadBlocks returns consecutive blocks, the first of which holds event
 	// afterSeq+1. That event must be known to be confirmed: a lagging replica waits
 	// or forwards. The result has at least one block and otherwise at most maxSize

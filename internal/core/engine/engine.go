@@ -8,6 +8,7 @@ package engine
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -35,6 +36,8 @@ type Config struct {
 	NodeID uint64
 	// Seed must be new on every start.
 	Seed uint64
+	// Secret makes the keys that sign cursors unpredictable. Only a simulation may leave it empty.
+	Secret string
 	// Placement is the initial map, or the one from joining. A newer one from StorePlacement takes precedence.
 	Placement *placement.Map
 	// Self, HasUnknownSeeds, MinMapVersion and RebuildDelay are optional; see placement.Config.
@@ -150,8 +153,9 @@ func New(now time.Time, config Config) (*Engine, error) {
 		RebuildDelay: config.RebuildDelay, Logger: config.Logger,
 	})
 	e.Leader = leader.New(leader.Config{
-		Cluster: collaborator{e}, Sequencer: config.Sequencer, Random: random,
-		Memory: cmp.Or(config.Memory, memory.NewAccount(defaultMemorySize)), ObserveCommit: config.ObserveCommit,
+		Cluster: collaborator{e}, Sequencer: config.Sequencer, Random: random, Logger: config.Logger,
+		KeySeed: sha256.Sum256(fmt.Append(nil, config.Secret, config.Seed, config.NodeID)),
+		Memory:  cmp.Or(config.Memory, memory.NewAccount(defaultMemorySize)), ObserveCommit: config.ObserveCommit,
 	})
 	e.Relay = relay.New(collaborator{e}, random.Uint64())
 	e.Relay.ObserveReset = config.ObserveReset

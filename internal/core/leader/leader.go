@@ -11,7 +11,9 @@
 package leader
 
 import (
+	"cmp"
 	"container/list"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -51,6 +53,10 @@ type Config struct {
 	Cluster   Cluster
 	Sequencer sequencer.Config
 	Random    *rand.Rand
+	// KeySeed generates the keys of epochs. It must be secret and new for each Leader.
+	KeySeed [32]byte
+	// Logger is optional.
+	Logger *slog.Logger
 	// Memory is the node's account. A push beyond its store's share is refused.
 	Memory *memory.Account
 	// ObserveCommit, if set, receives the time from each entry's first commit to its application.
@@ -69,7 +75,8 @@ type Leader struct {
 	// TimeoutExtension prolongs the timeout of the sessions. It may change at any time.
 	TimeoutExtension time.Duration
 
-	config Config
+	config    Config
+	keySource *rand.ChaCha8
 	// clock converts the time that each exported method receives.
 	clock            deadline.Clock
 	slowLinksEndTime time.Time
@@ -104,8 +111,9 @@ type Leader struct {
 
 // New returns a Leader that leads no partition.
 func New(config Config) *Leader {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Leader{
-		config: config, clock: deadline.NewClock(time.Time{}, deadline.MaxClockStep),
+		config: config, keySource: rand.NewChaCha8(config.KeySeed), clock: deadline.NewClock(time.Time{}, deadline.MaxClockStep),
 		partitions: map[uint64]*partition{}, sessions: map[uint64]*session{},
 		eventMemory: config.Memory.AddUse("unconfirmed_events", 0.5), stateMemory: newStateMemory(config.Memory),
 	}
@@ -139,8 +147,8 @@ func (l *Leader) Flush(now time.Time) {
 		l.flushStore(now, l.dirtyStores[index])
 	}
 	l.dirtyStores = truncate(l.dirtyStores)
-	l.startStoreReads()
 	l.flushPartitions(now)
+	l.startStoreReads()
 	for _, dirty := range l.dirtySessions {
 		l.flushSession(dirty)
 	}

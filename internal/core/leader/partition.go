@@ -7,6 +7,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/deadline"
 	"github.com/wistera/lineal/internal/base/ordered"
+	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -39,6 +40,11 @@ type partition struct {
 	// no later term had committed anything when the appends up to that ID arrived.
 	confirmedID uint64
 
+	// history is nil until it is read, and no store has a head until then. historyRetryTime is set after a failed read.
+	history          *storage.History
+	historyWaiters   []func(now time.Time)
+	historyRetryTime time.Time
+
 	stores      map[string]*store
 	attachments []*attachment
 	appends     map[uint64]*request // by origin ID
@@ -67,6 +73,8 @@ type entry struct {
 	resultCount int
 	// precedingID is the last ID that the Leader issued before it proposed the entry.
 	precedingID uint64
+	// requests are answered once the entry is applied.
+	requests []*request
 }
 
 // StartTerm begins to serve a partition. Every entry of earlier terms must be applied.
@@ -77,6 +85,7 @@ func (l *Leader) StartTerm(now time.Time, partitionID, term uint64) {
 	}
 	l.endTerm(partitionID)
 	l.partitions[partitionID] = &partition{id: partitionID, term: term, isServing: true, stores: map[string]*store{}, appends: map[uint64]*request{}}
+	l.readHistory(l.partitions[partitionID])
 }
 
 // GetTerm returns the term in which this node leads a partition, or 0.
@@ -194,6 +203,12 @@ func (l *Leader) flushPartitions(now time.Time) {
 			return l.flushClosingPartition(now, target)
 		}
 		l.startReads(target)
+		if deadline.IsDue(target.historyRetryTime, now) {
+			l.readHistory(target)
+		} else if !target.historyRetryTime.IsZero() {
+			l.retryTime = deadline.Earliest(l.retryTime, target.historyRetryTime)
+			return false
+		}
 		for ; target.proposedCount < len(target.entries) && !target.isFailed; target.proposedCount++ {
 			next := target.entries[target.proposedCount]
 			isLast := target.proposedCount == len(target.entries)-1
@@ -245,11 +260,17 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		owner.proposedCount--
 		owner.finishedIndex = result.Entry.Index
 		l.unappliedSize -= oldest.size
-		if l.config.ObserveCommit != nil {
+		if l.config.ObserveCommit != nil && result.Status != storage.StatusValuesStored {
 			l.config.ObserveCommit(now.Sub(oldest.startTime))
 		}
 	}
 	switch result.Status {
+	case storage.StatusValuesStored:
+		for _, answered := range oldest.requests {
+			if answered.isPending() {
+				l.answerRequest(answered, &peerwire.Response{})
+			}
+		}
 	case storage.StatusCommitted:
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
 		if target := owner.stores[result.StoreID]; target != nil && target.sequencer != nil && !owner.isFailed {

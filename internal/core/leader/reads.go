@@ -20,7 +20,7 @@ const (
 	damagedHeadRetryDelay = time.Second
 )
 
-// StoreRead is a disk task that reads the head of a store, or answers a lookup of its Sequencer.
+// StoreRead is a disk task that reads the head of a store or the history of a partition, or answers a lookup of a Sequencer.
 type StoreRead struct {
 	Partition uint64
 	StoreID   string
@@ -30,13 +30,19 @@ type StoreRead struct {
 
 	store *store
 	head  storage.Head
+	// historyOwner replaces store for a read of the history.
+	historyOwner *partition
+	history      storage.History
 }
 
 // Run executes r. It touches no state of the Leader, so it may run on any goroutine.
 func (r *StoreRead) Run(db *storage.DB) {
-	if r.Lookup != nil {
+	switch {
+	case r.historyOwner != nil:
+		r.history, r.Err = db.ReadHistory(r.Partition)
+	case r.Lookup != nil:
 		r.Err = db.RunLookup(r.Partition, r.StoreID, r.Lookup)
-	} else {
+	default:
 		r.head, r.Err = db.ReadHead(r.Partition, r.StoreID)
 	}
 }
@@ -57,7 +63,10 @@ func (l *Leader) startStoreReads() {
 // CompleteStoreRead reports that read has run, or that its Err is set.
 func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
 	now = l.clock.AdvanceTime(now)
-	l.runningReadCount--
+	if l.runningReadCount--; read.historyOwner != nil {
+		l.completeHistoryRead(now, read)
+		return
+	}
 	target, owner := read.store, read.store.partition
 	// The replica of a closing term may be gone from this node, which makes its stores look empty.
 	if owner.stores[target.id] != target || owner.isClosing() {
@@ -97,7 +106,7 @@ func (l *Leader) readHead(now time.Time, target *store) time.Time {
 	if now.Before(target.headRetryTime) {
 		return target.headRetryTime
 	}
-	if !target.isReading {
+	if !target.isReading && target.partition.history != nil {
 		l.queueStoreRead(target, nil)
 	}
 	return time.Time{}

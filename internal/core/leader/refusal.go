@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/sequencer"
@@ -16,6 +17,11 @@ const (
 // findRefusal returns why target accepts no new events, or the zero value. Every push,
 // import and restore passes it, once the head of target is known. Deletions do not.
 func (l *Leader) findRefusal(target *store) sequencer.Refusal {
+	if owner := target.partition; owner.history.LostSeq != 0 {
+		// The message names no store, which may be another tenant's.
+		message := fmt.Sprintf("partition %d has lost acknowledged events, and refuses pushes until an operator runs: lineal admin accept-data-loss", owner.id)
+		return sequencer.Refusal{Code: wire.CodeUnavailable, Message: message}
+	}
 	size := target.size
 	if target.sequencer != nil {
 		size += uint64(target.sequencer.UnconfirmedSize())

@@ -47,6 +47,8 @@ func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, 
 		l.queueRead(added)
 	case *peerwire.Request_DeleteStore:
 		l.queueDeletion(now, owner, added.storeID)
+	case *peerwire.Request_ChangeHistory:
+		l.changeHistory(now, added, body.ChangeHistory)
 	}
 }
 
@@ -58,11 +60,17 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 		return
 	}
 	target.awaitHead(now, added, func(now time.Time) {
-		if added.isPending() {
+		switch cutSeq, isCut := target.partition.history.FindCut(target.id, target.head.Seq); {
+		case !added.isPending():
+		case isCut && message.GetChecksCut() && message.GetBaseSeq() > cutSeq:
+			l.answerAppend(added, sequencer.AppendResult{Status: sequencer.AppendBaseBeyondCut, HeadSeq: cutSeq})
+		default:
 			added.origin.ID = l.newID()
 			target.partition.appends[added.origin.ID] = added
 			request := message.Decode()
-			request.StoreRefusal = l.findRefusal(target)
+			if request.StoreRefusal = l.findRefusal(target); request.StoreRefusal.Code == "" {
+				l.prepareWrite(now, target, message)
+			}
 			l.startSequencer(target).Append(now, added.origin, request)
 		}
 	})
@@ -153,6 +161,11 @@ func (l *Leader) answerHeadRead(owner *partition, read *request) {
 	if target := l.getStore(owner, read.storeID); !target.hasHead {
 		target.headWaiters = append(target.headWaiters, headWaiter{read, func(time.Time) { l.answerHeadRead(owner, read) }})
 	} else if read.isPending() {
-		l.answerRequest(read, &peerwire.Response{HeadSeq: target.head.Seq, HeadHash: target.head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex})
+		key := owner.history.Key
+		response := &peerwire.Response{HeadSeq: target.head.Seq, HeadHash: target.head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex, EpochKey: key[:]}
+		if cutSeq, isCut := owner.history.FindCut(target.id, target.head.Seq); isCut {
+			response.CutSeq = new(cutSeq)
+		}
+		l.answerRequest(read, response)
 	}
 }

@@ -139,6 +139,7 @@ func (l *Leader) sequenceDeviceInput(now time.Time, source *subscription, input 
 			l.markStoreDirty(source.store)
 			return
 		}
+		l.prepareWrite(now, source.store, nil)
 	}
 	if source.store.sequencer == nil {
 		l.startSequencer(source.store)
@@ -237,6 +238,7 @@ func (l *Leader) sendResets(target *store) {
 			reset = &wire.Update{ResetTerm: target.partition.term, HeadSeq: target.head.Seq, HeadHash: target.head.Hash}
 		}
 		subscriber.hasReset = true
+		l.sendEpochKey(subscriber)
 		l.sendUpdate(subscriber, reset)
 	}
 }

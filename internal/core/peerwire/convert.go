@@ -13,6 +13,7 @@ func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request 
 	message := &Append{
 		Records: request.Records, BaseSeq: request.BaseSeq, Refusal: request.Refusal,
 		WaitForTurn: request.WaitForTurn, Turn: request.Turn, RequiresTurn: request.RequiresTurn,
+		ChecksCut: request.ChecksCut, IsRestore: request.IsRestore,
 	}
 	if request.RequiresTurn {
 		message.Records, message.TurnRecords = nil, request.Records
@@ -79,4 +80,15 @@ func (r *AppendResult) Decode() sequencer.AppendResult {
 // Head returns the answer to a request from NewReadHeadRequest.
 func (r *Response) Head() eventlog.Cursor {
 	return eventlog.Cursor{Seq: r.GetHeadSeq(), Hash: r.GetHeadHash()}
+}
+
+// NewHistoryRequest asks for a change of the partition of storeID.
+func NewHistoryRequest(storeID string, change *HistoryChange) *Request {
+	return &Request{StoreId: storeID, Body: &Request_ChangeHistory{change}}
+}
+
+// DecodeEpochKey converts a field epoch_key.
+func DecodeEpochKey(data []byte) (key eventlog.EpochKey) {
+	copy(key[:], data)
+	return key
 }

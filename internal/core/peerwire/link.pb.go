@@ -29,6 +29,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type HistoryChange_Kind int32
+
+const (
+	HistoryChange_KIND_UNSPECIFIED HistoryChange_Kind = 0
+	// The request's store lacks a position at seq that is signed with epoch_key.
+	HistoryChange_KIND_REPORT_LOSS HistoryChange_Kind = 1
+	HistoryChange_KIND_ACCEPT_LOSS HistoryChange_Kind = 2
+	// Cuts every store at its head, which a restore may still raise.
+	HistoryChange_KIND_CUT_PARTITION HistoryChange_Kind = 3
+	// Also cuts the request's store at seq or before.
+	HistoryChange_KIND_CUT_STORE HistoryChange_Kind = 4
+	HistoryChange_KIND_LIFT_CUTS HistoryChange_Kind = 5
+)
+
+// Enum value maps for HistoryChange_Kind.
+var (
+	HistoryChange_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_REPORT_LOSS",
+		2: "KIND_ACCEPT_LOSS",
+		3: "KIND_CUT_PARTITION",
+		4: "KIND_CUT_STORE",
+		5: "KIND_LIFT_CUTS",
+	}
+	HistoryChange_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED":   0,
+		"KIND_REPORT_LOSS":   1,
+		"KIND_ACCEPT_LOSS":   2,
+		"KIND_CUT_PARTITION": 3,
+		"KIND_CUT_STORE":     4,
+		"KIND_LIFT_CUTS":     5,
+	}
+)
+
+func (x HistoryChange_Kind) Enum() *HistoryChange_Kind {
+	p := new(HistoryChange_Kind)
+	*p = x
+	return p
+}
+
+func (x HistoryChange_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HistoryChange_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_lineal_peer_v1_link_proto_enumTypes[0].Descriptor()
+}
+
+func (HistoryChange_Kind) Type() protoreflect.EnumType {
+	return &file_lineal_peer_v1_link_proto_enumTypes[0]
+}
+
+func (x HistoryChange_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HistoryChange_Kind.Descriptor instead.
+func (HistoryChange_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{12, 0}
+}
+
 // A batch from a relay. The leader answers one without messages at once.
 type RelayBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -371,6 +432,7 @@ type LeaderMessage struct {
 	//	*LeaderMessage_StoreDeleted
 	//	*LeaderMessage_Response
 	//	*LeaderMessage_Failure
+	//	*LeaderMessage_EpochKey
 	Body          isLeaderMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -483,6 +545,15 @@ func (x *LeaderMessage) GetFailure() string {
 	return ""
 }
 
+func (x *LeaderMessage) GetEpochKey() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*LeaderMessage_EpochKey); ok {
+			return x.EpochKey
+		}
+	}
+	return nil
+}
+
 type isLeaderMessage_Body interface {
 	isLeaderMessage_Body()
 }
@@ -516,6 +587,11 @@ type LeaderMessage_Failure struct {
 	Failure string `protobuf:"bytes,20,opt,name=failure,proto3,oneof"`
 }
 
+type LeaderMessage_EpochKey struct {
+	// Signs the positions of a subscription from here on. It precedes the first update.
+	EpochKey []byte `protobuf:"bytes,40,opt,name=epoch_key,json=epochKey,proto3,oneof"`
+}
+
 func (*LeaderMessage_AttachedTerm) isLeaderMessage_Body() {}
 
 func (*LeaderMessage_Detached) isLeaderMessage_Body() {}
@@ -529,6 +605,8 @@ func (*LeaderMessage_StoreDeleted) isLeaderMessage_Body() {}
 func (*LeaderMessage_Response) isLeaderMessage_Body() {}
 
 func (*LeaderMessage_Failure) isLeaderMessage_Body() {}
+
+func (*LeaderMessage_EpochKey) isLeaderMessage_Body() {}
 
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -925,8 +1003,9 @@ type Request struct {
 	//	*Request_Append
 	//	*Request_ReadHead
 	//	*Request_DeleteStore
+	//	*Request_ChangeHistory
 	Body isRequest_Body `protobuf_oneof:"body"`
-	// Routes a read_head that has no store_id. The relay does not send it.
+	// Routes a request that has no store_id. The relay does not send it.
 	Partition     *uint64 `protobuf:"varint,10,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1010,6 +1089,15 @@ func (x *Request) GetDeleteStore() *Empty {
 	return nil
 }
 
+func (x *Request) GetChangeHistory() *HistoryChange {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ChangeHistory); ok {
+			return x.ChangeHistory
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPartition() uint64 {
 	if x != nil && x.Partition != nil {
 		return *x.Partition
@@ -1033,11 +1121,78 @@ type Request_DeleteStore struct {
 	DeleteStore *Empty `protobuf:"bytes,5,opt,name=delete_store,json=deleteStore,proto3,oneof"`
 }
 
+type Request_ChangeHistory struct {
+	ChangeHistory *HistoryChange `protobuf:"bytes,40,opt,name=change_history,json=changeHistory,proto3,oneof"`
+}
+
 func (*Request_Append) isRequest_Body() {}
 
 func (*Request_ReadHead) isRequest_Body() {}
 
 func (*Request_DeleteStore) isRequest_Body() {}
+
+func (*Request_ChangeHistory) isRequest_Body() {}
+
+// Changes the storage.History of the request's partition.
+type HistoryChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          HistoryChange_Kind     `protobuf:"varint,1,opt,name=kind,proto3,enum=lineal.peer.v1.HistoryChange_Kind" json:"kind,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	EpochKey      []byte                 `protobuf:"bytes,3,opt,name=epoch_key,json=epochKey,proto3" json:"epoch_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryChange) Reset() {
+	*x = HistoryChange{}
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryChange) ProtoMessage() {}
+
+func (x *HistoryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryChange.ProtoReflect.Descriptor instead.
+func (*HistoryChange) Descriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HistoryChange) GetKind() HistoryChange_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return HistoryChange_KIND_UNSPECIFIED
+}
+
+func (x *HistoryChange) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *HistoryChange) GetEpochKey() []byte {
+	if x != nil {
+		return x.EpochKey
+	}
+	return nil
+}
 
 type Response struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1048,15 +1203,18 @@ type Response struct {
 	HeadHash uint64 `protobuf:"fixed64,4,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
 	// Also for read_head: a replica whose applied entry has at least this term and this
 	// index holds everything that the partition acknowledged before the request.
-	AppliedTerm   uint64 `protobuf:"varint,10,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm  uint64 `protobuf:"varint,10,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// Also for read_head; see backend.History.
+	EpochKey      []byte  `protobuf:"bytes,40,opt,name=epoch_key,json=epochKey,proto3" json:"epoch_key,omitempty"`
+	CutSeq        *uint64 `protobuf:"varint,41,opt,name=cut_seq,json=cutSeq,proto3,oneof" json:"cut_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[12]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1226,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[12]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1239,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{12}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Response) GetIsStoreDeleted() bool {
@@ -1126,6 +1284,20 @@ func (x *Response) GetAppliedIndex() uint64 {
 	return 0
 }
 
+func (x *Response) GetEpochKey() []byte {
+	if x != nil {
+		return x.EpochKey
+	}
+	return nil
+}
+
+func (x *Response) GetCutSeq() uint64 {
+	if x != nil && x.CutSeq != nil {
+		return *x.CutSeq
+	}
+	return 0
+}
+
 // See sequencer.AppendRequest.
 type Append struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1138,13 +1310,15 @@ type Append struct {
 	// Replaces records if requires_turn is set. A leader of release 0.2.0 ignores both, and so refuses the push.
 	TurnRecords   []byte `protobuf:"bytes,7,opt,name=turn_records,json=turnRecords,proto3" json:"turn_records,omitempty"`
 	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	ChecksCut     bool   `protobuf:"varint,40,opt,name=checks_cut,json=checksCut,proto3" json:"checks_cut,omitempty"`
+	IsRestore     bool   `protobuf:"varint,41,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1330,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1343,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{13}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Append) GetRecords() []byte {
@@ -1228,6 +1402,20 @@ func (x *Append) GetRefusal() string {
 	return ""
 }
 
+func (x *Append) GetChecksCut() bool {
+	if x != nil {
+		return x.ChecksCut
+	}
+	return false
+}
+
+func (x *Append) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
+	}
+	return false
+}
+
 // See sequencer.AppendResult.
 type AppendResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1244,7 +1432,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1444,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1457,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{14}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppendResult) GetStatus() int32 {
@@ -1332,7 +1520,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1532,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1545,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{15}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Duplicate) GetIndex() uint32 {
@@ -1409,7 +1597,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x0fdisconnected_id\x18\a \x01(\x04H\x00R\x0edisconnectedId\x123\n" +
 	"\arequest\x18\b \x01(\v2\x17.lineal.peer.v1.RequestH\x00R\arequest\x123\n" +
 	"\bwithdraw\x18\t \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\bwithdrawB\x06\n" +
-	"\x04body\"\x8a\x03\n" +
+	"\x04body\"\xa9\x03\n" +
 	"\rLeaderMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\rattached_term\x18\x02 \x01(\x04H\x00R\fattachedTerm\x126\n" +
@@ -1418,7 +1606,8 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\rdevice_output\x18\x05 \x01(\v2\x1c.lineal.peer.v1.DeviceOutputH\x00R\fdeviceOutput\x12<\n" +
 	"\rstore_deleted\x18\x06 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\fstoreDeleted\x126\n" +
 	"\bresponse\x18\a \x01(\v2\x18.lineal.peer.v1.ResponseH\x00R\bresponse\x12\x1a\n" +
-	"\afailure\x18\x14 \x01(\tH\x00R\afailureB\x06\n" +
+	"\afailure\x18\x14 \x01(\tH\x00R\afailure\x12\x1d\n" +
+	"\tepoch_key\x18( \x01(\fH\x00R\bepochKeyB\x06\n" +
 	"\x04body\"\a\n" +
 	"\x05Empty\"A\n" +
 	"\x06Attach\x12\x1c\n" +
@@ -1442,18 +1631,30 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x11flush_interval_ns\x18\x05 \x01(\x03R\x0fflushIntervalNs\"g\n" +
 	"\fDeviceOutput\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x122\n" +
-	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\xa6\x02\n" +
+	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\xee\x02\n" +
 	"\aRequest\x12#\n" +
 	"\rattachment_id\x18\x01 \x01(\x04R\fattachmentId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\tR\astoreId\x120\n" +
 	"\x06append\x18\x03 \x01(\v2\x16.lineal.peer.v1.AppendH\x00R\x06append\x124\n" +
 	"\tread_head\x18\x04 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\breadHead\x12:\n" +
-	"\fdelete_store\x18\x05 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\vdeleteStore\x12!\n" +
+	"\fdelete_store\x18\x05 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\vdeleteStore\x12F\n" +
+	"\x0echange_history\x18( \x01(\v2\x1d.lineal.peer.v1.HistoryChangeH\x00R\rchangeHistory\x12!\n" +
 	"\tpartition\x18\n" +
 	" \x01(\x04H\x01R\tpartition\x88\x01\x01B\x06\n" +
 	"\x04bodyB\f\n" +
 	"\n" +
-	"_partition\"\xf7\x01\n" +
+	"_partition\"\x81\x02\n" +
+	"\rHistoryChange\x126\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\".lineal.peer.v1.HistoryChange.KindR\x04kind\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
+	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\x88\x01\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10KIND_REPORT_LOSS\x10\x01\x12\x14\n" +
+	"\x10KIND_ACCEPT_LOSS\x10\x02\x12\x16\n" +
+	"\x12KIND_CUT_PARTITION\x10\x03\x12\x12\n" +
+	"\x0eKIND_CUT_STORE\x10\x04\x12\x12\n" +
+	"\x0eKIND_LIFT_CUTS\x10\x05\"\xbe\x02\n" +
 	"\bResponse\x12(\n" +
 	"\x10is_store_deleted\x18\x01 \x01(\bR\x0eisStoreDeleted\x12A\n" +
 	"\rappend_result\x18\x02 \x01(\v2\x1c.lineal.peer.v1.AppendResultR\fappendResult\x12\x19\n" +
@@ -1461,7 +1662,11 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\thead_hash\x18\x04 \x01(\x06R\bheadHash\x12!\n" +
 	"\fapplied_term\x18\n" +
 	" \x01(\x04R\vappliedTerm\x12#\n" +
-	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\"\x81\x02\n" +
+	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x12\x1b\n" +
+	"\tepoch_key\x18( \x01(\fR\bepochKey\x12\x1c\n" +
+	"\acut_seq\x18) \x01(\x04H\x00R\x06cutSeq\x88\x01\x01B\n" +
+	"\n" +
+	"\b_cut_seq\"\xbf\x02\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
@@ -1470,7 +1675,11 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x04turn\x18\x05 \x01(\tR\x04turn\x12#\n" +
 	"\rrequires_turn\x18\x06 \x01(\bR\frequiresTurn\x12!\n" +
 	"\fturn_records\x18\a \x01(\fR\vturnRecords\x12\x18\n" +
-	"\arefusal\x18\f \x01(\tR\arefusal\"\xdb\x01\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal\x12\x1d\n" +
+	"\n" +
+	"checks_cut\x18( \x01(\bR\tchecksCut\x12\x1d\n" +
+	"\n" +
+	"is_restore\x18) \x01(\bR\tisRestore\"\xdb\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x19\n" +
@@ -1499,58 +1708,63 @@ func file_lineal_peer_v1_link_proto_rawDescGZIP() []byte {
 	return file_lineal_peer_v1_link_proto_rawDescData
 }
 
-var file_lineal_peer_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_lineal_peer_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_lineal_peer_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_lineal_peer_v1_link_proto_goTypes = []any{
-	(*RelayBatch)(nil),         // 0: lineal.peer.v1.RelayBatch
-	(*LeaderBatch)(nil),        // 1: lineal.peer.v1.LeaderBatch
-	(*RelayMessage)(nil),       // 2: lineal.peer.v1.RelayMessage
-	(*LeaderMessage)(nil),      // 3: lineal.peer.v1.LeaderMessage
-	(*Empty)(nil),              // 4: lineal.peer.v1.Empty
-	(*Attach)(nil),             // 5: lineal.peer.v1.Attach
-	(*Detached)(nil),           // 6: lineal.peer.v1.Detached
-	(*Location)(nil),           // 7: lineal.peer.v1.Location
-	(*Subscribe)(nil),          // 8: lineal.peer.v1.Subscribe
-	(*DeviceInput)(nil),        // 9: lineal.peer.v1.DeviceInput
-	(*DeviceOutput)(nil),       // 10: lineal.peer.v1.DeviceOutput
-	(*Request)(nil),            // 11: lineal.peer.v1.Request
-	(*Response)(nil),           // 12: lineal.peer.v1.Response
-	(*Append)(nil),             // 13: lineal.peer.v1.Append
-	(*AppendResult)(nil),       // 14: lineal.peer.v1.AppendResult
-	(*Duplicate)(nil),          // 15: lineal.peer.v1.Duplicate
-	(*wire.Update)(nil),        // 16: lineal.v1.Update
-	(*wire.ClientMessage)(nil), // 17: lineal.v1.ClientMessage
-	(*wire.ServerMessage)(nil), // 18: lineal.v1.ServerMessage
-	(*wire.Block)(nil),         // 19: lineal.v1.Block
+	(HistoryChange_Kind)(0),    // 0: lineal.peer.v1.HistoryChange.Kind
+	(*RelayBatch)(nil),         // 1: lineal.peer.v1.RelayBatch
+	(*LeaderBatch)(nil),        // 2: lineal.peer.v1.LeaderBatch
+	(*RelayMessage)(nil),       // 3: lineal.peer.v1.RelayMessage
+	(*LeaderMessage)(nil),      // 4: lineal.peer.v1.LeaderMessage
+	(*Empty)(nil),              // 5: lineal.peer.v1.Empty
+	(*Attach)(nil),             // 6: lineal.peer.v1.Attach
+	(*Detached)(nil),           // 7: lineal.peer.v1.Detached
+	(*Location)(nil),           // 8: lineal.peer.v1.Location
+	(*Subscribe)(nil),          // 9: lineal.peer.v1.Subscribe
+	(*DeviceInput)(nil),        // 10: lineal.peer.v1.DeviceInput
+	(*DeviceOutput)(nil),       // 11: lineal.peer.v1.DeviceOutput
+	(*Request)(nil),            // 12: lineal.peer.v1.Request
+	(*HistoryChange)(nil),      // 13: lineal.peer.v1.HistoryChange
+	(*Response)(nil),           // 14: lineal.peer.v1.Response
+	(*Append)(nil),             // 15: lineal.peer.v1.Append
+	(*AppendResult)(nil),       // 16: lineal.peer.v1.AppendResult
+	(*Duplicate)(nil),          // 17: lineal.peer.v1.Duplicate
+	(*wire.Update)(nil),        // 18: lineal.v1.Update
+	(*wire.ClientMessage)(nil), // 19: lineal.v1.ClientMessage
+	(*wire.ServerMessage)(nil), // 20: lineal.v1.ServerMessage
+	(*wire.Block)(nil),         // 21: lineal.v1.Block
 }
 var file_lineal_peer_v1_link_proto_depIdxs = []int32{
-	2,  // 0: lineal.peer.v1.RelayBatch.messages:type_name -> lineal.peer.v1.RelayMessage
-	3,  // 1: lineal.peer.v1.LeaderBatch.messages:type_name -> lineal.peer.v1.LeaderMessage
-	5,  // 2: lineal.peer.v1.RelayMessage.attach:type_name -> lineal.peer.v1.Attach
-	4,  // 3: lineal.peer.v1.RelayMessage.detach:type_name -> lineal.peer.v1.Empty
-	8,  // 4: lineal.peer.v1.RelayMessage.subscribe:type_name -> lineal.peer.v1.Subscribe
-	4,  // 5: lineal.peer.v1.RelayMessage.unsubscribe:type_name -> lineal.peer.v1.Empty
-	9,  // 6: lineal.peer.v1.RelayMessage.device_input:type_name -> lineal.peer.v1.DeviceInput
-	11, // 7: lineal.peer.v1.RelayMessage.request:type_name -> lineal.peer.v1.Request
-	4,  // 8: lineal.peer.v1.RelayMessage.withdraw:type_name -> lineal.peer.v1.Empty
-	6,  // 9: lineal.peer.v1.LeaderMessage.detached:type_name -> lineal.peer.v1.Detached
-	16, // 10: lineal.peer.v1.LeaderMessage.update:type_name -> lineal.v1.Update
-	10, // 11: lineal.peer.v1.LeaderMessage.device_output:type_name -> lineal.peer.v1.DeviceOutput
-	4,  // 12: lineal.peer.v1.LeaderMessage.store_deleted:type_name -> lineal.peer.v1.Empty
-	12, // 13: lineal.peer.v1.LeaderMessage.response:type_name -> lineal.peer.v1.Response
-	7,  // 14: lineal.peer.v1.Detached.location:type_name -> lineal.peer.v1.Location
-	17, // 15: lineal.peer.v1.DeviceInput.message:type_name -> lineal.v1.ClientMessage
-	18, // 16: lineal.peer.v1.DeviceOutput.message:type_name -> lineal.v1.ServerMessage
-	13, // 17: lineal.peer.v1.Request.append:type_name -> lineal.peer.v1.Append
-	4,  // 18: lineal.peer.v1.Request.read_head:type_name -> lineal.peer.v1.Empty
-	4,  // 19: lineal.peer.v1.Request.delete_store:type_name -> lineal.peer.v1.Empty
-	14, // 20: lineal.peer.v1.Response.append_result:type_name -> lineal.peer.v1.AppendResult
-	19, // 21: lineal.peer.v1.Append.import:type_name -> lineal.v1.Block
-	15, // 22: lineal.peer.v1.AppendResult.duplicates:type_name -> lineal.peer.v1.Duplicate
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 0: lineal.peer.v1.RelayBatch.messages:type_name -> lineal.peer.v1.RelayMessage
+	4,  // 1: lineal.peer.v1.LeaderBatch.messages:type_name -> lineal.peer.v1.LeaderMessage
+	6,  // 2: lineal.peer.v1.RelayMessage.attach:type_name -> lineal.peer.v1.Attach
+	5,  // 3: lineal.peer.v1.RelayMessage.detach:type_name -> lineal.peer.v1.Empty
+	9,  // 4: lineal.peer.v1.RelayMessage.subscribe:type_name -> lineal.peer.v1.Subscribe
+	5,  // 5: lineal.peer.v1.RelayMessage.unsubscribe:type_name -> lineal.peer.v1.Empty
+	10, // 6: lineal.peer.v1.RelayMessage.device_input:type_name -> lineal.peer.v1.DeviceInput
+	12, // 7: lineal.peer.v1.RelayMessage.request:type_name -> lineal.peer.v1.Request
+	5,  // 8: lineal.peer.v1.RelayMessage.withdraw:type_name -> lineal.peer.v1.Empty
+	7,  // 9: lineal.peer.v1.LeaderMessage.detached:type_name -> lineal.peer.v1.Detached
+	18, // 10: lineal.peer.v1.LeaderMessage.update:type_name -> lineal.v1.Update
+	11, // 11: lineal.peer.v1.LeaderMessage.device_output:type_name -> lineal.peer.v1.DeviceOutput
+	5,  // 12: lineal.peer.v1.LeaderMessage.store_deleted:type_name -> lineal.peer.v1.Empty
+	14, // 13: lineal.peer.v1.LeaderMessage.response:type_name -> lineal.peer.v1.Response
+	8,  // 14: lineal.peer.v1.Detached.location:type_name -> lineal.peer.v1.Location
+	19, // 15: lineal.peer.v1.DeviceInput.message:type_name -> lineal.v1.ClientMessage
+	20, // 16: lineal.peer.v1.DeviceOutput.message:type_name -> lineal.v1.ServerMessage
+	15, // 17: lineal.peer.v1.Request.append:type_name -> lineal.peer.v1.Append
+	5,  // 18: lineal.peer.v1.Request.read_head:type_name -> lineal.peer.v1.Empty
+	5,  // 19: lineal.peer.v1.Request.delete_store:type_name -> lineal.peer.v1.Empty
+	13, // 20: lineal.peer.v1.Request.change_history:type_name -> lineal.peer.v1.HistoryChange
+	0,  // 21: lineal.peer.v1.HistoryChange.kind:type_name -> lineal.peer.v1.HistoryChange.Kind
+	16, // 22: lineal.peer.v1.Response.append_result:type_name -> lineal.peer.v1.AppendResult
+	21, // 23: lineal.peer.v1.Append.import:type_name -> lineal.v1.Block
+	17, // 24: lineal.peer.v1.AppendResult.duplicates:type_name -> lineal.peer.v1.Duplicate
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_lineal_peer_v1_link_proto_init() }
@@ -1576,24 +1790,28 @@ func file_lineal_peer_v1_link_proto_init() {
 		(*LeaderMessage_StoreDeleted)(nil),
 		(*LeaderMessage_Response)(nil),
 		(*LeaderMessage_Failure)(nil),
+		(*LeaderMessage_EpochKey)(nil),
 	}
 	file_lineal_peer_v1_link_proto_msgTypes[11].OneofWrappers = []any{
 		(*Request_Append)(nil),
 		(*Request_ReadHead)(nil),
 		(*Request_DeleteStore)(nil),
+		(*Request_ChangeHistory)(nil),
 	}
+	file_lineal_peer_v1_link_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_peer_v1_link_proto_rawDesc), len(file_lineal_peer_v1_link_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   16,
+			NumEnums:      1,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_lineal_peer_v1_link_proto_goTypes,
 		DependencyIndexes: file_lineal_peer_v1_link_proto_depIdxs,
+		EnumInfos:         file_lineal_peer_v1_link_proto_enumTypes,
 		MessageInfos:      file_lineal_peer_v1_link_proto_msgTypes,
 	}.Build()
 	File_lineal_peer_v1_link_proto = out.File

@@ -206,6 +206,8 @@ func (s *subscriber) OnMessage(_ uint64, message *wire.ServerMessage) {
 	s.messages = append(s.messages, message)
 }
 
+func (*subscriber) OnEpochKey(eventlog.EpochKey) {}
+
 func (s *subscriber) OnStatus(err error) { s.statuses = append(s.statuses, err) }
 
 // answer is the outcome of a request.

@@ -220,7 +220,7 @@ type request struct {
 
 // Submit sends a request from one of peerwire's constructors, in order with the
 // earlier ones, and returns an ID for Withdraw. A request is repeated only if it is
-// a read, a deletion or certain not to have been executed.
+// not an append, or is certain not to have been executed.
 func (r *Relay) Submit(now time.Time, message *peerwire.Request, callback Callback) (requestID uint64) {
 	now = r.clock.AdvanceTime(now)
 	if len(r.requests) >= maxRequestCount {
@@ -288,6 +288,10 @@ func (r *Relay) receiveMessage(now time.Time, source *link, message *peerwire.Le
 			current.isEstablished = true
 			current.listener.OnUpdate(body.Update)
 			current.setStatus(nil)
+		}
+	case *peerwire.LeaderMessage_EpochKey:
+		if current := source.subscriptions[id]; current != nil {
+			current.listener.OnEpochKey(peerwire.DecodeEpochKey(body.EpochKey))
 		}
 	case *peerwire.LeaderMessage_DeviceOutput:
 		if current := source.subscriptions[id]; current != nil {

@@ -178,6 +178,8 @@ func TestEntryThatIsAppliedAgainConfirmsNothing(t *testing.T) {
 
 func TestCommitsOfOneFlushShareAnEntry(t *testing.T) {
 	n := newNetwork(t, 1)
+	n.run(settleDuration)
+	n.entryCount = 0 // The first entry has the partition's key.
 	var results []*answer
 	for index := range 20 {
 		results = append(results, n.submitAppend(fmt.Sprint("store-", index), "event"))

@@ -37,6 +37,9 @@ type AppendRequest struct {
 	Refusal string
 	// StoreRefusal is set by the leader. It does not apply to a request with duplicates, whose author must learn their outcomes.
 	StoreRefusal Refusal
+	// ChecksCut refuses a BaseSeq beyond the store's cut. IsRestore exempts the request from recording that cut.
+	// The leader handles both before a Sequencer gets the request.
+	ChecksCut, IsRestore bool
 }
 
 // Refusal says why a store accepts no new events for now. The zero value accepts them.
@@ -68,6 +71,8 @@ const (
 	AppendTurnInvalid
 	// AppendRefused has the Code and the Message of AppendRequest.StoreRefusal.
 	AppendRefused
+	// AppendBaseBeyondCut refuses a request with ChecksCut. AppendResult.HeadSeq is the cut.
+	AppendBaseBeyondCut
 )
 
 // Duplicate is the outcome of event Index of an AppendRequest.

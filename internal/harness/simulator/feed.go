@@ -7,6 +7,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/harness/checker"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
@@ -26,7 +27,7 @@ type feed struct {
 
 func (n *nodeProcess) acquireFeed(store *store) *feed {
 	if n.feeds[store] == nil {
-		f := &feed{node: n, store: store, state: delivery.NewFeed(n.readClock(), nil)}
+		f := &feed{node: n, store: store, state: delivery.NewFeed(n.readClock(), store.id, nil)}
 		f.flushTimer = timer{owner: &n.process, fire: f.flush}
 		n.feeds[store] = f
 		n.relay.Subscribe(n.readClock(), store.id, f)
@@ -52,6 +53,9 @@ func (f *feed) OnUpdate(update *wire.Update) {
 	f.input.Updates = append(f.input.Updates, update)
 	f.requestFlush()
 }
+
+// OnEpochKey implements backend.Listener.
+func (f *feed) OnEpochKey(key eventlog.EpochKey) { f.input.Key = key }
 
 // OnMessage implements backend.Listener.
 func (f *feed) OnMessage(connectionID uint64, message *wire.ServerMessage) {
@@ -85,7 +89,7 @@ func (f *feed) flush() {
 		return
 	}
 	w, input, previousHead := f.node.world, f.input, f.state.Head()
-	f.input = delivery.Input{IsStale: input.IsStale}
+	f.input = delivery.Input{IsStale: input.IsStale, Key: input.Key}
 	if err := f.state.Flush(f.node.readClock(), input); err != nil {
 		w.fail(checker.P2, f.store, f.node.name, "the feed rejected an update: %v", err)
 		return

@@ -21,6 +21,7 @@ type statusListener struct {
 }
 
 func (*statusListener) OnUpdate(*wire.Update)                 {}
+func (*statusListener) OnEpochKey(eventlog.EpochKey)          {}
 func (*statusListener) OnMessage(uint64, *wire.ServerMessage) {}
 
 func (l *statusListener) OnStatus(status error) {

@@ -26,9 +26,9 @@ func TestStreamReconnectsAtAGap(t *testing.T) {
 			response.Header().Set(apiwire.HeadSeqHeader, "5")
 			var text []byte
 			for _, seq := range seqs {
-				text = apiwire.AppendStreamEvent(text, newTestEvent(seq), newTestCursor(seq))
+				text = apiwire.AppendStreamEvent(text, newTestEvent(seq), eventlog.SignedCursor{Cursor: newTestCursor(seq)})
 			}
-			_, _ = response.Write(apiwire.AppendStreamSignal(text, apiwire.KindProgress, apiwire.Position{Cursor: newTestCursor(progressSeq)}, true))
+			_, _ = response.Write(apiwire.AppendStreamSignal(text, apiwire.KindProgress, apiwire.SignedPosition{Cursor: eventlog.SignedCursor{Cursor: newTestCursor(progressSeq)}}, true))
 		}
 	}
 	client := newTestClient(t, Config{},

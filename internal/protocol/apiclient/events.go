@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -19,9 +18,10 @@ import (
 // Push commits the events of push. A rejection is an *apiwire.Error.
 func (c *Client) Push(ctx context.Context, storeID string, push apiwire.Push) ([]apiwire.PushResult, error) {
 	request := call{method: http.MethodPost, path: FormatStorePath(storeID, "events"), contentType: "application/json", body: push.EncodeBody()}
+	request.parameters = apiwire.Query{TrustsSeq: push.TrustsSeq}.Encode()
 	if push.WaitForTurn {
 		// A node that holds the push looks like a paused one. The retry keeps its position in the queue.
-		request.parameters = url.Values{"wait_for_turn": {"true"}}
+		request.parameters.Set("wait_for_turn", "true")
 	}
 	var response apiwire.PushResponse
 	isResultOf := func(result apiwire.PushResult, event eventlog.Event) bool {

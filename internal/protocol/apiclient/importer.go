@@ -51,7 +51,7 @@ func (c *Client) NewImporter(ctx context.Context, storeID string, afterSeq uint6
 	}
 	importer := &Importer{client: c, storeID: storeID, existingHead: head, cursor: head, batches: make(chan []eventlog.Block)}
 	if afterSeq != head.Seq {
-		page, err := c.ReadPage(ctx, storeID, apiwire.Query{AfterSeq: &afterSeq, UntilSeq: &afterSeq})
+		page, err := c.ReadPage(ctx, storeID, apiwire.Query{AfterSeq: &afterSeq, UntilSeq: &afterSeq, TrustsSeq: true})
 		if err != nil {
 			return nil, err
 		}

@@ -44,10 +44,10 @@ func FuzzEventRoundTrip(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, event, parsed)
 		}
-		cursor := eventlog.Cursor{Seq: 7, Hash: 9}
+		cursor := eventlog.NewSigner(eventlog.EpochKey{1}, "store").Sign(eventlog.Cursor{Seq: 7, Hash: 9})
 		message, err := NewStreamReader(iotest.OneByteReader(bytes.NewReader(AppendStreamEvent(nil, &event, cursor)))).ReadMessage()
 		require.NoError(t, err)
-		require.Equal(t, Message{Kind: KindEvent, Event: event, Cursor: cursor}, message)
+		require.Equal(t, Message{Kind: KindEvent, Event: event, Cursor: cursor.Cursor}, message)
 
 		event.Seq = 0
 		expected := Push{ClientID: name, BaseSeq: 7, BaseCursor: &cursor, Turn: "1.2", Events: []eventlog.Event{event}}
@@ -147,19 +147,19 @@ func FuzzParseQuery(f *testing.F) {
 }
 
 func TestStreamReaderSkipsUnknownAndIncompleteMessages(t *testing.T) {
-	position := Position{Cursor: eventlog.Cursor{Seq: 3}, HeadSeq: 5}
+	position := SignedPosition{Cursor: eventlog.SignedCursor{Cursor: eventlog.Cursor{Seq: 3}}, HeadSeq: 5}
 	text := AppendStreamSignal([]byte(": comment\n\nevent: future\ndata: x\n\n"), KindStale, position, true)
 	text = AppendStreamEvent(text, &eventlog.Event{ID: "a", Data: []byte("1")}, position.Cursor)
 	reader := NewStreamReader(bytes.NewReader(text[:len(text)-1]))
 	message, err := reader.ReadMessage()
 	require.NoError(t, err)
-	assert.Equal(t, Message{Kind: KindStale, Cursor: position.Cursor, HeadSeq: 5}, message)
+	assert.Equal(t, Message{Kind: KindStale, Cursor: position.Cursor.Cursor, HeadSeq: 5}, message)
 	_, err = reader.ReadMessage()
 	assert.Equal(t, io.EOF, err)
 }
 
 func FuzzStreamReader(f *testing.F) {
-	f.Add(AppendStreamEvent(AppendStreamSignal(nil, KindCaughtUp, Position{}, true), &eventlog.Event{ID: "a", Data: []byte("[\n]")}, eventlog.Cursor{}))
+	f.Add(AppendStreamEvent(AppendStreamSignal(nil, KindCaughtUp, SignedPosition{}, true), &eventlog.Event{ID: "a", Data: []byte("[\n]")}, eventlog.SignedCursor{}))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		for reader := NewStreamReader(bytes.NewReader(text)); ; {
 			message, err := reader.ReadMessage()

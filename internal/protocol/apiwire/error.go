@@ -22,6 +22,7 @@ const (
 	CodeMethodNotAllowed = "method_not_allowed"
 	CodeNoReplica        = "no_replica"
 	CodeStateChanged     = "state_changed"
+	CodeCursorRequired   = "cursor_required"
 	CodeInternal         = "internal"
 	// CodeHTTPError is a client's code for an error status without a node's error body.
 	CodeHTTPError = "http_error"

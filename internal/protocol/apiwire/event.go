@@ -34,7 +34,7 @@ type Event struct {
 
 // AppendEvent appends event as a JSON object. It omits a Seq of 0, an empty
 // ClientID and a nil cursor.
-func AppendEvent(text []byte, event *eventlog.Event, cursor *eventlog.Cursor, framing Framing) []byte {
+func AppendEvent(text []byte, event *eventlog.Event, cursor *eventlog.SignedCursor, framing Framing) []byte {
 	text = append(text, '{')
 	if event.Seq != 0 {
 		text = append(strconv.AppendUint(append(text, `"seq":`...), event.Seq, 10), ',')
@@ -63,11 +63,11 @@ func AppendEvent(text []byte, event *eventlog.Event, cursor *eventlog.Cursor, fr
 
 // EstimateTextSize returns a size that the events of block, with their cursors, rarely exceed as text.
 func EstimateTextSize(block eventlog.Block) int {
-	const syntaxSize = 112
+	const syntaxSize = 129
 	return block.PlainSize + syntaxSize*block.EventCount()
 }
 
-func appendCursor(text []byte, cursor eventlog.Cursor) []byte {
+func appendCursor(text []byte, cursor eventlog.SignedCursor) []byte {
 	text, _ = cursor.AppendText(text) // It never fails.
 	return text
 }
@@ -109,9 +109,9 @@ func decodeEvent(data []byte, isStrict bool) (event Event, err error) {
 		case "conflict_keys":
 			event.ConflictKeys, err = decodeList(value, eventlog.MaxKeyCount, decodeString)
 		case "cursor":
-			var cursor *eventlog.Cursor
+			var cursor *eventlog.SignedCursor
 			if cursor, err = decodeCursor(value); cursor != nil {
-				event.Cursor = *cursor
+				event.Cursor = cursor.Cursor
 			}
 		default:
 			err = errUnknownField

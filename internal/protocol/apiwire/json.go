@@ -155,12 +155,12 @@ func decodeNumber(value []byte) (uint64, error) {
 }
 
 // decodeCursor decodes null as nil.
-func decodeCursor(value []byte) (*eventlog.Cursor, error) {
+func decodeCursor(value []byte) (*eventlog.SignedCursor, error) {
 	token, err := decodeString(value)
 	if err != nil || isNull(value) {
 		return nil, err
 	}
-	cursor, err := eventlog.ParseCursor(token)
+	cursor, err := eventlog.ParseSignedCursor(token)
 	return &cursor, err
 }
 

@@ -21,12 +21,12 @@ type Push struct {
 	ClientID string
 	// BaseSeq is the last event that the author replayed. BaseCursor replaces it.
 	BaseSeq    uint64
-	BaseCursor *eventlog.Cursor
+	BaseCursor *eventlog.SignedCursor
 	// Events need no ClientID.
 	Events []eventlog.Event
-	// WaitForTurn is a query parameter, not a part of the body.
-	WaitForTurn bool
-	Turn        string
+	// WaitForTurn and TrustsSeq are query parameters, not parts of the body. See Query for TrustsSeq.
+	WaitForTurn, TrustsSeq bool
+	Turn                   string
 }
 
 // PushResult is the outcome of one event of a push.

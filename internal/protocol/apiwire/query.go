@@ -25,14 +25,14 @@ const (
 
 // The query parameters of each endpoint.
 var (
-	rangeParameters  = []string{"cursor", "after_seq", "from", "until_seq", "until"}
+	rangeParameters  = []string{"cursor", "after_seq", "from", "until_seq", "until", "trust_seq"}
 	filterParameters = []string{"type", "client_id", "conflict_key"}
 
 	PageParameters   = slices.Concat(rangeParameters, filterParameters, []string{"limit", "direction", "wait_ms", "event_cursors", "local"})
 	StreamParameters = slices.Concat(rangeParameters, filterParameters, []string{"signals"})
 	BlockParameters  = slices.Concat(rangeParameters, []string{"local"})
-	HeadParameters   = []string{"cursor", "after_seq", "local"}
-	PushParameters   = []string{"wait_for_turn"}
+	HeadParameters   = []string{"cursor", "after_seq", "local", "trust_seq"}
+	PushParameters   = []string{"wait_for_turn", "trust_seq"}
 )
 
 // Filter selects events. An event must match one value of every non-empty list.
@@ -64,6 +64,10 @@ type Query struct {
 	Cursor     *eventlog.Cursor
 	AfterSeq   *uint64
 	IsFromHead bool
+	// Signature is that of Cursor's token, if it has one.
+	Signature eventlog.Signature
+	// TrustsSeq accepts AfterSeq beyond a store's cut: the caller has it from the current history, or checks the hashes.
+	TrustsSeq bool
 	// UntilSeq is the position at which the read ends. IsUntilHead sets it to the
 	// head at the time of the request.
 	UntilSeq    *uint64
@@ -85,7 +89,7 @@ type Query struct {
 
 // ResumeAt returns q with cursor as its start position.
 func (q Query) ResumeAt(cursor eventlog.Cursor) Query {
-	q.Cursor, q.AfterSeq, q.IsFromHead = &cursor, nil, false
+	q.Cursor, q.Signature, q.AfterSeq, q.IsFromHead = &cursor, eventlog.Signature{}, nil, false
 	return q
 }
 
@@ -98,7 +102,7 @@ func (q Query) Encode() url.Values {
 		}
 	}
 	if q.Cursor != nil {
-		values.Set("cursor", q.Cursor.String())
+		values.Set("cursor", eventlog.SignedCursor{Cursor: *q.Cursor, Signature: q.Signature}.String())
 	}
 	if q.AfterSeq != nil {
 		values.Set("after_seq", strconv.FormatUint(*q.AfterSeq, 10))
@@ -107,6 +111,7 @@ func (q Query) Encode() url.Values {
 		values.Set("until_seq", strconv.FormatUint(*q.UntilSeq, 10))
 	}
 	setIf(q.IsFromHead, "from", "head")
+	setIf(q.TrustsSeq, "trust_seq", "true")
 	setIf(q.IsUntilHead, "until", "head")
 	setIf(q.IsBackward, "direction", "backward")
 	setIf(q.Limit != 0, "limit", strconv.Itoa(q.Limit))
@@ -132,13 +137,15 @@ func ParseQuery(rawQuery string, parameterNames []string) (Query, error) {
 		UntilSeq:        parser.parseNumber("until_seq"),
 		IsUntilHead:     parser.parseChoice("until", "never", "head"),
 		IsBackward:      parser.parseChoice("direction", "forward", "backward"),
+		TrustsSeq:       parser.parseFlag("trust_seq"),
 		IsLocal:         parser.parseFlag("local"),
 		HasEventCursors: parser.parseFlag("event_cursors"),
 		HasSignals:      parser.parseFlag("signals"),
 	}
 	if token, isPresent := parser.getValue("cursor"); isPresent {
-		query.Cursor = new(eventlog.Cursor)
-		parser.recordError(query.Cursor.UnmarshalText([]byte(token)))
+		signed, err := eventlog.ParseSignedCursor(token)
+		query.Cursor, query.Signature = &signed.Cursor, signed.Signature
+		parser.recordError(err)
 	}
 	query.Limit, query.Wait = parser.parseLimit(), parser.parseWait()
 	for name, list := range query.Filter.getListsByParameter() {
@@ -260,17 +267,27 @@ type Page struct {
 }
 
 // PageEnd tells the reader of a page how to continue.
-type PageEnd struct {
+type PageEnd = pageEnd[eventlog.Cursor]
+
+// SignedPageEnd is a PageEnd as a node sends it.
+type SignedPageEnd = pageEnd[eventlog.SignedCursor]
+
+type pageEnd[Cursor any] struct {
 	// Cursor is past every event that the page returned or its filter skipped.
-	Cursor  eventlog.Cursor `json:"cursor"`
-	HeadSeq uint64          `json:"head_seq"`
+	Cursor  Cursor `json:"cursor"`
+	HeadSeq uint64 `json:"head_seq"`
 	// HasMore reports whether confirmed events remain between Cursor and the end of the read.
 	HasMore bool `json:"has_more"`
 }
 
 // Position describes a reader's position. It is also the response to a read of the
 // head and to an import.
-type Position struct {
-	Cursor  eventlog.Cursor `json:"cursor"`
-	HeadSeq uint64          `json:"head_seq"`
+type Position = position[eventlog.Cursor]
+
+// SignedPosition is a Position as a node sends it.
+type SignedPosition = position[eventlog.SignedCursor]
+
+type position[Cursor any] struct {
+	Cursor  Cursor `json:"cursor"`
+	HeadSeq uint64 `json:"head_seq"`
 }

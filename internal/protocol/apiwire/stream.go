@@ -28,8 +28,7 @@ type Kind string
 const (
 	// KindEvent carries a confirmed event.
 	KindEvent Kind = "message"
-	// KindProgress moves the cursor without an event: to the start position, or past
-	// events that the filter skipped.
+	// KindProgress moves the cursor past events that the filter skipped.
 	KindProgress Kind = "progress"
 	// KindCaughtUp means that the reader has reached the head and follows it live.
 	KindCaughtUp Kind = "caught_up"
@@ -49,7 +48,7 @@ type Message struct {
 }
 
 // AppendStreamEvent appends the message for event, which ends at cursor.
-func AppendStreamEvent(text []byte, event *eventlog.Event, cursor eventlog.Cursor) []byte {
+func AppendStreamEvent(text []byte, event *eventlog.Event, cursor eventlog.SignedCursor) []byte {
 	text = append(appendCursor(append(text, "id: "...), cursor), "\ndata: "...)
 	startIndex := len(text)
 	text = AppendEvent(text, event, nil, FramingStream)
@@ -61,7 +60,7 @@ func AppendStreamEvent(text []byte, event *eventlog.Event, cursor eventlog.Curso
 
 // AppendStreamSignal appends a message of a kind other than KindEvent. Unless
 // isNamed, it has no data field, so a consumer that expects only events gets none.
-func AppendStreamSignal(text []byte, kind Kind, position Position, isNamed bool) []byte {
+func AppendStreamSignal(text []byte, kind Kind, position SignedPosition, isNamed bool) []byte {
 	data, _ := json.Marshal(position) // Its fields cannot fail.
 	switch {
 	case isNamed:

@@ -762,8 +762,10 @@ type Hello struct {
 	Order            *ConnectionOrder `protobuf:"bytes,13,opt,name=order,proto3" json:"order,omitempty"`
 	// Lets the node send Block.is_partial.
 	AcceptsPartialBlocks bool `protobuf:"varint,21,opt,name=accepts_partial_blocks,json=acceptsPartialBlocks,proto3" json:"accepts_partial_blocks,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The latest Heartbeat.signed_head that the device has stored.
+	SignedHead    []byte `protobuf:"bytes,40,opt,name=signed_head,json=signedHead,proto3" json:"signed_head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -871,6 +873,13 @@ func (x *Hello) GetAcceptsPartialBlocks() bool {
 		return x.AcceptsPartialBlocks
 	}
 	return false
+}
+
+func (x *Hello) GetSignedHead() []byte {
+	if x != nil {
+		return x.SignedHead
+	}
+	return nil
 }
 
 // Orders the connections of a running device, so that a delayed push of an earlier
@@ -1226,7 +1235,10 @@ type Heartbeat struct {
 	// Replaces Welcome.heartbeat_interval_ms: short while the store is busy.
 	HeartbeatIntervalMs uint32 `protobuf:"varint,4,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	// By how much this node's load may delay a message. A shorter silence needs no Ping or new connection.
-	MinMarginMs   uint32 `protobuf:"varint,5,opt,name=min_margin_ms,json=minMarginMs,proto3" json:"min_margin_ms,omitempty"`
+	MinMarginMs uint32 `protobuf:"varint,5,opt,name=min_margin_ms,json=minMarginMs,proto3" json:"min_margin_ms,omitempty"`
+	// Opaque, and only present if it has changed. The device stores it for its next Hello,
+	// where it proves that a cluster without the device's cursor has lost events.
+	SignedHead    []byte `protobuf:"bytes,40,opt,name=signed_head,json=signedHead,proto3" json:"signed_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,6 +1306,13 @@ func (x *Heartbeat) GetMinMarginMs() uint32 {
 		return x.MinMarginMs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetSignedHead() []byte {
+	if x != nil {
+		return x.SignedHead
+	}
+	return nil
 }
 
 // Asks for an empty envelope, which tells a slow leader from a dead connection.
@@ -2628,7 +2647,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"Structured\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\x01 \x01(\rR\tplainSize\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xa3\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xc4\x03\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -2643,7 +2662,9 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x11structure_version\x18\n" +
 	" \x01(\rR\x10structureVersion\x120\n" +
 	"\x05order\x18\r \x01(\v2\x1a.lineal.v1.ConnectionOrderR\x05order\x124\n" +
-	"\x16accepts_partial_blocks\x18\x15 \x01(\bR\x14acceptsPartialBlocks\"J\n" +
+	"\x16accepts_partial_blocks\x18\x15 \x01(\bR\x14acceptsPartialBlocks\x12\x1f\n" +
+	"\vsigned_head\x18( \x01(\fR\n" +
+	"signedHead\"J\n" +
 	"\x0fConnectionOrder\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\aR\n" +
 	"instanceId\x12\x16\n" +
@@ -2667,14 +2688,16 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\";\n" +
 	"\rTokenAccepted\x12*\n" +
-	"\x11token_lifetime_ms\x18\x01 \x01(\x04R\x0ftokenLifetimeMs\"\xb6\x01\n" +
+	"\x11token_lifetime_ms\x18\x01 \x01(\x04R\x0ftokenLifetimeMs\"\xd7\x01\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x02 \x01(\bR\tisCurrent\x12\x17\n" +
 	"\aping_id\x18\x03 \x01(\x04R\x06pingId\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\x12\"\n" +
-	"\rmin_margin_ms\x18\x05 \x01(\rR\vminMarginMs\"\x06\n" +
+	"\rmin_margin_ms\x18\x05 \x01(\rR\vminMarginMs\x12\x1f\n" +
+	"\vsigned_head\x18( \x01(\fR\n" +
+	"signedHead\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
 	"\aping_id\x18\x01 \x01(\x04R\x06pingId\"\x1c\n" +

@@ -747,6 +747,15 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = i
 	var l int
 	_ = l
+	if len(m.SignedHead) > 0 {
+		i -= len(m.SignedHead)
+		copy(dAtA[i:], m.SignedHead)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SignedHead)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.AcceptsPartialBlocks {
 		i--
 		if m.AcceptsPartialBlocks {
@@ -1164,6 +1173,15 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SignedHead) > 0 {
+		i -= len(m.SignedHead)
+		copy(dAtA[i:], m.SignedHead)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SignedHead)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.MinMarginMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinMarginMs))
@@ -2662,6 +2680,10 @@ func (m *Hello) SizeVT() (n int) {
 	if m.AcceptsPartialBlocks {
 		n += 3
 	}
+	l = len(m.SignedHead)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 
@@ -2792,6 +2814,10 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.MinMarginMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinMarginMs))
+	}
+	l = len(m.SignedHead)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4813,6 +4839,40 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AcceptsPartialBlocks = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedHead", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SignedHead = append(m.SignedHead[:0], dAtA[iNdEx:postIndex]...)
+			if m.SignedHead == nil {
+				m.SignedHead = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5662,6 +5722,40 @@ func (m *Heartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedHead", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SignedHead = append(m.SignedHead[:0], dAtA[iNdEx:postIndex]...)
+			if m.SignedHead == nil {
+				m.SignedHead = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

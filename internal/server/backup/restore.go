@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -57,6 +58,9 @@ type restoration struct {
 func Restore(ctx context.Context, client *apiclient.Client, directory string, manifest *Manifest, options Options) (Report, error) {
 	job := &restoration{Options: options, client: client, report: Report{SkippedStoreIDs: []string{}, Conflicts: []Conflict{}}}
 	job.window = newRequestWindow(options.Parallelism, client.GetResponseDelay)
+	if err := client.CallJSON(ctx, http.MethodPost, backupwire.RestoreStartPath, manifest.Source, nil); err != nil {
+		return job.report, fmt.Errorf("start the restore: %w", err)
+	}
 	// A file is sequential, so the largest ones start first.
 	files := slices.SortedFunc(slices.Values(manifest.Files), func(a, b File) int { return cmp.Compare(b.SizeBytes, a.SizeBytes) })
 	err := options.runTasks(ctx, len(files), func(ctx context.Context, index int) error {

@@ -73,7 +73,7 @@ func (g *Gateway) acquireFeed(storeID string) *feed {
 	defer g.mutex.Unlock()
 	f := g.feeds[storeID]
 	if f == nil {
-		f = &feed{gateway: g, storeID: storeID, state: delivery.NewFeed(time.Now(), g.streams), tailMemory: g.memory.tails.NewReservation(storeID)}
+		f = &feed{gateway: g, storeID: storeID, state: delivery.NewFeed(time.Now(), storeID, g.streams), tailMemory: g.memory.tails.NewReservation(storeID)}
 		f.inbox.memory.reservation = g.memory.updates.NewReservation(storeID)
 		g.feeds[storeID] = f
 		f.unsubscribe = g.backend.Subscribe(storeID, f)
@@ -126,6 +126,13 @@ func (f *feed) OnUpdate(update *wire.Update) {
 		f.inbox.headSeq, f.inbox.hasCommit = update.GetHeadSeq(), true
 	}
 	f.scheduleFlush()
+}
+
+// OnEpochKey implements backend.Listener.
+func (f *feed) OnEpochKey(key eventlog.EpochKey) {
+	f.inbox.mutex.Lock()
+	defer f.inbox.mutex.Unlock()
+	f.inbox.input.Key = key
 }
 
 // OnMessage implements backend.Listener.
@@ -208,7 +215,7 @@ func (f *feed) flushOnce() (isDue bool) {
 	inbox := &f.inbox
 	inbox.mutex.Lock()
 	input, err := inbox.input, inbox.err
-	inbox.input, inbox.hasCommit, inbox.isFlushing = delivery.Input{IsStale: input.IsStale}, false, true
+	inbox.input, inbox.hasCommit, inbox.isFlushing = delivery.Input{IsStale: input.IsStale, Key: input.Key}, false, true
 	inbox.memory.release()
 	inbox.mutex.Unlock()
 

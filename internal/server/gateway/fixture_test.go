@@ -122,6 +122,15 @@ func (b *testBackend) ReadHead(context.Context, string) (eventlog.Cursor, error)
 	return b.cursors[len(b.records)], b.readErr
 }
 
+func (b *testBackend) ReadHistory(ctx context.Context, storeID string) (backend.History, error) {
+	head, err := b.ReadHead(ctx, storeID)
+	return backend.History{Head: head}, err
+}
+
+func (*testBackend) ReportLoss(context.Context, string, uint64, eventlog.EpochKey) error {
+	return backend.ErrUnavailable
+}
+
 func (b *testBackend) ReadBlocks(_ context.Context, _ string, afterSeq uint64, _ int) ([]eventlog.Block, error) {
 	const blockEventCount = 16
 	b.mutex.Lock()

@@ -21,6 +21,8 @@ type Batch struct {
 	IsCaughtUp bool
 	// IsStale means that the node has no recent contact with a majority of the replicas.
 	IsStale bool
+	// Key is that of the store's epoch, if Block has events.
+	Key eventlog.EpochKey
 }
 
 // Follower reads a store's confirmed events through the feed that its devices
@@ -69,6 +71,7 @@ func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (
 		f.feed.mutex.Lock()
 		state, err := f.feed.state, f.feed.err
 		action, block := state.Read(f.cursor)
+		key := state.Key()
 		headSeq, isStale, isReady, flushed := state.Head().Seq, state.IsStale(), state.IsReady(), f.feed.getFlushSignal()
 		f.feed.mutex.Unlock()
 
@@ -89,7 +92,7 @@ func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (
 		}
 		isCaughtUp := isReady && !isStale && block.End.Seq >= headSeq
 		if block.EventCount() > 0 || isCaughtUp != f.isCaughtUp || isStale != f.isStale {
-			return Batch{Block: block, HeadSeq: max(headSeq, block.End.Seq), IsCaughtUp: isCaughtUp, IsStale: isStale}, nil
+			return Batch{Block: block, HeadSeq: max(headSeq, block.End.Seq), IsCaughtUp: isCaughtUp, IsStale: isStale, Key: key}, nil
 		}
 		select {
 		case <-flushed:

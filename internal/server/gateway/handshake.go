@@ -123,7 +123,9 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if cursor == (eventlog.Cursor{}) {
 		cursor = eventlog.StartCursor(storeID)
 	}
-	if err := g.log.Verify(ctx, storeID, cursor, head); err != nil {
+	var proof eventlog.SignedCursor
+	_ = proof.UnmarshalBinary(hello.GetSignedHead()) // A missing or malformed one proves nothing.
+	if err := g.log.CheckProof(ctx, g.backend, storeID, proof, g.log.Verify(ctx, storeID, cursor, head)); err != nil {
 		return err
 	}
 	failedSeq := hello.GetReport().GetFailedSeq()

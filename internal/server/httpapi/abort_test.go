@@ -94,7 +94,7 @@ func TestCutResponseIsAnError(t *testing.T) {
 					require.NoError(t, err, resource)
 				}
 				bodies := map[string]io.Reader{}
-				for _, resource := range []string{"blocks", "stream?until=head", "stream?from=head&until_seq=4"} {
+				for _, resource := range []string{"blocks", "stream?until=head", "stream?after_seq=3&until_seq=4"} {
 					bodies[resource] = openBody(resource)
 				}
 				cutResponses(f)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ func (s *Server) NewBackupHandler(readPage func(context.Context, *backupwire.Pag
 // RestoreTarget is what a restore needs from its node besides the Backend.
 type RestoreTarget struct {
 	DeleteStore func(ctx context.Context, storeID string) error
+	// CutStore makes a store refuse the sequence numbers beyond seq.
+	CutStore func(ctx context.Context, storeID string, seq uint64) error
 	// IsReleaseBehind reports that the recently written stores hold too much memory.
 	IsReleaseBehind func() bool
 }
@@ -57,7 +60,7 @@ func (s *Server) NewRestoreHandler(target RestoreTarget) http.Handler {
 		if err := s.waitForRelease(ctx, target); err != nil {
 			return nil, err
 		}
-		job := &pageRestore{Server: s, deleteStore: target.DeleteStore}
+		job := &pageRestore{Server: s, target: target}
 		stores, ctx := errgroup.WithContext(ctx)
 		stores.SetLimit(maxConcurrentStoreCount)
 		for _, fragment := range page.GetFragments() {
@@ -120,7 +123,7 @@ func (s *Server) newMessageHandler(endpointName string, maxBodySize int, handle 
 
 type pageRestore struct {
 	*Server
-	deleteStore func(ctx context.Context, storeID string) error
+	target RestoreTarget
 
 	mutex  sync.Mutex
 	result backupwire.RestoreResult
@@ -152,8 +155,8 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	if err := eventlog.ValidateName("store ID", storeID); err != nil {
 		return false, err
 	}
-	head, err := r.clusterLog.readHead(ctx, storeID)
-	switch {
+	history, err := r.readHistory(ctx, storeID)
+	switch head := history.Head; {
 	case fragment.GetIsDeleted() && errors.Is(err, backend.ErrStoreDeleted):
 		return false, nil
 	case err != nil:
@@ -161,18 +164,16 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	case fragment.GetIsDeleted() && head.Seq > 0:
 		return false, fmt.Errorf("store %q is deleted in the backup, but has %d events in the cluster: %w", storeID, head.Seq, eventlog.ErrHistoryMismatch)
 	case fragment.GetIsDeleted():
-		return true, r.deleteStore(ctx, storeID)
+		return true, r.target.DeleteStore(ctx, storeID)
 	}
-	if head.Seq < end.Seq {
-		pipeline := &blockImport{Server: r.Server, storeID: storeID, head: head, maxBlockSize: eventlog.MaxPlainSize}
-		if err := pipeline.importBlocks(ctx, fragment.NewBlockReader()); err != nil {
-			return false, err
+	if err = r.restoreEvents(ctx, fragment, history.Head); err != nil {
+		if history.CutSeq != nil && classifyError(err).Status == http.StatusConflict {
+			// The store's numbers name other events than they do for the backup's clients.
+			err = cmp.Or(r.target.CutStore(ctx, storeID, 0), err)
 		}
-		head, isChanged = pipeline.head, true
-	}
-	if err := r.clusterLog.Verify(ctx, storeID, end, head); err != nil {
 		return false, err
 	}
+	isChanged = history.Head.Seq < end.Seq
 	for encoded := range slices.Chunk(fragment.GetTombstones(), maxTombstoneCount) {
 		isAppended, err := r.restoreTombstones(ctx, storeID, encoded, end.Seq)
 		if err != nil {
@@ -181,6 +182,23 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 		isChanged = isChanged || isAppended
 	}
 	return isChanged, nil
+}
+
+func (r *pageRestore) restoreEvents(ctx context.Context, fragment *backupwire.Fragment, head eventlog.Cursor) error {
+	storeID, end := fragment.GetStoreId(), fragment.End()
+	pipeline := &blockImport{Server: r.Server, storeID: storeID, head: head, maxBlockSize: eventlog.MaxPlainSize, isRestore: true}
+	if head.Seq < end.Seq {
+		// The cut comes first, because a repeated request skips a store that has its events.
+		if fragment.CutSeq != nil {
+			if err := r.target.CutStore(ctx, storeID, fragment.GetCutSeq()); err != nil {
+				return err
+			}
+		}
+		if err := pipeline.importBlocks(ctx, fragment.NewBlockReader()); err != nil {
+			return err
+		}
+	}
+	return r.clusterLog.Verify(ctx, storeID, end, pipeline.head)
 }
 
 // decodeTombstones returns the keys to restore in a store whose backup ends at headSeq. Version 0.2.0
@@ -216,7 +234,7 @@ func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, enc
 		for _, key := range keys {
 			records = eventlog.AppendTombstone(records, key)
 		}
-		result, err := r.config.Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Records: records})()
+		result, err := r.config.Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Records: records, IsRestore: true})()
 		if err != nil || result.Status == sequencer.AppendCommitted {
 			return true, err
 		}

@@ -40,10 +40,10 @@ func buildBlock(t *testing.T, clientID string, afterSeq uint64, untilSeq int) ev
 
 func downloadBlocks(t *testing.T, log changingLog) (ranges [][2]uint64, _ error) {
 	account, response := memory.NewAccount(1<<30), httptest.NewRecorder()
-	server := &Server{clusterLog: logSource{&log, logread.New(&log, nil, account, 1<<20), time.Minute}, memory: addMemoryUses(account)}
+	server := &Server{localLog: logSource{&log, logread.New(&log, nil, account, 1<<20), time.Minute}, memory: addMemoryUses(account)}
 	serveError := server.serveBlocks(t.Context(), &exchange{
 		server: server, response: response, request: httptest.NewRequestWithContext(t.Context(), "", "/", nil),
-		storeID: "crew", responseMemory: server.memory.responseBodies.NewReservation("crew"),
+		storeID: "crew", query: apiwire.Query{IsLocal: true}, responseMemory: server.memory.responseBodies.NewReservation("crew"),
 	})
 	for body := bufio.NewReader(response.Body); body.Buffered()+response.Body.Len() > 0; {
 		block, err := apiwire.ReadBlock(body, eventlog.MaxPlainSize)

@@ -92,6 +92,14 @@ func (f *fixture) send(method, path, body string, headers ...string) reply {
 	return reply{response.StatusCode, response.Header, string(content)}
 }
 
+func (f *fixture) readSignedHead() eventlog.SignedCursor {
+	f.t.Helper()
+	var head apiwire.SignedPosition
+	require.NoError(f.t, json.Unmarshal([]byte(f.send(http.MethodGet, "/v1/stores/crew/head", "", "Accept", "application/json").body), &head))
+	require.True(f.t, head.Cursor.IsSigned())
+	return head.Cursor
+}
+
 func (f *fixture) requireError(actual reply, status int, code string) apiwire.Error {
 	f.t.Helper()
 	require.Equal(f.t, status, actual.status, actual.body)

@@ -43,6 +43,7 @@ type blockImport struct {
 	*Server
 	storeID      string
 	maxBlockSize int
+	isRestore    bool
 	// reservation is nil if the caller has the whole input in reserved memory.
 	reservation *memory.Reservation
 	// head is the latest confirmed position that the import knows.
@@ -187,7 +188,7 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.storeID, err)
 	}
 	appendContext, cancel := context.WithCancel(ctx)
-	wait := sync.OnceValues(i.config.Backend.StartAppend(appendContext, i.storeID, sequencer.AppendRequest{Import: &block.Block}))
+	wait := sync.OnceValues(i.config.Backend.StartAppend(appendContext, i.storeID, sequencer.AppendRequest{Import: &block.Block, IsRestore: i.isRestore}))
 	go func() {
 		defer release()
 		_, _ = wait() // confirmBlock gets the result, but only after later blocks have needed the window.

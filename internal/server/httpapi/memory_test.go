@@ -172,7 +172,7 @@ func TestLiveStreamSkipsNothingWhileItWaitsForMemory(t *testing.T) {
 	const largeEventCount, batchSize = 28, 40
 	f := startSmallFixture(t)
 	require.NoError(t, f.importEvents(0, generateLargeEvents(largeEventCount)))
-	stream := f.open(http.MethodGet, "/v1/stores/crew/stream?from=head&signals=true", "")
+	stream := f.open(http.MethodGet, fmt.Sprint("/v1/stores/crew/stream?signals=true&after_seq=", largeEventCount), "")
 	defer stream.Body.Close()
 	closeAll := f.openStalledRequests(4*largeEventCount, func(int) string { return formatRead("events") })
 	f.waitForMetric(responseRefusalsMetric, func(count int) bool { return count >= 2*largeEventCount })

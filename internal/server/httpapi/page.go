@@ -98,9 +98,9 @@ func (p *pageBuilder) addEvent(event *eventlog.Event, getCursor func() eventlog.
 	if p.eventCount++; p.eventCount > 1 {
 		p.body = append(p.body, ',')
 	}
-	var cursor *eventlog.Cursor
+	var cursor *eventlog.SignedCursor
 	if p.HasEventCursors {
-		cursor = new(getCursor())
+		cursor = new(p.signer.Sign(getCursor()))
 	}
 	p.body = apiwire.AppendEvent(p.body, event, cursor, apiwire.FramingDocument)
 }
@@ -219,6 +219,6 @@ func (s *Server) waitForEvents(ctx context.Context, page *pageBuilder, deadline 
 }
 
 func (p *pageBuilder) finishBody() []byte {
-	end, _ := json.Marshal(apiwire.PageEnd{Cursor: p.cursor, HeadSeq: p.head.Seq, HasMore: p.hasMore()}) // Its fields cannot fail.
+	end, _ := json.Marshal(apiwire.SignedPageEnd{Cursor: p.signer.Sign(p.cursor), HeadSeq: p.head.Seq, HasMore: p.hasMore()}) // Its fields cannot fail.
 	return append(append(append(p.body, "],"...), end[len("{"):]...), '\n')
 }

@@ -84,10 +84,12 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 		defer context.AfterFunc(current.request.Context(), cancel)()
 	}
 	if push.BaseCursor != nil {
-		if err := s.clusterLog.Verify(ctx, current.storeID, *push.BaseCursor, eventlog.Cursor{}); err != nil {
+		err := s.clusterLog.Verify(ctx, current.storeID, push.BaseCursor.Cursor, eventlog.Cursor{})
+		if err := s.clusterLog.CheckProof(ctx, s.config.Backend, current.storeID, *push.BaseCursor, err); err != nil {
 			return err
 		}
 	}
+	pending.request.ChecksCut = push.BaseCursor == nil && !current.query.TrustsSeq
 	if err := s.refuseForbiddenEvents(ctx, pending, push.Events, current.grant.FindWritableTypes(current.storeID)); err != nil {
 		return err
 	}
@@ -189,6 +191,9 @@ func (s *Server) describeRejection(ctx context.Context, storeID string, baseSeq 
 			return err
 		}
 		return fmt.Errorf("leader of store %q was at seq %d, before base seq %d: %w", storeID, result.HeadSeq, baseSeq, backend.ErrUnavailable)
+	case sequencer.AppendBaseBeyondCut:
+		_, err := s.clusterLog.Resolve(ctx, storeID, baseSeq, eventlog.Cursor{})
+		return cmp.Or(err, newCutError(storeID, "base_seq", "base_cursor", baseSeq, result.HeadSeq))
 	case sequencer.AppendInvalid:
 		return &apiwire.Error{Status: http.StatusBadRequest, Code: wire.CodeInvalidRequest, Message: result.Message}
 	case sequencer.AppendRefused:
@@ -218,7 +223,10 @@ func (s *Server) resolveDuplicates(ctx context.Context, push *pendingPush, dupli
 		return err
 	}
 	push.newIndexes = slices.DeleteFunc(push.newIndexes, func(index int) bool { return push.results[index].IsDuplicate })
-	push.request.BaseSeq = advanceBase(push.request.BaseSeq, push.results)
+	if baseSeq := advanceBase(push.request.BaseSeq, push.results); baseSeq > push.request.BaseSeq {
+		// The new base is an event of this history.
+		push.request.BaseSeq, push.request.ChecksCut = baseSeq, false
+	}
 	return nil
 }
 

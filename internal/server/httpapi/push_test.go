@@ -29,14 +29,13 @@ func (f *fixture) push(clientID string, baseSeq int, eventIDs ...string) reply {
 
 func TestPushAndReadFormats(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	start := eventlog.StartCursor(storeID)
+	start := f.readSignedHead()
 	assert.JSONEq(t, fmt.Sprintf(`{"events":[],"cursor":%q,"head_seq":0,"has_more":false}`, start), f.send(http.MethodGet, eventsPath, "").body)
 
 	const event = `"id":"a1","type":"job_claimed","data":{"job": 42},"conflict_keys":["job/42"]`
 	pushed := f.send(http.MethodPost, eventsPath, fmt.Sprintf("\uFEFF{\"client_id\":\"tablet-7\",\r\n\"base_cursor\":%q,\"events\":[{%s}]}\r\n", start, event))
 	assert.JSONEq(t, `{"results":[{"id":"a1","seq":1,"duplicate":false}]}`, pushed.body)
-	head, err := f.client.ReadHead(f.ctx, storeID)
-	require.NoError(t, err)
+	head := f.readSignedHead()
 	expected := fmt.Sprintf(`{"events":[{"seq":1,"client_id":"tablet-7",%s}],"cursor":%q,"head_seq":1,"has_more":false}`+"\n", event, head)
 	assert.Equal(t, expected, f.send(http.MethodGet, eventsPath+"?after_seq=0&limit=5", "").body)
 

@@ -131,7 +131,7 @@ func TestPlainStreamHasOnlyEvents(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.push("c", 0, "a").status)
 	first, err := f.client.ReadHead(f.ctx, storeID)
 	require.NoError(t, err)
-	response := f.open(http.MethodGet, "/v1/stores/crew/stream?after_seq=0&until_seq=2", "", "Last-Event-ID", first.String())
+	response := f.open(http.MethodGet, "/v1/stores/crew/stream?after_seq=0&until_seq=2", "", "Last-Event-ID", first.String(), "Accept", apiwire.StreamContentType)
 	defer response.Body.Close()
 	require.Equal(t, "text/event-stream", response.Header.Get("Content-Type"))
 	body := bufio.NewReader(response.Body)
@@ -143,28 +143,15 @@ func TestPlainStreamHasOnlyEvents(t *testing.T) {
 
 	pushed := f.send(http.MethodPost, eventsPath, "{\"client_id\":\"c\",\"base_seq\":1,\"events\":[{\"id\":\"b\",\"type\":\"t\",\"data\":[\n 1]}]}")
 	require.Equal(t, http.StatusOK, pushed.status)
-	second, err := f.client.ReadHead(f.ctx, storeID)
-	require.NoError(t, err)
+	second := f.readSignedHead()
 	rest, err := io.ReadAll(body)
 	require.NoError(t, err)
 	expected := fmt.Sprintf("\nid: %s\ndata: {\"seq\":2,\"client_id\":\"c\",\"id\":\"b\",\"type\":\"t\",\"data\":[\ndata:  1]}\n\n", second)
 	assert.Equal(t, expected, strings.ReplaceAll(string(rest), ": keep-alive\n\n", ""))
 	assert.Equal(t, http.StatusNoContent, f.send(http.MethodGet, "/v1/stores/crew/stream?until_seq=2", "", "Last-Event-ID", second.String()).status)
 
-	fromHead := f.open(http.MethodGet, "/v1/stores/crew/stream?from=head", "")
-	defer fromHead.Body.Close()
-	line, err := bufio.NewReader(fromHead.Body).ReadString('\n')
-	require.NoError(t, err)
-	assert.Equal(t, fmt.Sprintf("id: %s\n", second), line, "a reconnect must not start at a later head")
-
-	inFirefox := f.open(http.MethodGet, "/v1/stores/crew/stream?from=head", "",
-		"Accept", apiwire.StreamContentType, "User-Agent", "Mozilla/5.0 (X11; Linux x86_64; rv:153.0) Gecko/20100101 Firefox/153.0")
-	defer inFirefox.Body.Close()
-	lines := bufio.NewScanner(inFirefox.Body)
-	for _, expectedText := range []string{"event: progress", "id: " + second.String(), "data: "} {
-		require.True(t, lines.Scan())
-		require.Contains(t, lines.Text(), expectedText)
-	}
+	refusal := f.requireError(f.send(http.MethodGet, "/v1/stores/crew/stream?from=head", "", "Accept", apiwire.StreamContentType), http.StatusBadRequest, wire.CodeInvalidRequest)
+	assert.Contains(t, refusal.Message, "/head and pass its cursor")
 }
 
 func TestIdleStreamSendsKeepAlives(t *testing.T) {

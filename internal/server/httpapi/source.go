@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/logread"
@@ -29,6 +30,16 @@ func (l logSource) readHead(ctx context.Context, storeID string) (eventlog.Curso
 	return head, nil
 }
 
+func (s *Server) readHistory(ctx context.Context, storeID string) (backend.History, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.config.BackendTimeout)
+	defer cancel()
+	history, err := s.config.Backend.ReadHistory(ctx, storeID)
+	if err != nil {
+		return history, fmt.Errorf("read head of store %q: %w", storeID, err)
+	}
+	return history, nil
+}
+
 // replicaSource adapts a Replica to logread.Source.
 type replicaSource struct{ replica Replica }
 
@@ -47,16 +58,22 @@ type logRead struct {
 	log         logSource
 	storeID     string
 	start, head eventlog.Cursor
+	signer      cursorSigner
 }
 
 // startRead verifies the start position of the request.
 func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRead, err error) {
 	storeID, query := current.storeID, current.query
 	read = &logRead{Query: query, log: s.clusterLog, storeID: storeID}
+	var history backend.History
 	if query.IsLocal {
+		// A replica alone knows neither the current epoch nor its cuts.
 		read.log = s.localLog
+		history.Head, err = read.log.readHead(ctx, storeID)
+	} else if history, err = s.readHistory(ctx, storeID); current.acceptsSignedCursors() {
+		read.signer = newCursorSigner(history.Key, storeID)
 	}
-	if read.head, err = read.log.readHead(ctx, storeID); err != nil {
+	if read.head = history.Head; err != nil {
 		return nil, err
 	}
 	if query.IsUntilHead {
@@ -65,8 +82,14 @@ func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRea
 	switch {
 	case query.Cursor != nil:
 		read.start, err = *query.Cursor, read.log.Verify(ctx, storeID, *query.Cursor, read.head)
+		if !query.IsLocal {
+			err = read.log.CheckProof(ctx, s.config.Backend, storeID, eventlog.SignedCursor{Cursor: read.start, Signature: query.Signature}, err)
+		}
 	case query.AfterSeq != nil:
 		read.start, err = read.log.Resolve(ctx, storeID, *query.AfterSeq, read.head)
+		if err == nil && history.CutSeq != nil && *query.AfterSeq > *history.CutSeq && !query.TrustsSeq {
+			err = newCutError(storeID, "after_seq", "cursor", *query.AfterSeq, *history.CutSeq)
+		}
 	case query.IsFromHead || query.IsBackward:
 		read.start = read.head
 	default:
@@ -126,7 +149,7 @@ func (r *logRead) scanForward(block eventlog.Block, visit func(*blockScan) bool)
 
 func (r *logRead) setStreamHeaders(response http.ResponseWriter, contentType string) {
 	setContentHeaders(response, contentType)
-	response.Header().Set(apiwire.StartCursorHeader, r.start.String())
+	response.Header().Set(apiwire.StartCursorHeader, r.signer.Sign(r.start).String())
 	response.Header().Set(apiwire.HeadSeqHeader, strconv.FormatUint(r.head.Seq, 10))
 }
 
@@ -135,6 +158,6 @@ func (s *Server) serveHead(ctx context.Context, current *exchange) error {
 	if err != nil {
 		return err
 	}
-	WriteJSON(current.response, apiwire.Position{Cursor: read.head, HeadSeq: read.head.Seq})
+	WriteJSON(current.response, apiwire.SignedPosition{Cursor: read.signer.Sign(read.head), HeadSeq: read.head.Seq})
 	return nil
 }

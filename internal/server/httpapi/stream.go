@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
@@ -38,12 +37,17 @@ type encodedEvents struct {
 }
 
 func (s *Server) serveStream(ctx context.Context, current *exchange) error {
+	if current.query.IsFromHead {
+		// A reconnect before the first event would start at a later head, and skip events.
+		return fmt.Errorf("from=head does not apply to a stream; GET the store's /head and pass its cursor as the parameter cursor: %w", eventlog.ErrInvalid)
+	}
 	if token := current.request.Header.Get("Last-Event-ID"); token != "" {
-		cursor, err := eventlog.ParseCursor(token)
+		signed, err := eventlog.ParseSignedCursor(token)
 		if err != nil {
 			return fmt.Errorf("header Last-Event-ID: %w", err)
 		}
-		current.query = current.query.ResumeAt(cursor)
+		current.query = current.query.ResumeAt(signed.Cursor)
+		current.query.Signature = signed.Signature
 	}
 	read, err := s.startRead(ctx, current)
 	if err != nil {
@@ -77,11 +81,6 @@ func isEventSource(request *http.Request) bool {
 	return request.Header.Get("Accept") == apiwire.StreamContentType
 }
 
-// ignoresIDWithoutData recognizes the EventSource of Firefox. Other browsers are only "like Gecko".
-func ignoresIDWithoutData(request *http.Request) bool {
-	return isEventSource(request) && strings.Contains(request.UserAgent(), "Gecko/")
-}
-
 // requestReconnect reports a temporary failure as a stream that ends at once, because
 // any status but 200 stops an EventSource permanently.
 func (e *exchange) requestReconnect(failure *apiwire.Error) {
@@ -102,13 +101,7 @@ func (e *exchange) requestReconnect(failure *apiwire.Error) {
 }
 
 func (s *eventStream) run(ctx context.Context) error {
-	var signals []byte
-	if s.IsFromHead {
-		// Without an ID, a reconnect would start at a later head and skip events.
-		position := apiwire.Position{Cursor: s.cursor, HeadSeq: s.head.Seq}
-		signals = apiwire.AppendStreamSignal(nil, apiwire.KindProgress, position, s.HasSignals || ignoresIDWithoutData(s.exchange.request))
-	}
-	err := s.exchange.flushText(signals)
+	err := s.exchange.flushText(nil)
 	for err == nil && !s.isComplete(s.cursor.Seq) {
 		err = s.sendNextBatch(ctx)
 	}
@@ -138,6 +131,10 @@ func (s *eventStream) sendNextBatch(ctx context.Context) error {
 	var encoded encodedEvents
 	err := current.prepareBody(ctx, func() (err error) {
 		if batch, err = s.follower.Peek(ctx, s.admitBlock); err == nil {
+			// The events continue the stream's cursor, so a later epoch includes all its positions.
+			if s.signer.Signer != nil && batch.Key != s.signer.key && batch.Block.EventCount() > 0 {
+				s.signer = newCursorSigner(batch.Key, s.storeID)
+			}
 			encoded, err = s.prepareText(batch.Block)
 		}
 		// Neither a waiting stream nor a slow one has reserved memory for the records.
@@ -173,7 +170,7 @@ func (s *eventStream) canShareText(block eventlog.Block) bool {
 // prepareText returns the events of block in reserved memory.
 func (s *eventStream) prepareText(block eventlog.Block) (encoded encodedEvents, err error) {
 	server, reservation := s.exchange.server, &s.exchange.responseMemory
-	key, isShared := rangeKey{s.storeID, block.Start, block.End}, s.canShareText(block)
+	key, isShared := textKey{rangeKey{s.storeID, block.Start, block.End}, s.signer.key}, s.canShareText(block)
 	encoded = encodedEvents{cursor: block.End, sentCursor: block.End}
 	if isShared && apiwire.EstimateTextSize(block) > unreservedSize {
 		s.sharedText = server.memory.responseBodies.FindBuffer(key)
@@ -184,7 +181,7 @@ func (s *eventStream) prepareText(block eventlog.Block) (encoded encodedEvents, 
 		encoded.text = s.sharedText.Data
 		return encoded, nil
 	case isShared:
-		encoded.text, err = server.streamTexts.getText(s.storeID, block, func() ([]byte, error) {
+		encoded.text, err = server.streamTexts.getText(key, block, func() ([]byte, error) {
 			own, err := s.encodeEvents(block)
 			return own.text, err
 		})
@@ -211,7 +208,7 @@ func (s *eventStream) encodeEvents(block eventlog.Block) (encoded encodedEvents,
 	encoded.cursor, err = s.scanForward(block, func(scan *blockScan) bool {
 		if event := &scan.Record.Event; s.Filter.Matches(event) {
 			encoded.sentCursor = scan.getCursor()
-			encoded.text = apiwire.AppendStreamEvent(encoded.text, event, encoded.sentCursor)
+			encoded.text = apiwire.AppendStreamEvent(encoded.text, event, s.signer.Sign(encoded.sentCursor))
 		}
 		return true
 	})
@@ -241,5 +238,5 @@ func (s *eventStream) encodeSignals(batch gateway.Batch) (text []byte) {
 
 func (s *eventStream) appendSignal(text []byte, kind apiwire.Kind) []byte {
 	s.sentCursor = s.cursor
-	return apiwire.AppendStreamSignal(text, kind, apiwire.Position{Cursor: s.cursor, HeadSeq: s.head.Seq}, s.HasSignals)
+	return apiwire.AppendStreamSignal(text, kind, apiwire.SignedPosition{Cursor: s.signer.Sign(s.cursor), HeadSeq: s.head.Seq}, s.HasSignals)
 }

@@ -16,14 +16,20 @@ const (
 	maxCachedEventCount = 512
 )
 
+// textKey identifies the text of events, whose cursors are unsigned if epochKey is zero.
+type textKey struct {
+	rangeKey
+	epochKey eventlog.EpochKey
+}
+
 // textCache lets the live streams of a store encode each batch once between them.
 // It is safe for concurrent use.
 type textCache struct {
-	entries *lru.Cache[rangeKey, func() ([]byte, error)]
+	entries *lru.Cache[textKey, func() ([]byte, error)]
 }
 
 func newTextCache() textCache {
-	entries, _ := lru.New[rangeKey, func() ([]byte, error)](textCacheEntryCount) // It fails only for a size below 1.
+	entries, _ := lru.New[textKey, func() ([]byte, error)](textCacheEntryCount) // It fails only for a size below 1.
 	return textCache{entries}
 }
 
@@ -33,12 +39,12 @@ func isCacheable(block eventlog.Block) bool {
 
 // getText returns the result of encode, or of another caller's for the same block.
 // The result must not be modified.
-func (c textCache) getText(storeID string, block eventlog.Block, encode func() ([]byte, error)) ([]byte, error) {
+func (c textCache) getText(key textKey, block eventlog.Block, encode func() ([]byte, error)) ([]byte, error) {
 	if !isCacheable(block) {
 		return encode()
 	}
 	getShared := sync.OnceValues(encode)
-	if previous, isFound, _ := c.entries.PeekOrAdd(rangeKey{storeID, block.Start, block.End}, getShared); isFound {
+	if previous, isFound, _ := c.entries.PeekOrAdd(key, getShared); isFound {
 		getShared = previous
 	}
 	return getShared()

@@ -95,14 +95,16 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 		return a.recovery.AssertDisksAreCurrent(request.Context(), assertion.StartIDs)
 	}))
 	route(http.MethodPost, "accept-data-loss", acceptChange(func(request *http.Request, loss LossRequest) (any, error) {
-		return a.recovery.AcceptDataLoss(request.Context(), loss)
+		return a.acceptDataLoss(request.Context(), loss)
 	}))
+	route(http.MethodPost, "trust-sequence-numbers", acceptChange(a.serveCutRemoval))
+	route(http.MethodPost, "restore/start", acceptChange(a.serveRestoreStart))
 	route(http.MethodPost, "mark-event", a.serveEventMark)
 	route(http.MethodPost, "delete-store", a.serveStoreDeletion)
 	route(http.MethodGet, "backup", a.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, refuseParameters(stores.NewBackupHandler(a.backend.ReadBackupPage)))
 	mux.Handle("POST "+backupwire.RestorePath, refuseParameters(stores.NewRestoreHandler(httpapi.RestoreTarget{
-		DeleteStore: a.backend.DeleteStore, IsReleaseBehind: func() bool { return a.disk.db.IsReleaseBehind() },
+		DeleteStore: a.backend.DeleteStore, CutStore: a.backend.cutStore, IsReleaseBehind: func() bool { return a.disk.db.IsReleaseBehind() },
 	})))
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))

@@ -74,6 +74,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 func (c stateCollector) collectEngine() []prometheus.Metric {
 	events, replicas := c.config.Sequencer.Counters, c.status.countReplicas()
 	leader, relay := c.loop.engine.Leader.Stats(), c.loop.engine.Relay.Stats()
+	histories := c.loop.engine.Leader.DescribeHistories()
 	return []prometheus.Metric{
 		newCounter("events_confirmed", "Events that this node has confirmed as their leader.", events.ConfirmedEventCount),
 		newCounter("events_dropped", "Tombstones that this node has committed as their leader.", events.DroppedEventCount),
@@ -90,6 +91,8 @@ func (c stateCollector) collectEngine() []prometheus.Metric {
 		newGauge("queue_depth_events", "Events that are pushed but not proposed.", leader.QueueDepth),
 		newGauge("unapplied_bytes", "Size of the commits that are sequenced but not applied.", leader.UnappliedSize),
 		newGauge("led_partitions", "Partitions that this node leads.", leader.PartitionCount),
+		newGauge("proven_loss_partitions", "Led partitions that refuse pushes, because a client has proven a loss of acknowledged events.", len(histories.ProvenLosses)),
+		newGauge("cut_partitions", "Led partitions that refuse sequence numbers from after a restore or an accepted loss.", histories.CutPartitionCount),
 		newGauge("active_stores", "Stores of the led partitions that had recent pushes.", leader.SequencerCount),
 		newGauge("subscribed_stores", "Stores with a client on this node.", relay.SubscriptionCount),
 		newGauge("waiting_requests", "Appends and reads that wait for a leader's answer.", relay.RequestCount),

@@ -8,6 +8,7 @@ package node
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -121,7 +122,7 @@ func (n *Node) openEngine(ctx context.Context) error {
 	}
 	config.NodeID = member.NodeID
 	n.loop.engine, err = engine.New(time.Now(), engine.Config{
-		NodeID: config.NodeID, Seed: rand.Uint64(), Placement: member.Placement, ObserveReset: n.observeReset,
+		NodeID: config.NodeID, Seed: rand.Uint64(), Secret: cryptorand.Text(), Placement: member.Placement, ObserveReset: n.observeReset,
 		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
 		HasUnknownSeeds: len(n.Membership.unknownSeeds) > 0, MinMapVersion: n.Membership.minMapVersion,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory, Watermarks: n.watermarks.readWatermarks(member.Placement.ClusterID),

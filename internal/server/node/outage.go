@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
@@ -39,6 +40,8 @@ type LossRequest struct {
 type LossResult struct {
 	Losses   []outage.Loss `json:"losses"`
 	StartIDs StartIDs      `json:"start_ids,omitzero"`
+	// ProvenLosses lists the partitions that have a leader, but refuse pushes.
+	ProvenLosses []leader.ProvenLoss `json:"proven_losses,omitempty"`
 	// HasEarlierReset: a loss was accepted before this request. IsResetPending: a restart could still undo that.
 	HasEarlierReset bool `json:"has_earlier_reset,omitempty"`
 	IsResetPending  bool `json:"is_reset_pending,omitempty"`

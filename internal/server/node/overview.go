@@ -45,6 +45,7 @@ type ClusterStatus struct {
 	ExcludingGroupCount int `json:"excluding_group_count,omitempty"`
 	// Refusal describes the groups that wait for silent nodes, and that the command cannot resume.
 	Refusal *outage.Refusal `json:"refusal,omitempty"`
+	leader.HistoryStatus
 	// Problems explains, one sentence each, what needs an operator's attention.
 	Problems []string `json:"problems"`
 }
@@ -172,6 +173,7 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 		status.Problems = append(status.Problems, fmt.Sprintf("The cluster has %d nodes for %d replicas. Add nodes to replace the removed ones.", nodeCount, current.ReplicaCount))
 	}
 	status.explainOutages(current)
+	status.explainHistories()
 	slices.SortFunc(status.BusiestStores, leader.CompareActivity)
 	status.BusiestStores = status.BusiestStores[:min(len(status.BusiestStores), maxBusyStoreCount)]
 	return status

@@ -42,6 +42,7 @@ type Status struct {
 	// TroubledReplicas lists the replicas that are counted as leaderless, recovering or degraded.
 	TroubledReplicas []replication.GroupStatus `json:"troubled_replicas"`
 	BusiestStores    []leader.StoreActivity    `json:"busiest_stores"`
+	leader.HistoryStatus
 }
 
 // ReplicaCounts summarizes the replicas of a node.
@@ -127,6 +128,7 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 func (s *StatusReporter) describeEngine(now time.Time) Status {
 	host := s.loop.engine.DescribeReplicas()
 	status := Status{Counters: host.Counters, BusiestStores: s.loop.engine.Leader.ListBusiestStores(now, maxBusyStoreCount)}
+	status.HistoryStatus = s.loop.engine.Leader.DescribeHistories()
 	status.Replicas, status.TroubledReplicas = s.classifyReplicas(host.Groups)
 	status.HasOutdatedMap = s.loop.engine.Manager.HasOutdatedMap()
 	status.LedPartitions = slices.DeleteFunc(s.loop.engine.Leader.ListPartitions(), func(partition uint64) bool { return !s.loop.isServing(partition) })

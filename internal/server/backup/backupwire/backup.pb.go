@@ -95,7 +95,9 @@ type Fragment struct {
 	// The store had this many tombstones at its head. Later ones may be included.
 	MinTombstoneCount uint64 `protobuf:"varint,8,opt,name=min_tombstone_count,json=minTombstoneCount,proto3" json:"min_tombstone_count,omitempty"`
 	// The size of the blocks after decompression.
-	PlainSize     uint64 `protobuf:"varint,9,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"`
+	PlainSize uint64 `protobuf:"varint,9,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"`
+	// If present, the store's later sequence numbers named other events before a restore or an accepted loss.
+	CutSeq        *uint64 `protobuf:"varint,40,opt,name=cut_seq,json=cutSeq,proto3,oneof" json:"cut_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *Fragment) GetMinTombstoneCount() uint64 {
 func (x *Fragment) GetPlainSize() uint64 {
 	if x != nil {
 		return x.PlainSize
+	}
+	return 0
+}
+
+func (x *Fragment) GetCutSeq() uint64 {
+	if x != nil && x.CutSeq != nil {
+		return *x.CutSeq
 	}
 	return 0
 }
@@ -585,7 +594,7 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\x1dlineal/backup/v1/backup.proto\x12\x10lineal.backup.v1\"p\n" +
 	"\x04Page\x128\n" +
 	"\tfragments\x18\x01 \x03(\v2\x1a.lineal.backup.v1.FragmentR\tfragments\x12.\n" +
-	"\x04next\x18\x02 \x01(\v2\x1a.lineal.backup.v1.PositionR\x04next\"\xb6\x02\n" +
+	"\x04next\x18\x02 \x01(\v2\x1a.lineal.backup.v1.PositionR\x04next\"\xe0\x02\n" +
 	"\bFragment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12\x17\n" +
@@ -599,7 +608,10 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\bhas_more\x18\a \x01(\bR\ahasMore\x12.\n" +
 	"\x13min_tombstone_count\x18\b \x01(\x04R\x11minTombstoneCount\x12\x1d\n" +
 	"\n" +
-	"plain_size\x18\t \x01(\x04R\tplainSize\"7\n" +
+	"plain_size\x18\t \x01(\x04R\tplainSize\x12\x1c\n" +
+	"\acut_seq\x18( \x01(\x04H\x00R\x06cutSeq\x88\x01\x01B\n" +
+	"\n" +
+	"\b_cut_seq\"7\n" +
 	"\bEventKey\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"b\n" +
@@ -675,6 +687,7 @@ func file_lineal_backup_v1_backup_proto_init() {
 	if File_lineal_backup_v1_backup_proto != nil {
 		return
 	}
+	file_lineal_backup_v1_backup_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

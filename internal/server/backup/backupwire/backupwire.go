@@ -15,6 +15,8 @@ const (
 	SourcePath = "/v1/admin/backup"
 	// PagePath answers the POST of a PageRequest with a Page.
 	PagePath = "/v1/admin/backup/page"
+	// RestoreStartPath takes the POST of the backup's Source in JSON, before any Page.
+	RestoreStartPath = "/v1/admin/restore/start"
 	// RestorePath answers the POST of a Page, with one fragment for each store, with a RestoreResult.
 	RestorePath = "/v1/admin/restore"
 	// ContentType is the media type of those messages.

@@ -71,7 +71,13 @@ func ReadPage(snapshot *storage.Snapshot, position *backupwire.Position, targetS
 func (b *pageBuilder) addStore(storeID string, head storage.Head, progress *backupwire.StoreProgress) error {
 	fragment := &backupwire.Fragment{StoreId: storeID, IsDeleted: head.IsDeleted}
 	if !head.IsDeleted {
-		err := b.addBlocks(fragment, progress)
+		cutSeq, _, err := b.snapshot.FindCut(storeID, head.Seq)
+		if cutSeq < head.Seq {
+			fragment.CutSeq = &cutSeq
+		}
+		if err == nil {
+			err = b.addBlocks(fragment, progress)
+		}
 		if err == nil {
 			err = b.addTombstones(fragment, progress)
 		}

@@ -61,6 +61,8 @@ type Input struct {
 	IsStale bool
 	// MinMargin is announced in the following heartbeats.
 	MinMargin time.Duration
+	// Key signs the head in the following heartbeats. It is zero until it is known.
+	Key eventlog.EpochKey
 }
 
 type session struct {
@@ -78,6 +80,7 @@ type Feed struct {
 	isStale   bool
 	tail      tail
 	heartbeat heartbeatSchedule
+	signer    headSigner
 	// encoders serves the sessions without the structured encoding, and those with it.
 	encoders [2]frameEncoder
 
@@ -88,9 +91,9 @@ type Feed struct {
 
 // NewFeed returns a feed that waits for its first reset. streams may be nil, in
 // which case every frame is compressed by itself.
-func NewFeed(now time.Time, streams StreamPool) *Feed {
+func NewFeed(now time.Time, storeID string, streams StreamPool) *Feed {
 	encoders := [2]frameEncoder{{pool: streams}, {pool: streams, isStructured: true}}
-	return &Feed{heartbeat: newHeartbeatSchedule(now), encoders: encoders, sessionsByID: map[uint64]*session{}}
+	return &Feed{heartbeat: newHeartbeatSchedule(now), signer: headSigner{storeID: storeID}, encoders: encoders, sessionsByID: map[uint64]*session{}}
 }
 
 // IsReady reports whether the feed has a head.
@@ -101,6 +104,9 @@ func (f *Feed) IsStale() bool { return f.isStale }
 
 // Head returns the latest confirmed position that the feed has flushed.
 func (f *Feed) Head() eventlog.Cursor { return f.queue.Head }
+
+// Key returns Input.Key of the latest flush.
+func (f *Feed) Key() eventlog.EpochKey { return f.signer.key }
 
 // LiveCount returns the number of live sessions.
 func (f *Feed) LiveCount() int { return f.encoders[0].liveCount + f.encoders[1].liveCount }
@@ -143,7 +149,7 @@ func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlo
 	f.sessionsByID[connectionID] = added
 
 	heartbeat := f.heartbeat.describe(max(f.queue.Head.Seq, cursor.Seq), !f.isStale)
-	heartbeat.PingId = encodePingID(now)
+	heartbeat.PingId, heartbeat.SignedHead = encodePingID(now), f.signer.signHead(f.queue.Head)
 	welcome := &wire.Welcome{
 		HeadSeq: heartbeat.GetHeadSeq(), HeartbeatIntervalMs: heartbeat.GetHeartbeatIntervalMs(),
 		TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), AcceptsReports: true, AcceptsPing: true,
@@ -264,14 +270,14 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 		}
 	}
 	var notices []byte
-	f.heartbeat.minMargin = input.MinMargin
+	f.heartbeat.minMargin, f.signer.key = input.MinMargin, input.Key
 	if hasReset {
 		notices = AppendRestart(notices, wire.CodeUnavailable, "the subscription to the leader restarted", 0)
 	}
 	if isDue := f.heartbeat.advance(now, len(input.Updates) > 0); isDue || input.IsStale != f.isStale {
 		f.isStale = input.IsStale
 		heartbeat := f.heartbeat.describe(f.queue.Head.Seq, !f.isStale)
-		heartbeat.PingId = f.heartbeat.takePingID(now)
+		heartbeat.PingId, heartbeat.SignedHead = f.heartbeat.takePingID(now), f.signer.takeChangedHead(f.queue.Head)
 		notices = appendHeartbeat(notices, heartbeat)
 		for index := range f.encoders {
 			f.encoders[index].releaseIdleStream(now)

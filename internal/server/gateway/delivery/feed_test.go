@@ -167,7 +167,7 @@ func (p *testStreamPool) ReserveTables(stream *wire.FrameStream) bool {
 func (p *testStreamPool) Release(*wire.FrameStream) { p.acquiredCount-- }
 
 func startFeed(t *testing.T, leader *testLeader, streams StreamPool) *Feed {
-	feed := NewFeed(startTime, streams)
+	feed := NewFeed(startTime, "store", streams)
 	require.NoError(t, feed.Flush(startTime, Input{Updates: []*wire.Update{leader.reset(t, 20)}}))
 	return feed
 }
@@ -242,7 +242,7 @@ func TestFlushRejectsGap(t *testing.T) {
 
 func TestHeartbeatsKeepAnnouncedInterval(t *testing.T) {
 	leader := newTestLeader(1)
-	feed, streams := NewFeed(startTime, nil), &testStreamPool{}
+	feed, streams := NewFeed(startTime, "store", nil), &testStreamPool{}
 	feed.encoders[0].pool = streams
 	require.NoError(t, feed.Flush(startTime, Input{Updates: []*wire.Update{leader.reset(t, 0)}}))
 	device := addDevice(t, feed, 1, feed.Head())

@@ -26,7 +26,7 @@ func TestQuietStoreGetsHeartbeatsOnlyAfterSilence(t *testing.T) {
 	const eventsPerS, eventCount = 0.4, 4000
 	for _, isLive := range []bool{true, false} {
 		now, leader := startTime, newTestLeader(1)
-		feed, sink := NewFeed(now, nil), &timingSink{now: &now}
+		feed, sink := NewFeed(now, "store", nil), &timingSink{now: &now}
 		require.NoError(t, feed.Flush(now, Input{Updates: []*wire.Update{leader.reset(t, 0)}}))
 		feed.Add(now, 1, sink, leader.getHead(), 0)
 		if isLive {

@@ -98,9 +98,10 @@ export function formatCursor(cursor: Cursor): string {
   return base64Encode(tokenBytes, "url");
 }
 
+/** Ignores the signature that a node adds to the tokens of the HTTP API. */
 export function parseCursor(token: string): Cursor {
-  if (/^[\w-]{23}$/.test(token)) {
-    tokenBytes.set(base64Decode(token));
+  if (/^[\w-]{23}(B[\w-]{16})?$/.test(token)) {
+    tokenBytes.set(base64Decode(token.slice(0, 23)));
     const cursor = createCursor(tokenView.getBigUint64(1), tokenView.getBigUint64(9));
     if (tokenBytes[0] === FORMAT_VERSION && Number.isSafeInteger(cursor.seq)) return cursor;
   }

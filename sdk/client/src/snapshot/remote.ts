@@ -7,7 +7,7 @@ import type { LogRecord } from "../eventlog/record.js";
 import { MAX_PUSH_EVENT_COUNT } from "../eventlog/validate.js";
 import { StoredView } from "../syncstate/stored-view.js";
 import type { Parameters } from "../transport/http.js";
-import { decodeJsonRecord, RemoteLog } from "../transport/remote-log.js";
+import { decodeJsonRecord, encodeVerifiedSeq, RemoteLog } from "../transport/remote-log.js";
 import type { Entry } from "./part.js";
 
 export const SNAPSHOT_FORMAT_VERSION = 1;
@@ -134,7 +134,7 @@ export class RemoteSnapshots extends RemoteLog {
     while (missingSeqs.size > 0) {
       const firstSeq = Math.min(...missingSeqs);
       const parameters: Parameters = [
-        ["after_seq", firstSeq - 1],
+        ...encodeVerifiedSeq(firstSeq - 1),
         ["until_seq", Math.max(...missingSeqs)],
         ["client_id", clientId],
       ];

@@ -235,6 +235,7 @@ export class Machine {
       report: undefined,
       acceptsMove: false,
       acceptsPartialBlocks: true,
+      signedHead: new Uint8Array(),
       structureVersion: STRUCTURE_VERSION,
       order: undefined,
     };

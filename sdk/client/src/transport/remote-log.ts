@@ -97,7 +97,7 @@ export class RemoteLog extends HttpClient {
     let [cursor, seq] = typeof start === "number" ? [undefined, start] : [start, start.seq];
     do {
       const startSeq = seq;
-      const position: Parameters = cursor ? encodeStart(cursor) : [["after_seq", seq]];
+      const position: Parameters = cursor ? encodeStart(cursor) : encodeVerifiedSeq(seq);
       const bound = untilSeq === undefined ? (["until", "head"] as const) : (["until_seq", untilSeq] as const);
       const { headers, body } = await this.request("blocks", [...position, bound], signal);
       untilSeq ??= Number(headers.get("Lineal-Head-Seq"));
@@ -166,6 +166,14 @@ export class RemoteLog extends HttpClient {
       throw error;
     }
   }
+}
+
+/** Starts a read after seq, which the caller has derived from a cursor that it verifies. */
+export function encodeVerifiedSeq(seq: number): Parameters {
+  return [
+    ["after_seq", seq],
+    ["trust_seq", "true"],
+  ];
 }
 
 function encodeStart(cursor: Cursor, { types = [], clientIds = [], conflictKeys = [] }: Filter = {}): Parameters {

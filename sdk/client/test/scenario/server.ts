@@ -105,7 +105,14 @@ export class ScriptedServer {
       case "heartbeat":
         return {
           $case: "heartbeat",
-          value: { headSeq, isCurrent: !get("stale"), pingId: get("ping"), heartbeatIntervalMs: 0, minMarginMs: 0 },
+          value: {
+            headSeq,
+            isCurrent: !get("stale"),
+            pingId: get("ping"),
+            heartbeatIntervalMs: 0,
+            minMarginMs: 0,
+            signedHead: new Uint8Array(),
+          },
         };
       case "offer": {
         const state = { firstIndex: get("first"), minSeq: get("seq"), minRevision: get("revision") };

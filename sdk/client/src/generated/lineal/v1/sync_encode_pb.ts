@@ -158,6 +158,8 @@ export interface Hello {
     | undefined;
   /** Lets the node send Block.is_partial. */
   acceptsPartialBlocks: boolean;
+  /** The latest Heartbeat.signed_head that the device has stored. */
+  signedHead: Uint8Array;
 }
 
 /**
@@ -221,6 +223,11 @@ export interface Heartbeat {
   heartbeatIntervalMs: number;
   /** By how much this node's load may delay a message. A shorter silence needs no Ping or new connection. */
   minMarginMs: number;
+  /**
+   * Opaque, and only present if it has changed. The device stores it for its next Hello,
+   * where it proves that a cluster without the device's cursor has lost events.
+   */
+  signedHead: Uint8Array;
 }
 
 /** Asks for an empty envelope, which tells a slow leader from a dead connection. */
@@ -597,6 +604,9 @@ export const Hello: MessageFns<Hello> = {
     if (message.acceptsPartialBlocks !== false) {
       writer.uint32(168).bool(message.acceptsPartialBlocks);
     }
+    if (message.signedHead.length !== 0) {
+      writer.uint32(322).bytes(message.signedHead);
+    }
     return writer;
   },
 };
@@ -723,6 +733,9 @@ export const Heartbeat: MessageFns<Heartbeat> = {
     }
     if (message.minMarginMs !== 0) {
       writer.uint32(40).uint32(message.minMarginMs);
+    }
+    if (message.signedHead.length !== 0) {
+      writer.uint32(322).bytes(message.signedHead);
     }
     return writer;
   },

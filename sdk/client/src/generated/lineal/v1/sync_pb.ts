@@ -158,6 +158,8 @@ export interface Hello {
     | undefined;
   /** Lets the node send Block.is_partial. */
   acceptsPartialBlocks: boolean;
+  /** The latest Heartbeat.signed_head that the device has stored. */
+  signedHead: Uint8Array;
 }
 
 /**
@@ -221,6 +223,11 @@ export interface Heartbeat {
   heartbeatIntervalMs: number;
   /** By how much this node's load may delay a message. A shorter silence needs no Ping or new connection. */
   minMarginMs: number;
+  /**
+   * Opaque, and only present if it has changed. The device stores it for its next Hello,
+   * where it proves that a cluster without the device's cursor has lost events.
+   */
+  signedHead: Uint8Array;
 }
 
 /** Asks for an empty envelope, which tells a slow leader from a dead connection. */
@@ -815,6 +822,7 @@ function createBaseHello(): Hello {
     structureVersion: 0,
     order: undefined,
     acceptsPartialBlocks: false,
+    signedHead: new Uint8Array(0),
   };
 }
 
@@ -918,6 +926,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.acceptsPartialBlocks = reader.bool();
+            continue;
+          }
+          case 40: {
+            if (tag !== 322) {
+              break;
+            }
+
+            message.signedHead = reader.bytes();
             continue;
           }
         }
@@ -1249,7 +1265,14 @@ export const TokenAccepted: MessageFns<TokenAccepted> = {
 };
 
 function createBaseHeartbeat(): Heartbeat {
-  return { headSeq: 0n, isCurrent: false, pingId: 0n, heartbeatIntervalMs: 0, minMarginMs: 0 };
+  return {
+    headSeq: 0n,
+    isCurrent: false,
+    pingId: 0n,
+    heartbeatIntervalMs: 0,
+    minMarginMs: 0,
+    signedHead: new Uint8Array(0),
+  };
 }
 
 export const Heartbeat: MessageFns<Heartbeat> = {
@@ -1304,6 +1327,14 @@ export const Heartbeat: MessageFns<Heartbeat> = {
             }
 
             message.minMarginMs = reader.uint32();
+            continue;
+          }
+          case 40: {
+            if (tag !== 322) {
+              break;
+            }
+
+            message.signedHead = reader.bytes();
             continue;
           }
         }

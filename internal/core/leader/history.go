@@ -1,0 +1,196 @@
+package leader
+
+import (
+	"errors"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/ordered"
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// A partition's storage.History is in its own Raft log, so every copy of a disk has the one that fits its events.
+//
+//  1. A term reads it before the head of any store, and from then on changes it in memory as it proposes.
+//     Each change thus precedes, in the log, every commit that was admitted under it.
+//  2. The first term of a partition, the first after a reset, a restore and an accepted loss each draw a new key.
+//  3. A position that was signed with the current key and is not in the log proves a loss. The partition
+//     then refuses pushes until an operator accepts the loss, which rule 2 makes possible after any rollback.
+//  4. After a cut, a store's first write that is not part of a restore records its head. No store is listed,
+//     and one that the backup lacks is cut at 0.
+
+// ProvenLoss is the first position that has proven a loss in a partition.
+type ProvenLoss struct {
+	Partition uint64 `json:"partition"`
+	StoreID   string `json:"store_id"`
+	Seq       uint64 `json:"seq"`
+}
+
+// HistoryStatus describes the partitions that a node leads.
+type HistoryStatus struct {
+	ProvenLosses []ProvenLoss `json:"proven_losses,omitempty"`
+	// CutPartitionCount counts the partitions that refuse sequence numbers beyond a cut.
+	CutPartitionCount int `json:"cut_partition_count,omitempty"`
+}
+
+// DescribeHistories returns the current status.
+func (l *Leader) DescribeHistories() (status HistoryStatus) {
+	for _, led := range ordered.ListValues(l.partitions) {
+		if led.history == nil || led.isClosing() {
+			continue
+		}
+		if led.history.LostSeq != 0 {
+			status.ProvenLosses = append(status.ProvenLosses, ProvenLoss{led.id, led.history.LostStoreID, led.history.LostSeq})
+		}
+		if led.history.CutMode != storage.CutNone {
+			status.CutPartitionCount++
+		}
+	}
+	return status
+}
+
+func (l *Leader) readHistory(owner *partition) {
+	owner.historyRetryTime = time.Time{}
+	l.queuedReads = append(l.queuedReads, &StoreRead{Partition: owner.id, historyOwner: owner})
+}
+
+func (l *Leader) completeHistoryRead(now time.Time, read *StoreRead) {
+	owner, isDamaged := read.historyOwner, errors.Is(read.Err, eventlog.ErrCorrupt)
+	switch {
+	case l.partitions[owner.id] != owner || owner.isClosing():
+		return
+	case isDamaged && l.config.Cluster.ReportDamage(owner.id, read.Err):
+		l.failPartition(owner)
+		return
+	case read.Err != nil && !isDamaged:
+		owner.historyRetryTime = now.Add(headRetryDelay)
+		l.markPartitionDirty(owner)
+		return
+	}
+	history := &read.history
+	owner.history = history
+	isMissing, isReset := history.Key == eventlog.EpochKey{}, history.ResetTerm != replication.GetEpochStart(owner.term)
+	switch {
+	case isDamaged, isMissing && isReset:
+		// Earlier cuts may have been lost too.
+		l.startEpoch(now, owner, storage.CutAtStart)
+	case isReset:
+		l.startEpoch(now, owner, storage.CutAtHead)
+	case isMissing:
+		l.startEpoch(now, owner, storage.CutNone)
+	}
+	l.logProvenLoss(owner)
+	for _, waiting := range ordered.ListValues(owner.stores) {
+		l.markStoreDirty(waiting)
+	}
+	for _, resume := range owner.historyWaiters {
+		resume(now)
+	}
+	owner.historyWaiters = nil
+}
+
+// startEpoch never relaxes a cut.
+func (l *Leader) startEpoch(now time.Time, owner *partition, mode storage.CutMode) *entry {
+	history := owner.history
+	_, _ = l.keySource.Read(history.Key[:]) // It never fails.
+	history.ResetTerm, history.CutMode = replication.GetEpochStart(owner.term), max(history.CutMode, mode)
+	for _, attached := range owner.attachments {
+		for _, subscriber := range ordered.ListValues(attached.subscriptions) {
+			if subscriber.hasReset {
+				l.sendEpochKey(subscriber)
+			}
+		}
+	}
+	return l.storeEpoch(now, owner)
+}
+
+func (l *Leader) sendEpochKey(subscriber *subscription) {
+	key := subscriber.attachment.partition.history.Key
+	l.send(subscriber.attachment.session, &peerwire.LeaderMessage{Id: subscriber.id, Body: &peerwire.LeaderMessage_EpochKey{EpochKey: key[:]}})
+}
+
+// storeEpoch also discards the recorded cuts if the mode has no use for them.
+func (l *Leader) storeEpoch(now time.Time, owner *partition) *entry {
+	open := l.queueValue(now, owner, storage.NewEpochValue(owner.history.Epoch))
+	if command := &open.command; owner.history.CutMode != storage.CutAtHead {
+		owner.history.CutSeqs = map[string]uint64{}
+		command.ClearsValues, command.Values = true, command.Values[len(command.Values)-1:]
+	}
+	return open
+}
+
+func (l *Leader) queueValue(now time.Time, owner *partition, value storage.Value) *entry {
+	open := l.getOpenEntry(now, now, owner, commitOverhead+len(value.Key))
+	if open.command.Values = append(open.command.Values, value); len(open.command.Values) > 1 {
+		open.resultCount-- // The values of an entry have one result together.
+	}
+	return open
+}
+
+// lowerCut returns nil if the store is already cut at cutSeq or before.
+func (l *Leader) lowerCut(now time.Time, owner *partition, storeID string, cutSeq uint64) *entry {
+	if recorded, isRecorded := owner.history.CutSeqs[storeID]; owner.history.CutMode != storage.CutAtHead || isRecorded && recorded <= cutSeq {
+		return nil
+	}
+	owner.history.CutSeqs[storeID] = cutSeq
+	return l.queueValue(now, owner, storage.NewCutValue(storeID, cutSeq))
+}
+
+// prepareWrite applies rules 2 and 4 before a push or an append reaches the Sequencer of target.
+func (l *Leader) prepareWrite(now time.Time, target *store, message *peerwire.Append) {
+	if owner := target.partition; !message.GetIsRestore() {
+		l.lowerCut(now, owner, target.id, target.head.Seq)
+	} else if message.GetImport() != nil && owner.history.CutMode == storage.CutNone {
+		l.startEpoch(now, owner, storage.CutAtHead)
+	}
+}
+
+// changeHistory answers a request once its change is applied.
+func (l *Leader) changeHistory(now time.Time, added *request, change *peerwire.HistoryChange) {
+	owner := added.attachment.partition
+	history := owner.history
+	if history == nil {
+		owner.historyWaiters = append(owner.historyWaiters, func(now time.Time) {
+			if added.isPending() {
+				l.changeHistory(now, added, change)
+			}
+		})
+		return
+	}
+	var open *entry
+	switch change.GetKind() {
+	case peerwire.HistoryChange_KIND_REPORT_LOSS:
+		if history.LostSeq != 0 || string(change.GetEpochKey()) != string(history.Key[:]) {
+			l.answerRequest(added, &peerwire.Response{})
+			return
+		}
+		history.LostStoreID, history.LostSeq = added.storeID, change.GetSeq()
+		l.logProvenLoss(owner)
+	case peerwire.HistoryChange_KIND_ACCEPT_LOSS:
+		history.LostStoreID, history.LostSeq = "", 0
+		open = l.startEpoch(now, owner, storage.CutAtStart)
+	case peerwire.HistoryChange_KIND_CUT_PARTITION:
+		open = l.startEpoch(now, owner, storage.CutAtHead)
+	case peerwire.HistoryChange_KIND_CUT_STORE:
+		if history.CutMode == storage.CutNone {
+			l.startEpoch(now, owner, storage.CutAtHead)
+		}
+		open = l.lowerCut(now, owner, added.storeID, change.GetSeq())
+	case peerwire.HistoryChange_KIND_LIFT_CUTS:
+		history.CutMode = storage.CutNone
+	default:
+	}
+	if open == nil {
+		open = l.storeEpoch(now, owner)
+	}
+	open.requests = append(open.requests, added)
+}
+
+func (l *Leader) logProvenLoss(owner *partition) {
+	if history := owner.history; history.LostSeq != 0 {
+		l.config.Logger.Error("acknowledged events are lost; the partition refuses pushes until an operator runs: lineal admin accept-data-loss",
+			"partition", owner.id, "store_id", history.LostStoreID, "seq", history.LostSeq)
+	}
+}

@@ -1,0 +1,105 @@
+package storage
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// The values of a partition.
+const (
+	epochValueKey  = "epoch"
+	cutValuePrefix = "cut/" // store
+)
+
+// CutMode says where a partition's stores are cut. Beyond its cut, a store's sequence numbers may have named other events.
+type CutMode uint64
+
+const (
+	// CutNone means that the partition has lost no events, or that an operator has lifted its cuts.
+	CutNone CutMode = iota
+	// CutAtHead cuts each store before its first write that is not part of a restore.
+	CutAtHead
+	// CutAtStart cuts each store at 0, because it is unknown where its histories diverge.
+	CutAtStart
+)
+
+// Epoch is the replicated state of a partition that lasts until a restore or an accepted loss.
+type Epoch struct {
+	Key eventlog.EpochKey
+	// ResetTerm is the first term after the latest reset of the Raft group that precedes the epoch, or 0.
+	ResetTerm uint64
+	CutMode   CutMode
+	// LostSeq, if not 0, is a position of LostStoreID that was signed in this epoch and is not in the log.
+	LostStoreID string
+	LostSeq     uint64
+}
+
+// History is the epoch of a partition, and the cuts that were recorded under CutAtHead.
+type History struct {
+	Epoch
+	CutSeqs map[string]uint64
+}
+
+// FindCut returns the last sequence number of a store that has never named another event.
+func (h *History) FindCut(storeID string, headSeq uint64) (cutSeq uint64, isCut bool) {
+	switch recorded, isRecorded := h.CutSeqs[storeID]; {
+	case h.CutMode == CutAtStart:
+		return 0, true
+	case isRecorded:
+		return min(recorded, headSeq), true
+	}
+	return headSeq, h.CutMode == CutAtHead
+}
+
+// NewEpochValue returns the entry of Command.Values that stores epoch.
+func NewEpochValue(epoch Epoch) Value {
+	data := appendBytes(appendBytes(nil, epoch.Key[:]), epoch.LostStoreID)
+	return Value{epochValueKey, appendUints(data, epoch.LostSeq, epoch.ResetTerm, uint64(epoch.CutMode))}
+}
+
+// NewCutValue returns the entry of Command.Values that stores the cut of a store.
+func NewCutValue(storeID string, cutSeq uint64) Value {
+	return Value{cutValuePrefix + storeID, appendUints(nil, cutSeq)}
+}
+
+func (h *History) addValue(value Value) error {
+	decoder := decoder{data: value.Data}
+	if storeID, isCut := strings.CutPrefix(value.Key, cutValuePrefix); isCut {
+		h.CutSeqs[storeID] = decoder.readUint()
+	} else {
+		copy(h.Key[:], decoder.readBytes())
+		h.LostStoreID = string(decoder.readBytes())
+		h.LostSeq, h.ResetTerm, h.CutMode = decoder.readUint(), decoder.readUint(), CutMode(decoder.readUint())
+	}
+	return decoder.finish(fmt.Sprintf("value %q", value.Key))
+}
+
+// ReadHistory returns the applied History of a partition. Its Key is zero if no leader has stored one.
+func (db *DB) ReadHistory(group uint64) (History, error) {
+	return readState(db, group, func(reader stateReader) (History, error) {
+		history := History{CutSeqs: map[string]uint64{}}
+		values, err := reader.readValues()
+		for index := 0; index < len(values) && err == nil; index++ {
+			err = history.addValue(values[index])
+		}
+		return history, err
+	})
+}
+
+// FindCut is History.FindCut in the view.
+func (s *Snapshot) FindCut(storeID string, headSeq uint64) (cutSeq uint64, isCut bool, _ error) {
+	history := History{CutSeqs: map[string]uint64{}}
+	for _, key := range []string{epochValueKey, cutValuePrefix + storeID} {
+		data, err := readValue(s.reader, append(s.reader.space.buildKey(tableValue), key...))
+		if data != nil {
+			err = history.addValue(Value{key, data})
+		}
+		if err != nil || history.CutMode == CutNone {
+			return headSeq, false, s.wrapError(err)
+		}
+	}
+	cutSeq, isCut = history.FindCut(storeID, headSeq)
+	return cutSeq, isCut, nil
+}
