@@ -1,12 +1,13 @@
 // A session starts with a copy of the state database, but not of the event log. So that it can compare its copy with
 // any later leader's log, the rows of the unconfirmed changesets also hold their events.
 // See journal/k264-livestore-starting-tab-misses-rebase.md.
-import type { PreparedBindValues, SqliteDb } from "@livestore/common";
+import type { SqliteDb } from "@livestore/common";
 import { Eventlog } from "@livestore/common/leader-thread";
 import { EventSequenceNumber, LiveStoreEvent, SystemTables, UNKNOWN_EVENT_SCHEMA_HASH } from "@livestore/common/schema";
 import { Option } from "@livestore/utils/effect";
 import type { LocalEvent, SeqNum } from "./handshake.js";
 import { type EventContent, type Leader, REMOTE_METADATA } from "./local-log.js";
+import { bindValues } from "./sql.js";
 
 export type EventType = Pick<SystemTables.EventlogMetaRow, "name" | "schemaHash">;
 type Position = Pick<SeqNum, "global" | "client">;
@@ -54,20 +55,11 @@ export function annotateChangesets({ dbEventlog, dbState, schema }: Leader): voi
          (SELECT 1 FROM ${SESSION_CHANGESET_META_TABLE} WHERE seqNumGlobal = ${global} AND seqNumClient = ${client})`,
       );
     }
-    const bindValues: unknown = [encodeContent({ ...fields, args: JSON.parse(argsJson) }), global, client];
     dbState.execute(
       `UPDATE ${SESSION_CHANGESET_META_TABLE} SET debug = ? WHERE seqNumGlobal = ? AND seqNumClient = ?`,
-      bindValues as PreparedBindValues,
+      bindValues(encodeContent({ ...fields, args: JSON.parse(argsJson) }), global, client),
     );
   }
-}
-
-/** Reports whether a leader with this provider has committed to the state since LiveStore built it. */
-export function hasAnnotations(dbState: SqliteDb): boolean {
-  return (
-    dbState.select(`SELECT 1 FROM ${SESSION_CHANGESET_META_TABLE} WHERE debug LIKE '${CONTENT_PREFIX}%' LIMIT 1`)
-      .length > 0
-  );
 }
 
 /** Returns an event for each changeset. One without an annotation has only what a rollback reads. */

@@ -2,10 +2,13 @@
 // args, and a client-only event by the current schema. The provider decides both, and replaces the operands of
 // LiveStore's merge with placeholders that give that result. See journal/k290-livestore-equal-commit-is-lost.md.
 import { SyncBackend, SyncState } from "@livestore/common";
+import type { LiveStoreSchema } from "@livestore/common/schema";
 import { Option } from "@livestore/utils/effect";
 import type { StoreEvent } from "./encoding.js";
-import { createAdvance, type LocalEvent, type Update } from "./handshake.js";
+import { getOriginalName, isFailedName, MARKED_PREFIX } from "./event-names.js";
+import type { LocalEvent, Update } from "./handshake.js";
 import { hasSameContent, isSameEvent, REMOTE_METADATA } from "./local-log.js";
+import { chooseRebasedNames } from "./session-rollback.js";
 
 type Page = SyncBackend.PullResItem;
 
@@ -15,8 +18,10 @@ const PLACEHOLDER_CONTENT = { name: "lineal/confirmed", args: null };
 /** Reports whether an event of the leader can be the confirmation of a session's commit. */
 export type OriginCheck = (event: LocalEvent) => boolean;
 
+const DERIVED_NONCE_PREFIX = "derived/";
+
 /** Has the payloads that prepareSessionMerge has returned. */
-let originCheckByPayload: WeakMap<object, OriginCheck> | undefined;
+let preparationByPayload: WeakMap<object, (syncState: SyncState.SyncState) => void> | undefined;
 
 /** Distinguishes event from every equal one. LiveStore stores the metadata, and keeps it through a rebase. */
 export function assignNonce(event: LocalEvent, noncePrefix: string): void {
@@ -30,7 +35,16 @@ export function createSessionToken(): string {
   return value.toString(36);
 }
 
-/** An event that release 0.2.0 or another backend stored has no nonce. */
+/**
+ * Gives a nonce to an event that was stored without one, as with another backend. A copy of the local log derives the
+ * same value, and so recognizes the event after the original has pushed it.
+ */
+export function deriveNonce({ meta, seqNum }: LocalEvent): void {
+  meta.syncMetadata = Option.some({
+    linealNonce: `${DERIVED_NONCE_PREFIX}${seqNum.global}/${seqNum.rebaseGeneration}`,
+  });
+}
+
 export function getNonce({ meta }: LocalEvent): string | undefined {
   return (Option.getOrUndefined(meta.syncMetadata) as { linealNonce?: string } | null | undefined)?.linealNonce;
 }
@@ -48,18 +62,27 @@ function findConfirmedEvents(pending: readonly LocalEvent[], { batch }: Page): L
   for (const event of pending) {
     if (event.seqNum.client > 0) continue;
     const pulled: StoreEvent | undefined = batch[confirmed.length]?.eventEncoded;
-    if (pulled?.seqNum !== event.seqNum.global || !hasSameContent(event, pulled)) break;
-    if ((getNonce(event) ?? pulled.nonce) !== pulled.nonce) break;
+    if (!pulled || !isCopy(event, pulled) || pulled.seqNum !== event.seqNum.global) break;
+    if (isFailedName(event.name) !== isFailedName(pulled.name)) break;
     confirmed.push(event);
   }
   return confirmed;
 }
 
+/** Reports whether pulled is the commit of event, which this local log or a copy of it has pushed. */
+function isCopy(event: LocalEvent, pulled: StoreEvent): boolean {
+  const nonce = getNonce(event);
+  const hasSameNonce = pulled.nonce
+    ? pulled.nonce === nonce
+    : // The event may have been pushed before it had a nonce.
+      pulled.seqNum === event.seqNum.global && (nonce?.startsWith(DERIVED_NONCE_PREFIX) ?? true);
+  return hasSameNonce && hasSameContent(event, pulled);
+}
+
 /** Returns the index in page of the first synced event of pending, or -1. */
 function findPendingIndex(pending: readonly LocalEvent[], { batch }: Page): number {
   const event = pending.find(({ seqNum }) => seqNum.client === 0);
-  const nonce = event && getNonce(event);
-  return nonce ? batch.findIndex(({ eventEncoded }) => (eventEncoded as StoreEvent).nonce === nonce) : -1;
+  return event ? batch.findIndex(({ eventEncoded }) => isCopy(event, eventEncoded)) : -1;
 }
 
 /**
@@ -68,7 +91,8 @@ function findPendingIndex(pending: readonly LocalEvent[], { batch }: Page): numb
  * The rebase onto that prefix gives the event the same number, so the remainder confirms it.
  */
 export function splitConfirmations(pending: readonly LocalEvent[], page: Page): [Page, Option.Option<Page>] {
-  return splitPageAt(page, findConfirmedEvents(pending, page).length || findPendingIndex(pending, page));
+  // A copy at index 0 that is no confirmation replaces its pending event, in a page of its own.
+  return splitPageAt(page, findConfirmedEvents(pending, page).length || findPendingIndex(pending, page) || 1);
 }
 
 /** Returns the whole page if prefixLength is not positive. */
@@ -107,9 +131,13 @@ export function prepareLeaderMerge(pending: readonly LocalEvent[], page: Page, c
     // Outside production, the leader would compare the rebased statements with this hash of the earlier ones.
     event.meta.materializerHashSession = Option.none();
     if (event.seqNum.client > 0) {
-      operands[index] = copyEvent(event, { rebase: (options) => event.rebase({ ...options, isClient: true }) });
+      operands[index] = overrideRebase(event, event.name, true);
     } else if (event.seqNum.global === pulled.seqNum) {
-      operands[index] = createDivergentCopy(event, pulled.sessionId);
+      // Only one of the two has failed, as with two versions of the app. The log decides, and event stays local.
+      const operand = isCopy(event, pulled)
+        ? overrideRebase(event, MARKED_PREFIX + getOriginalName(event.name), true)
+        : event;
+      operands[index] = createDivergentCopy(operand, pulled.sessionId);
     }
   }
   const batch = page.batch.map((item) => {
@@ -120,36 +148,50 @@ export function prepareLeaderMerge(pending: readonly LocalEvent[], page: Page, c
 }
 
 /** Returns the update to merge. Until the app's `boot` has returned, only the merge exposes the pending events. */
-export function prepareSessionMerge(update: Update, canBeOwn: OriginCheck): Update {
-  if (update.payload._tag !== "upstream-advance") return update;
-  if (!originCheckByPayload) {
-    originCheckByPayload = new WeakMap();
+export function prepareSessionMerge(update: Update, schema: LiveStoreSchema, canBeOwn: OriginCheck): Update {
+  if (!preparationByPayload) {
+    preparationByPayload = new WeakMap();
     SyncState.MergeContext.make = new Proxy(SyncState.MergeContext.make, {
       apply(target, receiver, parameters: [SyncState.MergeContext]) {
         const [{ payload, syncState }] = parameters;
-        const checkOrigin = originCheckByPayload?.get(payload);
-        if (checkOrigin) {
-          replaceSessionOperands(syncState.pending as LocalEvent[], payload.newEvents as LocalEvent[], checkOrigin);
-        }
+        preparationByPayload?.get(payload)?.(syncState);
         return Reflect.apply(target, receiver, parameters);
       },
     });
   }
-  const copy = createAdvance([...update.payload.newEvents]);
-  originCheckByPayload.set(copy.payload, canBeOwn);
-  return copy;
+  const payload = { ...update.payload, newEvents: [...update.payload.newEvents] };
+  preparationByPayload.set(payload, ({ pending, upstreamHead }) => {
+    const [operands, { newEvents }] = [pending as LocalEvent[], payload];
+    const isAdvance = payload._tag === "upstream-advance";
+    const confirmedCount = isAdvance ? replaceConfirmations(operands, newEvents, canBeOwn) : 0;
+    const incoming = newEvents.slice(confirmedCount);
+    if (isAdvance && incoming.length === 0) return;
+    const rebased = pending.slice(confirmedCount);
+    const rollbackEvents = isAdvance ? [] : payload.rollbackEvents;
+    const names = chooseRebasedNames(schema, rollbackEvents, incoming, rebased, upstreamHead);
+    for (const [index, event] of rebased.entries()) {
+      // The session pushes a rebased event before it has replaced this hash.
+      event.meta.materializerHashSession = Option.none();
+      const operand = overrideRebase(event, names[index] ?? event.name, event.seqNum.client > 0);
+      operands[confirmedCount + index] = createDivergentCopy(operand, incoming[0]?.sessionId ?? "");
+    }
+  });
+  return { payload };
 }
 
-function replaceSessionOperands(pending: LocalEvent[], newEvents: LocalEvent[], canBeOwn: OriginCheck): void {
+/** Replaces the pending events that newEvents confirm, and their confirmations, and returns their count. */
+function replaceConfirmations(pending: LocalEvent[], newEvents: LocalEvent[], canBeOwn: OriginCheck): number {
   for (const [index, incoming] of newEvents.entries()) {
     const event = pending[index];
-    if (!event) return;
-    if (!isSameEvent(event, incoming) || !canBeOwn(incoming)) {
-      pending[index] = createDivergentCopy(event, incoming.sessionId);
-      return;
-    }
+    if (!event || !isSameEvent(event, incoming) || !canBeOwn(incoming)) return index;
     pending[index] = newEvents[index] = copyEvent(event, PLACEHOLDER_CONTENT);
   }
+  return newEvents.length;
+}
+
+/** LiveStore would take isClient from the schema, which may lack the type. */
+function overrideRebase(event: LocalEvent, name: string, isClient: boolean): LocalEvent {
+  return copyEvent(event, { rebase: (options) => Object.assign(event.rebase({ ...options, isClient }), { name }) });
 }
 
 function createDivergentCopy(event: LocalEvent, incomingSessionId: string): LocalEvent {

@@ -1,7 +1,8 @@
 // The web adapter ends the stream of store.events() with its leader, as if it were complete.
 import type { ClientSession } from "@livestore/common";
-import { EventSequenceNumber, type LiveStoreEvent } from "@livestore/common/schema";
+import { EventSequenceNumber, type LiveStoreEvent, type LiveStoreSchema } from "@livestore/common/schema";
 import { Effect, Stream } from "@livestore/utils/effect";
+import { isFailedName, MARKED_PREFIX } from "./event-names.js";
 import type { SeqNum } from "./handshake.js";
 
 type StreamEvents = ClientSession["leaderThread"]["events"]["stream"];
@@ -45,6 +46,13 @@ export function resumeEventStreams(streamEvents: StreamEvents, isOpen: () => boo
       const endSeq = options.until?.global ?? Infinity;
       return repeatStream(remainder, () => isOpen() && ((last ?? options.since)?.global ?? 0) < endSeq);
     });
+}
+
+/** Omits the failed and the marked events. Like any type that schema lacks, they would fail the stream. */
+export function omitSkippedEvents(streamEvents: StreamEvents, { eventsDefsMap }: LiveStoreSchema): StreamEvents {
+  const isSkipped = (name: string) =>
+    !eventsDefsMap.has(name) && (isFailedName(name) || name.startsWith(MARKED_PREFIX));
+  return (options) => Stream.filter(streamEvents(options), ({ name }) => !isSkipped(name));
 }
 
 function matchesFilter(values: readonly string[] | undefined, value: string): boolean {

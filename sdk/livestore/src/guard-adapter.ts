@@ -1,5 +1,6 @@
 // Connects a SessionGuard to a leader in another thread, and to the leaders that replace it.
 import { type Adapter, type ClientSession, UnknownError } from "@livestore/common";
+import type { LiveStoreSchema } from "@livestore/common/schema";
 import { Cause, Effect, ExecutionStrategy, Exit, Fiber, Scope, Stream, Subscribable } from "@livestore/utils/effect";
 import { readAnnotatedSuffix } from "./changesets.js";
 import { repeatStream, resumeEventStreams } from "./event-stream.js";
@@ -10,7 +11,8 @@ import { SessionGuard, startTask } from "./session-guard.js";
 import { SessionLog } from "./session-log.js";
 import { guardSharedWorker, hasSharedWorkers, leaderFailureHandler } from "./shared-worker.js";
 import { ShutdownGuard } from "./shutdown-guard.js";
-import { hasSnapshotLock, setSnapshotLock } from "./snapshot-lock.js";
+import { setSnapshotLock } from "./snapshot-lock.js";
+import { hasFlag } from "./state-flags.js";
 import { observeStore } from "./stores.js";
 import { guardTabLock, reserveSessionId } from "./tab-lock.js";
 import { checkLiveStoreVersion } from "./version.js";
@@ -18,7 +20,7 @@ import { checkLiveStoreVersion } from "./version.js";
 type LeaderThread = ClientSession["leaderThread"];
 type Events = LeaderThread["events"];
 
-/** How long pushes wait for the channel of a new leader. One with another provider or release opens none. */
+/** How long pushes wait for the channel of a new leader. One with another provider opens none. */
 const CHANNEL_TIMEOUT_MS = 10_000;
 
 /** Protects the commits of a session. A store whose leader runs in a worker does not open without it. */
@@ -35,8 +37,12 @@ export function guardAdapter(adapter: Adapter): Adapter {
         void Effect.runFork(shutdown.closeImmediately(Exit.fail(new UnknownError({ cause }))));
       const session = yield* disableFastPath(
         guardTabLock(options.storeId, adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) })),
-      ).pipe(Effect.locally(leaderFailureHandler, closeWithFailure));
-      const expectsChannel = hasSharedWorkers() && hasSnapshotLock(session.sqliteDb);
+      ).pipe(
+        Effect.locally(leaderFailureHandler, closeWithFailure),
+        // The web adapter would keep a leader that has refused the opening. This fiber must first return the error.
+        Effect.tapErrorCause((cause) => Effect.sync(() => setTimeout(closeWithFailure, 0, Cause.squash(cause)))),
+      );
+      const expectsChannel = hasSharedWorkers() && hasFlag(session.sqliteDb, "channel");
       setSnapshotLock(session.sqliteDb, false);
       const sessionId = yield* Effect.promise(() => reserveSessionId(options.storeId, session, shutdown.closeSignal));
       // It closes after the drain. The adapter's worker pool would wait for open requests, and keep the leader running.
@@ -46,7 +52,7 @@ export function guardAdapter(adapter: Adapter): Adapter {
       const leaderThread = hasSharedWorkers() ? yield* resumeStreams(scopedThread) : scopedThread;
       const log = new SessionLog(leaderThread.initialState.leaderHead, readAnnotatedSuffix(session.sqliteDb));
       const initialState = { ...leaderThread.initialState, leaderHead: log.head };
-      const events = guardEvents(leaderThread.events, log, guard, expectsChannel, requestScope);
+      const events = guardEvents(leaderThread.events, options.schema, log, guard, expectsChannel, requestScope);
       const pull: Events["pull"] = (options) =>
         Stream.unwrap(Effect.as(shutdown.addFinalizer(scope), events.pull(options)));
       return {
@@ -115,6 +121,7 @@ function cacheLatest<Value>(
 
 function guardEvents(
   events: Events,
+  schema: LiveStoreSchema,
   log: SessionLog,
   guard: SessionGuard,
   expectsChannel: boolean,
@@ -161,6 +168,7 @@ function guardEvents(
     pull: (options) =>
       guard.pull(
         pull(options),
+        schema,
         (update) => log.recordUpdate(update),
         (event) => log.canBeOwn(event),
       ),

@@ -25,7 +25,7 @@ import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
 import type { Fetch } from "./request.js";
 import { installSessionRollback } from "./session-rollback.js";
-import { detectFastPath } from "./snapshot-lock.js";
+import { hasOnlyUnguardedTabs } from "./tab-lock.js";
 import { checkLiveStoreVersion } from "./version.js";
 
 export { guardAdapter } from "./guard-adapter.js";
@@ -72,7 +72,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
       });
       const localSession = new LocalSession(store.storeId);
       yield* localSession.shutdown.waitForClosingSessions();
-      const hasFastPath = yield* Effect.promise(() => detectFastPath(store.storeId));
+      const isUnguarded = yield* Effect.promise(() => hasOnlyUnguardedTabs(store.storeId));
       const { signal: closeSignal } = yield* acquireController();
       const isConnected = yield* SubscriptionRef.make(false);
       const setConnected = (value: boolean) =>
@@ -83,7 +83,7 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
       let leaderGuard: LeaderGuard | undefined;
       const installGuard = () => {
         const leader = findCurrentLeader();
-        leaderGuard ??= leader && new LeaderGuard(leader, localSession, hasFastPath, reportError);
+        leaderGuard ??= leader && new LeaderGuard(leader, localSession, reportError);
       };
       let pullFailureCount = 0;
 
@@ -114,6 +114,8 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
               return setConnected(false);
             });
           }
+          // A rebase on a remote event can lose the commits of a session without guardAdapter.
+          if (isUnguarded && leaderGuard) yield* leaderGuard.hasGuardedSession.await;
           // LiveStore repeats a pull that failed with IsOfflineError without any delay.
           if (pullFailureCount > 0)
             yield* Effect.promise((signal) => sleep(getBackoffMs(pullFailureCount - 1), signal));
@@ -126,13 +128,13 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
             { afterSeq, metadata, verifyLocalLog, minHeadSeq: pusher.minBaseSeq, clientId: store.clientId, isLive },
             signal,
           );
-          const marks = new Marks(log);
+          const marks = new Marks(log, leaderGuard?.rejectedSeqs ?? []);
           let connectTime = Infinity;
           const readPage = Effect.tryPromise({
             try: async () => {
               const { value: page } = await pages.next();
               if (!page) return undefined;
-              if (leader) await marks.refreshSeqs(leader.schema, page.events, signal);
+              if (leader) await marks.refreshSeqs(leader, page.events, signal);
               pusher.verifyPage(page.events);
               return page;
             },

@@ -1,18 +1,22 @@
 // The leader's half of the repair that session-guard.ts describes.
+import { LinealError } from "@lineal/client";
 import { LeaderAheadError, type SyncBackend, UnknownError } from "@livestore/common";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Cause, Effect, Exit, Stream } from "@livestore/utils/effect";
-import { trackCounters } from "./auto-increment.js";
 import { assignNonce, prepareLeaderMerge, splitConfirmations, splitPageAt } from "./confirmations.js";
+import { isFailedName } from "./event-names.js";
 import { decodeRequest, type LocalEvent, type SeqNum } from "./handshake.js";
 import { findLeader, type Leader } from "./local-log.js";
 import type { LocalSession } from "./local-session.js";
 import type { Marks } from "./marks.js";
+import { prepareState } from "./rebuild.js";
 import { recoverDatabases } from "./recovery.js";
 import { emitBetween } from "./session-guard.js";
 import { SessionTurns } from "./session-turns.js";
-import { SnapshotLock } from "./snapshot-lock.js";
+import { lockSnapshots, refuseSnapshots, UNGUARDED_MESSAGE } from "./snapshot-lock.js";
 import { disablePreemption, Transactions } from "./transactions.js";
+import { choosePendingName, describeFailedEvent } from "./trials.js";
+import { guardRollbacks } from "./unique-indexes.js";
 import { streamUpdates, type UpdateSource } from "./updates.js";
 
 type Processor = Leader["syncProcessor"];
@@ -26,21 +30,56 @@ export class LeaderGuard {
   readonly #mutex = Effect.unsafeMakeSemaphore(1);
   readonly #leader: Leader;
   readonly transactions: Transactions;
+  /** The result of prepareState. */
+  readonly rejectedSeqs: readonly number[];
+  /** Opens once a guarded session has pulled. */
+  readonly hasGuardedSession = Effect.unsafeMakeLatch();
+  /** The last event of the page that the leader is applying. The later events of that transaction are rebased. */
+  #pageEnd: SeqNum | undefined;
 
   /** Repairs the leader's databases and replaces the methods that sessions call. It must run before a session starts. */
-  constructor(leader: Leader, localSession: LocalSession, hasFastPath: boolean, reportError: (error: unknown) => void) {
+  constructor(leader: Leader, localSession: LocalSession, reportError: (error: unknown) => void) {
+    const { dbState, schema } = leader;
     let closeSessions: (() => void) | undefined;
-    const transactions = new Transactions(leader, (cause) => {
+    let hasStarted = false;
+    const renameRebasedEvent = (event: LocalEvent) => {
+      if (!this.#pageEnd || !EventSequenceNumber.Client.isGreaterThan(event.seqNum, this.#pageEnd)) return;
+      const { name, failure } = choosePendingName(dbState, schema, event);
+      if (failure && name !== event.name) reportError(describeFailedEvent(name, failure));
+      // The leader's pending events and its update for the sessions have the same object.
+      Object.assign(event, { name });
+    };
+    // The app's migration hooks run before Transactions replaces the statements that they may use.
+    const preparation = Effect.runSyncExit(
+      Effect.sync(() => {
+        lockSnapshots(dbState);
+        return prepareState(leader, reportError);
+      }),
+    );
+    this.rejectedSeqs = Exit.getOrElse(preparation, () => []);
+    const transactions = new Transactions(leader, renameRebasedEvent, (cause) => {
       // By default, LiveStore hides the failure, and its sessions keep accepting commits that nobody stores.
       reportError(cause);
       const error = new UnknownError({ cause });
       closeSessions = () =>
         Effect.runFork(Effect.zipRight(leader.shutdownChannel.send(error), localSession.closeWithError(error)));
-      closeSessions();
+      // A shutdown would interrupt the opening, which would lose the error.
+      if (hasStarted) closeSessions();
+      else refuseSnapshots(dbState, cause);
     });
     this.transactions = transactions;
-    trackCounters(leader.dbState);
-    const recoveryUpdate = recoverDatabases(leader, transactions, reportError);
+    preparation.pipe(
+      Effect.map(() => guardRollbacks(dbState)),
+      Effect.zipRight(recoverDatabases(leader, transactions, reportError)),
+      Effect.catchAllCause((cause) =>
+        Effect.sync(() => {
+          transactions.recordFailure(Cause.squash(cause));
+          transactions.rollback();
+        }),
+      ),
+      Effect.runSync,
+    );
+    hasStarted = true;
     const processor = leader.syncProcessor;
     this.#leader = leader;
     const { push } = processor;
@@ -58,6 +97,7 @@ export class LeaderGuard {
           ? Effect.zipRight(
               Effect.sync(() => {
                 for (const event of batch) assignNonce(event, noncePrefix);
+                for (const { name } of batch) if (isFailedName(name)) reportError(describeFailedEvent(name));
               }),
               push(batch, options),
             )
@@ -69,20 +109,19 @@ export class LeaderGuard {
     const source: UpdateSource = {
       leader,
       transactions,
-      recoveryUpdate,
       push: (batch, noncePrefix) => pushAtHead(batch, { waitForProcessing: true }, noncePrefix),
     };
     // A worker's request handlers have the leader in their context. The fibers of a session in this thread do not.
     const session = localSession.guard;
-    // A failure of the repair precedes every session.
     localSession.attachLeader(leader, () => closeSessions?.());
-    const snapshotLock = new SnapshotLock(leader.dbState, hasFastPath, reportError);
     processor.pull = ({ cursor }) =>
       Effect.map(findLeader, (isWorker) => {
-        if (!isWorker) return session.pull(streamUpdates(source, cursor, undefined));
+        if (!isWorker) return session.pull(streamUpdates(source, cursor, undefined), schema);
         closeSessions?.();
         const request = decodeRequest(cursor);
-        snapshotLock.recordPull(request !== undefined);
+        // Only the web adapter's fast path, on a state file that was not locked yet, gets here without a request.
+        if (request) this.hasGuardedSession.unsafeOpen();
+        else reportError(new LinealError("invalid", UNGUARDED_MESSAGE));
         return streamUpdates(source, cursor, request);
       }).pipe(Stream.unwrap);
     processor.push = (batch, options) =>
@@ -117,6 +156,7 @@ export class LeaderGuard {
       isInTransaction = true;
     });
     const commit = Effect.sync(() => {
+      this.#pageEnd = undefined;
       transactions.commit();
       isInTransaction = false;
     });
@@ -124,6 +164,7 @@ export class LeaderGuard {
       Effect.sync(() => {
         // A pull can also end during the transaction of a push.
         if (!isInTransaction) return;
+        this.#pageEnd = undefined;
         if (Exit.isFailure(exit) && !Cause.isInterruptedOnly(exit.cause))
           transactions.recordFailure(Cause.squash(exit.cause));
         transactions.rollback();
@@ -140,7 +181,13 @@ export class LeaderGuard {
       Stream.mapEffect((page) => marks.renameFailingEvent(this.#leader, transactions, page)),
       Stream.flatMap((page) => Stream.paginateEffect(page, splitPage)),
       Stream.flatMap((page) => emitBetween(startPage, page, page.pageInfo._tag === "NoMore" ? endSeries : commit)),
-      Stream.mapEffect((page) => Effect.map(readPending, (pending) => prepareLeaderMerge(pending, page, clientId))),
+      Stream.mapEffect((page) =>
+        Effect.map(readPending, (pending) => {
+          const last = page.batch.at(-1)?.eventEncoded;
+          this.#pageEnd = last && EventSequenceNumber.Client.fromGlobal(last.seqNum);
+          return prepareLeaderMerge(pending, page, clientId);
+        }),
+      ),
       Stream.ensuringWith(rollback),
       Stream.ensuring(release),
     );

@@ -5,6 +5,7 @@ import { Eventlog, LeaderThreadCtx } from "@livestore/common/leader-thread";
 import { EventSequenceNumber, SystemTables } from "@livestore/common/schema";
 import { Context, Effect, Fiber, Option } from "@livestore/utils/effect";
 import { decodeEvent, type StoreEvent } from "./encoding.js";
+import { getOriginalName, isFailedName } from "./event-names.js";
 import type { LocalEvent } from "./handshake.js";
 
 export type Leader = typeof LeaderThreadCtx.Service;
@@ -42,18 +43,11 @@ export function readEventsAfter({ dbEventlog, dbState }: Leader, seq: number): r
   return Eventlog.getEventsSince({ dbEventlog, dbState, since });
 }
 
-/** LiveStore skips an event of an unknown type, also when it rebuilds the state before it calls the provider. */
-export function getMarkedName(name: string): string {
-  return `lineal/marked/${name}`;
-}
-
-/** Compares two events without their numbers and marks. LiveStore stores absent args as {}. */
+/** Compares two events without their numbers and the prefixes of their types. LiveStore stores absent args as {}. */
 export function hasSameContent(first: EventContent, second: EventContent): boolean {
   const normalizeArgs = ({ args }: EventContent): unknown => JSON.parse(JSON.stringify(args ?? {}));
   return (
-    (first.name === second.name ||
-      first.name === getMarkedName(second.name) ||
-      second.name === getMarkedName(first.name)) &&
+    getOriginalName(first.name) === getOriginalName(second.name) &&
     first.clientId === second.clientId &&
     first.sessionId === second.sessionId &&
     isEqualJson(normalizeArgs(first), normalizeArgs(second))
@@ -69,6 +63,7 @@ export function isSameEvent(event: LocalEvent, other: LocalEvent | undefined): b
   return (
     global === other?.seqNum.global &&
     client === other.seqNum.client &&
+    isFailedName(event.name) === isFailedName(other.name) &&
     hasRemoteMetadata(event) === hasRemoteMetadata(other) &&
     hasSameContent(event, other)
   );

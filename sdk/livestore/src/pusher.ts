@@ -69,6 +69,8 @@ export class Pusher {
   /** A committed seq from a response. Pushes with a lower base wait for the pull. */
   #minBaseSeq = 0;
   #pulledCursor: Cursor | undefined;
+  /** The start of the last page, which LiveStore may not have applied yet. */
+  #pageStartCursor: Cursor | undefined;
   #pushedCursor: Cursor | undefined;
   /** The last event of the latest committed push. */
   #committedRecord: LogRecord | undefined;
@@ -104,6 +106,9 @@ export class Pusher {
         const isBaseUsable = baseSeq === 0 || this.#isHistoryVerified || !this.requiresVerifiedBase;
         if (!this.#request && isBaseUsable && this.#pullState !== "behind") {
           if (baseSeq < this.#minBaseSeq) throw new StaleBaseError(this.#minBaseSeq);
+          // After a restore, a node can refuse a base without a cursor. LiveStore calls again after the next page.
+          const pulledSeq = this.#pulledCursor?.seq ?? 0;
+          if (readBacklog && baseSeq < pulledSeq && !this.#findCursor(baseSeq)) throw new StaleBaseError(pulledSeq);
           // On a busy store, most calls are interrupted before they get here.
           const events = batch.slice(startIndex);
           attempt = this.#encode(events, baseSeq, readBacklog !== undefined);
@@ -114,6 +119,10 @@ export class Pusher {
       }
       startIndex += attempt.records.length;
     }
+  }
+
+  #findCursor(seq: number): Cursor | undefined {
+    return [this.#pulledCursor, this.#pageStartCursor, this.#pushedCursor].find((cursor) => cursor?.seq === seq);
   }
 
   #encode(batch: readonly StoreEvent[], baseSeq: number, hasLocalLog: boolean): Push {
@@ -160,6 +169,7 @@ export class Pusher {
 
   /** Takes the events of a page, which ends at cursor. */
   recordPage(events: readonly StoreEvent[], cursor: Cursor): void {
+    this.#pageStartCursor = this.#pulledCursor;
     this.#pulledCursor = cursor;
     if (!this.#isHistoryVerified) this.#changes.notify();
     this.#isHistoryVerified = true;
@@ -204,7 +214,7 @@ export class Pusher {
     const { endpoint } = this.#log;
     const { baseSeq, records } = attempt;
     const url = endpoint.urls[this.#urlIndex % endpoint.urls.length] as string;
-    const baseCursor = [this.#pulledCursor, this.#pushedCursor].find((cursor) => cursor?.seq === baseSeq);
+    const baseCursor = this.#findCursor(baseSeq);
     const turn = this.#turn;
     this.#turn = undefined;
     const waitsForTurn = this.#pullState === "current";

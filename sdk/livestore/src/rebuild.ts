@@ -1,53 +1,218 @@
-// LiveStore 0.4.0 rebuilds the state without a transaction, and takes a partial one for complete at the next start.
-// See journal/k326-livestore-kill-during-rebuild.md.
+// Makes the state equal to a replay of the local log before a leader serves a session. LiveStore 0.4.0 takes any state
+// with its system tables for complete, so the provider trusts only one that it has flagged.
+// See journal/livestore-exact-rebase.md.
 import { LinealError } from "@lineal/client";
-import { migrateDb, rematerializeFromEventlog, type SqliteDb } from "@livestore/common";
-import { SystemTables } from "@livestore/common/schema";
-import { Effect } from "@livestore/utils/effect";
-import { type EventType, hasAnnotations } from "./changesets.js";
+import { type MigrationHook, migrateDb, type SqliteDb } from "@livestore/common";
+import { Eventlog } from "@livestore/common/leader-thread";
+import { EventSequenceNumber, LiveStoreEvent, SystemTables, UNKNOWN_EVENT_SCHEMA_HASH } from "@livestore/common/schema";
+import { Effect, Schema } from "@livestore/utils/effect";
+import { DEFERRED_PREFIX, MARKED_PREFIX, removePrefix } from "./event-names.js";
+import type { SeqNum } from "./handshake.js";
 import type { Leader } from "./local-log.js";
+import { checkSchema } from "./schema-check.js";
+import { bindValues, quoteIdentifier } from "./sql.js";
+import { addFlag, hasFlag, removeFlag } from "./state-flags.js";
+import {
+  applyEvent,
+  checkArgs,
+  choosePendingName,
+  describeFailedEvent,
+  type Failure,
+  runInSavepoint,
+} from "./trials.js";
 
-/** laterTypes are the types of the events after the state's last changeset. */
-export function isRebuildUnfinished({ dbState, schema }: Leader, laterTypes: readonly EventType[]): boolean {
-  const { migrations, tables } = schema.state.sqlite;
-  if (migrations.strategy !== "auto" || hasAnnotations(dbState)) return false;
-  const rows = dbState.select<{ tableName: string }>(`SELECT tableName FROM ${SystemTables.SCHEMA_META_TABLE}`);
-  const createdNames = new Set(rows.map(({ tableName }) => tableName));
-  return (
-    [...tables.keys()].some((name) => !createdNames.has(name)) ||
-    laterTypes.some(({ name }) => schema.eventsDefsMap.has(name))
-  );
+type Event = LiveStoreEvent.Client.Encoded;
+type EventRow = Omit<SystemTables.EventlogMetaRow, "argsJson"> & { readonly argsJson: string };
+
+const { EVENTLOG_META_TABLE } = SystemTables;
+const IS_DEFERRED = `name GLOB '${DEFERRED_PREFIX}*'`;
+const PAGE_EVENT_COUNT = 1000;
+
+/** Returns the seqs of the confirmed events that the app knows but cannot apply. It throws for a refused schema. */
+export function prepareState(leader: Leader, reportError: (error: unknown) => void): number[] {
+  const { dbEventlog, dbState, schema } = leader;
+  const rejectedSeqs: number[] = [];
+  const rejectEvent = ({ name, seqNum }: Event, failure: Failure) => {
+    rejectedSeqs.push(seqNum.global);
+    const message = `the state lacks event ${seqNum.global}, because the app rejects this "${name}"; accept it or mark it`;
+    reportError(new LinealError("reducer", message, failure));
+  };
+  // LiveStore writes before this call only if it has built the state. An imported snapshot has no log.
+  const isNew =
+    (dbState as SqliteDb).metadata._tag === "in-memory" || dbState.select("SELECT 1 WHERE total_changes()").length > 0;
+  const isFlagged = hasFlag(dbState, "complete");
+  const prepare = () => {
+    dbEventlog.execute(
+      `CREATE INDEX IF NOT EXISTS lineal_deferred ON ${EVENTLOG_META_TABLE} (name) WHERE ${IS_DEFERRED}`,
+    );
+    if (!isFlagged) deferUnknownEvents(dbEventlog, 0);
+    const hasRestored = restoreKnownEvents(leader, rejectEvent);
+    // A manual migration can provide rows that no event has.
+    if (schema.state.sqlite.migrations.strategy !== "auto" || !(hasRestored || !(isFlagged || isNew))) return true;
+    return rebuildState(leader, rejectEvent, reportError);
+  };
+  if (!runInSavepoint(dbEventlog, prepare, () => true)) {
+    dropTables(dbState);
+    throw new LinealError(
+      "storage",
+      "the state was discarded for a rebuild with asynchronous hooks; open the store again",
+    );
+  }
+  checkState(leader);
+  if (!hasFlag(dbState, "complete")) addFlag(dbState, "complete");
+  return rejectedSeqs;
 }
 
-/** Call it outside a transaction. Hooks can be asynchronous, so with any it leaves the rebuild to the next start. */
-export function discardState({ dbState, schema }: Leader): void {
-  dropTables(dbState);
-  const { migrations } = schema.state.sqlite;
-  if (migrations.strategy === "auto" && Object.values(migrations.hooks ?? {}).some(Boolean)) {
-    throw new LinealError("storage", "the state of an unfinished rebuild was discarded; open the store again");
+/** A refused state is rebuilt at the next start. A corrected hook would not run otherwise. */
+function checkState(leader: Leader): void {
+  try {
+    checkSchema(leader);
+  } catch (error) {
+    removeFlag(leader.dbState, "complete");
+    throw error;
   }
 }
 
-export function rebuildState({ dbEventlog, dbState, materializeEvent, schema }: Leader): Effect.Effect<void, unknown> {
-  const onProgress = () => Effect.void;
-  return Effect.zipRight(
-    migrateDb({ db: dbState, schema, onProgress }),
-    rematerializeFromEventlog({ dbEventlog, schema, materializeEvent, onProgress }),
+/**
+ * Hides the confirmed events after afterSeq whose types were unknown. The rebuild of a later version of the app would
+ * fail on a malformed one before the provider runs. See journal/k330-livestore-rebuild-ignores-mark.md.
+ */
+export function deferUnknownEvents(dbEventlog: SqliteDb, afterSeq: number): void {
+  dbEventlog.execute(
+    `UPDATE ${EVENTLOG_META_TABLE} SET name = '${DEFERRED_PREFIX}' || name
+     WHERE seqNumGlobal > ${afterSeq} AND seqNumGlobal <= ${Eventlog.getBackendHeadFromDb(dbEventlog)}
+     AND seqNumClient = 0 AND schemaHash = ${UNKNOWN_EVENT_SCHEMA_HASH}
+     AND NOT ${IS_DEFERRED} AND name NOT GLOB '${MARKED_PREFIX}*'`,
+  );
+}
+
+/** Ends the attempts to apply the deferred event at seq. */
+export function markDeferredEvent(dbEventlog: SqliteDb, seq: number): void {
+  dbEventlog.execute(
+    `UPDATE ${EVENTLOG_META_TABLE} SET name = '${MARKED_PREFIX}' || substr(name, ${DEFERRED_PREFIX.length + 1})
+     WHERE seqNumGlobal = ${seq} AND seqNumClient = 0 AND ${IS_DEFERRED}`,
+  );
+}
+
+/** Gives each deferred event that the schema accepts its type back, and reports whether there was one. */
+function restoreKnownEvents(leader: Leader, rejectEvent: (event: Event, failure: Failure) => void): boolean {
+  const { dbEventlog, schema } = leader;
+  const knownNames = JSON.stringify([...schema.eventsDefsMap.keys()].map((name) => DEFERRED_PREFIX + name));
+  const rows = dbEventlog.select<EventRow>(
+    `SELECT * FROM ${EVENTLOG_META_TABLE} WHERE ${IS_DEFERRED} AND name IN (SELECT value FROM json_each(?))`,
+    bindValues(knownNames),
+  );
+  let hasRestored = false;
+  for (const row of rows) {
+    const event = decodeRow({ ...row, name: removePrefix(row.name, DEFERRED_PREFIX) });
+    const failure = checkArgs(schema, event);
+    if (failure) rejectEvent(event, failure);
+    else renameEvent(leader, event.seqNum, event.name);
+    hasRestored ||= !failure;
+  }
+  return hasRestored;
+}
+
+/** Returns false at an asynchronous hook, because a leader's start cannot wait for the provider. */
+function rebuildState(
+  leader: Leader,
+  rejectEvent: (event: Event, failure: Failure) => void,
+  reportError: (error: unknown) => void,
+): boolean {
+  const { dbEventlog, dbState, schema } = leader;
+  const { migrations } = schema.state.sqlite;
+  const hooks = migrations.strategy === "auto" ? migrations.hooks : undefined;
+  const confirmedSeq = Eventlog.getBackendHeadFromDb(dbEventlog);
+  const confirmedHead = EventSequenceNumber.Client.fromGlobal(confirmedSeq);
+  const replayEvent = (event: Event) => {
+    let { name } = event;
+    if (EventSequenceNumber.Client.isGreaterThan(event.seqNum, confirmedHead)) {
+      const choice = choosePendingName(dbState, schema, event);
+      if (choice.failure && choice.name !== name) reportError(describeFailedEvent(choice.name, choice.failure));
+      name = choice.name;
+    } else {
+      // Only the last confirmed event needs a changeset.
+      const apply = () => applyEvent(dbState, schema, event);
+      const failure = event.seqNum.global < confirmedSeq ? apply() : runInSavepoint(dbState, apply, () => false);
+      if (failure && event.seqNum.client === 0) rejectEvent(event, failure);
+      if (failure) name = (event.seqNum.client === 0 ? DEFERRED_PREFIX : MARKED_PREFIX) + name;
+    }
+    if (name !== event.name) renameEvent(leader, event.seqNum, name);
+    if (event.seqNum.global < confirmedSeq || !schema.eventsDefsMap.has(name)) return;
+    const stored = new LiveStoreEvent.Client.EncodedWithMeta({ ...event, name });
+    runEffect(leader.materializeEvent(stored, { skipEventlog: true }));
+  };
+  const replayLog = () => {
+    for (const event of readLog(dbEventlog)) replayEvent(event);
+  };
+
+  dropTables(dbState);
+  if (!runHook(dbState, hooks?.init)) return false;
+  runEffect(migrateDb({ db: dbState, schema }));
+  if (!runHook(dbState, hooks?.pre)) return false;
+  runInSavepoint(dbState, replayLog, () => true);
+  return runHook(dbState, hooks?.post);
+}
+
+/** Returns false if hook has not finished. It then loses its access to database. */
+function runHook(database: SqliteDb, hook: MigrationHook | undefined): boolean {
+  const { proxy, revoke } = Proxy.revocable(database, {});
+  const fiber = Effect.runFork(Effect.withMaxOpsBeforeYield(Effect.exit(Effect.tryAll(() => hook?.(proxy))), Infinity));
+  const exit = fiber.unsafePoll();
+  if (exit) runEffect(Effect.flatten(exit));
+  else revoke();
+  return exit !== null;
+}
+
+function runEffect(effect: Effect.Effect<unknown, unknown>): void {
+  Effect.runSync(Effect.withMaxOpsBeforeYield(effect, Infinity));
+}
+
+function* readLog(dbEventlog: SqliteDb): Generator<Event> {
+  for (let last: SeqNum | undefined = EventSequenceNumber.Client.ROOT; last;) {
+    const events: Event[] = dbEventlog
+      .select<EventRow>(
+        `SELECT * FROM ${EVENTLOG_META_TABLE} WHERE (seqNumGlobal, seqNumClient) > (${last.global}, ${last.client})
+         ORDER BY seqNumGlobal, seqNumClient LIMIT ${PAGE_EVENT_COUNT}`,
+      )
+      .map(decodeRow);
+    yield* events;
+    last = events.at(-1)?.seqNum;
+  }
+}
+
+function decodeRow(row: EventRow): Event {
+  return {
+    name: row.name,
+    args: JSON.parse(row.argsJson),
+    seqNum: { global: row.seqNumGlobal, client: row.seqNumClient, rebaseGeneration: row.seqNumRebaseGeneration },
+    parentSeqNum: {
+      global: row.parentSeqNumGlobal,
+      client: row.parentSeqNumClient,
+      rebaseGeneration: row.parentSeqNumRebaseGeneration,
+    },
+    clientId: row.clientId,
+    sessionId: row.sessionId,
+  };
+}
+
+function renameEvent({ dbEventlog, schema }: Leader, { global, client }: SeqNum, name: string): void {
+  const definition = schema.eventsDefsMap.get(name);
+  dbEventlog.execute(
+    `UPDATE ${EVENTLOG_META_TABLE} SET name = ?, schemaHash = ? WHERE seqNumGlobal = ? AND seqNumClient = ?`,
+    bindValues(name, definition ? Schema.hash(definition.schema) : UNKNOWN_EVENT_SCHEMA_HASH, global, client),
   );
 }
 
 function dropTables(database: SqliteDb): void {
   const objects = database.select<{ type: string; name: string }>(
-    "SELECT type, name FROM sqlite_master WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*'",
+    `SELECT type, name FROM (SELECT * FROM sqlite_master UNION ALL SELECT * FROM sqlite_temp_master)
+     WHERE type IN ('trigger', 'table', 'view') AND name NOT GLOB 'sqlite_*' ORDER BY type != 'trigger'`,
   );
-  database.execute("SAVEPOINT drop_tables");
-  try {
-    database.execute("PRAGMA defer_foreign_keys = ON");
-    for (const { type, name } of objects) database.execute(`DROP ${type} IF EXISTS "${name.replaceAll('"', '""')}"`);
-  } catch (error) {
-    database.execute("ROLLBACK TO drop_tables");
-    throw error;
-  } finally {
-    database.execute("RELEASE drop_tables");
-  }
+  const dropObjects = () => {
+    for (const { type, name } of objects) database.execute(`DROP ${type} IF EXISTS ${quoteIdentifier(name)}`);
+  };
+  database.execute("PRAGMA foreign_keys = OFF");
+  runInSavepoint(database, dropObjects, () => true);
+  database.execute("PRAGMA foreign_keys = ON");
 }

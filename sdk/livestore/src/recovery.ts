@@ -1,57 +1,47 @@
 // Repairs the databases of a leader that has started and serves no session yet.
 import { LinealError } from "@lineal/client";
-import { Eventlog } from "@livestore/common/leader-thread";
+import { Eventlog, LeaderThreadCtx } from "@livestore/common/leader-thread";
 import { EventSequenceNumber, type LiveStoreEvent, SystemTables } from "@livestore/common/schema";
-import { Cause, Effect } from "@livestore/utils/effect";
+import { Effect } from "@livestore/utils/effect";
 import { type EventType, needsChangeset, readAnnotatedSuffix, readChangesets, revertChangesets } from "./changesets.js";
-import type { LocalEvent, SeqNum, Update } from "./handshake.js";
+import { deriveNonce, getNonce } from "./confirmations.js";
+import type { LocalEvent, SeqNum } from "./handshake.js";
 import { isSameEvent, type Leader, readEventsAfter } from "./local-log.js";
-import { discardState, isRebuildUnfinished, rebuildState } from "./rebuild.js";
 import type { Transactions } from "./transactions.js";
 
 const { EVENTLOG_META_TABLE, SESSION_CHANGESET_META_TABLE } = SystemTables;
 const { isGreaterThan, isGreaterThanOrEqual, nextPair, ROOT } = EventSequenceNumber.Client;
 
-/** Returns the update for a session that has read the state database before its repair, if there was one. */
+/** Call it after prepareState. */
 export function recoverDatabases(
   leader: Leader,
   transactions: Transactions,
   reportError: (error: unknown) => void,
-): Update | undefined {
+): Effect.Effect<void, unknown> {
   return Effect.gen(function* () {
     const syncState = yield* leader.syncProcessor.syncState.get;
     const { pending, upstreamHead } = syncState;
-    const needsRebuild = isRebuildUnfinished(leader, readTypesAfter(leader, readStateHead(leader)));
-    if (needsRebuild) discardState(leader);
     transactions.begin();
+    const withoutNonce = pending.filter((event) => event.seqNum.client === 0 && !getNonce(event));
+    for (const event of withoutNonce) deriveNonce(event);
+    yield* Effect.provideService(Eventlog.updateSyncMetadata(withoutNonce), LeaderThreadCtx, leader);
     const gapStart = renumberEvents(leader, pending, upstreamHead);
-    if (needsRebuild) yield* rebuildState(leader);
-    const update = !needsRebuild && isStateStale(leader, gapStart) ? yield* repairState(leader) : undefined;
+    if (isStateStale(leader, gapStart)) yield* repairState(leader);
     transactions.commit();
-    if (needsRebuild || gapStart || update) {
-      // The leader's push queue holds the same objects as syncState.
-      const stored = readEventsAfter(leader, upstreamHead.global);
-      for (const [index, { seqNum, parentSeqNum, meta }] of stored.entries()) {
-        Object.assign(pending[index] as object, { seqNum, parentSeqNum, meta });
-      }
-      Object.assign(syncState, { localHead: Eventlog.getClientHeadFromDb(leader.dbEventlog) });
+    // The leader's push queue holds the same objects as syncState.
+    const stored = readEventsAfter(leader, upstreamHead.global);
+    for (const [index, { name, seqNum, parentSeqNum, meta }] of stored.entries()) {
+      Object.assign(pending[index] as object, { name, seqNum, parentSeqNum, meta });
     }
+    Object.assign(syncState, { localHead: Eventlog.getClientHeadFromDb(leader.dbEventlog) });
     if (gapStart) {
       const message = `the local log lacked pending events after seq ${gapStart.global}; the later ones were renumbered`;
       reportError(new LinealError("invalid", message));
     }
-    return update;
-  }).pipe(
-    Effect.catchAllCause((cause) => {
-      transactions.recordFailure(Cause.squash(cause));
-      transactions.rollback();
-      return Effect.succeed(undefined);
-    }),
-    Effect.runSync,
-  );
+  });
 }
 
-/** Closes the gaps that a rebase left under release 0.2.0, and returns the number before the first one. */
+/** Closes the gaps that a rebase leaves without LeaderGuard, and returns the number before the first one. */
 function renumberEvents(
   { dbEventlog }: Leader,
   pending: readonly LiveStoreEvent.Client.Encoded[],
@@ -87,7 +77,7 @@ function readStateHead({ dbState }: Leader): SeqNum | undefined {
   )[0];
 }
 
-function readTypesAfter({ dbEventlog }: Leader, { global, client }: SeqNum = ROOT): readonly EventType[] {
+function readTypesAfter({ dbEventlog }: Leader, { global, client }: SeqNum): readonly EventType[] {
   return dbEventlog.select<EventType>(
     `SELECT DISTINCT name, schemaHash FROM ${EVENTLOG_META_TABLE}
      WHERE (seqNumGlobal, seqNumClient) > (${global}, ${client})`,
@@ -119,7 +109,7 @@ function hasMissedRebase(leader: Leader): boolean {
 }
 
 /** Reverts the state's changesets, which cover every event that was unconfirmed, and applies the log again. */
-function repairState(leader: Leader): Effect.Effect<Update, unknown> {
+function repairState(leader: Leader): Effect.Effect<void, unknown> {
   return Effect.gen(function* () {
     const { dbState, schema } = leader;
     const isKnown = ({ name }: LocalEvent) => schema.eventsDefsMap.has(name);
@@ -128,6 +118,5 @@ function repairState(leader: Leader): Effect.Effect<Update, unknown> {
     dbState.execute(`DELETE FROM ${SESSION_CHANGESET_META_TABLE}`);
     const newEvents = readEventsFrom(leader, rollbackEvents[0]?.seqNum ?? ROOT);
     for (const event of newEvents.filter(isKnown)) yield* leader.materializeEvent(event, { skipEventlog: true });
-    return { payload: { _tag: "upstream-rebase", rollbackEvents, newEvents } };
   });
 }

@@ -2,7 +2,7 @@
 // half of the repair, and leader-guard.ts the leader's. See journal/k180-livestore-commit-during-rebase.md.
 import { Notifier, yieldToEventLoop } from "@lineal/client/protocol";
 import { isRejectedPushError } from "@livestore/common";
-import { EventSequenceNumber } from "@livestore/common/schema";
+import { EventSequenceNumber, type LiveStoreSchema } from "@livestore/common/schema";
 import { Duration, Effect, FiberRef, Stream } from "@livestore/utils/effect";
 import { type OriginCheck, prepareSessionMerge } from "./confirmations.js";
 import type { SeqNum, Update } from "./handshake.js";
@@ -34,6 +34,7 @@ export class SessionGuard {
    */
   pull<Failure>(
     updates: Stream.Stream<Update, Failure>,
+    schema: LiveStoreSchema,
     onUpdate?: (update: Update) => void,
     canBeOwn: OriginCheck = () => true,
   ): Stream.Stream<Update, Failure> {
@@ -51,7 +52,7 @@ export class SessionGuard {
     );
     const prepared = Stream.map(delivered, (update) => {
       onUpdate?.(update);
-      return prepareSessionMerge(update, canBeOwn);
+      return prepareSessionMerge(update, schema, canBeOwn);
     });
     return Stream.unwrapScoped(Effect.as(disableYields, prepared));
   }

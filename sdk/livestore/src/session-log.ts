@@ -39,9 +39,9 @@ export class SessionLog {
     return this.#head;
   }
 
-  /** A closed tab can have pushed an equal event with this sessionId. A leader of release 0.2.0 assigns no nonce. */
+  /** A closed tab can have pushed an equal event with this sessionId. */
   canBeOwn(event: LocalEvent): boolean {
-    return this.#hasPushed && (this.#hasPushedWithoutPrefix || (getNonce(event)?.startsWith(this.noncePrefix) ?? true));
+    return this.#hasPushed && (this.#hasPushedWithoutPrefix || !!getNonce(event)?.startsWith(this.noncePrefix));
   }
 
   /** Call it as the session sends batch. */

@@ -1,8 +1,12 @@
 // In LiveStore 0.4.0, a session's rollback invalidates neither its result cache, which materializers read too, nor its
 // live queries. See journal/k425-livestore-rollback-leaves-stale-query.md.
 import type { SqliteDb } from "@livestore/common";
+import { EventSequenceNumber, type LiveStoreSchema } from "@livestore/common/schema";
 import { SqliteDbWrapper, type StoreInternals } from "@livestore/livestore";
-import { trackCounters } from "./auto-increment.js";
+import { revertChangesets } from "./changesets.js";
+import type { LocalEvent, SeqNum } from "./handshake.js";
+import { choosePendingName, runMaterializer, runTrial } from "./trials.js";
+import { guardRollbacks } from "./unique-indexes.js";
 
 export type QueryInternals = Pick<StoreInternals, "reactivityGraph" | "sqliteDbWrapper" | "tableRefs" | "isShutdown">;
 
@@ -14,24 +18,55 @@ interface WrapperInternals {
 /** A store is unknown until the app's `boot` has returned. */
 const rollbackListeners = new WeakMap<object, (changeset: Uint8Array) => void>();
 const rolledBackDuringBoot = new WeakSet<object>();
+/** During `boot`, only the changeset of a pending event leads to the session's database. */
+const databaseByChangeset = new WeakMap<object, SqliteDb>();
 
 export function installSessionRollback(): void {
   const { prototype } = SqliteDbWrapper;
   prototype.withChangeset = new Proxy(prototype.withChangeset, {
     apply(target, wrapper: WrapperInternals, parameters) {
-      trackCounters(wrapper.db);
-      return Reflect.apply(target, wrapper, parameters);
+      const result = Reflect.apply(target, wrapper, parameters);
+      databaseByChangeset.set(result.changeset, wrapper.db);
+      return result;
     },
   });
   prototype.rollback = new Proxy(prototype.rollback, {
     apply(target, wrapper: WrapperInternals, [changeset]) {
-      trackCounters(wrapper.db);
+      guardRollbacks(wrapper.db);
       Reflect.apply(target, wrapper, [changeset]);
       wrapper.resultCache = Reflect.construct(wrapper.resultCache.constructor, []);
       const listener = rollbackListeners.get(wrapper);
       if (listener) listener(changeset);
       else rolledBackDuringBoot.add(wrapper);
     },
+  });
+}
+
+/**
+ * Returns the type with which each event of pending applies after the session has replaced rollbackEvents with
+ * newEvents. A materializer that failed in the rebase itself would end the session, which would lose pending.
+ */
+export function chooseRebasedNames(
+  schema: LiveStoreSchema,
+  rollbackEvents: readonly LocalEvent[],
+  newEvents: readonly LocalEvent[],
+  pending: readonly LocalEvent[],
+  upstreamHead: SeqNum,
+): string[] {
+  const database = pending.map(({ meta }) => databaseByChangeset.get(meta.sessionChangeset)).find(Boolean);
+  if (!database) return [];
+  guardRollbacks(database);
+  return runTrial(database, () => {
+    revertChangesets(database, [...rollbackEvents, ...pending]);
+    for (const event of newEvents) runMaterializer(database, schema, event);
+    let head = newEvents.at(-1)?.seqNum ?? upstreamHead;
+    return pending.map((event) => {
+      const numbers = EventSequenceNumber.Client.nextPair({ seqNum: head, isClient: event.seqNum.client > 0 });
+      head = numbers.seqNum;
+      const { name } = choosePendingName(database, schema, { ...event, ...numbers });
+      runMaterializer(database, schema, { ...event, ...numbers, name });
+      return name;
+    });
   });
 }
 

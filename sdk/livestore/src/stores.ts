@@ -2,6 +2,7 @@
 // __debugLiveStore before it returns it, also in production builds.
 import type { ClientSession } from "@livestore/common";
 import type { Scope } from "@livestore/utils/effect";
+import { omitSkippedEvents } from "./event-stream.js";
 import { type QueryInternals, refreshAfterRollbacks } from "./session-rollback.js";
 
 export interface StoreInternals extends QueryInternals {
@@ -27,7 +28,8 @@ export function observeStore(syncState: SyncState, callback: (store: StoreIntern
         const store: StoreInternals | undefined = value?.[INTERNALS_KEY];
         if (store) {
           refreshAfterRollbacks(store);
-          const { syncState } = store.clientSession.leaderThread;
+          const { events, syncState } = store.clientSession.leaderThread;
+          events.stream = omitSkippedEvents(events.stream, value.schema);
           callbacks?.get(syncState)?.(store);
           callbacks?.delete(syncState);
         }

@@ -1,4 +1,6 @@
-// The Web Locks of a guarded tab: the web adapter's lock for the leader's tab, a marker, and one for its sessionId.
+// The Web Locks of a guarded tab: the web adapter's lock for the leader's tab, a marker, and one each for
+// its start and its sessionId.
+import { deriveController } from "@lineal/client/protocol";
 import type { ClientSession } from "@livestore/common";
 import { Effect, ExecutionStrategy, Fiber, FiberRef, Option, Scope } from "@livestore/utils/effect";
 import { createSessionToken } from "./confirmations.js";
@@ -7,6 +9,7 @@ type LockCallback = (lock: Lock | null) => unknown;
 
 const TAB_LOCK_PREFIX = "livestore-tab-lock-";
 const MARKER_PREFIX = "lineal-guarded-tab-";
+const START_PREFIX = "lineal-starting-tab-";
 const SESSION_PREFIX = "lineal-session-";
 
 /** Aborts before the adapter of the fiber releases the leader's lock. */
@@ -33,12 +36,18 @@ export function guardTabLock<Value, Failure, Services>(
     // This precedes the adapter's finalizers, one of which waits for the snapshot request of startingFiber.
     yield* Effect.addFinalizer(() => (startingFiber ? Fiber.interruptFork(startingFiber) : Effect.void));
     yield* Effect.promise(() => acquireLock(MARKER_PREFIX + storeId, { mode: "shared" }, controller.signal));
+    // Without a shared worker, each tab starts a leader. Two that wait for the files could each get some of them.
+    const startController = deriveController(controller.signal);
+    if (!("SharedWorker" in globalThis)) {
+      yield* Effect.promise(() => acquireLock(START_PREFIX + storeId, {}, startController.signal));
+    }
     const exit = yield* startAdapter.pipe(
       Effect.locally(releaseController, controller),
       Scope.extend(adapterScope),
       Effect.exit,
     );
     startingFiber = undefined;
+    startController.abort();
     return yield* exit;
   });
 }
@@ -48,9 +57,11 @@ export function findReleaseController(): AbortController | undefined {
   return Option.getOrUndefined(Fiber.getCurrentFiber())?.getFiberRef(releaseController);
 }
 
-export async function hasGuardedTab(storeId: string): Promise<boolean> {
-  const { held = [] } = await navigator.locks.query();
-  return held.some(({ name }) => name === MARKER_PREFIX + storeId);
+/** Reports whether this is a browser's worker and no open tab of storeId has guardAdapter. */
+export async function hasOnlyUnguardedTabs(storeId: string): Promise<boolean> {
+  if (!("FileSystemSyncAccessHandle" in globalThis && "LockManager" in globalThis)) return false;
+  const { held = [] } = await navigator.locks.query().catch((): LockManagerSnapshot => ({}));
+  return !held.some(({ name }) => name === MARKER_PREFIX + storeId);
 }
 
 /**

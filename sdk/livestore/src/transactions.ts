@@ -6,7 +6,10 @@ import { Eventlog } from "@livestore/common/leader-thread";
 import { EventSequenceNumber } from "@livestore/common/schema";
 import { Cause, Effect, FiberRef } from "@livestore/utils/effect";
 import { annotateChangesets } from "./changesets.js";
+import type { LocalEvent } from "./handshake.js";
 import type { Leader } from "./local-log.js";
+import { deferUnknownEvents } from "./rebuild.js";
+import { checkSchema } from "./schema-check.js";
 
 type Execute = (statement: string) => void;
 
@@ -25,17 +28,28 @@ export class Transactions {
   #isOpen = false;
   #hasFailed = false;
   #storedHead: EventSequenceNumber.Client.Composite;
+  #confirmedSeq: number;
+  #schemaVersion: number | undefined;
 
-  /** onFailure is called at most once, after which the leader can store nothing. */
+  /**
+   * prepareEvent is called before the leader applies an event. onFailure is called at most once, after which the leader
+   * can store nothing.
+   */
   constructor(
     leader: Leader,
+    prepareEvent: (event: LocalEvent) => void,
     private readonly onFailure: (error: unknown) => void,
   ) {
     this.#leader = leader;
     this.#storedHead = Eventlog.getClientHeadFromDb(leader.dbEventlog);
+    this.#confirmedSeq = Eventlog.getBackendHeadFromDb(leader.dbEventlog);
     const { materializeEvent } = leader;
     leader.materializeEvent = (event, options) =>
-      Effect.zipRight(disablePreemption, materializeEvent(event, options)).pipe(
+      disablePreemption.pipe(
+        Effect.flatMap(() => {
+          prepareEvent(event);
+          return materializeEvent(event, options);
+        }),
         // Only recoverDatabases skips the event log, and it handles its own failure.
         Effect.tapErrorCause((cause) =>
           Effect.sync(() => options?.skipEventlog || this.recordFailure(Cause.squash(cause))),
@@ -67,10 +81,14 @@ export class Transactions {
 
   commit(): void {
     if (this.#isOpen) {
+      const { dbEventlog } = this.#leader;
+      this.#checkChangedSchema();
+      deferUnknownEvents(dbEventlog, this.#confirmedSeq);
       annotateChangesets(this.#leader);
       for (const execute of this.#executors) execute("COMMIT");
       this.#isOpen = false;
-      this.#storedHead = Eventlog.getClientHeadFromDb(this.#leader.dbEventlog);
+      this.#storedHead = Eventlog.getClientHeadFromDb(dbEventlog);
+      this.#confirmedSeq = Eventlog.getBackendHeadFromDb(dbEventlog);
     }
     if (--this.#depth === 0) this.#completions.notify();
   }
@@ -116,6 +134,13 @@ export class Transactions {
       const { version } = this.#completions;
       return Effect.promise((signal) => this.#completions.waitForChange(version, signal)).pipe(Effect.as(true));
     });
+  }
+
+  /** A materializer can create a table or a trigger. */
+  #checkChangedSchema(): void {
+    const [row] = this.#leader.dbState.select<{ schema_version: number }>("PRAGMA schema_version");
+    if (row?.schema_version !== this.#schemaVersion) checkSchema(this.#leader);
+    this.#schemaVersion = row?.schema_version;
   }
 
   #commitPublished(): void {

@@ -12,14 +12,12 @@ const { isGreaterThan } = EventSequenceNumber.Client;
 export interface UpdateSource {
   readonly leader: Leader;
   readonly transactions: Transactions;
-  /** The result of recoverDatabases. */
-  readonly recoveryUpdate: Update | undefined;
   readonly push: (batch: readonly LocalEvent[], noncePrefix: string) => Effect.Effect<void, unknown>;
 }
 
 /** Emits the updates after cursor once they are stored, so that no session is ahead of the next leader. */
 export function streamUpdates(
-  { leader, transactions, recoveryUpdate, push }: UpdateSource,
+  { leader, transactions, push }: UpdateSource,
   cursor: SeqNum,
   request: StatusRequest | undefined,
 ): Stream.Stream<Update> {
@@ -35,10 +33,6 @@ export function streamUpdates(
     const isResumed = request?.resumeSeq !== undefined;
     const queue = yield* pullQueue({ cursor: isResumed ? localHead : cursor });
     const initial = [...(yield* queue.takeAll)];
-    const recoveredHead = recoveryUpdate?.payload.newEvents.at(-1)?.seqNum;
-    if (recoveryUpdate && recoveredHead && !isResumed && isGreaterThan(recoveredHead, cursor)) {
-      initial.unshift(recoveryUpdate);
-    }
     if (request) {
       const events = readEventsAfter(
         leader,

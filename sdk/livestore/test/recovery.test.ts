@@ -3,10 +3,11 @@ import { copyFileSync, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 // @ts-expect-error The types are those of Node.js 20, but this package runs its tests on Node.js 24.
 import { DatabaseSync } from "node:sqlite";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { SqliteDb } from "@livestore/common";
 import { StoreInternalsSymbol } from "@livestore/livestore";
 import { Effect } from "@livestore/utils/effect";
-import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { afterAll, beforeAll, expect, test } from "vitest";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { setSnapshotLock } from "../src/snapshot-lock.js";
 import {
@@ -117,12 +118,10 @@ test("a page that LiveStore cannot apply is reported, and the pending events sta
   const first = await openOffline(storeId);
   await first.addNotes("a0");
   await first.close();
-  const database = new DatabaseSync(findDatabasePath(storeId, "state"));
-  database.exec("CREATE UNIQUE INDEX unique_text ON positions (text)");
-  database.close();
-  await node.seed(storeId, 1, () => '{"text":"a0"}', "noteAdded");
+  await node.seed(storeId, 1, () => '{"text":"b0"}', "noteAdded");
 
-  const second = await openDevice(storeId, "a", { urls, directory });
+  const statementsByText = { b0: "INSERT INTO positions VALUES (0, 'duplicate')" };
+  const second = await openDevice(storeId, "a", { urls, directory, statementsByText });
   await expect.poll(() => second.errors).toMatchObject([{ _tag: "MaterializeError" }]);
   await waitForShutdown(second.store);
   const { pending, upstreamHead } = await (await openOffline(storeId)).getLeaderState();
@@ -167,7 +166,7 @@ test.each([
   },
 );
 
-test.each([false, true])("a failed repair shuts the store down, usesWorker=%s", async (usesWorker) => {
+test.each([false, true])("a failed repair fails the opening, usesWorker=%s", async (usesWorker) => {
   const [storeId, urls] = [createStoreId(), [node.url]];
   const first = await openOffline(storeId);
   await first.addNotes("a0");
@@ -178,17 +177,10 @@ test.each([false, true])("a failed repair shuts the store down, usesWorker=%s", 
   await second.addNotes("a1");
   await second.close();
   copyFileSync(`${statePath}.stale`, statePath);
-  alterState(
-    storeId,
-    "CREATE TRIGGER fault AFTER INSERT ON notes WHEN new.text = 'a1' BEGIN SELECT RAISE(ABORT, 'full'); END",
-  );
+  alterState(storeId, "CREATE UNIQUE INDEX fault ON notes (length(text))");
 
-  // A shutdown during the opening rejects it.
-  await openDevice(storeId, "a", { urls, directory, usesWorker }).then(
-    ({ store }) => waitForShutdown(store),
-    (error) => expect(error.name).toContain("FiberFailure"),
-  );
-  alterState(storeId, "DROP TRIGGER fault");
+  await expect(openDevice(storeId, "a", { urls, directory, usesWorker })).rejects.toThrow("UNIQUE constraint failed");
+  alterState(storeId, "DROP INDEX fault");
   expect((await openDevice(storeId, "a", { urls, directory })).listOrderedNotes()).toEqual(["a0", "a1"]);
 });
 
@@ -252,31 +244,29 @@ test.each([
     sql: "DROP TABLE positions; DELETE FROM __livestore_schema WHERE tableName = 'positions'",
     texts: [],
   },
-  { step: "its hook", sql: "DELETE FROM __livestore_session_changeset WHERE seqNumGlobal = 2", hasHook: true },
-])("a rebuild that stopped before $step starts again", async ({ sql, texts = ["a0", "a1"], hasHook }) => {
+  { step: "the end of its last hook", sql: "DROP VIEW texts" },
+  { step: "the end of an asynchronous hook", sql: "DROP VIEW texts", isAsynchronous: true },
+])("a rebuild that stopped before $step starts again", async ({ sql, texts = ["a0", "a1"], isAsynchronous }) => {
   const storeId = createStoreId();
-  const post = async (database: SqliteDb) => database.execute("CREATE VIEW texts AS SELECT text FROM notes");
-  const options = hasHook ? { hooks: { post } } : {};
-  const first = await openOffline(storeId, options);
+  // Outside LiveStore's own rebuild, the provider intercepts COMMIT.
+  const createView = (database: SqliteDb) => {
+    for (const statement of ["BEGIN", "CREATE VIEW texts AS SELECT text FROM notes", "COMMIT"])
+      database.execute(statement);
+  };
+  const post = isAsynchronous ? (database: SqliteDb) => sleep(1).then(() => createView(database)) : createView;
+  const first = await openOffline(storeId, { hooks: { post } });
   await first.addNotes(...texts);
   await first.close();
   alterState(
     storeId,
-    `DELETE FROM __livestore_session_changeset WHERE seqNumGlobal = 0;
+    `DROP TABLE __lineal_flags; DELETE FROM __livestore_session_changeset WHERE seqNumGlobal = 0;
     UPDATE __livestore_session_changeset SET debug = NULL; ${sql}`,
   );
-  if (hasHook) {
-    const onError = vi.fn();
-    // A shutdown during the opening rejects it.
-    await openOffline(storeId, { ...options, onError }).then(
-      ({ store }) => waitForShutdown(store),
-      () => {},
-    );
-    expect(String(onError.mock.calls)).toContain("open the store again");
-  }
+  if (isAsynchronous) await expect(openOffline(storeId, { hooks: { post } })).rejects.toThrow("open the store again");
 
-  const second = await openOffline(storeId, options);
+  const second = await openOffline(storeId, { hooks: { post } });
   await second.addNotes("last");
-  expect(second.listNotes()).toEqual([...texts, "last"]);
-  expect(second.listOrderedNotes()).toEqual([...texts, "last"]);
+  const expected = [...texts, "last"];
+  expect([second.listNotes(), second.listOrderedNotes()]).toEqual([expected, expected]);
+  expect(second.store.query({ query: "SELECT * FROM texts", bindValues: {} })).toHaveLength(expected.length);
 });

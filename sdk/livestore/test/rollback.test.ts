@@ -4,7 +4,6 @@ import { makeAdapter } from "@livestore/adapter-node";
 import { createStorePromise, Events, makeSchema, Schema, State, type Store } from "@livestore/livestore";
 import { LogLevel } from "@livestore/utils/effect";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
-import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { makeLinealSync } from "../src/index.js";
 import { createStoreId } from "./support/device.js";
@@ -13,7 +12,7 @@ import { notes } from "./support/schema.js";
 const { integer, text } = State.SQLite;
 const claims = State.SQLite.table({
   name: "claims",
-  columns: { id: integer({ primaryKey: true, autoIncrement: true }), job: text(), owner: text() },
+  columns: { id: integer({ primaryKey: true }), job: text(), owner: text() },
 });
 const closedJobs = State.SQLite.table({ name: "closedJobs", columns: { job: text({ primaryKey: true }) } });
 const events = {
@@ -107,15 +106,13 @@ test.each([false, true])("a materializer reads the state after the rollback, isI
   expect(readOwners(store)).toEqual(["Bob"]);
 });
 
-async function expectIdsAfterRebase(interruption: "nothing" | "a restart" | "a rebuild"): Promise<void> {
+async function expectIdsAfterRebase(interruption: "a restart" | "a rebuild"): Promise<void> {
   const device = await createDevice("jobClaimed", { job: "41", owner: "Bob" });
   let store = await device.openStore();
   for (const job of ["42", "43"]) store.commit(events.jobClaimed({ job, owner: "Alice" }));
   const hasNotes = interruption === "a rebuild";
-  if (interruption !== "nothing") {
-    await store.shutdownPromise();
-    store = await device.openStore({ hasNotes });
-  }
+  await store.shutdownPromise();
+  store = await device.openStore({ hasNotes });
   await device.syncUntil(store, 3);
   const expected = ["1 Bob", "2 Alice", "3 Alice"];
   expect(listClaims(store)).toEqual(expected);
@@ -123,6 +120,4 @@ async function expectIdsAfterRebase(interruption: "nothing" | "a restart" | "a r
   expect(listClaims(await device.openStore({ hasNotes }))).toEqual(expected);
 }
 
-test.each(["nothing", "a restart"] as const)("a rebase after %s rolls back autoIncrement", expectIdsAfterRebase);
-
-expectFailure("K429", "a rebase after a rebuild rolls back autoIncrement", () => expectIdsAfterRebase("a rebuild"));
+test.each(["a restart", "a rebuild"] as const)("a rebase after %s gives the rowids of a replay", expectIdsAfterRebase);

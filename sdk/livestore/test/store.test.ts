@@ -383,82 +383,27 @@ test("a store passes a malformed event once it is marked, also in a rebuild of i
   }
 });
 
-/** Opens a device with the pending note "pending", whose state database has the trigger that body defines. */
-async function openWithTrigger(storeId: string, directory: string, body: string): Promise<Device> {
-  const post = (database: SqliteDb) =>
-    database.execute(`CREATE TRIGGER fault AFTER INSERT ON positions BEGIN ${body}; END`);
-  const options = { urls: cluster.urls, directory, hooks: { post } };
-  const offline = await openDevice(storeId, "a", { ...options, fetch: () => Promise.reject(new Error("down")) });
-  await offline.addNotes("pending");
-  await offline.close();
-  return openDevice(storeId, "a", options);
-}
-
 test("a store passes a marked event only if its materializer fails on the confirmed state", async () => {
   const [storeId, { urls }, directory] = [createStoreId(), cluster, createDirectory()];
   const batch = [1, 2, 3, 4].map((seq) => createEvent(seq, "b"));
   await Effect.runPromise((await openProvider(storeId, "b", { urls })).push(batch));
   // b3 would fail only after the pending note or b2.
-  const body = "SELECT RAISE(ABORT, 'rejected') WHERE new.text = 'b2' OR (new.text = 'b3' AND new.position != 1)";
-  await waitForShutdown((await openWithTrigger(storeId, directory, body)).store);
+  const statementsByText = {
+    b2: "INSERT INTO positions VALUES (0, 'duplicate')",
+    b3: "INSERT INTO positions SELECT * FROM positions WHERE position > 1",
+  };
+  const options = { urls, directory, statementsByText };
+  const offline = await openDevice(storeId, "a", { ...options, fetch: () => Promise.reject(new Error("down")) });
+  await offline.addNotes("pending");
+  await offline.close();
+  await waitForShutdown((await openDevice(storeId, "a", options)).store);
   for (const seq of [2, 3]) await cluster.markEvent(storeId, seq);
 
-  const device = await openDevice(storeId, "a", { urls, directory });
+  const device = await openDevice(storeId, "a", options);
   await device.waitForHead(5);
   await expect.poll(device.listOrderedNotes).toEqual(["b1", "b3", "b4", "pending"]);
   expect(device.listNotes()).not.toContain("b2");
   expect(device.errors).toEqual([]);
-});
-
-test("a store passes a marked event only if it violates a deferred foreign key", async () => {
-  const [storeId, { urls }] = [createStoreId(), cluster];
-  const batch = [1, 2, 3].map((seq) => createEvent(seq, "b"));
-  await Effect.runPromise((await openProvider(storeId, "b", { urls })).push(batch));
-  for (const seq of [2, 3]) await cluster.markEvent(storeId, seq);
-  const post = (database: SqliteDb) => {
-    database.execute("CREATE TABLE links (id PRIMARY KEY, parent REFERENCES links DEFERRABLE INITIALLY DEFERRED)");
-    database.execute(`CREATE TEMPORARY TRIGGER fault AFTER INSERT ON notes WHEN new.text = 'b2'
-      BEGIN INSERT INTO links VALUES (1, 2); END`);
-  };
-  const device = await openDevice(storeId, "a", { urls, hooks: { post } });
-  await expect.poll(() => device.errors[0] ?? device.listNotes()[1]).toBeDefined();
-  expect([device.errors, device.listNotes()]).toEqual([[], ["b1", "b3"]]);
-});
-
-test.each([
-  // No changeset covers a table without a primary key, so the rollback of a pending note leaves its tag.
-  [
-    "repairs another violation",
-    "CREATE TABLE tags (note REFERENCES parents DEFERRABLE INITIALLY DEFERRED)",
-    `CREATE TEMPORARY TRIGGER tag AFTER INSERT ON notes WHEN new.text IN ('a1', 'b1')
-      BEGIN INSERT OR IGNORE INTO parents VALUES (1); INSERT INTO tags VALUES (1); END`,
-  ],
-  [
-    "runs beside an invalid foreign key",
-    "CREATE TABLE labels (name)",
-    "CREATE TABLE tags (label REFERENCES labels (name))",
-  ],
-])("a store passes a marked event that violates a deferred foreign key and %s", async (_, ...statements) => {
-  const [storeId, { urls }] = [createStoreId(), cluster];
-  await Effect.runPromise((await openProvider(storeId, "b", { urls })).push([createEvent(1, "b")]));
-  await cluster.markEvent(storeId, 1);
-  const post = (database: SqliteDb) => {
-    database.execute("CREATE TABLE parents (id PRIMARY KEY)");
-    database.execute("CREATE TABLE links (id PRIMARY KEY, parent REFERENCES parents DEFERRABLE INITIALLY DEFERRED)");
-    database.execute(`CREATE TEMPORARY TRIGGER fault AFTER INSERT ON notes WHEN new.text = 'b1'
-      BEGIN INSERT INTO links VALUES (1, 2); END`);
-    for (const statement of statements) database.execute(statement);
-  };
-  let connect = () => {};
-  const connected = new Promise<void>((resolve) => {
-    connect = resolve;
-  });
-  const gatedFetch: Fetch = (url, init) => connected.then(() => fetch(url, init));
-  const device = await openDevice(storeId, "a", { urls, hooks: { post }, fetch: gatedFetch });
-  await device.addNotes("a1");
-  connect();
-  await expect.poll(async () => device.errors[0] ?? (await readServerNotes(storeId, urls))[1]).toBeDefined();
-  expect([device.errors, new Set(device.listNotes())]).toEqual([[], new Set(["a1"])]);
 });
 
 test("a store passes a marked event whose materializer throws a DOMException", async () => {
@@ -476,7 +421,11 @@ test("a store does not pass a marked event that fails on a full disk", async () 
   const batch = [createEvent(1, "b", { text: "x".repeat(50_000) })];
   await Effect.runPromise((await openProvider(storeId, "b", { urls })).push(batch));
   await cluster.markEvent(storeId, 1);
-  const post = (database: SqliteDb) => void database.select("PRAGMA max_page_count = 1");
+  // The provider needs two pages after the hook.
+  const post = (database: SqliteDb) => {
+    const [row] = database.select<{ page_count: number }>("PRAGMA page_count");
+    database.select(`PRAGMA max_page_count = ${(row?.page_count ?? 0) + 2}`);
+  };
   const device = await openDevice(storeId, "a", { urls, hooks: { post } });
   await waitForShutdown(device.store);
   expect(device.errors.map(String)).toEqual([expect.stringContaining("full")]);

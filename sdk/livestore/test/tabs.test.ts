@@ -7,7 +7,6 @@ import { build, type InlineConfig, type PreviewServer, preview } from "vite";
 import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { launchChromium, shouldSkipBrowserTests } from "../../client/test/support/browser.js";
 import { launchFirefox } from "../../client/test/support/firefox.js";
-import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { createStoreId, createTexts, events, openDevice, readServerNotes } from "./support/device.js";
 
@@ -24,7 +23,7 @@ interface TabOptions {
   readonly delaysSessionLock?: boolean;
   /** The default is true. */
   readonly isGuarded?: boolean;
-  /** "deferred" makes the tab's leader hold its responses, and "failing" makes its migration hook throw. */
+  /** Some values change the tab's leader; see support/web/worker.mjs. */
   readonly sessionId?: string;
   /** Aborts the store's signal this long after the tab has created its worker. */
   readonly abortDelayMs?: number;
@@ -114,46 +113,70 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await commitInEachTab();
   });
 
-  test.each([false, true])("a tab without guardAdapter does not open, hasStateFile=%s", async (hasStateFile) => {
-    const options = { isGuarded: true, rejectsPushes: true };
-    const openTab = await launchBrowser(createStoreId(), options);
-    const leaderPage = hasStateFile ? await openTab() : undefined;
-    options.isGuarded = false;
-    // The fast path opens an unlocked state file once.
-    if (leaderPage) {
-      await leaderPage.evaluate(() => tab.commitNotes(["first"]));
-      await expect.poll(() => leaderPage.evaluate(() => tab.getPendingCount())).toBe(0);
-      await Promise.all([
-        leaderPage.waitForEvent("console", (message) => REFUSAL_PATTERN.test(message.text())),
-        openTab(),
-      ]);
-    }
-    for (let index = 0; index < 2; index++)
-      await expect(openTab().then(() => "opened")).rejects.toThrow(REFUSAL_PATTERN);
-    options.isGuarded = true;
-    const page = await openTab();
-    await page.evaluate(() => tab.commitNotes(["a"]));
-    await expect.poll(() => page.evaluate(() => tab.getPendingCount())).toBe(0);
-  });
+  test.each(["none", "open", "closed"])(
+    "a tab without guardAdapter does not open, guardedTab=%s",
+    async (guardedTab) => {
+      const options = { isGuarded: true, rejectsPushes: true };
+      const openTab = await launchBrowser(createStoreId(), options);
+      const guardedPage = guardedTab === "none" ? undefined : await openTab();
+      if (guardedTab === "closed") await guardedPage?.evaluate(() => tab.shutDownAfter(["first"]));
+      options.isGuarded = false;
+      // Without a state file, only the second opening uses the fast path.
+      for (let index = 0; index < (guardedPage ? 1 : 2); index++)
+        await expect(openTab().then(() => "opened")).rejects.toThrow(REFUSAL_PATTERN);
+      options.isGuarded = true;
+      const page = await openTab();
+      await page.evaluate(() => tab.commitNotes(["a"]));
+      await expect.poll(() => page.evaluate(() => tab.getPendingCount())).toBe(0);
+    },
+  );
 
-  expectFailure("K180", "the first tab without guardAdapter does not open an existing state file", async () => {
-    const options = { isGuarded: true };
-    const openTab = await launchBrowser(createStoreId(), options);
-    await (await openTab()).evaluate(() => tab.shutDownAfter(["a"]));
-    options.isGuarded = false;
-    await expect(openTab().then(() => "opened")).rejects.toThrow(REFUSAL_PATTERN);
-  });
-
-  test("a tab that closes before its pull leaves no lock in the state file", async () => {
+  test("a tab without guardAdapter on the state file of another backend gets no remote event", async () => {
     const storeId = createStoreId();
-    const page = await (await launchBrowser(storeId))();
-    await page.evaluate(() => tab.shutDownAfter(["a"]));
-    await page.evaluate((values) => void tab.openStore(...values), [storeId, node.url, { delaysPull: true }] as const);
-    await expect.poll(() => page.evaluate(() => !!tab.startPull)).toBe(true);
-    await page.reload();
-    // Like an app with another release or backend, this tab reads the state file before any leader starts.
-    await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, { isGuarded: false }] as const);
-    expect(await page.evaluate(() => tab.listNotes())).toEqual(["a"]);
+    const options = { isGuarded: false, sessionId: "unsynced" };
+    const openTab = await launchBrowser(storeId, options);
+    const first = await openTab();
+    await first.evaluate(() => tab.commitNotes(["a"]));
+    await expect.poll(() => first.evaluate(() => tab.getPendingCount())).toBe(0);
+    await first.close();
+    await node.seed(storeId, 1, () => '{"text":"remote"}', "noteAdded");
+
+    // The fast path opens the file before the provider has locked it.
+    options.sessionId = "unguarded";
+    const unguarded = await openTab();
+    const texts = createTexts("b", 30);
+    await unguarded.evaluate((texts) => tab.commitNotes(texts), texts);
+    await expect.poll(() => unguarded.evaluate(() => tab.getPendingCount())).toBe(0);
+    expect(await unguarded.evaluate(() => tab.listNotes())).toEqual(["a", ...texts]);
+    await expect(openTab().then(() => "opened")).rejects.toThrow(REFUSAL_PATTERN);
+
+    options.isGuarded = true;
+    options.sessionId = "guarded";
+    await openTab();
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["remote", "a", ...texts]);
+  });
+
+  test("without SharedWorker, the tabs that wait for the files open in turn", async () => {
+    const storeId = createStoreId();
+    const browser = await launchChromium(join(directory, storeId));
+    onTestFinished(() => browser.close());
+    await browser.addInitScript("delete globalThis.SharedWorker");
+    const pages = await Promise.all([0, 1, 2].map(() => browser.newPage()));
+    for (const page of pages) await page.goto(origin);
+    const openings = new Map(
+      pages.map((page) => {
+        const opening = page.evaluate((values) => tab.openStore(...values), [storeId, node.url, {}] as const);
+        return [page, opening.then(() => page)];
+      }),
+    );
+    while (openings.size > 0) {
+      const page = await Promise.race(openings.values());
+      openings.delete(page);
+      const waitingPages = [...openings.keys()];
+      const countWorkers = () => waitingPages.flatMap((waiting) => waiting.workers()).length;
+      await expect.poll(countWorkers).toBe(Math.min(waitingPages.length, 1));
+      await page.close();
+    }
   });
 
   test("a store opens after a signal has aborted its opening", async () => {
@@ -175,9 +198,14 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a", "b"]);
   });
 
-  test.each([true, false])(
-    "a failing migration hook fails only that opening, hasSharedWorker=%s",
-    async (hasSharedWorker) => {
+  test.each([
+    { sessionId: "failing", message: "", hasSharedWorker: true },
+    { sessionId: "failing", message: "", hasSharedWorker: false },
+    { sessionId: "refused", message: 'table "tags" has no primary key', hasSharedWorker: true },
+    { sessionId: "refused", message: 'table "tags" has no primary key', hasSharedWorker: false },
+  ])(
+    "a $sessionId migration hook fails only that opening, hasSharedWorker=$hasSharedWorker",
+    async ({ sessionId, message, hasSharedWorker }) => {
       const storeId = createStoreId();
       const browser = await launchChromium(join(directory, storeId));
       onTestFinished(() => browser.close());
@@ -186,7 +214,7 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
       await page.goto(origin);
       const openStore = (options: TabOptions) =>
         page.evaluate((values) => tab.openStore(...values), [storeId, node.url, options] as const);
-      await expect(openStore({ sessionId: "failing" })).rejects.toThrow();
+      await expect(openStore({ sessionId })).rejects.toThrow(message || undefined);
       await openStore({});
     },
   );

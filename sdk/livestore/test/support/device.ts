@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { createReader } from "@lineal/client";
 import { makeAdapter, makeWorkerAdapter } from "@livestore/adapter-node";
 import type { Adapter, MigrationHooks } from "@livestore/common";
-import { EventSequenceNumber } from "@livestore/common/schema";
+import { EventSequenceNumber, type Materializer } from "@livestore/common/schema";
 import { createStorePromise, type Store, StoreInternalsSymbol } from "@livestore/livestore";
 import { Effect, Exit, FetchHttpClient, KeyValueStore, LogLevel, Scope } from "@livestore/utils/effect";
 import { expect, onTestFinished, vi } from "vitest";
@@ -24,6 +24,8 @@ export interface DeviceOptions extends LinealSyncOptions {
   /** An event type that this version of the app lacks. */
   readonly omittedType?: string;
   readonly hooks?: Partial<MigrationHooks>;
+  /** Statements that follow those of a note with the given text, in the leader and the session. */
+  readonly statementsByText?: Readonly<Record<string, string>>;
   /** Runs the leader in a worker, which gets only `urls`. */
   readonly usesWorker?: boolean;
   /** Wraps the adapter of a worker inside guardAdapter. */
@@ -42,8 +44,12 @@ export async function openDevice(storeId: string, clientId: string, options: Dev
   const syncPayload = authToken ? { authToken } : undefined;
   const eventsDefsMap = new Map([...schema.eventsDefsMap].filter(([name]) => name !== options.omittedType));
   const sqlite = { ...schema.state.sqlite, migrations: { strategy: "auto", hooks: options.hooks } };
+  const materializeNote = schema.state.materializers.get("noteAdded") as Materializer;
+  const materializers = new Map(schema.state.materializers).set("noteAdded", (note, context) =>
+    [materializeNote(note, context), options.statementsByText?.[note.text] ?? []].flat(),
+  );
   const store = await createStorePromise({
-    schema: { ...schema, eventsDefsMap, state: { ...schema.state, sqlite } } as typeof schema,
+    schema: { ...schema, eventsDefsMap, state: { sqlite, materializers } } as typeof schema,
     adapter,
     storeId,
     syncPayload,

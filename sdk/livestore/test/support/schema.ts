@@ -1,8 +1,12 @@
 // The schema of the tests' app.
 import { Events, makeSchema, Schema, State } from "@livestore/livestore";
 
-export const notes = State.SQLite.table({ name: "notes", columns: { text: State.SQLite.text() } });
-/** Records the order in which a view has applied the notes. A rebase rolls back only tables with a primary key. */
+/** SQLite assigns the ID. */
+export const notes = State.SQLite.table({
+  name: "notes",
+  columns: { id: State.SQLite.integer({ primaryKey: true, default: { sql: "NULL" } }), text: State.SQLite.text() },
+});
+/** Records the order in which a view has applied the notes. */
 export const positions = State.SQLite.table({
   name: "positions",
   columns: { position: State.SQLite.integer({ primaryKey: true }), text: State.SQLite.text() },

@@ -21,7 +21,9 @@ const materializeNote = schema.state.materializers.get("noteAdded");
 schema.state.materializers.set("noteAdded", (note, context) => {
   if (note.text.startsWith("slow")) blockThread(80);
   const statements = materializeNote(note, context);
-  return note.text.startsWith("large") ? [...statements, "INSERT INTO notes VALUES (hex(zeroblob(1e6)))"] : statements;
+  return note.text.startsWith("large")
+    ? [...statements, "INSERT INTO notes (text) VALUES (hex(zeroblob(1e6)))"]
+    : statements;
 });
 
 /** Keeps the leader's files open after its shutdown, until the test calls closeAccessHandles. */
@@ -57,4 +59,9 @@ if (self.name.endsWith("-failing")) {
   schema.state.sqlite.migrations = { strategy: "auto", hooks: { init } };
 }
 
-makeWorker({ schema, sync: { backend: createBackend } });
+if (self.name.endsWith("-refused")) {
+  const init = (database) => database.execute("CREATE TABLE tags (name)");
+  schema.state.sqlite.migrations = { strategy: "auto", hooks: { init } };
+}
+
+makeWorker({ schema, sync: self.name.endsWith("-unsynced") ? undefined : { backend: createBackend } });

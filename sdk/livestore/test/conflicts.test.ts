@@ -1,0 +1,299 @@
+// No schema, conflict or upgrade leaves a wrong state or keeps pending events from the server.
+import { execFileSync } from "node:child_process";
+import { cpSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { gunzipSync } from "node:zlib";
+import type { Adapter, SqliteDb } from "@livestore/common";
+import { State, type Store } from "@livestore/livestore";
+import { Effect, Stream } from "@livestore/utils/effect";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { createTemporaryDirectory, LINEAL_PATH, TestNode } from "../../client/test/support/server.js";
+import { createStoreId } from "./support/device.js";
+import {
+  createArgs,
+  describeLog,
+  OFFLINE_URL,
+  openRouteDevice,
+  type RouteDeviceOptions,
+} from "./support/route-device.js";
+import { type Args, createSchema, type EventName } from "./support/routes.js";
+
+const { integer, table, text } = State.SQLite;
+const extraTables = [table({ name: "tags", columns: { name: text({ primaryKey: true }) } })];
+
+let node: TestNode;
+beforeAll(async () => {
+  node = await TestNode.start();
+});
+afterAll(() => node?.destroy());
+
+function createDirectory(): string {
+  const directory = createTemporaryDirectory();
+  onTestFinished(() => rmSync(directory, { recursive: true, force: true }));
+  return directory;
+}
+
+function pushRemoteEvent(storeId: string, name: EventName, args: object) {
+  return node.seed(storeId, 1, () => JSON.stringify(args), name);
+}
+
+async function commitOffline(storeId: string, options: RouteDeviceOptions, ...events: [EventName, Args][]) {
+  const device = await openRouteDevice(storeId, { url: OFFLINE_URL, ...options });
+  for (const [name, args] of events) device.commit(name, args);
+  await device.waitUntilStored();
+  await device.close();
+}
+
+async function readTags(store: Store, lastTag: string): Promise<string[]> {
+  const tags: string[] = [];
+  for await (const { args } of store.events()) if (tags[tags.push((args as Args).tag) - 1] === lastTag) break;
+  return tags;
+}
+
+test.each([
+  ["CREATE TABLE t (a)", "no primary key"],
+  ["CREATE TABLE t (a INTEGER PRIMARY KEY AUTOINCREMENT)", "an autoIncrement column"],
+  ["CREATE TABLE t (a TEXT PRIMARY KEY)", "a nullable primary key"],
+  ["CREATE TABLE t (a TEXT NOT NULL, b INTEGER, PRIMARY KEY (a, b))", "a nullable primary key"],
+  ["CREATE TABLE t (a TEXT NOT NULL COLLATE NOCASE PRIMARY KEY)", "a primary key with a collation"],
+  ["CREATE TABLE t (a TEXT NOT NULL COLLATE NOCASE, PRIMARY KEY (a COLLATE BINARY))", "a primary key with a collation"],
+  ["CREATE TABLE t (a REAL PRIMARY KEY) STRICT", "a primary key that can hold a real"],
+  ["CREATE TABLE t (a BLOB NOT NULL PRIMARY KEY)", "a primary key that can hold a real"],
+  ["CREATE TABLE t (a INTEGER PRIMARY KEY, b UNIQUE)", "a UNIQUE constraint"],
+  ["CREATE TABLE t (a INTEGER PRIMARY KEY, b REFERENCES stops ON DELETE CASCADE)", "a foreign key with an action"],
+  ["CREATE TABLE t (a INTEGER PRIMARY KEY, b REFERENCES stops ON UPDATE SET NULL)", "a foreign key with an action"],
+  ["CREATE TABLE t (a INTEGER PRIMARY KEY, b REFERENCES stops (position))", "a foreign key to a unique index"],
+  ["CREATE TABLE t (a INTEGER PRIMARY KEY, b REFERENCES t DEFERRABLE INITIALLY DEFERRED)", "a deferred foreign key"],
+  ["CREATE TEMPORARY TABLE t (a INTEGER PRIMARY KEY)", "temporary"],
+  ["CREATE VIRTUAL TABLE t USING bytecode", "a virtual table"],
+  ["CREATE TRIGGER r AFTER DELETE ON stops BEGIN SELECT 1; END", 'the trigger "r"'],
+  ["CREATE TEMPORARY TRIGGER r AFTER DELETE ON stops BEGIN SELECT 1; END", 'the trigger "r"'],
+])("the opening fails after %s", async (sql, problem) => {
+  // This build of SQLite has no module with which to create a virtual table.
+  const statements = sql.includes("VIRTUAL")
+    ? ["PRAGMA writable_schema = ON", `INSERT INTO sqlite_master VALUES ('table', 't', 't', 0, '${sql}')`]
+    : [sql];
+  const post = (database: SqliteDb) => {
+    for (const statement of statements) database.execute(statement);
+  };
+  const opening = openRouteDevice(createStoreId(), { url: OFFLINE_URL, post });
+  await expect(opening).rejects.toThrow(new RegExp(`exactly: table "(t|stops)" (has|is) ${problem}; `));
+});
+
+test("the opening names each refused table of the schema, and unknownEventHandling", async () => {
+  const extraTables = [
+    table({ name: "first", columns: { name: text() } }),
+    table({ name: "second", columns: { id: integer({ primaryKey: true, autoIncrement: true }) } }),
+  ];
+  const schema = { ...createSchema({ extraTables }), unknownEventHandling: { strategy: "fail" } } as const;
+  const opening = openRouteDevice(createStoreId(), { url: OFFLINE_URL, schema });
+  await expect(opening).rejects.toThrow(/"first" has no primary key.*"second" has an autoIncrement.*"fail" stops/);
+});
+
+test("a materializer that creates a trigger shuts the store down", async () => {
+  const schema = createSchema();
+  schema.state.materializers.set("visitsCleared", () => "CREATE TRIGGER r AFTER DELETE ON stops BEGIN SELECT 1; END");
+  const device = await openRouteDevice(createStoreId(), { url: OFFLINE_URL, schema });
+  device.commit("visitsCleared", createArgs("a"));
+  await expect.poll(() => String(device.errors)).toContain('has the trigger "r"');
+});
+
+test.each([
+  { cause: "a table", refused: { extraTables: [table({ name: "tags", columns: { name: text() } })] } },
+  {
+    cause: "a hook",
+    refused: { post: (db: SqliteDb) => db.execute("CREATE TRIGGER r AFTER DELETE ON stops BEGIN SELECT 1; END") },
+  },
+])("an app that was refused because of $cause pushes its pending events once corrected", async ({ refused }) => {
+  const [storeId, directory, { url }] = [createStoreId(), createDirectory(), node];
+  await commitOffline(storeId, { directory, url: undefined, ...refused }, ["stopAdded", createArgs("a")]);
+  for (let index = 0; index < 2; index++) {
+    await expect(openRouteDevice(storeId, { directory, url, ...refused })).rejects.toThrow("Pending events are kept");
+  }
+  const device = await openRouteDevice(storeId, { directory, url });
+  await device.waitForHead(1);
+  expect([await describeLog(storeId, url), device.readRows("stops")]).toEqual([["stopAdded a"], ["a:1"]]);
+});
+
+test("the rebase of a swap in a unique index equals a replay", async () => {
+  const [storeId, directory, { url }] = [createStoreId(), createDirectory(), node];
+  const additions = [createArgs("a", "a", 1), createArgs("b", "b", 2)].map(
+    (args) => ["stopAdded", args] as [EventName, Args],
+  );
+  await commitOffline(storeId, { directory }, ...additions);
+  const first = await openRouteDevice(storeId, { directory, url });
+  await first.waitForHead(2);
+  await first.close();
+  await commitOffline(storeId, { directory }, ["stopsSwapped", createArgs("swap")]);
+  await pushRemoteEvent(storeId, "stopAdded", createArgs("c", "c", 3));
+  for (let index = 0; index < 2; index++) {
+    const device = await openRouteDevice(storeId, { directory, url });
+    await device.waitForHead(4);
+    expect(device.readRows("stops")).toEqual(["a:2", "b:1", "c:3"]);
+    await device.close();
+  }
+});
+
+test.each([false, true])(
+  "a pending event that fails in a rebase blocks no other, usesWorker=%s",
+  async (usesWorker) => {
+    const [storeId, directory, { url }] = [createStoreId(), createDirectory(), node];
+    const [duplicate, later] = [createArgs("duplicate", "p", 2), createArgs("later", "q", 3)];
+    await commitOffline(storeId, { directory }, ["stopAdded", duplicate], ["stopAdded", later]);
+    await pushRemoteEvent(storeId, "stopAdded", createArgs("remote", "p", 1));
+    const device = await openRouteDevice(storeId, { directory, url, usesWorker });
+    await device.waitForHead(3);
+    const expectedLog = ["stopAdded remote", "lineal/failed/stopAdded duplicate", "stopAdded later"];
+    expect(await describeLog(storeId, url)).toEqual(expectedLog);
+    expect(device.errors).toMatchObject(usesWorker ? [] : [{ code: "reducer" }]);
+    const expectedState = [["p:1", "q:3"], ["1:remote", "2:later"], [], []];
+    expect(device.readState()).toEqual(expectedState);
+    await device.close();
+
+    for (const options of [{ directory, extraTables }, { clientId: "b" }]) {
+      const other = await openRouteDevice(storeId, { url, ...options });
+      await other.waitForHead(3);
+      expect([other.readState(), other.errors]).toEqual([expectedState, []]);
+      expect(await readTags(other.store, "later")).toEqual(["remote", "later"]);
+    }
+  },
+);
+
+test("a commit that fails in the session's rebase blocks no other, also during boot", async () => {
+  const [storeId, { url }] = [createStoreId(), node];
+  const pull = Effect.unsafeMakeLatch();
+  // The leader applies the page before the commits, and the session after them.
+  const wrapAdapter =
+    (adapter: Adapter): Adapter =>
+    (options) =>
+      Effect.tap(adapter(options), ({ leaderThread: { events } }) => {
+        const { pull: pullUpdates } = events;
+        events.pull = (options) => Stream.unwrap(Effect.as(pull.await, pullUpdates(options)));
+      });
+  const boot = async (store: Store) => {
+    await pushRemoteEvent(storeId, "stopAdded", createArgs("remote", "p", 1));
+    await expect.poll(async () => (await store._dev.syncStates()).leader.upstreamHead.global).toBe(1);
+    store.commit({ name: "stopAdded", args: createArgs("duplicate", "p", 2) });
+    store.commit({ name: "draftAdded", args: createArgs("draft", "p") });
+    store.commit({ name: "stopAdded", args: createArgs("later", "q", 3) });
+    store.commit({ name: "visitsCleared", args: createArgs("count") });
+    pull.unsafeOpen();
+    await expect.poll(() => store.syncStatus().pendingCount).toBe(0);
+  };
+  // The rebase changes this statement, which LiveStore's development build must not take for a side effect.
+  const schema = createSchema();
+  schema.state.materializers.set("visitsCleared", (_, { query }) => {
+    const rows = query({ query: "SELECT tag FROM history", bindValues: {} });
+    return `UPDATE history SET tag = '${JSON.stringify(rows)}'`;
+  });
+  const device = await openRouteDevice(storeId, { url, boot, wrapAdapter, schema });
+  await device.waitForHead(4);
+  const expectedLog = [
+    "stopAdded remote",
+    "lineal/failed/stopAdded duplicate",
+    "stopAdded later",
+    "visitsCleared count",
+  ];
+  expect(await describeLog(storeId, url)).toEqual(expectedLog);
+  expect([device.readRows("stops"), device.errors]).toMatchObject([["p:1", "q:3"], [{ code: "reducer" }]]);
+});
+
+test.each([
+  {},
+  // This version of the app ignores the remote event, so its copy of the pending event does not fail.
+  { omittedType: "stopReplaced" } as const,
+])("a restored local log does not repeat a failed event, with %j", async (copyOptions) => {
+  const [storeId, directory, copy, { url }] = [createStoreId(), createDirectory(), createDirectory(), node];
+  const [duplicate, later] = [createArgs("duplicate", "p", 2), createArgs("later", "q", 3)];
+  await commitOffline(storeId, { directory }, ["stopAdded", duplicate], ["stopAdded", later]);
+  cpSync(directory, copy, { recursive: true });
+  await pushRemoteEvent(storeId, "stopReplaced", createArgs("remote", "p", 1));
+  const original = await openRouteDevice(storeId, { directory, url });
+  await original.waitForHead(3);
+  await original.close();
+
+  const restored = await openRouteDevice(storeId, { directory: copy, url, ...copyOptions });
+  await restored.waitForHead(3);
+  restored.commit("visitsCleared", createArgs("last"));
+  await restored.waitForHead(4);
+  const expectedLog = [
+    "stopReplaced remote",
+    "lineal/failed/stopAdded duplicate",
+    "stopAdded later",
+    "visitsCleared last",
+  ];
+  expect(await describeLog(storeId, url)).toEqual(expectedLog);
+  expect(String(restored.readRows("history"))).not.toContain("duplicate");
+});
+
+test("a restored local log does not repeat an event that was stored without a nonce", async () => {
+  const [storeId, directory, copy, { url }] = [createStoreId(), createDirectory(), createDirectory(), node];
+  await commitOffline(storeId, { directory, url: undefined }, ["visitsCleared", createArgs("old")]);
+  cpSync(directory, copy, { recursive: true });
+  await pushRemoteEvent(storeId, "visitsCleared", createArgs("remote"));
+  for (const [index, path] of [directory, copy].entries()) {
+    const device = await openRouteDevice(storeId, { directory: path, url });
+    device.commit("visitsCleared", createArgs(`new${index}`));
+    await expect.poll(() => describeLog(storeId, url)).toContain(`visitsCleared new${index}`);
+    await device.close();
+  }
+  expect(await describeLog(storeId, url)).toEqual(
+    ["remote", "old", "new0", "new1"].map((tag) => `visitsCleared ${tag}`),
+  );
+});
+
+test.each([false, true])(
+  "a later version applies the events that were unknown, changesTables=%s",
+  async (changesTables) => {
+    const [storeId, directory, { url }] = [createStoreId(), createDirectory(), node];
+    await pushRemoteEvent(storeId, "stopAdded", { tag: "malformed" });
+    await pushRemoteEvent(storeId, "stopAdded", createArgs("valid", "p"));
+    await pushRemoteEvent(storeId, "stopAdded", createArgs("duplicate", "p"));
+    const old = await openRouteDevice(storeId, { directory, url, omittedType: "stopAdded" });
+    await old.waitForHead(3);
+    await old.close();
+    await commitOffline(storeId, { directory, omittedType: "stopAdded" }, ["visitsCleared", createArgs("pending")]);
+
+    const options = { directory, url, extraTables: changesTables ? extraTables : [] };
+    const upgraded = await openRouteDevice(storeId, options);
+    await upgraded.waitForHead(4);
+    expect(upgraded.readRows("history")).toEqual(["1:valid", "2:pending"]);
+    expect(upgraded.errors.map(String)).toEqual([1, 3].map((seq) => expect.stringContaining(`lacks event ${seq},`)));
+    await upgraded.close();
+
+    for (const seq of ["1", "3"])
+      execFileSync(LINEAL_PATH, ["admin", "mark-event", storeId, seq, "--yes", `--url=${url}`]);
+    const marking = await openRouteDevice(storeId, options);
+    marking.commit("visitsCleared", createArgs("last"));
+    await marking.waitForHead(5);
+    await marking.close();
+    const marked = await openRouteDevice(storeId, options);
+    expect([marked.errors, await readTags(marked.store, "last")]).toEqual([[], ["valid", "pending", "last"]]);
+  },
+);
+
+test("a store of commit 02d9d12f opens with the state of a replay, and pushes its pending events", async () => {
+  const [storeId, directory, { url }, fixture] = ["route", createDirectory(), node, "testdata/02d9d12f"];
+  mkdirSync(join(directory, storeId));
+  for (const name of readdirSync(fixture).filter((name) => name.endsWith(".db.gz"))) {
+    writeFileSync(join(directory, storeId, name.slice(0, -3)), gunzipSync(readFileSync(join(fixture, name))));
+  }
+  for (const [index, { client_id, ...event }] of JSON.parse(
+    readFileSync(join(fixture, "log.json"), "utf8"),
+  ).entries()) {
+    const body = JSON.stringify({ client_id, base_seq: index, events: [event] });
+    const headers = { "content-type": "application/json" };
+    expect((await fetch(`${url}/v1/stores/${storeId}/events`, { method: "POST", headers, body })).status).toBe(200);
+  }
+  const alone = await openRouteDevice(storeId, { directory });
+  expect(alone.readRows("stops")).toEqual(["a:1", "b:2", "c:3", "d:4"]);
+  await alone.close();
+
+  await pushRemoteEvent(storeId, "visitsCleared", createArgs("remote"));
+  const device = await openRouteDevice(storeId, { directory, url });
+  expect(device.readRows("stops")).toEqual(["a:2", "b:1", "c:3", "d:4"]);
+  await device.waitForHead(7);
+  expect((await describeLog(storeId, url)).slice(5)).toEqual(["visitsCleared remote", "stopAdded d"]);
+  expect(device.readRows("history")).toEqual(["1:a", "2:b", "3:c", "4:swap", "5:unknown", "6:remote", "7:d"]);
+  expect([device.database.select("SELECT id FROM drafts"), device.errors]).toEqual([[{ id: "a" }], []]);
+});
