@@ -521,8 +521,8 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
 
   test.each([
     { disableFastPath: true, largeNoteCount: 0 },
-    // The large notes exceed SQLite's page cache, so the state file gets uncommitted pages.
-    { disableFastPath: false, largeNoteCount: 12 },
+    // The large note exceeds SQLite's page cache, so the state file gets uncommitted pages.
+    { disableFastPath: false, largeNoteCount: 1 },
   ])(
     "a tab that starts during a rebase has every note, disableFastPath=$disableFastPath",
     async ({ disableFastPath, largeNoteCount }) => {

@@ -21,9 +21,9 @@ const materializeNote = schema.state.materializers.get("noteAdded");
 schema.state.materializers.set("noteAdded", (note, context) => {
   if (note.text.startsWith("slow")) blockThread(80);
   const statements = materializeNote(note, context);
-  return note.text.startsWith("large")
-    ? [...statements, "INSERT INTO notes (text) VALUES (hex(zeroblob(1e6)))"]
-    : statements;
+  // This row exceeds the page cache, but is not in the changeset, which every tab receives.
+  const spill = ["INSERT INTO notes VALUES (-1, hex(zeroblob(12e6)))", "DELETE FROM notes WHERE id = -1"];
+  return note.text.startsWith("large") ? [...statements, ...spill] : statements;
 });
 
 /** Keeps the leader's files open after its shutdown, until the test calls closeAccessHandles. */
