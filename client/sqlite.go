@@ -76,7 +76,7 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 		if err != nil {
 			return nil, err
 		}
-		return initial, d.runCheckpoint()
+		return initial, d.checkpointFirstMarker()
 	}
 	if err := d.checkpointFirstMarker(); err != nil {
 		return nil, err
@@ -95,6 +95,7 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 // save applies change atomically and durably.
 func (d *sqliteDatabase) save(change *storageChange) error {
 	err := d.runTransaction(func(t *sqliteTransaction) {
+		t.err = d.readOnlyErr
 		d.writeMarkerIfDue(t)
 		for _, receipt := range change.commits {
 			t.insertPending(&receipt.record, receipt.metadata)

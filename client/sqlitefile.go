@@ -35,6 +35,8 @@ type sqliteFile struct {
 	releasePinnedLock func() error
 	// files holds the database, its WAL and the lock file.
 	files []watchedFile
+	// readOnlyErr is the reason why checkpointFirstMarker has failed, or nil.
+	readOnlyErr error
 	// walWriteCount counts the transactions since the last checkpoint of the WAL.
 	walWriteCount int
 	// walReader is nil before the first commit.
@@ -150,20 +152,21 @@ func (f *sqliteFile) checkpointIfDue(previousWAL fs.FileInfo) error {
 	if f.walWriteCount++; f.walWriteCount < maxWALWriteCount && f.files[1].info.Size() <= sizeLimit {
 		return nil
 	}
-	return f.runCheckpoint()
+	_, err := f.runCheckpoint()
+	return err
 }
 
-func (f *sqliteFile) runCheckpoint() error {
+// runCheckpoint returns the failure of the checkpoint, which loses nothing, apart from a change of the file.
+func (f *sqliteFile) runCheckpoint() (checkpointErr, err error) {
 	f.walWriteCount = 0
 	nonce := f.markerNonce
-	var checkpointErr error
-	err := f.guardCheckpoint(func() {
+	err = f.guardCheckpoint(func() {
 		_, checkpointErr = f.connection.ExecContext(context.Background(), `PRAGMA wal_checkpoint(PASSIVE)`)
 	})
 	if checkpointErr != nil {
 		f.markerNonce = nonce // The WAL keeps the commits and the marker.
 	}
-	return err
+	return checkpointErr, err
 }
 
 // guardCheckpoint compares the content, because checkpoint changes the file's size and time itself.

@@ -111,15 +111,14 @@ func TestOverwriteAtStartOfFirstCheckpointFailsIt(t *testing.T) {
 	}
 }
 
-func TestOverwriteIsDetectedAfterFailedFirstCheckpoint(t *testing.T) {
-	database, path := openTestDatabase(t)
-	content, err := os.ReadFile(path)
+func TestDatabaseIsReadOnlyAfterFailedFirstCheckpoint(t *testing.T) {
+	database, _ := openTestDatabase(t)
+	require.NoError(t, database.save(&storageChange{isStoreDeleted: new(false)}))
+	_, err := database.connection.ExecContext(t.Context(), `DROP TABLE checkpoint_marker_0; DROP TABLE checkpoint_marker_1`)
 	require.NoError(t, err)
-	require.NoError(t, database.save(&storageChange{isStoreDeleted: new(false)}))
-	require.NoError(t, database.runCheckpoint())
-	require.NoError(t, database.save(&storageChange{isStoreDeleted: new(false)}))
+	require.NoError(t, database.files[1].recordState())
 
-	// This is an open after a crash. The active statement makes its checkpoint fail, as a full disk does.
+	// This is an open after an upgrade. The active statement makes its checkpoint fail, as a full disk does.
 	database.markerNonce, database.unchangedMarkerTable = nil, ""
 	func() {
 		rows, err := database.connection.QueryContext(t.Context(), `SELECT name FROM sqlite_schema`)
@@ -129,13 +128,10 @@ func TestOverwriteIsDetectedAfterFailedFirstCheckpoint(t *testing.T) {
 		require.NoError(t, database.checkpointFirstMarker())
 	}()
 
-	require.NoError(t, database.save(&storageChange{isStoreDeleted: new(true)}))
-	err = database.guardCheckpoint(func() {
-		require.NoError(t, os.WriteFile(path, content, 0o600))
-		_, err := database.connection.ExecContext(t.Context(), `PRAGMA wal_checkpoint(PASSIVE)`)
-		require.NoError(t, err)
-	})
-	require.ErrorContains(t, err, "modified by another writer")
+	require.ErrorContains(t, database.save(&storageChange{isStoreDeleted: new(true)}), "read-only")
+	require.NoError(t, database.runTransaction(func(transaction *sqliteTransaction) {
+		require.False(t, transaction.loadState("crew").isStoreDeleted)
+	}))
 }
 
 func TestOverwriteOfWALFailsTransaction(t *testing.T) {

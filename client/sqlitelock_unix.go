@@ -4,6 +4,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"runtime"
 
@@ -36,11 +37,10 @@ func pinSQLiteLock(path string) (release func() error, err error) {
 	case err == nil:
 		// A child process shares the description until its exec, so the close alone may not end the lock.
 		return func() error { return errors.Join(setLock(ofdCommand, unix.F_UNLCK), file.Close()) }, nil
-	case errors.Is(err, unix.EINVAL), errors.Is(err, errors.ErrUnsupported):
-		// The kernel or the file system has only POSIX locks.
-		return file.Close, nil
 	case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EACCES):
 		err = ErrLocked
+	default:
+		err = fmt.Errorf("the system or the file system must support open file description locks (F_OFD_SETLK): %w", err)
 	}
 	return nil, errors.Join(err, file.Close())
 }

@@ -1,23 +1,24 @@
 package client
 
-import "crypto/rand"
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+)
 
-// checkpointFirstMarker gives the next checkpoint a marker that is only in the main file, also after a crash or an upgrade.
+// checkpointFirstMarker gives the next checkpoint a marker that is only in the main file, also after a crash or
+// an upgrade. If that fails, as on a full disk, an overwrite could go unnoticed, so the database becomes read-only.
 func (d *sqliteDatabase) checkpointFirstMarker() error {
-	var older, newer checkpointMarker
-	// A store must open on a full disk.
-	_ = d.runTransaction(func(t *sqliteTransaction) {
-		if older, newer = t.readMarkers(); newer.cycle == 0 {
+	markerErr := d.runTransaction(func(t *sqliteTransaction) {
+		if _, newer := t.readMarkers(); newer.cycle == 0 {
 			d.writeMarkerIfDue(t)
 		}
 	})
-	if d.walReader != nil && older.cycle > 0 {
-		// The cycle that a crash has interrupted continues if the checkpoint fails, so the older marker stays out of the WAL.
-		if frameCount, _ := d.walReader.countRecoverableFrames(newer.nonce); frameCount > 0 {
-			d.markerNonce, d.unchangedMarkerTable = newer.nonce, older.table
-		}
+	checkpointErr, err := d.runCheckpoint()
+	if cause := cmp.Or(markerErr, checkpointErr); cause != nil {
+		d.readOnlyErr = fmt.Errorf("the file is read-only until it is opened with free disk space: %w", cause)
 	}
-	return d.runCheckpoint()
+	return err
 }
 
 // writeMarkerIfDue changes the older of two tables of one page each, once between two checkpoints of the WAL.
