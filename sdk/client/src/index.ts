@@ -3,7 +3,7 @@ export * from "./api.js";
 export { type Cluster, createCluster, type StoreHead, type StoreListOptions, type StorePage } from "./cluster.js";
 export { type ErrorCode, LinealError, ReducerError, ServerError } from "./errors.js";
 export type { StorageBackend } from "./storage/database.js";
-export { indexedDbStorage } from "./storage/indexeddb.js";
+export { type IndexedDbOptions, indexedDbStorage } from "./storage/indexeddb.js";
 export { memoryStorage } from "./storage/memory.js";
 export { type SqliteDriver, type SqliteRow, sqliteStorage } from "./storage/sqlite.js";
 export { openStore } from "./store/open.js";

@@ -229,6 +229,8 @@ export interface Status {
   readonly passedEvents: readonly PassedEvent[];
   /** Whether this tab holds the connection. It is always true for a storage that tabs do not share. */
   readonly isOwner: boolean;
+  /** Is false for memoryStorage, and for IndexedDB unless the browser has agreed not to evict the site's data. */
+  readonly isStoragePersistent: boolean;
   /** The latest obstacle to sync, until it is overcome. */
   readonly lastError: import("./errors.js").LinealError | undefined;
 }

@@ -2,9 +2,9 @@ import { describe, expect, test } from "vitest";
 import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
 import { readServerLog, shareNode, startProxy } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
-import { addPadding, downgradeDatabase, limitQuota } from "./support/quota.js";
+import { addPadding, deleteDatabase, downgradeDatabase, limitQuota } from "./support/quota.js";
 import { createStoreId } from "./support/server.js";
-import { getState, refuseAdditions, syncStore } from "./support/tab-state.js";
+import { countRows, getState, refuseAdditions, syncStore } from "./support/tab-state.js";
 
 const getNode = shareNode("--allowed-origins=*");
 const QUOTA_MESSAGE = expect.stringContaining("storage quota");
@@ -149,6 +149,61 @@ describeBrowsers((fixture) => {
     await expect.poll(() => getState(page)).toMatchObject({ seq: 1, eventCount: 1, isOwner: true, error: "" });
   });
 
+  test("an open fails while a tab of an earlier release has the database open, and succeeds after its close", async () => {
+    const [storeId, page, oldPage] = [createStoreId(), await loadPage(), await loadPage()];
+    await openStore(page, storeId);
+    await page.evaluate(() => tab.commitRandomNotes(1, 0).then(() => tab.store.close()));
+    await page.evaluate(downgradeDatabase, storeId);
+    // Like releases 0.1.0 and 0.2.0, this connection ignores the event versionchange.
+    await oldPage.evaluate(async (name) => {
+      const request = indexedDB.open(name, 2);
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      addEventListener("release", () => request.result.close());
+    }, storeId);
+    // The second request is queued behind the first, and gets no event.
+    for (const tabPage of [page, await loadPage()])
+      await expect(openStore(tabPage, storeId)).rejects.toThrow("close or reload the other tabs");
+    await oldPage.evaluate(() => dispatchEvent(new Event("release")));
+    expect(await getState(await openStore(page, storeId))).toMatchObject({ pendingCount: 1 });
+    const openAsRelease3 = (name: string) =>
+      new Promise((resolve) => {
+        const request = indexedDB.open(name, 3);
+        request.onsuccess = request.onerror = () => resolve(request.error?.name);
+      });
+    expect(await oldPage.evaluate(openAsRelease3, storeId)).toBe("VersionError");
+  });
+
+  test.each([
+    ["upgrade", "newer_version"],
+    ["deletion", "storage"],
+  ])("an idle store stops at another tab's %s of its database, with %s", async (change, code) => {
+    const storeId = createStoreId();
+    const [page, other] = [await openStore(await loadPage(), storeId), await loadPage()];
+    await other.evaluate(
+      async ([name, isUpgrade]) => {
+        const request = isUpgrade ? indexedDB.open(name, 1000) : indexedDB.deleteDatabase(name);
+        await new Promise((resolve) => (request.onsuccess = resolve));
+      },
+      [storeId, change === "upgrade"] as const,
+    );
+    const readStatus = () => [tab.store.getStatus().state, tab.store.getStatus().lastError?.code];
+    await expect.poll(() => page.evaluate(readStatus)).toEqual(["stopped", code]);
+    await expect(page.evaluate(() => tab.commitRandomNotes(1, 0))).rejects.toThrow("reload the page");
+  });
+
+  test("an open asks the browser not to evict the storage, and the status has the answer", async () => {
+    const page = await loadPage();
+    await page.evaluate(() => {
+      const persist = () => new Promise((resolve) => addEventListener("grant", () => resolve(true)));
+      Object.defineProperty(navigator, "storage", { value: { persisted: async () => false, persist } });
+    });
+    await openStore(page, createStoreId());
+    const isPersistent = () => page.evaluate(() => tab.store.getStatus().isStoragePersistent);
+    expect(await isPersistent()).toBe(false);
+    await page.evaluate(() => dispatchEvent(new Event("grant")));
+    await expect.poll(isPersistent).toBe(true);
+  });
+
   describe.skipIf(browserName === "webkit")("at the quota", () => {
     async function expectUpload(page: TestPage, storeId: string, ids: string[]): Promise<void> {
       expect(await getState(page)).toMatchObject({ pendingCount: ids.length });
@@ -235,9 +290,25 @@ describeBrowsers((fixture) => {
       const ids = await page.evaluate(() => tab.commitRandomNotes(6, 500_000));
       await page.evaluate(() => tab.store.close());
       await page.evaluate(downgradeDatabase, storeId);
-      await page.evaluate(addPadding, storeId);
+      await page.evaluate(addPadding, "other");
+      await reopenStore(page, storeId);
+      await syncStore(page);
+      expect((await readServerLog(storeId, getNode().url)).map((event) => event.id)).toEqual(ids);
+      await expect(page.evaluate(() => tab.commitRandomNotes(1, 500_000))).rejects.toThrow(/storage quota/);
+      await page.evaluate(deleteDatabase, "other");
       await reopenStore(page, storeId);
       await expectUpload(page, storeId, ids);
+    });
+
+    test("the reserve holds the checkpoint of an upload when other data has filled the quota", async () => {
+      const storeId = createStoreId();
+      const page = await openStore(await (await limitQuota(fixture))(), storeId);
+      await page.evaluate(() => tab.commitRandomNotes(4, 20_000));
+      await page.evaluate(addPadding, "other");
+      await syncStore(page);
+      await expect.poll(() => page.evaluate(countRows, [storeId, "pending"] as const)).toBe(0);
+      await reopenStore(page, storeId);
+      expect(await getState(page)).toMatchObject({ seq: 4, eventCount: 4, pendingCount: 0 });
     });
 
     test.each(["stays open", "is opened again", "has two tabs"])(

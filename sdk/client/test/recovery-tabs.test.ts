@@ -2,15 +2,13 @@ import { expect, test } from "vitest";
 import { describeBrowsers, type TestPage } from "./support/browser-fixture.js";
 import { readServerLog, shareNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
-import { addPadding, limitQuota } from "./support/quota.js";
 import { createStoreId } from "./support/server.js";
-import { countRows, refuseAdditions, syncStore } from "./support/tab-state.js";
+import { refuseAdditions, syncStore } from "./support/tab-state.js";
 
 const [getOldNode, getNewNode] = [shareNode("--allowed-origins=*"), shareNode("--allowed-origins=*")];
 const MISMATCH = { state: "stopped", code: "history_mismatch" };
 
-describeBrowsers((fixture) => {
-  const { browserName, loadPage } = fixture;
+describeBrowsers(({ loadPage }) => {
   const openStore = (page: TestPage, storeId: string, url: string) =>
     page.evaluate((parameters) => tab.open(...parameters), [storeId, url] as const);
   const commitNote = (page: TestPage) => page.evaluate((events) => tab.commitEach(events), createNotes(1));
@@ -169,54 +167,6 @@ describeBrowsers((fixture) => {
     await openStore(page, storeId, getNewNode().url);
     expect(await getState(page)).toEqual(MISMATCH);
   });
-
-  /** Reloads page without a last checkpoint, and recovers on a node that lacks the uploaded events. */
-  async function countLostEventsAfterReload(page: TestPage, storeId: string): Promise<number> {
-    await expect.poll(() => page.evaluate(countRows, [storeId, "pending"] as const)).toBe(0);
-    await page.reload();
-    await openStore(page, storeId, getNewNode().url);
-    await expect.poll(() => getState(page)).toEqual(MISMATCH);
-    await recoverStore(page);
-    return page.evaluate(() => tab.store.getStatus().unrecoverableCount);
-  }
-
-  test.each([1, 4])(
-    "a recovery counts the events of %d uploads at a full quota, each before a reload",
-    async (uploadCount) => {
-      const [storeId, page] = [createStoreId(), await loadPage()];
-      for (let index = 0; index < uploadCount; index++) {
-        await page.reload();
-        await page.evaluate((parameters) => tab.open(...parameters), [storeId, getOldNode().url, true] as const);
-        await page.evaluate(() => tab.commitRandomNotes(3, 0));
-        await refuseAdditions(page);
-        await syncStore(page);
-        await page.evaluate(() => tab.store.close());
-      }
-      expect(await countLostEventsAfterReload(page, storeId)).toBe(3 * uploadCount);
-    },
-  );
-
-  test.skipIf(browserName === "webkit")(
-    "a reload notices the loss of events that were uploaded at the browser's quota",
-    async () => {
-      const [storeId, page] = [createStoreId(), await (await limitQuota(fixture))()];
-      // The deletion of the pending rows frees less space than the checkpoint needs for these events.
-      const other = await loadPage();
-      await openStore(other, storeId, getOldNode().url);
-      await other.evaluate(() => tab.commitRandomNotes(1, 900_000));
-      await syncStore(other);
-      await page.evaluate((parameters) => tab.open(...parameters), [storeId, getOldNode().url, true] as const);
-      await page.evaluate(() => tab.commitRandomNotes(4, 0));
-      await page.evaluate(addPadding, "other");
-      await syncStore(page);
-      await expect.poll(() => page.evaluate(countRows, [storeId, "pending"] as const)).toBe(0);
-      await page.reload();
-      await openStore(page, storeId, getNewNode().url);
-      await expect.poll(() => getState(page)).toEqual(MISMATCH);
-      const discarded = await page.evaluate(() => tab.store.getRecoverySnapshot().recovery?.history.discarded);
-      expect(discarded).toMatchObject({ eventCount: 4 });
-    },
-  );
 
   test("the snapshot of a closed store does not create its deleted database again", async () => {
     const [storeId, page] = [createStoreId(), await loadPage()];

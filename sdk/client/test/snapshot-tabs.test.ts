@@ -5,7 +5,7 @@ import { shareNode, startProxy } from "./support/fixture.js";
 import { limitQuota } from "./support/quota.js";
 import { createStoreId } from "./support/server.js";
 import { publishSnapshot, seedNotes } from "./support/snapshots.js";
-import { countRows, refuseAdditions } from "./support/tab-state.js";
+import { refuseAdditions } from "./support/tab-state.js";
 
 const getNode = shareNode("--allowed-origins=*");
 const PAGE_PATH = fileURLToPath(new URL("support/versions-page.ts", import.meta.url));
@@ -20,9 +20,8 @@ async function prepareUpgrade(
 ) {
   const [node, storeId] = [getNode(), createStoreId()];
   const proxy = await startProxy(node.url);
-  const openTab = async (version: number, failedSeq: number, preparePage = () => {}) => {
+  const openTab = async (version: number, failedSeq: number) => {
     const page = await loadPage();
-    await page.evaluate(preparePage);
     const parameters = [storeId, proxy.url, version, failedSeq] as const;
     await page.evaluate((list) => versionedTab.open(...list), parameters);
     return page;
@@ -35,17 +34,6 @@ async function prepareUpgrade(
   await seedNotes(node, storeId, SKIPPED_EVENT_COUNT);
   await publishSnapshot(node.url, storeId, { reducerVersion: 2 });
   return { proxy, openTab };
-}
-
-/** Runs in a page. It ends each event stream after its first event. */
-function truncateEventStreams(): void {
-  const { fetch } = globalThis;
-  globalThis.fetch = async (url, init) => {
-    const response = await fetch(url, init);
-    if (!String(url).includes("/stream?")) return response;
-    const body = (await response.text()).replace(/("client_id".*\n\n)[\s\S]*/, "$1");
-    return new Response(body, { headers: response.headers });
-  };
 }
 
 describeBrowsers((fixture) => {
@@ -68,25 +56,22 @@ describeBrowsers((fixture) => {
       .toEqual(Array.from({ length: SKIPPED_EVENT_COUNT }, (_, index) => EVENT_COUNT + 1 + index));
   });
 
-  test.each(["intact", "truncated"])(
-    "a device keeps the events that it uploaded at a full quota, although a snapshot includes them, with %s responses",
-    async (kind) => {
-      const { openTab } = await prepareUpgrade(fixture.loadPage, async (page, storeId) => {
-        await page.evaluate(async () => {
-          versionedTab.store.goOffline();
-          await versionedTab.store.commitAtomic([1, 2].map((index) => ({ type: "note", data: { index } })));
-        });
-        await refuseAdditions(page);
-        await page.evaluate(() => versionedTab.store.goOnline());
-        await expect.poll(() => page.evaluate(countRows, [storeId, "pending"] as const)).toBe(0);
+  test("a device keeps the events that it uploaded at a full quota, although a snapshot includes them", async () => {
+    const { openTab } = await prepareUpgrade(fixture.loadPage, async (page) => {
+      await page.evaluate(async () => {
+        versionedTab.store.goOffline();
+        await versionedTab.store.commitAtomic([1, 2].map((index) => ({ type: "note", data: { index } })));
       });
-      const page = await openTab(2, 1, kind === "truncated" ? truncateEventStreams : undefined);
+      await refuseAdditions(page);
+      await page.evaluate(() => versionedTab.store.goOnline());
       await page.evaluate(() => versionedTab.store.waitUntilSynced());
-      const { pending, recovery } = await page.evaluate(() => versionedTab.store.getRecoverySnapshot());
-      expect(pending?.map(({ dataJson }) => dataJson)).toEqual(['{"index":1}', '{"index":2}']);
-      expect(recovery?.groupIds).toHaveLength(2);
-    },
-  );
+    });
+    const page = await openTab(2, 1);
+    await page.evaluate(() => versionedTab.store.waitUntilSynced());
+    const { pending, recovery } = await page.evaluate(() => versionedTab.store.getRecoverySnapshot());
+    expect(pending?.map(({ dataJson }) => dataJson)).toEqual(['{"index":1}', '{"index":2}']);
+    expect(recovery?.groupIds).toHaveLength(2);
+  });
 
   test.skipIf(fixture.browserName === "webkit")("parts that exceed the quota are held in memory", async () => {
     const { openTab } = await prepareUpgrade(await limitQuota(fixture, PAGE_PATH, 1 << 20));

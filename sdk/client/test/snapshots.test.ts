@@ -6,10 +6,9 @@ import { ClientEnvelope, type ServerMessage } from "../src/generated/lineal/v1/s
 import { type FetchOptions, memoryStorage, type Outcome, type Store, type StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { compressPart } from "../src/snapshot/compression.js";
-import { type FilteredRead, type Manifest, RemoteSnapshots, sumPartSizes } from "../src/snapshot/remote.js";
+import { type Manifest, sumPartSizes } from "../src/snapshot/remote.js";
 import { Machine } from "../src/syncstate/machine.js";
 import { StoredView } from "../src/syncstate/stored-view.js";
-import { Endpoint } from "../src/transport/endpoint.js";
 import { createSocket } from "../src/transport/socket-node.js";
 import {
   createTemporaryPath,
@@ -377,26 +376,6 @@ describe("a device", () => {
     expect(openCount).toBeGreaterThan(1);
     const events = (await open({ startOffline: true })).getRetainedEvents();
     expect(events.reduce((size, { dataJson }) => size + dataJson.length, 0)).toBeGreaterThan(1_000_000);
-  });
-
-  test("resumes the read of its uploaded events after each cut", async () => {
-    const [storeId, { url }] = [createStoreId(), getNode()];
-    const author = await openDevice(storeId, url);
-    await author.commitAll(createNotes(200));
-    await author.waitUntilSynced();
-    let requestCount = 0;
-    const connection = new AbortController();
-    const fetchPrefix = async (target: string, init: FetchOptions) => {
-      if (++requestCount === 3) connection.abort();
-      const response = await fetch(target, init);
-      return new Response((await response.text()).slice(0, 5000), { headers: response.headers });
-    };
-    const remote = new RemoteSnapshots(new Endpoint(storeId, { urls: [url], fetch: fetchPrefix }));
-    const read: FilteredRead = { cursor: getStartCursor(storeId), records: [] };
-    await expect(remote.readClientEvents([author.clientId], read, 200, connection.signal)).rejects.toThrow();
-    expect(read.records.length).toBeGreaterThan(0);
-    await remote.readClientEvents([author.clientId], read, 200, new AbortController().signal);
-    expect(read.records.map(({ seq }) => seq)).toEqual(listSeqs(200));
   });
 
   test("rebuilds from a snapshot that precedes its cursor", async () => {

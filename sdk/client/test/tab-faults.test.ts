@@ -4,7 +4,7 @@ import { createServer } from "node:http";
 import { setTimeout } from "node:timers/promises";
 import { expect, onTestFinished, test } from "vitest";
 import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
-import { openDevice, readServerLog, shareNode } from "./support/fixture.js";
+import { openDevice, readServerLog, shareNode, startOwnNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
 import { expectFailure } from "./support/known-bug.js";
 import { createStoreId, listenOnLoopback } from "./support/server.js";
@@ -17,34 +17,6 @@ function countOwnEvents(page: TestPage) {
   return page.evaluate(async () => {
     const { pending = [], recovery } = await tab.store.getRecoverySnapshot();
     return { keptCount: pending.length, discardedCount: recovery?.history.discarded.eventCount ?? 0 };
-  });
-}
-
-/** Runs in a page. It removes from the rows of the own log what release 0.2.0 did not store. */
-async function downgradeOwnRows(name: string): Promise<void> {
-  const request = indexedDB.open(name);
-  await new Promise((resolve) => (request.onsuccess = resolve));
-  const transaction = request.result.transaction("own", "readwrite");
-  const rows = transaction.objectStore("own").getAll();
-  rows.onsuccess = () => {
-    for (const row of rows.result) {
-      const text = new TextDecoder("latin1").decode(row.value);
-      row.value.set(new TextEncoder().encode("unrelated"), text.indexOf("preceding"));
-      transaction.objectStore("own").put(row);
-    }
-  };
-  await new Promise((resolve) => (transaction.oncomplete = resolve));
-  request.result.close();
-}
-
-/** Runs in a page. It makes the next store answer a ping as release 0.2.0 does. */
-function answerPingsWithPong(): void {
-  Object.defineProperty(BroadcastChannel.prototype, "onmessage", {
-    set(this: BroadcastChannel, handleMessage: (event: MessageEvent) => void) {
-      this.addEventListener("message", (event) =>
-        event.data.kind === "ping" ? this.postMessage({ kind: "pong" }) : handleMessage(event),
-      );
-    },
   });
 }
 
@@ -67,7 +39,7 @@ describeBrowsers(({ browserName, loadPage }) => {
     ["another tab", "open"],
     ["another tab", "closed"],
   ])(
-    "%s applies its commits once after a full quota has deleted them during its suspension, with the uploader %s",
+    "%s applies its commits once after their upload at a full quota during its suspension, with the uploader %s",
     async (role, uploaderState) => {
       const storeId = createStoreId();
       await (await (await openDevice(storeId, getNode().url)).commit(CLAIM)).wait();
@@ -80,7 +52,6 @@ describeBrowsers(({ browserName, loadPage }) => {
       await uploader.evaluate(() => tab.store.close());
       await uploader.reload();
       await openTab(storeId, false, uploader);
-      expect(await getState(uploader)).toMatchObject({ pendingCount: 0 });
       await syncStore(uploader);
       // This stores the checkpoint.
       await uploader.evaluate(() => tab.store.close());
@@ -89,63 +60,6 @@ describeBrowsers(({ browserName, loadPage }) => {
       await resumePage();
       await expect.poll(() => getState(author)).toMatchObject({ seq: 3, eventCount: 3, pendingCount: 0 });
       expect(await waitForOutcomes(author)).toEqual(["confirmed 2", "confirmed 3", "dropped claimed by ann"]);
-    },
-  );
-
-  test.each(["before", "after"])(
-    "a tab keeps the owner's commits that a full quota has deleted, with a last checkpoint from %s their commit",
-    async (time) => {
-      const storeId = createStoreId();
-      await getNode().seed(storeId, 1);
-      const [owner, other] = [await openTab(storeId), await loadPage()];
-      const commitNotes = () => owner.evaluate((events) => tab.commitEach(events), createNotes(3));
-      await other.evaluate((isRelayLost) => {
-        // The tab reads the commits, but none of the checkpoints until the event "resume".
-        const { getAll } = IDBObjectStore.prototype;
-        addEventListener("suspend", () => {
-          IDBObjectStore.prototype.getAll = function (range, count) {
-            return getAll.call(this, this.name === "pending" ? range : -1, count);
-          };
-        });
-        addEventListener("resume", () => (IDBObjectStore.prototype.getAll = getAll));
-        globalThis.BroadcastChannel = class extends BroadcastChannel {
-          constructor(name: string) {
-            super(name);
-            this.addEventListener("message", (event) => {
-              if (isRelayLost && event.data.kind === "outcomes") event.stopImmediatePropagation();
-            });
-          }
-        };
-      }, time === "after");
-      await openTab(storeId, true, other);
-      await other.evaluate(() => dispatchEvent(new Event("suspend")));
-      if (time === "after") await commitNotes();
-      // The owner stores the seeded event, and pushes nothing.
-      await owner.evaluate(() => {
-        const { send } = WebSocket.prototype;
-        const greeted = new WeakSet<WebSocket>();
-        WebSocket.prototype.send = function (data) {
-          if (typeof data === "string" || !greeted.has(this)) send.call(this, data);
-          greeted.add(this);
-        };
-        addEventListener("resume", () => (WebSocket.prototype.send = send));
-        tab.store.goOnline();
-      });
-      await expect.poll(() => getState(owner)).toMatchObject({ seq: 1 });
-      await owner.evaluate(() => {
-        tab.store.goOffline();
-        dispatchEvent(new Event("resume"));
-      });
-      await owner.evaluate(() => tab.store.commitAll([]));
-      if (time === "before") await commitNotes();
-      await expect.poll(() => getState(other)).toMatchObject({ seq: 0, pendingCount: 3 });
-      await refuseAdditions(owner);
-      await syncStore(owner);
-      await expect.poll(() => owner.evaluate(countRows, [storeId, "pending"] as const)).toBe(0);
-
-      await other.evaluate(() => dispatchEvent(new Event("resume")));
-      await expect.poll(() => getState(other)).toMatchObject({ seq: 1 });
-      expect(await getState(other)).toMatchObject({ eventCount: 4, pendingCount: 3 });
     },
   );
 
@@ -166,31 +80,27 @@ describeBrowsers(({ browserName, loadPage }) => {
     );
   });
 
-  test.each(["link", "pong"])(
-    "a former owner becomes live although it has ignored its successor's messages, if a ping gets %s",
-    async (answerKind) => {
-      const storeId = createStoreId();
-      const former = await loadPage();
-      await former.evaluate(() => {
-        // The tab learns of the theft of its lock only after the successor's messages.
-        const request = navigator.locks.request.bind(navigator.locks) as (...values: unknown[]) => Promise<unknown>;
-        const isNotified = new Promise((resolve) => addEventListener("notify", resolve));
-        navigator.locks.request = ((...values: unknown[]) =>
-          request(...values).catch((error) => isNotified.then(() => Promise.reject(error)))) as LockManager["request"];
-      });
-      await syncStore(await openTab(storeId, false, former));
-      const successor = await loadPage();
-      if (answerKind === "pong") await successor.evaluate(answerPingsWithPong);
-      await syncStore(await openTab(storeId, false, successor));
-      const resumePage = await blockPage(former, () => {});
-      await expect.poll(() => getState(successor)).toMatchObject({ isOwner: true });
-      await syncStore(successor);
-      await resumePage();
-      await former.evaluate(() => dispatchEvent(new Event("notify")));
-      await expect.poll(() => getState(former)).toMatchObject({ isOwner: false });
-      await expect.poll(() => former.evaluate(() => tab.store.getStatus().state)).toBe("live");
-    },
-  );
+  test("a former owner becomes live although it has ignored its successor's messages", async () => {
+    const storeId = createStoreId();
+    const former = await loadPage();
+    await former.evaluate(() => {
+      // The tab learns of the theft of its lock only after the successor's messages.
+      const request = navigator.locks.request.bind(navigator.locks) as (...values: unknown[]) => Promise<unknown>;
+      const isNotified = new Promise((resolve) => addEventListener("notify", resolve));
+      navigator.locks.request = ((...values: unknown[]) =>
+        request(...values).catch((error) => isNotified.then(() => Promise.reject(error)))) as LockManager["request"];
+    });
+    await syncStore(await openTab(storeId, false, former));
+    const successor = await loadPage();
+    await syncStore(await openTab(storeId, false, successor));
+    const resumePage = await blockPage(former, () => {});
+    await expect.poll(() => getState(successor)).toMatchObject({ isOwner: true });
+    await syncStore(successor);
+    await resumePage();
+    await former.evaluate(() => dispatchEvent(new Event("notify")));
+    await expect.poll(() => getState(former)).toMatchObject({ isOwner: false });
+    await expect.poll(() => former.evaluate(() => tab.store.getStatus().state)).toBe("live");
+  });
 
   test.each([1, 2])("a single tab replaces its random client ID during a close, in %i opens", async (openCount) => {
     const page = await openTab(createStoreId());
@@ -419,47 +329,25 @@ describeBrowsers(({ browserName, loadPage }) => {
     await openTab(storeId, false, page);
     await refuseAdditions(page);
     await getNode().seed(storeId, 1);
-    await expect.poll(() => countOwnEvents(page)).toMatchObject({ keptCount: 0 });
+    await expect.poll(() => page.evaluate(countRows, [storeId, "own"] as const)).toBe(1);
     expect(await countOwnEventsAfterReload(storeId, page)).toBe(4);
   });
 
-  test("a full quota deletes the own events that release 0.2.0 stored, and a reload counts them", async () => {
+  test("the events that were uploaded at a full quota stay pending, and reach a server that has lost them", async () => {
     const storeId = createStoreId();
-    const page = await openTab(storeId, false);
-    await page.evaluate(() => tab.commitRandomNotes(6, 50_000));
-    await syncStore(page);
-    await page.evaluate(() => tab.store.close());
-    await page.evaluate(downgradeOwnRows, storeId);
-    await openTab(storeId, false, page);
-    expect(await countOwnEvents(page)).toEqual({ keptCount: 6, discardedCount: 0 });
-    await refuseAdditions(page);
-    await getNode().seed(storeId, 1);
-    await expect.poll(() => page.evaluate(countRows, [storeId, "own"] as const)).toBe(2);
-    expect(await countOwnEventsAfterReload(storeId, page)).toBe(6);
-  });
-
-  test("the events that were uploaded at a full quota are kept or counted after a reload", async () => {
-    const storeId = createStoreId();
-    const page = await openTab(storeId);
-    await page.evaluate(() => tab.commitRandomNotes(4, 0));
-    await refuseAdditions(page);
-    await syncStore(page);
-    expect(await countOwnEventsAfterReload(storeId, page)).toBe(4);
-  });
-
-  expectFailure("K3", "the events that were uploaded at a full quota are counted without reserved rows", async () => {
-    const storeId = createStoreId();
-    const page = await openTab(storeId);
-    await page.evaluate(() => tab.commitRandomNotes(4, 0));
-    await page.evaluate(async (name) => {
-      const request = indexedDB.open(name);
-      await new Promise((resolve) => (request.onsuccess = resolve));
-      request.result.transaction("device", "readwrite").objectStore("device").delete(IDBKeyRange.upperBound(0));
-      request.result.close();
-    }, storeId);
-    await refuseAdditions(page);
-    await syncStore(page);
-    expect(await countOwnEventsAfterReload(storeId, page)).toBe(4);
+    const [owner, other] = [await openTab(storeId), await openTab(storeId)];
+    const ids = await owner.evaluate(() => tab.commitRandomNotes(4, 0));
+    await refuseAdditions(owner);
+    await syncStore(owner);
+    await expect
+      .poll(() => getState(other))
+      .toMatchObject({ pendingCount: 4, error: expect.stringContaining("quota") });
+    await expect(other.evaluate(() => tab.commitRandomNotes(1, 0))).rejects.toThrow(/storage quota/);
+    for (const page of [other, owner]) await page.reload();
+    const { url } = await startOwnNode("--allowed-origins=*");
+    await owner.evaluate((parameters) => tab.open(...parameters), [storeId, url] as const);
+    await syncStore(owner);
+    expect((await readServerLog(storeId, url)).map(({ id }) => id)).toEqual(ids);
   });
 
   if (browserName !== "chromium")

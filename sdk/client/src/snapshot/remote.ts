@@ -1,5 +1,5 @@
 // The reads of docs/snapshot-format.md.
-import { runConcurrently, throwIfAborted, yieldToEventLoop } from "../async.js";
+import { runConcurrently, yieldToEventLoop } from "../async.js";
 import { LinealError } from "../errors.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { splitElements, splitMembers } from "../eventlog/json.js";
@@ -28,12 +28,6 @@ export interface Manifest {
   /** The mean bytes that an event of the log takes to download. */
   readonly event_size: number;
   readonly parts: readonly PartInfo[];
-}
-
-/** The progress of a read: records are the matching events up to cursor. */
-export interface FilteredRead {
-  cursor: Cursor;
-  readonly records: LogRecord[];
 }
 
 export function sumPartSizes(parts: readonly PartInfo[]): number {
@@ -100,32 +94,6 @@ export class RemoteSnapshots extends RemoteLog {
       records.push(...(await this.#readEvents(clientId, new Set(seqs), signal)));
     }
     return records;
-  }
-
-  /** Extends read to untilSeq with the events of clientIds. It resumes as long as it progresses, and so can another call. */
-  async readClientEvents(
-    clientIds: string[],
-    read: FilteredRead,
-    untilSeq: number,
-    signal: AbortSignal,
-  ): Promise<void> {
-    const parseRecord = (json: string) => decodeJsonRecord(splitMembers(json));
-    while (read.cursor.seq < untilSeq) {
-      const start = read.cursor;
-      try {
-        for await (const messages of this.readMessageGroups(start, untilSeq, { clientIds }, parseRecord, signal)) {
-          // A later call may already be extending read.
-          throwIfAborted(signal);
-          for (const { event, cursor } of messages) {
-            if (event) read.records.push(event);
-            read.cursor = cursor;
-          }
-        }
-      } catch (error) {
-        throwIfAborted(signal);
-        if (read.cursor.seq === start.seq || this.isPermanent(error)) throw error;
-      }
-    }
   }
 
   /** Each page starts at a missing event, so the node does not scan the long gaps between them. */

@@ -1,8 +1,7 @@
 // The contract between a store and its storage engine. The whole state is a few
 // append-only logs, so an engine needs no knowledge of events; saved-state.ts
 // defines their content.
-import type { LinealError } from "../errors.js";
-import type { Cursor } from "../eventlog/cursor.js";
+import { LinealError } from "../errors.js";
 
 export const LOG_NAMES = [
   "device",
@@ -20,7 +19,7 @@ export const LOG_NAMES = [
 export type LogName = (typeof LOG_NAMES)[number];
 
 /** The version of the logs and of their rows. */
-export const FORMAT_VERSION = 3;
+export const FORMAT_VERSION = 4;
 /** The version of the first release. Its rows are still valid, so the migration only creates the missing logs. */
 export const OLDEST_FORMAT_VERSION = 2;
 
@@ -34,13 +33,6 @@ export interface Row {
 
 export type ByLog<Value> = Partial<Record<LogName, Value>>;
 
-/** What outlasts a reload of a checkpoint that has not fit into the quota, once its pending rows are deleted. */
-export interface UploadMarker {
-  readonly cursor: Cursor;
-  /** The client's confirmed events up to cursor, kept or discarded. */
-  readonly ownEventCount: number;
-}
-
 /** One atomic transaction, in the order of its fields. */
 export interface Batch {
   readonly append: ByLog<readonly RowValue[]>;
@@ -50,36 +42,38 @@ export interface Batch {
   readonly readAfter: ByLog<number>;
   /** Makes the batch fail with OwnershipLostError if another store has become the owner. */
   readonly needsOwnership?: boolean;
-  /** Leaves a deferred checkpoint and quotaError as they are. The batch must have no writes. */
-  readonly isReadOnly?: boolean;
-  /** The caller's last key of each log, counting the checkpoint's rows. With it, a full quota does not fail the batch. */
-  readonly lastKeys?: ByLog<number>;
-  /** Whether the checkpoint keeps no event for a recovery. */
-  readonly isOwnLogEmpty?: boolean;
-  /** The rows of the own log from this key on count all earlier events. */
-  readonly firstCountingOwnKey?: number;
-  /** That of the checkpoint. */
-  readonly uploadMarker?: UploadMarker | undefined;
+  /** Lets a checkpoint have the space that the database holds back from commits. */
+  readonly mayUseReserve?: boolean;
 }
 
 /** The batch had no effect, and the Database remains usable. */
 export class OwnershipLostError extends Error {}
+
+/** The batch had no effect, and the Database remains usable. */
+export class QuotaError extends LinealError {
+  constructor(databaseName: string, cause?: unknown) {
+    const message = `a write to the IndexedDB database "${databaseName}" exceeds the browser's storage quota for this site`;
+    super("storage", message, { cause });
+  }
+}
+
+export function ignoreQuotaError(error: unknown): void {
+  if (!(error instanceof QuotaError)) throw error;
+}
 
 /** An open storage. Calls are sequential. */
 export interface Database {
   /** Resolves once the batch is durable. */
   runBatch(batch: Batch): Promise<ByLog<Row[]>>;
   /**
-   * Is set while the last batch with writes has exceeded the quota. Its commits and its version are then
-   * not stored, and its checkpoint is stored with a later batch.
+   * Throws QuotaError unless a commit of size bytes would fit. In the owner, it first replaces the reserve that a
+   * checkpoint has used. A Database without this method never throws QuotaError.
    */
-  readonly quotaError?: LinealError | undefined;
-  /** Whether a checkpoint waits in memory for space. */
-  readonly hasDeferredCheckpoint?: boolean;
-  /** The first key of the pending log at the last read of the view log, or Infinity if it was empty. */
-  readonly firstPendingKey?: number | undefined;
-  /** The latest stored marker, as of the last read that began a term or returned a device row. */
-  readonly uploadMarker?: UploadMarker | undefined;
+  checkSpace?(size: number): Promise<void>;
+  /** Is false if the data can be lost without an action of the user or the app. The default is true. */
+  readonly isPersistent?: boolean;
+  /** Is called when isPersistent changes, or when later batches begin to fail. */
+  onStateChanged?: (() => void) | undefined;
   close(): Promise<void>;
   /** Is set if other stores can have the same storage open. */
   readonly tabs?: TabGroup;

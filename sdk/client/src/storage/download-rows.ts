@@ -2,7 +2,7 @@
 // A row of bytes is the ID of a part followed by its gzip data, or holds events of a SnapshotTail.
 import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import type { Manifest } from "../snapshot/remote.js";
-import type { Database, RowValue } from "./database.js";
+import { type Database, ignoreQuotaError, type RowValue } from "./database.js";
 
 export const PART_ID_LENGTH = 64;
 const EMPTY_BATCH = { append: {}, deleteThrough: {}, readAfter: {} };
@@ -38,10 +38,10 @@ export class DownloadRows {
 
   #appendRow(value: RowValue): Promise<unknown> {
     return this.runExclusively(async (database) => {
-      if (this.#hasExceededQuota || database.quotaError) return;
+      if (this.#hasExceededQuota) return;
       this.#hasRows = true;
       await database.runBatch({ ...EMPTY_BATCH, append: { download: [value] } }).catch((error) => {
-        if (error !== database.quotaError) throw error;
+        ignoreQuotaError(error);
         this.#hasExceededQuota = true;
         return this.#clearLog(database);
       });

@@ -1,89 +1,67 @@
-// Opens an IndexedDB database, and runs transactions that are atomic in every browser.
+// Runs IndexedDB transactions that are atomic in every browser.
 import { getMessage, LinealError } from "../errors.js";
-import { type Batch, FORMAT_VERSION, LOG_NAMES, OLDEST_FORMAT_VERSION } from "./database.js";
-
-/** The object store with one key for each owner so far. None is deleted, because any owner may still resume. */
-export const TERM_STORE_NAME = "terms";
-const STORE_NAMES = [...LOG_NAMES, TERM_STORE_NAME];
-const OLDEST_STORE_NAMES = ["device", "pending", "view", "confirmed", "outcomes", "drops", TERM_STORE_NAME];
+import { type Batch, FORMAT_VERSION, QuotaError } from "./database.js";
+import {
+  convertQuotaError,
+  hasName,
+  hasStores,
+  openDatabase,
+  TERM_STORE_NAME,
+  waitForResult,
+} from "./indexeddb-open.js";
 
 export type Operation = readonly [storeName: string, sendRequest: (store: IDBObjectStore) => IDBRequest];
 
-export function hasName(error: unknown, name: string): boolean {
-  return (error as Error | undefined)?.name === name;
-}
-
-export function isQuotaError(error: unknown): boolean {
-  return hasName(error, "QuotaExceededError");
-}
-
-function hasStores(database: IDBDatabase, storeNames: readonly string[]): boolean {
-  return storeNames.every((storeName) => database.objectStoreNames.contains(storeName));
-}
-
-/** With an undefined version, an older database is not migrated. */
-async function openDatabase(name: string, version: number | undefined, initialRows?: Batch["append"]) {
-  const formatError = new LinealError(
-    "invalid",
-    `the IndexedDB database "${name}" belongs to another application or lacks format version ${OLDEST_FORMAT_VERSION} to ${FORMAT_VERSION}`,
-  );
-  let isForeign = false;
-  let upgrade: IDBTransaction | undefined;
-  const request = indexedDB.open(name, version);
-  request.onupgradeneeded = ({ oldVersion }) => {
-    const created = request.result;
-    // request reports that this transaction was aborted, but not why.
-    upgrade = request.transaction as IDBTransaction;
-    isForeign = oldVersion > 0 && (oldVersion < OLDEST_FORMAT_VERSION || !hasStores(created, OLDEST_STORE_NAMES));
-    if (isForeign || (oldVersion === 0 && !initialRows)) return upgrade.abort();
-    for (const logName of LOG_NAMES.filter((logName) => !hasStores(created, [logName]))) {
-      const store = created.createObjectStore(logName, { keyPath: "key", autoIncrement: true });
-      if (oldVersion === 0) for (const value of initialRows?.[logName] ?? []) store.add({ value });
-    }
-    if (oldVersion === 0) created.createObjectStore(TERM_STORE_NAME);
-  };
-  const database = await waitForResult(request).catch((error) => {
-    throw isForeign || hasName(error, "VersionError") ? formatError : (upgrade?.error ?? error);
-  });
-  // Another tab deletes or upgrades the database. The next transaction then fails.
-  database.onversionchange = () => database.close();
-  if (hasStores(database, version ? STORE_NAMES : OLDEST_STORE_NAMES)) return database;
-  database.close();
-  throw formatError;
-}
-
 export class IndexedDbConnection {
-  #database: IDBDatabase;
+  /** Reports that every later transaction fails. */
+  onInvalidated: (() => void) | undefined;
+  #database!: IDBDatabase;
+  /** Whether #database was closed for a migration, which may have failed. */
+  #needsReopen = false;
+  #closeError: LinealError | undefined;
   #isCommitAtomic: boolean | undefined;
 
-  private constructor(database: IDBDatabase) {
-    this.#database = database;
-  }
+  private constructor(readonly name: string) {}
 
   /** If the quota has no space for the migration, it is left to migrateDatabase. */
   static async open(name: string, initialRows?: Batch["append"]): Promise<IndexedDbConnection> {
-    try {
-      return new IndexedDbConnection(await openDatabase(name, FORMAT_VERSION, initialRows));
-    } catch (error) {
-      if (!isQuotaError(error)) throw error;
-      return new IndexedDbConnection(await openDatabase(name, undefined).catch(() => Promise.reject(error)));
-    }
+    const connection = new IndexedDbConnection(name);
+    await connection.#connect(FORMAT_VERSION, initialRows).catch(async (error) => {
+      if (!(error instanceof QuotaError)) throw error;
+      await connection.#connect(undefined).catch(() => Promise.reject(error));
+    });
+    return connection;
+  }
+
+  async #connect(version: number | undefined, initialRows?: Batch["append"]): Promise<void> {
+    const database = await openDatabase(this.name, version, initialRows);
+    [this.#database, this.#needsReopen] = [database, false];
+    database.onclose = () => this.#invalidate("storage", "was deleted or closed by the browser");
+    database.onversionchange = ({ newVersion }) => {
+      database.close();
+      if (newVersion === FORMAT_VERSION) this.#needsReopen = true;
+      else if (newVersion === null) this.#invalidate("storage", "was deleted");
+      else this.#invalidate("newer_version", `is being upgraded to format version ${newVersion} by another tab`);
+    };
+  }
+
+  #invalidate(code: LinealError["code"], event: string): void {
+    this.#closeError ??= new LinealError(code, `the IndexedDB database "${this.name}" ${event}; reload the page`);
+    this.onInvalidated?.();
   }
 
   /** Must succeed before rows are added to a log. */
   async migrateDatabase(): Promise<void> {
-    const { name, version } = this.#database;
-    if (version === FORMAT_VERSION) return;
-    try {
-      this.#database = await openDatabase(name, FORMAT_VERSION);
-    } catch (error) {
-      this.#database = await openDatabase(name, undefined);
-      throw error;
-    }
+    if (this.#database.version < FORMAT_VERSION && !this.#closeError) await this.#connect(FORMAT_VERSION);
   }
 
   hasStore(storeName: string): boolean {
     return hasStores(this.#database, [storeName]);
+  }
+
+  /** Must precede hasStore, which would miss the object stores of another tab's migration. */
+  async reopenIfNeeded(): Promise<void> {
+    if (this.#needsReopen) await this.#connect(undefined);
   }
 
   /**
@@ -98,13 +76,11 @@ export class IndexedDbConnection {
     reads: readonly Operation[] = [],
     mayProbe = true,
   ): Promise<unknown[]> {
-    try {
-      return await this.#attemptTransaction(writes, reads, mayProbe);
-    } catch (error) {
-      // In Firefox, the first write transaction after any abort by the quota rejects additions.
-      if (hasName(error, "InvalidStateError")) return this.#attemptTransaction(writes, reads, mayProbe);
-      throw error;
-    }
+    const attemptTransaction = () => this.#attemptTransaction(writes, reads, mayProbe);
+    // In Firefox, the first write transaction after any abort by the quota rejects additions.
+    return attemptTransaction()
+      .catch((error) => (hasName(error, "InvalidStateError") ? attemptTransaction() : Promise.reject(error)))
+      .catch((error) => Promise.reject(this.#closeError ?? convertQuotaError(this.name, error)));
   }
 
   async #attemptTransaction(
@@ -112,6 +88,7 @@ export class IndexedDbConnection {
     reads: readonly Operation[],
     mayProbe: boolean,
   ): Promise<unknown[]> {
+    await this.reopenIfNeeded();
     if (writes.length > 1 && mayProbe) this.#isCommitAtomic ??= await this.#probeCommit();
     try {
       return await this.#sendRequests(writes, reads, writes.length <= 1 || Boolean(this.#isCommitAtomic));
@@ -131,7 +108,7 @@ export class IndexedDbConnection {
     store.delete(0);
     transaction.commit();
     await waitForEnd(transaction);
-    if (isQuotaError(transaction.error)) throw transaction.error;
+    if (hasName(transaction.error, "QuotaExceededError")) throw transaction.error;
     return hasName(transaction.error, "ConstraintError");
   }
 
@@ -174,13 +151,6 @@ export class IndexedDbConnection {
   close(): void {
     this.#database.close();
   }
-}
-
-function waitForResult<Result>(request: IDBRequest<Result>): Promise<Result> {
-  return new Promise((resolve, reject) => {
-    request.addEventListener("success", () => resolve(request.result));
-    request.addEventListener("error", () => reject(request.error));
-  });
 }
 
 /** Returns false if transaction was aborted. */

@@ -13,6 +13,7 @@ export function memoryStorage(): StorageBackend {
 }
 
 class MemoryDatabase implements Database {
+  readonly isPersistent = false;
   readonly #logs = LOG_NAMES.map((name) => ({ name, lastKey: 0, rows: [] as Row[] }));
 
   async runBatch({ append, deleteThrough, readAfter }: Batch): Promise<ByLog<Row[]>> {

@@ -26,10 +26,6 @@ export function getLastSeq({ events, discarded }: OwnEvents): number {
   return events.at(-1)?.seq ?? discarded.lastSeq;
 }
 
-export function countOwnEvents({ events, discarded }: OwnEvents): number {
-  return events.length + discarded.eventCount;
-}
-
 /** Any row may become the first, so none starts inside an atomic commit. */
 function splitEvents(events: readonly OwnEvent[]): OwnEvent[][] {
   const rows: OwnEvent[][] = [[]];
@@ -69,10 +65,27 @@ function decodeRow(bytes: Uint8Array): OwnEvents {
 export class OwnRows {
   lastKey = 0;
   /** The rows from this key on have the field preceding. */
-  firstCountingKey = 1;
+  #firstCountingKey = 1;
   /** The last seq of each row up to lastKey. */
   #lastSeqs: number[] = [];
   #discardedSeq = 0;
+
+  clone(): OwnRows {
+    const copy = new OwnRows();
+    [copy.lastKey, copy.#firstCountingKey] = [this.lastKey, this.#firstCountingKey];
+    [copy.#lastSeqs, copy.#discardedSeq] = [this.#lastSeqs.slice(), this.#discardedSeq];
+    return copy;
+  }
+
+  /** Makes batch delete the rows up to seq, if a later row counts their events. Returns their last seq, or 0. */
+  addDeletion(batch: Batch, seq: number): number {
+    const keptCount = Math.max(this.#lastSeqs.filter((lastSeq) => lastSeq > seq).length, 1);
+    const [key, deletedSeq] = [this.lastKey - keptCount, this.#lastSeqs.at(-keptCount - 1)];
+    if (!deletedSeq || key + 1 < this.#firstCountingKey) return 0;
+    batch.deleteThrough.own = key;
+    [this.#lastSeqs, this.#discardedSeq] = [this.#lastSeqs.slice(-keptCount), Math.max(this.#discardedSeq, deletedSeq)];
+    return deletedSeq;
+  }
 
   /** Adds to batch what the storage lacks of own, whose events have size bytes. */
   addUpdate(batch: Batch, own: OwnEvents & { readonly size: number }): void {
@@ -107,7 +120,7 @@ export class OwnRows {
     const isRewritten = (row.events[0]?.seq ?? Infinity) <= (this.#lastSeqs.at(-1) ?? 0);
     if (key !== this.lastKey + 1 || isRewritten) this.#lastSeqs = [];
     this.lastKey = key;
-    if (!row.preceding) this.firstCountingKey = key + 1;
+    if (!row.preceding) this.#firstCountingKey = key + 1;
     this.#discardedSeq = row.discarded.lastSeq;
     this.#lastSeqs.push(getLastSeq(row));
   }

@@ -34,11 +34,11 @@ import {
   type Database,
   LOG_NAMES,
   type LogName,
+  QuotaError,
   type Row,
   type RowValue,
-  type UploadMarker,
 } from "./database.js";
-import { countOwnEvents, type OwnEvents, OwnRows } from "./own-rows.js";
+import { type OwnEvents, OwnRows } from "./own-rows.js";
 import { decodePendingRow, encodePendingRows, PENDING_ROW_RECORD_COUNT, type PendingCommit } from "./pending-rows.js";
 import { encodeViewRows, ViewLog, type ViewRow, type ViewUpdate, weighRow } from "./view-log.js";
 
@@ -86,8 +86,6 @@ interface CheckpointHeader {
   readonly progress?: Progress;
   readonly isStoreDeleted?: boolean;
   readonly callbackCursor?: string | undefined;
-  /** The key of the first commit without a final outcome, if the owner knew one. Release 0.2.0 omits it. */
-  readonly unresolvedKey?: number | undefined;
   /**
    * The position of the last installed snapshot. The retained events up to it may begin inside
    * an atomic commit, so a recovery must not push them.
@@ -105,9 +103,6 @@ interface RebuildHeader {
 export interface LoadedRows {
   readonly identity: Identity | undefined;
   readonly pending: PendingCommit[];
-  /** The commits up to this key have left the storage. A full quota deletes them ahead of their checkpoint. */
-  readonly deletedKey: number;
-  readonly uploadMarker?: UploadMarker | undefined;
   readonly view: ViewRow<CheckpointHeader>[];
   /** A last row without a header ends the rebuild. */
   readonly rebuild: ViewRow<RebuildHeader | undefined>[];
@@ -127,7 +122,6 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly progress: Progress;
   readonly rebuild: (ViewUpdate & { readonly header?: RebuildHeader }) | undefined;
   readonly resolvedKey: number;
-  readonly unresolvedKey: number | undefined;
   readonly deferred: readonly Resolution[];
   /** The retained events since the previous checkpoint. */
   readonly confirmed: RecordBatch | undefined;
@@ -138,6 +132,28 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly isStoreDeleted: boolean;
   readonly callbackCursor: Cursor | undefined;
   readonly snapshotSeq?: number | undefined;
+  /** Omits the rows that the server or the owner's messages can replace, and may use the reserve of the quota. */
+  readonly isMinimal?: boolean;
+}
+
+function mergeViewUpdates(first: ViewUpdate | undefined, second: ViewUpdate): ViewUpdate {
+  if (!first) return second;
+  const changes = first.viewChanges && second.viewChanges && [...first.viewChanges, ...second.viewChanges];
+  const viewChanges = changes && new Map(changes.map(([key, value]) => [key, value]));
+  return { view: second.view, viewChanges };
+}
+
+/** Returns the minimal checkpoint that replaces first, which has not fit into the quota, and its successor. */
+export function mergeCheckpoints(first: SavedCheckpoint, second: SavedCheckpoint): SavedCheckpoint {
+  return {
+    ...second,
+    ...mergeViewUpdates(first, second),
+    rebuild: second.rebuild ? { ...second.rebuild, ...mergeViewUpdates(first.rebuild, second.rebuild) } : first.rebuild,
+    outcomes: [...first.outcomes, ...second.outcomes],
+    recovery: second.recovery ?? first.recovery,
+    confirmed: undefined,
+    isMinimal: true,
+  };
 }
 
 export function listDrops(outcomes: readonly Resolution[]): Drop[] {
@@ -190,7 +206,7 @@ export async function readStoredCursor(database: Database): Promise<string | und
 class LogIndex {
   lastKey = 0;
   totalWeight = 0;
-  readonly #weights: number[] = [];
+  #weights: number[] = [];
 
   constructor(readonly minWeight = Infinity) {}
 
@@ -213,14 +229,20 @@ class LogIndex {
   clear(): void {
     this.totalWeight = this.#weights.length = 0;
   }
+
+  clone(): LogIndex {
+    const copy = new LogIndex(this.minWeight);
+    [copy.lastKey, copy.totalWeight, copy.#weights] = [this.lastKey, this.totalWeight, this.#weights.slice()];
+    return copy;
+  }
 }
 
 type IndexedLogName = Exclude<LogName, "view" | "rebuild" | "own" | "download">;
 const STATE_LOG_NAMES = LOG_NAMES.filter((name) => name !== "download");
 
-/** Reads and writes one store's state in a Database. After an error it must not be used again. */
+/** Reads and writes one store's state in a Database. After an error other than QuotaError it must not be used again. */
 export class SavedState {
-  readonly #indexes: Record<IndexedLogName, LogIndex> & {
+  #indexes: Record<IndexedLogName, LogIndex> & {
     view: ViewLog<CheckpointHeader>;
     rebuild: ViewLog<RebuildHeader | undefined>;
     own: OwnRows;
@@ -230,12 +252,11 @@ export class SavedState {
   /** The sum of the device rows so far. */
   #identity: Identity | undefined;
   /** The rows that the index of drops tracks. */
-  readonly #dropRows: Drop[][] = [];
+  #dropRows: Drop[][] = [];
 
   constructor(
     readonly database: Database,
     retainedSize: number,
-    readonly isReadOnly = false,
   ) {
     this.#indexes = {
       device: new LogIndex(),
@@ -273,26 +294,40 @@ export class SavedState {
       append: { pending: encodePendingRows(commits) },
       deleteThrough: {},
       readAfter: {},
-      isReadOnly: this.isReadOnly,
       needsOwnership: checkpoint !== undefined,
-      uploadMarker: checkpoint && { cursor: checkpoint.cursor, ownEventCount: countOwnEvents(checkpoint.own) },
+      mayUseReserve: Boolean(checkpoint?.isMinimal),
     };
     if (claimedVersion) {
       batch.append.versions = [String(claimedVersion)];
       batch.deleteThrough.versions = this.#indexes.versions.lastKey;
     }
+    const restoreIndexes = checkpoint && this.database.checkSpace && this.#backUpIndexes();
     if (checkpoint) await this.#addCheckpoint(batch, checkpoint);
     for (const name of isOwner ? (["device", "pending", "versions"] as const) : STATE_LOG_NAMES)
       batch.readAfter[name] = this.#indexes[name].lastKey;
-    const lastKeys = Object.fromEntries(STATE_LOG_NAMES.map((name) => [name, this.#indexes[name].lastKey]));
-    const ownLog = {
-      isOwnLogEmpty: checkpoint?.own.size === 0,
-      firstCountingOwnKey: this.#indexes.own.firstCountingKey,
-    };
-    const rows = await this.database.runBatch({ ...batch, lastKeys, ...ownLog });
+    const rows = await this.database.runBatch(batch).catch((error) => {
+      if (error instanceof QuotaError) restoreIndexes?.();
+      throw error;
+    });
     return this.#decodeRows(rows).catch((cause) => {
       throw new Error(`a stored row is damaged: ${getMessage(cause)}`, { cause });
     });
+  }
+
+  #backUpIndexes(): () => void {
+    const entries = Object.entries(this.#indexes).map(([name, index]) => [name, index.clone()]);
+    const dropRows = this.#dropRows.slice();
+    return () => {
+      [this.#indexes, this.#dropRows] = [Object.fromEntries(entries), dropRows];
+    };
+  }
+
+  /** Deletes stored own events up to seq without a checkpoint, and returns the seq of the last, or 0. */
+  async deleteOwnRows(seq: number): Promise<number> {
+    const batch: Batch = { append: {}, deleteThrough: {}, readAfter: {} };
+    const deletedSeq = this.#indexes.own.addDeletion(batch, seq);
+    await this.database.runBatch(batch);
+    return deletedSeq;
   }
 
   async #addCheckpoint(batch: Batch, checkpoint: SavedCheckpoint): Promise<void> {
@@ -304,7 +339,12 @@ export class SavedState {
       deleteThrough[name] = this.#indexes[name].obsoleteKey;
     };
     if (outcomes.length > 0) deleteThrough.pending = Math.floor(resolvedKey / PENDING_ROW_RECORD_COUNT);
-    if (outcomes.length > 0 && this.database.tabs) {
+    if (checkpoint.isMinimal) {
+      for (const name of ["view", "rebuild"] as const) this.#indexes[name].postponeRewrite();
+      // The retained events must lead up to the cursor.
+      this.#indexes.confirmed.clear();
+      deleteThrough.confirmed = this.#indexes.confirmed.obsoleteKey;
+    } else if (outcomes.length > 0 && this.database.tabs) {
       const value = JSON.stringify(outcomes.map(encodeOutcome));
       appendRow("outcomes", value, weighRow(value));
     }
@@ -329,7 +369,6 @@ export class SavedState {
     const header = {
       cursor: formatCursor(checkpoint.cursor),
       resolvedKey,
-      unresolvedKey: checkpoint.unresolvedKey,
       deferred: checkpoint.deferred.map(encodeOutcome),
       reducerVersion,
       progress,
@@ -371,8 +410,6 @@ export class SavedState {
     return {
       identity: this.#identity,
       pending: (rows.pending ?? []).flatMap(decodePendingRow),
-      deletedKey: ((this.database.firstPendingKey ?? 1) - 1) * PENDING_ROW_RECORD_COUNT,
-      uploadMarker: this.database.uploadMarker,
       view: await this.#indexes.view.decodeRows(rows.view),
       rebuild: await this.#indexes.rebuild.decodeRows(rows.rebuild),
       claimedVersion: Number(rows.versions?.at(-1)?.value) || undefined,

@@ -1,11 +1,6 @@
-import { OwnershipLostError, type TabGroup } from "./database.js";
-import {
-  hasName,
-  type IndexedDbConnection,
-  isQuotaError,
-  type Operation,
-  TERM_STORE_NAME,
-} from "./indexeddb-connection.js";
+import { OwnershipLostError, QuotaError, type TabGroup } from "./database.js";
+import type { IndexedDbConnection, Operation } from "./indexeddb-connection.js";
+import { hasName, TERM_STORE_NAME } from "./indexeddb-open.js";
 
 /** A tab that has waited longer for an answer may have been suspended for long enough to lose its lock. */
 const MAX_LOCK_QUERY_DURATION_MS = 2000;
@@ -93,7 +88,7 @@ export class BrowserTabGroup implements TabGroup {
       await this.connection.runTransaction([addTerm(this.#termNumber)]);
     } catch (error) {
       if (hasName(error, "ConstraintError")) return false;
-      if (!isQuotaError(error)) throw error;
+      if (!(error instanceof QuotaError)) throw error;
       // Only an owner can upload the events that fill the quota.
       this.#unfencedViewKey = getCursorKey(cursors[1]);
     }

@@ -73,6 +73,17 @@ export class ViewLog<Header> {
 
   constructor(readonly name: LogName) {}
 
+  clone(): ViewLog<Header> {
+    const copy = new ViewLog<Header>(this.name);
+    [copy.lastKey, copy.#totalWeight, copy.#copyWeight] = [this.lastKey, this.#totalWeight, this.#copyWeight];
+    return copy;
+  }
+
+  /** Prevents a rewrite until the log has grown by VIEW_SLACK_SIZE. */
+  postponeRewrite(): void {
+    this.#copyWeight = Math.max(this.#copyWeight, this.#totalWeight / 2);
+  }
+
   /** Adds the rows of update to batch, and returns their size. */
   async addUpdate(
     { append, deleteThrough }: Batch,

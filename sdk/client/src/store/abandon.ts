@@ -24,7 +24,7 @@ export function abandonStorage(runtime: DeviceRuntime): void {
     const database = await runtime.options.storage.open();
     try {
       // It may also have replaced the storage with another.
-      const expectedCursor = runtime.saver.storedCursor ?? formatCursor(runtime.replica.machine.cursor);
+      const expectedCursor = formatCursor(runtime.replica.machine.cursor);
       if ((await readStoredCursor(database)) === expectedCursor) await markDatabase(database);
     } finally {
       await database.close();

@@ -3,6 +3,7 @@ import type { StoreOptions } from "../api.js";
 import { LinealError } from "../errors.js";
 import { formatJson } from "../eventlog/json.js";
 import { GENERATED_EVENT_ID_PATTERN } from "../eventstream/id-list.js";
+import { ignoreQuotaError } from "../storage/database.js";
 import { createIdentityBatch, type Identity, type SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
 
@@ -33,9 +34,7 @@ export async function adoptIdentity(
   ) {
     // At a full quota the store must still open, and the next open records the origin.
     if (stored.isChosen === undefined)
-      await database.runBatch(createIdentityBatch({ isChosen })).catch((error) => {
-        if (error !== database.quotaError) throw error;
-      });
+      await database.runBatch(createIdentityBatch({ isChosen })).catch(ignoreQuotaError);
     return { ...stored, isChosen };
   }
   const isReplaceable = stored.storeId === storeId && !isChosen && !isRandom && RANDOM_ID_PATTERN.test(stored.clientId);

@@ -2,7 +2,7 @@ import type { Store, StoreOptions } from "../api.js";
 import { LinealError, wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
-import type { Batch, Database } from "../storage/database.js";
+import { type Batch, type Database, QuotaError } from "../storage/database.js";
 import { encodeInitialRows, type Identity, SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
 import { DEFAULT_REDUCER_VERSION } from "../syncstate/rebuild.js";
@@ -107,7 +107,7 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
       if (newerVersion && lateBatch.append.pending?.length) lateBatch.append.versions = [String(newerVersion)];
       // At a full quota the store must still open, unless it would lack a commit.
       await database.runBatch(lateBatch).catch((error) => {
-        if (error !== database?.quotaError || lateBatch.append.pending?.length) throw error;
+        if (!(error instanceof QuotaError) || lateBatch.append.pending?.length) throw error;
       });
       const addedRows = await state.runTransaction([], undefined, false);
       replica.applyRows(addedRows, () => {});

@@ -29,9 +29,17 @@ export class OwnLog implements OwnEvents {
     this.events.splice(0, discardCount);
   }
 
-  /** Discards the older half of the bytes. The log may grow again, because the quota may have room by then. */
-  halveSize(): void {
-    this.#discardBeyond(this.size / 2);
+  discardThrough(seq: number): void {
+    if (seq <= this.discarded.lastSeq) return;
+    this.#discardBeyond(this.events.reduce((size, event) => size + (event.seq > seq ? event.bytes.length : 0), 0));
+  }
+
+  /** Returns a copy with the latest events that fit into maxSize bytes. */
+  createTrimmedCopy(maxSize: number): OwnLog {
+    const copy = new OwnLog(maxSize);
+    copy.discarded = this.discarded;
+    copy.add(this.events);
+    return copy;
   }
 
   /** Follows the stored rows. */

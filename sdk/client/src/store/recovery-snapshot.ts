@@ -3,17 +3,16 @@ import { formatJson } from "../eventlog/json.js";
 import { decodeRecord } from "../eventlog/record.js";
 import { IdList } from "../eventstream/id-list.js";
 import type { Batch } from "../storage/database.js";
-import { countOwnEvents } from "../storage/own-rows.js";
 import { createIdentityBatch, type Identity, type LoadedRows } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
-import { EMPTY_RANGE, mergeRanges, type Recovery } from "../syncstate/recovery.js";
+import type { Recovery } from "../syncstate/recovery.js";
 import type { Json, LogEvent, Snapshot } from "../types.js";
 import type { RebuildStart } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 
 /** Implements Store.getRecoverySnapshot. It takes the view before the first event from where a rebuild would. */
 export function createRecoverySnapshot(replica: Replica, rebuildStart: RebuildStart, tabGroupName?: string): Snapshot {
-  const { machine, retained, own, pending, config, unreadUpload } = replica;
+  const { machine, retained, own, pending, config } = replica;
   const commits = [
     ...own.events.map(({ bytes, seq, groupId }) => ({ record: decodeRecord(bytes, seq), metadata: { groupId } })),
     ...pending,
@@ -26,17 +25,7 @@ export function createRecoverySnapshot(replica: Replica, rebuildStart: RebuildSt
   }
   const drops = extractDrops(replica, eventById);
   const batch = retained.select(0) ?? { start: machine.cursor, end: machine.cursor, records: [] };
-  const discarded = mergeRanges(
-    own.discarded,
-    unreadUpload
-      ? {
-          firstSeq: machine.cursor.seq + 1,
-          lastSeq: unreadUpload.cursor.seq,
-          eventCount: Math.max(unreadUpload.ownEventCount - countOwnEvents(own), 0),
-        }
-      : EMPTY_RANGE,
-  );
-  const history = machine.describeHistory(batch, commits[own.events.length - 1]?.record.id ?? "", discarded);
+  const history = machine.describeHistory(batch, commits[own.events.length - 1]?.record.id ?? "", own.discarded);
   const { clientId, formerClientId, isChosen, initialView = [] } = config;
   const randomClientId = isChosen ? undefined : clientId;
   const confirmedCount = own.events.length;

@@ -5,7 +5,6 @@ import type { LogRecord } from "../eventlog/record.js";
 import type { Device } from "../eventstream/advance.js";
 import { compactDrops, type Drop } from "../eventstream/drops.js";
 import { IdList } from "../eventstream/id-list.js";
-import type { UploadMarker } from "../storage/database.js";
 import type { PendingCommit } from "../storage/pending-rows.js";
 import {
   decodeOutcome,
@@ -83,7 +82,6 @@ export class Replica {
   #savedSeq = 0;
   #snapshotSeq: number | undefined;
   #savedRecovery: Recovery | undefined;
-  #uploadMarker: UploadMarker | undefined;
 
   constructor(
     readonly config: MachineConfig & Identity,
@@ -111,11 +109,6 @@ export class Replica {
   /** Whether the view has confirmed events that no checkpoint covers. */
   get hasUnsavedEvents(): boolean {
     return (this.#unsaved?.cursor.seq ?? 0) > this.#savedSeq;
-  }
-
-  /** Is set while only the server has the events that an earlier owner has uploaded at a full quota. */
-  get unreadUpload(): UploadMarker | undefined {
-    return (this.#uploadMarker?.cursor.seq ?? 0) > this.machine.cursor.seq ? this.#uploadMarker : undefined;
   }
 
   get unreportedOutcomeCount(): number {
@@ -180,7 +173,6 @@ export class Replica {
       this.machine.commit(row.record, row.metadata);
     }
     this.recoveredIds = rows.identity?.recoveredIds;
-    this.#uploadMarker = rows.uploadMarker;
     const header = rows.view.at(-1)?.header;
     if (!header) return;
 
@@ -205,22 +197,14 @@ export class Replica {
       const outcome = outcomeById.get(record.id);
       return outcome && decodeOutcome(outcome, record);
     };
-    // An owner that has never read a deleted commit reduces it without resolving it.
-    const deletedKey = Math.min(rows.deletedKey, (header.unresolvedKey ?? Infinity) - 1);
-    const keptIndex = this.pending.findIndex(
-      ({ key, record }) =>
-        key > header.resolvedKey && (key > deletedKey || (this.relayed.get(record.id)?.seq ?? 0) > cursor.seq),
-    );
-    const unstored: Resolution[] = [];
-    for (const { key, record } of this.#takePending(keptIndex < 0 ? Infinity : keptIndex)) {
+    const keptIndex = this.pending.findIndex(({ key }) => key > header.resolvedKey);
+    for (const { record } of this.#takePending(keptIndex < 0 ? Infinity : keptIndex)) {
       const outcome = outcomeById.get(record.id) ?? this.relayed.get(record.id);
       const resolution = outcome && decodeOutcome(outcome, record);
-      if (resolution && key > header.resolvedKey) unstored.push(resolution);
       this.#unresolved.remove(record.id);
       this.relayed.delete(record.id);
       onResolved(record.id, resolution);
     }
-    this.#addDrops(listDrops(unstored));
     this.#resolvedKey = header.resolvedKey;
     const pending = this.pending.map((commit) => ({ ...commit, resolution: findResolution(commit.record) }));
     this.#deferred.clear();
@@ -388,7 +372,6 @@ export class Replica {
       progress: this.progress,
       rebuild: this.#takeRebuildUpdate(),
       resolvedKey: this.#resolvedKey,
-      unresolvedKey: this.pending[0]?.key,
       deferred: [...this.#unreported.map(({ resolution }) => resolution), ...this.#deferred.values()],
       confirmed,
       own: this.own,

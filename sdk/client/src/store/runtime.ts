@@ -115,10 +115,6 @@ export class DeviceRuntime {
         this.#shareLinkState(true);
         if (canSenderConnect && this.#syncer && !this.#hasServer) this.#yieldOwnership();
       },
-      onPong: () => {
-        // Only a join gets the state of such an owner. It cannot replace the ping, because it makes failed tabs yield again.
-        if (!this.#syncer && this.#ownerLink === INITIAL_LINK) this.#tabs.send({ kind: "join" });
-      },
       onLinkState: (link, setting) => this.#followOwner(link, setting),
       onOfflineChanged: (setting) => this.#applyOffline(setting),
       onOutcomes: (outcomes) => this.#receiveOutcomes(outcomes),
@@ -217,10 +213,6 @@ export class DeviceRuntime {
       marks: this.marks,
       identity: { clientId: this.replica.config.clientId, reducerVersion: this.replica.reducerVersion },
       listPendingIds: () => this.replica.pending.map(({ record }) => record.id),
-      verifyUploads: (attemptSignal: AbortSignal) => {
-        const cursor = this.replica.unreadUpload?.cursor;
-        return cursor && new RemoteLog(this.endpoint).verifyCursor(cursor, attemptSignal);
-      },
       prepareConnection: (attemptSignal: AbortSignal) => {
         startCopyCheck(this.replica, new RemoteSnapshots(this.endpoint), attemptSignal, () => syncer.flush());
         return this.#delayFormerEvents(attemptSignal);
@@ -237,11 +229,12 @@ export class DeviceRuntime {
     };
     const syncer = new Syncer(this.replica.machine, this.rebuilder, this.endpoint, host, signal, this.#isSyncDisabled);
     this.#syncer = syncer;
+    this.saver.checkSpace(0);
     let reloaded: Promise<void> | undefined;
     term.signal.addEventListener("abort", () => {
       this.#syncer = undefined;
       this.#ownerLink = INITIAL_LINK;
-      if (this.stopSignal.aborted) return this.saver.keepDeferredState();
+      if (this.stopSignal.aborted) return this.saver.discardUnsavedChanges();
       reloaded = this.#discardTerm(term, callbacks);
       // This tab has ignored the link state of its successor so far.
       this.#tabs.send({ kind: "ping" });
@@ -255,7 +248,7 @@ export class DeviceRuntime {
     }
     // The last checkpoint could not cover a later call.
     callbackTerm.abort();
-    if (!term.signal.aborted) await this.saver.saveCheckpoint();
+    if (!term.signal.aborted) await this.saver.saveCheckpoint(true);
     // The next tab finds the reason for a stop by itself, or has the code that overcomes it.
     term.abort();
     this.#publishStatus(false);
@@ -268,7 +261,7 @@ export class DeviceRuntime {
   /** Reloads the storage, and records the work that a successor must repeat. */
   async #discardTerm(term: AbortController, { pendingResult, hasLongCall }: CallbackQueue): Promise<void> {
     const progress = this.replica.measureProgress();
-    const { hasDeferredCheckpoint } = this.saver.state.database;
+    const { hasDeferredCheckpoint } = this.saver;
     await this.saver.reload();
     // At a full quota no successor stores the work, so each suspension would lengthen the timeout.
     if (!hasDeferredCheckpoint || hasLongCall) this.#tabs.recordLostTerm(term, progress);
@@ -387,7 +380,11 @@ export class DeviceRuntime {
   }
 
   #shareLinkState(isForced: boolean): void {
-    if (this.#syncer) this.#tabs.shareLinkState(this.#syncer.getLinkState(), this.#getOfflineSetting(), isForced);
+    if (!this.#syncer) return;
+    const link = this.#syncer.getLinkState();
+    // It explains why the other tabs' views do not advance.
+    const error = link.error ?? (this.saver.hasDeferredCheckpoint ? this.saver.quotaError : undefined);
+    this.#tabs.shareLinkState({ ...link, error }, this.#getOfflineSetting(), isForced);
   }
 
   #getOfflineSetting(): OfflineSetting {
@@ -470,7 +467,8 @@ export class DeviceRuntime {
       unrecoverableCount: this.replica.machine.recovery?.unrecoverableCount ?? 0,
       passedEvents: this.marks.passedEvents,
       isOwner: this.#syncer !== undefined || !this.saver.state.database.tabs,
-      lastError: this.saver.error ?? this.stopSignal.reason ?? link.error ?? this.saver.state.database.quotaError,
+      isStoragePersistent: this.saver.state.database.isPersistent ?? true,
+      lastError: this.saver.error ?? this.stopSignal.reason ?? link.error ?? this.saver.quotaError,
     };
   }
 
@@ -489,8 +487,6 @@ export class DeviceRuntime {
     // The first transaction stores and announces the commits in progress, and the second is the last.
     await this.saver.refresh();
     this.#tabs.close();
-    await this.saver.refresh();
-    await this.saver.state.database.close();
-    if (this.saver.error) throw this.saver.error;
+    await this.saver.close();
   }
 }

@@ -1,7 +1,7 @@
 import type { Timer } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
-import { type Database, OwnershipLostError } from "../storage/database.js";
-import { type LoadedRows, readStoredCursor, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
+import { type Database, OwnershipLostError, QuotaError } from "../storage/database.js";
+import { type LoadedRows, mergeCheckpoints, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
 import { findNewerVersion } from "./newer-tabs.js";
 import type { Replica } from "./replica.js";
@@ -16,6 +16,10 @@ const MAX_CATCH_UP_DELAY_MS = 10_000;
 const CATCH_UP_CHECKPOINT_BYTES_PER_MS = 2000;
 /** A browser frees the space of deleted rows some time after their transaction. */
 const QUOTA_RETRY_DELAY_MS = 1000;
+/** The minimum delay after a failed retry, as a multiple of its duration. */
+const QUOTA_RETRY_DELAY_FACTOR = 5;
+/** quotaError ends once a commit of this many bytes would fit. */
+const QUOTA_PROBE_SIZE = 60 << 10;
 
 export interface SaverHost {
   isOwner(): boolean;
@@ -29,14 +33,19 @@ export interface SaverHost {
   onQuotaExceeded(): void;
 }
 
-/** Runs a store's transactions, one at a time. The requests that arrive during one share the next. */
+/**
+ * Runs a store's transactions, one at a time. The requests that arrive during one share the next.
+ *
+ * A checkpoint that exceeds the quota is deferred: sync goes on, the storage keeps its pending rows, and commits
+ * fail. Losing a deferred checkpoint is the same as a crash before it.
+ */
 export class Saver {
   /** A failed write may or may not be on the disk, so every later transaction fails too. */
   error: LinealError | undefined;
   /** The bytes of the commits that are not yet in the replica. */
   unsavedSize = 0;
-  /** The storage's cursor at the call of keepDeferredState. */
-  storedCursor: string | undefined;
+  /** Is set from a write that has exceeded the quota until commits fit again. */
+  quotaError: QuotaError | undefined;
   /** Is set from the first transaction whose rows replica ignores because of a newer tab. */
   storedReplica: StoredReplica | undefined;
   #commits: Commit[] = [];
@@ -45,8 +54,14 @@ export class Saver {
   #isClaimDue = false;
   /** Whether a tab with a newer reducer has opened the storage. */
   #isSuperseded = false;
-  /** Whether sync has stopped with checkpoints that have not fit. */
-  #isAheadOfStorage = false;
+  #deferredCheckpoint: SavedCheckpoint | undefined;
+  /** Whether the next transaction retries the deferred checkpoint. */
+  #isRetryDue = false;
+  /** The bytes of own events that the next checkpoint keeps, in place of all. */
+  #nextOwnSize: number | undefined;
+  /** The result of the last such reduction that has not fit either. */
+  #failedOwnSize = Infinity;
+  #isClosed = false;
   #checkpointTimer: Timer | undefined;
   #quotaTimer: Timer | undefined;
   /** Whether the quota has refused a commit, of any tab, since the last retry. */
@@ -59,7 +74,13 @@ export class Saver {
     public state: SavedState,
     readonly replica: Replica,
     readonly host: SaverHost,
-  ) {}
+  ) {
+    state.database.onStateChanged = () => this.refresh();
+  }
+
+  get hasDeferredCheckpoint(): boolean {
+    return this.#deferredCheckpoint !== undefined;
+  }
 
   /** Resolves once commits are durable and in the replica. */
   saveCommits(commits: readonly Commit[]): Promise<void> {
@@ -81,16 +102,9 @@ export class Saver {
     return this.refresh();
   }
 
-  /**
-   * Follows the last term. If its checkpoints have not fit, a reload would discard the only local record
-   * of the uploaded events, which a recovery snapshot needs.
-   */
-  keepDeferredState(): void {
-    if (!this.state.database.hasDeferredCheckpoint) return;
-    this.#isAheadOfStorage = true;
-    this.runExclusively(async (database) => {
-      this.storedCursor = await readStoredCursor(database);
-    });
+  /** Follows the last term. The checkpoints of a later owner apply only to the stored state. */
+  discardUnsavedChanges(): void {
+    if (this.#deferredCheckpoint || this.replica.hasUnsavedChanges) this.reload();
   }
 
   /**
@@ -115,8 +129,9 @@ export class Saver {
     if (this.#checkpointTimer !== undefined) this.saveCheckpoint();
   }
 
-  /** Is like refresh, and stores the replica's unsaved changes. */
-  saveCheckpoint(): Promise<void> {
+  /** Is like refresh, and stores the replica's unsaved changes. Without isRetry, they wait behind a deferred checkpoint. */
+  saveCheckpoint(isRetry = false): Promise<void> {
+    this.#isRetryDue ||= isRetry;
     clearTimeout(this.#checkpointTimer);
     this.#checkpointTimer = undefined;
     this.#isCheckpointDue = true;
@@ -125,10 +140,9 @@ export class Saver {
 
   /** Runs task between two transactions, unless the storage has failed. It never rejects, and a full quota is no failure. */
   runExclusively(task: (database: Database) => Promise<unknown>): Promise<unknown> {
-    const { database } = this.state;
     this.#last = this.#last
-      .then(() => this.error ?? task(database))
-      .catch((cause) => cause === database.quotaError || cause instanceof OwnershipLostError || this.fail(cause));
+      .then(() => this.error ?? task(this.state.database))
+      .catch((cause) => cause instanceof QuotaError || cause instanceof OwnershipLostError || this.fail(cause));
     return this.#last;
   }
 
@@ -144,32 +158,56 @@ export class Saver {
     const commits = this.#commits.splice(0);
     // After a reload, no node might be reachable to supply the unsaved events on which commits were made.
     const isDue = this.#isCheckpointDue || (commits.length > 0 && this.replica.hasUnsavedEvents && this.host.isOwner());
-    const checkpoint = isDue && !this.#isReloadDue ? this.replica.takeCheckpoint() : undefined;
+    const isRetryDue = this.#isRetryDue || commits.length > 0;
     this.#next = undefined;
-    this.#isCheckpointDue = false;
-    if (!(await this.#saveChanges(commits, checkpoint))) {
-      this.host.onOwnershipLost();
-      this.#isReloadDue = !this.#isAheadOfStorage;
-      await this.#saveChanges(commits, undefined);
-    }
+    this.#isCheckpointDue = this.#isRetryDue = false;
+    if (this.#isReloadDue) this.#deferredCheckpoint = undefined;
+    if (!this.#deferredCheckpoint) {
+      const checkpoint = isDue && !this.#isReloadDue ? this.#takeCheckpoint() : undefined;
+      if (await this.#saveChanges(commits, checkpoint)) return;
+      if (!checkpoint) return this.#refuseCommits(commits);
+    } else if (!isRetryDue) return this.#refuseCommits([]);
+    // A checkpoint has not fit, or another tab has become the owner.
+    if (this.#deferredCheckpoint && !this.#isReloadDue) await this.#saveChanges([], this.#takeCheckpoint());
+    if (this.#isReloadDue) this.#deferredCheckpoint = undefined;
+    if (this.#deferredCheckpoint || !(await this.#saveChanges(commits, undefined))) await this.#refuseCommits(commits);
   }
 
-  /** Returns false, and stores nothing, if another tab has become the owner. */
-  async #saveChanges(commits: Commit[], checkpoint: SavedCheckpoint | undefined): Promise<boolean> {
+  #takeCheckpoint(): SavedCheckpoint | undefined {
+    const [deferred, ownSize] = [this.#deferredCheckpoint, this.#nextOwnSize];
+    if (deferred || ownSize !== undefined) this.replica.markUnsaved();
+    let checkpoint = this.replica.takeCheckpoint();
+    if (checkpoint && ownSize !== undefined)
+      checkpoint = { ...checkpoint, own: this.replica.own.createTrimmedCopy(ownSize) };
+    return checkpoint && deferred ? mergeCheckpoints(deferred, checkpoint) : checkpoint;
+  }
+
+  /** Loads the rows of other tabs without a write, and then throws quotaError if there are commits. */
+  async #refuseCommits(commits: readonly Commit[]): Promise<void> {
+    for (const { record } of commits) this.unsavedSize -= record.bytes.length;
+    const { quotaError } = this;
+    await this.#saveChanges([], undefined, false);
+    if (commits.length === 0) return;
+    this.requestSpace();
+    this.host.onQuotaExceeded();
+    throw quotaError;
+  }
+
+  /** Returns false, and stores nothing, if the quota is full or another tab has become the owner. */
+  async #saveChanges(commits: Commit[], checkpoint: SavedCheckpoint | undefined, mayClaim = true): Promise<boolean> {
     if (this.error) throw this.error;
     const isReload = this.#isReloadDue;
     this.#isReloadDue = false;
-    if (isReload) this.state = new SavedState(this.state.database, this.replica.retainedSize);
-    const claimedVersion = this.#isClaimDue ? this.replica.reducerVersion : undefined;
+    if (isReload) {
+      this.state = new SavedState(this.state.database, this.replica.retainedSize);
+      this.#deferredCheckpoint = undefined;
+    }
+    const claimedVersion = this.#isClaimDue && mayClaim ? this.replica.reducerVersion : undefined;
     let rows: LoadedRows;
     let newerVersion: number;
     try {
-      rows = await this.state.runTransaction(
-        commits,
-        checkpoint,
-        this.host.isOwner() || this.#isSuperseded || this.#isAheadOfStorage,
-        claimedVersion,
-      );
+      const isOwner = this.host.isOwner() || this.#isSuperseded;
+      rows = await this.state.runTransaction(commits, checkpoint, isOwner, claimedVersion);
       newerVersion = await findNewerVersion(this.state.database, rows.pending, this.replica.reducerVersion);
       newerVersion = Math.max(rows.claimedVersion ?? 0, newerVersion);
       // The app may take a recovery snapshot as soon as it learns of the newer version.
@@ -179,54 +217,104 @@ export class Saver {
         this.storedReplica = storedReplica;
       }
     } catch (cause) {
-      if (cause instanceof OwnershipLostError) return false;
-      this.fail(cause);
-      throw this.error;
+      if (cause instanceof QuotaError) {
+        this.#recordQuotaError(cause);
+        this.#deferredCheckpoint = checkpoint;
+        this.#isReloadDue ||= isReload || (checkpoint !== undefined && !this.host.isOwner());
+      } else if (cause instanceof OwnershipLostError) {
+        this.host.onOwnershipLost();
+        this.#isReloadDue = true;
+      } else {
+        this.fail(cause);
+        throw this.error;
+      }
+      return false;
     }
     for (const { record } of commits) this.unsavedSize -= record.bytes.length;
-    if (checkpoint) this.replica.forgetOutcomes(checkpoint.outcomes);
-    const { quotaError } = this.state.database;
-    const hasClaimed = claimedVersion && !quotaError;
-    if (hasClaimed) this.#isClaimDue = false;
-    const hasWritten = Boolean(commits.length > 0 || checkpoint || hasClaimed);
+    if (checkpoint) {
+      [this.#deferredCheckpoint, this.#failedOwnSize] = [undefined, Infinity];
+      this.replica.forgetOutcomes(checkpoint.outcomes);
+      this.replica.own.discardThrough(checkpoint.own.discarded.lastSeq);
+    }
+    if (commits.length > 0) this.quotaError = undefined;
+    if (claimedVersion) this.#isClaimDue = false;
+    const hasWritten = Boolean(commits.length > 0 || checkpoint || claimedVersion);
     this.checkVersion(newerVersion);
     if (this.#isSuperseded) {
       // This tab's code would misread the newer view, so it keeps its own and adds only its own commits.
-      rows = { ...rows, view: [], pending: quotaError ? [] : rows.pending.slice(rows.pending.length - commits.length) };
+      rows = { ...rows, view: [], pending: rows.pending.slice(rows.pending.length - commits.length) };
       // The unsaved changes of a former owner are discarded.
       if (isReload) this.replica.takeCheckpoint();
     }
     this.host.onSaved(rows, hasWritten, isReload && !this.#isSuperseded);
-    if (!quotaError) return true;
-    this.#scheduleRetry();
-    if (commits.length === 0) return true;
-    this.requestSpace();
-    this.host.onQuotaExceeded();
-    throw quotaError;
+    return true;
+  }
+
+  #recordQuotaError(error: QuotaError): void {
+    this.quotaError ??= error;
+    this.#scheduleRetry(QUOTA_RETRY_DELAY_MS);
+  }
+
+  /** Ends quotaError if a commit of size bytes would fit, and else sets it. */
+  checkSpace(size: number): Promise<unknown> {
+    return this.runExclusively(async (database) => {
+      if (this.#deferredCheckpoint || this.#isClosed) return;
+      const previousError = this.quotaError;
+      try {
+        await database.checkSpace?.(size);
+        if (size > 0) this.quotaError = undefined;
+      } catch (error) {
+        if (!(error instanceof QuotaError)) throw error;
+        this.#recordQuotaError(error);
+      }
+      // The transaction publishes the status.
+      if (this.quotaError !== previousError) this.refresh();
+    });
   }
 
   /** Makes the owner free space for a commit that has not fit, even if its own writes do. */
   requestSpace(): void {
     this.#isSpaceRequested = true;
-    this.#scheduleRetry();
+    this.#scheduleRetry(QUOTA_RETRY_DELAY_MS);
   }
 
-  #scheduleRetry(): void {
-    this.#quotaTimer ??= setTimeout(() => this.#retryAtQuota(), QUOTA_RETRY_DELAY_MS);
+  #scheduleRetry(delayMs: number): void {
+    if (!this.#isClosed) this.#quotaTimer ??= setTimeout(() => this.#retryAtQuota(), delayMs);
   }
 
-  /** If the uploads have not freed enough space, the copies that are kept for a recovery give way. */
   async #retryAtQuota(): Promise<void> {
+    const [startTime, isSpaceRequested] = [performance.now(), this.#isSpaceRequested];
     const isUploaded = this.replica.pending.length === 0;
-    const isSpaceRequested = this.#isSpaceRequested;
-    [this.#quotaTimer, this.#isSpaceRequested] = [undefined, false];
-    if (!this.host.isOwner()) return;
-    await this.saveCheckpoint();
-    const needsSpace = isSpaceRequested || this.state.database.hasDeferredCheckpoint;
-    if (!isUploaded || !this.host.isOwner() || !needsSpace || this.replica.own.size === 0) return;
-    this.replica.own.halveSize();
-    this.replica.markUnsaved();
-    await this.saveCheckpoint();
+    this.#isSpaceRequested = false;
+    if (this.host.isOwner()) await this.saveCheckpoint(true);
+    if (isUploaded && (isSpaceRequested || this.#deferredCheckpoint)) await this.#discardOwnEvents();
+    await this.checkSpace(QUOTA_PROBE_SIZE);
+    this.#quotaTimer = undefined;
+    const delayMs = Math.max(QUOTA_RETRY_DELAY_MS, QUOTA_RETRY_DELAY_FACTOR * (performance.now() - startTime));
+    if ((this.quotaError || this.#isSpaceRequested) && !this.error) this.#scheduleRetry(delayMs);
+  }
+
+  /** Halves the events that are kept for a recovery. The replica keeps those whose pending rows are still stored. */
+  async #discardOwnEvents(): Promise<void> {
+    const maxSize = Math.floor(Math.min(this.replica.own.size, this.#failedOwnSize) / 2);
+    if (!this.host.isOwner() || this.replica.own.size === 0) return;
+    this.#nextOwnSize = this.#failedOwnSize = maxSize;
+    await this.saveCheckpoint(true);
+    this.#nextOwnSize = undefined;
+    await this.runExclusively(async () => {
+      if (!this.#deferredCheckpoint || this.#isReloadDue) return;
+      const { own } = this.replica;
+      own.discardThrough(await this.state.deleteOwnRows(own.createTrimmedCopy(maxSize).discarded.lastSeq));
+    });
+  }
+
+  /** Runs the last transaction, and throws the error of the storage if it has failed. */
+  async close(): Promise<void> {
+    this.#isClosed = true;
+    clearTimeout(this.#quotaTimer);
+    await this.refresh();
+    await this.state.database.close();
+    if (this.error) throw this.error;
   }
 
   /** Stops this store if claimedVersion, that of another tab, is newer. */

@@ -3,17 +3,9 @@ import { LinealError } from "../errors.js";
 import { type Cursor, parseCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { computePartId, decodePart, type Entry, splitView } from "../snapshot/part.js";
-import {
-  assembleView,
-  type FilteredRead,
-  type Manifest,
-  type PartInfo,
-  type RemoteSnapshots,
-  sumPartSizes,
-} from "../snapshot/remote.js";
+import { assembleView, type Manifest, type PartInfo, type RemoteSnapshots, sumPartSizes } from "../snapshot/remote.js";
 import { SnapshotTail } from "../snapshot/tail.js";
 import type { DownloadRows } from "../storage/download-rows.js";
-import { countOwnEvents } from "../storage/own-rows.js";
 import type { StoredView } from "../syncstate/stored-view.js";
 import { listOtherAuthors } from "./copies.js";
 import type { Rebuilder } from "./rebuilder.js";
@@ -45,7 +37,6 @@ export class SnapshotLoader {
   /** The parts that an earlier term downloaded. */
   #storedDataById: Map<string, Uint8Array> | undefined;
   #tail: SnapshotTail | undefined;
-  #uploadRead: FilteredRead | undefined;
   #hasHashedView = false;
   #rejectedCursor: string | undefined;
   #nextCheckTime = 0;
@@ -148,7 +139,7 @@ export class SnapshotLoader {
   }
 
   #discardDownload(): void {
-    this.#manifest = this.#tail = this.#uploadRead = this.#downloaded = this.progress = undefined;
+    this.#manifest = this.#tail = this.#downloaded = this.progress = undefined;
     this.#isChosen = this.#hasHashedView = false;
     this.#entriesById.clear();
     this.#storedDataById?.clear();
@@ -275,20 +266,6 @@ export class SnapshotLoader {
     return this.rows.savePart(id, data);
   }
 
-  /** Returns the own events up to cursor that a full quota has left only on the server. A recovery needs them. */
-  async #readUploadedEvents(cursor: Cursor, signal: AbortSignal): Promise<LogRecord[]> {
-    const { config, machine, own, unreadUpload } = this.replica;
-    if (!unreadUpload || cursor.seq <= machine.cursor.seq || unreadUpload.ownEventCount <= countOwnEvents(own))
-      return [];
-    const clientIds = config.formerClientId ? [config.clientId, config.formerClientId] : [config.clientId];
-    const untilSeq = Math.min(unreadUpload.cursor.seq, cursor.seq);
-    this.#uploadRead ??= { cursor: machine.cursor, records: [] };
-    const read = this.#uploadRead;
-    await this.remote.readClientEvents(clientIds, read, untilSeq, signal);
-    // Both bounds may have changed since an earlier attempt.
-    return read.records.filter(({ seq }) => seq > machine.cursor.seq && seq <= untilSeq);
-  }
-
   /** Returns the commits that only the view at cursor includes, in log order. A later commit cannot be among them. */
   async #readLoggedCommits(cursor: Cursor, signal: AbortSignal): Promise<LogRecord[]> {
     const { config, machine } = this.replica;
@@ -300,10 +277,6 @@ export class SnapshotLoader {
     const otherAuthors = await listOtherAuthors(this.replica, this.remote, signal);
     for (const clientId of new Set([config.clientId, config.formerClientId, ...otherAuthors]))
       if (clientId) records = records.concat(await this.remote.readLoggedEvents(clientId, ids, cursor, signal));
-    const pendingSeqs = new Set(records.map(({ seq }) => seq));
-    records = records.concat(
-      (await this.#readUploadedEvents(cursor, signal)).filter(({ seq }) => !pendingSeqs.has(seq)),
-    );
     const last = records.sort((first, second) => first.seq - second.seq).at(-1);
     if (last?.seq === cursor.seq && machine.hasSuccessor(last))
       throw new LinealError("invalid", `the snapshot at seq ${cursor.seq} has only a part of an atomic commit`);

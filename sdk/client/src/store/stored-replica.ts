@@ -15,7 +15,7 @@ export class StoredReplica {
     readonly frozen: Replica,
   ) {
     const { config, retainedSize, reducerVersion, own } = frozen;
-    this.#state = new SavedState(database, retainedSize, true);
+    this.#state = new SavedState(database, retainedSize);
     this.#replica = new Replica(config, retainedSize, reducerVersion, own.maxSize);
   }
 

@@ -52,8 +52,6 @@ export interface SyncerHost {
   readonly snapshots: SnapshotLoader;
   readonly identity: { readonly clientId: string; readonly reducerVersion: number };
   listPendingIds(): string[];
-  /** Runs before a session reads the log. It throws `history_mismatch` if the log lacks acknowledged events beyond the cursor. */
-  verifyUploads(signal: AbortSignal): Promise<void> | undefined;
   /** Runs before each dial. A failure counts as that of the connection. */
   prepareConnection(signal: AbortSignal): Promise<void>;
   /** Receives the result of every flush. The link state may have changed too. */
@@ -303,7 +301,6 @@ export class Syncer {
       }
       this.flush();
     };
-    await this.host.verifyUploads(signal);
     if (!this.#reducerError) await this.host.snapshots.load(signal, reportProgress);
     if (this.rebuilder.isNeeded && !this.#reducerError) {
       await this.rebuilder.run(signal, () => {

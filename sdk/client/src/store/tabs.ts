@@ -28,13 +28,12 @@ type TabMessage =
   | { kind: "saved" }
   /** An owner without a server yields to a sender with canConnect. */
   | { kind: "ping"; canConnect?: boolean }
-  /** The heartbeat of a busy owner. Release 0.2.0 answers a ping with this, and omits setting and time. */
-  | { kind: "pong" }
+  | { kind: "heartbeat" }
   | {
       kind: "link";
       link: Omit<LinkState, "error">;
       error?: { code: string; message: string } | undefined;
-      setting?: OfflineSetting;
+      setting: OfflineSetting;
     }
   | ({ kind: "offline" } & OfflineSetting)
   | { kind: "outcomes"; outcomes: SavedOutcome[] }
@@ -53,8 +52,6 @@ export interface TabHost {
   onTabJoined(): void;
   /** The owner must answer with its link state. */
   onPing(canSenderConnect?: boolean): void;
-  /** Reports a heartbeat or an answer of release 0.2.0, which have no link state. */
-  onPong(): void;
   onLinkState(link: LinkState, setting: OfflineSetting): void;
   onOfflineChanged(setting: OfflineSetting): void;
   onOutcomes(outcomes: readonly SavedOutcome[]): void;
@@ -108,7 +105,7 @@ export class Tabs {
   sendHeartbeat(): void {
     if (!this.#group || !this.host.isOwner() || performance.now() - this.#heartbeatTime < HEARTBEAT_INTERVAL_MS) return;
     this.#heartbeatTime = performance.now();
-    this.send({ kind: "pong" });
+    this.send({ kind: "heartbeat" });
   }
 
   /** A successor repeats the work of a lost term, and may be silent for as long. Takeovers wait longer until it has stored progress. */
@@ -142,13 +139,10 @@ export class Tabs {
   #receive(message: TabMessage): void {
     if (!this.#group) return;
     this.startPolling();
-    if (message.kind === "pong" || message.kind === "link") this.#unansweredPingCount = 0;
+    if (message.kind === "heartbeat" || message.kind === "link") this.#unansweredPingCount = 0;
     switch (message.kind) {
       case "ping":
         this.host.onPing(message.canConnect);
-        break;
-      case "pong":
-        this.host.onPong();
         break;
       case "join":
         this.host.onTabJoined();
@@ -161,13 +155,10 @@ export class Tabs {
         if (message.error?.message !== this.#receivedError?.message) {
           this.#receivedError = message.error && new LinealError(message.error.code, message.error.message);
         }
-        this.host.onLinkState(
-          { ...message.link, error: this.#receivedError },
-          message.setting ?? { isOffline: message.link.state === "offline", time: Date.now() },
-        );
+        this.host.onLinkState({ ...message.link, error: this.#receivedError }, message.setting);
         break;
       case "offline":
-        this.host.onOfflineChanged({ isOffline: message.isOffline, time: message.time ?? Date.now() });
+        this.host.onOfflineChanged(message);
         break;
       case "outcomes":
         this.host.onOutcomes(message.outcomes);

@@ -31,7 +31,7 @@ export async function limitQuota(
   return () => openPage(browser, site.url);
 }
 
-/** Runs in a page. It recreates a database with the object stores of format version 2 and one for addPadding. */
+/** Runs in a page. It recreates a database with the object stores of format version 2. */
 export async function downgradeDatabase(name: string): Promise<void> {
   const getResult = <Result>(request: IDBRequest<Result>) =>
     new Promise<Result>((resolve) => (request.onsuccess = () => resolve(request.result)));
@@ -42,7 +42,7 @@ export async function downgradeDatabase(name: string): Promise<void> {
   await getResult(indexedDB.deleteDatabase(name));
   const request = indexedDB.open(name, 2);
   request.onupgradeneeded = () => {
-    for (const storeName of ["terms", "padding"]) request.result.createObjectStore(storeName);
+    request.result.createObjectStore("terms");
     for (const [index, logName] of logNames.entries()) {
       const store = request.result.createObjectStore(logName, { keyPath: "key", autoIncrement: true });
       for (const row of logs[index] ?? []) store.add(row);
@@ -66,4 +66,9 @@ export async function addPadding(name: string): Promise<void> {
     if (!isStored) size >>= 1;
   }
   database.close();
+}
+
+/** Runs in a page. */
+export function deleteDatabase(name: string): Promise<void> {
+  return new Promise((resolve) => (indexedDB.deleteDatabase(name).onsuccess = () => resolve()));
 }

@@ -19,11 +19,12 @@ export function syncStore(page: TestPage): Promise<void> {
 /** Makes page behave as at a full quota, until the returned function is called. */
 export async function refuseAdditions(page: TestPage): Promise<() => Promise<unknown>> {
   await page.evaluate(() => {
-    const { add } = IDBObjectStore.prototype;
-    IDBObjectStore.prototype.add = () => {
+    const { add, put } = IDBObjectStore.prototype;
+    const refuseAddition = () => {
       throw new DOMException("", "QuotaExceededError");
     };
-    addEventListener("free", () => (IDBObjectStore.prototype.add = add));
+    Object.assign(IDBObjectStore.prototype, { add: refuseAddition, put: refuseAddition });
+    addEventListener("free", () => Object.assign(IDBObjectStore.prototype, { add, put }));
   });
   return () => page.evaluate(() => dispatchEvent(new Event("free")));
 }
