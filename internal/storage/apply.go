@@ -273,6 +273,7 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 	switch {
 	case result.Status == StatusDeleted && (!store.isLoaded || !store.head.IsDeleted):
 		a.deleteStore(store)
+		markErasure(a.batch, result.Group, store.id, result.Entry.Index)
 	case result.Status != StatusCommitted:
 	case store.isLoaded && store.head.IsDeleted:
 		result.Status = StatusRefusedDeleted
@@ -325,7 +326,7 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 func (a *application) deleteStore(store *activeStore) {
 	a.db.getBuffer(store.space.group).addStore(store)
 	a.dueGroups = append(a.dueGroups, store.space.group)
-	for _, table := range []byte{tableSegment, tableOutcome, tablePage, tableWatermark, tableConflict, tableID} {
+	for _, table := range eventTables {
 		a.batch.deletePrefix(store.space.buildKey(table, store.id))
 	}
 	if _, wasPostponed := a.db.postponed.LoadAndDelete(storeKey{store.space.group, store.id}); wasPostponed {

@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -131,6 +132,8 @@ type DB struct {
 	// postponed maps the storeKey of each store with postponed commits to the error of its reads.
 	postponed     sync.Map
 	openSnapshots sync.Map // a set of *Snapshot
+	// viewCount is the number of the latest Snapshot, and markerCount that of the latest erasure of a state machine.
+	viewCount, markerCount atomic.Uint64
 }
 
 // Open initializes an empty engine or checks the format of an existing one. Its
@@ -229,6 +232,7 @@ func (db *DB) recoverGroups() error {
 		marker, err := readValue(db.engine, groupKey(group, fieldInstalling))
 		if err != nil || marker != nil {
 			deleteStagedState(&batch, space)
+			db.markStateErasure(&batch, group)
 		}
 		// Damage here delays only maintenance, and reads of the group report it.
 		if err := db.scheduleDirtyStores(space); err != nil && !errors.Is(err, eventlog.ErrCorrupt) {

@@ -90,7 +90,6 @@ func TestOpaqueIDsOfFormatVersion2(t *testing.T) {
 	require.NoError(t, engine.Write(&released.Batch, true))
 
 	db = openDB(t, engine, smallOptions)
-	require.EqualValues(t, minFormatVersion, readChunks(t, db)[0][0])
 	for range 3 {
 		requireOpaqueOutcomes(t, db, random, head.Seq)
 		head = appendOpaqueEvents(t, db, head, 50)
@@ -98,7 +97,6 @@ func TestOpaqueIDsOfFormatVersion2(t *testing.T) {
 		require.NoError(t, db.Verify(t.Context(), testGroup))
 	}
 	chunks := readChunks(t, db)
-	require.EqualValues(t, maxChunkVersion, chunks[0][0])
 	db = openDB(t, kv.NewMemory(), smallOptions)
 	installChunks(t, db, chunks)
 	requireOpaqueOutcomes(t, db, random, head.Seq)

@@ -11,6 +11,7 @@ import (
 
 // The first byte of a key.
 const (
+	spaceErasure  = 'E' // group, number, store
 	spaceFormat   = 'F'
 	spaceIdentity = 'I'
 	spaceNode     = 'N'
@@ -34,6 +35,7 @@ const (
 // The tables of a state machine.
 const (
 	tableApplied   = 'a'
+	tableExtent    = 'b' // store
 	tableConfState = 'c'
 	tableDirty     = 'd' // store
 	tableHead      = 'h' // store
@@ -45,6 +47,9 @@ const (
 	tableValue     = 'v' // key
 	tableWatermark = 'w' // store, client, ID prefix
 )
+
+// eventTables lists the tables that the deletion of a store empties.
+var eventTables = []byte{tableExtent, tableID, tableConflict, tableSegment, tableOutcome, tablePage, tableWatermark}
 
 // spacePrefixSize is the size of the prefix that the keys of a state machine share.
 const spacePrefixSize = 1 + 8 + 4

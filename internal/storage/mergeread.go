@@ -29,6 +29,13 @@ type keyRange struct {
 	End   []byte `json:"end"`
 }
 
+func (r keyRange) getTable() byte {
+	if len(r.Start) == 0 {
+		return 0
+	}
+	return r.Start[0]
+}
+
 // PartRequest is a read of a merge from one replica.
 type PartRequest struct {
 	Kind partKind `json:"kind"`
@@ -110,7 +117,11 @@ func (s *Snapshot) addRange(part *Part, keys keyRange, resumeKey []byte) error {
 		}
 		return err
 	}
-	return scanValues(s.view, space.expandKey(keys.Start), space.expandKey(keys.End), func(key, value []byte) (bool, error) {
+	reader, err := s.getExtentReader(keys.getTable())
+	if err != nil {
+		return err
+	}
+	return scanValues(reader, space.expandKey(keys.Start), space.expandKey(keys.End), func(key, value []byte) (bool, error) {
 		if len(part.Pairs) >= s.chunkSize {
 			part.ResumeKey = bytes.Clone(key[spacePrefixSize:])
 			return false, nil
@@ -124,9 +135,13 @@ func (s *Snapshot) addRange(part *Part, keys keyRange, resumeKey []byte) error {
 func (s *Snapshot) addSeekResults(part *Part, request PartRequest) error {
 	space := s.reader.space
 	start, end := space.expandKey(request.Ranges[0].Start), space.expandKey(request.Ranges[0].End)
-	bound, seek := &start, s.getFirstKey
+	reader, err := s.getExtentReader(request.Ranges[0].getTable())
+	if err != nil {
+		return err
+	}
+	bound, seek := &start, reader.getFirstKey
 	if request.IsBackward {
-		bound, seek = &end, s.view.GetLast
+		bound, seek = &end, reader.GetLast
 	}
 	if len(request.ResumeKey) > 0 {
 		*bound = space.expandKey(request.ResumeKey)
@@ -141,6 +156,7 @@ func (s *Snapshot) addSeekResults(part *Part, request PartRequest) error {
 				return err
 			}
 			part.addPair(key[spacePrefixSize:], value)
+			key = space.expandKey(key[spacePrefixSize:])
 		} else {
 			names, err := parseNames(key, 1)
 			if err != nil {
@@ -157,8 +173,8 @@ func (s *Snapshot) addSeekResults(part *Part, request PartRequest) error {
 	return nil
 }
 
-func (s *Snapshot) getFirstKey(start, end []byte) (first, _ []byte, err error) {
-	err = s.view.Scan(start, end, func(key, _ []byte) (bool, error) {
+func (r extentReader) getFirstKey(start, end []byte) (first, _ []byte, err error) {
+	err = r.Scan(start, end, func(key, _ []byte) (bool, error) {
 		first = bytes.Clone(key)
 		return false, nil
 	})

@@ -219,8 +219,13 @@ func (w *raftWrite) replaceState(update *RaftUpdate) error {
 	case isReplaced || installer != w.db.installers[group] || !installer.isComplete:
 		return fmt.Errorf("install a snapshot that is incomplete or aborted: %w", eventlog.ErrInvalid)
 	default:
-		w.deletePrefix(current.buildPrefix(0))
+		for _, dead := range listDeadRanges(installer.space, installer.keptExtents) {
+			w.DeleteRange(dead.Start, dead.End)
+		}
 		current, applied = installer.space, installer.Applied
+	}
+	if previous, err := w.getLogBounds(group); err != nil || previous.lastIndex > 0 {
+		w.db.markStateErasure(w.batch, group)
 	}
 	if bootstrap := update.Bootstrap; bootstrap != nil {
 		applied = bootstrap.Applied
@@ -243,10 +248,15 @@ func (w *raftWrite) getLogBounds(group uint64) (logBounds, error) {
 	if bounds, isFound := w.logBounds[group]; isFound {
 		return bounds, nil
 	}
-	if bounds, isFound := w.db.logBounds[group]; isFound {
+	return w.db.getLogBounds(group)
+}
+
+// getLogBounds requires raftMutex.
+func (db *DB) getLogBounds(group uint64) (logBounds, error) {
+	if bounds, isFound := db.logBounds[group]; isFound {
 		return bounds, nil
 	}
-	truncated, last, err := w.db.readLogRange(group)
+	truncated, last, err := db.readLogRange(group)
 	return logBounds{truncated.Index, last.Index}, err
 }
 

@@ -57,7 +57,7 @@ func (db *DB) scanGroups(visit func(key, value []byte) (bool, error)) (damagedGr
 		}
 		return nil
 	}
-	if err := scanPrefixes([]byte{spaceFormat}, []byte{spaceIdentity}, []byte{spaceNode}); err != nil {
+	if err := scanPrefixes([]byte{spaceErasure}, []byte{spaceFormat}, []byte{spaceIdentity}, []byte{spaceNode}); err != nil {
 		return nil, fmt.Errorf("read the keys of the node: %w", err)
 	}
 	groups, err := db.listGroups()

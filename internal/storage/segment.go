@@ -42,7 +42,12 @@ func (r stateReader) scanSegments(storeID string, afterSeq uint64, visit func(*s
 	var current segment
 	isFirst := true
 	start, end := prefixEnd(r.space.buildSegmentKey(storeID, afterSeq)), prefixEnd(r.space.buildKey(tableSegment, storeID))
-	err := scanValues(r, start, end, func(_, value []byte) (_ bool, err error) {
+	// A deletion after this read empties the extents together with the later segments, so it leaves no gap.
+	extents, err := r.readExtents(storeID)
+	if err != nil {
+		return fmt.Errorf("read the extents of store %q: %w", storeID, err)
+	}
+	err = scanValues(extentReader{r, extents}, start, end, func(_, value []byte) (_ bool, err error) {
 		previousEnd := current.End
 		if current, err = decodeSegment(value); err != nil {
 			return false, err

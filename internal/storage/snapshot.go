@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -13,8 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
-// maxChunkVersion is the format version of the chunks of a state with an ID trie.
-const maxChunkVersion = 3
+const chunkVersion = 4
 
 // chunkHeader starts each chunk of a snapshot. Pairs of a key, without its space's
 // prefix, and a value follow, and then the chunk's checksum.
@@ -26,18 +26,25 @@ type chunkHeader struct {
 }
 
 // Snapshot is a consistent view of one group's state machine. It retains
-// overwritten data on disk until Close. Only Next is unsafe for concurrent use.
+// overwritten data on disk until Close. Only Next, OmitBlocks and GetProgress are unsafe for concurrent use.
 type Snapshot struct {
 	Applied   EntryID
 	ConfState *raftpb.ConfState
 
-	db        *DB
-	view      kv.View
-	reader    stateReader
-	chunkSize int
+	db             *DB
+	number         uint64
+	view           kv.View
+	reader         stateReader
+	readAllExtents func() ([]extent, error)
+	chunkSize      int
 	// nextKey is nil after the last chunk.
 	nextKey          []byte
+	chunkCount       int
 	previousChecksum uint64
+	// omittedSeqs holds, by store, the last event that OmitBlocks has left out.
+	omittedSeqs map[string]uint64
+	// The plain sizes of the events of the heads that were read, of the omitted events, and of those that were read.
+	totalSize, omittedSize, readSize uint64
 }
 
 // OpenSnapshot returns the current state of group. Its cost does not depend on the size of the stores.
@@ -65,12 +72,13 @@ func (db *DB) OpenView(group uint64) (*Snapshot, error) {
 	}
 	db.generationMutex.RLock()
 	defer db.generationMutex.RUnlock()
+	snapshot := &Snapshot{db: db, number: db.viewCount.Add(1), chunkSize: db.options.ChunkSize}
 	view, err := db.engine.NewView()
 	if err != nil {
 		return nil, wrapGroupError(group, err)
 	}
-	reader := stateReader{view, db.getSpace(group)}
-	snapshot := &Snapshot{db: db, view: view, reader: reader, chunkSize: db.options.ChunkSize, nextKey: reader.space.buildPrefix(0)}
+	snapshot.view, snapshot.reader = view, stateReader{view, db.getSpace(group)}
+	snapshot.nextKey, snapshot.readAllExtents = snapshot.reader.space.buildPrefix(0), sync.OnceValues(snapshot.reader.readAllExtents)
 	db.openSnapshots.Store(snapshot, nil)
 	return snapshot, nil
 }
@@ -87,35 +95,67 @@ func (s *Snapshot) Next() ([]byte, error) {
 	if s.nextKey == nil {
 		return nil, io.EOF
 	}
-	// A node of the older version can install every state without an ID trie. With one, it would miss duplicates.
-	prefix, version := s.reader.space.buildKey(tableID), uint64(maxChunkVersion)
-	if key, _, err := s.view.GetLast(prefix, prefixEnd(prefix)); err != nil {
-		return nil, s.wrapError(err)
-	} else if key == nil {
-		version = minFormatVersion
-	}
-	chunk := appendUints(nil, version, s.Applied.Index, s.Applied.Term, s.previousChecksum)
-	headerSize := len(chunk)
-	var nextKey []byte
-	err := scanValues(s.view, s.nextKey, prefixEnd(s.reader.space.buildPrefix(0)), func(key, value []byte) (bool, error) {
-		if len(chunk)-headerSize >= s.chunkSize {
-			nextKey = bytes.Clone(key)
-			return false, nil
+	chunk := appendUints(nil, chunkVersion, s.Applied.Index, s.Applied.Term, s.previousChecksum)
+	for maxSize, isFull := len(chunk)+s.chunkSize, false; s.nextKey != nil && !isFull; {
+		var err error
+		if chunk, isFull, err = s.appendPairs(chunk, maxSize); err != nil {
+			return nil, s.wrapError(fmt.Errorf("read snapshot at index %d: %w", s.Applied.Index, err))
 		}
-		if _, isTombstone := decodeTombstone(value); isTombstone && key[spacePrefixSize] == tableOutcome {
-			value = value[:len(tombstonePrefix)] // A node of version 3 would take the rest for damage.
+	}
+	if s.nextKey == nil {
+		chunk = appendBytes(chunk, "") // An empty key ends the stream.
+	}
+	s.chunkCount, s.previousChecksum = s.chunkCount+1, uint64(computeChecksum(chunk))
+	return appendChecksum(chunk), nil
+}
+
+// appendPairs advances s.nextKey until chunk is full, the keys end, or it has skipped the omitted blocks of a store.
+func (s *Snapshot) appendPairs(chunk []byte, maxSize int) (_ []byte, isFull bool, _ error) {
+	reader, err := s.getExtentReader(tableSegment)
+	if err != nil {
+		return nil, false, err
+	}
+	space, start := s.reader.space, s.nextKey
+	s.nextKey = nil
+	err = scanValues(reader, start, prefixEnd(space.buildPrefix(0)), func(key, value []byte) (bool, error) {
+		var stored segment
+		var err error
+		table := key[spacePrefixSize]
+		if table == tableSegment {
+			stored, err = decodeSegment(value)
+		}
+		if isFull = len(chunk) >= maxSize || stored.isSealed && s.chunkCount == 0; isFull || err != nil {
+			s.nextKey = space.expandKey(key[spacePrefixSize:])
+			return false, err
+		}
+		switch table {
+		case tableExtent:
+			return true, nil
+		case tableHead:
+			head, _ := decodeHead(value) // Only the progress depends on it.
+			s.totalSize += head.LogSize
+		case tableSegment:
+			names, err := parseNames(key, 1)
+			if err != nil {
+				return false, err
+			}
+			if omittedSeq := s.omittedSeqs[names[0]]; stored.End.Seq <= omittedSeq {
+				// The receiver fills in the value, which it alone knows.
+				chunk = appendBytes(appendBytes(chunk, space.buildKey(tableExtent, names[0])[spacePrefixSize:]), "")
+				s.nextKey = space.buildSegmentKey(names[0], omittedSeq+1)
+				return false, nil
+			}
+			s.readSize += uint64(stored.PlainSize)
 		}
 		chunk = appendBytes(appendBytes(chunk, key[spacePrefixSize:]), value)
 		return true, nil
 	})
-	if err != nil {
-		return nil, s.wrapError(fmt.Errorf("read snapshot at index %d: %w", s.Applied.Index, err))
-	}
-	if nextKey == nil {
-		chunk = appendBytes(chunk, "") // An empty key ends the stream.
-	}
-	s.nextKey, s.previousChecksum = nextKey, uint64(computeChecksum(chunk))
-	return appendChecksum(chunk), nil
+	return chunk, isFull, err
+}
+
+// GetProgress returns the plain size of the events in the chunks so far, and of those in all chunks. The latter grows during the first chunks.
+func (s *Snapshot) GetProgress() (readSize, totalSize uint64) {
+	return s.readSize, s.totalSize - min(s.omittedSize, s.totalSize)
 }
 
 func (s *Snapshot) wrapError(err error) error { return wrapGroupError(s.reader.space.group, err) }
@@ -191,10 +231,13 @@ type Installer struct {
 	space space
 	// isMerge marks a result of MergeReplicas.
 	isMerge bool
+	// offeredExtents holds, by store, the blocks of BuildInventory.
+	offeredExtents map[string][]extent
 	// DB.stateMutex guards the following fields.
-	expected   chunkHeader
-	chunkCount int
-	isComplete bool
+	keptExtents []extent
+	expected    chunkHeader
+	chunkCount  int
+	isComplete  bool
 }
 
 // BeginInstall starts to receive a snapshot of group and aborts any earlier installer.
@@ -227,57 +270,74 @@ func deleteStagedState(batch *batch, current space) {
 func (i *Installer) Write(chunk []byte) (isComplete bool, err error) {
 	batch := acquireBatch()
 	defer batch.release()
-	header, checksum, isLast, err := decodeChunk(chunk, i.space, batch)
+	decoded, err := i.decodeChunk(chunk, batch)
 	if err == nil {
 		err = kv.PrepareBulkWrite(i.db.engine)
 	}
 	if err == nil {
-		err = i.writeChunk(batch, header, checksum, isLast)
+		err = i.writeChunk(batch, decoded)
 	}
 	if err != nil {
 		return false, fmt.Errorf("install a snapshot chunk of group %d: %w", i.space.group, err)
 	}
-	return isLast, nil
+	return decoded.isLast, nil
 }
 
-func decodeChunk(chunk []byte, space space, batch *batch) (header chunkHeader, checksum uint64, isLast bool, err error) {
+// decodedChunk is a chunk without its pairs.
+type decodedChunk struct {
+	chunkHeader
+	checksum    uint64
+	keptExtents []extent
+	isLast      bool
+}
+
+func (i *Installer) decodeChunk(chunk []byte, batch *batch) (decoded decodedChunk, _ error) {
 	payload, isValid := cutChecksum(nil, chunk)
 	if !isValid {
-		return header, 0, false, fmt.Errorf("chunk of %d bytes has a wrong checksum: %w", len(chunk), eventlog.ErrCorrupt)
+		return decoded, fmt.Errorf("chunk of %d bytes has a wrong checksum: %w", len(chunk), eventlog.ErrCorrupt)
 	}
 	decoder := decoder{data: payload}
-	if version := decoder.readUint(); version < minFormatVersion || version > maxChunkVersion {
-		return header, 0, false, fmt.Errorf("chunk has format version %d, expected %d: %w", version, maxChunkVersion, ErrUnsupportedVersion)
+	if version := decoder.readUint(); version != chunkVersion {
+		return decoded, fmt.Errorf("chunk has format version %d, expected %d: %w", version, chunkVersion, ErrUnsupportedVersion)
 	}
-	header = chunkHeader{EntryID{decoder.readUint(), decoder.readUint()}, decoder.readUint()}
-	for key := space.buildPrefix(0); len(decoder.data) > 0 && !isLast; {
+	decoded.chunkHeader, decoded.checksum = chunkHeader{EntryID{decoder.readUint(), decoder.readUint()}, decoder.readUint()}, uint64(computeChecksum(payload))
+	for key := i.space.buildPrefix(0); len(decoder.data) > 0; {
 		suffix := decoder.readBytes()
-		if isLast = len(suffix) == 0; !isLast {
-			key = append(key[:spacePrefixSize], suffix...)
-			batch.set(key, decoder.readBytes())
+		if decoded.isLast = len(suffix) == 0; decoded.isLast {
+			break
 		}
+		value := decoder.readBytes()
+		if suffix[0] == tableExtent {
+			extents := i.offeredExtents[string(bytes.TrimSuffix(suffix[1:], []byte{0}))]
+			if len(extents) == 0 {
+				return decoded, fmt.Errorf("chunk omits the blocks of store %q, which the inventory lacks: %w", suffix[1:], eventlog.ErrInvalid)
+			}
+			value, decoded.keptExtents = encodeExtents(extents), append(decoded.keptExtents, extents...)
+		}
+		key = append(key[:spacePrefixSize], suffix...)
+		batch.set(key, value)
 	}
-	return header, uint64(computeChecksum(payload)), isLast, decoder.finish("chunk")
+	return decoded, decoder.finish("chunk")
 }
 
-func (i *Installer) writeChunk(batch *batch, header chunkHeader, checksum uint64, isLast bool) (err error) {
+func (i *Installer) writeChunk(batch *batch, chunk decodedChunk) (err error) {
 	i.db.stateMutex.Lock()
 	defer i.db.stateMutex.Unlock()
 	if i.chunkCount == 0 {
-		i.expected.applied = header.applied
+		i.expected.applied = chunk.applied
 	}
 	switch {
 	case i.db.installers[i.space.group] != i || i.isComplete:
 		return fmt.Errorf("the installation has ended: %w", eventlog.ErrInvalid)
-	case header != i.expected:
+	case chunk.chunkHeader != i.expected:
 		return fmt.Errorf("chunk does not follow the %d earlier chunks: %w", i.chunkCount, eventlog.ErrCorrupt)
 	}
 	if err := i.db.engine.Write(&batch.Batch, false); err != nil {
 		return err
 	}
-	i.expected.previousChecksum = checksum
-	if i.chunkCount++; isLast {
-		i.Applied = header.applied
+	i.expected.previousChecksum, i.keptExtents = chunk.checksum, append(i.keptExtents, chunk.keptExtents...)
+	if i.chunkCount++; chunk.isLast {
+		i.Applied = chunk.applied
 		i.ConfState, err = stateReader{i.db.engine, i.space}.readConfState()
 		i.isComplete = err == nil
 	}
@@ -295,5 +355,6 @@ func (i *Installer) Abort() error {
 	delete(i.db.installers, group)
 	var batch batch
 	deleteStagedState(&batch, i.db.getSpace(group))
+	i.db.markStateErasure(&batch, group)
 	return i.db.engine.Write(&batch.Batch, false)
 }

@@ -67,7 +67,7 @@ type Tuning struct {
 	// disk is behind discards appends. A leader reports congestion earlier. Default 256 MiB.
 	MaxBacklogSize int
 	// RetainedLogSize bounds the bytes of a group's log that stay on disk for a
-	// lagging replica. Four times as much stays during a snapshot. Default 256 MiB.
+	// lagging replica. A rebuild retains what it needs. Default 256 MiB.
 	RetainedLogSize int
 	// TruncationEntryCount is the least number of entries that a busy group truncates at once. Default 4096.
 	TruncationEntryCount int

@@ -158,7 +158,11 @@ func decodeValues(entries []*raftpb.Entry) ([]storage.Value, error) {
 func (o *readChunksOperation) run(d *Disk) {
 	t := o.transfer
 	if t.source == nil {
-		t.source, o.err = d.db.OpenSnapshot(o.group)
+		if t.source, o.err = d.db.OpenSnapshot(o.group); o.err != nil {
+			return
+		}
+	} else if o.inventory != nil {
+		o.err = t.source.OmitBlocks(o.inventory)
 	}
 	for o.err == nil && !o.isRead && len(o.chunks) < o.maxCount {
 		if chunk, err := t.source.Next(); errors.Is(err, io.EOF) {
@@ -167,6 +171,7 @@ func (o *readChunksOperation) run(d *Disk) {
 			o.chunks, o.err = append(o.chunks, chunk), err
 		}
 	}
+	o.readSize, o.totalSize = t.source.GetProgress()
 }
 
 func (o closeSourceOperation) run(*Disk) {
@@ -187,6 +192,8 @@ func (o *writeChunksOperation) run(d *Disk) {
 	}
 	if isComplete {
 		o.snapshot = buildSnapshot(t.installer.Applied, t.installer.ConfState)
+	} else if o.needsInventory && o.err == nil {
+		o.inventory = t.installer.BuildInventory()
 	}
 }
 

@@ -53,6 +53,7 @@ type follower struct {
 	// needsAppend: Raft's next append probes the follower's log, so it is sent even if empty.
 	needsAppend bool
 	lag         lagMeter
+	rebuild     rebuild
 	// The follower has queuedAppendCount appends in its peer's appendQueue. The last ends at queuedIndex, and has finishTag.
 	queuedAppendCount      int
 	queuedIndex, finishTag uint64
@@ -218,6 +219,7 @@ func (l *leaderState) advance() {
 	for _, f := range l.followers {
 		r.replicatedIndex = min(r.replicatedIndex, f.matchIndex)
 		f.lag.update(r.host.now, f.matchIndex, r.hardState.GetCommit())
+		r.advanceRebuild(f)
 	}
 	r.evictEntries(0)
 	l.finishReads()

@@ -47,6 +47,9 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		if encoded.LogTerm = r.log.findTerm(encoded.Commit); encoded.LogTerm == 0 {
 			encoded.Commit = 0
 		}
+		if commitIndex := r.hardState.GetCommit(); commitIndex > encoded.Commit {
+			encoded.LeaderCommit = commitIndex
+		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		encoded.Commit = r.hardState.GetCommit()
 	}
@@ -155,7 +158,8 @@ func (r *replica) checkLeaderMessage(m *replicationpb.RaftMessage) bool {
 		return false
 	}
 	r.leaderTime = r.host.now
-	r.replicatedIndex = m.ReplicatedIndex
+	r.replicatedIndex, r.leaderCommit = m.ReplicatedIndex, max(m.Commit, m.LeaderCommit)
+	r.lag.update(r.host.now, r.log.last.Index, r.leaderCommit)
 	if raftpb.MessageType(m.Type) == raftpb.MsgApp {
 		return r.canStoreEntries(m.Entries)
 	}

@@ -124,9 +124,9 @@ func TestDamagedTombstoneDoesNotReviveGroup(t *testing.T) {
 	c.Run(time.Second)
 	n := c.GetNode(1)
 	n.Crash(true)
-	// The first keys hold the format version and the node record.
-	key, keyCount := damageValue(t, n.Engine, 2)
-	require.Equal(t, 3, keyCount, "key %q is not the only one of the group", key)
+	// The first keys hold the marker of the erasure, the format version and the node record.
+	key, keyCount := damageValue(t, n.Engine, 3)
+	require.Equal(t, 4, keyCount, "key %q is not the only one of the group", key)
 	n.Start()
 	c.Run(time.Second)
 	require.Empty(t, n.Host.Status().Groups)

@@ -54,6 +54,9 @@ type replica struct {
 	reconfiguration reconfiguration
 	// replicatedIndex is an index up to which every replica has the log.
 	replicatedIndex uint64
+	// lag measures how far the log is behind leaderCommit, from the leader's last message.
+	leaderCommit uint64
+	lag          lagMeter
 
 	pendingWriteCount int
 	pendingApplies    []*applyItem
@@ -133,6 +136,8 @@ func (r *replica) process() {
 	}
 	if r.leader != nil {
 		r.leader.advance()
+	} else {
+		r.lag.update(r.host.now, r.log.last.Index, r.leaderCommit)
 	}
 	if !r.recovery.isComparing && r.recovery.answers != nil && r.isCaughtUp() {
 		r.recovery.finish()
@@ -260,11 +265,7 @@ func (r *replica) truncateIdleLog() {
 // truncateLog deletes the applied entries that every replica has, or that exceed
 // the retained size, if there are at least minimumCount.
 func (r *replica) truncateLog(minimumCount int) {
-	markCount := retentionMarkCount
-	if r.host.snapshotSender.isSending(r) {
-		markCount *= 4
-	}
-	index := min(r.applied.Index, max(r.replicatedIndex, r.log.findRetentionLimit(markCount)))
+	index := min(r.findTruncationLimit(), max(r.replicatedIndex, r.log.findRetentionLimit(retentionMarkCount)))
 	if index >= r.log.truncated.Index+uint64(minimumCount) {
 		r.truncateEntries(index)
 	}

@@ -21,6 +21,8 @@ type incomingSnapshot struct {
 	chunks       map[uint64][]byte
 	writtenCount uint64
 	receiveTime  time.Duration
+	// inventory is repeated with each acknowledgement of only the first chunk.
+	inventory []byte
 
 	installer *storage.Installer
 }
@@ -47,7 +49,7 @@ func (s *snapshotReceiver) queueOperations() {
 }
 
 func (t *peerTable) sendSnapshotAck(p *peer, ack *replicationpb.SnapshotAck) {
-	outbox := t.reserveOutbox(p, 0)
+	outbox := t.reserveOutbox(p, len(ack.Inventory))
 	outbox.SnapshotAcks = append(outbox.SnapshotAcks, ack)
 }
 
@@ -59,7 +61,7 @@ func (s *snapshotReceiver) receiveChunk(p *peer, chunk *replicationpb.SnapshotCh
 	}
 	t.receiveTime = s.host.now
 	if chunk.ChunkIndex < t.writtenCount {
-		s.host.peers.sendSnapshotAck(p, &replicationpb.SnapshotAck{TransferId: t.id, ChunkCount: t.writtenCount})
+		s.host.peers.sendSnapshotAck(p, &replicationpb.SnapshotAck{TransferId: t.id, ChunkCount: t.writtenCount, Inventory: t.inventory})
 	} else if chunk.ChunkIndex < t.writtenCount+snapshotWindow {
 		t.chunks[chunk.ChunkIndex] = chunk.Data
 	}
@@ -75,7 +77,7 @@ func (s *snapshotReceiver) findTransfer(p *peer, chunk *replicationpb.SnapshotCh
 		return r.incoming
 	}
 	known := s.host.remnants[r.group]
-	if chunk.ChunkIndex >= snapshotWindow || s.host.taskQueues.barrierCounts[r.group] > 0 || (known != nil && s.host.now < known.repairTime) {
+	if chunk.ChunkIndex > 0 || s.host.taskQueues.barrierCounts[r.group] > 0 || (known != nil && s.host.now < known.repairTime) {
 		return nil
 	}
 	s.cancel(r)
@@ -112,15 +114,20 @@ func (s *snapshotReceiver) queueChunkWrites(t *incomingSnapshot) {
 		chunks = append(chunks, t.chunks[index])
 	}
 	if len(chunks) > 0 {
-		s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, &writeChunksOperation{transfer: t, group: t.replica.group, chunks: chunks})
+		known := s.host.remnants[t.replica.group]
+		s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, &writeChunksOperation{
+			transfer: t, group: t.replica.group, chunks: chunks, needsInventory: t.writtenCount == 0 && (known == nil || known.damage == nil),
+		})
 	}
 }
 
 type writeChunksOperation struct {
-	transfer *incomingSnapshot
-	group    uint64
-	chunks   [][]byte
+	transfer       *incomingSnapshot
+	group          uint64
+	chunks         [][]byte
+	needsInventory bool
 
+	inventory []byte
 	// snapshot is set after the last chunk.
 	snapshot *raftpb.Snapshot
 	err      error
@@ -135,8 +142,9 @@ func (o *writeChunksOperation) complete(h *Host) {
 		delete(t.chunks, t.writtenCount)
 		t.writtenCount++
 	}
+	t.inventory = o.inventory
 	h.peers.sendSnapshotAck(t.peer, &replicationpb.SnapshotAck{
-		TransferId: t.id, ChunkCount: t.writtenCount, IsComplete: o.snapshot != nil, IsRefused: o.err != nil,
+		TransferId: t.id, ChunkCount: t.writtenCount, Inventory: t.inventory, IsComplete: o.snapshot != nil, IsRefused: o.err != nil,
 	})
 	if o.err != nil {
 		h.logger.Error("cannot stage a snapshot", "group", r.group, "peer", t.peer.nodeID, "error", o.err)
@@ -170,6 +178,9 @@ func (r *replica) beginSnapshotWrite(snapshot *raftpb.Snapshot, write *writeItem
 
 func (r *replica) completeSnapshotWrite(write *writeItem) {
 	r.host.counters.SnapshotCount++
+	if write.update.Install.IsIncremental() {
+		r.host.counters.IncrementalSnapshotCount++
+	}
 	r.applied = write.update.Install.Applied
 	if known := r.host.remnants[r.group]; known != nil {
 		known.damage = nil

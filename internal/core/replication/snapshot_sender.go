@@ -45,10 +45,6 @@ type snapshotSender struct {
 	readTime time.Duration
 }
 
-func (s *snapshotSender) isSending(r *replica) bool {
-	return slices.ContainsFunc(s.outgoing, func(t *outgoingSnapshot) bool { return t.replica == r })
-}
-
 type outgoingSnapshot struct {
 	id      uint64
 	replica *replica
@@ -66,7 +62,15 @@ type outgoingSnapshot struct {
 	bulkSequence uint64
 	wasInflight  bool
 
+	// inventory is the receiver's, until the next read.
+	inventory []byte
+
 	source *storage.Snapshot
+}
+
+// isObsolete reports whether the follower has answered that it has an earlier snapshot, from which the log continues.
+func (t *outgoingSnapshot) isObsolete() bool {
+	return t.to.matchIndex > 0 && t.to.matchIndex >= t.replica.log.truncated.Index
 }
 
 // queue handles Raft's request to send a snapshot to a follower.
@@ -90,7 +94,10 @@ func (s *snapshotSender) cancel(r *replica) {
 }
 
 func (s *snapshotSender) end(t *outgoingSnapshot, status raft.SnapshotStatus) {
-	t.isEnded, t.unacknowledged = true, nil
+	t.isEnded, t.unacknowledged, t.to.rebuild.isSending = true, nil, false
+	if status == raft.SnapshotFailure && !t.isObsolete() {
+		t.to.rebuild.retainedIndex = 0
+	}
 	s.outgoing = slices.DeleteFunc(s.outgoing, func(other *outgoingSnapshot) bool { return other == t })
 	s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, closeSourceOperation{t})
 	t.replica.raft.ReportSnapshot(uint64(t.to.id), status)
@@ -113,12 +120,20 @@ func (s *snapshotSender) queueOperations() {
 		}
 		t := s.waiting[bestIndex]
 		s.waiting = slices.Delete(s.waiting, bestIndex, bestIndex+1)
+		if t.isObsolete() {
+			t.replica.raft.ReportSnapshot(uint64(t.to.id), raft.SnapshotFailure)
+			continue
+		}
+		t.to.beginSnapshot(t.replica.applied.Index)
 		t.startTime, t.retryTime = s.host.now, s.host.now+s.host.tuning.PeerTimeout
 		s.outgoing = append(s.outgoing, t)
 	}
 	var reservedSizes [maxOutgoingSnapshotCount]int
 	for _, t := range s.outgoing {
 		count := snapshotWindow - len(t.unacknowledged)
+		if t.acknowledgedCount == 0 {
+			count = 1 - len(t.unacknowledged) // The later chunks depend on the inventory.
+		}
 		// The transfers to one peer share the element of the first.
 		reservedSize := &reservedSizes[slices.IndexFunc(s.outgoing, func(other *outgoingSnapshot) bool { return other.to.peer == t.to.peer })]
 		if link := &t.to.peer.link; link.canAcknowledge() {
@@ -126,7 +141,8 @@ func (s *snapshotSender) queueOperations() {
 		}
 		if count > 0 && !t.isRead && s.host.isDue(s.readTime) {
 			*reservedSize += count * nominalChunkSize
-			s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, &readChunksOperation{transfer: t, group: t.replica.group, maxCount: count})
+			s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, &readChunksOperation{transfer: t, group: t.replica.group, maxCount: count, inventory: t.inventory})
+			t.inventory = nil
 		}
 	}
 }
@@ -158,13 +174,19 @@ func (s *snapshotSender) receiveAck(ack *replicationpb.SnapshotAck) {
 		if ack.ChunkCount > 0 {
 			t.to.snapshotRetryDelay = min(max(2*t.to.snapshotRetryDelay, s.host.tuning.PeerTimeout), maxSnapshotRetryDelay)
 			t.to.snapshotRetryTime = s.host.now + t.to.snapshotRetryDelay
+		} else if t.acknowledgedCount == 0 {
+			t.to.rebuild.status.SnapshotCount-- // A busy receiver has not let it start.
 		}
 		s.end(t, raft.SnapshotFailure)
 	case ack.IsComplete:
+		// Raft asks for another snapshot if a heartbeat is answered before this one is installed.
+		t.to.snapshotRetryTime = s.host.now + s.host.tuning.PeerTimeout
 		s.end(t, raft.SnapshotFinish)
 	case ack.ChunkCount > t.acknowledgedCount && ack.ChunkCount-t.acknowledgedCount <= uint64(len(t.unacknowledged)):
 		t.unacknowledged = slices.Delete(t.unacknowledged, 0, int(ack.ChunkCount-t.acknowledgedCount))
-		t.acknowledgedCount = ack.ChunkCount
+		if t.acknowledgedCount = ack.ChunkCount; ack.ChunkCount == 1 {
+			t.inventory = ack.Inventory
+		}
 		t.retryTime, t.retryCount, t.wasInflight = s.host.now+s.host.tuning.PeerTimeout, 0, false
 	}
 }
@@ -173,7 +195,7 @@ func (s *snapshotSender) runTimers() {
 	for _, t := range slices.Clone(s.outgoing) {
 		h, link := s.host, &t.to.peer.link
 		isBulkStalled := link.canAcknowledge() && min(link.bulk.getOldestAge(h.now), h.now-t.startTime) > bulkTimeoutCount*h.tuning.PeerTimeout
-		if h.peers.isLongSilent(t.to.peer) || t.retryCount >= snapshotTimeoutCount || isBulkStalled {
+		if h.peers.isLongSilent(t.to.peer) || t.retryCount >= snapshotTimeoutCount || isBulkStalled || t.isObsolete() {
 			s.end(t, raft.SnapshotFailure)
 		} else if h.now >= t.retryTime && t.to.peer.isLive {
 			t.retryTime = h.now + h.tuning.PeerTimeout
@@ -201,13 +223,15 @@ func (s *snapshotSender) retryTransfer(t *outgoingSnapshot) {
 }
 
 type readChunksOperation struct {
-	transfer *outgoingSnapshot
-	group    uint64
-	maxCount int
+	transfer  *outgoingSnapshot
+	group     uint64
+	maxCount  int
+	inventory []byte
 
-	chunks [][]byte
-	isRead bool
-	err    error
+	chunks              [][]byte
+	isRead              bool
+	readSize, totalSize uint64
+	err                 error
 }
 
 func (o *readChunksOperation) complete(h *Host) {
@@ -220,6 +244,7 @@ func (o *readChunksOperation) complete(h *Host) {
 		h.reportReadError(o.group, o.err)
 		return
 	}
+	t.to.rebuild.status.SentBytes, t.to.rebuild.status.TotalBytes = o.readSize, o.totalSize
 	sentCount := len(t.unacknowledged)
 	if sentCount == 0 {
 		t.retryTime = h.now + h.tuning.PeerTimeout

@@ -18,10 +18,12 @@ type Counters struct {
 	// ExclusionCount counts the silent voters that this node, as a leader, has demoted.
 	ExclusionCount uint64 `json:"exclusion_count"`
 	// SnapshotCount counts installed snapshots, and SnapshotByteCount the bytes sent.
-	SnapshotCount       uint64 `json:"snapshot_count"`
-	SnapshotByteCount   uint64 `json:"snapshot_byte_count"`
-	DamageCount         uint64 `json:"damage_count"`
-	DigestMismatchCount uint64 `json:"digest_mismatch_count"`
+	SnapshotCount     uint64 `json:"snapshot_count"`
+	SnapshotByteCount uint64 `json:"snapshot_byte_count"`
+	// IncrementalSnapshotCount counts the installed snapshots that omitted blocks which the replica had.
+	IncrementalSnapshotCount uint64 `json:"incremental_snapshot_count"`
+	DamageCount              uint64 `json:"damage_count"`
+	DigestMismatchCount      uint64 `json:"digest_mismatch_count"`
 }
 
 // ReplicaState summarizes what a replica is doing.
@@ -84,6 +86,8 @@ type GroupStatus struct {
 	UnreachedWatermark Watermark `json:"unreached_watermark,omitzero"`
 	// LaggingNodes lists, on the leader, the replicas that are out of contact or far behind.
 	LaggingNodes []uint64 `json:"lagging_nodes,omitempty"`
+	// Rebuilds describes, on the leader, the replicas that have needed a snapshot and are still behind.
+	Rebuilds []RebuildStatus `json:"rebuilds,omitempty"`
 	// BlockingNodes lists, on the leader, the nodes without contact that a restarted replica would
 	// wait for. CanExclude tells whether the group will stop counting on one if it stays silent.
 	BlockingNodes []uint64 `json:"blocking_nodes,omitempty"`
@@ -206,10 +210,11 @@ func (r *replica) describe() GroupStatus {
 		status.State = StateDamaged
 	case status.LostNodes != nil:
 		status.State = StateStopped
-	case !r.isCaughtUp() || !r.hasData || r.awaitsPromotion():
+	case !r.isCaughtUp() || !r.hasData || r.awaitsPromotion() || r.isFarBehind():
 		status.State = StateCatchingUp
 	case r.leader != nil:
 		status.State, status.BlockingNodes = StateLeader, r.listBlockingNodes()
+		status.Rebuilds = r.leader.describeRebuilds()
 		status.CanExclude = status.BlockingNodes != nil && r.canExclude()
 		for _, f := range r.leader.followers {
 			if !r.isCloseToLeader(f) {

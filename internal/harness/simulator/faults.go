@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
@@ -34,6 +35,7 @@ var faults = []fault{
 	{"damaged disk", (*world).damageDisk},
 	{"disk failure", (*world).failDisk},
 	{"slow disk", (*world).slowDisk},
+	{"full disk", (*world).fillDisk},
 	{"pause", (*world).pauseNode},
 	{"clock jump", (*world).jumpClock},
 	{"partition", func(w *world) bool { return w.isolateNode(w.drawNode(), w.drawFaultDuration()) }},
@@ -256,6 +258,21 @@ func (w *world) slowDisk() bool {
 	target.diskDelay += delay
 	w.scheduleRepair(w.drawFaultDuration(), func() { target.diskDelay -= delay })
 	return true
+}
+
+// fillDisk lasts until the repair or the end of the process.
+func (w *world) fillDisk() bool {
+	target, space := w.drawNode().nodeProcess, drawItem(&w.scheduler, replication.DiskSpaceLow, replication.DiskSpaceExhausted)
+	setSpace := func(space replication.DiskSpace) {
+		if !target.isStopped {
+			w.log("%s has disk space %d", target.name, space)
+			target.state.Host.SetDiskSpace(space)
+			target.requestFlush()
+		}
+	}
+	setSpace(space)
+	w.scheduleRepair(w.drawFaultDuration(), func() { setSpace(replication.DiskSpaceAvailable) })
+	return !target.isStopped
 }
 
 func (w *world) pauseNode() bool {

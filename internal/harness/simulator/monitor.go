@@ -103,7 +103,7 @@ func (w *world) coverCounters() {
 			"sequencer: eviction": counters.EvictionCount, "sequencer: turn": counters.TurnCount, "sequencer: adoption": counters.AdoptionCount,
 			"sequencer: lazy event": counters.LazyEventCount, "sequencer: late publication": counters.LatePublicationCount,
 			"replication: snapshot installed": host.SnapshotCount, "replication: membership change": host.MembershipChangeCount,
-			"replication: leadership handed over": host.TransferCount,
+			"replication: leadership handed over": host.TransferCount, "replication: incremental snapshot": host.IncrementalSnapshotCount,
 		} {
 			if count > 0 {
 				w.cover(path)

@@ -61,6 +61,7 @@ type node struct {
 
 // nodeProcess runs an engine.Engine as the node's loop does.
 type nodeProcess struct {
+	eraser *storage.Eraser
 	process
 	world          *world
 	node           *node
@@ -233,6 +234,7 @@ func (n *nodeProcess) scheduleMaintenance() {
 		} else {
 			n.handleDiskError(err)
 		}
+		n.eraseDeletedData()
 		n.storeWatermarks()
 		n.scheduleMaintenance()
 	})
@@ -283,4 +285,18 @@ func (n *nodeProcess) readBlocks(store *store, afterSeq uint64, maxSize int, end
 		}
 		n.schedule(readRetryInterval, func() { n.readBlocks(store, afterSeq, maxSize, endTime, callback) })
 	})
+}
+
+// eraseDeletedData runs far more often than on a real node, so that it meets the installations of snapshots.
+func (n *nodeProcess) eraseDeletedData() {
+	if n.eraser == nil {
+		n.eraser = storage.NewEraser(n.db)
+	}
+	// A failed disk or damage also fails the other work, which handles it.
+	truncations, _ := n.eraser.PlanErasures()
+	for _, truncation := range truncations {
+		n.state.Host.TruncateLog(truncation.Group, truncation.Index)
+		n.requestFlush()
+	}
+	_ = n.eraser.RunErasures(context.Background())
 }

@@ -42,6 +42,7 @@ type Maintenance struct {
 func (m *Maintenance) start() {
 	m.goroutines.Go(m.monitorDiskSpace)
 	m.goroutines.Go(m.maintainStorage)
+	m.goroutines.Go(m.eraseDeletedData)
 	m.goroutines.Go(m.monitorDisk)
 	m.goroutines.Go(m.monitorDamage)
 	m.goroutines.Go(m.runScrubber)

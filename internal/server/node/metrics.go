@@ -11,11 +11,12 @@ import (
 
 // metrics holds what is measured as it happens. The rest is read when it is scraped.
 type metrics struct {
-	registry          *prometheus.Registry
-	commitLatency     prometheus.Histogram
-	iterationDuration prometheus.Histogram
-	diskTaskDuration  *prometheus.HistogramVec
-	damageCount       prometheus.Counter
+	registry            *prometheus.Registry
+	commitLatency       prometheus.Histogram
+	iterationDuration   prometheus.Histogram
+	diskTaskDuration    *prometheus.HistogramVec
+	damageCount         prometheus.Counter
+	pendingErasureCount prometheus.Gauge
 }
 
 func newMetrics() *metrics {
@@ -33,6 +34,9 @@ func newMetrics() *metrics {
 		diskTaskDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "lineal_disk_task_seconds", Help: "Duration of disk tasks, including fsync, by disk worker.", Buckets: buckets,
 		}, []string{"lane"}),
+		pendingErasureCount: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "lineal_pending_erasures", Help: "Deleted stores and replaced replicas whose data may still be in this node's files.",
+		}),
 		damageCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "lineal_damaged_reads_total", Help: "Reads that found damaged data on this node's disk.",
 		}),

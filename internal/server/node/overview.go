@@ -162,6 +162,7 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 		}
 		status.BusiestStores = append(status.BusiestStores, member.BusiestStores...)
 	}
+	status.Problems = append(status.Problems, describeRebuilds(status.Nodes)...)
 	for partition := range uint64(status.PartitionCount) {
 		if !isLed[partition] {
 			status.UnavailablePartitions = append(status.UnavailablePartitions, partition)
@@ -345,7 +346,7 @@ func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 		report("has no data yet for %d of its replicas.", count)
 	}
 	if count := counts[replication.StateCatchingUp]; count > 0 {
-		report("has %d replicas that are catching up and may not vote yet.", count)
+		report("has %d replicas that are catching up.", count)
 	}
 	return problems
 }

@@ -49,7 +49,7 @@ type Status struct {
 type ReplicaCounts struct {
 	Total      int `json:"total"`
 	Leaderless int `json:"leaderless"`
-	// Recovering replicas may not vote yet.
+	// Recovering replicas may not vote yet, or are far behind their leader.
 	Recovering int `json:"recovering"`
 	// returning counts the recovering replicas that are catching up with a leader, other than those of a move.
 	returning int
@@ -161,7 +161,7 @@ func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (cou
 		if isCatchingUpWithLeader(group) && s.loop.engine.Placement().IsSettledOn(group.Group, s.config.NodeID) {
 			counts.returning++
 		}
-		if isLeader && (len(group.LaggingNodes) > 0 || len(group.Voters) < expectedVoterCount || group.Damage != "") {
+		if isLeader && (len(group.LaggingNodes)+len(group.Rebuilds) > 0 || len(group.Voters) < expectedVoterCount || group.Damage != "") {
 			counts.Degraded++
 		}
 		if counts != before {

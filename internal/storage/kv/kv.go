@@ -7,6 +7,7 @@
 package kv
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 )
@@ -71,6 +72,15 @@ func PrepareBulkWrite(engine Engine) error {
 		return writer.PrepareBulkWrite()
 	}
 	return nil
+}
+
+// Range is the keys in [Start, End).
+type Range struct{ Start, End []byte }
+
+// Eraser is an Engine whose files retain deleted data.
+type Eraser interface {
+	// Erase removes the data in ranges from all files. Each range must have just been deleted, and no open view may see its data.
+	Erase(ctx context.Context, ranges []Range) error
 }
 
 // OperationKind identifies a write in a Batch.

@@ -33,16 +33,16 @@ func (c manualCompactor) serveRequests(ctx context.Context, db *pebble.DB) {
 	}
 }
 
-// compactRange returns context.DeadlineExceeded after compactionWaitTimeout.
-func (c manualCompactor) compactRange(start, end []byte) error {
-	request, timeout := compactionRequest{start, end, make(chan error, 1)}, time.After(compactionWaitTimeout)
+// compactRange stops waiting when ctx ends.
+func (c manualCompactor) compactRange(ctx context.Context, start, end []byte) error {
+	request := compactionRequest{start, end, make(chan error, 1)}
 	for requests := c.requests; ; requests = nil {
 		select {
 		case requests <- request:
 		case err := <-request.result:
 			return err
-		case <-timeout:
-			return context.DeadlineExceeded
+		case <-ctx.Done():
+			return ctx.Err()
 		case <-c.stopped:
 			return context.Canceled
 		}

@@ -227,7 +227,9 @@ func (p *Pebble) limitLevelZero() error {
 			return err
 		}
 		start := levels[0][0].Smallest.UserKey
-		if err := p.compactor.compactRange(start, buildSuccessor(start)); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		ctx, cancel := context.WithTimeout(context.Background(), compactionWaitTimeout)
+		err = p.compactor.compactRange(ctx, start, buildSuccessor(start))
+		if cancel(); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 			break // The event listener has the error.
 		}
 	}

@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
@@ -77,7 +78,9 @@ func writeChunks(engine *Pebble, chunkCount int) error {
 
 // tryCompactAll has a timeout, because automatic compactions go first, also while they are refused.
 func tryCompactAll(engine *Pebble) bool {
-	return engine.runUntilFailure(func() error { return engine.compactor.compactRange(progressKey, []byte{0xff}) }) == nil
+	ctx, cancel := context.WithTimeout(context.Background(), compactionWaitTimeout)
+	defer cancel()
+	return engine.runUntilFailure(func() error { return engine.compactor.compactRange(ctx, progressKey, []byte{0xff}) }) == nil
 }
 
 func TestDeletionFreesSpaceOnANearlyFullVolume(t *testing.T) {

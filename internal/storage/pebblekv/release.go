@@ -55,6 +55,11 @@ func (p *Pebble) releaseLog(now time.Time) error {
 	if !isDue {
 		return nil
 	}
+	return p.releaseLogUntil(now, position)
+}
+
+// releaseLogUntil requires releaseMutex.
+func (p *Pebble) releaseLogUntil(now time.Time, position uint64) error {
 	p.writeMutex.Lock()
 	buckets := slices.Clone(p.transient.ordered)
 	p.writeMutex.Unlock()

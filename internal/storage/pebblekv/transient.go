@@ -160,8 +160,9 @@ func (t *transientTable) listBuckets(start, end []byte) []*bucket {
 }
 
 // deleteRange deletes the items in [start, end), and reports whether Pebble may have keys in that range.
+// From the start of a bucket, that includes deleted keys, for the sake of Pebble.Erase.
 func (t *transientTable) deleteRange(start, end []byte) (mayBeStored bool) {
-	if prefix := getBucketPrefix(start); isTransient(start) && bytes.Equal(prefix, getBucketPrefix(end)) {
+	if prefix := getBucketPrefix(start); isTransient(start) && len(start) > kv.BucketPrefixSize && bytes.Equal(prefix, getBucketPrefix(end)) {
 		if only := t.byPrefix[makeBucketID(prefix)]; only != nil {
 			only.deleteItems(start, end)
 			return only.storedLimit == nil || bytes.Compare(start, only.storedLimit) < 0

@@ -39,6 +39,8 @@ type Log struct {
 	// A request says whether a new file should be filled with zeros.
 	spareRequests chan bool
 	spare         chan *openSegment
+	// cleanRequests holds the result channels of StartCleanSegment.
+	cleanRequests chan chan error
 	// After Open, only the manager uses lastNumber.
 	lastNumber uint64
 
@@ -55,13 +57,16 @@ type Log struct {
 	// start is the position up to which the log is released.
 	start, end       uint64
 	sealed, recycled []segment
+	// The files of the segments before minRecycledNumber are not used again.
+	minRecycledNumber uint64
 }
 
 // Open continues recovered in a new segment. The caller must have locked directory.
 func Open(directory string, recovered Recovered, options Options) (*Log, error) {
 	l := &Log{
 		options: options, directory: directory, closing: make(chan struct{}), spareRequests: make(chan bool, 1), spare: make(chan *openSegment, 1),
-		syncedEnd: recovered.end, pending: make([]byte, headerSize), start: recovered.start, end: recovered.end, sealed: recovered.segments,
+		cleanRequests: make(chan chan error),
+		syncedEnd:     recovered.end, pending: make([]byte, headerSize), start: recovered.start, end: recovered.end, sealed: recovered.segments,
 	}
 	if count := len(l.sealed); count > 0 {
 		l.lastNumber = l.sealed[count-1].number
@@ -184,9 +189,5 @@ func (l *Log) Close() error {
 	err := l.Sync()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	if len(l.spare) > 0 {
-		spare := <-l.spare
-		err = errors.Join(err, spare.file.Close(), l.deleteSegments([]segment{spare.segment}))
-	}
-	return errors.Join(err, l.deleteRecycled(time.Now()), l.active.file.Close(), l.syncedEndFile.Close(), l.directoryFile.Close())
+	return errors.Join(err, l.discardSpare(), l.deleteRecycled(time.Now()), l.active.file.Close(), l.syncedEndFile.Close(), l.directoryFile.Close())
 }

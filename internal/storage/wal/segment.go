@@ -103,6 +103,8 @@ func (l *Log) runSegmentManager() {
 			return
 		case shouldZero := <-l.spareRequests:
 			err = l.prepareSpare(shouldZero)
+		case result := <-l.cleanRequests:
+			result <- l.rotateToNewFile()
 		case <-ticker.C:
 			err = errors.Join(l.checkPath(), l.deleteRecycled(time.Now().Add(-recycledLifetime)))
 		}
@@ -127,6 +129,50 @@ func (l *Log) prepareSpare(shouldZero bool) error {
 		l.spare <- spare
 	}
 	return err
+}
+
+// StartCleanSegment continues the log in a new file, and returns the position at which that starts. After
+// Release of that position, no file holds an earlier append. It must not run concurrently with Release or Close.
+func (l *Log) StartCleanSegment() (position uint64, err error) {
+	if err := l.Sync(); err != nil {
+		return 0, err
+	}
+	result := make(chan error)
+	l.cleanRequests <- result
+	if err := <-result; err != nil {
+		return 0, err
+	}
+	boundaries := l.ListBoundaries()
+	return boundaries[len(boundaries)-1].End, nil
+}
+
+// rotateToNewFile runs on the manager. The spare and the recycled files may hold records of their earlier use.
+func (l *Log) rotateToNewFile() error {
+	if err := l.DeleteRecycledFiles(); err != nil {
+		return err
+	}
+	created, err := l.createSegment(nil, false)
+	if err != nil {
+		return err
+	}
+	created.capacity /= firstSegmentDivisor
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	err = l.discardSpare()
+	l.spare <- created
+	l.mutex.Lock()
+	l.minRecycledNumber = created.number
+	l.mutex.Unlock()
+	return errors.Join(err, l.rotateSegment())
+}
+
+// discardSpare requires syncMutex.
+func (l *Log) discardSpare() error {
+	if len(l.spare) == 0 {
+		return nil
+	}
+	spare := <-l.spare
+	return errors.Join(spare.file.Close(), l.deleteSegments([]segment{spare.segment}))
 }
 
 // deleteRecycled deletes the files that were released by maxReleaseTime.
@@ -170,11 +216,12 @@ func (l *Log) Release(position uint64) error {
 	var unusable []segment
 	l.mutex.Lock()
 	l.start = position
+	minRecycledNumber := l.minRecycledNumber
 	released := takePrefix(&l.sealed, func(s segment) bool { return s.End <= position })
 	l.mutex.Unlock()
 	for _, current := range released {
 		info, err := l.options.FS.Stat(l.getPath(current.getName()))
-		if err != nil || info.Size() < l.options.SegmentSize/2 || info.Size() > l.options.SegmentSize*3/2 {
+		if err != nil || current.number < minRecycledNumber || info.Size() < l.options.SegmentSize/2 || info.Size() > l.options.SegmentSize*3/2 {
 			unusable = append(unusable, current)
 			continue
 		}

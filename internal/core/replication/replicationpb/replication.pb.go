@@ -503,8 +503,10 @@ type RaftMessage struct {
 	Entries []*Entry `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
 	// From a leader: every replica has the log up to this index.
 	ReplicatedIndex uint64 `protobuf:"varint,13,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a heartbeat: the leader's commit index, if that exceeds commit.
+	LeaderCommit  uint64 `protobuf:"varint,60,opt,name=leader_commit,json=leaderCommit,proto3" json:"leader_commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -624,6 +626,13 @@ func (x *RaftMessage) GetEntries() []*Entry {
 func (x *RaftMessage) GetReplicatedIndex() uint64 {
 	if x != nil {
 		return x.ReplicatedIndex
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetLeaderCommit() uint64 {
+	if x != nil {
+		return x.LeaderCommit
 	}
 	return 0
 }
@@ -1152,9 +1161,11 @@ type SnapshotAck struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	// The number of chunks that the receiver has written.
-	ChunkCount    uint64 `protobuf:"varint,2,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
-	IsComplete    bool   `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	IsRefused     bool   `protobuf:"varint,4,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	ChunkCount uint64 `protobuf:"varint,2,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	IsComplete bool   `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsRefused  bool   `protobuf:"varint,4,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// With a chunk_count of 1: the sealed blocks that the receiver has. The sender waits for it.
+	Inventory     []byte `protobuf:"bytes,60,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1226,13 @@ func (x *SnapshotAck) GetIsRefused() bool {
 		return x.IsRefused
 	}
 	return false
+}
+
+func (x *SnapshotAck) GetInventory() []byte {
+	if x != nil {
+		return x.Inventory
+	}
+	return nil
 }
 
 // ReplicaRecord is stored with a replica, and as the tombstone of a removed one.
@@ -1465,7 +1483,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x06R\n" +
-	"generation\"\xee\x02\n" +
+	"generation\"\x93\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1481,7 +1499,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x126\n" +
 	"\aentries\x18\f \x03(\v2\x1c.lineal.replication.v1.EntryR\aentries\x12)\n" +
-	"\x10replicated_index\x18\r \x01(\x04R\x0freplicatedIndex\"C\n" +
+	"\x10replicated_index\x18\r \x01(\x04R\x0freplicatedIndex\x12#\n" +
+	"\rleader_commit\x18< \x01(\x04R\fleaderCommit\"C\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1534,7 +1553,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vchunk_index\x18\x06 \x01(\x04R\n" +
 	"chunkIndex\x12\x12\n" +
-	"\x04data\x18\a \x01(\fR\x04data\"\x8f\x01\n" +
+	"\x04data\x18\a \x01(\fR\x04data\"\xad\x01\n" +
 	"\vSnapshotAck\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1f\n" +
@@ -1543,7 +1562,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x04 \x01(\bR\tisRefused\"\x98\x02\n" +
+	"is_refused\x18\x04 \x01(\bR\tisRefused\x12\x1c\n" +
+	"\tinventory\x18< \x01(\fR\tinventory\"\x98\x02\n" +
 	"\rReplicaRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +

@@ -414,6 +414,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderCommit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderCommit))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ReplicatedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicatedIndex))
 		i--
@@ -997,6 +1004,15 @@ func (m *SnapshotAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Inventory) > 0 {
+		i -= len(m.Inventory)
+		copy(dAtA[i:], m.Inventory)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Inventory)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.IsRefused {
 		i--
 		if m.IsRefused {
@@ -1415,6 +1431,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.ReplicatedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicatedIndex))
 	}
+	if m.LeaderCommit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderCommit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1623,6 +1642,10 @@ func (m *SnapshotAck) SizeVT() (n int) {
 	}
 	if m.IsRefused {
 		n += 2
+	}
+	l = len(m.Inventory)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2926,6 +2949,25 @@ func (m *RaftMessage) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicatedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCommit", wireType)
+			}
+			m.LeaderCommit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderCommit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4333,6 +4375,37 @@ func (m *SnapshotAck) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRefused = bool(v != 0)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inventory", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Inventory = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

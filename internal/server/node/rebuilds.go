@@ -1,0 +1,39 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/wistera/lineal/internal/core/replication"
+)
+
+// describeRebuilds returns a sentence for each node whose replicas the leaders among members are rebuilding.
+func describeRebuilds(members []MemberStatus) (problems []string) {
+	sums, groupCounts := map[uint64]replication.RebuildStatus{}, map[uint64]int{}
+	for _, member := range members {
+		if member.Status == nil {
+			continue
+		}
+		for _, replica := range member.TroubledReplicas {
+			for _, added := range replica.Rebuilds {
+				sum := sums[added.NodeID]
+				sums[added.NodeID] = replication.RebuildStatus{
+					SnapshotCount: max(sum.SnapshotCount, added.SnapshotCount), SentBytes: sum.SentBytes + added.SentBytes,
+					TotalBytes: sum.TotalBytes + added.TotalBytes, MissingEntryCount: sum.MissingEntryCount + added.MissingEntryCount,
+				}
+				groupCounts[added.NodeID]++
+			}
+		}
+	}
+	for _, nodeID := range slices.Sorted(maps.Keys(sums)) {
+		sum := sums[nodeID]
+		problem := fmt.Sprintf("Node %d is rebuilding %d replicas: it has been sent %d of %d MiB of events, and then needs %d log entries.",
+			nodeID, groupCounts[nodeID], sum.SentBytes>>20, sum.TotalBytes>>20, sum.MissingEntryCount)
+		if sum.SnapshotCount > 1 {
+			problem += fmt.Sprintf(" One of them is at attempt %d; the node may lack disk space, or more bandwidth than the writes take.", sum.SnapshotCount)
+		}
+		problems = append(problems, problem)
+	}
+	return problems
+}
