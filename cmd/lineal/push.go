@@ -17,17 +17,18 @@ import (
 )
 
 type pushCommand struct {
-	Store       string      `arg:"" help:"ID of the store."`
-	File        *os.File    `arg:"" optional:"" default:"-" help:"JSON Lines file with the events; by default the standard input. Not read with --type."`
-	Type        string      `and:"event" env:"-" help:"Push one event of this type."`
-	Data        string      `and:"event" env:"-" placeholder:"JSON" help:"Its payload."`
-	ID          *string     `env:"-" help:"Its ID; random by default. With an ID, repeating the command adds nothing."`
-	ConflictKey []string    `xor:"scope" sep:"none" env:"-" help:"A conflict key of it. Repeatable. By default it conflicts with the whole store."`
-	NoConflicts bool        `xor:"scope" env:"-" help:"It conflicts with no event."`
-	RunID       *string     `env:"-" placeholder:"NAME" help:"Give the Nth event of the input the ID NAME.N if its line has none. Use the same name for a rerun, and a new one for other input."`
-	ClientID    string      `default:"cli" env:"-" help:"Client ID of the events that have none."`
-	BaseSeq     *uint64     `env:"-" placeholder:"SEQ" help:"Fail if a conflicting event follows SEQ. By default the events are appended whatever precedes them."`
-	Client      clientFlags `embed:""`
+	Store       string                 `arg:"" help:"ID of the store."`
+	File        *os.File               `arg:"" optional:"" default:"-" help:"JSON Lines file with the events; by default the standard input. Not read with --type."`
+	Type        string                 `and:"event" env:"-" help:"Push one event of this type."`
+	Data        string                 `and:"event" env:"-" placeholder:"JSON" help:"Its payload."`
+	ID          *string                `env:"-" help:"Its ID; random by default. With an ID, repeating the command adds nothing."`
+	ConflictKey []string               `xor:"scope" sep:"none" env:"-" help:"A conflict key of it. Repeatable. By default it conflicts with the whole store."`
+	NoConflicts bool                   `xor:"scope" env:"-" help:"It conflicts with no event."`
+	RunID       *string                `env:"-" placeholder:"NAME" help:"Give the Nth event of the input the ID NAME.N if its line has none. Use the same name for a rerun, and a new one for other input."`
+	ClientID    string                 `default:"cli" env:"-" help:"Client ID of the events that have none."`
+	BaseCursor  *eventlog.SignedCursor `xor:"base" env:"-" placeholder:"CURSOR" help:"Fail if a conflicting event follows CURSOR. By default the events are appended whatever precedes them."`
+	BaseSeq     *uint64                `xor:"base" env:"-" placeholder:"SEQ" help:"The same for a sequence number, which a restore can make ambiguous."`
+	Client      clientFlags            `embed:""`
 }
 
 func (c *pushCommand) Run(ctx context.Context) error {
@@ -137,10 +138,15 @@ func (c *pushCommand) sendBatches(ctx context.Context, client *apiclient.Client,
 	return storedCount, nil
 }
 
+func (c *pushCommand) hasBase() bool { return c.BaseSeq != nil || c.BaseCursor != nil }
+
 func (c *pushCommand) pushEvents(ctx context.Context, client *apiclient.Client, headSeq uint64, events []eventlog.Event) ([]apiwire.PushResult, error) {
-	push := apiwire.Push{ClientID: events[0].ClientID, BaseSeq: *cmp.Or(c.BaseSeq, &headSeq), Events: events, WaitForTurn: c.BaseSeq == nil, TrustsSeq: c.BaseSeq == nil}
+	if c.hasBase() {
+		return client.Push(ctx, c.Store, apiwire.Push{ClientID: events[0].ClientID, BaseSeq: *cmp.Or(c.BaseSeq, new(uint64)), BaseCursor: c.BaseCursor, Events: events})
+	}
+	push := apiwire.Push{ClientID: events[0].ClientID, BaseSeq: headSeq, Events: events, WaitForTurn: true, TrustsSeq: true}
 	results, err := client.Push(ctx, c.Store, push)
-	for c.BaseSeq == nil && apiwire.HasCode(err, wire.CodeServerAhead) {
+	for apiwire.HasCode(err, wire.CodeServerAhead) {
 		// The events depend on no state, so replaying them changes only the base.
 		rejection, _ := errors.AsType[*apiwire.Error](err)
 		push.BaseSeq, push.Turn = *cmp.Or(rejection.HeadSeq, &push.BaseSeq), rejection.Turn

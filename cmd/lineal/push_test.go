@@ -142,6 +142,16 @@ func TestRefusedPushNamesTheStoredEvents(t *testing.T) {
 	require.Equal(t, listPayloads(stored+rest), listPayloads(f.mustRun("", "export", "crew", "--token", fullToken)))
 }
 
+func TestPushOnABaseCursor(t *testing.T) {
+	f := startClientFixture(t, nil)
+	f.mustRun(formatLines(1, 2), "push", "crew")
+	base := "--base-cursor=" + regexp.MustCompile(`"cursor":"([^"]+)"`).FindStringSubmatch(f.mustRun("", "tail", "crew", "-n1", "--no-follow"))[1]
+	f.mustRun(formatLines(3, 3), "push", "crew", base)
+	f.requireFailure("server_ahead", formatLines(4, 4), "push", "crew", base)
+	f.mustRun(formatLines(1, 2), "push", "other")
+	f.requireFailure("history_mismatch", formatLines(3, 3), "push", "other", base)
+}
+
 func TestZeroPaddedNumbersAreDecimal(t *testing.T) {
 	f := startClientFixture(t, nil)
 	f.mustRun(formatLines(1, 10), "push", "crew")

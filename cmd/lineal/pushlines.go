@@ -81,8 +81,8 @@ func (c *pushCommand) checkInput(lines lineIterator) (eventCount int, err error)
 		}
 		eventCount, batchCount = eventCount+len(events), batchCount+1
 	}
-	if c.BaseSeq != nil && batchCount > 1 {
-		return 0, fmt.Errorf("--base-seq needs events of one client that fit one push (%d events, %d bytes), but the input needs %d pushes",
+	if c.hasBase() && batchCount > 1 {
+		return 0, fmt.Errorf("--base-cursor and --base-seq need events of one client that fit one push (%d events, %d bytes), but the input needs %d pushes",
 			eventlog.MaxPushEventCount, eventlog.MaxPushSize, batchCount)
 	}
 	return eventCount, jsonlines.CheckUniqueIDs(lines)
