@@ -58,6 +58,7 @@ print_peak_memory() {
 }
 
 for node_id in "${node_ids[@]}"; do start_node "$node_id"; done
+"$binary_directory/lineal" init --url "${node_urls[0]}" >/dev/null
 for url in "${node_urls[@]}"; do wait_until_ready "$url"; done
 
 if [[ $target == idle ]]; then

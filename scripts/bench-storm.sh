@@ -105,7 +105,7 @@ sum_metric() {
 declare -A generator_pids
 exit_code=0
 for node_id in 1 2 3; do start_node $node_id; done
-for url in "${node_urls[@]}"; do curl -fs --retry 30 --retry-delay 1 --retry-all-errors -o /dev/null "$url/readyz"; done
+bin/lineal init --url "${node_urls[0]}" >/dev/null
 
 # Verifying a preload takes less time than sending it. Connecting takes a few seconds more.
 SECONDS=0

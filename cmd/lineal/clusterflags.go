@@ -13,17 +13,18 @@ import (
 
 // clusterFlags holds the flags of serve that place a node in its cluster.
 type clusterFlags struct {
-	NodeID         uint64            `placeholder:"ID" help:"This node's number, from 1. It is required with --peers (default: 1 for a single node, the next free one with --join)."`
-	Peers          peerList          `xor:"membership" placeholder:"ID=HOST:PORT[@DOMAIN],..." help:"Create a cluster of these nodes, with their peer addresses and, optionally, failure domains. The list must be the same on each of them, for ever (default: this node alone)."`
-	ClusterName    string            `placeholder:"NAME" help:"Part of the cluster's identity, fixed when it is created. Choose a new one whenever you create a cluster at the addresses of an earlier one, so that it refuses that cluster's disks. With --join it is optional, and makes the node refuse the directory and the nodes of a cluster with another name."`
-	Join           []string          `xor:"membership" placeholder:"HOST:PORT" help:"Join the running cluster that has nodes at these peer addresses. The node refuses the data directory of another cluster."`
-	PeerFile       string            `type:"path" placeholder:"FILE" help:"File that records the nodes that have joined, so that this node finds them after a lost disk instead of creating the cluster again. Keep it, and FILE.watermarks, on another volume than the data (default: --data-dir followed by .peers)."`
+	NodeID         uint64            `placeholder:"ID" help:"This node's number, from 1. It is required with --peers. On an empty directory, the node replaces the one with that number (default: 1 for a single node; with --join, that of the directory or the peer file, else the next free one)."`
+	Peers          peerList          `xor:"membership" placeholder:"ID=HOST:PORT[@DOMAIN],..." help:"The initial nodes, with their peer addresses and, optionally, failure domains. The list must be the same on each of them. They wait for lineal init (default: this node alone, which needs no init)."`
+	Join           []string          `xor:"membership" placeholder:"HOST:PORT" help:"Join the running cluster that has nodes at these peer addresses."`
+	ClusterID      string            `name:"cluster-id" placeholder:"ID" help:"The ID that lineal init has printed. The node then refuses the directory and the nodes of any other cluster (default: that of the directory or the peer file)."`
+	ClusterName    string            `hidden:"" help:"Has no effect."`
+	PeerFile       string            `type:"path" placeholder:"FILE" help:"File that records the node's ID, its cluster and its peers, for a start on an empty or old disk. Keep it, and FILE.watermarks, on another volume than the data (default: --data-dir followed by .peers)."`
 	PeerAddress    string            `placeholder:"HOST:PORT" help:"Address under which other nodes reach this one (default: from --peers, else --peer-listen)."`
 	PeerListen     string            `placeholder:"HOST:PORT" help:"Address to bind for other nodes (default: --peer-address)."`
 	PeerDial       map[uint64]string `mapsep:"," placeholder:"ID=HOST:PORT,..." help:"Addresses that this node dials instead of those that the cluster knows."`
 	FailureDomain  string            `placeholder:"NAME" help:"Name shared by the nodes that may fail together, such as a machine or a zone. No two replicas of a partition share one (default: from --peers, else this node alone)."`
 	PartitionCount int               `default:"1024" help:"Number of partitions. It is fixed when the cluster is created."`
-	ReplicaCount   int               `default:"3" help:"Copies of each partition, at most one on each node. It is fixed when the cluster is created."`
+	ReplicaCount   int               `default:"3" help:"Copies of each partition, at most one on each node: 1, 3 or 5. It is fixed when the cluster is created."`
 	RebuildDelay   time.Duration     `default:"5m" help:"Silence after which a node's replicas are rebuilt on other nodes."`
 	SlowNodeDelay  time.Duration     `default:"50ms" help:"Delay of processors, disk or network below which a node never counts as slow. Above it, a node that is four times slower than its peers gives up its work."`
 	SteerDevices   *bool             `negatable:"" help:"Redirect SDK devices to a node that holds their store, and during a long catch-up to a less busy one. Devices must be able to reach every node's URL (default: on if --advertise-url is set)."`
@@ -36,7 +37,7 @@ func (f *clusterFlags) applyTo(config *node.Config) error {
 	config.SeedAddresses, config.DialAddresses, config.RebuildDelay = f.Join, f.PeerDial, f.RebuildDelay
 	// An advertised URL is the operator's statement that devices can reach this node directly.
 	config.SteersDevices = *cmp.Or(f.SteerDevices, new(config.URL != ""))
-	config.ClusterName, config.PeerFile = f.ClusterName, cmp.Or(f.PeerFile, filepath.Clean(config.DataDirectory)+node.PeerFileExtension)
+	config.ClusterID, config.PeerFile = f.ClusterID, cmp.Or(f.PeerFile, filepath.Clean(config.DataDirectory)+node.PeerFileExtension)
 	if len(f.Join) == 0 {
 		config.NodeID = cmp.Or(f.NodeID, 1)
 	}

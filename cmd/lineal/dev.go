@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,7 +17,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wistera/lineal/internal/base/filelock"
+	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 const (
@@ -87,7 +91,12 @@ func (c *devCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := waitForDevNodes(ctx, nodes); err != nil || ctx.Err() != nil {
+	starts, startCtx := errgroup.WithContext(ctx)
+	starts.Go(func() error { return c.initializeCluster(startCtx, nodes[0]) })
+	starts.Go(func() error { return waitForDevNodes(startCtx, nodes) })
+	if err := starts.Wait(); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if err := writeJSONFile(descriptionPath, map[string]any{"nodes": nodes}); err != nil {
@@ -120,30 +129,42 @@ func (c *devCommand) checkClientPorts(ctx context.Context) error {
 	return nil
 }
 
-// devIdentity holds the settings that created the cluster in a directory.
-type devIdentity struct {
-	ClusterName string `json:"cluster_name"`
-	NodeCount   int    `json:"node_count"`
-	Port        int    `json:"port"`
-}
-
-func (c *devCommand) loadIdentity() (devIdentity, error) {
+// checkNodeCount compares --nodes with the value that has created the directory.
+func (c *devCommand) checkNodeCount() error {
 	path := filepath.Join(c.DataDirectory, "identity.json")
-	identity := devIdentity{ClusterName: "dev-" + strings.ToLower(rand.Text()[:8]), NodeCount: c.Nodes, Port: c.Port}
+	identity := struct {
+		NodeCount int `json:"node_count"`
+	}{c.Nodes}
 	data, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return identity, writeJSONFile(path, identity)
+		return writeJSONFile(path, identity)
 	}
 	if err == nil {
 		err = json.Unmarshal(data, &identity)
 	}
 	if err != nil {
-		return identity, fmt.Errorf("read %s: %w", path, err)
+		return fmt.Errorf("read %s: %w", path, err)
 	}
 	if identity.NodeCount != c.Nodes {
-		return identity, fmt.Errorf("--nodes is %d, but %s holds a cluster of %d; use that number or another --data-dir", c.Nodes, c.DataDirectory, identity.NodeCount)
+		return fmt.Errorf("--nodes is %d, but %s holds a cluster of %d; use that number or another --data-dir", c.Nodes, c.DataDirectory, identity.NodeCount)
 	}
-	return identity, nil
+	return nil
+}
+
+// initializeCluster does nothing if the cluster exists. It uses the peer port, because the flags for the nodes may require tokens.
+func (c *devCommand) initializeCluster(ctx context.Context, first *devNode) error {
+	var serve serveCommand
+	if _, err := kong.Must(&serve, kong.OptionFunc(useDecimalIntegers)).Parse(first.Command[2:]); err != nil {
+		return err
+	}
+	config, err := serve.buildConfig()
+	if err != nil || len(config.InitialNodes) == 0 {
+		return err
+	}
+	if _, err := node.RequestInit(ctx, config.PeerAddress, config.PeerTLS, startup.InitRequest{}); !startup.HasCode(err, startup.CodeInitialized) {
+		return err
+	}
+	return nil
 }
 
 func formatDevAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
@@ -161,8 +182,7 @@ func (c *devCommand) planNodes() ([]*devNode, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity, err := c.loadIdentity()
-	if err != nil {
+	if err := c.checkNodeCount(); err != nil {
 		return nil, err
 	}
 	var nodes []*devNode
@@ -170,9 +190,11 @@ func (c *devCommand) planNodes() ([]*devNode, error) {
 		address, directory := formatDevAddress(c.Port+index), filepath.Join(c.DataDirectory, fmt.Sprintf("node%d", index+1))
 		command := []string{
 			executable, "serve", "--node-id", strconv.Itoa(index + 1), "--data-dir", directory, "--listen", address,
-			"--cluster-name", identity.ClusterName, "--peers", formatDevPeers(identity.Port, c.Nodes),
+			"--peer-address", formatDevAddress(c.Port + maxDevNodeCount + index),
+		}
+		if peers := formatDevPeers(c.Port, c.Nodes); c.Nodes > 1 {
 			// The stored placement has the addresses of the previous run, which may have had any port.
-			"--peer-address", formatDevAddress(c.Port + maxDevNodeCount + index), "--peer-dial", formatDevPeers(c.Port, c.Nodes),
+			command = append(command, "--peers", peers, "--peer-dial", peers)
 		}
 		nodes = append(nodes, &devNode{
 			URL: "http://" + address, DataDirectory: directory, Command: append(command, c.ServeArguments...), logPath: directory + ".log",

@@ -15,6 +15,7 @@ import (
 type commandLine struct {
 	Serve   serveCommand   `cmd:"" help:"Run one node."`
 	Dev     devCommand     `cmd:"" help:"Run a cluster of node processes on loopback, without authentication."`
+	Init    initCommand    `cmd:"" help:"Create a cluster of the nodes that were started with --peers, once."`
 	Push    pushCommand    `cmd:"" help:"Append events to a store."`
 	Tail    tailCommand    `cmd:"" help:"Print the latest events of a store and follow it."`
 	Stores  storesCommand  `cmd:"" help:"List the stores as JSON Lines, or follow those that change."`

@@ -17,6 +17,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memorylimit"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/certificates"
 	"github.com/wistera/lineal/internal/server/gateway"
@@ -99,7 +100,9 @@ func (c *serveCommand) runNode(ctx context.Context) error {
 	}
 	node.TuneHeap(ctx, config.MemoryBudget)
 	running, err := node.Start(ctx, config)
-	if err != nil {
+	if ctx.Err() != nil && startup.HasCode(err, startup.CodeWaiting) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	select {

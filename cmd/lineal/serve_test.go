@@ -60,7 +60,7 @@ func TestWrongSettingsNameTheirCause(t *testing.T) {
 		"--peers 127.0.0.1:0":                                 "is not of the form ID=HOST:PORT",
 		"--peers 1=127.0.0.1:0,1=127.0.0.1:0":                 "node 1 is listed twice",
 		"--peers 1=127.0.0.1:0 --node-id 2":                   "--peers has no such node",
-		"--replica-count 9":                                   "replica count 9 is outside the range",
+		"--replica-count 2":                                   "a new cluster has 1, 3 or 5 replicas",
 		"--advertise-url example":                             "--advertise-url",
 		"--tls-cert file":                                     "--tls-key must be used together",
 		"--tls-cert file --tls-key file":                      "--tls-cert: certificate",
@@ -240,7 +240,7 @@ func TestNodeJoinsAndIsRetiredThroughTheCommands(t *testing.T) {
 	peerAddress := fmt.Sprint("127.0.0.1:", port+maxDevNodeCount+3)
 	requireOutput("Node 4 is registered", "add", peerAddress)
 
-	joined := f.newCommand("serve", "--listen", "127.0.0.1:0", "--peer-address", peerAddress, "--join", fmt.Sprint("127.0.0.1:", port+maxDevNodeCount))
+	joined := f.newCommand("serve", "--listen", "127.0.0.1:0", "--node-id=4", "--peer-address", peerAddress, "--join", fmt.Sprint("127.0.0.1:", port+maxDevNodeCount))
 	require.NoError(t, joined.Start())
 	waitUntil(t, func(t *assert.CollectT) {
 		output, _ := f.run("", "status", "--url", nodes[0].URL)

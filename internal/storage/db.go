@@ -28,9 +28,9 @@ import (
 )
 
 // FormatVersion is the version of the keys and values that this package writes.
-const FormatVersion = 4
+const FormatVersion = 5
 
-// The versions from minFormatVersion lack only tables and optional fields, so their data needs no migration.
+// The versions from minFormatVersion lack only tables and optional fields of this package, so it migrates nothing.
 const minFormatVersion = 2
 
 // ErrUnsupportedVersion marks data that another version of the program wrote.

@@ -12,22 +12,10 @@ import type { BoardConfig } from "../src/config.js";
 const SERVER_PATH = fileURLToPath(new URL("../dist/server.js", import.meta.url));
 const [BOILER, METER, LIFT] = ["Repair the boiler", "Replace a meter", "Inspect the lift"];
 
-async function startCluster(allowedOrigin: string, nodeCount: number): Promise<TestNode[]> {
-  const peerUrls = await Promise.all(Array.from({ length: nodeCount }, findUnusedUrl));
-  const peers = peerUrls.map((url, index) => `${index + 1}=${new URL(url).host}`).join(",");
-  return Promise.all(
-    peerUrls.map(async (_, index) => {
-      const flags = [`--node-id=${index + 1}`, `--peers=${peers}`, "--cluster-name=board"];
-      const node = await TestNode.start(...flags, `--allowed-origins=${allowedOrigin}`);
-      onTestFinished(() => node.destroy());
-      return node;
-    }),
-  );
-}
-
 async function startBoard(nodeCount: number) {
   const url = await findUnusedUrl();
-  const nodes = await startCluster(url, nodeCount);
+  const nodes = await TestNode.startCluster(nodeCount, `--allowed-origins=${url}`);
+  for (const node of nodes) onTestFinished(() => node.destroy());
   const flags = [`--port=${new URL(url).port}`, ...nodes.map((node) => `--node-url=${node.url}`)];
   const server = spawn(process.execPath, [SERVER_PATH, ...flags], { stdio: ["ignore", "pipe", "inherit"] });
   onTestFinished(() => void server.kill());

@@ -38,7 +38,7 @@ type Config struct {
 	Seed uint64
 	// Secret makes the keys that sign cursors unpredictable. Only a simulation may leave it empty.
 	Secret string
-	// Placement is the initial map, or the one from joining. A newer one from StorePlacement takes precedence.
+	// Placement is the last one from StorePlacement.
 	Placement *placement.Map
 	// Self, HasUnknownSeeds, MinMapVersion and RebuildDelay are optional; see placement.Config.
 	HasUnknownSeeds bool
@@ -49,9 +49,7 @@ type Config struct {
 	Sequencer       sequencer.Config
 	Tuning          replication.Tuning
 	Watermarks      replication.Watermarks
-	// HasReplacedDatabase is that of replication.Config.
-	HasReplacedDatabase bool
-	Logger              *slog.Logger
+	Logger          *slog.Logger
 	// Memory and ObserveCommit are optional; see leader.Config.
 	Memory        *memory.Account
 	ObserveCommit func(latency time.Duration)
@@ -125,24 +123,8 @@ func New(now time.Time, config Config) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the replicas of node %d: %w", config.NodeID, err)
 	}
-	current, err := LoadPlacement(config.DB)
-	if err != nil {
-		// The metadata group has the map.
-		cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Warn("ignoring the stored placement", "error", err)
-	}
-	if current == nil || current.Version < config.Placement.Version {
-		current = config.Placement
-	}
-	hostConfig := replication.Config{
-		NodeID: config.NodeID, Seed: random.Uint64(), Logger: config.Logger, Tuning: config.Tuning,
-		Watermarks: config.Watermarks, HasReplacedDatabase: config.HasReplacedDatabase,
-	}
-	if config.Placement.IsInitial() {
-		hostConfig.InitialGroups = config.Placement.ListGroups(config.NodeID)
-		for _, node := range config.Placement.Nodes() {
-			hostConfig.InitialNodes = append(hostConfig.InitialNodes, node.ID)
-		}
-	}
+	current := config.Placement
+	hostConfig := replication.Config{NodeID: config.NodeID, Seed: random.Uint64(), Logger: config.Logger, Tuning: config.Tuning, Watermarks: config.Watermarks}
 	e := &Engine{Disk: disk, config: config, outbox: newOutbox(config.NodeID), contactCheckTime: now, losses: map[uint64][]uint64{}}
 	e.Host, err = replication.NewHost(now, hostConfig, stored)
 	if err != nil {
@@ -187,9 +169,6 @@ func (e *Engine) receiveContent(now time.Time, from, via uint64, envelope *peerw
 		if err := e.Host.Receive(now, from, data); err != nil {
 			return err
 		}
-	}
-	if e.Host.IsForeign(from) {
-		return nil
 	}
 	if probe := envelope.GetProbe(); probe != nil {
 		e.health.ReceiveProbe(now, from, via, probe)

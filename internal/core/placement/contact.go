@@ -49,8 +49,7 @@ func (m *Manager) ExchangeMaps(nodeID uint64) {
 	}})
 }
 
-// notifyRemovedNodes tells removed nodes that start again of their removal. On empty disks, the
-// initial nodes would otherwise create the cluster a second time.
+// notifyRemovedNodes tells removed nodes that start again of their removal. All the nodes that they know may have left.
 func (m *Manager) notifyRemovedNodes() {
 	if !slices.Contains(m.current.Replicas(replication.MetadataGroup), m.host.NodeID()) {
 		return
@@ -58,7 +57,8 @@ func (m *Manager) notifyRemovedNodes() {
 	removedNodes := m.current.ListRemovedNodes()
 	for _, nodeID := range removedNodes[:min(len(removedNodes), maxNotifiedNodeCount)] {
 		removed, _ := m.current.FindNode(nodeID)
-		if _, isReused := m.current.FindMember(Node{PeerAddress: removed.PeerAddress}); !isReused && nodeID != m.host.NodeID() {
+		isReused := slices.ContainsFunc(m.current.nodes, func(node Node) bool { return node.State != NodeRemoved && node.PeerAddress == removed.PeerAddress })
+		if !isReused && nodeID != m.host.NodeID() {
 			m.ExchangeMaps(nodeID)
 		}
 	}

@@ -149,7 +149,6 @@ func TestRemovedInitialNodesOnEmptyDisksLearnOfTheirRemoval(t *testing.T) {
 		n.Crash(true)
 	}
 	c.Run(time.Minute)
-	c.UseDefaultCreationDelay()
 	for _, n := range c.Nodes[:3] {
 		n.Engine = kv.NewMemory()
 		n.Start()

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -23,9 +22,6 @@ type controller struct {
 	config Config
 	// current is the committed map. proposed, if not nil, is the next one.
 	current, proposed *Map
-	// digest is that of current. hasDivergentMap: a node has reported another one for the same version.
-	digest          uint64
-	hasDivergentMap bool
 
 	startTime time.Duration
 	nodes     map[uint64]*nodeHealth
@@ -93,7 +89,6 @@ type outgoingMessage struct {
 
 func newController(now time.Duration, nodeID uint64, current *Map, config Config) *controller {
 	c := &controller{nodeID: nodeID, config: config, current: current, startTime: now, nodes: map[uint64]*nodeHealth{}, groups: make([]groupHealth, len(current.groups))}
-	c.digest = current.computeDigest()
 	for index := range c.groups {
 		c.groups[index].reportTime = now
 	}
@@ -140,8 +135,8 @@ func (c *controller) recordUptime(now time.Duration, health *nodeHealth, uptime 
 	if wasSilent {
 		health.stableTime = now + stableUptime
 	}
-	hasRestartedEarly := health.isStartRecent && (wasSilent || (uptime > 0 && now-uptime > health.reportTime))
-	health.isStartRecent = now < health.stableTime || (uptime > 0 && uptime < stableUptime)
+	hasRestartedEarly := health.isStartRecent && (wasSilent || now-uptime > health.reportTime)
+	health.isStartRecent = now < health.stableTime || uptime < stableUptime
 	health.isCrashLooping = health.isStartRecent && (health.isCrashLooping || hasRestartedEarly)
 	// An inherited silence may be a crash loop that the previous controller saw.
 	if mayBeCrashLooping := health.isCrashLooping || (health.isStartRecent && health.priorSilence > 0); !mayBeCrashLooping {
@@ -160,12 +155,8 @@ func (c *controller) hasStableNode(now time.Duration) bool {
 }
 
 func (c *controller) receiveReport(now time.Duration, from uint64, incoming *report) {
-	node, isMember := c.current.FindNode(from)
-	if !isMember {
+	if _, isMember := c.current.FindNode(from); !isMember {
 		return
-	}
-	if node.State != NodeRemoved && incoming.MapVersion == c.current.Version && cmp.Or(incoming.MapDigest, c.digest) != c.digest {
-		c.hasDivergentMap = true
 	}
 	health := c.getNodeHealth(now, from)
 	// The settings may hold the address under which an unreachable node can be reached.
@@ -252,7 +243,6 @@ func (c *controller) publishMap(committed *Map) {
 		}
 	}
 	c.current, c.proposed = committed, nil
-	c.digest, c.hasDivergentMap = committed.computeDigest(), false
 	for _, nodeID := range slices.Sorted(maps.Keys(concerned)) {
 		c.queueInstruction(nodeID, message{})
 	}
@@ -268,9 +258,6 @@ func (c *controller) planChanges(now time.Duration) {
 		if settings := c.getNodeHealth(now, node.ID).settings; settings != nil {
 			next.applyReportedSettings(node, *settings)
 		}
-	}
-	if c.hasDivergentMap {
-		next.raiseGroupVersions()
 	}
 	c.recordResets(next)
 	for _, received := range c.requests {

@@ -44,7 +44,7 @@ func (f *fleet) replaceController() {
 }
 
 func (f *fleet) submit(action Action, node Node) {
-	f.controller.receiveRequest(1, 0, Request{Action: action, Node: node})
+	f.controller.receiveRequest(1, 0, Request{Action: action, Node: node, BaseVersion: f.current.Version})
 }
 
 func (f *fleet) sendReports() {
@@ -193,7 +193,7 @@ func TestRestartMovesNoReplica(t *testing.T) {
 		f.isDown[nodeID] = false
 	}
 	f.settle("rolling restart")
-	require.True(t, f.current.IsInitial())
+	require.EqualValues(t, 1, f.current.Version)
 }
 
 func TestOnlyLastingLoadMovesReplicas(t *testing.T) {
@@ -207,9 +207,9 @@ func TestOnlyLastingLoadMovesReplicas(t *testing.T) {
 		}
 	}
 	f.run(lastingLoadDuration - 10*time.Second)
-	require.True(t, f.current.IsInitial())
+	require.EqualValues(t, 1, f.current.Version)
 	f.run(time.Minute)
-	require.False(t, f.current.IsInitial())
+	require.Greater(t, f.current.Version, uint64(1))
 }
 
 func TestSingleDepotStaysWhereItIs(t *testing.T) {
@@ -219,14 +219,14 @@ func TestSingleDepotStaysWhereItIs(t *testing.T) {
 	leader := f.leaders[7]
 	f.settle("one depot")
 	require.Equal(t, leader, f.leaders[7])
-	require.True(t, f.current.IsInitial())
+	require.EqualValues(t, 1, f.current.Version)
 }
 
 func TestLostDomainIsNotRebuiltInAnother(t *testing.T) {
 	f := newFleet(t, 1, buildMap(t, 6, 3, 16))
 	f.isDown[3], f.isDown[6] = true, true
 	f.run(10 * time.Minute)
-	require.True(t, f.current.IsInitial())
+	require.EqualValues(t, 1, f.current.Version)
 	require.Equal(t, 17, f.controller.describeCluster(f.now, f.current).MisplacedGroupCount)
 }
 

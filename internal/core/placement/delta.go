@@ -1,12 +1,9 @@
 package placement
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/core/replication"
 )
@@ -71,7 +68,7 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 
 // clone returns a copy that the caller may change until it publishes it.
 func (m *Map) clone(version uint64) *Map {
-	return &Map{ClusterID: m.ClusterID, Version: version, ReplicaCount: m.ReplicaCount, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups)}
+	return &Map{Creation: m.Creation, Version: version, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups)}
 }
 
 // renumber returns m as a version that has changed every node and group, so that it replaces any earlier map.
@@ -86,28 +83,6 @@ func (m *Map) renumber(version uint64) *Map {
 	return next
 }
 
-// computeDigest hashes the fields that release 0.2.0 drops from a map without changing any version.
-func (m *Map) computeDigest() uint64 {
-	var fields []byte
-	for _, group := range m.groups {
-		if group.UnassignedLeader != 0 || group.EpochStart != 0 {
-			for _, field := range []uint64{uint64(group.Index), group.UnassignedLeader, group.EpochStart} {
-				fields = binary.AppendUvarint(fields, field)
-			}
-		}
-	}
-	return xxh3.Hash(fields)
-}
-
-// raiseGroupVersions makes the next delta include every assignment that has ever changed. m must not be published yet.
-func (m *Map) raiseGroupVersions() {
-	for index, group := range m.groups {
-		if group.Version > 1 {
-			m.groups[index].Version = m.Version
-		}
-	}
-}
-
 func (m *Map) setNode(node Node) {
 	if index, isFound := m.findNodeIndex(node.ID); isFound {
 		m.nodes[index] = node
@@ -117,15 +92,14 @@ func (m *Map) setNode(node Node) {
 }
 
 type encodedMap struct {
-	FormatVersion int    `json:"format_version"`
-	ClusterID     string `json:"cluster_id"`
-	ReplicaCount  int    `json:"replica_count"`
-	Content       *delta `json:"content"`
+	FormatVersion int `json:"format_version"`
+	Creation
+	Content *delta `json:"content"`
 }
 
 // MarshalJSON encodes the whole map, for a node's disk or a joining node.
 func (m *Map) MarshalJSON() ([]byte, error) {
-	return json.Marshal(encodedMap{formatVersion, m.ClusterID, m.ReplicaCount, m.buildDelta(0)})
+	return json.Marshal(encodedMap{formatVersion, m.Creation, m.buildDelta(0)})
 }
 
 // UnmarshalJSON decodes the result of MarshalJSON into an unused Map.
@@ -137,7 +111,7 @@ func (m *Map) UnmarshalJSON(data []byte) error {
 	if encoded.FormatVersion != formatVersion || encoded.Content == nil || len(encoded.Content.Groups) < 2 {
 		return fmt.Errorf("decode placement map: it is incomplete or has format version %d, expected %d: %w", encoded.FormatVersion, formatVersion, ErrInvalid)
 	}
-	empty := &Map{ClusterID: encoded.ClusterID, ReplicaCount: encoded.ReplicaCount, groups: make([]assignment, len(encoded.Content.Groups))}
+	empty := &Map{Creation: encoded.Creation, groups: make([]assignment, len(encoded.Content.Groups))}
 	decoded, err := empty.applyDelta(encoded.Content)
 	if err != nil {
 		return fmt.Errorf("decode placement map: %w", err)

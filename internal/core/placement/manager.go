@@ -29,10 +29,8 @@ const (
 	// tickInterval is the period of a Manager's timers. The Host is flushed about that often.
 	tickInterval = 150 * time.Millisecond
 	// silentReportCount is the number of report intervals after which either side counts as out of contact.
-	silentReportCount = 4
-	requestTimeout    = 10 * time.Second
-	// rejoinDelay is how long the controller has to answer a known node's request to join.
-	rejoinDelay            = time.Second
+	silentReportCount      = 4
+	requestTimeout         = 10 * time.Second
 	maxPendingRequestCount = 1024
 	// entryCost is the load of one Raft entry, apart from its data, in bytes.
 	entryCost = 512
@@ -107,8 +105,6 @@ type Manager struct {
 	requests    []pendingRequest
 	// uncheckedNodes lists the nodes whose maps the start still awaits.
 	uncheckedNodes []uint64
-	// needsStartAnswer: they are asked beyond startCheckTimeout, until any node has answered.
-	needsStartAnswer bool
 }
 
 type pendingRequest struct {
@@ -355,8 +351,6 @@ func (m *Manager) receiveResponse(id uint64, incoming *response) {
 		return
 	case incoming.IsOutdated:
 		result.Err = fmt.Errorf("%s: %w", incoming.Refusal, ErrStateChanged)
-	case incoming.IsTemporary:
-		result.Err = fmt.Errorf("%w: %s", ErrNodeInUse, incoming.Refusal)
 	case incoming.Refusal != "":
 		result.Err = fmt.Errorf("%s: %w", incoming.Refusal, ErrInvalid)
 	}
@@ -375,9 +369,9 @@ func (m *Manager) runTimers() {
 	m.notifyRemovedNodes()
 	m.repeatStartCheck()
 	m.sendRequests()
-	// A stalled disk makes the replicas as useless as a crash loop does. An uptime of 0 would mean an unknown one.
+	// A stalled disk makes the replicas as useless as a crash loop does.
 	if m.host.MeasureRunningWrite() >= max(m.config.RebuildDelay/stableUptimeDivisor, silentReportCount*m.current.getReportInterval()) {
-		m.uptimeStart = m.now - time.Millisecond
+		m.uptimeStart = m.now
 	}
 }
 
@@ -400,11 +394,6 @@ func (m *Manager) setTargets() {
 
 func (m *Manager) sendRequests() {
 	m.requests = slices.DeleteFunc(m.requests, func(pending pendingRequest) bool {
-		// The metadata group may be waiting for the very node that has lost its disk and asks for its ID.
-		if member, isMember := m.current.FindMember(pending.request.Node); isMember && pending.request.Action == ActionJoin && m.now >= pending.startTime+rejoinDelay {
-			m.effects.Results = append(m.effects.Results, Result{RequestID: pending.callerID, NodeID: member.ID, Map: m.current})
-			return true
-		}
 		isExpired := m.now >= pending.startTime+requestTimeout
 		if isExpired {
 			err := fmt.Errorf("%s: no answer within %v: %w", pending.request.Action, requestTimeout, ErrUnavailable)

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -60,15 +59,10 @@ type Node struct {
 	State         NodeState `json:"state"`
 	// Version is the version of the Map that last changed the node, or answered a request for it.
 	Version uint64 `json:"version"`
-	// DiskID, if not 0, identifies the node's data directory. HasAssignedID: it runs without a configured ID.
-	DiskID        uint64 `json:"disk_id,omitempty,string"`
-	HasAssignedID bool   `json:"has_assigned_id,omitempty"`
-	// HasReassignedID: a join has given the ID to another address and disk. From then on it counts as assigned.
-	HasReassignedID bool `json:"has_reassigned_id,omitempty"`
-	// AddressVersion is the version of the Map that last changed PeerAddress, or 0.
-	AddressVersion uint64 `json:"address_version,omitempty"`
-	// FormerAddresses holds earlier values of PeerAddress. Spaces separate them, so that Node is comparable.
-	FormerAddresses string `json:"former_addresses,omitempty"`
+	// JoinID is the random ID of the data directory that has added the node, or 0. It makes a join idempotent.
+	JoinID uint64 `json:"join_id,omitempty,string"`
+	// DiskEpoch counts the empty data directories that have taken over the node's ID.
+	DiskEpoch uint64 `json:"disk_epoch,omitempty"`
 }
 
 // SharesDomain reports whether n and other may fail together.
@@ -76,14 +70,21 @@ func (n Node) SharesDomain(other Node) bool {
 	return n.ID == other.ID || (n.FailureDomain != "" && n.FailureDomain == other.FailureDomain)
 }
 
+// Creation holds what is fixed when a cluster is created.
+type Creation struct {
+	// ClusterID has 128 random bits. In a cluster that was created with node data of format 4 or earlier, it is a digest of the flags.
+	ClusterID string `json:"cluster_id"`
+	// ReplicaCount is the number of replicas that a group has once there are enough failure domains.
+	ReplicaCount int `json:"replica_count"`
+	// InitRequestID identifies the request that has created the cluster, so that its sender can repeat it.
+	InitRequestID string `json:"init_request_id,omitempty"`
+}
+
 // Map is one version of the cluster's membership and placement.
 type Map struct {
-	// ClusterID is a digest of the initial nodes and counts, after the cluster's name if it has one.
-	ClusterID string
+	Creation
 	// Version is 1 for the initial map and rises by 1 with each change.
 	Version uint64
-	// ReplicaCount is the number of replicas that a group has once there are enough failure domains.
-	ReplicaCount int
 
 	// nodes is sorted by ID.
 	nodes []Node
@@ -114,8 +115,7 @@ func (a assignment) getDestination() []uint64 {
 	return a.Replicas
 }
 
-// NewInitialMap returns the map of a new cluster. Every initial node computes it from
-// the same arguments, on every start. A count of 0 selects the default.
+// NewInitialMap returns the map of a new cluster, without its ClusterID. A count of 0 selects the default.
 func NewInitialMap(nodes []Node, partitionCount, replicaCount int) (*Map, error) {
 	partitionCount, replicaCount = cmp.Or(partitionCount, DefaultPartitionCount), cmp.Or(replicaCount, DefaultReplicaCount)
 	switch {
@@ -126,17 +126,14 @@ func NewInitialMap(nodes []Node, partitionCount, replicaCount int) (*Map, error)
 	case len(nodes) == 0:
 		return nil, fmt.Errorf("a cluster needs at least one node: %w", ErrInvalid)
 	}
-	m := &Map{Version: 1, ReplicaCount: replicaCount, nodes: slices.Clone(nodes), groups: make([]assignment, partitionCount+1)}
+	m := &Map{Creation: Creation{ReplicaCount: replicaCount}, Version: 1, nodes: slices.Clone(nodes), groups: make([]assignment, partitionCount+1)}
 	slices.SortFunc(m.nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
-	description := fmt.Appendf(nil, "%d %d", partitionCount, replicaCount)
 	for index, node := range m.nodes {
 		if node.ID == 0 || node.ID > replication.MaxNodeID || (index > 0 && node.ID == m.nodes[index-1].ID) {
 			return nil, fmt.Errorf("node ID %d is repeated or outside the range 1 to %d: %w", node.ID, replication.MaxNodeID, ErrInvalid)
 		}
 		m.nodes[index].State, m.nodes[index].Version = NodeActive, m.Version
-		description = fmt.Appendf(description, " %d %q %q", node.ID, node.PeerAddress, node.FailureDomain)
 	}
-	m.ClusterID = strconv.FormatUint(xxh3.Hash(description), 16)
 	if domainCount, requiredCount := countDomains(m.nodes), min(replicaCount, len(nodes)); domainCount < requiredCount {
 		return nil, fmt.Errorf("%d replicas need as many failure domains, but the nodes are in %d: %w", requiredCount, domainCount, ErrInvalid)
 	}
@@ -157,8 +154,6 @@ func countDomains(nodes []Node) int {
 // placeInitialReplicas gives each replica to the node with the fewest, in a domain that
 // the group lacks. Ties are broken by a hash, so that a node's groups have many different
 // peers and its failure spreads over the cluster.
-//
-// The result must never change for given arguments: a node with an empty disk derives its replicas from it.
 func (m *Map) placeInitialReplicas() {
 	replicaCounts := make([]int, len(m.nodes))
 	for groupIndex := range m.groups {
@@ -183,9 +178,6 @@ func (m *Map) placeInitialReplicas() {
 		m.groups[groupIndex] = group
 	}
 }
-
-// IsInitial reports whether m is the result of NewInitialMap.
-func (m *Map) IsInitial() bool { return m.Version == 1 }
 
 // PartitionCount returns the number of partitions, which never changes.
 func (m *Map) PartitionCount() int { return len(m.groups) - 1 }
@@ -278,7 +270,7 @@ func (m *Map) IsMovingTo(group, nodeID uint64) bool {
 	return slices.Contains(m.groups[m.findGroupIndex(group)].Target, nodeID)
 }
 
-// ListGroups returns the groups that a node holds. For the initial map, this is replication.Config.InitialGroups.
+// ListGroups returns the groups that a node holds.
 func (m *Map) ListGroups(nodeID uint64) []replication.Group {
 	var groups []replication.Group
 	for groupIndex, group := range m.groups {
@@ -321,18 +313,6 @@ func (m *Map) ListRemovedNodes() (nodeIDs []uint64) {
 		}
 	}
 	return nodeIDs
-}
-
-// FindMember returns the node, unless it is removed, with the peer address of described and with its ID if that is set.
-// Of several nodes at one address, it returns the one that has moved there last.
-func (m *Map) FindMember(described Node) (member Node, isFound bool) {
-	for _, node := range m.nodes {
-		if node.State != NodeRemoved && node.PeerAddress == described.PeerAddress && (described.ID == 0 || described.ID == node.ID) &&
-			(!isFound || node.AddressVersion > member.AddressVersion) {
-			member, isFound = node, true
-		}
-	}
-	return member, isFound
 }
 
 // FindNode returns the node with nodeID, which may be a removed one.

@@ -25,10 +25,9 @@ func buildMap(t testing.TB, nodeCount, domainCount, partitionCount int) *Map {
 	return m
 }
 
-// A change to these values would make nodes of different releases disagree about existing clusters.
-func TestInitialMapVector(t *testing.T) {
-	m := buildMap(t, 7, 4, 0)
-	require.Equal(t, "59cb2e75dc29e95b 502 [1 3 6] [1 2 3] [3 4 5]", fmt.Sprint(m.ClusterID, " ", m.FindPartition("depot"), m.Replicas(0), m.Replicas(1023), m.Replicas(replication.MetadataGroup)))
+// A change to this value would move the stores of existing clusters.
+func TestPartitionVector(t *testing.T) {
+	require.EqualValues(t, 502, buildMap(t, 7, 4, 0).FindPartition("depot"))
 }
 
 func TestInitialMapIsBalanced(t *testing.T) {

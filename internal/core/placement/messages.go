@@ -15,13 +15,11 @@ type message struct {
 // report is a node's periodic message to the controller, and its sign of life.
 type report struct {
 	MapVersion uint64 `json:"map_version"`
-	// MapDigest is the result of Map.computeDigest. Nodes of release 0.2.0 send 0.
-	MapDigest uint64 `json:"map_digest,omitempty"`
 	// Node is set if the node's own settings differ from the map.
 	Node *Node `json:"node,omitempty"`
 	// IsUnanswered is the negation of Manager.HasControllerContact. Such a report is no sign of life.
 	IsUnanswered bool `json:"is_unanswered,omitempty"`
-	// Uptime is the time since the node's start, or since a long stall of its disk. Nodes of release 0.2.0 send 0.
+	// Uptime is the time since the node's start, or since a long stall of its disk.
 	Uptime time.Duration `json:"uptime,omitempty"`
 	// IsAvailable means that the node can take replicas and leaderships.
 	IsAvailable bool `json:"is_available,omitempty"`
@@ -78,7 +76,7 @@ type Action string
 
 // The actions. Each may be repeated.
 const (
-	// ActionJoin adds Request.Node. Without an ID it gets that of the node with the same peer address, or a new one.
+	// ActionJoin adds Request.Node, with the next free ID if it has none.
 	ActionJoin Action = "join"
 	// ActionDrain moves all replicas off a node. ActionActivate undoes it.
 	ActionDrain    Action = "drain"
@@ -97,8 +95,6 @@ type Request struct {
 	// BaseVersion is the version of the Map that the caller has read. The request changes no node that has a later
 	// version, so a late copy cannot reverse a later request. With 0, each copy has the version of its sender's Map.
 	BaseVersion uint64 `json:"base_version,omitempty"`
-	// MayReassignID, for ActionJoin: the sender has run as Node.ID before, so it may replace that node from another address.
-	MayReassignID bool `json:"may_reassign_id,omitempty"`
 }
 
 type response struct {
@@ -107,14 +103,12 @@ type response struct {
 	Status  *ClusterStatus `json:"status,omitempty"`
 	// IsOutdated means that the refusal is due to Request.BaseVersion.
 	IsOutdated bool `json:"is_outdated,omitempty"`
-	// IsTemporary means that the same request may succeed later.
-	IsTemporary bool `json:"is_temporary,omitempty"`
 }
 
 // Result is the outcome of Manager.Submit.
 type Result struct {
 	RequestID uint64
-	// Err wraps ErrInvalid, ErrStateChanged or ErrNodeInUse for a refusal, or ErrUnavailable if the outcome is unknown.
+	// Err wraps ErrInvalid or ErrStateChanged for a refusal, or ErrUnavailable if the outcome is unknown.
 	Err error
 	// NodeID is the node that the request concerned, and Map includes the change.
 	NodeID uint64

@@ -43,7 +43,6 @@ func (m *Manager) sendReport(isDue bool) {
 	if !isDue {
 		return
 	}
-	outgoing.MapDigest = m.current.computeDigest()
 	m.reportedLoads, m.lastReportTime = loads, m.now
 	m.reportTime = m.now + m.current.getReportInterval()
 	if m.attemptCount > 0 || m.controllerID == 0 {

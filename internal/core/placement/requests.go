@@ -21,7 +21,7 @@ func (c *controller) handleRequest(now time.Duration, next *Map, request Request
 	node, err := c.changeNode(now, next, request)
 	if err != nil {
 		c.raiseNodeVersion(now, next, node.ID)
-		return &response{Refusal: fmt.Sprintf("%s node %d: %v", request.Action, request.Node.ID, err), IsTemporary: next.isReassignment(request)}
+		return &response{Refusal: fmt.Sprintf("%s node %d: %v", request.Action, request.Node.ID, err)}
 	}
 	if listed, _ := next.FindNode(node.ID); listed != node {
 		if changed, isFound := next.findChangeAfter(request.BaseVersion, node); isFound {
@@ -49,10 +49,10 @@ func (c *controller) raiseNodeVersion(now time.Duration, next *Map, nodeID uint6
 }
 
 // findChangeAfter returns a node, maybe a removed one, with the ID or the peer address of
-// target and a version above baseVersion. Nodes of release 0.2.0 send 0, which is no condition.
+// target and a version above baseVersion.
 func (m *Map) findChangeAfter(baseVersion uint64, target Node) (Node, bool) {
 	for _, node := range m.nodes {
-		if baseVersion != 0 && node.Version > baseVersion && (node.ID == target.ID || node.PeerAddress == target.PeerAddress) {
+		if node.Version > baseVersion && (node.ID == target.ID || node.PeerAddress == target.PeerAddress) {
 			return node, true
 		}
 	}
@@ -65,8 +65,6 @@ func (c *controller) changeNode(now time.Duration, next *Map, request Request) (
 	switch {
 	case node.State == NodeRemoved && request.Action != ActionRemove:
 		return node, errors.New("it was removed, and an ID is never used again")
-	case next.isReassignment(request):
-		return c.reassignID(now, next, node, request.Node)
 	case request.Action == ActionJoin:
 		return admitNode(next, request.Node)
 	case !isFound:
@@ -84,24 +82,17 @@ func (c *controller) changeNode(now time.Duration, next *Map, request Request) (
 	return node, errors.New("unknown action")
 }
 
-func checkSettings(joining Node) error {
-	if joining.PeerAddress == "" || max(len(joining.PeerAddress), len(joining.URL), len(joining.FailureDomain)) > maxSettingLength {
-		return fmt.Errorf("the peer address is empty, or a setting is longer than %d bytes", maxSettingLength)
-	}
-	return nil
-}
-
 func admitNode(next *Map, joining Node) (Node, error) {
-	if err := checkSettings(joining); err != nil {
-		return joining, err
-	}
-	if member, isMember := next.FindMember(joining); isMember {
-		return mergeSettings(member, joining), nil
+	if joining.PeerAddress == "" || max(len(joining.PeerAddress), len(joining.URL), len(joining.FailureDomain)) > maxSettingLength {
+		return joining, fmt.Errorf("the peer address is empty, or a setting is longer than %d bytes", maxSettingLength)
 	}
 	for _, node := range next.Nodes() {
-		// Two processes with one ID could vote twice.
-		if node.PeerAddress == joining.PeerAddress || node.ID == joining.ID {
-			return joining, fmt.Errorf("node %d is registered at %s; remove it first, or use another ID and address", node.ID, node.PeerAddress)
+		switch isSameAddress := node.PeerAddress == joining.PeerAddress; {
+		case isSameAddress && (node.ID == joining.ID || (joining.ID == 0 && node.JoinID == joining.JoinID)):
+			return mergeSettings(node, joining), nil
+		case isSameAddress || node.ID == joining.ID:
+			return joining, fmt.Errorf("node %d is registered at %s; to replace it, start the node with --node-id %[1]d, and otherwise remove it first or use another ID and address",
+				node.ID, node.PeerAddress)
 		}
 	}
 	if joining.ID == 0 {
@@ -110,7 +101,7 @@ func admitNode(next *Map, joining Node) (Node, error) {
 	if joining.ID > replication.MaxNodeID {
 		return joining, fmt.Errorf("ID %d is above the maximum %d", joining.ID, replication.MaxNodeID)
 	}
-	return mergeSettings(Node{ID: joining.ID, State: NodeActive}, joining), nil
+	return mergeSettings(Node{ID: joining.ID, State: NodeActive, JoinID: joining.JoinID}, joining), nil
 }
 
 // checkDrain refuses a drain that could never finish.

@@ -1,7 +1,7 @@
 package placement
 
 import (
-	"log/slog"
+	"fmt"
 	"testing"
 	"time"
 
@@ -42,37 +42,28 @@ func TestRequestWithoutEffectRefusesAnEarlierOneInItsBatch(t *testing.T) {
 	require.Equal(t, NodeDraining, proposal.nodes[0].State, "another node is independent")
 }
 
-func TestIDIsReassignedOnlyOnceNoGroupNeedsTheEarlierDisk(t *testing.T) {
-	current, err := NewInitialMap([]Node{{ID: 1, PeerAddress: "a"}, {ID: 2, PeerAddress: "b"}, {ID: 3, PeerAddress: "c"}}, 1, 0)
+func TestAddressConfersNoID(t *testing.T) {
+	current, err := NewInitialMap([]Node{{ID: 1, PeerAddress: "a"}, {ID: 2, PeerAddress: "b"}}, 1, 1)
 	require.NoError(t, err)
-	c, next := newController(0, 1, current, Config{Logger: slog.New(slog.DiscardHandler)}), current.clone(current.Version+1)
-	request := Request{Action: ActionJoin, Node: Node{ID: 3, PeerAddress: "d"}, MayReassignID: true}
-	var now time.Duration
-	requireRefusal := func(expected string) {
-		answer := c.handleRequest(now, next, request)
-		require.Contains(t, answer.Refusal, expected)
-		require.True(t, answer.IsTemporary)
+	c, next := newFleet(t, 1, current).controller, current.clone(current.Version+1)
+	join := func(address string, joinID uint64) *response {
+		return c.handleRequest(0, next, Request{Action: ActionJoin, Node: Node{PeerAddress: address, JoinID: joinID}, BaseVersion: next.Version})
 	}
-	reportNeededNodes := func(nodeIDs ...uint64) {
-		for range 10 {
-			now += time.Second
-			for _, group := range current.ListGroupIDs() {
-				c.receiveReport(now, 1, &report{LedGroups: []groupReport{{Group: group, NeededNodes: nodeIDs}}})
-			}
-		}
-	}
-	requireRefusal("not known to be down")
-	now = time.Minute
-	requireRefusal("has no leader")
-	reportNeededNodes(3)
-	requireRefusal("still counts on it")
-	reportNeededNodes()
-	require.Equal(t, &response{NodeID: 3}, c.handleRequest(now, next, request))
+	require.Contains(t, join("b", 7).Refusal, "--node-id 2")
+	require.Equal(t, &response{NodeID: 3}, join("c", 7))
+	require.Equal(t, &response{NodeID: 3}, join("c", 7), "the same directory repeats its request")
+	require.Contains(t, join("c", 9).Refusal, "--node-id 3")
+}
 
-	earlierDisk, newDisk := Node{PeerAddress: "c", DiskID: 5}, Node{PeerAddress: "d", DiskID: 7}
-	for _, reported := range []Node{{PeerAddress: "c"}, earlierDisk, newDisk, earlierDisk} {
-		next.applyReportedSettings(next.nodes[2], reported)
-		require.Equal(t, "d", next.nodes[2].PeerAddress)
+func TestReplacedDiskTakesItsIDBackOnlyAtTheListedAddress(t *testing.T) {
+	next, err := NewInitialMap([]Node{{ID: 1, PeerAddress: "a"}}, 1, 1)
+	require.NoError(t, err)
+	report := func(address string, diskEpoch uint64) string {
+		next.applyReportedSettings(next.nodes[0], Node{PeerAddress: address, DiskEpoch: diskEpoch})
+		return fmt.Sprint(next.nodes[0].PeerAddress, next.nodes[0].DiskEpoch)
 	}
-	require.Equal(t, newDisk.DiskID, next.nodes[2].DiskID)
+	require.Equal(t, "b1", report("b", 1))
+	require.Equal(t, "b1", report("a", 0))
+	require.Equal(t, "c1", report("c", 1))
+	require.Equal(t, "c0", report("c", 0))
 }

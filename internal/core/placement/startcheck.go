@@ -19,9 +19,7 @@ const (
 
 func (m *Manager) beginStartCheck() {
 	nodeID, nodes := m.host.NodeID(), m.current.Nodes()
-	// Likewise, only a newer map shows that another process has taken the node's ID.
-	m.needsStartAnswer = len(nodes) > 1 && !m.isOwnIdentityListed()
-	if len(nodes) <= m.current.ReplicaCount && !m.needsStartAnswer {
+	if len(nodes) <= m.current.ReplicaCount {
 		return
 	}
 	nodes = slices.DeleteFunc(nodes, func(node Node) bool { return node.ID == nodeID })
@@ -35,7 +33,7 @@ func (m *Manager) beginStartCheck() {
 }
 
 func (m *Manager) repeatStartCheck() {
-	if m.now >= startCheckTimeout && !m.needsStartAnswer {
+	if m.now >= startCheckTimeout {
 		m.uncheckedNodes = nil
 	}
 	m.updateComparisonHold()
@@ -46,11 +44,10 @@ func (m *Manager) repeatStartCheck() {
 
 // endStartCheck must follow the adoption of the map of nodeID.
 func (m *Manager) endStartCheck(nodeID uint64) {
-	m.needsStartAnswer = m.needsStartAnswer && nodeID == m.host.NodeID()
 	m.uncheckedNodes = slices.DeleteFunc(m.uncheckedNodes, func(uncheckedID uint64) bool { return uncheckedID == nodeID })
 	m.updateComparisonHold()
 }
 
 func (m *Manager) updateComparisonHold() {
-	m.host.HoldComparisons((len(m.uncheckedNodes) > 0 && m.now < startCheckTimeout) || m.isReplacedIn(m.current))
+	m.host.HoldComparisons(len(m.uncheckedNodes) > 0)
 }

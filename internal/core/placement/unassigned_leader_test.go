@@ -1,7 +1,6 @@
 package placement_test
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -103,40 +102,4 @@ func TestDrainFinishesBesideTheVoterOfACancelledMove(t *testing.T) {
 			c.requirePlacementHolds()
 		})
 	}
-}
-
-func TestUpgradedNodeGetsTheUnassignedLeaders(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, clusterSize{nodeCount: 7, partitionCount: 64})
-	c.waitUntilSettled()
-	c.rebuildDelay = time.Hour
-	// Release 0.2.0 ignores the field. Node 3 has no replica of the metadata group.
-	upgraded := c.GetNode(3)
-	c.editOutput = func(nodeID uint64, output *replication.Output) {
-		for index, control := range output.Controls {
-			if nodeID == upgraded.ID {
-				output.Controls[index].Data = bytes.ReplaceAll(control.Data, []byte(`"u":`), []byte(`"unknown":`))
-			} else if control.From == upgraded.ID {
-				output.Controls[index].Data = bytes.ReplaceAll(control.Data, []byte(`"map_digest":`), []byte(`"unknown":`))
-			}
-		}
-	}
-	c.cancelMovesAfterPromotion()
-	c.Run(5 * time.Second)
-	for _, n := range c.listRunningNodes() {
-		c.transferToUnassignedVoters(n)
-	}
-	c.Run(4 * time.Second)
-	listDifferentGroups := func() []uint64 {
-		return slices.DeleteFunc(slices.Clone(c.groups), func(group uint64) bool {
-			return slices.Equal(getManager(c.Nodes[0]).Map().Replicas(group), getManager(upgraded).Map().Replicas(group))
-		})
-	}
-	require.NotEmpty(t, listDifferentGroups())
-	c.editOutput = nil
-	c.Run(20 * time.Second)
-	require.Empty(t, listDifferentGroups())
-	version := getManager(upgraded).Map().Version
-	c.Run(10 * time.Second)
-	require.Equal(t, version, getManager(upgraded).Map().Version)
 }

@@ -22,15 +22,8 @@ type Config struct {
 	// Seed must differ on every start: it also yields the nonces that tell this
 	// start's probes from those of an earlier one.
 	Seed uint64
-	// InitialGroups lists the groups of which this node was a member when the
-	// cluster was created. It is the same on every start.
-	InitialGroups []Group
-	// InitialNodes lists the nodes that created the cluster if this node is one of them, and is nil otherwise.
-	InitialNodes []uint64
 	// Watermarks is the last result of Host.CollectWatermarks, from any earlier start, or zero.
 	Watermarks Watermarks
-	// HasReplacedDatabase: a repair has replaced this node's database, so its cluster is not new. The node stores it for later starts.
-	HasReplacedDatabase bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	Tuning Tuning
@@ -48,9 +41,6 @@ type Tuning struct {
 	PingInterval time.Duration
 	// PeerTimeout is the silence after which a peer counts as failed. Default 1 s.
 	PeerTimeout time.Duration
-	// CreationDelay is how long a node with an empty disk listens for nodes that know it with
-	// another one, before it may conclude that the cluster is new. Default 1 s.
-	CreationDelay time.Duration
 	// ExclusionDelay is the silence after which a group stops counting on a replica. Default 3 s.
 	ExclusionDelay time.Duration
 	// HeartbeatInterval is the retransmission timer of a group with unacknowledged work. Default 100 ms.
@@ -79,7 +69,6 @@ func (t Tuning) fillDefaults() Tuning {
 	return Tuning{
 		PingInterval:          cmp.Or(t.PingInterval, 200*time.Millisecond),
 		PeerTimeout:           cmp.Or(t.PeerTimeout, DefaultPeerTimeout),
-		CreationDelay:         cmp.Or(t.CreationDelay, time.Second),
 		ExclusionDelay:        cmp.Or(t.ExclusionDelay, 3*time.Second),
 		HeartbeatInterval:     cmp.Or(t.HeartbeatInterval, 100*time.Millisecond),
 		IdleHeartbeatInterval: cmp.Or(t.IdleHeartbeatInterval, 20*time.Second),

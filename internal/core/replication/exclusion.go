@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/wistera/lineal/internal/core/replication/replicationpb"
 )
 
 // A restarted replica waits for every voter, so a group excludes a silent one by making it a
@@ -154,9 +152,6 @@ func (r *replica) listBlockingNodes() (nodeIDs []uint64) {
 	return nodeIDs
 }
 
-// canExclude is false beside a voter of an earlier version, which reports neither its disk nor silent nodes.
 func (r *replica) canExclude() bool {
-	return (r.isJoint() || r.substitution != nil || len(r.members.voters)%2 == 1) && !slices.ContainsFunc(r.leader.followers, func(f *follower) bool {
-		return f.isVoter && f.peer.isLive && f.peer.diskOrigin == replicationpb.DiskOrigin_DISK_ORIGIN_UNSPECIFIED
-	})
+	return r.isJoint() || r.substitution != nil || len(r.members.voters)%2 == 1
 }

@@ -48,8 +48,8 @@ const generationWarningInterval = time.Minute
 func (h *Host) restoreGenerations(now time.Time) {
 	t := &h.generations
 	t.host, t.byNodeID, t.supersededIncarnations = h, map[uint64]uint64{}, map[uint64]uint64{}
-	maps.Copy(t.supersededIncarnations, h.origin.stored.SupersededIncarnations)
-	for nodeID, generation := range h.origin.stored.Generations {
+	maps.Copy(t.supersededIncarnations, h.record.SupersededIncarnations)
+	for nodeID, generation := range h.record.Generations {
 		t.setGeneration(nodeID, generation)
 	}
 	t.exceedGeneration(max(t.getOwnGeneration(), uint64(max(now.UnixNano(), 0))))
@@ -178,7 +178,7 @@ func (r *replica) returnToStartState() {
 // requestWrite applies rule 4: a task writes the node record before its votes and entries.
 func (t *generationTable) requestWrite() {
 	if t.isChanged {
-		t.isChanged, t.host.origin.isChanged = false, true
+		t.isChanged, t.host.isRecordChanged = false, true
 	}
 }
 

@@ -35,7 +35,7 @@ func (c *recovery) needsHolders() bool {
 			return false
 		}
 		state := c.getDataState(nodeID)
-		return (state == dataLost || state == dataUndecided) && !c.hasConfirmedMembership(nodeID)
+		return state == dataLost && !c.hasConfirmedMembership(nodeID)
 	})
 }
 
@@ -57,7 +57,7 @@ func (c *recovery) listPossibleHolders() []uint64 {
 // isListeningForHolders gives nodes that have joined after a reset, and that an old map lacks, the time to dial this one.
 func (c *recovery) isListeningForHolders() bool {
 	h := c.replica.host
-	return len(h.origin.next.GoneNodes) > 0 && c.needsHolders() && !h.isDue(h.tuning.PeerTimeout)
+	return len(h.record.GoneNodes) > 0 && c.needsHolders() && !h.isDue(h.tuning.PeerTimeout)
 }
 
 func (c *recovery) hasUnknownHolders() bool {

@@ -89,7 +89,7 @@ type MetadataChange struct {
 }
 
 // Host runs the replicas of one node. It routes inputs to them and to the parts that they share:
-// peerTable, taskQueues, diskOrigin, snapshotSender and snapshotReceiver. A replica in turn has an
+// peerTable, taskQueues, snapshotSender and snapshotReceiver. A replica in turn has an
 // election, a recovery, a reconfiguration, a checkpoint and, while it leads, a leaderState.
 type Host struct {
 	// TimeoutExtension prolongs the silence after which a peer counts as failed. It may change at any time.
@@ -118,10 +118,12 @@ type Host struct {
 	// remnants holds what is known of groups whose replica was removed or damaged.
 	remnants    map[uint64]*remnant
 	peers       peerTable
-	origin      diskOrigin
 	lossLog     lossLog
 	watermarks  watermarkTable
 	generations generationTable
+	// The next task of the log worker writes record if isRecordChanged.
+	record          nodeRecord
+	isRecordChanged bool
 
 	taskQueues       taskQueues
 	disk             diskHealth
@@ -155,10 +157,10 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 	h.clock = deadline.NewClock(now, 2*h.tuning.PingInterval)
 	h.incarnation = h.DrawNonce()
 	h.taskQueues = taskQueues{host: h, barrierCounts: map[uint64]int{}}
-	h.origin = newDiskOrigin(config, stored, h.DrawNonce(), h.tuning.CreationDelay)
-	h.origin.host, h.peers.host, h.snapshotSender.host, h.snapshotReceiver.host = h, h, h, h
+	h.record = stored.nodeRecord
+	h.peers.host, h.snapshotSender.host, h.snapshotReceiver.host = h, h, h
 	h.restoreGenerations(now)
-	h.restoreGroups(stored, config.InitialGroups)
+	h.restoreGroups(stored)
 	h.restoreWatermarks(config.Watermarks)
 	return h, nil
 }
@@ -201,7 +203,6 @@ func (h *Host) runTimers() {
 	h.scanTime = h.now + h.tuning.PingInterval
 	h.peers.runTimers()
 	h.peers.findSilentNodes()
-	h.origin.runTimers()
 	h.logStoppedGroups()
 	shouldHandOver := h.avoidsLeadership
 	for _, r := range h.replicas.values {

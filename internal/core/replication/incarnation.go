@@ -40,6 +40,3 @@ func (l *incarnationList) recordHeader(envelope *replicationpb.Envelope) (isNew,
 
 // Incarnation returns a random number that tells this process from others of the node. Unlike its generation, it never changes.
 func (h *Host) Incarnation() uint64 { return h.incarnation }
-
-// GetDiskID returns the random ID of the node's data directory.
-func (h *Host) GetDiskID() uint64 { return h.origin.next.DiskID }

@@ -54,8 +54,8 @@ func (r *replica) encodeRecord() []byte {
 	return mustMarshal(&replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(r.id), IsIncomplete: r.dataState != dataComplete})
 }
 
-// restoreGroups starts the stored replicas, and those initial ones of which the disk has no trace.
-func (h *Host) restoreGroups(stored StoredState, initialGroups []Group) {
+// restoreGroups starts the stored replicas.
+func (h *Host) restoreGroups(stored StoredState) {
 	for _, group := range stored.groups {
 		if group.tombstone != nil {
 			h.remnants[group.id] = &remnant{removedID: replicaID(group.tombstone.ReplicaId), members: decodeMembership(group.tombstone.Membership)}
@@ -66,37 +66,45 @@ func (h *Host) restoreGroups(stored StoredState, initialGroups []Group) {
 				members: group.members, damage: group.damage, term: group.term, last: group.last,
 			})
 		case group.log != nil:
-			h.createReplica(group.id, group.replicaID, group.log, group.members.entry, h.origin.getDataState(group.record)).isResetSource = group.record.IsResetSource
+			dataState := dataComplete
+			if group.record.IsIncomplete {
+				dataState = dataLost
+			}
+			h.createReplica(group.id, group.replicaID, group.log, group.members.entry, dataState).isResetSource = group.record.IsResetSource
 			if group.id == MetadataGroup {
 				h.output.MetadataChanges = append(h.output.MetadataChanges, MetadataChange{IsReset: true, Values: group.values})
 			}
 		}
 	}
-	for _, group := range initialGroups {
-		if h.replicas.get(group.ID) == nil && h.remnants[group.ID] == nil {
-			h.createInitialReplica(group)
-		}
+}
+
+// CreateInitialReplicas durably creates the replicas of nodeID in a new cluster. No other empty replica is complete.
+func (d *Disk) CreateInitialReplicas(nodeID uint64, groups []Group) error {
+	updates := make([]storage.RaftUpdate, len(groups))
+	for index, group := range groups {
+		updates[index] = buildBootstrapUpdate(nodeID, group, &storage.Bootstrap{Applied: initialEntry})
 	}
+	return d.db.WriteRaft(updates, true)
 }
 
-func (h *Host) createInitialReplica(group Group) {
-	h.bootstrapReplica(group, &storage.Bootstrap{Applied: initialEntry})
-}
-
-// bootstrapReplica starts this node's replica of a group whose voters are all created at bootstrap.Applied.
-func (h *Host) bootstrapReplica(group Group, bootstrap *storage.Bootstrap) *replica {
+// buildBootstrapUpdate creates the replica of nodeID in a group whose voters are all created at bootstrap.Applied.
+func buildBootstrapUpdate(nodeID uint64, group Group, bootstrap *storage.Bootstrap) storage.RaftUpdate {
 	start := bootstrap.Applied
 	var members membership
-	for _, nodeID := range group.Nodes {
-		members.voters = append(members.voters, uint64(makeReplicaID(start.Index, nodeID)))
+	for _, voterID := range group.Nodes {
+		members.voters = append(members.voters, uint64(makeReplicaID(start.Index, voterID)))
 	}
 	bootstrap.ConfState = members.buildConfState()
-	id := makeReplicaID(start.Index, h.nodeID)
-	record := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(id), IsInitial: start == initialEntry, IsResetSource: start != initialEntry}
-	log := &raftLog{truncated: start, last: start, hardState: &raftpb.HardState{Term: &start.Term, Commit: &start.Index}, confState: bootstrap.ConfState}
-	r := h.createReplica(group.ID, id, log, start, h.origin.getDataState(record))
-	r.hasData, r.isResetSource = false, record.IsResetSource
-	update := storage.RaftUpdate{Group: group.ID, Bootstrap: bootstrap, HardState: log.hardState, Metadata: mustMarshal(record)}
+	record := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(makeReplicaID(start.Index, nodeID)), IsResetSource: start != initialEntry}
+	return storage.RaftUpdate{Group: group.ID, Bootstrap: bootstrap, HardState: &raftpb.HardState{Term: &start.Term, Commit: &start.Index}, Metadata: mustMarshal(record)}
+}
+
+// bootstrapReplica starts the replica from which a reset continues group.
+func (h *Host) bootstrapReplica(group Group, bootstrap *storage.Bootstrap) *replica {
+	start, update := bootstrap.Applied, buildBootstrapUpdate(h.nodeID, group, bootstrap)
+	log := &raftLog{truncated: start, last: start, hardState: update.HardState, confState: bootstrap.ConfState}
+	r := h.createReplica(group.ID, makeReplicaID(start.Index, h.nodeID), log, start, dataComplete)
+	r.hasData, r.isResetSource = false, true
 	h.taskQueues.queueWrite(writeItem{replica: r, update: update, shouldSync: true})
 	return r
 }

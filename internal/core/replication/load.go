@@ -16,9 +16,8 @@ import (
 
 // StoredState is what a Host needs from its disk at the start. The zero value is an empty disk.
 type StoredState struct {
-	groups []storedGroup
-	// nodeRecord is nil if there is none, and zero if it is damaged.
-	nodeRecord *nodeRecord
+	groups     []storedGroup
+	nodeRecord nodeRecord
 }
 
 type storedGroup struct {
@@ -68,28 +67,19 @@ func (d *Disk) Load() (StoredState, error) {
 		}
 		stored.groups = append(stored.groups, group)
 	}
-	return stored, nil
+	err = d.migrateInitialReplicas(&stored)
+	return stored, err
 }
 
 // resetTombstone replaces the unreadable tombstone of a group without a replica, which no
 // snapshot would ever repair. The node then knows as little of the group as with an empty disk.
 func (d *Disk) resetTombstone(group uint64) (storage.GroupState, error) {
-	if err := d.MarkGroupsLost(group); err != nil {
+	if err := d.db.WriteRaft([]storage.RaftUpdate{{Group: group, Tombstone: (&remnant{}).encodeTombstone()}}, true); err != nil {
 		return storage.GroupState{}, fmt.Errorf("reset the tombstone of group %d: %w", group, err)
 	}
 	state, err := d.db.LoadGroup(group)
 	state.Err = err
 	return state, nil
-}
-
-// MarkGroupsLost durably gives groups, of which the disk has no replica, an empty tombstone. Without
-// one, the node would create its initial replicas again, and those would not count as lost.
-func (d *Disk) MarkGroupsLost(groups ...uint64) error {
-	var updates []storage.RaftUpdate
-	for _, group := range groups {
-		updates = append(updates, storage.RaftUpdate{Group: group, Tombstone: (&remnant{}).encodeTombstone()})
-	}
-	return d.db.WriteRaft(updates, true)
 }
 
 func (d *Disk) loadGroup(state storage.GroupState, group *storedGroup) (err error) {

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	dataComplete  = replicationpb.DataState_DATA_STATE_COMPLETE
-	dataLost      = replicationpb.DataState_DATA_STATE_LOST
-	dataUndecided = replicationpb.DataState_DATA_STATE_UNDECIDED
+	dataComplete = replicationpb.DataState_DATA_STATE_COMPLETE
+	dataLost     = replicationpb.DataState_DATA_STATE_LOST
 
 	// lossLogInterval is the time between two log entries about stopped groups.
 	lossLogInterval = time.Minute
@@ -31,9 +30,6 @@ func (c *recovery) getDataState(nodeID uint64) replicationpb.DataState {
 	case nodeID == r.host.nodeID:
 		return r.dataState
 	case answer == nil && r.host.peers.isRemovedAndSilent(nodeID):
-		return dataLost
-	case answer != nil && answer.DataState == replicationpb.DataState_DATA_STATE_UNSPECIFIED && answer.LastIndex <= initialEntry.Index:
-		// A node of an earlier version shows a loss only by an empty log.
 		return dataLost
 	}
 	return answer.GetDataState()
@@ -58,7 +54,7 @@ func (c *recovery) findQuorum(states ...replicationpb.DataState) []uint64 {
 // mayLackCommittedEntries reports whether a committed entry may be in no log that the replica has heard of.
 // The answers then give no floor, so the replica neither ends its comparison nor lowers the floor that it has.
 func (c *recovery) mayLackCommittedEntries() bool {
-	return c.replica.host.origin.stored.HasConflict || c.findQuorum(dataLost, dataUndecided) != nil
+	return c.findQuorum(dataLost) != nil
 }
 
 // listLostVoters returns the voters whose loss has stopped the group of the replica, or nil.

@@ -2,11 +2,13 @@ package replication_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage"
@@ -36,11 +38,14 @@ func requireStopped(t *testing.T, c *replicationtest.Cluster, lostNodes ...uint6
 	for range 2 {
 		c.Run(30 * time.Second)
 		require.Nil(t, c.FindLeader(0))
-		status := getGroupStatus(c.GetNode(lostNodes[0]), 0)
-		require.Equal(t, replication.StateStopped, status.State)
-		require.Equal(t, lostNodes, status.LostNodes)
 		for _, n := range c.Nodes {
 			if n.Host != nil {
+				if status := getGroupStatus(n, 0); status.State == "" {
+					require.Equal(t, []uint64{n.ID}, n.Host.ListLostNodes(0), "a node without a replica")
+				} else if status.State != replication.StateElecting || slices.Contains(lostNodes, n.ID) {
+					require.Equal(t, replication.StateStopped, status.State)
+					require.Equal(t, lostNodes, status.LostNodes)
+				}
 				require.False(t, getGroupStatus(n, 0).CanAssert, "node %d", n.ID)
 				restartNode(n)
 			}
@@ -106,51 +111,13 @@ func startWithWitness(t *testing.T, replicaCount int) *replicationtest.Cluster {
 func TestGroupStopsWhenAllItsDisksAreLost(t *testing.T) {
 	for _, replicaCount := range []int{1, 2, 3, 5} {
 		c := startWithWitness(t, replicaCount)
-		witness := c.Nodes[replicaCount]
-		witness.Crash(true)
 		disks := unmountDisks(c.Nodes[:replicaCount]...)
-		c.Run(time.Minute)
-		require.Equal(t, []uint64{witness.ID}, getGroupStatus(c.GetNode(1), 0).AwaitedNodes)
-		witness.Start()
 		requireStopped(t, c, listRange(uint64(1), replicaCount)...)
 		for index, disk := range disks[:replicaCount/2+1] {
 			restartWithDisk(c.Nodes[index], disk)
 		}
 		waitForConvergence(t, c, 0)
 	}
-}
-
-func TestInitialNodesDoNotCreateTheClusterAgainBesideAJoinedNode(t *testing.T) {
-	targets := [][]uint64{{1, 2, 4}}
-	c := startCluster(t, 4, 3, 1, replicationtest.Options{Tuning: replication.Tuning{CreationDelay: time.Second}, CreateExtension: createTargetSetter(targets)})
-	waitForTargets(t, c, targets)
-	commitEvents(t, c)
-	unmountDisks(c.Nodes[:3]...)
-	requireStopped(t, c, 1, 2)
-}
-
-func TestSecondClusterStopsWhenAJoinedNodeReturns(t *testing.T) {
-	targets := [][]uint64{{1, 2, 4}}
-	c := startCluster(t, 4, 3, 1, replicationtest.Options{CreateExtension: createTargetSetter(targets)})
-	waitForTargets(t, c, targets)
-	commitEvents(t, c)
-	waitForConvergence(t, c, 0)
-	joined := c.GetNode(4)
-	c.Isolate(joined.ID, true, true)
-	head := joined.ReadHead(0)
-	c.ResetHistory(0, 0)
-	targets[0] = []uint64{1, 2, 3}
-	unmountDisks(c.Nodes[:3]...)
-	c.Run(5 * time.Second)
-	commitEvents(t, c)
-	for _, n := range c.Nodes[:3] {
-		n.ExpectedError = replication.ErrSecondCluster
-	}
-	c.HealLinks()
-	c.Run(5 * time.Second)
-	require.Nil(t, c.GetNode(1).Host)
-	require.Nil(t, c.GetNode(2).Host)
-	require.Equal(t, head, joined.ReadHead(0))
 }
 
 func TestResetKeepsTheWholeLogAndSupersedesReturningDisks(t *testing.T) {
@@ -190,46 +157,19 @@ func TestResetKeepsTheWholeLogAndSupersedesReturningDisks(t *testing.T) {
 	require.NoError(t, survivor.DB.Verify(t.Context(), 0))
 }
 
-// Node 3 could not notice the loss of a disk whose ID it has not stored.
-func TestClusterIsCreatedOnlyOnceEveryNodeKnowsEveryDisk(t *testing.T) {
-	c := startCluster(t, 3, 3, 1, replicationtest.Options{})
-	delayed, witness := c.GetNode(2), c.GetNode(3)
-	delayed.SyncDelay = 200 * time.Millisecond
-	c.Run(100 * time.Millisecond)
-	witness.Crash(false)
-	delayed.SyncDelay = time.Millisecond
-	c.Run(5 * time.Second)
-	require.Nil(t, c.FindLeader(0))
-
-	witness.Start()
-	waitForConvergence(t, c, 0)
+func TestKnownBugOldDisksOnAMajorityStopTheGroup(t *testing.T) {
+	knownbug.ExpectFailure(t, "K11")
+	c, _ := startIdleCluster(t, 1, 1)
+	leader := c.FindLeader(0)
+	follower, lagging := findFollowers(c, leader)
+	leaderDisk, followerDisk := leader.Engine.Clone(), follower.Engine.Clone()
+	c.Isolate(lagging.ID, true, true)
 	commitEvents(t, c)
-	unmountDisks(c.Nodes[:2]...)
-	requireStopped(t, c, 1, 2)
-}
-
-func TestNodesThatLostTheirDisksInTurnConfirmNoNewCluster(t *testing.T) {
-	c := startCluster(t, 4, 3, 1, replicationtest.Options{})
-	waitForConvergence(t, c, 0)
-	last, joined := c.GetNode(3), c.GetNode(4)
-	exchangeEnvelopes := func() {
-		last.Host.SendControl(joined.ID, []byte("request"))
-		joined.Host.SendControl(last.ID, []byte("response"))
-		last.Wake()
-		joined.Wake()
-		c.Run(time.Second)
-	}
-	exchangeEnvelopes()
-	last.Crash(true)
-	c.Run(exclusionTime)
-	for _, n := range c.Nodes[:2] {
-		restartWithDisk(n, kv.NewMemory())
-		waitForConvergence(t, c, 0)
-	}
-	last.Engine = kv.NewMemory()
-	last.Start()
-	waitForConvergence(t, c, 0)
-	// The joined node knows the first disk. ErrSecondCluster would fail the test.
-	exchangeEnvelopes()
-	require.Len(t, getGroupStatus(last, 0).Voters, 3)
+	follower.Crash(true)
+	restartWithDisk(leader, leaderDisk)
+	follower.Engine = followerDisk
+	follower.Start()
+	c.HealLinks()
+	c.Run(30 * time.Second)
+	require.True(t, c.FindLeader(0) == nil, "a replica without the acknowledged events leads")
 }

@@ -35,8 +35,6 @@ type peer struct {
 	contactTime time.Duration
 	silentNodes []uint64
 
-	diskOrigin       replicationpb.DiskOrigin
-	isForeign        bool
 	avoidsLeadership bool
 	diskDelay        time.Duration
 	diskSpace        DiskSpace
@@ -182,7 +180,7 @@ func (h *Host) decodeEnvelope(from uint64, data []byte) (*replicationpb.Envelope
 		return nil, fmt.Errorf("receive envelope on node %d: invalid sender %d", h.nodeID, from)
 	}
 	p := h.peers.getPeer(from)
-	if p.incarnations.isObsolete(envelope) || !h.origin.checkPeer(p, envelope) || !h.generations.receiveHeader(p, envelope) {
+	if p.incarnations.isObsolete(envelope) || !h.generations.receiveHeader(p, envelope) {
 		return nil, nil
 	}
 	return envelope, nil
@@ -247,7 +245,6 @@ func (t *peerTable) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 		t.reserveOutbox(p, 0)
 	}
 	p.isReceiving, p.receiveTime = true, t.host.now
-	t.host.origin.receiveHeader(p, envelope)
 	p.silentNodes = envelope.SilentNodes
 	p.avoidsLeadership, p.diskDelay = envelope.AvoidsLeadership, time.Duration(envelope.DiskDelayMs)*time.Millisecond
 	p.diskSpace = DiskSpace(envelope.DiskSpace)
@@ -299,7 +296,6 @@ func (t *peerTable) sealEnvelope(p *peer) {
 
 func (t *peerTable) encodeWithHeader(p *peer, envelope *replicationpb.Envelope) []byte {
 	p.link.fillHeader(t.host.now, envelope)
-	t.host.origin.fillHeader(p.nodeID, envelope)
 	t.host.generations.fillHeader(p, envelope)
 	envelope.SilentNodes = t.silentNodes
 	envelope.AvoidsLeadership = t.host.avoidsLeadership

@@ -105,12 +105,12 @@ func (h *Host) ResetGroup(reset Reset) error {
 func (h *Host) MarkNodesGone(nodeIDs []uint64) {
 	for _, nodeID := range nodeIDs {
 		if !h.isGone(nodeID) {
-			h.origin.next.GoneNodes, h.origin.isChanged = append(slices.Clip(h.origin.next.GoneNodes), nodeID), true
+			h.record.GoneNodes, h.isRecordChanged = append(slices.Clip(h.record.GoneNodes), nodeID), true
 		}
 	}
 }
 
-func (h *Host) isGone(nodeID uint64) bool { return slices.Contains(h.origin.next.GoneNodes, nodeID) }
+func (h *Host) isGone(nodeID uint64) bool { return slices.Contains(h.record.GoneNodes, nodeID) }
 
 // IsResetDurable reports whether the replica that ResetGroup has started is on the disk.
 func (h *Host) IsResetDurable(reset Reset) bool {
@@ -236,5 +236,12 @@ func (h *Host) HoldComparisons(shouldHold bool) {
 	if h.holdsComparisons != shouldHold {
 		h.holdsComparisons = shouldHold
 		h.repeatProbes()
+	}
+}
+
+// repeatProbes makes every replica without a leader probe at once.
+func (h *Host) repeatProbes() {
+	for _, r := range h.replicas.values {
+		r.recovery.probeTime, r.recovery.probeCount = h.scheduleScan(h.now), 0
 	}
 }

@@ -202,9 +202,6 @@ func (r *replica) describe() GroupStatus {
 	switch {
 	case r.recovery.isComparing && status.LostNodes == nil:
 		status.State, status.AwaitedNodes, status.AwaitsMap = StateComparing, r.recovery.listAwaitedNodes(), r.recovery.hasUnknownHolders()
-		if r.dataState == dataUndecided && len(status.AwaitedNodes) == 0 {
-			status.AwaitedNodes = r.host.origin.listAwaitedNodes()
-		}
 		status.WaitSeconds = (r.host.now - r.recovery.startTime).Seconds()
 	case status.Damage != "":
 		status.State = StateDamaged

@@ -269,7 +269,7 @@ func (c *recovery) listAwaitedSubstitutes() []uint64 {
 }
 
 func (c *recovery) isIntact(nodeID uint64) bool {
-	return c.answers[nodeID] != nil && c.getDataState(nodeID) != dataLost && c.getDataState(nodeID) != dataUndecided
+	return c.answers[nodeID] != nil && c.getDataState(nodeID) != dataLost
 }
 
 // findSubstitutes returns the other voter and the learners if all of them are in one of states, or nil.

@@ -11,6 +11,7 @@ import (
 	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
@@ -26,7 +27,12 @@ func surveyNodes(t *testing.T, c *replicationtest.Cluster) *outage.Survey {
 	survey := outage.NewSurvey(initial)
 	for _, n := range c.Nodes {
 		if n.Host != nil {
-			survey.AddReport(n.ID, n.Host.Status().Groups)
+			groups := n.Host.Status().Groups
+			if len(groups) == 0 {
+				// As engine.Engine.DescribeReplicas does.
+				groups = []replication.GroupStatus{{State: replication.StateMissing, HasLostData: true}}
+			}
+			survey.AddReport(n.ID, groups)
 		}
 	}
 	return survey

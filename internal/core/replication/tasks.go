@@ -189,7 +189,7 @@ func (q *taskQueues) queueFetch(r *replica) {
 const maxFetchCount = 16
 
 func (q *taskQueues) startTasks() {
-	if q.running[LogWorker] == nil && (len(q.writes) > 0 || q.host.origin.isChanged) {
+	if q.running[LogWorker] == nil && (len(q.writes) > 0 || q.host.isRecordChanged) {
 		q.startLogTask()
 	}
 	if q.running[ApplyWorker] == nil && len(q.applyingReplicas) > 0 {
@@ -223,7 +223,7 @@ func (q *taskQueues) startTask(task *Task) {
 const maxReservedWriteCount = 256
 
 func (q *taskQueues) startLogTask() {
-	task := &Task{Worker: LogWorker, writes: q.writes, nodeRecord: q.host.origin.takeChange()}
+	task := &Task{Worker: LogWorker, writes: q.writes, nodeRecord: q.host.takeRecordChange()}
 	task.ShouldSync = task.nodeRecord != nil
 	q.writes = make([]writeItem, 0, min(len(task.writes), maxReservedWriteCount))
 	for index := range task.writes {
@@ -271,11 +271,6 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 	h.taskQueues.running[task.Worker] = nil
 	if task.ShouldSync {
 		h.recordWriteDuration(h.now - task.startTime)
-	}
-	if task.nodeRecord != nil {
-		if err := h.origin.completeWrite(task.nodeRecord); err != nil {
-			return err
-		}
 	}
 	for index := range task.writes {
 		h.taskQueues.completeWrite(&task.writes[index])

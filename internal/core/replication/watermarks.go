@@ -43,9 +43,7 @@ func (w *Watermark) IsReachedBy(lastIndex, lastTerm uint64) bool {
 
 // Watermarks holds a node's Watermark of each group.
 type Watermarks struct {
-	// Founder tells them from those of an earlier cluster with the same settings.
-	Founder FounderDisk          `json:"founder,omitzero"`
-	Groups  map[uint64]Watermark `json:"groups"`
+	Groups map[uint64]Watermark `json:"groups"`
 }
 
 // watermarkTable holds the Watermarks of a Host.
@@ -56,7 +54,7 @@ type watermarkTable struct {
 
 // restoreWatermarks applies rule 1.
 func (h *Host) restoreWatermarks(stored Watermarks) {
-	h.watermarks.Founder, h.watermarks.Groups = stored.Founder, map[uint64]Watermark{}
+	h.watermarks.Groups = map[uint64]Watermark{}
 	maps.Copy(h.watermarks.Groups, stored.Groups)
 	oldCount := 0
 	for _, r := range h.replicas.values {
@@ -71,9 +69,6 @@ func (h *Host) restoreWatermarks(stored Watermarks) {
 }
 
 func (h *Host) getWatermark(group uint64) Watermark {
-	if h.watermarks.Founder.Contradicts(h.origin.next.getFounder(h.nodeID)) {
-		return Watermark{}
-	}
 	return h.watermarks.Groups[group]
 }
 
@@ -82,11 +77,7 @@ func (h *Host) setWatermark(group uint64, mark Watermark) {
 	if mark == h.getWatermark(group) {
 		return
 	}
-	founder := h.origin.next.getFounder(h.nodeID)
-	if t.Founder.Contradicts(founder) {
-		t.Watermarks = Watermarks{Groups: map[uint64]Watermark{}}
-	}
-	t.Founder, t.Groups[group], t.isChanged = t.Founder.merge(founder), mark, true
+	t.Groups[group], t.isChanged = mark, true
 }
 
 // CollectWatermarks returns the current watermarks, or nil if they have not changed since the previous call.
@@ -106,7 +97,7 @@ func (h *Host) CollectWatermarks() *Watermarks {
 		return nil
 	}
 	h.watermarks.isChanged = false
-	return &Watermarks{h.watermarks.Founder, maps.Clone(h.watermarks.Groups)}
+	return &Watermarks{maps.Clone(h.watermarks.Groups)}
 }
 
 func (r *replica) updateWatermark() {

@@ -67,9 +67,7 @@ func TestSubstitutionWatermarkEndsWithARestoreOfAllDisks(t *testing.T) {
 	lost.StoreWatermarks()
 	require.NotZero(t, lost.GetNode(1).Watermarks.Groups[0].SubstitutionIndex)
 
-	// The same seed gives the disks that the first cluster had at its start.
 	c, _ := startIdleCluster(t, 1, 1)
-	require.Equal(t, lost.GetNode(1).Watermarks.Founder, c.GetNode(1).Host.GetFounder())
 	for index, n := range c.Nodes {
 		n.Crash(true)
 		n.Watermarks = lost.Nodes[index].Watermarks

@@ -2,146 +2,166 @@ package startup
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
-	"github.com/wistera/lineal/internal/storage"
 )
 
-// RetryInterval is the time between two attempts of a Request, each at the next of the known nodes.
-const RetryInterval = 250 * time.Millisecond
-
-// ErrRefused means that the cluster does not admit the node with its settings.
-var ErrRefused = errors.New("refused by the cluster")
+// Kind is what a Request asks for.
+type Kind string
 
 // The kinds of a Request.
 const (
-	// KindJoin asks for membership.
-	KindJoin = "join"
-	// KindRebuild asks whether the sender may discard its damaged database.
-	KindRebuild = "rebuild"
 	// KindIdentify asks for the receiver's Identity, and changes nothing.
-	KindIdentify = "identify"
+	KindIdentify Kind = "identify"
+	// KindInit asks for the creation of a cluster, and KindPrepare is its first phase.
+	KindInit    Kind = "init"
+	KindPrepare Kind = "prepare"
+	// KindJoin asks for the map, and for membership if that lacks Request.Node.
+	KindJoin Kind = "join"
+	// KindRebuild asks whether the sender may discard its damaged database.
+	KindRebuild Kind = "rebuild"
 )
 
-// Request is what a node that cannot start by itself asks a running one. It repeats the request after an error.
+// Request is a message on a connection of its own, which needs no membership. Every kind may be repeated.
 type Request struct {
-	Kind      string         `json:"kind"`
+	Kind Kind `json:"kind"`
+	// ClusterID, if set, must be the receiver's.
 	ClusterID string         `json:"cluster_id,omitempty"`
-	Node      placement.Node `json:"node"`
+	Node      placement.Node `json:"node,omitzero"`
 	// BaseVersion is the receiver's Identity.MapVersion, for KindJoin; see placement.Request.
 	BaseVersion uint64 `json:"base_version,omitempty"`
-	// FormerNodeID and FormerClusterID are those in the sender's peer file, or zero.
-	FormerNodeID    uint64 `json:"former_node_id,omitempty"`
-	FormerClusterID string `json:"former_cluster_id,omitempty"`
-	// SeedAddresses is set for KindIdentify.
-	SeedAddresses []string `json:"seed_addresses,omitempty"`
-	// Salvage is set for a KindRebuild that keeps some replicas. Version 0.2.0 ignores it.
+	// Salvage is set for a KindRebuild that keeps some replicas.
 	Salvage *outage.Salvage `json:"salvage,omitempty"`
+	// Init is set for KindInit. IsForwarded: another initial node has passed it on.
+	Init        InitRequest `json:"init,omitzero"`
+	IsForwarded bool        `json:"is_forwarded,omitempty"`
+	// Map is set for KindPrepare.
+	Map *placement.Map `json:"map,omitempty"`
 }
 
-// joinResponse has either a Refusal, which no retry changes, or a Member.
-type joinResponse struct {
-	Refusal string `json:"refusal,omitempty"`
-	Member
+// Response answers a Request.
+type Response struct {
+	Error *Error `json:"error,omitempty"`
+	// Identity answers KindIdentify. KindInit sets its ClusterID.
+	Identity Identity `json:"identity,omitzero"`
+	// NodeID and Map answer KindJoin.
+	NodeID uint64         `json:"node_id,omitempty"`
+	Map    *placement.Map `json:"map,omitempty"`
 }
 
-// BuildJoinRequest returns the request of a node without a map.
-func (s Settings) BuildJoinRequest(stored Stored, initial *placement.Map) Request {
-	s.Self.ID = cmp.Or(s.Self.ID, stored.Identity.NodeID)
-	if initial != nil {
-		stored.Identity.ClusterID = initial.ClusterID
+// Identity describes a process.
+type Identity struct {
+	// ClusterID is empty while the data directory is. NodeID is then the configured one, or 0.
+	ClusterID string `json:"cluster_id,omitempty"`
+	NodeID    uint64 `json:"node_id,omitempty"`
+	// FormerClusterID is the cluster in the peer file, and InitialCluster describes the Settings, while the node waits.
+	FormerClusterID string `json:"former_cluster_id,omitempty"`
+	InitialCluster  string `json:"initial_cluster,omitempty"`
+	// IsRunning: the engine runs. Only then are the remaining fields set.
+	IsRunning  bool   `json:"is_running,omitempty"`
+	MapVersion uint64 `json:"map_version,omitempty"`
+	// HasController: the cluster's metadata group has a majority.
+	HasController bool `json:"has_controller,omitempty"`
+	// Sender is the entry for the ID of Request.Node in the map.
+	Sender placement.Node `json:"sender,omitzero"`
+}
+
+// Code classifies an Error.
+type Code string
+
+// The codes of an Error.
+const (
+	// CodeWaiting means that the same request may succeed later.
+	CodeWaiting Code = "waiting"
+	// CodeUnreachable means that no node that speaks this peer protocol has answered.
+	CodeUnreachable Code = "unreachable"
+	// CodeRefused means that only other settings can succeed.
+	CodeRefused Code = "refused"
+	// CodeInitialized refuses an InitRequest, because a node belongs to a cluster.
+	CodeInitialized Code = "initialized"
+)
+
+// Error is the failure of a Request or of Starter.TryStart.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func newError(code Code, format string, arguments ...any) *Error {
+	return &Error{code, fmt.Sprintf(format, arguments...)}
+}
+
+// HasCode reports whether err wraps an Error with code.
+func HasCode(err error, code Code) bool {
+	coded, isCoded := errors.AsType[*Error](err)
+	return isCoded && coded.Code == code
+}
+
+// NewErrorResponse returns the Response for err, which may be nil.
+func NewErrorResponse(err error) Response {
+	if coded, isCoded := errors.AsType[*Error](err); isCoded || err == nil {
+		return Response{Error: coded}
+	} else if errors.Is(err, placement.ErrInvalid) {
+		return Response{Error: &Error{CodeRefused, err.Error()}}
 	}
-	return Request{Kind: KindJoin, ClusterID: stored.Identity.ClusterID, Node: s.Self}
+	return Response{Error: &Error{CodeWaiting, err.Error()}}
 }
 
-// BuildRebuildRequest returns the request of a node whose database cannot be read.
-func (s Settings) BuildRebuildRequest(initial *placement.Map) Request {
-	request := Request{Kind: KindRebuild, Node: s.Self}
-	if initial != nil {
-		request.ClusterID = initial.ClusterID
+// Answer serves a request to a node whose engine does not run yet.
+func (s *Starter) Answer(request Request) Response {
+	switch stored, record := s.getState(); request.Kind {
+	case KindIdentify:
+		identity := Identity{ClusterID: stored.Identity.ClusterID, NodeID: cmp.Or(stored.Identity.NodeID, s.Self.ID), InitialCluster: s.describeInitialCluster()}
+		if record != nil {
+			identity.FormerClusterID = record.ClusterID
+		}
+		return Response{Identity: identity}
+	case KindPrepare:
+		return NewErrorResponse(s.prepare(request.Map))
+	case KindInit:
+		return s.answerInit(request)
 	}
-	return request
+	return Response{Error: newError(CodeWaiting, "the node at %s waits for its cluster too", s.Self.PeerAddress)}
 }
 
-// ResolveSender returns r.Node. Its ID defaults to FormerNodeID if current lists that node at its address.
-func (r Request) ResolveSender(current *placement.Map) placement.Node {
-	if _, isMember := current.FindMember(placement.Node{ID: r.FormerNodeID, PeerAddress: r.Node.PeerAddress}); isMember {
-		r.Node.ID = cmp.Or(r.Node.ID, r.FormerNodeID)
-	}
-	return r.Node
-}
-
-// BuildPlacementRequest returns what the receiver of a KindJoin submits. Only the peer file
-// tells a member with a new disk and address from another machine that has its ID by mistake.
-func (r Request) BuildPlacementRequest(current *placement.Map) placement.Request {
-	return placement.Request{
-		Action: placement.ActionJoin, Node: r.ResolveSender(current), BaseVersion: r.BaseVersion,
-		MayReassignID: r.Node.ID == r.FormerNodeID && r.isFormerNodeListed(current),
-	}
-}
-
-// isFormerNodeListed reports whether the sender's peer file is that of a member of current.
-func (r Request) isFormerNodeListed(current *placement.Map) bool {
-	former, isFound := current.FindNode(r.FormerNodeID)
-	return r.FormerClusterID == current.ClusterID && isFound && former.State != placement.NodeRemoved
-}
-
-// checkFormerNodeID keeps a member that has lost its disk from replacing another one, whose address it has got.
-func (r Request) checkFormerNodeID(current *placement.Map) error {
-	member, isMember := current.FindMember(r.ResolveSender(current))
-	if r.Node.ID != 0 || !r.isFormerNodeListed(current) || !isMember || member.ID == r.FormerNodeID {
-		return nil
-	}
-	return fmt.Errorf("the peer file is that of node %d, but node %d is listed at %s; move or remove node %[2]d, or delete the peer file to replace it",
-		r.FormerNodeID, member.ID, member.PeerAddress)
-}
-
-// Check is the first step of the node that receives r. For KindRebuild it returns the ID of the
-// sender, for outage.Survey.CheckRebuild. A KindJoin goes on to the placement.Manager.
-func (r Request) Check(current *placement.Map) (senderID uint64, err error) {
+// AnswerAsMember serves a request to a running node. If isAnswered is false, the caller continues: it
+// passes a KindJoin to placement.Manager.Submit, and a KindRebuild to outage.Survey.CheckRebuild.
+func AnswerAsMember(request Request, nodeID uint64, current *placement.Map, hasController bool) (_ Response, isAnswered bool) {
+	sender, isListed := current.FindNode(request.Node.ID)
 	switch {
-	case r.ClusterID != "" && r.ClusterID != current.ClusterID:
-		return 0, fmt.Errorf("node %d belongs to cluster %s, the node that it asked to cluster %s", r.Node.ID, r.ClusterID, current.ClusterID)
-	case r.Kind == KindJoin:
-		return 0, r.checkFormerNodeID(current)
-	case r.Kind != KindRebuild:
-		return 0, fmt.Errorf("unknown request %.32q", r.Kind)
+	case request.Kind == KindIdentify:
+		return Response{Identity: Identity{
+			ClusterID: current.ClusterID, NodeID: nodeID, IsRunning: true, MapVersion: current.Version, HasController: hasController, Sender: sender,
+		}}, true
+	case request.Kind == KindInit || request.Kind == KindPrepare:
+		return answerRepeatedInit(request.Init, nodeID, current), true
+	case request.ClusterID != "" && request.ClusterID != current.ClusterID:
+		return Response{Error: newError(CodeWaiting, "node %d belongs to cluster %s, the node that it asked to cluster %s", request.Node.ID, request.ClusterID, current.ClusterID)}, true
+	case sender.State == placement.NodeRemoved:
+		return Response{Error: newError(CodeRefused, "node %d was removed from cluster %s, and an ID is never used again", sender.ID, current.ClusterID)}, true
+	case request.Kind == KindJoin:
+		// The metadata group may be waiting for the very node that has lost its disk.
+		return Response{NodeID: sender.ID, Map: current}, isListed
+	case request.Kind == KindRebuild && isListed:
+		return Response{}, false
 	}
-	if member, isFound := current.FindNode(r.Node.ID); isFound && member.State != placement.NodeRemoved {
-		return member.ID, nil
-	}
-	if member, isMember := current.FindMember(r.ResolveSender(current)); isMember {
-		return member.ID, r.checkFormerNodeID(current)
-	}
-	if r.Node.ID == 0 && r.isFormerNodeListed(current) {
-		return r.FormerNodeID, nil
-	}
-	return 0, fmt.Errorf("the cluster has no node with the ID %d or the address %s", r.Node.ID, r.Node.PeerAddress)
+	return Response{Error: newError(CodeWaiting, "cannot serve the request %.32q of node %d, which the map does not list", request.Kind, request.Node.ID)}, true
 }
 
-// EncodeJoinResponse turns the result of placement.ActionJoin into the answer to a Request.
-func EncodeJoinResponse(result placement.Result) ([]byte, error) {
-	if errors.Is(result.Err, placement.ErrInvalid) {
-		return json.Marshal(joinResponse{Refusal: result.Err.Error()})
-	} else if result.Err != nil {
-		return nil, result.Err
-	}
-	return json.Marshal(joinResponse{Member: Member{NodeID: result.NodeID, Placement: result.Map}})
+// BuildPlacementRequest returns what the receiver of a KindJoin submits.
+func (r Request) BuildPlacementRequest() placement.Request {
+	return placement.Request{Action: placement.ActionJoin, Node: r.Node, BaseVersion: r.BaseVersion}
 }
 
-// CompleteJoin stores the membership in response, the answer to a Request of KindJoin.
-func CompleteJoin(db *storage.DB, response []byte) (Member, error) {
-	var decoded joinResponse
-	if err := json.Unmarshal(response, &decoded); err != nil {
-		return Member{}, err
+// NewJoinResponse turns the result of placement.ActionJoin into the answer to a Request.
+func NewJoinResponse(result placement.Result) Response {
+	if result.Err != nil {
+		return NewErrorResponse(result.Err)
 	}
-	if decoded.Placement == nil {
-		return Member{}, fmt.Errorf("%w: %s", ErrRefused, decoded.Refusal)
-	}
-	return decoded.Member, decoded.store(db)
+	return Response{NodeID: result.NodeID, Map: result.Map}
 }

@@ -7,15 +7,21 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/harness/ports"
+	server "github.com/wistera/lineal/internal/server/node"
 )
+
+const initTimeout = 2 * time.Minute
 
 // Config configures a Cluster.
 type Config struct {
@@ -47,10 +53,17 @@ type Cluster struct {
 	clientProxies []*proxy
 }
 
-// Start starts the nodes. It does not wait until they are ready. onCrash is called
+// Start starts the nodes and initializes the cluster. It does not wait until they are ready. onCrash is called
 // if a node exits by itself.
 func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 	c := &Cluster{}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	defer time.AfterFunc(initTimeout, func() { cancel(context.DeadlineExceeded) }).Stop()
+	reportCrash := func(err error) {
+		cancel(err)
+		onCrash(err)
+	}
 	defer func() {
 		if err != nil {
 			c.Close()
@@ -62,7 +75,7 @@ func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 	}
 	clientAddresses, peerAddresses := addresses[:config.NodeCount], addresses[config.NodeCount:]
 	for index := range config.NodeCount {
-		c.nodes = append(c.nodes, &Node{dataDirectory: filepath.Join(config.Directory, fmt.Sprintf("node%d", index+1)), onCrash: onCrash})
+		c.nodes = append(c.nodes, &Node{dataDirectory: filepath.Join(config.Directory, fmt.Sprintf("node%d", index+1)), onCrash: reportCrash})
 	}
 	for index, node := range c.nodes {
 		address := clientAddresses[index]
@@ -98,6 +111,9 @@ func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 		if err := node.start(); err != nil {
 			return nil, err
 		}
+	}
+	if _, err := server.RequestInit(ctx, peerAddresses[0], nil, startup.InitRequest{}); err != nil && !startup.HasCode(err, startup.CodeInitialized) {
+		return nil, fmt.Errorf("initialize the cluster: %w", errors.Join(context.Cause(ctx), err))
 	}
 	return c, nil
 }

@@ -44,16 +44,21 @@ func (w *world) startCluster() {
 		added.isMember = true
 	}
 	var err error
-	w.newestMap, err = w.nodes[0].settings.BuildInitialMap()
+	w.newestMap, err = placement.NewInitialMap(members, w.scenario.partitionCount, w.scenario.replicaCount)
 	w.require(err)
 	for _, added := range w.nodes {
-		added.seeds = w.listOtherMembers(added)
 		added.start()
 	}
+	w.initializeCluster()
 }
 
-func (w *world) listOtherMembers(self *node) []*node {
-	return slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other == self || !other.isMember })
+func (w *world) listMemberAddresses(self *node) (addresses []string) {
+	for _, other := range w.nodes {
+		if other != self && other.isMember {
+			addresses = append(addresses, other.name)
+		}
+	}
+	return addresses
 }
 
 // drawMember returns a node that is not removed, but may be stopped.

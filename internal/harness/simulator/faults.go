@@ -149,7 +149,9 @@ func (w *world) stopNode(target *node, changeDisk func(*kv.Memory) *kv.Memory) b
 func (w *world) cutAllPower() bool {
 	for _, target := range w.nodes {
 		if !w.stopNode(target, w.dropUnsyncedWrites) {
-			target.engine = w.dropUnsyncedWrites(target.engine)
+			if target.engine = w.dropUnsyncedWrites(target.engine); target.starting != nil {
+				target.open()
+			}
 		}
 	}
 	return true

@@ -55,8 +55,8 @@ func (w *world) joinNode() bool {
 		return false
 	}
 	added := w.addNode()
-	added.seeds = w.listOtherMembers(added)
-	added.open(nil)
+	added.settings.SeedAddresses = w.listMemberAddresses(added)
+	added.open()
 	return true
 }
 
@@ -104,7 +104,10 @@ func (n *nodeProcess) adoptMap(next *placement.Map) {
 	}
 	n.schedule(w.drawDuration(0, time.Second), func() {
 		current := n.state.Placement()
-		if n.handleDiskError(engine.StorePlacement(n.db, current)); startup.IsRemoved(current, n.node.id) && !n.isStopped {
+		if n.handleDiskError(engine.StorePlacement(n.db, current)); n.isStopped {
+			return
+		}
+		if n.node.recordPeers(current); startup.IsRemoved(current, n.node.id) {
 			w.cover("placement: removed node exits")
 			n.node.stop()
 			n.node.isMember = false

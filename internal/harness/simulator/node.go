@@ -31,11 +31,12 @@ type node struct {
 	id uint64
 	// isMember is false before the node has joined, and once it is removed or destroyed.
 	isMember bool
-	// isStarting is set while the node waits for the answer to a startup.Request.
-	isStarting bool
-	settings   startup.Settings
-	// seeds holds the nodes that its settings name.
-	seeds          []*node
+	// starting is set while a process waits for its cluster. hasRun: one has got past that.
+	starting *startingProcess
+	hasRun   bool
+	settings startup.Settings
+	// peerRecord is the peer file, or nil. It is on another volume, and so outlives engine.
+	peerRecord     *startup.PeerRecord
 	engine, backup *kv.Memory
 	// watermarks is on another volume, and so outlives engine.
 	watermarks        replication.Watermarks
@@ -98,11 +99,13 @@ func (n *node) run(db *storage.DB, member startup.Member) error {
 	if err := p.openEngine(member); err != nil {
 		return err
 	}
-	n.nodeProcess, n.isMember, p.flushTimer = p, true, timer{owner: &p.process, fire: p.flush}
+	n.nodeProcess, n.isMember, n.hasRun, p.flushTimer = p, true, true, timer{owner: &p.process, fire: p.flush}
 	p.relay = p.state.Relay
 	w.processes = append(w.processes, p)
 	p.requestFlush()
 	p.scheduleMaintenance()
+	n.recordPeers(member.Placement)
+	p.searchCluster(member)
 	if w.isLoaded() {
 		p.scheduleLoad()
 	}
@@ -114,7 +117,8 @@ func (n *nodeProcess) openEngine(member startup.Member) (err error) {
 	config := w.scenario.sequencer
 	config.Counters = &n.counters
 	n.state, err = engine.New(n.readClock(), engine.Config{
-		NodeID: member.NodeID, Seed: w.random.Uint64(), Placement: member.Placement, RebuildDelay: w.scenario.rebuildDelay,
+		NodeID: member.Self.ID, Seed: w.random.Uint64(), Placement: member.Placement, RebuildDelay: w.scenario.rebuildDelay,
+		Self: member.Self, HasUnknownSeeds: member.HasUnknownSeeds, MinMapVersion: member.MinMapVersion,
 		DB: n.db, Sequencer: config, Tuning: w.scenario.replication, Watermarks: n.node.watermarks,
 		Logger: slog.New(logHandler{world: w, name: n.name}), Memory: memory.NewAccount(w.scenario.memorySize),
 	})

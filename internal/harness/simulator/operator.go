@@ -101,9 +101,10 @@ func (w *world) restartUnremovedNode(destroyed *node) {
 
 // updateSeeds follows "Replace a machine": --join must name a node that still runs.
 func (w *world) updateSeeds(starting *node) {
-	if !slices.ContainsFunc(starting.seeds, func(seed *node) bool { return seed.isMember && seed != w.downNode }) {
+	seeds := starting.settings.SeedAddresses
+	if len(seeds) > 0 && !slices.ContainsFunc(w.nodes, func(seed *node) bool { return slices.Contains(seeds, seed.name) && seed.isMember && seed != w.downNode }) {
 		w.cover("operator: seeds updated")
-		starting.seeds = w.listOtherMembers(starting)
+		starting.settings.SeedAddresses = w.listMemberAddresses(starting)
 	}
 }
 

@@ -75,8 +75,8 @@ func (w *world) drawScenario() scenario {
 		sequencer:        w.drawSequencerConfig(),
 		replication: replication.Tuning{
 			IdleHeartbeatInterval: drawItem(random, 0, time.Second), CheckpointInterval: drawItem(random, 0, time.Second),
-			CreationDelay: drawItem(random, ms, 100*ms), ExclusionDelay: drawItem(random, 50*ms, 500*ms, 3*time.Second),
-			CacheSize: drawItem(random, 0, 1), RetainedLogSize: drawItem(random, 0, 256, 2048), TruncationEntryCount: drawItem(random, 0, 1, 4),
+			ExclusionDelay: drawItem(random, 50*ms, 500*ms, 3*time.Second),
+			CacheSize:      drawItem(random, 0, 1), RetainedLogSize: drawItem(random, 0, 256, 2048), TruncationEntryCount: drawItem(random, 0, 1, 4),
 		},
 		storage: storage.Options{
 			BlockSize: drawItem(random, 300, 2000, 0), SpanSize: drawItem(random, 1, 600, 0), IndexFlushEventCount: drawItem(random, 3, 20, 0),

@@ -4,7 +4,7 @@
 // One seed fixes the cluster, the load and the faults, and always gives the same
 // trace. A run has three phases: load with faults; load without faults, until every
 // event of the first phase has its outcome; and a drain. Some runs then restart
-// nodes while one is down, or have an outage that needs an operator. The checker judges the recorded history. A run uses one goroutine, and runs share no state.
+// nodes while one is down, or have an outage that needs an operator. The checker judges the recorded history. A run uses one thread of control, and runs share no state.
 package simulator
 
 import (
@@ -71,6 +71,9 @@ type world struct {
 	// repairs ends the faults that are in effect. Each may be called twice.
 	repairs []func()
 	lastID  uint64
+	// currentRoutine is nil outside of a routine.
+	currentRoutine *routine
+	routineStops   []func()
 
 	trace       io.Writer
 	traceDigest history.Digest
@@ -89,6 +92,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 
 func (w *world) run() Result {
 	w.runPhases()
+	w.endRoutines()
 	w.coverCounters()
 	w.result.TraceDigest, w.result.Duration = uint64(w.traceDigest), w.now
 	return w.result

@@ -119,10 +119,8 @@ func TestLossOfAVoterOutsideTheMapCountsWithoutALeader(t *testing.T) {
 	w.setUp()
 	w.runFor(5 * time.Second)
 	// As after a cancelled move, the map lacks a voter.
-	settings := w.nodes[0].settings
-	settings.InitialNodes, settings.ReplicaCount = settings.InitialNodes[:2], 2
 	var err error
-	w.newestMap, err = settings.BuildInitialMap()
+	w.newestMap, err = placement.NewInitialMap(w.nodes[0].settings.InitialNodes[:2], w.scenario.partitionCount, 2)
 	require.NoError(t, err)
 
 	require.True(t, w.loseDisk(w.nodes[2], kv.NewMemory()))
@@ -144,7 +142,7 @@ func TestDestinationThatLostItsDiskDuringAMoveReportsTheReplica(t *testing.T) {
 	destination.stop()
 	db, err := storage.Open(kv.NewMemory(), w.scenario.storage)
 	require.NoError(t, err)
-	require.NoError(t, destination.run(db, startup.Member{NodeID: destination.id, Placement: w.newestMap}))
+	require.NoError(t, destination.run(db, startup.Member{Self: placement.Node{ID: destination.id}, Placement: w.newestMap}))
 	require.Contains(t, destination.state.DescribeReplicas().Groups, replication.GroupStatus{Group: 0, State: replication.StateCatchingUp})
 }
 

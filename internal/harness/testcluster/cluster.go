@@ -20,8 +20,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -51,6 +53,8 @@ type Cluster struct {
 	options Options
 	members []*member
 	initial []placement.Node
+	// clusterID is the default of node.Config.ClusterID, so that a node with an empty disk needs only one running peer.
+	clusterID string
 }
 
 type member struct {
@@ -86,11 +90,33 @@ func Start(t testing.TB, options Options) *Cluster {
 			require.NoError(t, c.closeNode(index), "node %d", index+1)
 		}
 	})
-	for index := range options.NodeCount {
-		c.Restart(index)
-	}
-	c.WaitUntilReady()
+	c.Initialize()
 	return c
+}
+
+// Initialize starts the initial nodes, which must be stopped and empty, as a new cluster, and waits until they are ready.
+func (c *Cluster) Initialize() {
+	c.t.Helper()
+	c.clusterID = ""
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
+	defer cancel()
+	starts, ctx := errgroup.WithContext(ctx)
+	for index := range c.options.NodeCount {
+		config := c.buildConfig(index)
+		starts.Go(func() (err error) {
+			c.members[index].running, err = node.Start(ctx, config)
+			return err
+		})
+		if index == 0 && len(config.InitialNodes) > 0 {
+			starts.Go(func() error {
+				_, err := node.RequestInit(ctx, c.initial[0].PeerAddress, config.PeerTLS, startup.InitRequest{})
+				return err
+			})
+		}
+	}
+	require.NoError(c.t, starts.Wait())
+	c.clusterID = c.Node(0).Cluster.DescribeCluster(c.t.Context()).ClusterID
+	c.WaitUntilReady()
 }
 
 func (c *Cluster) requireFaultsAllowed() {
@@ -183,21 +209,31 @@ func (c *Cluster) Restart(index int) {
 // TryRestart is like Restart but returns the reason why the node refuses to start.
 func (c *Cluster) TryRestart(index int) error {
 	c.t.Helper()
-	return c.TryRestartContext(c.t.Context(), index)
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
+	defer cancel()
+	return c.TryRestartContext(ctx, index)
 }
 
 // TryRestartContext is like TryRestart, and gives up a start that waits for other nodes when ctx ends.
 func (c *Cluster) TryRestartContext(ctx context.Context, index int) (err error) {
 	c.t.Helper()
 	c.Stop(index)
+	c.members[index].running, err = node.Start(ctx, c.buildConfig(index))
+	if errors.Is(c.abandonFailedEngine(index, err), node.ErrRestartNeeded) {
+		return c.TryRestartContext(ctx, index)
+	}
+	return err
+}
+
+// buildConfig also directs the node's ports to the listeners in the result.
+func (c *Cluster) buildConfig(index int) node.Config {
 	started := c.members[index]
 	clients, peers := newMailbox(started.clientPort.listener.Addr()), newMailbox(started.peerPorts[index].listener.Addr())
 	config := node.Config{
 		NodeID: uint64(index + 1), DataDirectory: started.directory, Listener: clients, PeerListener: peers,
-		InitialNodes: c.initial, PartitionCount: c.options.PartitionCount, DialAddresses: map[uint64]string{},
+		ClusterID: c.clusterID, InitialNodes: c.initial, PartitionCount: c.options.PartitionCount, DialAddresses: map[uint64]string{},
 		MemoryBudget: 256 << 20, Logger: slog.New(slog.NewTextHandler(newLogWriter(c.t), nil)).With("node", index+1),
 	}
-	config.Replication.CreationDelay = time.Millisecond
 	if c.options.IsFaultFree {
 		// A quarter of ExclusionDelay bounds the extension of the election timeout.
 		config.MinOutlierDelay, config.MinTimeoutExtension, config.Replication.ExclusionDelay = Timeout, Timeout, 4*Timeout
@@ -219,11 +255,7 @@ func (c *Cluster) TryRestartContext(ctx context.Context, index int) (err error) 
 	if c.options.Configure != nil {
 		c.options.Configure(&config)
 	}
-	started.running, err = node.Start(ctx, config)
-	if errors.Is(c.abandonFailedEngine(index, err), node.ErrRestartNeeded) {
-		return c.TryRestartContext(ctx, index)
-	}
-	return err
+	return config
 }
 
 // Isolate silently discards the traffic between a node and all others. Clients still reach it.

@@ -23,7 +23,9 @@ const (
 	CodeNoReplica        = "no_replica"
 	CodeStateChanged     = "state_changed"
 	CodeCursorRequired   = "cursor_required"
-	CodeInternal         = "internal"
+	// CodeAlreadyInitialized refuses a second lineal init.
+	CodeAlreadyInitialized = "already_initialized"
+	CodeInternal           = "internal"
 	// CodeHTTPError is a client's code for an error status without a node's error body.
 	CodeHTTPError = "http_error"
 )

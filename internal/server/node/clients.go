@@ -42,8 +42,8 @@ type clientServer struct {
 	snapshots     *viewSnapshots
 	acceptOnce    sync.Once
 	compactions   compactionWaiter
-	// isServing is false while only the probes are answered.
-	isServing atomic.Bool
+	// waitReason is set while the node accepts connections but has no engine.
+	waitReason atomic.Pointer[error]
 }
 
 func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registry, account *memory.Account) (*clientServer, error) {
@@ -95,7 +95,8 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 }
 
 // addOperatorRoutes must be called before serve.
-func (s *clientServer) addOperatorRoutes(admin adminAPI) {
+func (s *clientServer) addOperatorRoutes(serveInit http.HandlerFunc, admin adminAPI) {
+	s.mux.Handle("POST "+InitPath, httpapi.RequireAdmin(s.authenticator, refuseParameters(serveInit)))
 	adminHandler := httpapi.RequireAdmin(s.authenticator, admin.newHandler(s.stores))
 	s.mux.Handle(AdminPrefix, adminHandler)
 	s.mux.Handle(profilePrefix, adminHandler)
@@ -114,31 +115,34 @@ func (s *clientServer) evictStore(_ context.Context, storeID string) (struct{}, 
 	return struct{}{}, nil
 }
 
-// guardStart answers in the place of next while a repair delays the start.
+// guardStart answers in the place of next while the node has no engine.
 func (s *clientServer) guardStart(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		switch {
-		case s.isServing.Load():
+		switch reason := s.waitReason.Load(); {
+		case reason == nil || (request.URL.Path == InitPath && request.Method == http.MethodPost):
 			next.ServeHTTP(response, request)
 		case request.URL.Path == "/healthz":
 			writeProbeResult(response, request, func(context.Context) error { return nil })
-		case request.URL.Path == "/readyz":
-			httpapi.WriteError(response, errRepairing)
-		default:
-			// Every client handles this like a stopped node. A 503 would stop an EventSource.
+		case request.Header.Get("Accept") == apiwire.StreamContentType:
+			// A 503 would stop an EventSource for good. It handles this like a stopped node.
 			panic(http.ErrAbortHandler)
+		default:
+			httpapi.WriteError(response, callError((*reason).Error()))
 		}
 	})
 }
 
 func (s *clientServer) serve() {
 	s.goroutines.Go(s.snapshots.runCleanups)
-	s.isServing.Store(true)
-	s.serveProbes()
+	s.waitReason.Store(nil)
+	s.acceptOnce.Do(s.acceptConnections)
 }
 
-// serveProbes may precede serve, so that no supervisor takes a long repair for a hung process.
-func (s *clientServer) serveProbes() { s.acceptOnce.Do(s.acceptConnections) }
+// reportWait may precede serve, so that no supervisor takes a long start for a hung process.
+func (s *clientServer) reportWait(reason error) {
+	s.waitReason.Store(&reason)
+	s.acceptOnce.Do(s.acceptConnections)
+}
 
 func (s *clientServer) acceptConnections() {
 	listener := s.gateway.LimitListener(s.config.Listener)

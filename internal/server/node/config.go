@@ -22,7 +22,7 @@ import (
 
 // Config holds the settings of a node. Optional fields have useful zero values.
 type Config struct {
-	// NodeID may be 0 on a node that joins, which then gets an ID from the cluster.
+	// NodeID may be 0 on a node that joins. It then comes from the data directory, the peer file or the cluster.
 	NodeID        uint64
 	DataDirectory string
 	// Listener accepts clients. The node closes it.
@@ -34,15 +34,15 @@ type Config struct {
 	URL, PeerAddress string
 	FailureDomain    string
 
-	// InitialNodes, PartitionCount and ReplicaCount create the cluster and identify it.
-	// They are the same on all initial nodes. The default is a cluster of this node alone.
+	// InitialNodes, PartitionCount and ReplicaCount describe the cluster that a startup.InitRequest creates. They are
+	// the same on all initial nodes. Without InitialNodes and SeedAddresses, the node creates a cluster of itself.
 	InitialNodes                 []placement.Node
 	PartitionCount, ReplicaCount int
-	// ClusterName tells apart the clusters that are created with the same values of those.
-	ClusterName string
+	// ClusterID, if set, is the only cluster that the node may be in.
+	ClusterID string
 	// SeedAddresses, in the place of InitialNodes, holds peer addresses of a running cluster to join.
 	SeedAddresses []string
-	// PeerFile, if set, is a path outside DataDirectory that records the nodes that have joined the cluster.
+	// PeerFile, if set, is a path outside DataDirectory that holds the startup.PeerRecord.
 	PeerFile string
 	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere.
 	RebuildDelay time.Duration
@@ -64,8 +64,8 @@ type Config struct {
 	// HasPublicMetrics serves /metrics without a token.
 	HasPublicMetrics bool
 
-	// StartTimeout bounds how long a start waits for other nodes, if it needs them. The default is a minute.
-	StartTimeout time.Duration
+	// RebuildTimeout bounds how long a node with a damaged database waits for the others' consent to replace it. The default is a minute.
+	RebuildTimeout time.Duration
 	// MemoryBudget is in bytes.
 	MemoryBudget int64
 	Logger       *slog.Logger
@@ -77,9 +77,6 @@ type Config struct {
 	Replication replication.Tuning
 	// FileSystem replaces the operating system's under the storage engine, in tests.
 	FileSystem vfs.FS
-
-	// hasAssignedID: NodeID was 0 before the node established its identity.
-	hasAssignedID bool
 }
 
 func (c Config) applyDefaults() (Config, error) {
@@ -90,8 +87,7 @@ func (c Config) applyDefaults() (Config, error) {
 	c.Storage.ReleaseTimeout = cmp.Or(c.Storage.ReleaseTimeout, 500*time.Millisecond)
 	c.Replication.MaxBacklogSize = int(min(c.MemoryBudget/raftEntriesDivisor, maxRaftEntriesSize))
 	c.Replication.CacheSize = cmp.Or(c.Replication.CacheSize, c.Replication.MaxBacklogSize/4)
-	c.StartTimeout = cmp.Or(c.StartTimeout, time.Minute)
-	c.hasAssignedID = c.NodeID == 0
+	c.RebuildTimeout = cmp.Or(c.RebuildTimeout, time.Minute)
 	c.Auth.Logger = c.Logger
 	if c.Sequencer.Counters == nil {
 		c.Sequencer = sequencer.DefaultConfig()
@@ -99,9 +95,6 @@ func (c Config) applyDefaults() (Config, error) {
 	c.Sequencer.MaxKeyIndexSize = int(c.MemoryBudget / keyIndexDivisor)
 	if c.FileSystem == nil {
 		c.FileSystem = vfs.Default
-	}
-	if len(c.InitialNodes) == 0 && len(c.SeedAddresses) == 0 {
-		c.InitialNodes = []placement.Node{{ID: c.NodeID}}
 	}
 	if c.MemoryBudget < MinMemoryBudget {
 		return c, fmt.Errorf("memory budget is %d bytes, minimum %d", c.MemoryBudget, MinMemoryBudget)
@@ -131,5 +124,5 @@ func (c Config) deriveURL() string {
 }
 
 func (c Config) describeSelf() placement.Node {
-	return placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, URL: c.URL, FailureDomain: c.FailureDomain, HasAssignedID: c.hasAssignedID}
+	return placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, URL: c.URL, FailureDomain: c.FailureDomain}
 }

@@ -57,7 +57,7 @@ func requireStoppedPartition(t *testing.T, c *testcluster.Cluster) {
 	waitForProblem(c, 0, "accept-data-loss")
 }
 
-func TestNodeInRepairCreatesNoClusterWithWipedPeers(t *testing.T) {
+func TestNodeInRepairResumesNoPartitionWithWipedPeers(t *testing.T) {
 	t.Parallel()
 	for name, resume := range map[string]func(*testing.T, *testcluster.Cluster) []string{
 		"the disks return": func(t *testing.T, c *testcluster.Cluster) []string {
@@ -74,8 +74,8 @@ func TestNodeInRepairCreatesNoClusterWithWipedPeers(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
 			appendToReplicas(t, c, "store", "first", 0, 1, 2)
-			c.Stop(2)
 			unmountDisks(t, c, 0, 1)
+			c.Stop(2)
 			// This is the state just after the peers have approved a repair.
 			require.NoError(t, os.Rename(filepath.Join(c.DataDirectory(2), "db"), filepath.Join(c.DataDirectory(2), "db.damaged")))
 			c.Restart(2)

@@ -137,13 +137,15 @@ type disk struct {
 	directory dataDirectory
 	pebble    *pebblekv.Pebble
 	db        *storage.DB
+	// identity is that of the last database that was opened, as far as it was readable.
+	identity storage.Identity
 	// beforeCopy precedes a salvage, whose duration grows with the size of the database.
 	beforeCopy func()
 }
 
 // open opens or creates the database. A damaged one is replaced by a copy of its intact groups,
 // or else by an empty one, if requestRebuild confirms that the other nodes can refill that.
-func (d *disk) open(ctx context.Context, requestRebuild func(*outage.Salvage) error) (startup.Stored, error) {
+func (d *disk) open(ctx context.Context, requestRebuild func(storage.Identity, *outage.Salvage) error) (startup.Stored, error) {
 	var (
 		salvage *outage.Salvage
 		err     error
@@ -168,7 +170,7 @@ func (d *disk) open(ctx context.Context, requestRebuild func(*outage.Salvage) er
 		return startup.Stored{}, d.directory.writeDamageMarker(cmp.Or(err, closeErr)) // It has no salvageNote, so the copy is not repeated.
 	}
 	d.logger.Error("the data directory is damaged", "directory", d.config.DataDirectory, "error", damage)
-	if err := requestRebuild(salvage); err != nil {
+	if err := requestRebuild(d.identity, salvage); err != nil {
 		// A read error may pass, so the next start tries the database again.
 		err = errors.Join(err, d.directory.removeSalvage(), d.config.FileSystem.RemoveAll(d.directory.getPath(damageMarkerName)))
 		return startup.Stored{}, fmt.Errorf("data directory %s is damaged (%w), and it is left unchanged because it cannot be rebuilt from other nodes: %w",
@@ -202,7 +204,9 @@ func (d *disk) openDatabase() (stored startup.Stored, err error) {
 	if d.db, err = storage.Open(d.pebble, config.Storage); err != nil {
 		return stored, fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
-	return startup.Load(d.db)
+	stored, err = startup.Load(d.db)
+	d.identity = stored.Identity
+	return stored, err
 }
 
 func (d *disk) close() error {

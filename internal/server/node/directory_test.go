@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node"
@@ -113,7 +114,7 @@ func TestDamageWithoutIntactPeersIsRefused(t *testing.T) {
 	for name, nodeCount := range map[string]int{"only node": 1, "two of three nodes": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, _ := startWrittenCluster(t, testcluster.Options{NodeCount: nodeCount, Configure: func(config *node.Config) { config.StartTimeout = time.Second }})
+			c, _ := startWrittenCluster(t, testcluster.Options{NodeCount: nodeCount, Configure: func(config *node.Config) { config.RebuildTimeout = time.Second }})
 			damagedCount := min(nodeCount, 2)
 			for index := range damagedCount {
 				c.Stop(index)
@@ -139,11 +140,11 @@ func TestForeignDirectoryIsRefused(t *testing.T) {
 	}})
 	c.Stop(1)
 	modify = func(config *node.Config) { config.DataDirectory = c.DataDirectory(1) }
-	require.ErrorContains(t, c.TryRestart(0), "belongs to node 2, but the node ID is 1")
-	modify = func(config *node.Config) { config.PartitionCount++ }
-	require.ErrorContains(t, c.TryRestart(0), "belongs to cluster")
-	modify = func(config *node.Config) { config.ClusterName = "successor" }
-	require.ErrorContains(t, c.TryRestart(0), "describe cluster successor-")
+	require.ErrorContains(t, c.TryRestart(0), "but --node-id is 1")
+	modify = func(config *node.Config) {
+		config.InitialNodes = append(slices.Clone(config.InitialNodes), placement.Node{ID: 4})
+	}
+	require.ErrorContains(t, c.TryRestart(0), "has no node 4, but --peers names one")
 }
 
 func TestFailedDiskNeverAcknowledges(t *testing.T) {

@@ -147,8 +147,8 @@ func checkWipeBesideLaggingNode(t *testing.T, c *testcluster.Cluster, writes *lo
 	c.Stop(1)
 	require.NoError(t, os.RemoveAll(c.DataDirectory(1)))
 	c.Stop(0)
-	c.Restart(1)
 	c.Heal()
+	c.Restart(1)
 
 	count, err := c.Node(1).Recovery.AssertDiskIsCurrent(t.Context())
 	require.NoError(t, err)

@@ -2,15 +2,14 @@ package node_test
 
 import (
 	"context"
-	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/harness/testcluster"
@@ -107,9 +106,8 @@ func TestAssertionReleasesASingleNodeWhoseSeedsNeverStart(t *testing.T) {
 
 func TestPeerFileStopsAFounderThatHasLostItsDisk(t *testing.T) {
 	t.Parallel()
-	var startTimeout time.Duration
 	c, copyPath, hasSeeds := growSingleNode(t, func(config *node.Config) {
-		if config.StartTimeout = startTimeout; config.NodeID == 1 {
+		if config.NodeID == 1 {
 			usePeerFile(config)
 		}
 	})
@@ -117,62 +115,15 @@ func TestPeerFileStopsAFounderThatHasLostItsDisk(t *testing.T) {
 	c.Stop(2)
 	wipeDisks(t, c, 0, 1)
 	*hasSeeds = false
-	require.ErrorIs(t, c.TryRestart(0), startup.ErrFounderNeedsSeeds)
+	require.ErrorIs(t, c.TryRestart(0), startup.ErrJoinAddressesRequired)
 	restoreDisk(t, c, 0, copyPath)
-	require.ErrorIs(t, c.TryRestart(0), startup.ErrFounderNeedsSeeds)
+	require.ErrorIs(t, c.TryRestart(0), startup.ErrJoinAddressesRequired)
 
 	// Without the file, an old disk and an empty seed look like the start of the growth.
-	*hasSeeds, startTimeout = true, 2*time.Second
+	*hasSeeds = true
 	c.Restart(0)
-	require.ErrorContains(t, c.TryRestart(1), "join the cluster")
+	requireWaiting(t, c, 1, "")
 	requireNoAcknowledgement(t, c.Node(0))
-}
-
-func TestJoinRefusesTheDirectoryOfAnotherCluster(t *testing.T) {
-	t.Parallel()
-	var productionAddress string
-	production := testcluster.Start(t, testcluster.Options{Configure: func(config *node.Config) { productionAddress = config.DialAddresses[1] }})
-	var seedAddresses []string
-	staging := testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
-		if config.SeedAddresses = seedAddresses; seedAddresses != nil {
-			config.InitialNodes = nil
-		}
-	}})
-	seedAddresses = []string{productionAddress}
-	staging.WaitUntil(func(context.Context) error {
-		if err := staging.TryRestart(0); err != nil {
-			require.ErrorIs(t, err, startup.ErrForeignDirectory)
-			return nil
-		}
-		// On a busy machine the seed may answer only after the start.
-		_ = staging.TryStop(0)
-		return fmt.Errorf("the node started with the seed %s", productionAddress)
-	})
-
-	production.Stop(0)
-	staging.Restart(0)
-	requireNoAcknowledgement(t, staging.Node(0))
-	production.Restart(0)
-	require.ErrorIs(t, waitForFailure(staging, 0), startup.ErrForeignDirectory)
-}
-
-func TestJoinRefusesTheDirectoryOfASingleNodeWithTheSameSettings(t *testing.T) {
-	t.Parallel()
-	var productionAddress string
-	growSingleNode(t, func(config *node.Config) {
-		if config.InitialNodes != nil {
-			// Without a peer address, every single node has the same cluster ID.
-			config.InitialNodes = []placement.Node{{ID: 1}}
-		}
-		productionAddress = config.DialAddresses[2]
-	})
-	var seedAddresses []string
-	staging := testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
-		config.InitialNodes, config.SeedAddresses = nil, seedAddresses
-	}})
-	seedAddresses = []string{productionAddress}
-	staging.Restart(0)
-	require.ErrorContains(t, waitForFailure(staging, 0), "created with the same settings")
 }
 
 func waitForFailure(c *testcluster.Cluster, index int) error {
@@ -218,9 +169,7 @@ func TestEmptyInitialNodeJoinsItsGrownClusterAgain(t *testing.T) {
 		c.Stop(index)
 	}
 	wipeDisks(t, c, 0, 1, 2)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	require.ErrorContains(t, c.TryRestartContext(ctx, 0), c.DataDirectory(0)+node.PeerFileExtension)
+	requireWaiting(t, c, 0, "a running node of cluster")
 
 	isMoved = true
 	for _, index := range []int{3, 4, 5, 0, 1, 2} {
@@ -228,20 +177,6 @@ func TestEmptyInitialNodeJoinsItsGrownClusterAgain(t *testing.T) {
 	}
 	seq, _ := appendEvent(c, 0, "second")
 	require.EqualValues(t, 2, seq)
-}
-
-func TestKnownBugInitialNodesWithoutDisksAndPeerFilesCreateNoSecondHistory(t *testing.T) {
-	knownbug.ExpectFailure(t, "K10")
-	c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 3})
-	drainInitialNodes(c)
-	for index := 3; index < 6; index++ {
-		c.Stop(index)
-	}
-	wipeDisks(t, c, 0, 1, 2)
-	for index := range 3 {
-		c.Restart(index)
-	}
-	requireNoAcknowledgement(t, c.Node(0))
 }
 
 func TestWipedNodeWhoseSeedsHaveLeftJoinsThroughANodeThatDialsIt(t *testing.T) {
@@ -312,4 +247,91 @@ func TestAssertionReleasesDisksThatAreOlderThanTheirPeerFiles(t *testing.T) {
 		c.Restart(index)
 	}
 	appendEvent(c, 0, "restarted")
+}
+
+// requireWaiting starts a node, and requires it to be waiting for expectedReason after a second.
+func requireWaiting(t *testing.T, c *testcluster.Cluster, index int, expectedReason string) {
+	t.Helper()
+	c.WaitUntil(func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		err := c.TryRestartContext(ctx, index)
+		require.True(t, startup.HasCode(err, startup.CodeWaiting), "the start gives %v", err)
+		if !strings.Contains(err.Error(), expectedReason) {
+			return err
+		}
+		return nil
+	})
+}
+
+func omitClusterID(config *node.Config) { config.ClusterID = "" }
+
+func TestInitialNodesWithoutDisksAndPeerFilesCreateNoCluster(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 1, Configure: omitClusterID})
+	wipeDisks(t, c, 0)
+	requireWaiting(t, c, 0, "lineal init")
+}
+
+// createSuccessor returns a cluster that was created again with the same settings, and the directories of its predecessor.
+func createSuccessor(t *testing.T, configure func(*node.Config)) (c *testcluster.Cluster, predecessorPaths []string) {
+	c = testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: configure})
+	appendEvent(c, 0, "predecessor")
+	for index := range 3 {
+		c.Stop(index)
+		predecessorPaths = append(predecessorPaths, filepath.Join(t.TempDir(), "data"))
+		require.NoError(t, os.Rename(c.DataDirectory(index), predecessorPaths[index]))
+	}
+	c.Initialize()
+	appendEvent(c, 0, "successor")
+	return c, predecessorPaths
+}
+
+func TestDirectoryOfAPredecessorIsRefused(t *testing.T) {
+	t.Parallel()
+	configure := usePeerFile
+	c, predecessorPaths := createSuccessor(t, func(config *node.Config) { configure(config) })
+	restoreDisk(t, c, 0, predecessorPaths[0])
+	require.ErrorContains(t, c.TryRestart(0), "but --cluster-id is")
+	configure = func(config *node.Config) { usePeerFile(config); omitClusterID(config) }
+	require.ErrorContains(t, c.TryRestart(0), "but the peer file")
+
+	configure = omitClusterID
+	c.Restart(0)
+	requireNoAcknowledgement(t, c.Node(0))
+	seq, _ := appendEvent(c, 1, "beside")
+	require.EqualValues(t, 2, seq)
+}
+
+func TestEmptyDirectoryDoesNotJoinOnTheWordOfOneNode(t *testing.T) {
+	t.Parallel()
+	c, predecessorPaths := createSuccessor(t, omitClusterID)
+	wipeDisks(t, c, 0)
+	c.Stop(1)
+	c.Stop(2)
+	ownPath := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.Rename(c.DataDirectory(1), ownPath))
+	restoreDisk(t, c, 1, predecessorPaths[1])
+	c.Restart(1)
+	requireWaiting(t, c, 0, "to agree on their cluster")
+	c.Restart(2)
+	requireWaiting(t, c, 0, "to agree on their cluster")
+
+	restoreDisk(t, c, 1, ownPath)
+	c.Restart(1)
+	c.Restart(0)
+	require.Equal(t, []string{"successor"}, readAgreedLog(t, c, testStoreID, 0, 1, 2))
+}
+
+func TestSingleNodeWithSeedsOfAnotherClusterServesNothing(t *testing.T) {
+	t.Parallel()
+	var productionAddress string
+	testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) { productionAddress = config.DialAddresses[1] }})
+	var seedAddresses []string
+	staging := testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
+		config.InitialNodes, config.SeedAddresses = nil, seedAddresses
+	}})
+	seedAddresses = []string{productionAddress}
+	staging.Restart(0)
+	requireNoAcknowledgement(t, staging.Node(0))
 }

@@ -124,6 +124,7 @@ func TestSingleNodeGrowsAndNodesKeepTheirIDsWithoutTheirDisks(t *testing.T) {
 			config.InitialNodes, config.SeedAddresses = nil, []string{config.DialAddresses[2]}
 		}
 		if len(config.SeedAddresses) > 0 {
+			usePeerFile(config)
 			config.NodeID = 0
 		}
 	}})
@@ -176,7 +177,7 @@ func TestJoinWithTheIDOfAnotherNodeIsRefused(t *testing.T) {
 			config.NodeID = 1
 		}
 	}})
-	require.ErrorContains(t, c.TryRestart(3), "node 1 is registered at")
+	require.ErrorContains(t, c.TryRestart(3), "node 1 runs on it at")
 }
 
 func TestPartitionsAreAtRiskUntilARemovedNodeIsReplaced(t *testing.T) {

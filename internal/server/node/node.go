@@ -18,6 +18,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/peer"
 )
@@ -36,6 +37,7 @@ type Node struct {
 	Recovery    *Recovery
 	Maintenance *Maintenance
 
+	starter    *starter
 	memory     *memory.Account
 	disk       *disk
 	loop       *loop
@@ -47,7 +49,8 @@ type Node struct {
 	closeOnce  func() error
 }
 
-// Start opens the data directory and serves until Close or a failure. ctx bounds only the start.
+// Start opens the data directory and serves until Close or a failure. ctx bounds only the start, which
+// on an empty directory includes the wait for a startup.InitRequest or for a running node.
 func Start(ctx context.Context, config Config) (started *Node, err error) {
 	env := &environment{health: newHealthState()}
 	n := &Node{environment: env, disk: &disk{environment: env}}
@@ -71,10 +74,14 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 	if err := n.createComponents(); err != nil {
 		return nil, err
 	}
-	if err := n.openEngine(ctx); err != nil {
+	member, err := n.starter.establishIdentity(ctx, n.disk)
+	if err != nil {
 		return nil, err
 	}
-	n.startGoroutines()
+	if err := n.openEngine(member); err != nil {
+		return nil, err
+	}
+	n.startGoroutines(member)
 	n.logger.Info("node started", "node_id", n.config.NodeID, "url", n.config.URL, "cluster_id", n.placement.Load().ClusterID)
 	return n, nil
 }
@@ -92,7 +99,8 @@ func (n *Node) createComponents() (err error) {
 	if n.clients, err = newClientServer(n.Backend, marks, metrics.registry, n.memory); err != nil {
 		return err
 	}
-	n.scheduler, n.disk.beforeCopy = n.clients.gateway.Scheduler(), n.clients.serveProbes
+	n.scheduler, n.disk.beforeCopy = n.clients.gateway.Scheduler(), func() { n.clients.reportWait(errRepairing) }
+	n.starter = &starter{environment: env, reportWait: n.clients.reportWait, changed: make(chan struct{}, 1)}
 
 	n.Membership = newMembership(env, n.loop, n.disk)
 	n.loop.observeMembership = n.Membership.applyOutput
@@ -107,27 +115,22 @@ func (n *Node) createComponents() (err error) {
 	n.Maintenance = &Maintenance{environment: env, loop: n.loop, disk: n.disk, leadership: n.Leadership, canRebuild: n.Cluster.canRebuild}
 
 	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, n.health, memoryCollector{n.memory})
-	n.clients.addOperatorRoutes(adminAPI{
+	n.clients.addOperatorRoutes(n.starter.serveInit, adminAPI{
 		environment: env, backend: n.Backend, disk: n.disk, marks: marks, status: n.Status, cluster: n.Cluster, membership: n.Membership, recovery: n.Recovery,
 		evictStore: registerProcedure(n.calls, "evict_store", n.clients.evictStore),
 	})
 	return nil
 }
 
-func (n *Node) openEngine(ctx context.Context) error {
+func (n *Node) openEngine(member startup.Member) (err error) {
 	config := &n.config
-	member, err := n.Membership.establishIdentity(ctx)
-	if err != nil {
-		return err
-	}
-	config.NodeID = member.NodeID
+	config.NodeID, n.Membership.peerRecord = member.Self.ID, member.PeerRecord
 	n.loop.engine, err = engine.New(time.Now(), engine.Config{
 		NodeID: config.NodeID, Seed: rand.Uint64(), Secret: cryptorand.Text(), Placement: member.Placement, ObserveReset: n.observeReset,
-		Self: config.describeSelf(), RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
-		HasUnknownSeeds: len(n.Membership.unknownSeeds) > 0, MinMapVersion: n.Membership.minMapVersion,
+		Self: member.Self, RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
+		HasUnknownSeeds: member.HasUnknownSeeds, MinMapVersion: member.MinMapVersion,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory, Watermarks: n.watermarks.readWatermarks(member.Placement.ClusterID),
-		HasReplacedDatabase: n.disk.directory.findDamagedCopy() != "",
-		MinOutlierDelay:     config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, CountDevices: n.clients.gateway.MeasureOccupancy,
+		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, CountDevices: n.clients.gateway.MeasureOccupancy,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
 		TakeReadDelay:     n.readProbe.takeDelay,
 		ObserveCommit:     func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },
@@ -146,7 +149,7 @@ func (n *Node) observeReset(partition, epochStart uint64) {
 	n.clients.stores.EvictAll()
 }
 
-func (n *Node) startGoroutines() {
+func (n *Node) startGoroutines(member startup.Member) {
 	handler := &peerHandler{environment: n.environment, loop: n.loop, calls: n.calls, membership: n.Membership, cluster: n.Cluster}
 	n.transport = peer.NewTransport(peer.Config{
 		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: n.config.PeerAddress,
@@ -160,12 +163,11 @@ func (n *Node) startGoroutines() {
 	n.Maintenance.start()
 	follower := &verdictFollower{health: n.health, gateway: n.clients.gateway, nodeCount: &n.nodeCount, logger: n.logger}
 	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })
+	n.goroutines.Go(func() { n.Membership.searchCluster(member) })
 	n.goroutines.Go(n.Membership.storePlacements)
-	n.goroutines.Go(n.Membership.checkSeeds)
-	n.goroutines.Go(n.Membership.watchListedAddress)
 	n.goroutines.Go(n.readProbe.probeTables)
 	n.goroutines.Go(n.watermarks.storePeriodically)
-	if listener := n.Membership.openPeerListener(); listener != nil {
+	if listener := n.starter.openPeerListener(); listener != nil {
 		n.transport.Serve(listener)
 	}
 	n.clients.compactions.expediteCompactions = n.disk.pebble.ExpediteCompactions

@@ -16,13 +16,14 @@ import (
 	"github.com/wistera/lineal/internal/server/node"
 )
 
-// unmountDisks restarts the nodes at indexes together, without their data directories.
+// unmountDisks restarts the nodes at indexes together, without their data directories. They need contact with a running node.
 func unmountDisks(t *testing.T, c *testcluster.Cluster, indexes ...int) {
 	for _, index := range indexes {
 		c.Stop(index)
 		require.NoError(t, os.RemoveAll(c.DataDirectory(index)+".unmounted"))
 		require.NoError(t, os.Rename(c.DataDirectory(index), c.DataDirectory(index)+".unmounted"))
 	}
+	c.Heal()
 	for _, index := range indexes {
 		c.Restart(index)
 	}
@@ -65,7 +66,6 @@ func TestMajorityOfMissingDisksStopsPartitionsUntilTheyReturn(t *testing.T) {
 	writes.waitForProgress(c)
 	writes.stop()
 	unmountDisks(t, c, 0, 1)
-	c.Heal()
 	for index := range 3 {
 		c.Restart(index)
 		waitForProblem(c, 2, "The nodes [1 2] have lost their data")

@@ -2,10 +2,7 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/peerwire"
@@ -20,10 +17,6 @@ type peerHandler struct {
 	calls      *peerCalls
 	membership *Membership
 	cluster    *ClusterInspector
-	// foreignNodes holds the IDs for which replication.Host.IsForeign is true, for the calls that bypass the loop.
-	foreignNodes sync.Map
-	// foreignCount is the size of foreignNodes. It is used on the loop only.
-	foreignCount int
 }
 
 func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) error {
@@ -37,7 +30,6 @@ func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) e
 		}
 	}
 	switch {
-	case (envelope.GetReply() != nil || envelope.GetCall() != nil) && h.isForeign(from):
 	case envelope.GetReply() != nil:
 		h.calls.deliverReply(from, envelope.GetReply())
 	case envelope.GetCall() != nil:
@@ -47,27 +39,9 @@ func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) e
 			if err := h.loop.engine.Receive(now, from, envelope); err != nil {
 				h.logger.Error("ignored a malformed message", "peer", from, "error", err)
 			}
-			h.updateForeignNodes(from)
 		}, len(data))
 	}
 	return nil
-}
-
-func (h *peerHandler) isForeign(nodeID uint64) bool {
-	_, isForeign := h.foreignNodes.Load(nodeID)
-	return isForeign
-}
-
-func (h *peerHandler) updateForeignNodes(nodeID uint64) {
-	isForeign := h.loop.engine.Host.IsForeign(nodeID)
-	switch wasForeign := h.foreignCount > 0 && h.isForeign(nodeID); {
-	case isForeign && !wasForeign:
-		h.foreignNodes.Store(nodeID, nil)
-		h.foreignCount++
-	case wasForeign && !isForeign:
-		h.foreignNodes.Delete(nodeID)
-		h.foreignCount--
-	}
 }
 
 func (h *peerHandler) OnUnreachable(nodeID uint64, class peer.TrafficClass) {
@@ -86,32 +60,19 @@ func (h *peerHandler) observePartialMessage(nodeID uint64, isInbound bool) {
 }
 
 func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error) {
-	var request startup.Request
-	if err := json.Unmarshal(data, &request); err != nil {
-		return nil, fmt.Errorf("decode a starting node's request: %w", err)
-	}
-	if request.Kind == startup.KindIdentify {
-		identity, err := h.membership.describeIdentity(ctx)
+	return serveStartRequest(data, func(request startup.Request) startup.Response {
+		hasController, err := runOnLoop(ctx, h.loop, func(time.Time) bool { return h.loop.engine.Manager.HasControllerContact() })
 		if err != nil {
-			return nil, err
+			return startup.NewErrorResponse(err)
 		}
-		identity.HasSeed = slices.ContainsFunc(request.SeedAddresses, h.placement.Load().HasPeerAddress)
-		sender, _ := h.placement.Load().FindMember(request.Node)
-		identity.SenderID, identity.SenderAddress = sender.ID, h.resolveAddress(request.Node.ID)
-		if address := h.loop.transport.GetAdvertisedAddress(sender.ID); address != sender.PeerAddress {
-			identity.UnlistedAddress = address
+		if response, isAnswered := startup.AnswerAsMember(request, h.config.NodeID, h.placement.Load(), hasController); isAnswered {
+			return response
 		}
-		return json.Marshal(identity)
-	}
-	senderID, err := request.Check(h.placement.Load())
-	if err != nil {
-		return nil, err
-	}
-	if request.Kind == startup.KindRebuild {
-		return nil, h.cluster.checkRebuild(h.cluster.describeClusterWithout(ctx, senderID), senderID, request.Salvage)
-	}
-	h.membership.hasJoinRequest.Store(true)
-	result, err := h.membership.submitRequest(ctx, request.BuildPlacementRequest(h.placement.Load()))
-	result.Err = err
-	return startup.EncodeJoinResponse(result)
+		if senderID := request.Node.ID; request.Kind == startup.KindRebuild {
+			return startup.NewErrorResponse(h.cluster.checkRebuild(h.cluster.describeClusterWithout(ctx, senderID), senderID, request.Salvage))
+		}
+		result, err := h.membership.submitRequest(ctx, request.BuildPlacementRequest())
+		result.Err = err
+		return startup.NewJoinResponse(result)
+	})
 }

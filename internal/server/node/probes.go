@@ -26,7 +26,7 @@ type readinessCache struct {
 
 var (
 	errLoopStalled = fmt.Errorf("the node loop has not run for %v: %w", probeTimeout, backend.ErrUnavailable)
-	errRepairing   = fmt.Errorf("the node is repairing its database: %w", backend.ErrUnavailable)
+	errRepairing   = callError("the node is repairing its database")
 )
 
 func writeProbeResult(response http.ResponseWriter, request *http.Request, check func(context.Context) error) {

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/wistera/lineal/internal/core/outage"
-	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -86,7 +85,7 @@ func (d *disk) copyIntactGroups(ctx context.Context) (*outage.Salvage, error) {
 	if err != nil {
 		return nil, errors.Join(err, target.Close())
 	}
-	if err := errors.Join(replication.NewDisk(copied).MarkGroupsLost(lostGroups...), copied.Close()); err != nil {
+	if err := copied.Close(); err != nil {
 		return nil, err
 	}
 	return &outage.Salvage{LostGroups: lostGroups}, nil

@@ -150,7 +150,7 @@ func TestNodeAnswersProbesWhileItCopiesItsReplicas(t *testing.T) {
 	c.Stop(1)
 	require.NoError(t, os.WriteFile(filepath.Join(c.DataDirectory(1), "DAMAGED"), []byte("the repair keeps the intact replicas"), 0o600))
 	c.Restart(1)
-	require.Equal(t, map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable, "/v1/stores/crew/head": 0}, statuses)
+	require.Equal(t, map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable, "/v1/stores/crew/head": http.StatusServiceUnavailable}, statuses)
 	c.WaitUntilReady()
 	writes.verify(t, c, 1, 0, 2)
 }

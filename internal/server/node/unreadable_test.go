@@ -134,7 +134,7 @@ func TestUnreadableLastCopiesAreKeptAndServedAgain(t *testing.T) {
 				files := &unreadableFiles{isSelected: isFileRead}
 				c, writes := startWrittenCluster(t, testcluster.Options{NodeCount: fault.nodeCount, Configure: func(config *node.Config) {
 					files.configureNode(config)
-					config.StartTimeout = time.Second
+					config.RebuildTimeout = time.Second
 				}})
 				paths := files.selectFiles(t, c, pattern, fault.indexes...)
 				// Node 1 met the error in a compaction, while it ran.

@@ -129,10 +129,7 @@ func TestViewSnapshotDoesNotOutliveItsHistory(t *testing.T) {
 		c.Stop(index)
 		require.NoError(t, os.RemoveAll(filepath.Join(c.DataDirectory(index), "db")))
 	}
-	for index := range 3 {
-		c.Restart(index)
-	}
-	acceptDataLoss(c, 0)
+	c.Initialize()
 	var heads []eventlog.Cursor
 	for _, eventID := range []string{"before its seq", "at its seq", "after its seq"} {
 		heads = append(heads, appendAndReadHead(eventID))

@@ -64,8 +64,8 @@ func TestWatermarkFileLetsBothVotersRestartAfterALostDisk(t *testing.T) {
 	c, _ := startWithExcludedNode(t)
 	c.Stop(1)
 	wipeDisks(t, c, 0)
-	c.Restart(0)
 	c.Restart(1)
+	c.Restart(0)
 	appendEvent(c, 0, "restarted")
 	require.Equal(t, []string{"copied", "excluded", "restarted"}, readAgreedLog(t, c, testStoreID, 0, 1))
 }

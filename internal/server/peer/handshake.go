@@ -15,12 +15,13 @@ import (
 
 const (
 	// ProtocolVersion changes when nodes of different releases cannot understand each other.
-	ProtocolVersion = 1
+	ProtocolVersion = 2
 
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
 	requestTimeout   = 15 * time.Second
-	maxHandshakeSize = 16 << 10
+	// maxHandshakeSize has room for the initial map of the largest cluster.
+	maxHandshakeSize = 2 << 20
 )
 
 // ErrRefused means that a node answered the handshake with an error.
@@ -37,8 +38,6 @@ type handshake struct {
 	To        uint64       `json:"to"`
 	Class     TrafficClass `json:"lane"`
 	Address   string       `json:"address"`
-	// AcceptsProgress allows other replies than replyPong. Release 0.2.0 does not set it.
-	AcceptsProgress bool `json:"accepts_progress,omitempty"`
 	// Request is set on classRequest.
 	Request []byte `json:"request,omitempty"`
 }
@@ -51,7 +50,7 @@ type handshakeReply struct {
 func (h handshake) validate(config *Config) error {
 	switch {
 	case h.Version != ProtocolVersion:
-		return fmt.Errorf("peer protocol version is %d, node %d supports %d", h.Version, config.NodeID, ProtocolVersion)
+		return fmt.Errorf("the dialing node has peer protocol version %d, and the dialed one %d; stop all nodes, and start them with one release", h.Version, ProtocolVersion)
 	case h.Class == classRequest:
 		return nil
 	case config.ObserveCaller != nil:

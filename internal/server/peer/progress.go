@@ -7,7 +7,7 @@ import (
 )
 
 // The receiver of a connection writes single bytes. A ping may wait behind many seconds of frames on a
-// slow link, so the receiver also reports that it is reading, if the handshake has asked for that.
+// slow link, so the receiver also reports that it is reading.
 const (
 	replyPong byte = iota
 	replyProgress

@@ -37,17 +37,18 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 		handshakeSlots <- struct{}{}
 		t.goroutines.Go(func() {
 			defer socket.Close()
-			defer context.AfterFunc(t.ctx, func() { socket.Close() })()
+			keepOpen := context.AfterFunc(t.ctx, func() { socket.Close() })
+			defer keepOpen()
 			connection := socket
 			if t.config.TLS != nil {
 				connection = tls.Server(rawsocket.WrapForTLS(socket), t.config.TLS)
 			}
 			source := &progressReader{source: rawsocket.NewReader(connection), size: new(atomic.Uint64), hasCompleteFrame: true}
 			reader := bufio.NewReaderSize(source, readBufferSize)
-			hello, err := t.answerHandshake(connection, reader)
+			hello, err := t.answerHandshake(connection, reader, keepOpen)
 			<-handshakeSlots
 			if errors.Is(err, errNotJoined) {
-				t.config.ObserveCaller(hello.Address)
+				t.config.ObserveCaller(hello.Address, hello.To)
 			} else if err != nil {
 				t.Counters.RefusedConnections.Add(1)
 				logLimiter.Do(func() {
@@ -64,7 +65,8 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 	}
 }
 
-func (t *Transport) answerHandshake(connection net.Conn, reader *bufio.Reader) (handshake, error) {
+// answerHandshake calls keepOpen for a request, because that may make its Handler close the Transport.
+func (t *Transport) answerHandshake(connection net.Conn, reader *bufio.Reader, keepOpen func() bool) (handshake, error) {
 	var hello handshake
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return hello, err
@@ -75,6 +77,7 @@ func (t *Transport) answerHandshake(connection net.Conn, reader *bufio.Reader) (
 	var reply handshakeReply
 	err := hello.validate(&t.config)
 	if err == nil && hello.Class == classRequest {
+		keepOpen()
 		ctx, cancel := context.WithTimeout(t.ctx, requestTimeout-handshakeTimeout)
 		defer cancel()
 		reply.Response, err = t.config.Handler.OnRequest(ctx, hello.Request)
@@ -98,9 +101,7 @@ func (t *Transport) receiveMessages(hello handshake, connection net.Conn, reader
 			reply = replyPartialFrame
 			t.reportPartialMessage(hello.From, hello.Class, true)
 		}
-		if hello.AcceptsProgress {
-			_, _ = connection.Write([]byte{reply}) // A failure also ends the reads.
-		}
+		_, _ = connection.Write([]byte{reply}) // A failure also ends the reads.
 	}
 	handle := func(payload []byte) error {
 		source.hasCompleteFrame = true

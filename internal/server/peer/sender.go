@@ -186,7 +186,7 @@ func (s *sender) connect() (connection net.Conn, err error) {
 	if len(addresses) == 0 {
 		return nil, fmt.Errorf("node %d has no known address", s.nodeID)
 	}
-	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Class: s.class, Address: config.AdvertisedAddress, AcceptsProgress: true}
+	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Class: s.class, Address: config.AdvertisedAddress}
 	for _, address := range addresses {
 		if connection, _, err = dial(transport.ctx, address, config.TLS, hello, handshakeTimeout); err == nil {
 			break

@@ -62,8 +62,8 @@ type Config struct {
 	// FixedAddresses, which is optional, overrides every other address of a node.
 	FixedAddresses map[uint64]string
 	// ObserveCaller is set, and ClusterID is not, on a node that has yet to join. It gets the
-	// advertised address of each node that connects, and the connection is refused.
-	ObserveCaller func(address string)
+	// advertised address of each node that connects and the ID that it dials, and the connection is refused.
+	ObserveCaller func(address string, nodeID uint64)
 	// ObservePartialMessage, which is optional, is called repeatedly while one message of ClassLive is
 	// slowly arriving from a node or, if not isInbound, at that node. It may block like Handler.OnMessage.
 	ObservePartialMessage func(nodeID uint64, isInbound bool)

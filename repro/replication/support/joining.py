@@ -5,7 +5,7 @@ from cluster import Node, wait_until, wait_until_healthy
 
 def join_cluster(node: Node, members: list[Node], min_replica_count: int = 1) -> None:
     """Starts node with members[0] as its only seed, and appends it to members."""
-    node.flags += ["--join", members[0].peer_address, "--cluster-name", "repro"]
+    node.flags += ["--join", members[0].peer_address]
     node.start_process()
     wait_until(lambda: (status := node.get_node_status()) and status["replicas"]["total"] >= min_replica_count,
                60, f"{node.name} has {min_replica_count} replicas")

@@ -91,7 +91,7 @@ def replace_paused_machine(scenario: Scenario) -> tuple[list[Machine], Ledger]:
     first, second, paused, replacement = machines = [Machine(scenario, node_id, index) for index, node_id in enumerate([1, 2, 3, 3], 1)]
     peers = ",".join(f"{machine.node_id}={machine.peer_address}" for machine in machines[:3])
     for machine in machines:
-        machine.flags = ["--node-id", str(machine.node_id), "--peers", peers, "--cluster-name", "repro", "--partition-count", "16"]
+        machine.flags = ["--node-id", str(machine.node_id), "--peers", peers, "--partition-count", "16"]
     replacement.attach_to_bridge("split")
     start_cluster(machines[:3])
     ledger = Ledger([f"store-{index}" for index in range(30)])

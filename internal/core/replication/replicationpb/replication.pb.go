@@ -23,78 +23,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// DiskOrigin says whether a data directory has held its node's data from the start.
-type DiskOrigin int32
-
-const (
-	// The sender's version does not record it.
-	DiskOrigin_DISK_ORIGIN_UNSPECIFIED DiskOrigin = 0
-	// The directory is new, and the node does not know yet whether the cluster is.
-	DiskOrigin_DISK_ORIGIN_UNDECIDED DiskOrigin = 1
-	// The directory was created with the cluster.
-	DiskOrigin_DISK_ORIGIN_ORIGINAL DiskOrigin = 2
-	// The directory was created by a version that did not record its origin.
-	DiskOrigin_DISK_ORIGIN_UPGRADED DiskOrigin = 3
-	// The directory is younger than the cluster: the node has joined, or has lost a disk.
-	DiskOrigin_DISK_ORIGIN_ADDED DiskOrigin = 4
-)
-
-// Enum value maps for DiskOrigin.
-var (
-	DiskOrigin_name = map[int32]string{
-		0: "DISK_ORIGIN_UNSPECIFIED",
-		1: "DISK_ORIGIN_UNDECIDED",
-		2: "DISK_ORIGIN_ORIGINAL",
-		3: "DISK_ORIGIN_UPGRADED",
-		4: "DISK_ORIGIN_ADDED",
-	}
-	DiskOrigin_value = map[string]int32{
-		"DISK_ORIGIN_UNSPECIFIED": 0,
-		"DISK_ORIGIN_UNDECIDED":   1,
-		"DISK_ORIGIN_ORIGINAL":    2,
-		"DISK_ORIGIN_UPGRADED":    3,
-		"DISK_ORIGIN_ADDED":       4,
-	}
-)
-
-func (x DiskOrigin) Enum() *DiskOrigin {
-	p := new(DiskOrigin)
-	*p = x
-	return p
-}
-
-func (x DiskOrigin) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (DiskOrigin) Descriptor() protoreflect.EnumDescriptor {
-	return file_lineal_replication_v1_replication_proto_enumTypes[0].Descriptor()
-}
-
-func (DiskOrigin) Type() protoreflect.EnumType {
-	return &file_lineal_replication_v1_replication_proto_enumTypes[0]
-}
-
-func (x DiskOrigin) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use DiskOrigin.Descriptor instead.
-func (DiskOrigin) EnumDescriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{0}
-}
-
 // DataState says whether a replica holds what it has acknowledged, as far as it can tell.
 type DataState int32
 
 const (
-	// The sender's version does not record it.
 	DataState_DATA_STATE_UNSPECIFIED DataState = 0
 	DataState_DATA_STATE_COMPLETE    DataState = 1
 	// The replica is missing, or was empty or damaged and has not caught up since.
 	DataState_DATA_STATE_LOST DataState = 2
-	// The replica is empty, and the origin of its disk is undecided.
-	DataState_DATA_STATE_UNDECIDED DataState = 3
 )
 
 // Enum value maps for DataState.
@@ -103,13 +39,11 @@ var (
 		0: "DATA_STATE_UNSPECIFIED",
 		1: "DATA_STATE_COMPLETE",
 		2: "DATA_STATE_LOST",
-		3: "DATA_STATE_UNDECIDED",
 	}
 	DataState_value = map[string]int32{
 		"DATA_STATE_UNSPECIFIED": 0,
 		"DATA_STATE_COMPLETE":    1,
 		"DATA_STATE_LOST":        2,
-		"DATA_STATE_UNDECIDED":   3,
 	}
 )
 
@@ -124,11 +58,11 @@ func (x DataState) String() string {
 }
 
 func (DataState) Descriptor() protoreflect.EnumDescriptor {
-	return file_lineal_replication_v1_replication_proto_enumTypes[1].Descriptor()
+	return file_lineal_replication_v1_replication_proto_enumTypes[0].Descriptor()
 }
 
 func (DataState) Type() protoreflect.EnumType {
-	return &file_lineal_replication_v1_replication_proto_enumTypes[1]
+	return &file_lineal_replication_v1_replication_proto_enumTypes[0]
 }
 
 func (x DataState) Number() protoreflect.EnumNumber {
@@ -137,7 +71,7 @@ func (x DataState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DataState.Descriptor instead.
 func (DataState) EnumDescriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{1}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{0}
 }
 
 // Envelope is everything that one node sends to another in one iteration of its loop.
@@ -158,20 +92,9 @@ type Envelope struct {
 	// How long the sender's disk currently takes for a write.
 	DiskDelayMs uint32 `protobuf:"varint,7,opt,name=disk_delay_ms,json=diskDelayMs,proto3" json:"disk_delay_ms,omitempty"`
 	// A replication.DiskSpace.
-	DiskSpace  uint32     `protobuf:"varint,60,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
-	DiskOrigin DiskOrigin `protobuf:"varint,20,opt,name=disk_origin,json=diskOrigin,proto3,enum=lineal.replication.v1.DiskOrigin" json:"disk_origin,omitempty"`
-	// Random, and fixed when the sender's data directory is first used. 0 until it is durable.
-	DiskId uint64 `protobuf:"fixed64,21,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	// The disk ID under which the sender first knew the receiver, or 0.
-	ReceiverDiskId uint64 `protobuf:"fixed64,22,opt,name=receiver_disk_id,json=receiverDiskId,proto3" json:"receiver_disk_id,omitempty"`
+	DiskSpace uint32 `protobuf:"varint,60,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
 	// The nodes that share a group with the sender and have been out of contact for long enough to be excluded.
 	SilentNodes []uint64 `protobuf:"varint,23,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
-	// The lowest nodes that the sender knows to have had an original disk, and those disks in the same order.
-	// They tell apart clusters that were created with the same settings.
-	OriginalNodeIds []uint64 `protobuf:"varint,32,rep,packed,name=original_node_ids,json=originalNodeIds,proto3" json:"original_node_ids,omitempty"`
-	OriginalDiskIds []uint64 `protobuf:"fixed64,33,rep,packed,name=original_disk_ids,json=originalDiskIds,proto3" json:"original_disk_ids,omitempty"`
-	// The sender knows of an upgraded disk in its cluster, which therefore has no original one.
-	IsClusterUpgraded bool `protobuf:"varint,34,opt,name=is_cluster_upgraded,json=isClusterUpgraded,proto3" json:"is_cluster_upgraded,omitempty"`
 	// The highest sequence that the sender has received from the receiver, or 0, and the time since its arrival.
 	ReceivedSequence       uint64 `protobuf:"varint,40,opt,name=received_sequence,json=receivedSequence,proto3" json:"received_sequence,omitempty"`
 	AcknowledgementDelayMs uint32 `protobuf:"varint,41,opt,name=acknowledgement_delay_ms,json=acknowledgementDelayMs,proto3" json:"acknowledgement_delay_ms,omitempty"`
@@ -283,53 +206,11 @@ func (x *Envelope) GetDiskSpace() uint32 {
 	return 0
 }
 
-func (x *Envelope) GetDiskOrigin() DiskOrigin {
-	if x != nil {
-		return x.DiskOrigin
-	}
-	return DiskOrigin_DISK_ORIGIN_UNSPECIFIED
-}
-
-func (x *Envelope) GetDiskId() uint64 {
-	if x != nil {
-		return x.DiskId
-	}
-	return 0
-}
-
-func (x *Envelope) GetReceiverDiskId() uint64 {
-	if x != nil {
-		return x.ReceiverDiskId
-	}
-	return 0
-}
-
 func (x *Envelope) GetSilentNodes() []uint64 {
 	if x != nil {
 		return x.SilentNodes
 	}
 	return nil
-}
-
-func (x *Envelope) GetOriginalNodeIds() []uint64 {
-	if x != nil {
-		return x.OriginalNodeIds
-	}
-	return nil
-}
-
-func (x *Envelope) GetOriginalDiskIds() []uint64 {
-	if x != nil {
-		return x.OriginalDiskIds
-	}
-	return nil
-}
-
-func (x *Envelope) GetIsClusterUpgraded() bool {
-	if x != nil {
-		return x.IsClusterUpgraded
-	}
-	return false
 }
 
 func (x *Envelope) GetReceivedSequence() uint64 {
@@ -1246,7 +1127,7 @@ type ReplicaRecord struct {
 	IsDiverged bool `protobuf:"varint,4,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// The replica has not caught up since it was empty or damaged.
 	IsIncomplete bool `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
-	// The replica was created from the initial placement. It is incomplete unless its disk is original.
+	// Only in node data of format 4 and earlier: the replica is incomplete unless its directory was created with the cluster.
 	IsInitial bool `protobuf:"varint,6,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
 	// A reset has continued the group from this replica.
 	IsResetSource bool `protobuf:"varint,7,opt,name=is_reset_source,json=isResetSource,proto3" json:"is_reset_source,omitempty"`
@@ -1443,8 +1324,7 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xed\n" +
-	"\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xde\b\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1455,15 +1335,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x11avoids_leadership\x18\x06 \x01(\bR\x10avoidsLeadership\x12\"\n" +
 	"\rdisk_delay_ms\x18\a \x01(\rR\vdiskDelayMs\x12\x1d\n" +
 	"\n" +
-	"disk_space\x18< \x01(\rR\tdiskSpace\x12B\n" +
-	"\vdisk_origin\x18\x14 \x01(\x0e2!.lineal.replication.v1.DiskOriginR\n" +
-	"diskOrigin\x12\x17\n" +
-	"\adisk_id\x18\x15 \x01(\x06R\x06diskId\x12(\n" +
-	"\x10receiver_disk_id\x18\x16 \x01(\x06R\x0ereceiverDiskId\x12!\n" +
-	"\fsilent_nodes\x18\x17 \x03(\x04R\vsilentNodes\x12*\n" +
-	"\x11original_node_ids\x18  \x03(\x04R\x0foriginalNodeIds\x12*\n" +
-	"\x11original_disk_ids\x18! \x03(\x06R\x0foriginalDiskIds\x12.\n" +
-	"\x13is_cluster_upgraded\x18\" \x01(\bR\x11isClusterUpgraded\x12+\n" +
+	"disk_space\x18< \x01(\rR\tdiskSpace\x12!\n" +
+	"\fsilent_nodes\x18\x17 \x03(\x04R\vsilentNodes\x12+\n" +
 	"\x11received_sequence\x18( \x01(\x04R\x10receivedSequence\x128\n" +
 	"\x18acknowledgement_delay_ms\x18) \x01(\rR\x16acknowledgementDelayMs\x12#\n" +
 	"\rbulk_sequence\x18* \x01(\x04R\fbulkSequence\x124\n" +
@@ -1478,7 +1351,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\adigests\x18\v \x03(\v2\x1d.lineal.replication.v1.DigestR\adigests\x12M\n" +
 	"\x0fsnapshot_chunks\x18\f \x03(\v2$.lineal.replication.v1.SnapshotChunkR\x0esnapshotChunks\x12G\n" +
 	"\rsnapshot_acks\x18\r \x03(\v2\".lineal.replication.v1.SnapshotAckR\fsnapshotAcks\x12\x1a\n" +
-	"\bcontrols\x18\x0e \x03(\fR\bcontrolsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"I\n" +
+	"\bcontrols\x18\x0e \x03(\fR\bcontrolsJ\x04\b\x14\x10\x17J\x04\b\x1e\x10#\"I\n" +
 	"\x0eNodeGeneration\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1e\n" +
 	"\n" +
@@ -1583,19 +1456,11 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x06values\x18\x02 \x03(\v2\x1c.lineal.replication.v1.ValueR\x06values\"-\n" +
 	"\x05Value\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data*\x8f\x01\n" +
-	"\n" +
-	"DiskOrigin\x12\x1b\n" +
-	"\x17DISK_ORIGIN_UNSPECIFIED\x10\x00\x12\x19\n" +
-	"\x15DISK_ORIGIN_UNDECIDED\x10\x01\x12\x18\n" +
-	"\x14DISK_ORIGIN_ORIGINAL\x10\x02\x12\x18\n" +
-	"\x14DISK_ORIGIN_UPGRADED\x10\x03\x12\x15\n" +
-	"\x11DISK_ORIGIN_ADDED\x10\x04*o\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data*[\n" +
 	"\tDataState\x12\x1a\n" +
 	"\x16DATA_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13DATA_STATE_COMPLETE\x10\x01\x12\x13\n" +
-	"\x0fDATA_STATE_LOST\x10\x02\x12\x18\n" +
-	"\x14DATA_STATE_UNDECIDED\x10\x03BCZAgithub.com/wistera/lineal/internal/core/replication/replicationpbb\x06proto3"
+	"\x0fDATA_STATE_LOST\x10\x02\"\x04\b\x03\x10\x03BCZAgithub.com/wistera/lineal/internal/core/replication/replicationpbb\x06proto3"
 
 var (
 	file_lineal_replication_v1_replication_proto_rawDescOnce sync.Once
@@ -1609,44 +1474,42 @@ func file_lineal_replication_v1_replication_proto_rawDescGZIP() []byte {
 	return file_lineal_replication_v1_replication_proto_rawDescData
 }
 
-var file_lineal_replication_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_lineal_replication_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_lineal_replication_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_lineal_replication_v1_replication_proto_goTypes = []any{
-	(DiskOrigin)(0),        // 0: lineal.replication.v1.DiskOrigin
-	(DataState)(0),         // 1: lineal.replication.v1.DataState
-	(*Envelope)(nil),       // 2: lineal.replication.v1.Envelope
-	(*NodeGeneration)(nil), // 3: lineal.replication.v1.NodeGeneration
-	(*RaftMessage)(nil),    // 4: lineal.replication.v1.RaftMessage
-	(*Entry)(nil),          // 5: lineal.replication.v1.Entry
-	(*Membership)(nil),     // 6: lineal.replication.v1.Membership
-	(*Probe)(nil),          // 7: lineal.replication.v1.Probe
-	(*ProbeReply)(nil),     // 8: lineal.replication.v1.ProbeReply
-	(*Digest)(nil),         // 9: lineal.replication.v1.Digest
-	(*SnapshotChunk)(nil),  // 10: lineal.replication.v1.SnapshotChunk
-	(*SnapshotAck)(nil),    // 11: lineal.replication.v1.SnapshotAck
-	(*ReplicaRecord)(nil),  // 12: lineal.replication.v1.ReplicaRecord
-	(*ValueBatch)(nil),     // 13: lineal.replication.v1.ValueBatch
-	(*Value)(nil),          // 14: lineal.replication.v1.Value
+	(DataState)(0),         // 0: lineal.replication.v1.DataState
+	(*Envelope)(nil),       // 1: lineal.replication.v1.Envelope
+	(*NodeGeneration)(nil), // 2: lineal.replication.v1.NodeGeneration
+	(*RaftMessage)(nil),    // 3: lineal.replication.v1.RaftMessage
+	(*Entry)(nil),          // 4: lineal.replication.v1.Entry
+	(*Membership)(nil),     // 5: lineal.replication.v1.Membership
+	(*Probe)(nil),          // 6: lineal.replication.v1.Probe
+	(*ProbeReply)(nil),     // 7: lineal.replication.v1.ProbeReply
+	(*Digest)(nil),         // 8: lineal.replication.v1.Digest
+	(*SnapshotChunk)(nil),  // 9: lineal.replication.v1.SnapshotChunk
+	(*SnapshotAck)(nil),    // 10: lineal.replication.v1.SnapshotAck
+	(*ReplicaRecord)(nil),  // 11: lineal.replication.v1.ReplicaRecord
+	(*ValueBatch)(nil),     // 12: lineal.replication.v1.ValueBatch
+	(*Value)(nil),          // 13: lineal.replication.v1.Value
 }
 var file_lineal_replication_v1_replication_proto_depIdxs = []int32{
-	0,  // 0: lineal.replication.v1.Envelope.disk_origin:type_name -> lineal.replication.v1.DiskOrigin
-	3,  // 1: lineal.replication.v1.Envelope.generations:type_name -> lineal.replication.v1.NodeGeneration
-	4,  // 2: lineal.replication.v1.Envelope.raft_messages:type_name -> lineal.replication.v1.RaftMessage
-	7,  // 3: lineal.replication.v1.Envelope.probes:type_name -> lineal.replication.v1.Probe
-	8,  // 4: lineal.replication.v1.Envelope.probe_replies:type_name -> lineal.replication.v1.ProbeReply
-	9,  // 5: lineal.replication.v1.Envelope.digests:type_name -> lineal.replication.v1.Digest
-	10, // 6: lineal.replication.v1.Envelope.snapshot_chunks:type_name -> lineal.replication.v1.SnapshotChunk
-	11, // 7: lineal.replication.v1.Envelope.snapshot_acks:type_name -> lineal.replication.v1.SnapshotAck
-	5,  // 8: lineal.replication.v1.RaftMessage.entries:type_name -> lineal.replication.v1.Entry
-	6,  // 9: lineal.replication.v1.ProbeReply.membership:type_name -> lineal.replication.v1.Membership
-	1,  // 10: lineal.replication.v1.ProbeReply.data_state:type_name -> lineal.replication.v1.DataState
-	6,  // 11: lineal.replication.v1.ReplicaRecord.membership:type_name -> lineal.replication.v1.Membership
-	14, // 12: lineal.replication.v1.ValueBatch.values:type_name -> lineal.replication.v1.Value
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 0: lineal.replication.v1.Envelope.generations:type_name -> lineal.replication.v1.NodeGeneration
+	3,  // 1: lineal.replication.v1.Envelope.raft_messages:type_name -> lineal.replication.v1.RaftMessage
+	6,  // 2: lineal.replication.v1.Envelope.probes:type_name -> lineal.replication.v1.Probe
+	7,  // 3: lineal.replication.v1.Envelope.probe_replies:type_name -> lineal.replication.v1.ProbeReply
+	8,  // 4: lineal.replication.v1.Envelope.digests:type_name -> lineal.replication.v1.Digest
+	9,  // 5: lineal.replication.v1.Envelope.snapshot_chunks:type_name -> lineal.replication.v1.SnapshotChunk
+	10, // 6: lineal.replication.v1.Envelope.snapshot_acks:type_name -> lineal.replication.v1.SnapshotAck
+	4,  // 7: lineal.replication.v1.RaftMessage.entries:type_name -> lineal.replication.v1.Entry
+	5,  // 8: lineal.replication.v1.ProbeReply.membership:type_name -> lineal.replication.v1.Membership
+	0,  // 9: lineal.replication.v1.ProbeReply.data_state:type_name -> lineal.replication.v1.DataState
+	5,  // 10: lineal.replication.v1.ReplicaRecord.membership:type_name -> lineal.replication.v1.Membership
+	13, // 11: lineal.replication.v1.ValueBatch.values:type_name -> lineal.replication.v1.Value
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_lineal_replication_v1_replication_proto_init() }
@@ -1659,7 +1522,7 @@ func file_lineal_replication_v1_replication_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_replication_v1_replication_proto_rawDesc), len(file_lineal_replication_v1_replication_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -4,9 +4,7 @@
 package replicationtest
 
 import (
-	"cmp"
 	"container/heap"
-	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -29,7 +27,7 @@ type Extension interface {
 type Options struct {
 	Seed   uint64
 	Tuning replication.Tuning
-	// ListInitialGroups returns replication.Config.InitialGroups.
+	// ListInitialGroups returns the groups that NewCluster creates on a node.
 	ListInitialGroups func(nodeID uint64) []replication.Group
 	// CreateExtension, if set, is called on every start of a node.
 	CreateExtension func(node *Node) Extension
@@ -59,8 +57,6 @@ type Cluster struct {
 	eventCount uint64
 	cutLinks   map[[2]uint64]bool
 	histories  map[uint64]*history
-	// initialNodes lists the nodes that have initial groups. The others count as having joined.
-	initialNodes []uint64
 	// duplicates holds the machines that share their ID with one in Nodes.
 	duplicates []*Node
 	// routes holds, by sender and receiver, the machine that gets the envelopes instead of the one in Nodes.
@@ -89,8 +85,6 @@ type Node struct {
 	LoadDelay time.Duration
 	// ClockOffset is added to the time that the node sees.
 	ClockOffset time.Duration
-	// ExpectedError, if set, stops the node when its Host reports it. Any other error fails the test.
-	ExpectedError error
 
 	cluster     *Cluster
 	disk        *replication.Disk
@@ -121,17 +115,17 @@ func (q *eventQueue) Pop() any {
 	return last
 }
 
-// NewCluster starts nodeCount nodes with empty disks.
+// NewCluster initializes and starts nodeCount nodes.
 func NewCluster(t testing.TB, nodeCount int, options Options) *Cluster {
 	c := &Cluster{
 		Random: rand.New(rand.NewPCG(options.Seed, 0)), ReadRate: 0.25, t: t, options: options,
 		cutLinks: map[[2]uint64]bool{}, histories: map[uint64]*history{}, routes: map[[2]uint64]*Node{},
 	}
-	c.options.Tuning.CreationDelay = cmp.Or(options.Tuning.CreationDelay, time.Millisecond)
 	for range nodeCount {
-		if n := c.AddNode(); len(options.ListInitialGroups(n.ID)) > 0 {
-			c.initialNodes = append(c.initialNodes, n.ID)
-		}
+		n := c.AddNode()
+		db, err := storage.Open(n.Engine, storage.Options{})
+		require.NoError(t, err)
+		require.NoError(t, replication.NewDisk(db).CreateInitialReplicas(n.ID, options.ListInitialGroups(n.ID)))
 	}
 	for _, n := range c.Nodes {
 		n.Start()
@@ -206,9 +200,6 @@ func (c *Cluster) Isolate(nodeID uint64, cutsOutbound, cutsInbound bool) {
 	}
 }
 
-// UseDefaultCreationDelay applies to later starts. NewCluster shortens the delay.
-func (c *Cluster) UseDefaultCreationDelay() { c.options.Tuning.CreationDelay = 0 }
-
 // HealLinks restores all links.
 func (c *Cluster) HealLinks() { clear(c.cutLinks) }
 
@@ -246,10 +237,7 @@ func (n *Node) Start() {
 	n.disk = replication.NewDisk(n.DB)
 	stored, err := n.disk.Load()
 	require.NoError(c.t, err)
-	config := replication.Config{NodeID: n.ID, Seed: c.Random.Uint64(), InitialGroups: c.options.ListInitialGroups(n.ID), Tuning: c.options.Tuning, Watermarks: n.Watermarks}
-	if len(config.InitialGroups) > 0 {
-		config.InitialNodes = c.initialNodes
-	}
+	config := replication.Config{NodeID: n.ID, Seed: c.Random.Uint64(), Tuning: c.options.Tuning, Watermarks: n.Watermarks}
 	n.Host, err = replication.NewHost(n.Now(), config, stored)
 	require.NoError(c.t, err)
 	n.leaderships, n.reads, n.pauseEnd, n.flushTime = map[uint64]*leadership{}, map[uint64]uint64{}, 0, -1
@@ -350,9 +338,5 @@ func (n *Node) flush() {
 }
 
 func (n *Node) completeTask(task *replication.Task) {
-	if err := n.Host.Complete(n.Now(), task); n.ExpectedError != nil && errors.Is(err, n.ExpectedError) {
-		n.Crash(true)
-	} else {
-		require.NoError(n.cluster.t, err)
-	}
+	require.NoError(n.cluster.t, n.Host.Complete(n.Now(), task))
 }

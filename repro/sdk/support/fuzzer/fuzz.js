@@ -37,7 +37,8 @@ async function startCluster() {
       return waitUntil("/readyz", () => fetch(`${node.url}/readyz`).then(({ ok }) => ok, () => false));
     };
   }
-  await Promise.all(nodes.map((node) => node.start(firstCheckout)));
+  harness.startProcess(`${checkout}/bin/lineal`, ["init", `--url=${nodes[0].url}`]);
+  await Promise.all(nodes.map((node) => node.start(checkout)));
   return nodes;
 }
 

@@ -1,5 +1,5 @@
 // Real nodes from bin/lineal, which `make build` writes, and a TCP proxy for link faults.
-import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { type ChildProcess, execFile, execFileSync, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
@@ -8,6 +8,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import { reservePorts } from "./ports.js";
 
 export const REPOSITORY_DIRECTORY = fileURLToPath(new URL("../../../../", import.meta.url));
@@ -46,6 +47,24 @@ export class TestNode {
     return node;
   }
 
+  /** Starts nodeCount nodes with flags, and initializes their cluster. */
+  static async startCluster(nodeCount: number, ...flags: string[]): Promise<TestNode[]> {
+    const findUrls = () => Promise.all(Array.from({ length: nodeCount }, findUnusedUrl));
+    const peers = (await findUrls()).map((url, index) => `${index + 1}=${new URL(url).host}`).join(",");
+    const urls = await findUrls();
+    const nodes = urls.map((url, index) => new TestNode(url, [`--node-id=${index + 1}`, `--peers=${peers}`, ...flags]));
+    try {
+      await Promise.all([
+        ...nodes.map((node) => node.restart()),
+        promisify(execFile)(LINEAL_PATH, ["init", `--url=${urls.join(",")}`]),
+      ]);
+    } catch (error) {
+      await Promise.all(nodes.map((node) => node.destroy()));
+      throw error;
+    }
+    return nodes;
+  }
+
   async restart(): Promise<void> {
     const flags = [
       "--listen",
@@ -76,7 +95,9 @@ export class TestNode {
   /** Kills the node and deletes its data. */
   async destroy(): Promise<void> {
     await this.kill();
-    rmSync(this.directory, { recursive: true, force: true });
+    for (const suffix of ["", ".peers", ".peers.watermarks"]) {
+      rmSync(this.directory + suffix, { recursive: true, force: true });
+    }
   }
 
   /** Appends events of the client "seed" with the payloads that getDataJson returns. */

@@ -1,0 +1,56 @@
+package startup
+
+import (
+	"slices"
+
+	"github.com/wistera/lineal/internal/core/placement"
+)
+
+// SearchResult is what a running node has learned from nodes that its map may lack.
+type SearchResult struct {
+	// Members holds the IDs and addresses of the nodes of its cluster that have answered.
+	Members []placement.Node
+	// hasNewSeed: a seed waits to join, and has no sign of an earlier membership in the cluster.
+	hasNewSeed bool
+}
+
+// NeedsSearch reports whether a running node calls SearchCluster.
+func NeedsSearch(manager *placement.Manager) bool {
+	return manager.AwaitsSeeds() || !manager.HasControllerContact()
+}
+
+// SearchCluster asks the seeds and the nodes in the peer file that current does not list, and one node that it
+// does. Peers send their messages to this node's listed address, so only such a request shows a process that
+// it was replaced. The error then wraps placement.ErrReplaced. attemptCount selects the listed node.
+func (e *Environment) SearchCluster(member Member, current *placement.Map, attemptCount int) (result SearchResult, _ error) {
+	self := member.Self
+	addresses := slices.DeleteFunc(slices.Concat(e.SeedAddresses, member.PeerRecord.getPeers()), func(address string) bool {
+		return address == self.PeerAddress || current.HasPeerAddress(address)
+	})
+	if peers := slices.DeleteFunc(current.Nodes(), func(node placement.Node) bool { return node.ID == self.ID }); len(peers) > 0 {
+		addresses = append(addresses, e.getDialAddress(peers[(int(self.ID)+attemptCount)%len(peers)]))
+	}
+	for index, response := range e.Send(Request{Kind: KindIdentify, Node: self}, addresses...) {
+		switch identity := response.Identity; {
+		case response.Error != nil:
+		case identity.ClusterID == "":
+			result.hasNewSeed = result.hasNewSeed || identity.FormerClusterID != current.ClusterID
+		case identity.ClusterID == current.ClusterID && identity.NodeID != self.ID:
+			result.Members = append(result.Members, placement.Node{ID: identity.NodeID, PeerAddress: addresses[index]})
+			if err := self.CheckReplacement(identity.Sender); err != nil && identity.MapVersion > current.Version {
+				return result, err
+			}
+		}
+	}
+	return result, nil
+}
+
+// ApplyTo must follow the registration of r.Members with the transport.
+func (r SearchResult) ApplyTo(manager *placement.Manager) {
+	for _, member := range r.Members {
+		manager.ExchangeMaps(member.ID)
+	}
+	if r.hasNewSeed && len(r.Members) == 0 {
+		manager.ConfirmNewSeeds()
+	}
+}

@@ -1,0 +1,219 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wistera/lineal/internal/core/outage"
+	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/peer"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	// identifyTimeout bounds the delay that a silent node adds to each attempt.
+	identifyTimeout = 3 * time.Second
+	// The interval between two attempts doubles from minStartInterval.
+	minStartInterval, maxStartInterval = 10 * time.Millisecond, 500 * time.Millisecond
+	waitLogInterval                    = 30 * time.Second
+	// maxCallerCount bounds the addresses that a starting node learns from connections.
+	maxCallerCount = 64
+)
+
+var errNoDatabase = &startup.Error{Code: startup.CodeWaiting, Message: "the node has not opened its database"}
+
+// sendStartRequest returns the answer of the node with the peer address, or one with startup.CodeUnreachable.
+func sendStartRequest(ctx context.Context, address string, tlsConfig *tls.Config, request startup.Request) (response startup.Response) {
+	if request.Kind == startup.KindIdentify {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, identifyTimeout)
+		defer cancel()
+	}
+	data, err := json.Marshal(request)
+	if err == nil {
+		data, err = peer.SendRequest(ctx, address, tlsConfig, data)
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &response)
+	}
+	if err != nil {
+		return startup.Response{Error: &startup.Error{Code: startup.CodeUnreachable, Message: err.Error()}}
+	}
+	return response
+}
+
+func serveStartRequest(data []byte, answer func(startup.Request) startup.Response) ([]byte, error) {
+	var request startup.Request
+	if err := json.Unmarshal(data, &request); err != nil {
+		return nil, fmt.Errorf("decode a starting node's request: %w", err)
+	}
+	return json.Marshal(answer(request))
+}
+
+// newStartEnvironment returns one whose requests end with ctx.
+func (e *environment) newStartEnvironment(ctx context.Context) startup.Environment {
+	config := &e.config
+	return startup.Environment{
+		Settings: startup.Settings{
+			Self: config.describeSelf(), ClusterID: config.ClusterID, InitialNodes: config.InitialNodes, PartitionCount: config.PartitionCount,
+			ReplicaCount: config.ReplicaCount, SeedAddresses: config.SeedAddresses, DialAddresses: config.DialAddresses,
+			DataDirectory: config.DataDirectory, PeerFile: config.PeerFile,
+		},
+		Random:         rand.Reader,
+		DeletePeerFile: func() error { return os.Remove(config.PeerFile) },
+		Send: func(request startup.Request, addresses ...string) []startup.Response {
+			return mapConcurrently(addresses, func(address string) startup.Response { return sendStartRequest(ctx, address, config.PeerTLS, request) })
+		},
+	}
+}
+
+// caller is a node that has dialed this process from address, and took it for nodeID.
+type caller struct {
+	address string
+	nodeID  uint64
+}
+
+// starter runs a startup.Starter, and serves the peer port while the node has no engine.
+type starter struct {
+	*environment
+	// Without a cluster ID, the transport accepts no connection for messages.
+	peer.Handler
+	// reportWait tells clients why the node does not serve.
+	reportWait func(reason error)
+	// steps is nil until the database is open. changed is signaled when a request may have changed it.
+	steps   atomic.Pointer[startup.Starter]
+	changed chan struct{}
+
+	// sharedListener and transport are nil unless the start has needed other nodes.
+	listenOnce     sync.Once
+	sharedListener *peer.SharedListener
+	transport      *peer.Transport
+
+	mutex   sync.Mutex
+	callers []caller
+}
+
+// establishIdentity opens the database and establishes which node of which cluster this is.
+func (s *starter) establishIdentity(ctx context.Context, disk *disk) (member startup.Member, _ error) {
+	env := s.newStartEnvironment(ctx)
+	send := env.Send
+	env.ListCallers = s.listCallers
+	if env.PeerRecord, env.PeerFileErr = readPeerFile(s.config.PeerFile); env.PeerFileErr != nil {
+		s.logger.Warn("ignoring the peer file", "error", env.PeerFileErr)
+	}
+	env.Send = func(request startup.Request, addresses ...string) []startup.Response {
+		s.listenOnce.Do(s.servePeers)
+		return send(request, addresses...)
+	}
+	defer func() {
+		if s.listenOnce.Do(func() {}); s.transport != nil {
+			s.transport.Close()
+		}
+	}()
+	stored, err := disk.open(ctx, func(known storage.Identity, salvage *outage.Salvage) error {
+		ctx, cancel := context.WithTimeout(ctx, s.config.RebuildTimeout)
+		defer cancel()
+		return s.repeatWhileWaiting(ctx, func() error { return env.RequestRebuild(known, salvage) })
+	})
+	if err != nil {
+		return member, err
+	}
+	steps, err := startup.NewStarter(env, disk.db, stored)
+	if err != nil {
+		return member, err
+	}
+	s.steps.Store(steps)
+	err = s.repeatWhileWaiting(ctx, func() (err error) {
+		member, err = steps.TryStart()
+		return err
+	})
+	return member, err
+}
+
+// repeatWhileWaiting returns the last reason to wait if ctx ends.
+func (s *starter) repeatWhileWaiting(ctx context.Context, attempt func() error) (reason error) {
+	logLimiter := rate.Sometimes{Interval: waitLogInterval}
+	for interval := minStartInterval; ; interval = min(2*interval, maxStartInterval) {
+		err := attempt()
+		if !startup.HasCode(err, startup.CodeWaiting) {
+			return err
+		}
+		if reason == nil || ctx.Err() == nil {
+			reason = err
+		}
+		s.reportWait(reason)
+		logLimiter.Do(func() { s.logger.Warn("waiting for the cluster", "reason", reason) })
+		select {
+		case <-time.After(interval):
+		case <-s.changed:
+			interval = minStartInterval
+		case <-ctx.Done():
+			return reason
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		}
+	}
+}
+
+func (s *starter) servePeers() {
+	if s.config.PeerListener != nil {
+		s.sharedListener = peer.NewSharedListener(s.ctx, s.config.PeerListener)
+		s.transport = peer.NewTransport(peer.Config{TLS: s.config.PeerTLS, Handler: s, Logger: s.logger, ObserveCaller: s.recordCaller})
+		s.transport.Serve(s.sharedListener.Open())
+	}
+}
+
+// openPeerListener returns nil if the node has no peer port.
+func (s *starter) openPeerListener() net.Listener {
+	if s.sharedListener == nil {
+		return s.config.PeerListener
+	}
+	return s.sharedListener.Open()
+}
+
+func (s *starter) OnRequest(_ context.Context, data []byte) ([]byte, error) {
+	return serveStartRequest(data, s.answerRequest)
+}
+
+// answerRequest also serves clients' requests to initialize the cluster, before and after the start.
+func (s *starter) answerRequest(request startup.Request) startup.Response {
+	steps := s.steps.Load()
+	if steps == nil {
+		return startup.Response{Error: errNoDatabase}
+	}
+	response := steps.Answer(request)
+	if request.Kind != startup.KindIdentify && response.Error == nil {
+		signal(s.changed)
+	}
+	return response
+}
+
+func (s *starter) recordCaller(address string, nodeID uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if observed := (caller{address, nodeID}); address != "" && len(s.callers) < maxCallerCount && !slices.Contains(s.callers, observed) {
+		s.callers = append(s.callers, observed)
+	}
+}
+
+func (s *starter) listCallers(nodeID uint64) (addresses []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, observed := range s.callers {
+		if observed.nodeID == nodeID {
+			addresses = append(addresses, observed.address)
+		}
+	}
+	return addresses
+}
