@@ -14,7 +14,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K8](k008-upgraded-storage-reports-has-synced.md) | fixed | A storage of release 0.1.0 reported `hasSynced` during its first sync |
 | [K9](k009-view-older-than-pending-commit.md) | fixed | After a reload, the view could be older than the one on which a pending commit was made |
 | [K10](k010-second-history-after-empty-start.md) | **partly fixed** | Initial nodes that started empty acknowledged a second history |
-| [K11](k011-old-disks-on-a-majority.md) | **partly fixed** | Old disk copies on a majority, or empty disks on all nodes, went unnoticed |
+| [K11](k011-old-disks-on-a-majority.md) | detected | Old disk copies on a majority, or empty disks on all nodes, went unnoticed |
 | [K12](k012-old-disk-beside-wiped-voter.md) | **partly fixed** | An old disk beside a wiped former voter revived a stale history |
 | [K13](k013-recovered-event-dropped-after-timeout.md) | **open** | An acknowledged event is dropped if its dependency returns after 1 to 24 hours |
 | [K14](k014-refusal-repeated-as-drop.md) | fixed | After a crash, a refusal is reported again as a drop |

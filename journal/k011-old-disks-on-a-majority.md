@@ -1,5 +1,5 @@
 # K11: old disk copies on a majority, or empty disks on all nodes, went unnoticed
-Status: partly fixed
+Status: impossible to prevent; detected once a client presents proof
 
 **Found** during the work on [lost majorities](lost-majority.md). The head of a store goes back, and its sequence numbers are acknowledged again.
 
@@ -13,7 +13,9 @@ The watermark file is such state too, in every cluster. While a partition has tw
 
 **Rejected.** Recording that entry with three voters too would stop every cluster that is deliberately restored from disk snapshots. It is also unsafe: with three voters a replica applies entries that it has not synced, so a power loss would look like an old copy. A counter of starts recognizes no copy that was taken since the node's last start. A position for each commit would need a second fsync on another volume.
 
-**Open.** Copies on a majority without current watermark files, or while the third replica lags but is not excluded yet; copies on all three; and empty disks on all nodes of a cluster that has never grown and runs with `--peers`. Devices and cursors that have seen a lost event get `history_mismatch`. `TestKnownBugOldDisksOnAMajorityStopTheGroup` shows it.
+**Detection.** A client's [signed position](signed-positions-and-cuts.md) stops the partition.
+
+**Outside the fault model.** Copies on a majority without current watermark files, or while the third replica lags but is not excluded yet; copies on all three; and empty disks on all nodes of a cluster that has never grown and runs with `--peers`. Devices and cursors that have seen a lost event get `history_mismatch`. `TestKnownBugOldDisksOnAMajorityStopTheGroup` shows it.
 
 **Tests.** `TestOldDisksOfAllVotersThatAreKnownToLackNodesReviveNothing`, `TestOldDisksOfBothVotersStopTheGroup` and `TestWatermarkFilesStopAMajorityOfOldDisks` fail without the fixes. There is no script.
 

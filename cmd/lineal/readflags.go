@@ -10,15 +10,19 @@ import (
 
 // readFlags is embedded by the subcommands that select events of a store.
 type readFlags struct {
-	Cursor      *eventlog.Cursor `xor:"start" env:"-" placeholder:"CURSOR" help:"Start after this cursor."`
-	AfterSeq    *uint64          `xor:"start" env:"-" placeholder:"SEQ" help:"Start after this sequence number."`
-	Type        []string         `sep:"none" env:"-" help:"Only events of this type. Repeatable."`
-	ClientID    []string         `sep:"none" env:"-" help:"Only events of this client. Repeatable."`
-	ConflictKey []string         `sep:"none" env:"-" help:"Only events that name this conflict key. Repeatable."`
+	Cursor      *eventlog.SignedCursor `xor:"start" env:"-" placeholder:"CURSOR" help:"Start after this cursor."`
+	AfterSeq    *uint64                `xor:"start" env:"-" placeholder:"SEQ" help:"Start after this sequence number."`
+	Type        []string               `sep:"none" env:"-" help:"Only events of this type. Repeatable."`
+	ClientID    []string               `sep:"none" env:"-" help:"Only events of this client. Repeatable."`
+	ConflictKey []string               `sep:"none" env:"-" help:"Only events that name this conflict key. Repeatable."`
 }
 
 func (f *readFlags) getQuery() apiwire.Query {
-	return apiwire.Query{Cursor: f.Cursor, AfterSeq: f.AfterSeq, Filter: apiwire.Filter{Types: f.Type, ClientIDs: f.ClientID, ConflictKeys: f.ConflictKey}}
+	query := apiwire.Query{AfterSeq: f.AfterSeq, Filter: apiwire.Filter{Types: f.Type, ClientIDs: f.ClientID, ConflictKeys: f.ConflictKey}}
+	if f.Cursor != nil {
+		query.Cursor, query.Signature = new(f.Cursor.Cursor), f.Cursor.Signature
+	}
+	return query
 }
 
 func (f *readFlags) getStartSeq() uint64 {
