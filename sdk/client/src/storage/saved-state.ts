@@ -340,7 +340,6 @@ export class SavedState {
     };
     if (outcomes.length > 0) deleteThrough.pending = Math.floor(resolvedKey / PENDING_ROW_RECORD_COUNT);
     if (checkpoint.isMinimal) {
-      for (const name of ["view", "rebuild"] as const) this.#indexes[name].postponeRewrite();
       // The retained events must lead up to the cursor.
       this.#indexes.confirmed.clear();
       deleteThrough.confirmed = this.#indexes.confirmed.obsoleteKey;

@@ -79,11 +79,6 @@ export class ViewLog<Header> {
     return copy;
   }
 
-  /** Prevents a rewrite until the log has grown by VIEW_SLACK_SIZE. */
-  postponeRewrite(): void {
-    this.#copyWeight = Math.max(this.#copyWeight, this.#totalWeight / 2);
-  }
-
   /** Adds the rows of update to batch, and returns their size. */
   async addUpdate(
     { append, deleteThrough }: Batch,
