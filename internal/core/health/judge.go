@@ -72,7 +72,7 @@ func (m *Monitor) updateScores() (hasStall bool) {
 			totalPeerDelay += max(peerDelays[resource], 0)
 		}
 	}
-	// A peer without tables, or of release 0.2.0, reports only its writes.
+	// A peer without tables reports only its writes.
 	peerDelays[DiskRead] = max(peerDelays[DiskRead], peerDelays[Disk])
 	highestScore := 0
 	j.meanDelay = 0

@@ -3,8 +3,8 @@
 //
 // Each node exchanges probes with at most eight neighbors, whatever the size of the
 // cluster, and judges only itself, by comparison with them. It needs no controller,
-// which might run on the degraded node. A node that never sends a probe, such as one of
-// an earlier release, takes no part. Nothing here affects safety.
+// which might run on the degraded node.
+// A node that never sends a probe takes no part. Nothing here affects safety.
 //
 // The package does no I/O and reads no clock. A Monitor is not safe for concurrent use.
 package health

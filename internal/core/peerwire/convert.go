@@ -15,9 +15,6 @@ func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request 
 		WaitForTurn: request.WaitForTurn, Turn: request.Turn, RequiresTurn: request.RequiresTurn,
 		ChecksCut: request.ChecksCut, IsRestore: request.IsRestore,
 	}
-	if request.RequiresTurn {
-		message.Records, message.TurnRecords = nil, request.Records
-	}
 	if request.Import != nil {
 		message.Import = wire.EncodeBlock(*request.Import)
 	}
@@ -44,9 +41,6 @@ func (a *Append) Decode() sequencer.AppendRequest {
 	request := sequencer.AppendRequest{
 		Records: a.GetRecords(), BaseSeq: a.GetBaseSeq(), Refusal: a.GetRefusal(),
 		WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn(), RequiresTurn: a.GetRequiresTurn(),
-	}
-	if records := a.GetTurnRecords(); len(records) > 0 {
-		request.Records = records
 	}
 	if a.GetImport() != nil {
 		request.Import = new(a.GetImport().Decode())

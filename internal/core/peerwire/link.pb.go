@@ -583,7 +583,7 @@ type LeaderMessage_Response struct {
 }
 
 type LeaderMessage_Failure struct {
-	// Ends a request that had no effect, with the reason. A relay of version 0.2.0 waits for its timeout instead.
+	// Ends a request that had no effect, with the reason.
 	Failure string `protobuf:"bytes,20,opt,name=failure,proto3,oneof"`
 }
 
@@ -1300,18 +1300,16 @@ func (x *Response) GetCutSeq() uint64 {
 
 // See sequencer.AppendRequest.
 type Append struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Records      []byte                 `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
-	BaseSeq      uint64                 `protobuf:"varint,2,opt,name=base_seq,json=baseSeq,proto3" json:"base_seq,omitempty"`
-	Import       *wire.Block            `protobuf:"bytes,3,opt,name=import,proto3" json:"import,omitempty"`
-	WaitForTurn  bool                   `protobuf:"varint,4,opt,name=wait_for_turn,json=waitForTurn,proto3" json:"wait_for_turn,omitempty"`
-	Turn         string                 `protobuf:"bytes,5,opt,name=turn,proto3" json:"turn,omitempty"`
-	RequiresTurn bool                   `protobuf:"varint,6,opt,name=requires_turn,json=requiresTurn,proto3" json:"requires_turn,omitempty"`
-	// Replaces records if requires_turn is set. A leader of release 0.2.0 ignores both, and so refuses the push.
-	TurnRecords   []byte `protobuf:"bytes,7,opt,name=turn_records,json=turnRecords,proto3" json:"turn_records,omitempty"`
-	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	ChecksCut     bool   `protobuf:"varint,40,opt,name=checks_cut,json=checksCut,proto3" json:"checks_cut,omitempty"`
-	IsRestore     bool   `protobuf:"varint,41,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []byte                 `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
+	BaseSeq       uint64                 `protobuf:"varint,2,opt,name=base_seq,json=baseSeq,proto3" json:"base_seq,omitempty"`
+	Import        *wire.Block            `protobuf:"bytes,3,opt,name=import,proto3" json:"import,omitempty"`
+	WaitForTurn   bool                   `protobuf:"varint,4,opt,name=wait_for_turn,json=waitForTurn,proto3" json:"wait_for_turn,omitempty"`
+	Turn          string                 `protobuf:"bytes,5,opt,name=turn,proto3" json:"turn,omitempty"`
+	RequiresTurn  bool                   `protobuf:"varint,6,opt,name=requires_turn,json=requiresTurn,proto3" json:"requires_turn,omitempty"`
+	Refusal       string                 `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	ChecksCut     bool                   `protobuf:"varint,40,opt,name=checks_cut,json=checksCut,proto3" json:"checks_cut,omitempty"`
+	IsRestore     bool                   `protobuf:"varint,41,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1386,13 +1384,6 @@ func (x *Append) GetRequiresTurn() bool {
 		return x.RequiresTurn
 	}
 	return false
-}
-
-func (x *Append) GetTurnRecords() []byte {
-	if x != nil {
-		return x.TurnRecords
-	}
-	return nil
 }
 
 func (x *Append) GetRefusal() string {
@@ -1666,20 +1657,19 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\tepoch_key\x18( \x01(\fR\bepochKey\x12\x1c\n" +
 	"\acut_seq\x18) \x01(\x04H\x00R\x06cutSeq\x88\x01\x01B\n" +
 	"\n" +
-	"\b_cut_seq\"\xbf\x02\n" +
+	"\b_cut_seq\"\xa2\x02\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
 	"\x06import\x18\x03 \x01(\v2\x10.lineal.v1.BlockR\x06import\x12\"\n" +
 	"\rwait_for_turn\x18\x04 \x01(\bR\vwaitForTurn\x12\x12\n" +
 	"\x04turn\x18\x05 \x01(\tR\x04turn\x12#\n" +
-	"\rrequires_turn\x18\x06 \x01(\bR\frequiresTurn\x12!\n" +
-	"\fturn_records\x18\a \x01(\fR\vturnRecords\x12\x18\n" +
+	"\rrequires_turn\x18\x06 \x01(\bR\frequiresTurn\x12\x18\n" +
 	"\arefusal\x18\f \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
 	"checks_cut\x18( \x01(\bR\tchecksCut\x12\x1d\n" +
 	"\n" +
-	"is_restore\x18) \x01(\bR\tisRestore\"\xdb\x01\n" +
+	"is_restore\x18) \x01(\bR\tisRestoreJ\x04\b\a\x10\b\"\xdb\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x19\n" +

@@ -1289,13 +1289,6 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x62
 	}
-	if len(m.TurnRecords) > 0 {
-		i -= len(m.TurnRecords)
-		copy(dAtA[i:], m.TurnRecords)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TurnRecords)))
-		i--
-		dAtA[i] = 0x3a
-	}
 	if m.RequiresTurn {
 		i--
 		if m.RequiresTurn {
@@ -2092,10 +2085,6 @@ func (m *Append) SizeVT() (n int) {
 	}
 	if m.RequiresTurn {
 		n += 2
-	}
-	l = len(m.TurnRecords)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Refusal)
 	if l > 0 {
@@ -4913,40 +4902,6 @@ func (m *Append) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RequiresTurn = bool(v != 0)
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TurnRecords", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TurnRecords = append(m.TurnRecords[:0], dAtA[iNdEx:postIndex]...)
-			if m.TurnRecords == nil {
-				m.TurnRecords = []byte{}
-			}
-			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refusal", wireType)

@@ -80,7 +80,7 @@ func countAdoptableItems(queued, pushed []*item) (count int) {
 		earlier, later := queued[offset], pushed[offset]
 		isSameVersion := bytes.Equal(earlier.record.Bytes, later.record.Bytes) ||
 			(planted.IsActive(planted.AdoptChangedVersion) && earlier.record.Key() == later.record.Key())
-		if !isSameVersion || earlier.failure != later.failure || earlier.wasAdopted || earlier.hasSuccessor != later.hasSuccessor || earlier.refusal != later.refusal ||
+		if !isSameVersion || earlier.isFailure != later.isFailure || earlier.wasAdopted || earlier.hasSuccessor != later.hasSuccessor || earlier.refusal != later.refusal ||
 			earlier.randomClientID != later.randomClientID || !earlier.scope.Covers(later.scope) {
 			break
 		}

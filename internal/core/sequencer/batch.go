@@ -58,7 +58,7 @@ func (p *proposalLog) addItem(proposed *item) {
 		open.commit.Tombstones = append(open.commit.Tombstones, record.Key())
 		if outcome.IsRefused = proposed.refusal != ""; outcome.IsRefused {
 			open.commit.Tombstones = append(open.commit.Tombstones, eventlog.NewRefusalKey(record.Key()))
-		} else if outcome.IsFailure = proposed.failure == failureSet; outcome.IsFailure {
+		} else if outcome.IsFailure = proposed.isFailure; outcome.IsFailure {
 			open.commit.Tombstones = append(open.commit.Tombstones, eventlog.NewFailureKey(record.Key()))
 		}
 	} else {

@@ -27,8 +27,8 @@ type item struct {
 	// hasSuccessor reports that the next item of the chain belongs to the same atomic group; see version.
 	hasSuccessor bool
 	// refusal is the reason for a tombstone that stands for a forbidden event.
-	refusal string
-	failure failureFlag
+	refusal   string
+	isFailure bool
 	// randomClientID is empty unless the event is inherited; see copies.go.
 	randomClientID string
 
@@ -198,7 +198,7 @@ func (t *chainTable) receivePush(now time.Time, from Origin, link *link, push *w
 		}
 		items[offset] = &item{
 			record: pushed.record, scope: pushed.scope, hasSuccessor: pushed.hasSuccessor, baseSeq: push.GetBaseSeq(),
-			isSpeculative: push.GetIsSpeculative() && !pushed.isIndependent, refusal: pushed.refusal, failure: pushed.failure,
+			isSpeculative: push.GetIsSpeculative() && !pushed.isIndependent, refusal: pushed.refusal, isFailure: pushed.isFailure,
 			randomClientID: decodeRandomClientID(push.GetVersions()[offset], pushed.record.ID),
 		}
 		size += len(pushed.record.Bytes)

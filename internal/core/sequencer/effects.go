@@ -31,7 +31,7 @@ type AppendRequest struct {
 	WaitForTurn bool
 	// Turn is the token from such a rejection.
 	Turn string
-	// RequiresTurn admits the push only if Turn is valid. A leader of release 0.2.0 answers AppendInvalid.
+	// RequiresTurn admits the push only if Turn is valid.
 	RequiresTurn bool
 	// Refusal, if not empty, is the reason why Records holds tombstones for forbidden events.
 	Refusal string

@@ -64,7 +64,7 @@ func (t *chainTable) proposeFirstGroup(c *chain) {
 		first := c.items[0]
 		t.proposeFirstItem(c)
 		if hasNext = first.hasSuccessor; first.record.IsTombstone() {
-			drops.addTombstone(first.record.ID, first.refusal, first.failure)
+			drops.addTombstone(first.record.ID, first.refusal, first.isFailure)
 		}
 	}
 	t.reportDropped(c.origin, drops)

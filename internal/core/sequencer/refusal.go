@@ -11,35 +11,12 @@ import (
 // A refusal is a tombstone with which a gateway has replaced a forbidden event. It waits for
 // its author's replay like any other, and is final once it is committed.
 
-// failureFlag is wire.Version.IsFailure. It is absent from the tombstones that have passed a gateway of 0.2.0.
-type failureFlag uint8
-
-const (
-	failureAbsent failureFlag = iota
-	failureUnset
-	failureSet
-)
-
-func decodeFailureFlag(isFailure *bool) failureFlag {
-	switch {
-	case isFailure == nil:
-		return failureAbsent
-	case *isFailure:
-		return failureSet
-	}
-	return failureUnset
-}
-
 // dropList collects the Dropped messages for some tombstones, one for each run with the same cause.
 type dropList []*wire.Dropped
 
-func (l *dropList) addTombstone(eventID, refusal string, failure failureFlag) {
-	if len(*l) == 0 || (*l)[len(*l)-1].GetRefusal() != refusal || decodeFailureFlag((*l)[len(*l)-1].IsFailure) != failure {
-		dropped := &wire.Dropped{Refusal: refusal}
-		if failure != failureAbsent {
-			dropped.IsFailure = new(failure == failureSet)
-		}
-		*l = append(*l, dropped)
+func (l *dropList) addTombstone(eventID, refusal string, isFailure bool) {
+	if len(*l) == 0 || (*l)[len(*l)-1].GetRefusal() != refusal || (*l)[len(*l)-1].GetIsFailure() != isFailure {
+		*l = append(*l, &wire.Dropped{Refusal: refusal, IsFailure: &isFailure})
 	}
 	last := (*l)[len(*l)-1]
 	last.EventIds = append(last.EventIds, eventID)
@@ -51,13 +28,7 @@ func (l *dropList) addDuplicate(retried *item, outcome eventlog.Outcome) {
 	if outcome.IsRefused {
 		refusal = cmp.Or(retried.refusal, wire.EarlierRefusal)
 	}
-	failure := failureUnset
-	if outcome.IsFailure {
-		failure = failureSet
-	} else if retried.record.IsTombstone() && retried.failure == failureAbsent {
-		failure = failureAbsent // The first attempt has probably lost its flag too.
-	}
-	l.addTombstone(retried.record.ID, refusal, failure)
+	l.addTombstone(retried.record.ID, refusal, outcome.IsFailure)
 }
 
 func (t *chainTable) reportDropped(to Origin, drops dropList) {

@@ -139,7 +139,7 @@ func (t *chainTable) replaceItem(replaced *item, version replacement) {
 	c, growth := replaced.chain, len(version.record.Bytes)-len(replaced.record.Bytes)
 	c.size += growth
 	t.unproposedSize += growth
-	replaced.record, replaced.refusal, replaced.failure = version.record, version.refusal, version.failure
+	replaced.record, replaced.refusal, replaced.isFailure = version.record, version.refusal, version.isFailure
 	if !replaced.scope.Covers(version.scope) {
 		// Each widening costs another replay, so the second one is made the last.
 		if replaced.scope = replaced.scope.Union(version.scope); replaced.wasWidened {

@@ -320,7 +320,7 @@ func (s *testStore) printEffects(t *testing.T, effects Effects) {
 			s.output.WriteString("\n")
 		} else if dropped := message.Message.GetDropped(); dropped.GetRefusal() != "" {
 			fmt.Fprintf(&s.output, "%s: refused %v: %s\n", name, dropped.GetEventIds(), dropped.GetRefusal())
-		} else if s.showsFailure && dropped.IsFailure != nil {
+		} else if s.showsFailure {
 			fmt.Fprintf(&s.output, "%s: dropped %v failure=%t\n", name, dropped.GetEventIds(), dropped.GetIsFailure())
 		} else {
 			fmt.Fprintf(&s.output, "%s: dropped %v\n", name, message.Message.GetDropped().GetEventIds())

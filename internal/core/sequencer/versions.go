@@ -24,7 +24,7 @@ type version struct {
 	scope        eventlog.Scope
 	hasSuccessor bool
 	refusal      string
-	failure      failureFlag
+	isFailure    bool
 	// isIndependent exempts it from the is_speculative of its push.
 	isIndependent bool
 }
@@ -35,7 +35,7 @@ func decodeVersions(messages []*wire.Version) ([]version, error) {
 	for offset, message := range messages {
 		record, err := eventlog.DecodeRecord(message.GetRecord())
 		decoded := version{
-			index: message.GetChainIndex(), record: record, scope: record.ConflictKeys, refusal: message.GetRefusal(), failure: decodeFailureFlag(message.IsFailure),
+			index: message.GetChainIndex(), record: record, scope: record.ConflictKeys, refusal: message.GetRefusal(), isFailure: message.GetIsFailure(),
 			hasSuccessor: message.HasSuccessor() && !planted.IsActive(planted.SplitAtomicGroup),
 		}
 		if original := message.GetOriginalScope(); original != nil {

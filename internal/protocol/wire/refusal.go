@@ -36,8 +36,7 @@ func (v *Version) convertToRefusal(reason string) {
 	tombstone := v.decodeValidRecord().Event
 	tombstone.Type, tombstone.Data = "", nil
 	v.Index, v.Record, v.Refusal = v.GetIndex()|RefusalFlag, eventlog.AppendRecord(nil, &tombstone), reason
-	// The leader takes a tombstone without the flag for one that has passed a gateway of 0.2.0.
-	v.IsFailure = new(false)
+	v.IsFailure = nil
 }
 
 func (v *Version) decodeValidRecord() eventlog.Record {

@@ -10,10 +10,10 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-func TestRefusalHasTheFailureFlag(t *testing.T) {
-	version := &wire.Version{Record: eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: "1", Type: "note", Data: []byte("1")})}
+func TestRefusalClearsTheFailureFlag(t *testing.T) {
+	version := &wire.Version{IsFailure: new(true), Record: eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: "1", Type: "note", Data: []byte("1")})}
 	push := &wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: &wire.Push{Versions: []*wire.Version{version}}}}
 	wire.RefuseVersions(push, func(string) error { return errors.New("forbidden") })
 	require.Equal(t, "forbidden", version.GetRefusal())
-	require.Equal(t, new(false), version.IsFailure, "without the flag, the leader does not report the kind of an earlier tombstone")
+	require.False(t, version.GetIsFailure())
 }

@@ -114,7 +114,7 @@ func claimDirectory(directory string) error {
 // file holds none of its events. A store is deleted only once, so the loop ends.
 //
 // It also starts again, once, if a replica was rebuilt meanwhile and so included later
-// tombstones. A node of version 0.2.0 always includes them, and a restore completes them.
+// tombstones. A restore completes them.
 func (c *creation) copyPartition(ctx context.Context, partition int) (file File, err error) {
 	file.Name = fmt.Sprintf(fileNameFormat, partition)
 	var path string

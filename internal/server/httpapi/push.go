@@ -167,10 +167,6 @@ func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 		return nil
 	case sequencer.AppendTurnInvalid:
 		return push.rateErr
-	case sequencer.AppendInvalid:
-		if push.rateErr != nil {
-			return push.rateErr // A leader of release 0.2.0 cannot verify the token.
-		}
 	case sequencer.AppendDuplicate:
 		return s.resolveDuplicates(ctx, push, result.Duplicates)
 	}

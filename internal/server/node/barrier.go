@@ -61,10 +61,6 @@ func readAfterBarrier[R any](r *replicaReader, storeID string, barrier storage.E
 		}
 		return r.checkBarrier(partition, applied, barrier)
 	}
-	return readBetweenChecks(checkReplica, read)
-}
-
-func readBetweenChecks[R any](checkReplica func() error, read func() (R, error)) (none R, _ error) {
 	if err := checkReplica(); err != nil {
 		return none, err
 	}

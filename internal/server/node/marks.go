@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
@@ -97,28 +96,12 @@ func (m *eventMarks) getReplicas(storeID string) []uint64 {
 func (m *eventMarks) readCurrentMarks(ctx context.Context, call markCall) (_ []uint64, failures error) {
 	for _, nodeID := range m.backend.calls.listReplicas(call.StoreID) {
 		seqs, err := m.listCurrentMarks(ctx, nodeID, call)
-		if err != nil && strings.Contains(err.Error(), unknownProcedureMessage) {
-			seqs, err = m.readLeaderMarks(ctx, nodeID, call)
-		}
 		if err == nil {
 			return seqs, nil
 		}
 		failures = errors.Join(failures, err)
 	}
 	return nil, describeReplicaFailures(call.StoreID, failures)
-}
-
-// readLeaderMarks reads from a node of 0.2.0, which checks no barrier. A node that serves as the
-// leader, in the term of call.Barrier or a later one, has applied it.
-func (m *eventMarks) readLeaderMarks(ctx context.Context, nodeID uint64, call markCall) ([]uint64, error) {
-	checkLeader := func() error {
-		replica, err := callRemoteProcedure[StoreReplica](ctx, m.backend.calls, nodeID, describeReplicaProcedure, call.StoreID)
-		if err == nil && (!replica.IsLeader || replica.Term < call.Barrier.Term) {
-			return callError(fmt.Sprintf("node %d checks no barrier, and is not the leader of term %d or later", nodeID, call.Barrier.Term))
-		}
-		return err
-	}
-	return readBetweenChecks(checkLeader, func() ([]uint64, error) { return m.listMarks(ctx, nodeID, call.StoreID) })
 }
 
 // inspectMarks returns the marks of the reachable replicas if it gets no fresh list within storeQueryTimeout.

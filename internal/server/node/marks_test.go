@@ -78,31 +78,3 @@ func TestIsolatedNodeReportsThatItMayOmitMarks(t *testing.T) {
 	c.Isolate(leader)
 	waitForMarks(true)
 }
-
-func TestMarksAreReadFromAnOldLeaderWhileAReplicaIsStopped(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, PartitionCount: 1})
-	appendEvent(c, 0, "malformed")
-	submitAppend(c, sequencer.AppendRequest{Records: eventlog.AppendTombstone(nil, eventlog.NewMarkKey(1))})
-	leader, upgraded := c.FindLeader(testStoreID), -1
-	replicaIDs := c.Node(leader).ListReplicas(testStoreID)
-	require.Len(t, replicaIDs, 3)
-	for index := range 4 {
-		if slices.Contains(replicaIDs, uint64(index+1)) {
-			// Release 0.2.0 lacks this procedure.
-			require.True(t, c.Node(index).RemoveProcedure("list_current_marks"))
-		} else {
-			upgraded = index
-		}
-	}
-	c.Stop(leader)
-	c.WaitUntil(func(context.Context) error {
-		status, body := sendRequest(t, http.MethodGet, c.URL(upgraded)+"/v1/stores/"+testStoreID+"/marks", "")
-		if status != http.StatusOK {
-			return fmt.Errorf("GET marks has status %d: %s", status, body)
-		}
-		require.JSONEq(t, `{"seqs":[1]}`, body)
-		require.ElementsMatch(t, replicaIDs, c.Node(upgraded).ListReplicas(testStoreID), "the read succeeded only after the stopped replica was replaced")
-		return nil
-	})
-}

@@ -21,10 +21,8 @@ import (
 )
 
 const (
-	// A plain cursor has an object for each partition. Nodes of 0.2.0 read no other, so
-	// the packed form is only for a cursor that would exceed maxPlainCursorSize.
+	// A plain cursor has an object for each partition. It is only read.
 	plainCursorVersion, packedCursorVersion = 1, 2
-	maxPlainCursorSize                      = 4 << 10
 	// maxCursorJSONSize and maxCursorElementCount bound a cursor before it is decoded.
 	maxCursorJSONSize     = 4 << 20
 	maxCursorElementCount = 5 * placement.MaxPartitionCount
@@ -65,7 +63,7 @@ func (p partitionPosition) getChangePosition() leader.ChangePosition {
 func (p partitionPosition) isUnstarted() bool    { return !p.IsListed && p.AfterStoreID == "" }
 func (p partitionPosition) isPartlyListed() bool { return !p.IsListed && p.AfterStoreID != "" }
 
-// restrictTo returns the equivalent position that names no store outside prefix. Nodes of 0.2.0 ignore the prefix.
+// restrictTo returns the equivalent position that names no store outside prefix.
 func (p partitionPosition) restrictTo(prefix string) partitionPosition {
 	switch {
 	case p.isUnstarted():
@@ -103,17 +101,9 @@ func (c *storeCursor) selectPartitions(isMatch func(partitionPosition) bool) (pa
 }
 
 func (c *storeCursor) String() string {
-	token := encodedCursor{Version: plainCursorVersion, storeCursor: *c}.compress()
-	if len(token) > maxPlainCursorSize {
-		return c.packPositions().compress()
-	}
-	return token
-}
-
-func (e encodedCursor) compress() string {
 	var data bytes.Buffer
 	writer := zlib.NewWriter(&data)
-	_ = json.NewEncoder(writer).Encode(e) // Neither the type nor a bytes.Buffer can fail.
+	_ = json.NewEncoder(writer).Encode(c.packPositions()) // Neither the type nor a bytes.Buffer can fail.
 	_ = writer.Close()
 	return base64.RawURLEncoding.EncodeToString(data.Bytes())
 }

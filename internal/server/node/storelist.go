@@ -40,7 +40,7 @@ type storeLister struct {
 func newStoreLister(b *Backend, gateway *gateway.Gateway, authenticator *auth.Authenticator) *storeLister {
 	return &storeLister{
 		environment: b.environment, gateway: gateway, authenticator: authenticator, pollMemory: gateway.Memory().AddUse("store_lists", 0.5),
-		readStores: b.registerStoreReader(),
+		readStores: registerProcedure(b.calls, "read_stores", b.readOwnStores),
 	}
 }
 

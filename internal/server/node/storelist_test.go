@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"compress/zlib"
-	"context"
 	"encoding/base64"
 	"fmt"
 	"io"
@@ -152,27 +151,4 @@ func TestLeaderWithoutMajorityListsNoStores(t *testing.T) {
 	for _, err := range isolated.ReadStorePages(t.Context(), apiwire.StoreChangesPath, apiwire.StoreQuery{}, false) {
 		require.True(t, apiwire.HasCode(err, wire.CodeUnavailable), "error is %v", err)
 	}
-}
-
-func TestFeedReplacesTheHeadsOfADeposedLeaderOfAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, PartitionCount: 1, IsInMemory: true})
-	upgraded := -1
-	for index := range 4 {
-		if !slices.Contains(c.Node(0).ListReplicas("crew"), uint64(index+1)) {
-			upgraded = index
-		}
-		c.Node(index).StubProcedure("read_stores",
-			`{"stores":[{"store_id":"crew","head_seq":0},{"store_id":"deleted","head_seq":1}],"positions":{"0":{"l":1,"c":1,"d":true}}}`)
-	}
-	client, err := apiclient.New(apiclient.Config{URLs: []string{c.URL(upgraded)}})
-	require.NoError(t, err)
-	createStores(t, client, []string{"crew", "deleted"})
-	c.WaitUntil(func(ctx context.Context) error { return c.Node(upgraded).Backend.DeleteStore(ctx, "deleted") })
-	var stores []apiwire.StoreHead
-	for page, err := range client.ReadStorePages(t.Context(), apiwire.StoreChangesPath, apiwire.StoreQuery{}, false) {
-		require.NoError(t, err)
-		stores = append(stores, page.Stores...)
-	}
-	assert.Equal(t, []apiwire.StoreHead{{StoreID: "crew", HeadSeq: 1}, {StoreID: "deleted", IsDeleted: true}}, stores)
 }

@@ -27,7 +27,7 @@ func newTestPoll(t *testing.T, isFeed bool, readStores procedure[storeCall, stor
 	return &storePoll{storeLister: &storeLister{environment: env, readStores: readStores}, cursor: &storeCursor{isFeed, "", make([]partitionPosition, 1)}}
 }
 
-var listedResult = storeResult{[]apiwire.StoreHead{{StoreID: "crew", HeadSeq: 1}}, map[uint64]partitionPosition{0: {IsListed: true}}, true}
+var listedResult = storeResult{[]apiwire.StoreHead{{StoreID: "crew", HeadSeq: 1}}, map[uint64]partitionPosition{0: {IsListed: true}}}
 
 func TestListTakesOneAnswerForAPartitionWithTwoLeaders(t *testing.T) {
 	poll := newTestPoll(t, false, func(context.Context, uint64, storeCall) (storeResult, error) { return listedResult, nil })

@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
@@ -33,41 +31,6 @@ type storeResult struct {
 	Stores []apiwire.StoreHead `json:"stores"`
 	// Positions covers the partitions that the node leads.
 	Positions map[uint64]partitionPosition `json:"positions"`
-	// IsConfirmed means that a deposed leader would have listed no stores. Nodes of 0.2.0 leave it false.
-	IsConfirmed bool `json:"is_confirmed"`
-}
-
-// registerStoreReader returns a procedure whose heads do not decrease in a feed, whichever release answers.
-func (b *Backend) registerStoreReader() procedure[storeCall, storeResult] {
-	readStores := registerProcedure(b.calls, "read_stores", b.readOwnStores)
-	return func(ctx context.Context, nodeID uint64, call storeCall) (storeResult, error) {
-		result, err := readStores(ctx, nodeID, call)
-		if err == nil && call.IsFeed && !result.IsConfirmed {
-			err = b.refreshHeads(ctx, result.Stores, call.Prefix)
-		}
-		return result, err
-	}
-}
-
-// refreshHeads replaces the heads of the stores with prefix by those of their current leaders.
-func (b *Backend) refreshHeads(ctx context.Context, stores []apiwire.StoreHead, prefix string) (err error) {
-	requests := map[string]func() (*peerwire.Response, error){}
-	for _, store := range stores {
-		if requests[store.StoreID] == nil && strings.HasPrefix(store.StoreID, prefix) {
-			requests[store.StoreID] = sync.OnceValues(b.startRequest(ctx, peerwire.NewReadHeadRequest(store.StoreID)))
-		}
-	}
-	// The loop continues after a failure, because only a wait withdraws its request.
-	for index, store := range stores {
-		if waitForResponse := requests[store.StoreID]; waitForResponse != nil {
-			response, failure := waitForResponse()
-			stores[index].HeadSeq, stores[index].IsDeleted = response.Head().Seq, errors.Is(failure, backend.ErrStoreDeleted)
-			if err == nil && !stores[index].IsDeleted {
-				err = failure
-			}
-		}
-	}
-	return err
 }
 
 func (b *Backend) readOwnStores(ctx context.Context, call storeCall) (storeResult, error) {
@@ -100,7 +63,7 @@ func (b *Backend) readOwnStores(ctx context.Context, call storeCall) (storeResul
 
 // readChanges runs on the loop. It records the term of each partition of the result in terms.
 func (b *Backend) readChanges(now time.Time, call storeCall, terms map[uint64]uint64) storeResult {
-	led, result, afterIDs := b.loop.engine.Leader, storeResult{Positions: map[uint64]partitionPosition{}, IsConfirmed: true}, map[uint64]uint64{}
+	led, result, afterIDs := b.loop.engine.Leader, storeResult{Positions: map[uint64]partitionPosition{}}, map[uint64]uint64{}
 	for partition, position := range call.Positions {
 		if !led.IsServing(partition) {
 			continue

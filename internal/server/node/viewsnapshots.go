@@ -49,7 +49,7 @@ type snapshotCall struct {
 	Data           []byte                 `json:"data,omitzero"`
 	Manifest       *viewsnapshot.Manifest `json:"manifest,omitzero"`
 	MaxSeq         uint64                 `json:"max_seq,omitzero"`
-	// Cursor is the one at MaxSeq. Version 0.2.0 neither sends nor checks it.
+	// Cursor is the one at MaxSeq.
 	Cursor     eventlog.Cursor        `json:"cursor,omitzero"`
 	Events     apiwire.OutcomeRequest `json:"events,omitzero"`
 	IDPrefixes []string               `json:"id_prefixes,omitzero"`
