@@ -19,7 +19,7 @@ func TestInitCreatesTheClusterOnceAndNeedsTheAdminRight(t *testing.T) {
 	mintToken := func(arguments ...string) string {
 		return "--token=" + strings.TrimSpace(f.mustRun("", append([]string{"token", secret}, arguments...)...))
 	}
-	url, adminToken := "--url=http://"+formatDevAddress(port+1), mintToken("--right=admin", "--store-prefix=")
+	url, adminToken := "--url=http://"+formatDevAddress(port+1), mintToken("--right=admin", "--all-stores")
 	waitForFailure := func(expected string, arguments ...string) {
 		waitUntil(t, func(t *assert.CollectT) {
 			_, err := f.run(testEventLine, append(arguments, url, adminToken, "--retry-timeout=1s")...)
@@ -34,7 +34,7 @@ func TestInitCreatesTheClusterOnceAndNeedsTheAdminRight(t *testing.T) {
 
 	startNode(2)
 	f.requireFailure("unauthenticated", "", "init", url)
-	f.requireFailure("forbidden", "", "init", url, mintToken("--right=write", "--store-prefix="))
+	f.requireFailure("forbidden", "", "init", url, mintToken("--right=write", "--all-stores"))
 	require.Regexp(t, `^Created cluster [0-9a-f]{32}\.\n$`, f.mustRun("", "init", url, adminToken, "--retry-timeout=1m"))
 	require.Contains(t, f.mustRun(testEventLine, "push", "crew", url, adminToken), `"seq":1`)
 	f.requireFailure("already_initialized", "", "init", url, adminToken)
