@@ -34,7 +34,7 @@ func TestInitCreatesTheClusterOnceAndNeedsTheAdminRight(t *testing.T) {
 
 	startNode(2)
 	f.requireFailure("unauthenticated", "", "init", url)
-	f.requireFailure("forbidden", "", "init", url, mintToken("--right=write", "--all-stores"))
+	f.requireFailure("forbidden", "", "init", url, mintToken("--right=read", "--all-stores"))
 	require.Regexp(t, `^Created cluster [0-9a-f]{32}\.\n$`, f.mustRun("", "init", url, adminToken, "--retry-timeout=1m"))
 	require.Contains(t, f.mustRun(testEventLine, "push", "crew", url, adminToken), `"seq":1`)
 	f.requireFailure("already_initialized", "", "init", url, adminToken)
