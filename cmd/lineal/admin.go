@@ -28,6 +28,9 @@ type adminCommand struct {
 	Remove               removeCommand       `cmd:"" help:"Retire a node that is drained or down, for good. A down node's replicas are rebuilt at once."`
 	MarkEvent            markEventCommand    `cmd:"" help:"Let devices pass a malformed event that their reducer fails on. The mark is permanent."`
 	DeleteStore          deleteStoreCommand  `cmd:"" help:"Delete a store on every replica, for good. Its ID can never be used again."`
+	SetQuota             setQuotaCommand     `cmd:"" help:"Limit the bytes of a store, or of the stores with a prefix. Pushes beyond it are refused, and stay pending on their devices."`
+	RemoveQuota          removeQuotaCommand  `cmd:"" help:"Remove a quota."`
+	ListQuotas           listQuotasCommand   `cmd:"" help:"List the quotas, and the bytes that each prefix uses."`
 	AcceptDataLoss       acceptLossCommand   `cmd:"" help:"Resume the partitions that have stopped because they have lost data."`
 	TrustSequenceNumbers trustNumbersCommand `cmd:"" help:"Accept base_seq and after_seq again where a restore or an accepted loss has cut the history."`
 	AssertDiskCurrent    assertDiskCommand   `cmd:"" help:"Let the running nodes resume without those that cannot be started."`

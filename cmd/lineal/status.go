@@ -126,4 +126,9 @@ func printStoreStatus(output io.Writer, status *node.StoreStatus) {
 		}
 		fmt.Fprintf(output, "%d\t%d\t%d\t%s\t%s\t%s\n", replica.NodeID, replica.Term, replica.HeadSeq, diskSize, humanize.IBytes(replica.SizeBytes), state)
 	}
+	for _, replica := range status.Copies {
+		if replica.NodeID == status.Leader && replica.MaxBytes > 0 {
+			fmt.Fprintf(output, "\nQuota: %s of %s used\n", humanize.IBytes(replica.QuotaBytes), humanize.IBytes(replica.MaxBytes))
+		}
+	}
 }

@@ -270,8 +270,12 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
+	previousSize := store.head.QuotaSize()
 	switch {
 	case result.Status == StatusDeleted && (!store.isLoaded || !store.head.IsDeleted):
+		if !store.isLoaded {
+			delete(a.db.usages, result.Group) // The size of the store is unknown.
+		}
 		a.deleteStore(store)
 		markErasure(a.batch, result.Group, store.id, result.Entry.Index)
 	case result.Status != StatusCommitted:
@@ -286,6 +290,9 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 		a.applyCommit(store, current.commit, a.events[current.eventStart:current.eventEnd])
 	}
 	result.Head, result.QuotaSize = store.head.Cursor, store.head.QuotaSize()
+	if result.QuotaSize != previousSize {
+		a.db.usages[result.Group].addSize(store.id, result.QuotaSize-previousSize)
+	}
 	return result
 }
 

@@ -103,6 +103,7 @@ type DB struct {
 	stateMutex  sync.Mutex
 	installers  map[uint64]*Installer
 	buffers     map[uint64]*groupBuffer
+	usages      map[uint64]*usageCounter
 	bufferSize  int
 	joinedData  []byte
 	application application
@@ -166,6 +167,7 @@ func newDB(engine kv.Engine, options Options) *DB {
 		logBounds:         map[uint64]logBounds{},
 		installers:        map[uint64]*Installer{},
 		buffers:           map[uint64]*groupBuffer{},
+		usages:            map[uint64]*usageCounter{},
 		generations:       map[uint64]uint32{},
 		replacementCounts: map[uint64]uint64{},
 		checkpointIndexes: map[uint64]uint64{},

@@ -158,6 +158,7 @@ func (db *DB) writeRaftUnsynced(updates []RaftUpdate) error {
 	for _, group := range slices.Sorted(maps.Keys(write.generations)) {
 		db.generations[group] = write.generations[group]
 		delete(db.installers, group)
+		delete(db.usages, group)
 		db.discardBuffer(group)
 		db.setCheckpointIndex(group, 0)
 		// An error delays only maintenance, and reads of the group report it.

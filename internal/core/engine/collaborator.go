@@ -1,12 +1,8 @@
 package engine
 
 import (
-	"fmt"
-
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/peerwire"
-	"github.com/wistera/lineal/internal/core/sequencer"
-	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // collaborator implements leader.Cluster and relay.Cluster, whose methods are not
@@ -22,13 +18,6 @@ func (c collaborator) StartRead(partition, readID uint64) {
 }
 
 func (c collaborator) IsCongested(partition uint64) bool { return c.Host.IsCongested(partition) }
-
-func (c collaborator) CheckCapacity(partition uint64, _ string, _ uint64) sequencer.Refusal {
-	if nodeID := c.Host.FindFullNode(partition); nodeID != 0 {
-		return sequencer.Refusal{Code: wire.CodeDiskFull, Message: fmt.Sprintf("the disk of node %d, which holds the store, is full; an operator must free space", nodeID)}
-	}
-	return sequencer.Refusal{}
-}
 
 func (c collaborator) Resign(partition, term uint64, err error) { c.Host.Resign(partition, term, err) }
 

@@ -107,6 +107,7 @@ type Engine struct {
 	output           Output
 	contactCheckTime time.Time
 	health           *health.Monitor
+	refusals         capacityRefusals
 	// avoidsLeadership is the argument of SetAvoidLeadership.
 	avoidsLeadership bool
 	// contactTime is the last time at which the node was not cut off.

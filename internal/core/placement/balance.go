@@ -37,7 +37,7 @@ type balancer struct {
 
 func (p *planner) balanceReplicas() {
 	// Moving a replica copies its data, so it needs a larger gain than moving a leader.
-	p.balance(balancer{
+	b := balancer{
 		role: replicaRole, loadTolerance: 1.5, minLoadGap: 8 * hotGroupLoad, minLoadDuration: lastingLoadDuration, countTolerance: 0.05,
 		canMove: func(group *plannedGroup, _ *plannedNode) bool {
 			// The leader may still reach a lost node, but its rebuild would cancel the move.
@@ -49,7 +49,13 @@ func (p *planner) balanceReplicas() {
 			return destination.incomingCount < maxMovesPerNode/2 && !group.sharesDomain(destination, source)
 		},
 		move: p.startMove,
-	})
+	}
+	p.balanceSize(b)
+	canAccept := b.canAccept
+	b.canAccept = func(group *plannedGroup, source, destination *plannedNode) bool {
+		return p.measureExcess(destination, group) == 0 && canAccept(group, source, destination)
+	}
+	p.balance(b)
 }
 
 // balanceLeaders returns the nodes that have transfers to make.

@@ -28,7 +28,8 @@ type controller struct {
 	// silences is the value of instruction.Silences, as of the last plan.
 	silences map[uint64]time.Duration
 	// groups has the indexes of Map.groups.
-	groups []groupHealth
+	groups     []groupHealth
+	prefixSums prefixSums
 	// planTime is the time of the next plan, and leaderPlanTime of the next one for leaders.
 	planTime, lastPlanTime, leaderPlanTime time.Duration
 
@@ -54,6 +55,8 @@ type nodeHealth struct {
 	availableTime time.Duration
 	isOnProbation bool
 	mapVersion    uint64
+	capacity      uint64
+	prefixes      prefixReport
 	settings      *Node
 	// stateVersion, if not 0, is a map version since which the node has had its state. Any request raises Node.Version.
 	stateVersion uint64
@@ -62,7 +65,7 @@ type nodeHealth struct {
 type groupHealth struct {
 	leader        uint64
 	reportTime    time.Duration
-	load          float64
+	load, size    float64
 	isDegraded    bool
 	neededNodes   []uint64
 	incomingNodes []uint64
@@ -173,7 +176,7 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 	}
 	c.recordUptime(now, health, incoming.Uptime)
 	health.reportTime, health.hasReported, health.mapVersion = now, true, incoming.MapVersion
-	health.isOnProbation = incoming.IsOnProbation
+	health.isOnProbation, health.capacity, health.prefixes = incoming.IsOnProbation, incoming.Capacity, incoming.Prefixes
 	for _, led := range incoming.LedGroups {
 		groupIndex := c.current.findGroupIndex(led.Group)
 		if groupIndex < 0 {
@@ -182,6 +185,7 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 		group := &c.groups[groupIndex]
 		weight := min(1, float64(now-group.reportTime)/float64(loadTimeConstant))
 		group.load += weight * (float64(led.Load) - group.load)
+		group.size = float64(led.DiskSize)
 		if led.Load < hotGroupLoad/8 {
 			group.quietTime = now
 		}
@@ -196,12 +200,13 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 			c.planTime = min(c.planTime, c.lastPlanTime+c.current.getReportInterval()/4)
 		}
 	}
+	c.updatePrefixSums(now)
 	c.queueInstruction(from, message{})
 }
 
 // queueInstruction sends outgoing together with the changes that the node lacks.
 func (c *controller) queueInstruction(to uint64, outgoing message) *instruction {
-	outgoing.Instruction = &instruction{Controller: c.nodeID, MapVersion: c.current.Version, Silences: c.silences}
+	outgoing.Instruction = &instruction{Controller: c.nodeID, MapVersion: c.current.Version, Silences: c.silences, FullPrefixSizes: c.prefixSums.fullSizes}
 	if health := c.nodes[to]; health != nil && health.hasReported {
 		outgoing.Instruction.Delta = c.current.buildDelta(health.mapVersion)
 	}
@@ -277,7 +282,7 @@ func (c *controller) planChanges(now time.Duration) {
 			c.contactSilentNodes(now)
 		}
 	}
-	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 {
+	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 || changes.Quotas != nil {
 		c.proposed = next
 	}
 }

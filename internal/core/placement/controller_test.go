@@ -25,6 +25,9 @@ type fleet struct {
 	// leaders and loads have the indexes of Map.groups.
 	leaders []uint64
 	loads   []uint64
+	// sizes holds the disk size by group index, and capacities that by node ID.
+	sizes      map[int]uint64
+	capacities map[uint64]uint64
 	// changeCount counts the moves and transfers, and changeTime is the time of the last.
 	changeCount int
 	changeTime  time.Duration
@@ -59,13 +62,13 @@ func (f *fleet) sendReports() {
 		}
 		isBlocked := slices.ContainsFunc(group.Target, func(nodeID uint64) bool { return f.isDown[nodeID] && !slices.Contains(group.Replicas, nodeID) })
 		reports[f.leaders[index]] = append(reports[f.leaders[index]], groupReport{
-			Group: f.current.getGroupID(index), Load: uint64(float64(f.loads[index]) * (0.7 + 0.6*f.random.Float64())),
+			Group: f.current.getGroupID(index), DiskSize: f.sizes[index], Load: uint64(float64(f.loads[index]) * (0.7 + 0.6*f.random.Float64())),
 			HasArrived: group.Target != nil && !isBlocked && f.random.IntN(3) == 0, IsDegraded: len(live) < len(group.Replicas),
 		})
 	}
 	for _, node := range f.current.Nodes() {
 		if !f.isDown[node.ID] && f.random.IntN(50) > 0 {
-			f.controller.receiveReport(f.now, node.ID, &report{MapVersion: f.current.Version, IsAvailable: true, LedGroups: reports[node.ID]})
+			f.controller.receiveReport(f.now, node.ID, &report{MapVersion: f.current.Version, IsAvailable: true, Capacity: f.capacities[node.ID], LedGroups: reports[node.ID]})
 		}
 	}
 }

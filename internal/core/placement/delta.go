@@ -18,6 +18,7 @@ type delta struct {
 	Version     uint64       `json:"version"`
 	Nodes       []Node       `json:"nodes,omitempty"`
 	Groups      []assignment `json:"groups,omitempty"`
+	Quotas      *Quotas      `json:"quotas,omitempty"`
 }
 
 // buildDelta returns the changes after baseVersion, or nil if there are none.
@@ -26,6 +27,9 @@ func (m *Map) buildDelta(baseVersion uint64) *delta {
 		return nil
 	}
 	d := &delta{BaseVersion: baseVersion, Version: m.Version}
+	if m.quotas.getVersion() > baseVersion {
+		d.Quotas = m.quotas
+	}
 	for _, node := range m.nodes {
 		if node.Version > baseVersion {
 			d.Nodes = append(d.Nodes, node)
@@ -47,7 +51,10 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 	next := m.clone(d.Version)
 	if replication.HasResetBetween(m.Version, d.Version) {
 		// d has every node. The reset may have lost a join that m includes.
-		next.nodes = nil
+		next.nodes, next.quotas = nil, nil
+	}
+	if d.Quotas.getVersion() > next.quotas.getVersion() {
+		next.quotas = d.Quotas
 	}
 	for _, node := range d.Nodes {
 		next.setNode(node)
@@ -68,12 +75,15 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 
 // clone returns a copy that the caller may change until it publishes it.
 func (m *Map) clone(version uint64) *Map {
-	return &Map{Creation: m.Creation, Version: version, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups)}
+	return &Map{Creation: m.Creation, Version: version, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups), quotas: m.quotas}
 }
 
 // renumber returns m as a version that has changed every node and group, so that it replaces any earlier map.
 func (m *Map) renumber(version uint64) *Map {
 	next := m.clone(version)
+	if m.quotas != nil {
+		next.quotas = newQuotas(version, m.quotas.list)
+	}
 	for index := range next.nodes {
 		next.nodes[index].Version = version
 	}

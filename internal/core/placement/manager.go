@@ -91,6 +91,9 @@ type Manager struct {
 	isConfirmed          bool
 	// silences is instruction.Silences of the last confirmation.
 	silences map[uint64]time.Duration
+	// fullPrefixSizes is instruction.FullPrefixSizes of the same.
+	fullPrefixSizes map[string]uint64
+	usage           Usage
 
 	// uptimeStart is 0, or the last time at which the disk was stalled.
 	uptimeStart time.Duration
@@ -230,6 +233,9 @@ func (m *Manager) decodeMaps(values []storage.Value) (decoded []*Map) {
 
 func (m *Manager) adoptMap(next *Map) {
 	if next.Version > m.current.Version {
+		if next.quotas.getVersion() == m.current.quotas.getVersion() {
+			next.quotas = m.current.quotas // A decoded copy would make storage count its prefixes again.
+		}
 		m.current, m.effects.Map = next, next
 		m.setTargets()
 	}
@@ -255,6 +261,7 @@ func (m *Manager) startController() *controller {
 	}
 	c := newController(m.now, m.host.NodeID(), m.current, m.config)
 	c.inheritSilences(m.now, m.silences)
+	c.prefixSums = prefixSums{sizes: m.fullPrefixSizes, fullSizes: m.fullPrefixSizes}
 	return c
 }
 
@@ -323,6 +330,7 @@ func (m *Manager) receiveInstruction(from uint64, incoming *instruction) error {
 		m.contactDeadline = m.now + silentReportCount*next.getReportInterval()
 		if incoming.MapVersion == next.Version {
 			m.confirmationDeadline, m.attemptCount, m.silences = m.contactDeadline, 0, incoming.Silences
+			m.fullPrefixSizes = incoming.FullPrefixSizes
 		}
 	}
 	if incoming.Controller != 0 && (incoming.Controller != m.controllerID || next.Version < incoming.MapVersion) {

@@ -90,6 +90,7 @@ type Map struct {
 	nodes []Node
 	// groups holds the partitions, followed by the metadata group.
 	groups []assignment
+	quotas *Quotas
 }
 
 // assignment is the placement of one group.

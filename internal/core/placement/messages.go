@@ -26,6 +26,9 @@ type report struct {
 	// IsOnProbation means that it is unavailable only because it was recently slow.
 	IsOnProbation bool          `json:"is_on_probation,omitempty"`
 	LedGroups     []groupReport `json:"led_groups,omitempty"`
+	// Capacity is that of Usage.
+	Capacity uint64       `json:"capacity,omitempty"`
+	Prefixes prefixReport `json:"prefixes,omitzero"`
 	// Silences repeats the last instruction.Silences, which a controller forgets when its node restarts.
 	Silences map[uint64]time.Duration `json:"silences,omitempty"`
 }
@@ -34,6 +37,8 @@ type groupReport struct {
 	Group uint64 `json:"g"`
 	// Load is the group's write load since the last report; see measureLoad.
 	Load uint64 `json:"l,omitempty"`
+	// DiskSize is that of the leader's GroupUsage.
+	DiskSize uint64 `json:"s,omitempty"`
 	// HasArrived means that the group's move in the reporter's map has finished.
 	HasArrived bool `json:"a,omitempty"`
 	// IsDegraded means that a replica lags, or that the membership differs from the map.
@@ -61,6 +66,8 @@ type instruction struct {
 	MapVersion uint64     `json:"map_version"`
 	Delta      *delta     `json:"delta,omitempty"`
 	Transfers  []transfer `json:"transfers,omitempty"`
+	// FullPrefixSizes holds the sizes of the prefixes that have reached their quota.
+	FullPrefixSizes map[string]uint64 `json:"full_prefix_sizes,omitempty"`
 	// Silences holds, by node ID, how long the controller has missed each node that is down. Its successor continues from these.
 	Silences map[uint64]time.Duration `json:"silences,omitempty"`
 }
@@ -83,6 +90,9 @@ const (
 	ActionActivate Action = "activate"
 	// ActionRemove retires a node that is drained or down. A down node's replicas are rebuilt at once.
 	ActionRemove Action = "remove"
+	// ActionSetQuota and ActionRemoveQuota concern Request.Quota.
+	ActionSetQuota    Action = "set-quota"
+	ActionRemoveQuota Action = "remove-quota"
 	// ActionDescribe changes nothing.
 	ActionDescribe Action = "describe"
 )
@@ -90,6 +100,7 @@ const (
 // Request is an operator's or a joining node's request to the controller.
 type Request struct {
 	Action Action `json:"action"`
+	Quota  Quota  `json:"quota,omitzero"`
 	// Node needs only an ID, except for ActionJoin.
 	Node Node `json:"node"`
 	// BaseVersion is the version of the Map that the caller has read. The request changes no node that has a later
@@ -119,9 +130,10 @@ type Result struct {
 
 // ClusterStatus is the controller's view of the cluster.
 type ClusterStatus struct {
-	Controller uint64       `json:"controller"`
-	MapVersion uint64       `json:"map_version"`
-	Nodes      []NodeStatus `json:"nodes"`
+	Controller uint64        `json:"controller"`
+	MapVersion uint64        `json:"map_version"`
+	Nodes      []NodeStatus  `json:"nodes"`
+	Quotas     []QuotaStatus `json:"quotas,omitempty"`
 	// MovingGroupCount counts the groups with a move in progress.
 	MovingGroupCount int `json:"moving_group_count"`
 	// LeaderlessGroupCount counts the groups that no node has recently reported to lead.
@@ -146,4 +158,7 @@ type NodeStatus struct {
 	// The loads are in bytes per second, with a fixed cost per Raft entry.
 	ReplicaLoad uint64 `json:"replica_load"`
 	LeaderLoad  uint64 `json:"leader_load"`
+	// StoredBytes estimates the size of its replicas once the moves have finished. CapacityBytes is that of Usage.
+	StoredBytes   uint64 `json:"stored_bytes"`
+	CapacityBytes uint64 `json:"capacity_bytes"`
 }

@@ -23,10 +23,11 @@ const (
 
 // planner is the working state of one plan. It counts a move as done when it starts.
 type planner struct {
-	now    time.Duration
-	next   *Map
-	nodes  []*plannedNode
-	groups []*plannedGroup
+	now             time.Duration
+	next            *Map
+	nodes           []*plannedNode
+	groups          []*plannedGroup
+	meanUtilization float64
 }
 
 type plannedNode struct {
@@ -37,6 +38,8 @@ type plannedNode struct {
 	isLost        bool
 	isLive        bool
 	roles         [roleCount]share
+	// capacity is in bytes, or 0 if it is unknown.
+	capacity float64
 
 	incomingCount, outgoingCount int
 	transfers                    []transfer
@@ -47,16 +50,17 @@ func (n *plannedNode) isLeaving() bool { return n.State != NodeActive || n.isLos
 
 // share is a node's part of a role.
 type share struct {
-	groups []*plannedGroup
-	load   float64
+	groups     []*plannedGroup
+	load, size float64
 }
 
 func (s *share) addGroup(group *plannedGroup) {
-	s.groups, s.load = append(s.groups, group), s.load+group.health.load
+	s.groups, s.load, s.size = append(s.groups, group), s.load+group.health.load, s.size+group.health.size
 }
 
 func (s *share) removeGroup(group *plannedGroup) {
-	s.groups, s.load = slices.DeleteFunc(s.groups, func(other *plannedGroup) bool { return other == group }), s.load-group.health.load
+	s.groups = slices.DeleteFunc(s.groups, func(other *plannedGroup) bool { return other == group })
+	s.load, s.size = s.load-group.health.load, s.size-group.health.size
 }
 
 type plannedGroup struct {
@@ -75,7 +79,7 @@ func (c *controller) newPlanner(now time.Duration, next *Map) *planner {
 		isLive, isLost := c.isLive(now, health), c.isLost(now, node)
 		isUsable := isLive && !isLost && node.State == NodeActive
 		p.nodes = append(p.nodes, &plannedNode{
-			Node: node, isLive: isLive, isLost: isLost, isOnProbation: isUsable && health.isOnProbation,
+			Node: node, capacity: float64(health.capacity), isLive: isLive, isLost: isLost, isOnProbation: isUsable && health.isOnProbation,
 			isAvailable: isUsable && health.reportTime-health.availableTime >= 2*next.getReportInterval(),
 		})
 	}
@@ -100,6 +104,7 @@ func (c *controller) newPlanner(now time.Duration, next *Map) *planner {
 		}
 		p.groups = append(p.groups, group)
 	}
+	p.meanUtilization = p.computeMeanUtilization()
 	return p
 }
 
@@ -249,10 +254,11 @@ func (p *planner) findDestination(group *plannedGroup, source *plannedNode, isCa
 		if group.health.load >= hotGroupLoad {
 			order = cmp.Or(cmp.Compare(a.roles[replicaRole].load, b.roles[replicaRole].load), order)
 		}
+		order = cmp.Or(cmp.Compare(p.measureExcess(a, group), p.measureExcess(b, group)), order)
 		return cmp.Or(order, cmp.Compare(replication.HashGroupAndNode(uint64(group.index), a.ID), replication.HashGroupAndNode(uint64(group.index), b.ID)))
 	}
 	for _, node := range p.nodes {
-		if !isCandidate(node) || slices.Contains(group.replicas, node) || (!mayShare && group.sharesDomain(node, source)) {
+		if !isCandidate(node) || node.getUtilization(group.health.size) > 1 || slices.Contains(group.replicas, node) || (!mayShare && group.sharesDomain(node, source)) {
 			continue
 		}
 		isPossible = true

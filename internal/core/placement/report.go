@@ -43,6 +43,7 @@ func (m *Manager) sendReport(isDue bool) {
 	if !isDue {
 		return
 	}
+	m.addUsage(outgoing)
 	m.reportedLoads, m.lastReportTime = loads, m.now
 	m.reportTime = m.now + m.current.getReportInterval()
 	if m.attemptCount > 0 || m.controllerID == 0 {

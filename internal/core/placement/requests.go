@@ -18,6 +18,9 @@ func (c *controller) handleRequest(now time.Duration, next *Map, request Request
 	if request.Action == ActionDescribe {
 		return &response{Status: c.describeCluster(now, next)}
 	}
+	if request.Action == ActionSetQuota || request.Action == ActionRemoveQuota {
+		return c.changeQuota(next, request)
+	}
 	node, err := c.changeNode(now, next, request)
 	if err != nil {
 		c.raiseNodeVersion(now, next, node.ID)
@@ -192,7 +195,7 @@ func (c *controller) mayBeMember(now time.Duration, m *Map, draining Node) bool 
 
 func (c *controller) describeCluster(now time.Duration, m *Map) *ClusterStatus {
 	p := c.newPlanner(now, m)
-	status := &ClusterStatus{Controller: c.nodeID, MapVersion: c.current.Version}
+	status := &ClusterStatus{Controller: c.nodeID, MapVersion: c.current.Version, Quotas: c.describeQuotas(m)}
 	replicaCounts := map[uint64]int{}
 	for _, group := range p.groups {
 		for _, nodeID := range m.Replicas(m.getGroupID(group.index)) {
@@ -217,6 +220,7 @@ func (c *controller) describeCluster(now time.Duration, m *Map) *ClusterStatus {
 				ReplicaCount: replicaCounts[node.ID], LeaderCount: len(node.roles[leaderRole].groups),
 				MayBeMember: node.State == NodeDraining && c.mayBeMember(now, m, node.Node),
 				ReplicaLoad: uint64(node.roles[replicaRole].load), LeaderLoad: uint64(node.roles[leaderRole].load),
+				StoredBytes: uint64(node.roles[replicaRole].size), CapacityBytes: health.capacity,
 			})
 		}
 	}

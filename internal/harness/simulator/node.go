@@ -239,6 +239,8 @@ func (n *nodeProcess) scheduleMaintenance() {
 			n.handleDiskError(err)
 		}
 		n.eraseDeletedData()
+		usages := (&engine.UsageMeter{DB: n.db}).MeasureGroups(n.state.Host.ListGroups(), n.state.Placement().Quotas())
+		n.state.Manager.SetUsage(placement.Usage{Groups: usages})
 		n.storeWatermarks()
 		n.scheduleMaintenance()
 	})

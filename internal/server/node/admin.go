@@ -100,6 +100,9 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	route(http.MethodPost, "trust-sequence-numbers", acceptChange(a.serveCutRemoval))
 	route(http.MethodPost, "restore/start", acceptChange(a.serveRestoreStart))
 	route(http.MethodPost, "mark-event", a.serveEventMark)
+	for _, action := range []placement.Action{placement.ActionSetQuota, placement.ActionRemoveQuota} {
+		route(http.MethodPost, string(action), a.newQuotaHandler(action))
+	}
 	route(http.MethodPost, "delete-store", a.serveStoreDeletion)
 	route(http.MethodGet, "backup", a.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, refuseParameters(stores.NewBackupHandler(a.backend.ReadBackupPage)))

@@ -145,3 +145,21 @@ func TestExhaustedClusterRestartsReadsAndDeletes(t *testing.T) {
 	require.Equal(t, []string{"first"}, readAgreedLog(t, c, "store", 0, 1, 2))
 	c.WaitUntil(func(ctx context.Context) error { return c.Node(0).Backend.DeleteStore(ctx, "store") })
 }
+
+func TestDeviceKeepsItsEventUntilTheQuotaIsRaised(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
+	setQuota := func(maxBytes int) {
+		body := fmt.Sprintf(`{"kind":"store","name":"crew","max_bytes":%d}`, maxBytes)
+		require.Contains(t, postJSON(t.Context(), c.URL(0)+node.AdminPrefix+"set-quota", body), "200 ")
+	}
+	setQuota(1)
+	waitForPushResponse(c, "crew", `503 [3] {"error":{"code":"quota_exceeded"`)
+	receipt := commitRefusedEvent(t, c, "crew", "quota_exceeded")
+	_, metrics := sendRequest(t, http.MethodGet, c.URL(c.FindLeader("crew"))+"/metrics", "")
+	require.Regexp(t, `lineal_quota_refusals_total [1-9]`, metrics)
+	setQuota(1 << 20)
+	requireConfirmed(t, receipt)
+	_, metrics = sendRequest(t, http.MethodGet, c.URL(c.FindLeader("crew"))+"/metrics", "")
+	require.Regexp(t, `lineal_stored_bytes [1-9]`, metrics)
+}

@@ -41,6 +41,7 @@ type Maintenance struct {
 
 func (m *Maintenance) start() {
 	m.goroutines.Go(m.monitorDiskSpace)
+	m.goroutines.Go(m.measureUsage)
 	m.goroutines.Go(m.maintainStorage)
 	m.goroutines.Go(m.eraseDeletedData)
 	m.goroutines.Go(m.monitorDisk)

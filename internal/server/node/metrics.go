@@ -79,7 +79,11 @@ func (c stateCollector) collectEngine() []prometheus.Metric {
 	events, replicas := c.config.Sequencer.Counters, c.status.countReplicas()
 	leader, relay := c.loop.engine.Leader.Stats(), c.loop.engine.Relay.Stats()
 	histories := c.loop.engine.Leader.DescribeHistories()
+	diskFullCount, quotaCount := c.loop.engine.CountCapacityRefusals()
 	return []prometheus.Metric{
+		newCounter("disk_full_refusals", "Pushes that a leader refused for the full disk of a replica.", diskFullCount),
+		newCounter("quota_refusals", "Pushes that a leader refused for a quota.", quotaCount),
+		newGauge("stored_bytes", "Size of the stores in the led partitions, as quotas count it.", c.loop.engine.Manager.GetStoredSize(c.loop.engine.Leader.ListPartitions())),
 		newCounter("events_confirmed", "Events that this node has confirmed as their leader.", events.ConfirmedEventCount),
 		newCounter("events_dropped", "Tombstones that this node has committed as their leader.", events.DroppedEventCount),
 		newCounter("events_duplicate", "Pushed events that already had an outcome.", events.DuplicateEventCount),

@@ -111,8 +111,13 @@ func TestRepairOfAFileKeepsTheReplicasThatAreDamagedOnAnotherNode(t *testing.T) 
 	kept, err := c.Node(1).Status.DescribeReplica(t.Context(), storeIDs[secondDamaged])
 	require.NoError(t, err)
 	require.EqualValues(t, 1, kept.HeadSeq)
-	_, err = c.Node(1).Status.DescribeReplica(t.Context(), storeIDs[firstDamaged])
-	require.ErrorIs(t, err, backend.ErrNoReplica, "an initial replica would not count as lost")
+	// A snapshot may have replaced a damaged replica before the stop.
+	for _, storeID := range storeIDs {
+		if replica, err := c.Node(1).Status.DescribeReplica(t.Context(), storeID); !errors.Is(err, backend.ErrNoReplica) {
+			require.NoError(t, err)
+			require.EqualValues(t, 1, replica.HeadSeq, "an empty replica would not count as lost")
+		}
+	}
 
 	c.Heal()
 	waitUntilStopped(c, 2)

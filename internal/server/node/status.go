@@ -42,6 +42,8 @@ type Status struct {
 	// TroubledReplicas lists the replicas that are counted as leaderless, recovering or degraded.
 	TroubledReplicas []replication.GroupStatus `json:"troubled_replicas"`
 	BusiestStores    []leader.StoreActivity    `json:"busiest_stores"`
+	// QuotaRefusals describes the quotas for which this node has recently refused pushes.
+	QuotaRefusals []string `json:"quota_refusals,omitempty"`
 	leader.HistoryStatus
 }
 
@@ -87,6 +89,9 @@ type StoreReplica struct {
 	Cursor   string `json:"cursor,omitempty"`
 	// SizeBytes is the size of the events before compression.
 	SizeBytes uint64 `json:"size_bytes"`
+	// QuotaBytes adds the tombstones to SizeBytes. MaxBytes is the store's own quota, or 0.
+	QuotaBytes uint64 `json:"quota_bytes"`
+	MaxBytes   uint64 `json:"max_bytes,omitempty"`
 	// DiskBytes estimates the store's share of the tables, without the events that are only in the write-ahead log.
 	DiskBytes uint64 `json:"disk_bytes,omitempty"`
 	IsDeleted bool   `json:"is_deleted"`
@@ -129,6 +134,7 @@ func (s *StatusReporter) describeEngine(now time.Time) Status {
 	host := s.loop.engine.DescribeReplicas()
 	status := Status{Counters: host.Counters, BusiestStores: s.loop.engine.Leader.ListBusiestStores(now, maxBusyStoreCount)}
 	status.HistoryStatus = s.loop.engine.Leader.DescribeHistories()
+	status.QuotaRefusals = s.loop.engine.ListQuotaRefusals()
 	status.Replicas, status.TroubledReplicas = s.classifyReplicas(host.Groups)
 	status.HasOutdatedMap = s.loop.engine.Manager.HasOutdatedMap()
 	status.LedPartitions = slices.DeleteFunc(s.loop.engine.Leader.ListPartitions(), func(partition uint64) bool { return !s.loop.isServing(partition) })
@@ -215,6 +221,8 @@ func (s *StatusReporter) DescribeReplica(ctx context.Context, storeID string) (S
 		return StoreReplica{}, s.replicas.convertReadError(partition, err)
 	}
 	replica.HeadSeq, replica.Cursor, replica.SizeBytes, replica.IsDeleted = head.Seq, head.String(), head.LogSize, head.IsDeleted
+	quota, _ := s.placement.Load().Quotas().FindStoreQuota(storeID)
+	replica.QuotaBytes, replica.MaxBytes = head.QuotaSize(), quota.MaxBytes
 	if head.Seq > 0 {
 		replica.DiskBytes, _ = s.disk.db.EstimateStoreSize(partition, storeID, s.disk.pebble.EstimateRangeSize) // 0 stands for unknown.
 	}

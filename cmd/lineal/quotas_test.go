@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/harness/testcluster"
+)
+
+func TestQuotasRefuseEveryWayToWriteUntilTheyAreRaised(t *testing.T) {
+	t.Parallel()
+	f := newClusterFixture(t, t.TempDir(), testcluster.Options{})
+	payload := fmt.Sprintf("%q", strings.Repeat("x", 1000))
+	push := func(storeID string) []string {
+		return []string{"push", storeID, "--type=noted", "--data", payload, "--retry-timeout=200ms"}
+	}
+	waitForOutput := func(pattern string, arguments ...string) {
+		waitUntil(t, func(t *assert.CollectT) {
+			output, err := f.run("", arguments...)
+			assert.Regexp(t, pattern, fmt.Sprint(output, err))
+		})
+	}
+	for _, storeID := range []string{"acme/a", "acme/b", "acme/c", "other"} {
+		f.mustRun("", "push", storeID, "--type=noted", "--data", payload)
+	}
+	export := f.mustRun("", "export", "other")
+	f.requireFailure("exactly one of", "", "admin", "set-quota", "1KiB")
+	f.requireFailure("max_bytes of store \"other\" is 0", "", "admin", "set-quota", "0", "--store=other")
+
+	f.mustRun("", "admin", "set-quota", "3KB", "--store-prefix=acme/")
+	waitForOutput(`"acme/" together +2.9 KiB +3.\d KiB`, "admin", "list-quotas")
+	waitForOutput(`quota_exceeded.*prefix "acme/" have reached the quota of 3000 bytes`, push("acme/a")...)
+	waitForOutput(`Pushes are refused, because the stores with the prefix "acme/"`, "status")
+	f.mustRun("", "push", "other", "--type=noted", "--data=1")
+	f.Stop(0)
+	f.Restart(0)
+	waitForOutput("quota_exceeded", push("acme/a")...)
+	f.requireFailure("quota_exceeded", export, "import", "acme/imported", "--retry-timeout=1s")
+	f.mustRun("", "admin", "delete-store", "acme/a", "--yes")
+	f.mustRun("", "push", "acme/b", "--type=noted", "--data=1")
+
+	f.mustRun("", "admin", "set-quota", "500", "--store-prefix=", "--per-store")
+	waitForOutput(`store "other" has reached the quota of 500 bytes`, push("other")...)
+	waitForOutput(`Quota: \S+ KiB of 500 B used`, "status", "other")
+	f.mustRun("", "admin", "set-quota", "1MiB", "--store=other")
+	f.mustRun("", "push", "other", "--type=noted", "--data=1")
+	require.Contains(t, f.mustRun("", "admin", "remove-quota", "--store=other"), "is removed")
+	require.Contains(t, f.mustRun("", "admin", "remove-quota", "--store=other"), "There is no quota")
+	waitForOutput("quota of 500 bytes", push("other")...)
+}
