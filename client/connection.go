@@ -35,8 +35,9 @@ var envelopeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 type connection struct {
 	attempt *failover.Attempt
 	socket  *websocket.Conn
-	// A candidate sets hello and firstEnvelope for the sync goroutine, under the Store's mutex.
+	// A candidate sets hello, helloTime and firstEnvelope for the sync goroutine, under the Store's mutex.
 	hello         *wire.Hello
+	helloTime     time.Time
 	firstEnvelope []*wire.ServerMessage
 	// The Store's mutex guards rights.
 	rights tokenRights
@@ -48,6 +49,9 @@ type connection struct {
 	// readStart is the time since dialTime at which the current read of the socket
 	// began, or 0. Time spent in callbacks thus never counts as silence.
 	readStart atomic.Int64
+	// isLate follows freshness.Status. readAheadHeadSeq is the latest head that an envelopeReader has found.
+	isLate           atomic.Bool
+	readAheadHeadSeq atomic.Uint64
 	// acceptsStructure means that the node decodes structured uploads.
 	acceptsStructure atomic.Bool
 

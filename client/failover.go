@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/deadline"
 	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/earlyhello"
@@ -45,7 +46,7 @@ func (s *Store) advancePlanner(now time.Time) {
 	if s.planner.IsIdle() && s.endSession != nil {
 		s.endSession(errAllFailed)
 	}
-	s.plannerTimer.fireBy(now, actions.Deadline)
+	s.plannerTimer.fireBy(now, deadline.Earliest(actions.Deadline, s.announceFreshness(now)))
 }
 
 func (s *Store) addConnection(attempt *failover.Attempt) *connection {
@@ -74,7 +75,9 @@ func (s *Store) removeConnection(attempt *failover.Attempt, err error) {
 func (s *Store) setPrimary(primary *connection) {
 	s.connection, s.isNodeStale = primary, false
 	stopTimer(&s.refreshTimer)
+	s.freshness.Disconnect()
 	if s.machine.Disconnect(); primary != nil {
+		s.freshness.Attach(primary.helloTime.UnixMilli())
 		s.machine.Attach(primary.hello)
 	} else {
 		s.flush() // A switch shows no status of its own.
@@ -98,7 +101,7 @@ func (s *Store) runCandidate(candidate *connection) error {
 	s.updatePlanner(func(now time.Time) {
 		// During a move the cursor advances meanwhile. A password in the URL needs the token's header.
 		if s.planner.RecordDial(now, candidate.attempt); !s.planner.IsMoving() && !strings.Contains(candidate.attempt.URL, "@") {
-			candidate.hello = s.newHello(candidate.attempt, token)
+			candidate.hello, candidate.helloTime = s.newHello(candidate.attempt, token), now
 			header = earlyhello.Encode(candidate.hello)
 		}
 	})
@@ -107,7 +110,7 @@ func (s *Store) runCandidate(candidate *connection) error {
 	}
 	s.updatePlanner(func(now time.Time) {
 		if s.planner.RecordOpen(now, candidate.attempt); candidate.hello == nil {
-			candidate.hello = s.newHello(candidate.attempt, token)
+			candidate.hello, candidate.helloTime = s.newHello(candidate.attempt, token), now
 		}
 	})
 	candidate.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: candidate.hello}})
@@ -177,8 +180,8 @@ func (s *Store) recordFailure(failed *connection, err error) {
 
 // sendMessages sends the machine's messages on the primary.
 func (s *Store) sendMessages(now time.Time, messages []*wire.ClientMessage) {
-	hasPush := s.planner.RecordSent(now, messages)
-	if s.connection.send(messages...); hasPush {
+	hasRequest := s.planner.RecordSent(now, messages)
+	if s.connection.send(messages...); hasRequest {
 		// Advancing the planner here could end the connection in the middle of a flush.
 		s.plannerTimer.fireBy(now, now.Add(failover.MinMargin))
 	}

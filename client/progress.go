@@ -1,5 +1,10 @@
 package client
 
+import "time"
+
+// syncedAtSaveInterval limits the checkpoints of a connected device that store only SyncedAt.
+const syncedAtSaveInterval = 5 * time.Minute
+
 // progress is what a device knows of the events that it lacks. It is stored, so
 // that a partial view says so after a restart.
 type progress struct {
@@ -8,6 +13,8 @@ type progress struct {
 	// StartSeq is where the current catch-up began.
 	StartSeq  uint64 `json:"start_seq"`
 	HasSynced bool   `json:"has_synced"`
+	// SyncedAt is Status.SyncedAt in Unix milliseconds, or 0.
+	SyncedAt int64 `json:"synced_at,omitempty"`
 }
 
 // computeShare returns the share of the catch-up that a view at seq has.
@@ -33,8 +40,12 @@ func (s *Store) getProgress() progress {
 
 // recordProgress adds the progress to the next checkpoint. All effects must have been delivered.
 func (s *Store) recordProgress() {
-	previous := s.header.progress
-	if s.header.progress = s.getProgress(); s.header.progress != previous && s.database != nil {
+	previous, current := s.header.progress, s.getProgress()
+	syncedAt := s.readFreshness(time.Now()).syncedAt
+	if s.connection == nil || s.checkpoint != nil || syncedAt < previous.SyncedAt || syncedAt >= previous.SyncedAt+syncedAtSaveInterval.Milliseconds() {
+		current.SyncedAt = syncedAt
+	}
+	if s.header.progress = current; current != previous && s.database != nil {
 		s.openCheckpoint()
 		s.saveCheckpointIfDisconnected()
 	}

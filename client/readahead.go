@@ -6,38 +6,64 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
+// The limits of the envelopes that a late connection reads ahead.
+const maxReadAheadCount, maxReadAheadSize = 1 << 14, 16 << 20
+
 type receivedEnvelope struct {
 	messages []*wire.ServerMessage
 	err      error
 }
 
-// envelopeReader reads and decompresses the next envelope of a catch-up on another
-// goroutine, while the reducer runs on the current one. A live connection has no such goroutine.
+// envelopeReader reads ahead on another goroutine, while the app's functions run on the current one. In a
+// catch-up, it decompresses the next envelope. On a late connection, it finds the latest head in the socket's
+// backlog. A timely live connection has no such goroutine.
 type envelopeReader struct {
 	connection *connection
 	// cache, if not nil, turns the read-ahead off, because its messages are shared.
 	cache *decoding.Cache
-	// next is nil unless a read is under way. That read ends with the connection.
+	// next is nil unless a read-ahead has begun. That closes it, at the latest with the connection.
 	next chan receivedEnvelope
 }
 
 func (r *envelopeReader) receive() ([]*wire.ServerMessage, error) {
 	var current receivedEnvelope
+	isReceived := false
 	if r.next != nil {
-		current, r.next = <-r.next, nil
-	} else {
+		if current, isReceived = <-r.next; !isReceived || cap(r.next) == 1 {
+			r.next = nil
+		}
+	}
+	if !isReceived {
 		current.messages, current.err = r.connection.receive(r.cache)
 	}
-	if r.cache == nil && len(current.messages) > 0 && current.messages[len(current.messages)-1].GetBlock() != nil {
-		next := make(chan receivedEnvelope, 1)
-		r.next = next
-		go func() {
-			messages, err := r.connection.receive(nil)
-			decompressBlocks(messages)
-			next <- receivedEnvelope{messages, err}
-		}()
+	if r.cache == nil && r.next == nil && len(current.messages) > 0 {
+		if current.messages[len(current.messages)-1].GetBlock() != nil {
+			r.startReadAhead(1)
+		} else if r.connection.isLate.Load() {
+			r.startReadAhead(maxReadAheadCount)
+		}
 	}
 	return current.messages, current.err
+}
+
+func (r *envelopeReader) startReadAhead(maxCount int) {
+	c, next := r.connection, make(chan receivedEnvelope, maxCount)
+	r.next = next
+	go func() {
+		defer close(next)
+		for count, size := 1, 0; ; count++ {
+			messages, err := c.receive(nil)
+			decompressBlocks(messages)
+			for _, message := range messages {
+				if size += message.SizeVT(); message.GetHeartbeat() != nil {
+					c.readAheadHeadSeq.Store(message.GetHeartbeat().GetHeadSeq())
+				}
+			}
+			if next <- (receivedEnvelope{messages, err}); err != nil || count == maxCount || size >= maxReadAheadSize || !c.isLate.Load() {
+				return
+			}
+		}
+	}()
 }
 
 // decompressBlocks leaves a damaged block as it is, for the machine to report.

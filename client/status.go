@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"reflect"
+	"time"
 
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -24,7 +24,7 @@ const (
 	// StateUnauthenticated means that the token source failed or that a node
 	// rejected the token. The Store keeps asking for a new one, with backoff.
 	StateUnauthenticated ConnectionState = "unauthenticated"
-	// StateCatchingUp means that the Store is reading events that it missed.
+	// StateCatchingUp means that the Store is reading events that it missed, or that are over 2 s old.
 	StateCatchingUp ConnectionState = "catching_up"
 	// StateLive means that events arrive as they are confirmed.
 	StateLive ConnectionState = "live"
@@ -34,7 +34,8 @@ const (
 	// StateRecovering is StateLive while a recovered event waits for other devices,
 	// and all later commits wait behind it. LastError is ErrAwaitingRecovery.
 	StateRecovering ConnectionState = "recovering"
-	// StateStale means that the node has no contact with a majority of the replicas.
+	// StateStale means that the node has no contact with a majority of the replicas, or that its next
+	// message is overdue.
 	StateStale ConnectionState = "stale"
 	// StateStopped means that sync has ended for good. LastError is ErrClosed,
 	// ErrStorage, ErrHistoryMismatch or a deleted store's *ServerError. It may also be
@@ -57,6 +58,9 @@ type Status struct {
 	HeadSeq uint64
 	// Lag is HeadSeq minus Cursor.Seq.
 	Lag uint64
+	// SyncedAt is when the view was last known to be current: it has every event that was acknowledged
+	// before then. It is zero if that is unknown.
+	SyncedAt time.Time
 	// CatchUpProgress is the share, from 0 to 1, that the device has read of the
 	// events since it was last live, or of those of a rebuild.
 	CatchUpProgress float64
@@ -91,11 +95,18 @@ func (s *Store) Status() Status {
 
 func (s *Store) getStatus() Status {
 	core, progress := &s.machineStatus, s.getProgress()
+	if s.connection != nil {
+		progress.HeadSeq = max(progress.HeadSeq, s.connection.readAheadHeadSeq.Load())
+	}
 	status := Status{
 		Cursor: core.Cursor, HeadSeq: progress.HeadSeq, Lag: progress.HeadSeq - core.Cursor.Seq, CatchUpProgress: 1, PendingCount: len(s.pending),
 		HasSynced: progress.HasSynced, IsViewOutdated: s.rebuildView != nil, UnrecoverableCount: core.UnrecoverableCount,
 		PassedEventCount: len(s.passedEvents),
 		LastError:        cmp.Or(s.storageErr, context.Cause(s.ctx), s.reducerErr, s.callbackErr, s.connectionErr, core.PushError, s.skippedEventsErr),
+	}
+	fresh := s.readFreshness(time.Now())
+	if fresh.syncedAt != 0 {
+		status.SyncedAt = time.UnixMilli(fresh.syncedAt)
 	}
 	if cursor := s.getCallbackCursor(); cursor != (Cursor{}) {
 		status.CallbackLag = core.Cursor.Seq - cursor.Seq
@@ -119,6 +130,8 @@ func (s *Store) getStatus() Status {
 		status.State = StateUnauthenticated
 	case !core.IsWelcomed && !s.isRebuilding && !s.isLoadingSnapshot:
 		status.State = StateConnecting
+	case core.IsLive && fresh.state != StateLive:
+		status.State = fresh.state
 	case core.IsLive && getErrorCode(core.PushError) == wire.CodeForbidden:
 		status.State = StateForbidden
 	case core.IsLive && errors.Is(core.PushError, ErrAwaitingRecovery):
@@ -168,22 +181,6 @@ func Watch[T any](ctx context.Context, store *Store, query func(view View) T) it
 			previous = &result
 		}
 	}
-}
-
-// WaitUntilSynced waits until the Store is live, has every event that it has
-// heard of and has no pending event. It fails when ctx ends or sync stops.
-func (s *Store) WaitUntilSynced(ctx context.Context) error {
-	var status Status
-	for status = range s.Changes(ctx) {
-		if status.State == StateStopped {
-			break
-		}
-		if status.State == StateLive && status.Lag == 0 && status.PendingCount == 0 {
-			return nil
-		}
-	}
-	return fmt.Errorf("wait for store %q, which is %s with %d pending events: %w",
-		s.options.StoreID, status.State, status.PendingCount, errors.Join(context.Cause(ctx), status.LastError))
 }
 
 // getChangeSignal returns a channel that the next change closes. The caller holds the mutex.

@@ -24,6 +24,7 @@ import (
 
 	"github.com/wistera/lineal/internal/device/eventstream"
 	"github.com/wistera/lineal/internal/device/failover"
+	"github.com/wistera/lineal/internal/device/freshness"
 	"github.com/wistera/lineal/internal/device/snapshotsync"
 	"github.com/wistera/lineal/internal/device/syncstate"
 )
@@ -154,6 +155,7 @@ func openStore(options Options) (*Store, error) {
 	}, state.State)
 	s.machineStatus = s.machine.Status()
 	s.deliveredCursor = s.machineStatus.Cursor
+	s.freshness = freshness.New(convertTime(time.Now()), state.header.SyncedAt, s.machineStatus.Cursor.Seq)
 	s.loadOwnEvents(state.own, state.header.SnapshotSeq)
 	s.isOffline = options.StartOffline || len(endpoint.urls) == 0
 	s.wakeup, s.promoted = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -218,14 +220,14 @@ func (s *Store) QueryConfirmed(query func(view View, at Cursor)) {
 // flush takes the machine's effects. The caller holds the mutex.
 func (s *Store) flush() {
 	now := time.Now()
-	effects := s.machine.Flush(now)
+	effects, status := s.machine.Flush(now), s.machine.Status()
+	effects.Messages = append(effects.Messages, s.freshness.Flush(convertTime(now), status.Cursor.Seq)...)
 	if s.connection != nil {
 		s.sendMessages(now, effects.Messages)
 		if effects.Err != nil {
 			s.connection.fail(effects.Err)
 		}
 	}
-	status := s.machine.Status()
 	if len(effects.Confirmed) > 0 {
 		s.retainEvents(s.machineStatus.Cursor, status.Cursor, effects.Confirmed)
 	}

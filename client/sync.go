@@ -36,6 +36,7 @@ type syncState struct {
 	// refreshTimer belongs to the primary and may be nil.
 	refreshTimer *time.Timer
 	failoverState
+	freshnessState
 }
 
 // GoOffline closes the connection and keeps it closed until GoOnline.
@@ -215,9 +216,11 @@ func (s *Store) handleMessages(connection *connection, messages []*wire.ServerMe
 			err = s.handleMarkMessage(connection, message)
 		} else {
 			s.observeMessage(connection, message)
+			s.freshness.Receive(convertTime(now), message)
 			err = s.machine.Receive(now, message)
 		}
 	}
+	connection.isLate.Store(s.freshness.GetStatus(convertTime(now)).IsLate)
 	s.flush()
 	s.advancePlanner(now)
 	s.deliverEffects()

@@ -68,7 +68,7 @@ func (v *viewTables) createViews(t *sqliteTransaction, initial *storedState) {
 func (v *viewTables) loadViews(t *sqliteTransaction, state *storedState, version int) {
 	// Schema version 2 has no header. Only a drop, which is reported at the head, proves that its first sync has ended.
 	seq := state.Cursor.Seq
-	state.header = viewHeader{progress: progress{seq, seq, len(state.drops) > 0}, ReducerVersion: defaultReducerVersion}
+	state.header = viewHeader{progress: progress{HeadSeq: seq, StartSeq: seq, HasSynced: len(state.drops) > 0}, ReducerVersion: defaultReducerVersion}
 	t.loadProperty(viewProperty, &state.header)
 	state.View = v.current.loadView(t)
 	t.loadProperty(manifestProperty, &v.savedManifest)

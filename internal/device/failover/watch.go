@@ -92,10 +92,13 @@ func (p *Planner) RecordEnvelope(now time.Time, envelope []*wire.ServerMessage) 
 	p.requestTime, p.hasPinged = time.Time{}, false
 }
 
-// RecordSent takes the messages that the primary sends. If it reports a push, Advance is due within MinMargin.
-func (p *Planner) RecordSent(now time.Time, messages []*wire.ClientMessage) (hasPush bool) {
+// RecordSent takes the messages that the primary sends. If it reports a request, Advance is due within MinMargin.
+func (p *Planner) RecordSent(now time.Time, messages []*wire.ClientMessage) (hasRequest bool) {
 	size := 0
 	for _, message := range messages {
+		if message.GetHeadRequest() != nil {
+			size++
+		}
 		for _, version := range message.GetPush().GetVersions() {
 			size += len(version.GetRecord())
 		}

@@ -265,6 +265,8 @@ type ClientMessage struct {
 	//	*ClientMessage_Structured
 	//	*ClientMessage_Report
 	//	*ClientMessage_Ping
+	//	*ClientMessage_ClockRequest
+	//	*ClientMessage_HeadRequest
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -388,6 +390,24 @@ func (x *ClientMessage) GetPing() *Ping {
 	return nil
 }
 
+func (x *ClientMessage) GetClockRequest() *ClockRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_ClockRequest); ok {
+			return x.ClockRequest
+		}
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetHeadRequest() *HeadRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_HeadRequest); ok {
+			return x.HeadRequest
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -428,6 +448,14 @@ type ClientMessage_Ping struct {
 	Ping *Ping `protobuf:"bytes,13,opt,name=ping,proto3,oneof"`
 }
 
+type ClientMessage_ClockRequest struct {
+	ClockRequest *ClockRequest `protobuf:"bytes,30,opt,name=clock_request,json=clockRequest,proto3,oneof"`
+}
+
+type ClientMessage_HeadRequest struct {
+	HeadRequest *HeadRequest `protobuf:"bytes,31,opt,name=head_request,json=headRequest,proto3,oneof"`
+}
+
 func (*ClientMessage_Hello) isClientMessage_Body() {}
 
 func (*ClientMessage_Push) isClientMessage_Body() {}
@@ -446,6 +474,10 @@ func (*ClientMessage_Report) isClientMessage_Body() {}
 
 func (*ClientMessage_Ping) isClientMessage_Body() {}
 
+func (*ClientMessage_ClockRequest) isClientMessage_Body() {}
+
+func (*ClientMessage_HeadRequest) isClientMessage_Body() {}
+
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -462,6 +494,8 @@ type ServerMessage struct {
 	//	*ServerMessage_Acknowledgement
 	//	*ServerMessage_Marks
 	//	*ServerMessage_Move
+	//	*ServerMessage_Clock
+	//	*ServerMessage_Head
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -612,6 +646,24 @@ func (x *ServerMessage) GetMove() *Move {
 	return nil
 }
 
+func (x *ServerMessage) GetClock() *Clock {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Clock); ok {
+			return x.Clock
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetHead() *Head {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Head); ok {
+			return x.Head
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -664,6 +716,14 @@ type ServerMessage_Move struct {
 	Move *Move `protobuf:"bytes,20,opt,name=move,proto3,oneof"`
 }
 
+type ServerMessage_Clock struct {
+	Clock *Clock `protobuf:"bytes,30,opt,name=clock,proto3,oneof"`
+}
+
+type ServerMessage_Head struct {
+	Head *Head `protobuf:"bytes,31,opt,name=head,proto3,oneof"`
+}
+
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Frame) isServerMessage_Body() {}
@@ -687,6 +747,10 @@ func (*ServerMessage_Acknowledgement) isServerMessage_Body() {}
 func (*ServerMessage_Marks) isServerMessage_Body() {}
 
 func (*ServerMessage_Move) isServerMessage_Body() {}
+
+func (*ServerMessage_Clock) isServerMessage_Body() {}
+
+func (*ServerMessage_Head) isServerMessage_Body() {}
 
 // A ClientMessage with a Push or a Replay, in the structured encoding from its initial state.
 type Structured struct {
@@ -1238,7 +1302,11 @@ type Heartbeat struct {
 	MinMarginMs uint32 `protobuf:"varint,5,opt,name=min_margin_ms,json=minMarginMs,proto3" json:"min_margin_ms,omitempty"`
 	// Opaque, and only present if it has changed. The device stores it for its next Hello,
 	// where it proves that a cluster without the device's cursor has lost events.
-	SignedHead    []byte `protobuf:"bytes,40,opt,name=signed_head,json=signedHead,proto3" json:"signed_head,omitempty"`
+	SignedHead []byte `protobuf:"bytes,40,opt,name=signed_head,json=signedHead,proto3" json:"signed_head,omitempty"`
+	// When the node sent this message, on a monotonic clock that lasts as long as the connection.
+	NodeTimeMs uint64 `protobuf:"varint,30,opt,name=node_time_ms,json=nodeTimeMs,proto3" json:"node_time_ms,omitempty"`
+	// If is_current, head_seq includes every event that was acknowledged this long before node_time_ms. 0 is unknown.
+	HeadAgeMs     uint32 `protobuf:"varint,31,opt,name=head_age_ms,json=headAgeMs,proto3" json:"head_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,6 +1383,184 @@ func (x *Heartbeat) GetSignedHead() []byte {
 	return nil
 }
 
+func (x *Heartbeat) GetNodeTimeMs() uint64 {
+	if x != nil {
+		return x.NodeTimeMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetHeadAgeMs() uint32 {
+	if x != nil {
+		return x.HeadAgeMs
+	}
+	return 0
+}
+
+// Asks for a Clock. A connection may have one unanswered.
+type ClockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockRequest) Reset() {
+	*x = ClockRequest{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockRequest) ProtoMessage() {}
+
+func (x *ClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
+func (*ClockRequest) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+}
+
+type Clock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Heartbeat.
+	NodeTimeMs    uint64 `protobuf:"varint,1,opt,name=node_time_ms,json=nodeTimeMs,proto3" json:"node_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clock) Reset() {
+	*x = Clock{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clock) ProtoMessage() {}
+
+func (x *Clock) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clock.ProtoReflect.Descriptor instead.
+func (*Clock) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Clock) GetNodeTimeMs() uint64 {
+	if x != nil {
+		return x.NodeTimeMs
+	}
+	return 0
+}
+
+// Asks for a Head, which waits until the store has a leader. A connection may have one unanswered.
+type HeadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadRequest) Reset() {
+	*x = HeadRequest{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadRequest) ProtoMessage() {}
+
+func (x *HeadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
+func (*HeadRequest) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
+}
+
+type Head struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Includes every event that was acknowledged before the request.
+	Seq           uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Head) Reset() {
+	*x = Head{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Head) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Head) ProtoMessage() {}
+
+func (x *Head) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Head.ProtoReflect.Descriptor instead.
+func (*Head) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Head) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 // Asks for an empty envelope, which tells a slow leader from a dead connection.
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1324,7 +1570,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1582,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1595,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
 }
 
 type Pong struct {
@@ -1361,7 +1607,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1619,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1632,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pong) GetPingId() uint64 {
@@ -1406,7 +1652,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1664,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1677,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Progress) GetSeq() uint64 {
@@ -1454,7 +1700,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1712,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1725,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Move) GetRedirectUrl() string {
@@ -1503,7 +1749,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1761,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1774,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Error) GetCode() string {
@@ -1580,7 +1826,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1838,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1851,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Block) GetStartSeq() uint64 {
@@ -1686,7 +1932,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1944,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1957,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Frame) GetEncoding() Encoding {
@@ -1759,7 +2005,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +2017,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +2030,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Update) GetResetTerm() uint64 {
@@ -1835,7 +2081,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +2093,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2106,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -1908,7 +2154,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2166,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2179,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Scope) GetIsKeyed() bool {
@@ -1978,7 +2224,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2236,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2249,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Version) GetIndex() uint64 {
@@ -2080,7 +2326,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2338,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2351,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Push) GetChain() uint64 {
@@ -2169,7 +2415,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2427,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2440,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Acknowledgement) GetChain() uint64 {
@@ -2228,7 +2474,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2486,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2499,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -2318,7 +2564,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2576,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2589,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -2413,7 +2659,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2671,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2684,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -2493,7 +2739,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[29]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2751,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[29]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2764,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -2550,7 +2796,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[30]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2808,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[30]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2821,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -2614,7 +2860,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0eClientEnvelope\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ClientMessageR\bmessages\"F\n" +
 	"\x0eServerEnvelope\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\xbc\x03\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\xb9\x04\n" +
 	"\rClientMessage\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.lineal.v1.HelloH\x00R\x05hello\x12%\n" +
 	"\x04push\x18\x02 \x01(\v2\x0f.lineal.v1.PushH\x00R\x04push\x12+\n" +
@@ -2627,8 +2873,10 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	" \x01(\v2\x15.lineal.v1.StructuredH\x00R\n" +
 	"structured\x12+\n" +
 	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportH\x00R\x06report\x12%\n" +
-	"\x04ping\x18\r \x01(\v2\x0f.lineal.v1.PingH\x00R\x04pingB\x06\n" +
-	"\x04body\"\xe1\x04\n" +
+	"\x04ping\x18\r \x01(\v2\x0f.lineal.v1.PingH\x00R\x04ping\x12>\n" +
+	"\rclock_request\x18\x1e \x01(\v2\x17.lineal.v1.ClockRequestH\x00R\fclockRequest\x12;\n" +
+	"\fhead_request\x18\x1f \x01(\v2\x16.lineal.v1.HeadRequestH\x00R\vheadRequestB\x06\n" +
+	"\x04body\"\xb2\x05\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
 	"\x05frame\x18\x02 \x01(\v2\x10.lineal.v1.FrameH\x00R\x05frame\x12(\n" +
@@ -2641,7 +2889,9 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAccepted\x12F\n" +
 	"\x0facknowledgement\x18\v \x01(\v2\x1a.lineal.v1.AcknowledgementH\x00R\x0facknowledgement\x12(\n" +
 	"\x05marks\x18\x0e \x01(\v2\x10.lineal.v1.MarksH\x00R\x05marks\x12%\n" +
-	"\x04move\x18\x14 \x01(\v2\x0f.lineal.v1.MoveH\x00R\x04moveB\x06\n" +
+	"\x04move\x18\x14 \x01(\v2\x0f.lineal.v1.MoveH\x00R\x04move\x12(\n" +
+	"\x05clock\x18\x1e \x01(\v2\x10.lineal.v1.ClockH\x00R\x05clock\x12%\n" +
+	"\x04head\x18\x1f \x01(\v2\x0f.lineal.v1.HeadH\x00R\x04headB\x06\n" +
 	"\x04body\"?\n" +
 	"\n" +
 	"Structured\x12\x1d\n" +
@@ -2688,7 +2938,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\fRefreshToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\";\n" +
 	"\rTokenAccepted\x12*\n" +
-	"\x11token_lifetime_ms\x18\x01 \x01(\x04R\x0ftokenLifetimeMs\"\xd7\x01\n" +
+	"\x11token_lifetime_ms\x18\x01 \x01(\x04R\x0ftokenLifetimeMs\"\x99\x02\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x12\x1d\n" +
 	"\n" +
@@ -2697,7 +2947,17 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x15heartbeat_interval_ms\x18\x04 \x01(\rR\x13heartbeatIntervalMs\x12\"\n" +
 	"\rmin_margin_ms\x18\x05 \x01(\rR\vminMarginMs\x12\x1f\n" +
 	"\vsigned_head\x18( \x01(\fR\n" +
-	"signedHead\"\x06\n" +
+	"signedHead\x12 \n" +
+	"\fnode_time_ms\x18\x1e \x01(\x04R\n" +
+	"nodeTimeMs\x12\x1e\n" +
+	"\vhead_age_ms\x18\x1f \x01(\rR\theadAgeMs\"\x0e\n" +
+	"\fClockRequest\")\n" +
+	"\x05Clock\x12 \n" +
+	"\fnode_time_ms\x18\x01 \x01(\x04R\n" +
+	"nodeTimeMs\"\r\n" +
+	"\vHeadRequest\"\x18\n" +
+	"\x04Head\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
 	"\aping_id\x18\x01 \x01(\x04R\x06pingId\"\x1c\n" +
@@ -2836,7 +3096,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),           // 0: lineal.v1.Encoding
 	(ChangeKind)(0),         // 1: lineal.v1.ChangeKind
@@ -2853,65 +3113,73 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*RefreshToken)(nil),    // 12: lineal.v1.RefreshToken
 	(*TokenAccepted)(nil),   // 13: lineal.v1.TokenAccepted
 	(*Heartbeat)(nil),       // 14: lineal.v1.Heartbeat
-	(*Ping)(nil),            // 15: lineal.v1.Ping
-	(*Pong)(nil),            // 16: lineal.v1.Pong
-	(*Progress)(nil),        // 17: lineal.v1.Progress
-	(*Move)(nil),            // 18: lineal.v1.Move
-	(*Error)(nil),           // 19: lineal.v1.Error
-	(*Block)(nil),           // 20: lineal.v1.Block
-	(*Frame)(nil),           // 21: lineal.v1.Frame
-	(*Update)(nil),          // 22: lineal.v1.Update
-	(*Change)(nil),          // 23: lineal.v1.Change
-	(*Scope)(nil),           // 24: lineal.v1.Scope
-	(*Version)(nil),         // 25: lineal.v1.Version
-	(*Push)(nil),            // 26: lineal.v1.Push
-	(*Acknowledgement)(nil), // 27: lineal.v1.Acknowledgement
-	(*Offer)(nil),           // 28: lineal.v1.Offer
-	(*Replay)(nil),          // 29: lineal.v1.Replay
-	(*Restart)(nil),         // 30: lineal.v1.Restart
-	(*Duplicate)(nil),       // 31: lineal.v1.Duplicate
-	(*Dropped)(nil),         // 32: lineal.v1.Dropped
+	(*ClockRequest)(nil),    // 15: lineal.v1.ClockRequest
+	(*Clock)(nil),           // 16: lineal.v1.Clock
+	(*HeadRequest)(nil),     // 17: lineal.v1.HeadRequest
+	(*Head)(nil),            // 18: lineal.v1.Head
+	(*Ping)(nil),            // 19: lineal.v1.Ping
+	(*Pong)(nil),            // 20: lineal.v1.Pong
+	(*Progress)(nil),        // 21: lineal.v1.Progress
+	(*Move)(nil),            // 22: lineal.v1.Move
+	(*Error)(nil),           // 23: lineal.v1.Error
+	(*Block)(nil),           // 24: lineal.v1.Block
+	(*Frame)(nil),           // 25: lineal.v1.Frame
+	(*Update)(nil),          // 26: lineal.v1.Update
+	(*Change)(nil),          // 27: lineal.v1.Change
+	(*Scope)(nil),           // 28: lineal.v1.Scope
+	(*Version)(nil),         // 29: lineal.v1.Version
+	(*Push)(nil),            // 30: lineal.v1.Push
+	(*Acknowledgement)(nil), // 31: lineal.v1.Acknowledgement
+	(*Offer)(nil),           // 32: lineal.v1.Offer
+	(*Replay)(nil),          // 33: lineal.v1.Replay
+	(*Restart)(nil),         // 34: lineal.v1.Restart
+	(*Duplicate)(nil),       // 35: lineal.v1.Duplicate
+	(*Dropped)(nil),         // 36: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
 	7,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
-	26, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	29, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
-	16, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
+	30, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
+	33, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	20, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
 	12, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
-	17, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
+	21, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
 	6,  // 8: lineal.v1.ClientMessage.structured:type_name -> lineal.v1.Structured
 	10, // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
-	15, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
-	9,  // 11: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
-	21, // 12: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
-	20, // 13: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	28, // 14: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	30, // 15: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	32, // 16: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
-	14, // 17: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
-	19, // 18: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
-	13, // 19: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
-	27, // 20: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
-	11, // 21: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
-	18, // 22: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
-	10, // 23: lineal.v1.Hello.report:type_name -> lineal.v1.Report
-	8,  // 24: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
-	0,  // 25: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 26: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	23, // 27: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	1,  // 28: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	24, // 29: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	25, // 30: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	8,  // 31: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
-	25, // 32: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	31, // 33: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
+	15, // 11: lineal.v1.ClientMessage.clock_request:type_name -> lineal.v1.ClockRequest
+	17, // 12: lineal.v1.ClientMessage.head_request:type_name -> lineal.v1.HeadRequest
+	9,  // 13: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
+	25, // 14: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
+	24, // 15: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
+	32, // 16: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	34, // 17: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	36, // 18: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	14, // 19: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
+	23, // 20: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
+	13, // 21: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
+	31, // 22: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
+	11, // 23: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
+	22, // 24: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
+	16, // 25: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
+	18, // 26: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
+	10, // 27: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	8,  // 28: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
+	0,  // 29: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 30: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	27, // 31: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	1,  // 32: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	28, // 33: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	29, // 34: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	8,  // 35: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
+	29, // 36: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	35, // 37: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -2929,6 +3197,8 @@ func file_lineal_v1_sync_proto_init() {
 		(*ClientMessage_Structured)(nil),
 		(*ClientMessage_Report)(nil),
 		(*ClientMessage_Ping)(nil),
+		(*ClientMessage_ClockRequest)(nil),
+		(*ClientMessage_HeadRequest)(nil),
 	}
 	file_lineal_v1_sync_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Welcome)(nil),
@@ -2943,16 +3213,18 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Acknowledgement)(nil),
 		(*ServerMessage_Marks)(nil),
 		(*ServerMessage_Move)(nil),
+		(*ServerMessage_Clock)(nil),
+		(*ServerMessage_Head)(nil),
 	}
-	file_lineal_v1_sync_proto_msgTypes[23].OneofWrappers = []any{}
-	file_lineal_v1_sync_proto_msgTypes[30].OneofWrappers = []any{}
+	file_lineal_v1_sync_proto_msgTypes[27].OneofWrappers = []any{}
+	file_lineal_v1_sync_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,8 @@ type Config struct {
 	ReadMarks MarkReader
 	// WaitForStorage returns when the storage has memory for a push of size bytes, or ctx ends. By default no push waits.
 	WaitForStorage func(ctx context.Context, size int)
+	// GetTimeoutExtension returns by how much the node currently prolongs its timeouts for other nodes. The default is 0.
+	GetTimeoutExtension func() time.Duration
 	// GetPeerCount returns the number of nodes for which file descriptors are reserved.
 	GetPeerCount func() int
 	Registerer   prometheus.Registerer

@@ -194,6 +194,10 @@ func (c *connection) handleMessage(message *wire.ClientMessage, size int) error 
 		return c.handleStructured(body.Structured)
 	case *wire.ClientMessage_Ping:
 		c.Send(nil, nil)
+	case *wire.ClientMessage_ClockRequest:
+		c.sendClock(now)
+	case *wire.ClientMessage_HeadRequest:
+		c.requestHead()
 	case *wire.ClientMessage_Pong:
 		c.recordPong(now, body.Pong.GetPingId())
 	case *wire.ClientMessage_Progress:

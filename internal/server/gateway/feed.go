@@ -33,6 +33,7 @@ type feed struct {
 	isCostly atomic.Bool
 
 	freshMarks, polledMarks markCache
+	headRequests            headRequests
 	// refusedBlock is the latest block of the log that a Follower could not admit, without its Data.
 	refusedBlock atomic.Pointer[eventlog.Block]
 
@@ -222,6 +223,7 @@ func (f *feed) flushOnce() (isDue bool) {
 	start := time.Now()
 	if err == nil {
 		input.MinMargin = pacing.GetMinMargin(f.gateway.scheduler.GetInterval())
+		f.state.SetHeadAge(f.gateway.getHeadAge(start))
 		if err = f.state.Flush(start, input); err != nil {
 			f.gateway.config.Logger.Error("feed received an inconsistent update", "store_id", f.storeID, "error", err)
 			err = fmt.Errorf("%w: %w", err, backend.ErrUnavailable)

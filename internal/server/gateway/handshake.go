@@ -154,7 +154,9 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 	if f.err != nil {
 		return f.err
 	}
-	f.state.Add(time.Now(), c.id, c, cursor, tokenLifetime)
+	now := time.Now()
+	f.state.SetHeadAge(c.gateway.getHeadAge(now))
+	f.state.Add(now, c.id, c, cursor, tokenLifetime)
 	if headSeq := f.state.Head().Seq; headSeq > cursor.Seq+maxShortBacklogCount {
 		c.backlogEndSeq = headSeq
 	}

@@ -66,6 +66,7 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	if deviceSteering := newSteering(b.environment, b.calls, func() time.Duration { return s.gateway.Scheduler().GetLaneDelay() }); config.SteersDevices {
 		config.Gateway.Steering = deviceSteering
 	}
+	config.Gateway.GetTimeoutExtension = func() time.Duration { return b.health.verdict.Load().TimeoutExtension }
 	s.gateway, s.snapshots = gateway.New(b, config.Gateway), newViewSnapshots(b, marks)
 	s.stores = httpapi.New(httpapi.Config{
 		Backend: b, Gateway: s.gateway, Replica: b, Snapshots: s.snapshots, Authenticator: authenticator,

@@ -4,6 +4,7 @@
 package scheduler
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,8 @@ const (
 	// maxTypicalRoundTrip caps the samples of the mean, which a few stalled links would dominate.
 	maxTypicalRoundTrip    = 200 * time.Millisecond
 	averagedRoundTripCount = 32
+	// minStallDuration is the gap between two ticks from which the process counts as having been paused.
+	minStallDuration = time.Second
 	// maxTypicalIteration keeps one stall from being taken for load.
 	maxTypicalIteration = 10 * time.Millisecond
 )
@@ -50,6 +53,9 @@ type Scheduler struct {
 	deviceRoundTrip, interval atomic.Int64
 	// loopDelayIntegral is in square microseconds, for the current period.
 	loopDelayIntegral atomic.Int64
+	// tickTime and resumeTime, the end of the latest stall, are in nanoseconds after startTime.
+	tickTime, resumeTime atomic.Int64
+	startTime            time.Time
 	// wakeUp ends a long tick.
 	wakeUp, closed chan struct{}
 	closeOnce      sync.Once
@@ -64,7 +70,7 @@ type Scheduler struct {
 // New returns a running Scheduler. Close must follow.
 func New() *Scheduler {
 	s := &Scheduler{
-		wakeUp: make(chan struct{}, 1), closed: make(chan struct{}),
+		startTime: time.Now(), wakeUp: make(chan struct{}, 1), closed: make(chan struct{}),
 		controller: pacing.NewController(runtime.GOMAXPROCS(0)), lane: newLane(),
 	}
 	go s.run()
@@ -97,6 +103,26 @@ func (s *Scheduler) RecordIteration(duration time.Duration) {
 
 // GetInterval returns the time for which proposals and flushes collect events.
 func (s *Scheduler) GetInterval() time.Duration { return time.Duration(s.interval.Load()) }
+
+// MeasureUptime returns how long before now the latest stall of the process ended, or the longest duration if it had none.
+func (s *Scheduler) MeasureUptime(now time.Time) time.Duration {
+	elapsed, tickTime, resumeTime := now.Sub(s.startTime), s.tickTime.Load(), s.resumeTime.Load()
+	switch {
+	case elapsed-time.Duration(tickTime) >= minStallDuration:
+		return 0
+	case resumeTime == 0:
+		return math.MaxInt64
+	}
+	return elapsed - time.Duration(resumeTime)
+}
+
+func (s *Scheduler) recordTickTime(now time.Time) {
+	elapsed := int64(now.Sub(s.startTime))
+	if elapsed-s.tickTime.Load() >= int64(minStallDuration) {
+		s.resumeTime.Store(elapsed)
+	}
+	s.tickTime.Store(elapsed)
+}
 
 // GetState returns the current values.
 func (s *Scheduler) GetState() State {
@@ -134,6 +160,7 @@ func (s *Scheduler) run() {
 		now := time.Now()
 		current.schedulingDelay += now.Sub(start) - duration
 		current.tickCount++
+		s.recordTickTime(now)
 		duration = s.tick(now, now.Sub(start), &current)
 	}
 }

@@ -180,7 +180,10 @@ export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events
   changes(options?: WaitOptions): AsyncGenerator<Status, void>;
   /** Yields the result of query at once, and again whenever it differs structurally. It ends on close. */
   watch<Result>(query: (view: View<Values>) => Result, options?: WaitOptions): AsyncGenerator<Result, void>;
-  /** Waits until the store is live, has every event that it has heard of and has none pending. */
+  /**
+   * Waits until the view has every event that was acknowledged before the call, to any client, and no event is pending.
+   * It asks the store's leader, so it also waits while the store is offline or its node has no contact with a majority.
+   */
   waitUntilSynced(options?: WaitOptions): Promise<void>;
 
   /** Closes the connection, for all tabs, until goOnline. */

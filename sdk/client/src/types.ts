@@ -176,7 +176,7 @@ export type ConnectionState =
   | "connecting"
   /** The token source failed or a node rejected the token. The store retries with backoff. */
   | "unauthenticated"
-  /** Reading missed events. */
+  /** Reading events that were missed, or that are over 2 s old. */
   | "catching_up"
   /** Events arrive as they are confirmed. */
   | "live"
@@ -184,7 +184,7 @@ export type ConnectionState =
   | "forbidden"
   /** Like `live`, but a recovered event waits for other devices, and all later commits wait behind it. */
   | "recovering"
-  /** The node has no contact with a majority of the replicas. */
+  /** The node has no contact with a majority of the replicas, or its next message is overdue. */
   | "stale"
   /**
    * Sync has ended for good: `closed`, `storage`, `newer_version`, `history_mismatch` or `store_deleted`.
@@ -211,6 +211,8 @@ export interface Status {
   readonly headSeq: number;
   /** `headSeq` minus `seq`. */
   readonly lag: number;
+  /** When the view was last known to be current, as `Date.now()`: it has every event that was acknowledged before then. */
+  readonly syncedAt: number | undefined;
   /** The share, from 0 to 1, that has been read of the events since the device was last live, or of a rebuild's. */
   readonly catchUpProgress: number;
   /** Whether this storage has ever been live. Until then, the view may lack any number of events. */

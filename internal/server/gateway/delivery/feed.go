@@ -148,7 +148,7 @@ func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlo
 	f.sessions = append(f.sessions, added)
 	f.sessionsByID[connectionID] = added
 
-	heartbeat := f.heartbeat.describe(max(f.queue.Head.Seq, cursor.Seq), !f.isStale)
+	heartbeat := f.heartbeat.describe(now, max(f.queue.Head.Seq, cursor.Seq), !f.isStale)
 	heartbeat.PingId, heartbeat.SignedHead = encodePingID(now), f.signer.signHead(f.queue.Head)
 	welcome := &wire.Welcome{
 		HeadSeq: heartbeat.GetHeadSeq(), HeartbeatIntervalMs: heartbeat.GetHeartbeatIntervalMs(),
@@ -276,7 +276,7 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 	}
 	if isDue := f.heartbeat.advance(now, len(input.Updates) > 0); isDue || input.IsStale != f.isStale {
 		f.isStale = input.IsStale
-		heartbeat := f.heartbeat.describe(f.queue.Head.Seq, !f.isStale)
+		heartbeat := f.heartbeat.describe(now, f.queue.Head.Seq, !f.isStale)
 		heartbeat.PingId, heartbeat.SignedHead = f.heartbeat.takePingID(now), f.signer.takeChangedHead(f.queue.Head)
 		notices = appendHeartbeat(notices, heartbeat)
 		for index := range f.encoders {

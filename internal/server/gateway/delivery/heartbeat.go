@@ -30,15 +30,17 @@ const (
 // heartbeatSchedule shortens the interval while a store is busy, where a half-open
 // connection misses many events and a heartbeat shares the write of a frame.
 type heartbeatSchedule struct {
+	// startTime is the origin of the node's clock, and never changes.
+	startTime                   time.Time
 	sentAt, updatedAt, pingedAt time.Time
 	// writtenAt is the latest flush that wrote to every session.
-	writtenAt                  time.Time
-	interval, minMargin        time.Duration
-	flushCount, heartbeatCount int
+	writtenAt                    time.Time
+	interval, minMargin, headAge time.Duration
+	flushCount, heartbeatCount   int
 }
 
 func newHeartbeatSchedule(now time.Time) heartbeatSchedule {
-	return heartbeatSchedule{sentAt: now, updatedAt: now, pingedAt: now, writtenAt: now, interval: activeHeartbeatInterval}
+	return heartbeatSchedule{startTime: now, sentAt: now, updatedAt: now, pingedAt: now, writtenAt: now, interval: activeHeartbeatInterval}
 }
 
 func (h *heartbeatSchedule) getDeadline() time.Time {
@@ -57,8 +59,10 @@ func (h *heartbeatSchedule) advance(now time.Time, hasUpdates bool) bool {
 	if now.Sub(h.updatedAt) < activeDuration {
 		maxInterval = activeHeartbeatInterval
 	}
+	// Devices rely on a heartbeat with each frame that is an interval, or half of activeHeartbeatInterval, after the last.
+	isFrameOverdue := hasUpdates && elapsed >= h.interval && elapsed < activeHeartbeatInterval/2
 	switch {
-	case h.flushCount >= flushesPerHeartbeat && elapsed >= minHeartbeatInterval-deadlineGranularity:
+	case isFrameOverdue, h.flushCount >= flushesPerHeartbeat && elapsed >= minHeartbeatInterval-deadlineGranularity:
 		h.interval = min(elapsed.Truncate(minHeartbeatInterval)+minHeartbeatInterval, maxInterval)
 	case hasUpdates && (h.interval > maxInterval || elapsed >= activeHeartbeatInterval/2):
 		h.interval = maxInterval
@@ -71,12 +75,22 @@ func (h *heartbeatSchedule) advance(now time.Time, hasUpdates bool) bool {
 	return true
 }
 
-func (h *heartbeatSchedule) describe(headSeq uint64, isCurrent bool) *wire.Heartbeat {
+func (h *heartbeatSchedule) describe(now time.Time, headSeq uint64, isCurrent bool) *wire.Heartbeat {
 	return &wire.Heartbeat{
-		HeadSeq: headSeq, IsCurrent: isCurrent,
+		HeadSeq: headSeq, IsCurrent: isCurrent, NodeTimeMs: h.getNodeTimeMs(now), HeadAgeMs: uint32(h.headAge.Milliseconds()),
 		HeartbeatIntervalMs: uint32(h.interval.Milliseconds()), MinMarginMs: uint32(h.minMargin.Milliseconds()),
 	}
 }
+
+func (h *heartbeatSchedule) getNodeTimeMs(now time.Time) uint64 {
+	return uint64(now.Sub(h.startTime).Milliseconds())
+}
+
+// GetNodeTimeMs returns Heartbeat.node_time_ms. It is safe for concurrent use.
+func (f *Feed) GetNodeTimeMs(now time.Time) uint64 { return f.heartbeat.getNodeTimeMs(now) }
+
+// SetHeadAge sets Heartbeat.head_age_ms for the next call of Add or Flush.
+func (f *Feed) SetHeadAge(age time.Duration) { f.heartbeat.headAge = age }
 
 // takePingID returns 0 if no ping is due.
 func (h *heartbeatSchedule) takePingID(now time.Time) uint64 {

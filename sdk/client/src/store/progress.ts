@@ -1,5 +1,8 @@
 import type { ConnectionState } from "../types.js";
 
+/** Limits the checkpoints of a connected device that store only syncedAt. */
+export const SYNCED_AT_SAVE_INTERVAL_MS = 300_000;
+
 /** What a device knows of the events that it lacks. It is stored, so that a partial view says so after a restart. */
 export interface Progress {
   /** The last confirmed event that the device has heard of. */
@@ -8,6 +11,8 @@ export interface Progress {
   readonly startSeq: number;
   /** Whether the device has ever been live. */
   readonly hasSynced: boolean;
+  /** Status.syncedAt, or 0. */
+  readonly syncedAt?: number;
 }
 
 /** Returns the share of the catch-up that a view at seq has. */

@@ -23,7 +23,7 @@ import { StoredView } from "../syncstate/stored-view.js";
 import type { Json } from "../types.js";
 import { markCopyableCommit } from "./identity.js";
 import { DEFAULT_RECOVERY_SIZE, OwnLog } from "./own-log.js";
-import type { Progress } from "./progress.js";
+import { type Progress, SYNCED_AT_SAVE_INTERVAL_MS } from "./progress.js";
 import { RetainedLog } from "./retained.js";
 
 /**
@@ -347,9 +347,20 @@ export class Replica {
 
   #recordProgress(): void {
     const { headSeq, cursor, isLive } = this.machine;
-    const progress = isLive ? { headSeq, startSeq: cursor.seq, hasSynced: true } : { ...this.progress, headSeq };
+    const progress = isLive
+      ? { ...this.progress, headSeq, startSeq: cursor.seq, hasSynced: true }
+      : { ...this.progress, headSeq };
     if (!areValuesEqual(progress, this.progress)) this.markUnsaved();
     this.progress = progress;
+  }
+
+  /** Follows applyEffects. A connected device stores a new time only with other changes, or after some minutes. */
+  recordSyncedAt(syncedAt: number): void {
+    const gainMs = syncedAt - (this.progress.syncedAt ?? 0);
+    const canWait = this.machine.isWelcomed && !this.#unsaved && gainMs > 0 && gainMs < SYNCED_AT_SAVE_INTERVAL_MS;
+    if (gainMs === 0 || canWait) return;
+    this.progress = { ...this.progress, syncedAt };
+    this.markUnsaved();
   }
 
   /** Returns the changes since the last call, if there are any. */

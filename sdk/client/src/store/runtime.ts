@@ -23,6 +23,7 @@ import { createAbandonedError } from "./abandon.js";
 import { Backfill } from "./backfill.js";
 import { CallbackQueue } from "./callbacks.js";
 import { startCopyCheck } from "./copies.js";
+import { HeadReads } from "./head-reads.js";
 import type { EventMarks } from "./marks.js";
 import { computeCatchUpProgress, getStateAtHead, isAtHead } from "./progress.js";
 import type { Rebuilder } from "./rebuilder.js";
@@ -30,6 +31,7 @@ import { Receipts } from "./receipts.js";
 import type { Replica } from "./replica.js";
 import { Saver } from "./saver.js";
 import { DEFAULT_MIN_SNAPSHOT_BACKLOG, SnapshotLoader } from "./snapshot-loader.js";
+import { StatusExpiry } from "./status-expiry.js";
 import { type LinkState, Syncer, type SyncerHost } from "./syncer.js";
 import { NO_SETTING_TIME, type OfflineSetting, Tabs } from "./tabs.js";
 
@@ -37,7 +39,16 @@ import { NO_SETTING_TIME, type OfflineSetting, Tabs } from "./tabs.js";
 const CALLBACK_GRACE_MS = 1000;
 /** Each checkpoint repeats the outcomes that wait for onOutcome. Beyond this many, it has the delay of a catch-up. */
 const MAX_PROMPT_OUTCOME_COUNT = 1024;
-const INITIAL_LINK: LinkState = { state: "connecting", headSeq: 0, liveSeq: 0, passedEvents: [] };
+const INITIAL_LINK: LinkState = {
+  state: "connecting",
+  seq: 0,
+  headSeq: 0,
+  liveSeq: 0,
+  passedEvents: [],
+  syncedAt: 0,
+  isLate: false,
+  expiryTime: Infinity,
+};
 
 /**
  * Keeps a replica in step with its storage, the other tabs and, while this tab is the owner, the server.
@@ -49,6 +60,11 @@ const INITIAL_LINK: LinkState = { state: "connecting", headSeq: 0, liveSeq: 0, p
 export class DeviceRuntime {
   readonly notifier = new Notifier();
   readonly saver: Saver;
+  readonly headReads = new HeadReads(
+    () => this.#syncer,
+    (message) => this.#tabs.send(message),
+  );
+  readonly #expiry = new StatusExpiry(() => this.#publishStatus(false));
   readonly #receipts = new Receipts();
   readonly #stopController = new AbortController();
   #haltController = new AbortController();
@@ -70,6 +86,8 @@ export class DeviceRuntime {
   #settingTime = 0;
   /** The owner's state, for a tab that is not the owner. */
   #ownerLink = INITIAL_LINK;
+  /** The syncedAt of the latest link state whose cursor this tab has reached. */
+  #syncedAt = 0;
   #status: Status;
   readonly #onOnline = () => this.#syncer?.notifyNetworkAvailable();
 
@@ -118,6 +136,7 @@ export class DeviceRuntime {
       onLinkState: (link, setting) => this.#followOwner(link, setting),
       onOfflineChanged: (setting) => this.#applyOffline(setting),
       onOutcomes: (outcomes) => this.#receiveOutcomes(outcomes),
+      onHeadMessage: (message) => this.headReads.receiveMessage(message),
       onNetworkAvailable: this.#onOnline,
     });
     globalThis.addEventListener?.("online", this.#onOnline);
@@ -149,7 +168,15 @@ export class DeviceRuntime {
     return this.#isOffline || !this.#hasServer;
   }
 
+  /** Whether the owner's connection delivers live events, however late. */
+  get isLive(): boolean {
+    const { state, liveSeq } = this.#syncer?.getLinkState() ?? this.#ownerLink;
+    return state === "live" && this.replica.machine.cursor.seq >= liveSeq && !this.replica.isViewOutdated;
+  }
+
   getStatus(): Status {
+    // React reads the status during a render, which permits no notification.
+    if (this.#expiry.hasExpired && this.#updateStatus()) queueMicrotask(() => this.notifier.notify());
     return this.#status;
   }
 
@@ -212,6 +239,7 @@ export class DeviceRuntime {
       callbacks,
       marks: this.marks,
       identity: { clientId: this.replica.config.clientId, reducerVersion: this.replica.reducerVersion },
+      syncedAt: this.replica.progress.syncedAt ?? 0,
       listPendingIds: () => this.replica.pending.map(({ record }) => record.id),
       prepareConnection: (attemptSignal: AbortSignal) => {
         startCopyCheck(this.replica, new RemoteSnapshots(this.endpoint), attemptSignal, () => syncer.flush());
@@ -221,6 +249,7 @@ export class DeviceRuntime {
         if (term.signal.aborted) return;
         this.#handleEffects(effects, callbacks);
         backfill.startIfNeeded();
+        this.headReads.resolveAnswered();
       },
       onFatalError: (error: LinealError) => {
         if (error.code === "store_deleted") this.replica.setStoreDeleted(true);
@@ -230,6 +259,7 @@ export class DeviceRuntime {
     const syncer = new Syncer(this.replica.machine, this.rebuilder, this.endpoint, host, signal, this.#isSyncDisabled);
     this.#syncer = syncer;
     this.saver.checkSpace(0);
+    this.headReads.repeatRequests();
     let reloaded: Promise<void> | undefined;
     term.signal.addEventListener("abort", () => {
       this.#syncer = undefined;
@@ -295,6 +325,7 @@ export class DeviceRuntime {
   #handleEffects(effects: Effects, callbacks: CallbackQueue): void {
     const { onConfirmed, onOutcome } = this.options;
     this.replica.applyEffects(effects, onOutcome !== undefined);
+    if (this.#syncer) this.replica.recordSyncedAt(this.#syncer.getLinkState().syncedAt);
     const wasCatchingUp = this.#status.state === "catching_up";
     const hasStatusChanged = this.#updateStatus();
     const isCatchingUp = this.#status.state === "catching_up";
@@ -397,6 +428,7 @@ export class DeviceRuntime {
     // The owner may have written between this tab's first read and its join message.
     if (link.state !== this.#ownerLink.state || link.headSeq > this.replica.machine.cursor.seq) this.saver.refresh();
     this.#ownerLink = link;
+    this.headReads.repeatRequests();
     // An owner that has opened since the call does not know of it.
     if (Math.max(setting.time, 0) < this.#settingTime)
       this.#tabs.send({ kind: "offline", ...this.#getOfflineSetting() });
@@ -447,7 +479,14 @@ export class DeviceRuntime {
     if (this.stopSignal.aborted || state === "stopped") state = "stopped";
     else if (this.#isSyncDisabled) state = "offline";
     else if (state === "offline") state = "connecting";
-    else if (state === "live" && (cursor.seq < link.liveSeq || isViewOutdated)) state = "catching_up";
+    else if (state === "live" && (cursor.seq < link.liveSeq || isViewOutdated || link.isLate)) state = "catching_up";
+    else if (state === "live" && Date.now() >= link.expiryTime) state = "stale";
+    this.#expiry.setExpiryTime(state === "live" ? link.expiryTime : Infinity);
+    if (cursor.seq >= link.seq && link !== INITIAL_LINK) this.#syncedAt = link.syncedAt;
+    // A time in the future precedes a step of the clock.
+    const syncedTimes = [this.#syncedAt, (!this.#syncer && progress.syncedAt) || 0].filter(
+      (time) => time <= Date.now(),
+    );
     const snapshotProgress = state === "catching_up" ? link.snapshotProgress : undefined;
     const lag = headSeq - cursor.seq;
     return {
@@ -457,6 +496,7 @@ export class DeviceRuntime {
       seq: cursor.seq,
       headSeq,
       lag,
+      syncedAt: Math.max(0, ...syncedTimes) || undefined,
       catchUpProgress:
         state === "live" ? 1 : (snapshotProgress ?? computeCatchUpProgress({ ...progress, headSeq }, reducedSeq)),
       hasSynced: progress.hasSynced || state === "live",

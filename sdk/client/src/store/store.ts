@@ -150,10 +150,12 @@ export class LocalStore implements Store {
     }
   }
 
-  async waitUntilSynced(options?: WaitOptions): Promise<void> {
-    for await (const { state, lag, pendingCount, lastError } of this.changes(options)) {
+  async waitUntilSynced({ signal }: WaitOptions = {}): Promise<void> {
+    const runtime = this.#runtime;
+    const headSeq = await runtime.headReads.readHead(runtime.haltSignal, signal);
+    for await (const { state, seq, pendingCount, lastError } of this.changes({ signal })) {
       if (state === "stopped") throw lastError;
-      if (state === "live" && lag === 0 && pendingCount === 0 && this.#runtime.saver.unsavedSize === 0) return;
+      if (runtime.isLive && seq >= headSeq && pendingCount === 0 && runtime.saver.unsavedSize === 0) return;
     }
   }
 

@@ -16,6 +16,7 @@ import type { Effects, Machine } from "../syncstate/machine.js";
 import type { Connection } from "../transport/connection.js";
 import { type Endpoint, isAuthenticationError } from "../transport/endpoint.js";
 import { Planner } from "../transport/failover.js";
+import { type Freshness, FreshnessTracker, readClocks } from "../transport/freshness.js";
 import { getBackoffMs } from "../transport/redial.js";
 import { Session, type SessionHost } from "../transport/session.js";
 import { parseWritableTypes } from "../transport/token-rights.js";
@@ -31,13 +32,16 @@ const ACTIVE_SILENCE_MS = 2000;
 const MIN_REFRESH_DELAY_MS = 100;
 /** A socket cannot be paused, so it is closed when the callbacks have held up sync for this long. */
 const CALLBACK_TIMEOUT_MS = 5000;
+const MAX_TIME_SLICE_MS = 250;
 const MAX_REPORTED_ERROR_LENGTH = 256;
 
 /** The state of a device's connection, which the owner shares with the other tabs. */
-export interface LinkState {
+export interface LinkState extends Freshness {
   readonly state: ConnectionState;
   readonly url?: string | undefined;
   readonly headSeq: number;
+  /** The cursor of the view that syncedAt describes. */
+  readonly seq: number;
   /** The cursor at which the connection became live. */
   readonly liveSeq: number;
   /** Is set while a snapshot is downloaded. */
@@ -51,6 +55,8 @@ export interface SyncerHost {
   readonly marks: EventMarks;
   readonly snapshots: SnapshotLoader;
   readonly identity: { readonly clientId: string; readonly reducerVersion: number };
+  /** The stored Freshness.syncedAt. */
+  readonly syncedAt: number;
   listPendingIds(): string[];
   /** Runs before each dial. A failure counts as that of the connection. */
   prepareConnection(signal: AbortSignal): Promise<void>;
@@ -62,6 +68,7 @@ export interface SyncerHost {
 
 /** Connects a Machine to the cluster: dialing, backoff, tokens and timers. It runs in the owner only. */
 export class Syncer {
+  readonly freshness: FreshnessTracker;
   #isOffline: boolean;
   /** Ends the backoff, or the wait for going online. */
   readonly #wakeup = new Notifier();
@@ -99,6 +106,7 @@ export class Syncer {
     isOffline: boolean,
   ) {
     this.#isOffline = isOffline;
+    this.freshness = new FreshnessTracker(readClocks(), host.syncedAt, machine.cursor.seq);
     this.#planner = new Planner(endpoint.urls);
     machine.canPush = (record) => this.#canPush(record);
   }
@@ -129,9 +137,11 @@ export class Syncer {
       state = isAuthenticationError(this.#error) ? "unauthenticated" : "connecting";
     else if (machine.isLive) state = "live";
     return {
+      ...this.freshness.getStatus(readClocks()),
       state,
+      seq: machine.cursor.seq,
       url: this.#connection?.attempt.url,
-      headSeq: machine.headSeq,
+      headSeq: Math.max(machine.headSeq, this.#connection?.peekedHeadSeq ?? 0),
       liveSeq: this.#liveSeq ?? 0,
       snapshotProgress,
       passedEvents: this.host.marks.passedEvents,
@@ -162,6 +172,7 @@ export class Syncer {
     this.#flushTime = Infinity;
     this.#acceptsReports = this.#isStale = false;
     this.machine.disconnect();
+    this.freshness.disconnect();
     // A switch shows no status of its own.
     if (!this.#session?.primary) this.flush();
   }
@@ -170,6 +181,7 @@ export class Syncer {
   flush(): void {
     const now = performance.now();
     const effects = this.machine.flush(now, Date.now());
+    effects.messages.push(...this.freshness.flush(readClocks(), this.machine.cursor.seq));
     if (this.#connection) this.#session?.send(this.#connection, effects.messages);
     this.#liveSeq = this.machine.isLive ? (this.#liveSeq ?? this.machine.cursor.seq) : undefined;
     // A deadline that moves later leaves the timer alone: an early flush is cheaper
@@ -189,6 +201,10 @@ export class Syncer {
     this.host.onEffects(effects);
     // This flushes again, so it must follow the delivery of these effects.
     if (effects.error) this.#connection?.fail(effects.error);
+  }
+
+  flushIfConnected(): void {
+    if (this.#connection) this.flush();
   }
 
   #updateReport(): void {
@@ -329,14 +345,20 @@ export class Syncer {
     this.#connection = connection;
     this.#recordToken(hello.token);
     this.machine.attach(hello);
-    for (;;) {
+    this.freshness.attach(connection.helloTime);
+    for (let backlogTime = Infinity; ;) {
       const now = performance.now();
+      // Sync gets as much time as the app has taken since the last slice. Slow queries would otherwise starve it.
+      const sliceMs = Math.min(Math.max(now - backlogTime, TIME_SLICE_MS), MAX_TIME_SLICE_MS);
       for (let message = connection.takeMessage(); message; message = connection.takeMessage()) {
         this.#observeMessage(connection, message);
+        this.freshness.receive(readClocks(), message);
         this.machine.receive(now, message);
         // An atomic commit may span several messages of one envelope.
-        if (!connection.isInsideEnvelope && performance.now() - now >= TIME_SLICE_MS) break;
+        if (!connection.isInsideEnvelope && performance.now() - now >= sliceMs) break;
       }
+      connection.peekHead();
+      backlogTime = connection.hasBacklog ? performance.now() : Infinity;
       this.flush();
       this.host.snapshots.checkBacklog(connection.signal, () => void this.#downloadSnapshot(connection));
       if (this.host.callbacks.isFull) await this.#waitForCallbacks(connection);

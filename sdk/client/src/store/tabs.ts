@@ -1,6 +1,7 @@
 import { LinealError } from "../errors.js";
 import type { TabGroup } from "../storage/database.js";
 import type { SavedOutcome } from "../storage/saved-state.js";
+import type { HeadMessage } from "./head-reads.js";
 import type { LinkState } from "./syncer.js";
 
 /** How often a tab reads the storage anyway, in case another closed between a write and its message. */
@@ -10,7 +11,9 @@ const MAX_UNANSWERED_PING_COUNT = 2;
 /** Multiplies that limit for each lost term whose work no successor has stored. */
 const TAKEOVER_BACKOFF_FACTOR = 4;
 const HEARTBEAT_INTERVAL_MS = 1000;
-const ANNOUNCED_FIELDS = ["state", "url", "error", "snapshotProgress", "passedEvents"] as const;
+/** Each message from the node moves expiryTime. Other tabs hear of that in steps. */
+const EXPIRY_STEP_MS = 250;
+const ANNOUNCED_FIELDS = ["state", "url", "error", "snapshotProgress", "passedEvents", "syncedAt", "isLate"] as const;
 
 /** The time of the default setting of a tab without a server. No tab adopts it, so startOffline still counts. */
 export const NO_SETTING_TIME = -1;
@@ -38,6 +41,7 @@ type TabMessage =
   | ({ kind: "offline" } & OfflineSetting)
   | { kind: "outcomes"; outcomes: SavedOutcome[] }
   | { kind: "quota" }
+  | HeadMessage
   | { kind: "network" };
 
 export interface TabHost {
@@ -57,6 +61,7 @@ export interface TabHost {
   onOutcomes(outcomes: readonly SavedOutcome[]): void;
   /** Reports that a commit of another tab has not fit. */
   onQuotaExceeded(): void;
+  onHeadMessage(message: HeadMessage): void;
   onNetworkAvailable(): void;
 }
 
@@ -93,7 +98,9 @@ export class Tabs {
   /** Sends the owner's link state if it has changed. A new head alone is sent only if isForced. */
   shareLinkState(link: LinkState, setting: OfflineSetting, isForced: boolean): void {
     const sent = this.#sentLink;
-    const hasChanged = ANNOUNCED_FIELDS.some((name) => sent?.[name] !== link[name]);
+    const hasChanged =
+      ANNOUNCED_FIELDS.some((name) => sent?.[name] !== link[name]) ||
+      link.expiryTime > (sent?.expiryTime ?? 0) + EXPIRY_STEP_MS;
     if (!this.#group || !(isForced || hasChanged)) return;
     this.#sentLink = link;
     this.#heartbeatTime = performance.now();
@@ -165,6 +172,9 @@ export class Tabs {
         break;
       case "quota":
         this.host.onQuotaExceeded();
+        break;
+      case "head":
+        this.host.onHeadMessage(message);
         break;
       case "network":
         this.host.onNetworkAvailable();

@@ -13,16 +13,30 @@ import type { Attempt } from "./redial.js";
 /** WebSocket has no backpressure, so a device that cannot keep up reconnects and reads paced blocks. */
 const MAX_INBOX_SIZE = 4 * MAX_PLAIN_SIZE;
 
+function decodeMessages(envelope: Uint8Array): ServerMessage[] {
+  try {
+    return ServerEnvelope.decode(envelope).messages;
+  } catch (error) {
+    throw wrapError("corrupt", `decode an envelope of ${envelope.length} bytes`, error);
+  }
+}
+
 /** One WebSocket. It lasts until its controller aborts, which it does itself on a failure. */
 export class Connection {
   readonly #encoder = new UploadEncoder();
   /** Receives each envelope before takeMessage returns its messages. */
   onEnvelope: ((envelope: readonly ServerMessage[]) => void) | undefined;
+  /** The wall clock time at which the Hello was created. */
+  helloTime = 0;
+  /** The latest head that peekHead has found. */
+  peekedHeadSeq = 0;
   readonly #controller: AbortController;
   #socket: Socket | undefined;
   readonly #notifier = new Notifier();
   readonly #inbox: Uint8Array[] = [];
   #inboxSize = 0;
+  /** The number of envelopes at the end of the inbox that peekHead has not seen. */
+  #newEnvelopeCount = 0;
   /** The rest of the current envelope, in reverse order. */
   #messages: ServerMessage[] = [];
   #isOpen = false;
@@ -85,6 +99,7 @@ export class Connection {
 
   #addToInbox(envelope: Uint8Array): void {
     this.#inbox.push(envelope);
+    this.#newEnvelopeCount++;
     this.#inboxSize += envelope.length;
     if (this.#inboxSize > MAX_INBOX_SIZE)
       this.fail(new LinealError("network", `${this.#inboxSize} received bytes are unprocessed`));
@@ -98,18 +113,30 @@ export class Connection {
     return this.#waitUntil(() => this.#messages.length + this.#inbox.length > 0);
   }
 
+  get hasBacklog(): boolean {
+    return this.#inbox.length > 0;
+  }
+
+  /** Finds the latest heartbeat among the envelopes that wait, so that the lag includes them. */
+  peekHead(): void {
+    const startIndex = Math.max(this.#inbox.length - this.#newEnvelopeCount, 0);
+    this.#newEnvelopeCount = 0;
+    for (const bytes of this.#inbox.slice(startIndex).reverse()) {
+      for (const { body } of decodeMessages(bytes)) {
+        if (body?.$case !== "heartbeat") continue;
+        this.peekedHeadSeq = Number(body.value.headSeq);
+        return;
+      }
+    }
+  }
+
   /** Decodes the next envelope for takeMessage, which has returned all earlier messages. */
   decodeEnvelope(): readonly ServerMessage[] | undefined {
     const bytes = this.#inbox.shift();
     if (!bytes) return undefined;
     this.#inboxSize -= bytes.length;
     this.#silenceStart = performance.now();
-    let envelope: ServerMessage[];
-    try {
-      envelope = ServerEnvelope.decode(bytes).messages;
-    } catch (error) {
-      throw wrapError("corrupt", `decode an envelope of ${bytes.length} bytes`, error);
-    }
+    const envelope = decodeMessages(bytes);
     this.#messages = [...envelope].reverse();
     this.onEnvelope?.(envelope);
     return envelope;

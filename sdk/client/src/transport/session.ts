@@ -58,7 +58,7 @@ export class Session {
     connection.send(messages);
     const versions = messages.flatMap((message) => (message.$case === "push" ? message.value.versions : []));
     const size = versions.reduce((sum, { record }) => sum + record.length, 0);
-    if (size === 0) return;
+    if (size === 0 && !messages.some(({ $case }) => $case === "headRequest")) return;
     const now = performance.now();
     this.planner.primary?.recordPush(now, size);
     // Advancing the planner here could end the connection in the middle of a flush.
@@ -98,6 +98,7 @@ export class Session {
       this.#advance();
       await connection.dial(endpoint.server);
       planner.recordOpen(performance.now(), attempt);
+      connection.helloTime = Date.now();
       const hello = planner.completeHello(attempt, host.createHello(token));
       connection.send([{ $case: "hello", value: hello }]);
       await connection.waitForMessages();

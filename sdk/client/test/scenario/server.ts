@@ -111,6 +111,8 @@ export class ScriptedServer {
             pingId: get("ping"),
             heartbeatIntervalMs: 0,
             minMarginMs: 0,
+            nodeTimeMs: 0n,
+            headAgeMs: 0,
             signedHead: new Uint8Array(),
           },
         };

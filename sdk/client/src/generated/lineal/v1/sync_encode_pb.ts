@@ -104,6 +104,8 @@ export interface ClientMessage {
     | { $case: "structured"; value: Structured }
     | { $case: "report"; value: Report }
     | { $case: "ping"; value: Ping }
+    | { $case: "clockRequest"; value: ClockRequest }
+    | { $case: "headRequest"; value: HeadRequest }
     | undefined;
 }
 
@@ -121,6 +123,8 @@ export interface ServerMessage {
     | { $case: "acknowledgement"; value: Acknowledgement }
     | { $case: "marks"; value: Marks }
     | { $case: "move"; value: Move }
+    | { $case: "clock"; value: Clock }
+    | { $case: "head"; value: Head }
     | undefined;
 }
 
@@ -228,6 +232,28 @@ export interface Heartbeat {
    * where it proves that a cluster without the device's cursor has lost events.
    */
   signedHead: Uint8Array;
+  /** When the node sent this message, on a monotonic clock that lasts as long as the connection. */
+  nodeTimeMs: bigint;
+  /** If is_current, head_seq includes every event that was acknowledged this long before node_time_ms. 0 is unknown. */
+  headAgeMs: number;
+}
+
+/** Asks for a Clock. A connection may have one unanswered. */
+export interface ClockRequest {
+}
+
+export interface Clock {
+  /** As in Heartbeat. */
+  nodeTimeMs: bigint;
+}
+
+/** Asks for a Head, which waits until the store has a leader. A connection may have one unanswered. */
+export interface HeadRequest {
+}
+
+export interface Head {
+  /** Includes every event that was acknowledged before the request. */
+  seq: bigint;
 }
 
 /** Asks for an empty envelope, which tells a slow leader from a dead connection. */
@@ -502,6 +528,12 @@ export const ClientMessage: MessageFns<ClientMessage> = {
       case "ping":
         Ping.encode(message.body.value, writer.uint32(106).fork()).join();
         break;
+      case "clockRequest":
+        ClockRequest.encode(message.body.value, writer.uint32(242).fork()).join();
+        break;
+      case "headRequest":
+        HeadRequest.encode(message.body.value, writer.uint32(250).fork()).join();
+        break;
     }
     return writer;
   },
@@ -545,6 +577,12 @@ export const ServerMessage: MessageFns<ServerMessage> = {
         break;
       case "move":
         Move.encode(message.body.value, writer.uint32(162).fork()).join();
+        break;
+      case "clock":
+        Clock.encode(message.body.value, writer.uint32(242).fork()).join();
+        break;
+      case "head":
+        Head.encode(message.body.value, writer.uint32(250).fork()).join();
         break;
     }
     return writer;
@@ -736,6 +774,51 @@ export const Heartbeat: MessageFns<Heartbeat> = {
     }
     if (message.signedHead.length !== 0) {
       writer.uint32(322).bytes(message.signedHead);
+    }
+    if (message.nodeTimeMs !== 0n) {
+      if (BigInt.asUintN(64, message.nodeTimeMs) !== message.nodeTimeMs) {
+        throw new globalThis.Error("value provided for field message.nodeTimeMs of type uint64 too large");
+      }
+      writer.uint32(240).uint64(message.nodeTimeMs);
+    }
+    if (message.headAgeMs !== 0) {
+      writer.uint32(248).uint32(message.headAgeMs);
+    }
+    return writer;
+  },
+};
+
+export const ClockRequest: MessageFns<ClockRequest> = {
+  encode(_: ClockRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    return writer;
+  },
+};
+
+export const Clock: MessageFns<Clock> = {
+  encode(message: Clock, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.nodeTimeMs !== 0n) {
+      if (BigInt.asUintN(64, message.nodeTimeMs) !== message.nodeTimeMs) {
+        throw new globalThis.Error("value provided for field message.nodeTimeMs of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.nodeTimeMs);
+    }
+    return writer;
+  },
+};
+
+export const HeadRequest: MessageFns<HeadRequest> = {
+  encode(_: HeadRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    return writer;
+  },
+};
+
+export const Head: MessageFns<Head> = {
+  encode(message: Head, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.seq !== 0n) {
+      if (BigInt.asUintN(64, message.seq) !== message.seq) {
+        throw new globalThis.Error("value provided for field message.seq of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.seq);
     }
     return writer;
   },

@@ -104,6 +104,8 @@ export interface ClientMessage {
     | { $case: "structured"; value: Structured }
     | { $case: "report"; value: Report }
     | { $case: "ping"; value: Ping }
+    | { $case: "clockRequest"; value: ClockRequest }
+    | { $case: "headRequest"; value: HeadRequest }
     | undefined;
 }
 
@@ -121,6 +123,8 @@ export interface ServerMessage {
     | { $case: "acknowledgement"; value: Acknowledgement }
     | { $case: "marks"; value: Marks }
     | { $case: "move"; value: Move }
+    | { $case: "clock"; value: Clock }
+    | { $case: "head"; value: Head }
     | undefined;
 }
 
@@ -228,6 +232,28 @@ export interface Heartbeat {
    * where it proves that a cluster without the device's cursor has lost events.
    */
   signedHead: Uint8Array;
+  /** When the node sent this message, on a monotonic clock that lasts as long as the connection. */
+  nodeTimeMs: bigint;
+  /** If is_current, head_seq includes every event that was acknowledged this long before node_time_ms. 0 is unknown. */
+  headAgeMs: number;
+}
+
+/** Asks for a Clock. A connection may have one unanswered. */
+export interface ClockRequest {
+}
+
+export interface Clock {
+  /** As in Heartbeat. */
+  nodeTimeMs: bigint;
+}
+
+/** Asks for a Head, which waits until the store has a leader. A connection may have one unanswered. */
+export interface HeadRequest {
+}
+
+export interface Head {
+  /** Includes every event that was acknowledged before the request. */
+  seq: bigint;
 }
 
 /** Asks for an empty envelope, which tells a slow leader from a dead connection. */
@@ -622,6 +648,22 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             message.body = { $case: "ping", value: Ping.decode(reader, reader.uint32()) };
             continue;
           }
+          case 30: {
+            if (tag !== 242) {
+              break;
+            }
+
+            message.body = { $case: "clockRequest", value: ClockRequest.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 31: {
+            if (tag !== 250) {
+              break;
+            }
+
+            message.body = { $case: "headRequest", value: HeadRequest.decode(reader, reader.uint32()) };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -747,6 +789,22 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             }
 
             message.body = { $case: "move", value: Move.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 30: {
+            if (tag !== 242) {
+              break;
+            }
+
+            message.body = { $case: "clock", value: Clock.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 31: {
+            if (tag !== 250) {
+              break;
+            }
+
+            message.body = { $case: "head", value: Head.decode(reader, reader.uint32()) };
             continue;
           }
         }
@@ -1272,6 +1330,8 @@ function createBaseHeartbeat(): Heartbeat {
     heartbeatIntervalMs: 0,
     minMarginMs: 0,
     signedHead: new Uint8Array(0),
+    nodeTimeMs: 0n,
+    headAgeMs: 0,
   };
 }
 
@@ -1335,6 +1395,162 @@ export const Heartbeat: MessageFns<Heartbeat> = {
             }
 
             message.signedHead = reader.bytes();
+            continue;
+          }
+          case 30: {
+            if (tag !== 240) {
+              break;
+            }
+
+            message.nodeTimeMs = reader.uint64() as bigint;
+            continue;
+          }
+          case 31: {
+            if (tag !== 248) {
+              break;
+            }
+
+            message.headAgeMs = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseClockRequest(): ClockRequest {
+  return {};
+}
+
+export const ClockRequest: MessageFns<ClockRequest> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): ClockRequest {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseClockRequest();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseClock(): Clock {
+  return { nodeTimeMs: 0n };
+}
+
+export const Clock: MessageFns<Clock> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): Clock {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseClock();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.nodeTimeMs = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseHeadRequest(): HeadRequest {
+  return {};
+}
+
+export const HeadRequest: MessageFns<HeadRequest> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): HeadRequest {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseHeadRequest();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseHead(): Head {
+  return { seq: 0n };
+}
+
+export const Head: MessageFns<Head> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): Head {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseHead();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.seq = reader.uint64() as bigint;
             continue;
           }
         }
