@@ -66,6 +66,8 @@ func readPagesBehindGateway(t *testing.T, failedRequest int64) {
 var nodeLikeHeader = http.Header{"Content-Type": {"application/json"}, "Cache-Control": {"no-store"}}
 
 func TestGatewayErrorInANodesFormIsTemporary(t *testing.T) {
-	readPagesBehindGateway(t, 1)
-	readPagesBehindGateway(t, 2)
+	t.Parallel()
+	for _, failedRequest := range []int64{1, 2} {
+		t.Run(fmt.Sprint(failedRequest), func(t *testing.T) { readPagesBehindGateway(t, failedRequest) })
+	}
 }
