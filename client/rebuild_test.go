@@ -141,6 +141,7 @@ func TestPendingEventsAreDecidedOnlyOnTheRebuiltView(t *testing.T) {
 	commit(t, store, newEvent("claim", 2), newEvent("note", 3))
 	require.Equal(t, client.Status{
 		State: client.StateOffline, Cursor: old.Status().Cursor, HeadSeq: longLogEventCount, HasSynced: true, IsViewOutdated: true, PendingCount: 3,
+		SyncedAt: old.Status().SyncedAt,
 	}, store.Status())
 	store.Query(func(view client.View) { require.Equal(t, longLogEventCount-1+3*2, getCount(view)) })
 

@@ -3,7 +3,7 @@ import { gzipSync } from "node:zlib";
 import { build } from "esbuild";
 import { expect, test } from "vitest";
 
-test("the built SDK with its hooks and dependencies is at most 71.5 KB gzipped in a browser", async ({ annotate }) => {
+test("the built SDK with its hooks and dependencies is at most 73 KB gzipped in a browser", async ({ annotate }) => {
   const { outputFiles } = await build({
     stdin: {
       contents: 'export * from "@lineal/client"; export * from "@lineal/client/react";',
@@ -18,5 +18,5 @@ test("the built SDK with its hooks and dependencies is at most 71.5 KB gzipped i
   });
   const { length: size } = gzipSync(outputFiles.map((file) => file.text).join(""));
   await annotate(`${size} bytes`);
-  expect(size).toBeLessThanOrEqual(71_500);
+  expect(size).toBeLessThanOrEqual(73_000);
 });

@@ -2,6 +2,7 @@ import { createHash, randomBytes } from "node:crypto";
 import { gzipSync } from "node:zlib";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { getStartCursor } from "../src/eventlog/cursor.js";
+import { ClientEnvelope as ClientEnvelopeEncoder } from "../src/generated/lineal/v1/sync_encode_pb.js";
 import { ClientEnvelope, type ServerMessage } from "../src/generated/lineal/v1/sync_pb.js";
 import { type FetchOptions, memoryStorage, type Outcome, type Store, type StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
@@ -125,9 +126,11 @@ function createGatedSocket(gate: Promise<void>) {
     const socket = createSocket(url, subprotocol);
     const send = socket.send.bind(socket);
     socket.send = (data) => {
-      const hasProgress = ClientEnvelope.decode(data).messages.some(({ body }) => body?.$case === "progress");
-      if (hasProgress) gate.then(() => send(data));
-      else send(data);
+      for (const message of ClientEnvelope.decode(data).messages) {
+        const envelope = ClientEnvelopeEncoder.encode({ messages: [message] }).finish();
+        if (message.body?.$case === "progress") gate.then(() => send(envelope));
+        else send(envelope);
+      }
     };
     return socket;
   };
