@@ -5,6 +5,7 @@
 package outage
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -119,6 +120,8 @@ func (s *Survey) omitSuspendedNodes() *Survey {
 // Salvage describes a rebuild that keeps every replica of the node except those of LostGroups.
 type Salvage struct {
 	LostGroups []uint64 `json:"lost_groups"`
+	// DeletesDatabase: the node lacks the space for that. It keeps no replica, and not the damaged database either.
+	DeletesDatabase bool `json:"deletes_database,omitempty"`
 }
 
 // CheckRebuild returns nil if damagedID may replace its database. Without salvage, it gives up all its replicas.
@@ -128,6 +131,9 @@ type Salvage struct {
 // keeps its replica, those voters need only answer, since the replica compares its state with theirs after the restart.
 // A kept replica of the metadata group needs nothing, because stores work while that group waits.
 func (s *Survey) CheckRebuild(damagedID uint64, salvage *Salvage, leaderlessPartitions []uint64) error {
+	if salvage != nil && salvage.DeletesDatabase {
+		return cmp.Or(s.CheckRebuild(damagedID, nil, leaderlessPartitions), s.checkDeletion(damagedID))
+	}
 	s = s.omitSuspendedNodes()
 	for _, groupID := range s.Map.ListGroupIDs() {
 		g := s.describeGroup(groupID)

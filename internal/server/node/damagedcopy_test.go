@@ -6,47 +6,40 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
-// smallVolumeFS has no room beside a damaged copy.
-type smallVolumeFS struct {
-	vfs.FS
-	directory string
-}
-
-func hasDamagedCopy(directory string) bool {
-	paths, _ := filepath.Glob(filepath.Join(directory, "db.damaged*"))
-	return len(paths) > 0
-}
-
-func (f smallVolumeFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if hasDamagedCopy(f.directory) {
-		return vfs.DiskUsage{AvailBytes: 10 << 20, TotalBytes: 10 << 30}, nil
-	}
-	return vfs.DiskUsage{AvailBytes: 9 << 30, TotalBytes: 10 << 30}, nil
-}
-
-// Only an operator can tell that the peers' history continues that of the copy.
-func TestNodeWithoutRoomKeepsAndReportsItsDamagedCopy(t *testing.T) {
+func TestRepairOnANearlyFullVolumeDeletesTheDatabaseOnlyBesideTwoIntactReplicas(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
-		config.FileSystem = smallVolumeFS{vfs.Default, config.DataDirectory}
-	}})
+	c, freeSizes := startMeasuredCluster(t, func(config *node.Config) { config.RebuildTimeout = 3 * time.Second })
 	appendToReplicas(t, c, "store", "first", 0, 1, 2)
-	directory := c.DataDirectory(2)
+	c.Stop(0)
 	c.Stop(2)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "DAMAGED"), nil, 0o600))
+	freeSizes[2].Store(1 << 30)
+	labelPath := filepath.Join(c.DataDirectory(2), "db", "label")
+	require.NoError(t, os.WriteFile(labelPath, []byte("the damaged database"), 0o600))
+	writeMarker := func() {
+		require.NoError(t, os.WriteFile(filepath.Join(c.DataDirectory(2), "DAMAGED"), []byte("the repair keeps the intact replicas"), 0o600))
+	}
+	writeMarker()
+	require.ErrorContains(t, c.TryRestart(2), "it is left unchanged")
+	require.FileExists(t, filepath.Join(c.DataDirectory(2), "db", "label"))
+
+	c.Restart(0)
 	c.Restart(2)
-	require.Never(t, func() bool { return !hasDamagedCopy(directory) }, 5*time.Second, 100*time.Millisecond)
-	waitForProblem(c, 0, filepath.Join(directory, "db.damaged"))
-	require.NoError(t, os.RemoveAll(filepath.Join(directory, "db.damaged")))
-	require.Equal(t, []string{"first"}, readAgreedLog(t, c, "store", 0, 1, 2))
 	c.WaitUntilReady()
+	c.Stop(2)
+	writeMarker()
+	c.Restart(2)
+	c.WaitUntilReady()
+	require.Equal(t, []string{"first"}, readAgreedLog(t, c, "store", 0, 1, 2))
+	for _, name := range []string{"db/label", "db.damaged", "db.salvage", "DAMAGED"} {
+		_, err := os.Stat(filepath.Join(c.DataDirectory(2), name))
+		require.ErrorIs(t, err, os.ErrNotExist)
+	}
 }
 
 func requireStoppedPartition(t *testing.T, c *testcluster.Cluster) {

@@ -32,7 +32,7 @@ const (
 	damageMarkerName = "DAMAGED"
 	// quarantineName is the last database that was replaced for damage.
 	quarantineName = "db.damaged"
-	// salvageName is the copy of the intact groups while it may be incomplete.
+	// salvageName is the copy of the intact groups while it may be incomplete, or a database that is being deleted.
 	salvageName = "db.salvage"
 	// repairedName is that copy once it is complete and the other nodes have approved it.
 	repairedName = "db.repaired"
@@ -156,11 +156,16 @@ func (d *disk) open(ctx context.Context, requestRebuild func(storage.Identity, *
 	damage := d.directory.readDamageMarker()
 	if damage == nil {
 		var stored startup.Stored
-		if stored, err = d.openDatabase(); !errors.Is(err, eventlog.ErrCorrupt) {
+		if stored, err = d.openDatabase(); err == nil {
+			return stored, d.directory.removeSalvage()
+		} else if !errors.Is(err, eventlog.ErrCorrupt) {
 			return stored, err
 		}
 		damage = err
-	} else if d.directory.isSalvagePlanned(damage) {
+	}
+	if !d.directory.hasRoomForCopy() {
+		salvage = &outage.Salvage{DeletesDatabase: true}
+	} else if err == nil && d.directory.isSalvagePlanned(damage) {
 		if salvage, err = d.copyIntactGroups(ctx); err != nil {
 			d.logger.Error("cannot keep the intact replicas", "directory", d.config.DataDirectory, "error", err)
 		}
@@ -179,7 +184,11 @@ func (d *disk) open(ctx context.Context, requestRebuild func(storage.Identity, *
 	if err := d.directory.replaceDatabase(salvage); err != nil {
 		return startup.Stored{}, fmt.Errorf("replace the damaged database in %s: %w", d.config.DataDirectory, err)
 	}
-	d.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", d.directory.getPath(quarantineName))
+	if salvage != nil && salvage.DeletesDatabase {
+		d.logger.Warn("rebuilding the data directory from other nodes; the damaged database is deleted, because the volume cannot hold both")
+	} else {
+		d.logger.Warn("rebuilding the data directory from other nodes; delete the damaged copy afterwards", "damaged_copy", d.directory.getPath(quarantineName))
+	}
 	return d.openDatabase()
 }
 

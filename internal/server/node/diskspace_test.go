@@ -30,13 +30,16 @@ func (f measuredFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 // startMeasuredCluster returns a cluster of one partition, and the free size of each node.
-func startMeasuredCluster(t *testing.T) (*testcluster.Cluster, *[3]atomic.Uint64) {
+func startMeasuredCluster(t *testing.T, configure ...func(*node.Config)) (*testcluster.Cluster, *[3]atomic.Uint64) {
 	var freeSizes [3]atomic.Uint64
 	for index := range freeSizes {
 		freeSizes[index].Store(ampleFreeSize)
 	}
 	return testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
 		config.FileSystem = measuredFS{vfs.Default, &freeSizes[config.NodeID-1]}
+		for _, apply := range configure {
+			apply(config)
+		}
 	}}), &freeSizes
 }
 

@@ -75,7 +75,13 @@ func (m *Maintenance) maintainStorage() {
 
 // monitorDamage stops the node once a damaged file can be replaced.
 func (m *Maintenance) monitorDamage() {
-	findSalvage := sync.OnceValue(m.disk.findSalvage)
+	findIntactGroups := sync.OnceValue(m.disk.findSalvage)
+	findSalvage := func() *outage.Salvage {
+		if !m.disk.directory.hasRoomForCopy() {
+			return &outage.Salvage{DeletesDatabase: true}
+		}
+		return findIntactGroups()
+	}
 	canOpenFiles := true
 	for m.sleep(diskCheckInterval) {
 		damage := m.disk.pebble.Damage()
@@ -84,7 +90,7 @@ func (m *Maintenance) monitorDamage() {
 		}
 		// The salvage may depend on an open file that was deleted before or during the wait.
 		var confirmedSalvage *outage.Salvage
-		if canOpenFiles = canOpenFiles && m.disk.pebble.VerifyFilesOpen(m.ctx) == nil; canOpenFiles {
+		if canOpenFiles = canOpenFiles && m.disk.pebble.VerifyFilesOpen(m.ctx) == nil; canOpenFiles || !m.disk.directory.hasRoomForCopy() {
 			confirmedSalvage = findSalvage()
 		}
 		if !m.canRebuild(confirmedSalvage) {

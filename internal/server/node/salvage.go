@@ -8,6 +8,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
 // A damaged block stays unreadable even if its keys are written again, so the database must be replaced.
@@ -32,11 +33,39 @@ func (d dataDirectory) replaceDatabase(salvage *outage.Salvage) error {
 		}
 		return d.quarantineDatabase()
 	}
+	if salvage.DeletesDatabase {
+		return d.deleteDatabase()
+	}
 	// This rename commits the repair: after a crash, the next start completes it.
 	if err := d.renameEntry(salvageName, repairedName); err != nil {
 		return err
 	}
 	return d.installRepairedDatabase()
+}
+
+// hasRoomForCopy reports whether the volume can hold a second database of the same size above its reserve, or cannot tell.
+func (d dataDirectory) hasRoomForCopy() bool {
+	volume, err := d.files.GetDiskUsage(d.path)
+	names, _ := d.files.List(d.getPath(databaseName))
+	requiredSize := pebblekv.ComputeReserve(volume.TotalBytes)
+	for _, name := range names {
+		if info, err := d.files.Stat(d.files.PathJoin(d.getPath(databaseName), name)); err == nil {
+			requiredSize += uint64(info.Size())
+		}
+	}
+	return err != nil || len(names) == 0 || volume.AvailBytes >= requiredSize
+}
+
+// deleteDatabase must directly follow the approval of the other nodes. Later they may have lost data, which only this copy would have.
+func (d dataDirectory) deleteDatabase() error {
+	if err := d.removeSalvage(); err != nil {
+		return err
+	}
+	// Without the rename, a crash could leave a part of the files, which might pass for a database.
+	if err := d.renameEntry(databaseName, salvageName); err != nil {
+		return err
+	}
+	return errors.Join(d.files.RemoveAll(d.getPath(damageMarkerName)), d.removeSalvage())
 }
 
 // installRepairedDatabase does nothing without repairedName, and may be repeated after a crash at any step.
