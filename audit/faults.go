@@ -26,7 +26,7 @@ func (r *run) injectFaults(ctx context.Context, random *rand.Rand) error {
 		}
 	}
 	if r.oldBinary != "" {
-		if err := r.runFaultScript(ctx, random, generateUpgradeScript(random, r.nodeCount)); err != nil {
+		if err := r.runFaultScript(ctx, random, generateUpgradeScript(random)); err != nil {
 			return err
 		}
 	}

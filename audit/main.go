@@ -31,7 +31,7 @@ func main() {
 	flag.IntVar(&options.nodeCount, "nodes", 3, "number of nodes")
 	flag.StringVar(&options.binary, "lineal", "", "path of the lineal binary (default: build it from this checkout)")
 	flag.DurationVar(&options.probeTimeout, "probe-timeout", 30*time.Second, "longest wait of a write while a majority is in contact")
-	flag.StringVar(&options.oldBinary, "upgrade-from", "", "path of an older lineal binary, whose cluster is upgraded under load before the faults")
+	flag.StringVar(&options.oldBinary, "upgrade-from", "", "path of an older lineal binary, whose cluster is stopped and upgraded under load before the faults")
 	flag.StringVar(&options.oldAuditBinary, "old-audit", "", "path of this command built from an older checkout, to add devices of that SDK")
 	flag.BoolVar(&options.keepsDirectory, "keep", false, "keep the logs and the records of a run without violations")
 	faultClass := flag.String("faults", "all", "nodes, network, outage or all")

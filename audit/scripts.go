@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 )
 
 // A script is a sequence of "action:nodes". Digits index a fresh permutation of
@@ -109,21 +108,8 @@ func selectScripts(faultClass string, nodeCount int) ([]string, error) {
 	return nil, fmt.Errorf("faults=%q: expected nodes, network, outage or all", faultClass)
 }
 
-// upgradeSteps each upgrade node N. A wiped node of the old version may be unable
-// to catch up before its upgrade, as the changelog says.
-var upgradeSteps = []string{
-	"terminate:N upgrade:N sleep sleep sleep sleep start:N heal",
-	"terminate:N upgrade:N start:N heal probe:0r kill:N wipe:N start:N heal",
-	"kill:N wipe:N start:N sleep sleep probe:0r terminate:N upgrade:N start:N heal",
-}
-
-// generateUpgradeScript upgrades every node, and after each upgrade restarts one node and isolates one.
-func generateUpgradeScript(random *rand.Rand, nodeCount int) string {
-	script, order := "probe:0r sleep sleep sleep sleep", random.Perm(len(upgradeSteps))
-	for index := range nodeCount {
-		step := strings.ReplaceAll(upgradeSteps[order[index%len(order)]], "N", fmt.Sprint(index))
-		script += fmt.Sprintf(" %s probe:0r sleep sleep kill:%d sleep start:%[2]d heal probe:0r", step, random.IntN(nodeCount))
-		script += fmt.Sprintf(" cut:%d-0r expire sleep reconnect heal", random.IntN(nodeCount))
-	}
-	return script
+// generateUpgradeScript stops all nodes and starts them with the new binary. Node 0 then returns on a copy from before.
+func generateUpgradeScript(random *rand.Rand) string {
+	stop := []string{"terminate", "kill"}[random.IntN(2)]
+	return "probe:0r sleep copy:0 sleep sleep " + stop + ":0r upgrade:0r start:0r heal probe:0r expire expire kill:0 rollback:0 start:0 sleep sleep heal probe:0r copy:0r"
 }

@@ -4,15 +4,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -146,4 +149,28 @@ func TestReleasedBackupRestores(t *testing.T) {
 			require.NoError(t, f.Node(0).Maintenance.VerifyReplicas(t.Context()))
 		})
 	}
+}
+
+// Such a database cannot be told from that of another cluster with the same flags.
+func TestDatabaseFromBeforeTheUpgradeIsSetAsideAfterIt(t *testing.T) {
+	f, port := startClientFixture(t, nil), reserveDevPort(t)
+	f.extractReleasedData(firstRelease)
+	directory, copyPath := filepath.Join(f.directory, "dev", "node1"), t.TempDir()
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(directory)))
+	nodes, _ := startDev(f, port)
+	for _, asked := range nodes {
+		waitUntil(t, func(t *assert.CollectT) {
+			var status placement.ClusterStatus
+			f.getJSON(asked.URL+"/v1/admin/placement", &status)
+			assert.True(t, status.Nodes[0].HasUpgradeID)
+		})
+	}
+	require.NoError(t, syscall.Kill(nodes[0].PID, syscall.SIGKILL))
+	waitUntil(t, func(t *assert.CollectT) { assert.ErrorIs(t, syscall.Kill(nodes[0].PID, 0), syscall.ESRCH) })
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(copyPath)))
+	startProcess(f, nodes[0].Command...)
+	waitUntil(t, func(t *assert.CollectT) { assert.DirExists(t, filepath.Join(directory, "db.damaged")) })
+	waitUntilReady(t, nodes[0].URL)
+	f.checkReleasedData(nodes[0].URL)
 }

@@ -20,6 +20,7 @@ const (
 type controller struct {
 	nodeID uint64
 	config Config
+	nonce  uint64
 	// current is the committed map. proposed, if not nil, is the next one.
 	current, proposed *Map
 
@@ -264,6 +265,9 @@ func (c *controller) planChanges(now time.Duration) {
 			next.applyReportedSettings(node, *settings)
 		}
 	}
+	if next.needsUpgradeID() {
+		next.UpgradeID = c.nonce
+	}
 	c.recordResets(next)
 	for _, received := range c.requests {
 		if c.isRemovalPremature(now, next, received.request) {
@@ -282,7 +286,7 @@ func (c *controller) planChanges(now time.Duration) {
 			c.contactSilentNodes(now)
 		}
 	}
-	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 || changes.Quotas != nil {
+	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 || changes.Quotas != nil || next.UpgradeID != c.current.UpgradeID {
 		c.proposed = next
 	}
 }

@@ -16,6 +16,7 @@ const formatVersion = 1
 type delta struct {
 	BaseVersion uint64       `json:"base_version"`
 	Version     uint64       `json:"version"`
+	UpgradeID   uint64       `json:"upgrade_id,omitempty"`
 	Nodes       []Node       `json:"nodes,omitempty"`
 	Groups      []assignment `json:"groups,omitempty"`
 	Quotas      *Quotas      `json:"quotas,omitempty"`
@@ -26,7 +27,7 @@ func (m *Map) buildDelta(baseVersion uint64) *delta {
 	if m.Version <= baseVersion {
 		return nil
 	}
-	d := &delta{BaseVersion: baseVersion, Version: m.Version}
+	d := &delta{BaseVersion: baseVersion, Version: m.Version, UpgradeID: m.UpgradeID}
 	if m.quotas.getVersion() > baseVersion {
 		d.Quotas = m.quotas
 	}
@@ -49,6 +50,7 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 		return m, nil
 	}
 	next := m.clone(d.Version)
+	next.UpgradeID = d.UpgradeID
 	if replication.HasResetBetween(m.Version, d.Version) {
 		// d has every node. The reset may have lost a join that m includes.
 		next.nodes, next.quotas = nil, nil
@@ -75,7 +77,7 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 
 // clone returns a copy that the caller may change until it publishes it.
 func (m *Map) clone(version uint64) *Map {
-	return &Map{Creation: m.Creation, Version: version, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups), quotas: m.quotas}
+	return &Map{Creation: m.Creation, Version: version, UpgradeID: m.UpgradeID, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups), quotas: m.quotas}
 }
 
 // renumber returns m as a version that has changed every node and group, so that it replaces any earlier map.

@@ -25,7 +25,7 @@ func (n Node) CheckReplacement(listed Node) error {
 // describeSelf returns listed with the settings and the disk of this process.
 func (m *Manager) describeSelf(listed Node) Node {
 	self := mergeSettings(listed, m.config.Self)
-	self.DiskEpoch = m.config.Self.DiskEpoch
+	self.DiskEpoch, self.HasUpgradeID = m.config.Self.DiskEpoch, listed.HasUpgradeID || m.config.Self.HasUpgradeID
 	return self
 }
 
@@ -38,7 +38,8 @@ func (m *Manager) CheckIdentity() error {
 // applyReportedSettings changes listed in a map that is not published yet.
 func (m *Map) applyReportedSettings(listed, reported Node) {
 	node := mergeSettings(listed, reported)
-	if node.DiskEpoch = reported.DiskEpoch; node.CheckReplacement(listed) == nil {
+	node.DiskEpoch, node.HasUpgradeID = reported.DiskEpoch, listed.HasUpgradeID || reported.HasUpgradeID
+	if node.CheckReplacement(listed) == nil {
 		m.updateNode(node)
 	}
 }

@@ -131,6 +131,7 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 	})
 	host.SetHolderLookup(m.findPossibleHolders)
 	host.SetDiskOld(m.HasOutdatedMap())
+	m.ReportMapStored(config.Map)
 	m.beginStartCheck()
 	return m
 }
@@ -262,6 +263,9 @@ func (m *Manager) startController() *controller {
 	c := newController(m.now, m.host.NodeID(), m.current, m.config)
 	c.inheritSilences(m.now, m.silences)
 	c.prefixSums = prefixSums{sizes: m.fullPrefixSizes, fullSizes: m.fullPrefixSizes}
+	if m.current.needsUpgradeID() {
+		c.nonce = m.host.DrawNonce()
+	}
 	return c
 }
 

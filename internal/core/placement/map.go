@@ -63,6 +63,8 @@ type Node struct {
 	JoinID uint64 `json:"join_id,omitempty,string"`
 	// DiskEpoch counts the empty data directories that have taken over the node's ID.
 	DiskEpoch uint64 `json:"disk_epoch,omitempty"`
+	// HasUpgradeID: the node has stored Map.UpgradeID.
+	HasUpgradeID bool `json:"has_upgrade_id,omitempty"`
 }
 
 // SharesDomain reports whether n and other may fail together.
@@ -85,6 +87,8 @@ type Map struct {
 	Creation
 	// Version is 1 for the initial map and rises by 1 with each change.
 	Version uint64
+	// UpgradeID is random in a cluster whose ClusterID is not, and otherwise 0; see upgrade.go.
+	UpgradeID uint64
 
 	// nodes is sorted by ID.
 	nodes []Node

@@ -12,6 +12,7 @@ import (
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/peer"
 )
 
 const (
@@ -101,6 +102,12 @@ func (m *Membership) searchCluster(self startup.Member) {
 	}
 }
 
+func (m *Membership) describeUpgrade(nodeID uint64) peer.Upgrade {
+	current := m.placement.Load()
+	listed, _ := current.FindNode(nodeID)
+	return peer.Upgrade{ID: current.UpgradeID, IsStoredByPeer: listed.HasUpgradeID}
+}
+
 // applyOutput runs on the loop. current is nil if the map has not changed.
 func (m *Membership) applyOutput(current *placement.Map, results []placement.Result) {
 	if err := m.loop.engine.Manager.CheckIdentity(); err != nil {
@@ -128,6 +135,7 @@ func (m *Membership) storePlacements() {
 			m.logger.Error("cannot store the placement", "error", err)
 		} else {
 			m.recordPeers(current)
+			m.loop.inbox.add(func(time.Time) { m.loop.engine.Manager.ReportMapStored(current) })
 		}
 		if startup.IsRemoved(current, m.config.NodeID) {
 			m.logger.Warn("this node was removed from the cluster")

@@ -155,7 +155,10 @@ func (n *Node) startGoroutines(member startup.Member) {
 		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: n.config.PeerAddress,
 		ResolveAddress: n.resolveAddress, FixedAddresses: n.config.DialAddresses, TLS: n.config.PeerTLS, Handler: handler, Logger: n.logger,
 		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor, ObservePartialMessage: handler.observePartialMessage,
-		OverflowMemory: n.memory.AddUse("peer_queue_overflow", 1),
+		DescribeUpgrade: n.Membership.describeUpgrade,
+		// The repair of a damaged database sets this one aside, once the other nodes can refill it.
+		ObserveOldDatabase: func(err error) { n.stop(fmt.Errorf("%w: %w", err, eventlog.ErrCorrupt)) },
+		OverflowMemory:     n.memory.AddUse("peer_queue_overflow", 1),
 	})
 	n.loop.transport, n.calls.transport = n.transport, n.transport
 	n.scheduler.SetPeers(n.transport)

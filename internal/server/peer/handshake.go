@@ -27,6 +27,9 @@ const (
 // ErrRefused means that a node answered the handshake with an error.
 var ErrRefused = errors.New("refused by peer")
 
+// ErrPredatesUpgrade means that this node lacks the Upgrade.ID that it has stored before.
+var ErrPredatesUpgrade = errors.New("its database is from before the upgrade of the cluster, so it may be from another cluster with the same flags")
+
 var errNotJoined = errors.New("the node has not joined its cluster yet")
 
 // handshake is the first frame of a connection. It is JSON in every version, so
@@ -38,8 +41,16 @@ type handshake struct {
 	To        uint64       `json:"to"`
 	Class     TrafficClass `json:"lane"`
 	Address   string       `json:"address"`
+	Upgrade   Upgrade      `json:"upgrade,omitzero"`
 	// Request is set on classRequest.
 	Request []byte `json:"request,omitempty"`
+}
+
+// Upgrade is what a node knows of placement.Map.UpgradeID, with respect to one peer.
+type Upgrade struct {
+	ID uint64 `json:"id"`
+	// IsStoredByPeer: the peer's data directory has held ID.
+	IsStoredByPeer bool `json:"is_stored_by_peer"`
 }
 
 type handshakeReply struct {
@@ -62,7 +73,22 @@ func (h handshake) validate(config *Config) error {
 	case h.From == 0 || h.From == config.NodeID || h.Class > classRequest:
 		return fmt.Errorf("handshake has the invalid node ID %d or traffic class %d", h.From, h.Class)
 	}
+	switch own := config.describeUpgrade(h.From); {
+	case own.ID == 0 && h.Upgrade.IsStoredByPeer:
+		return fmt.Errorf("node %d: %w", config.NodeID, ErrPredatesUpgrade)
+	case h.Upgrade.ID == 0 && own.IsStoredByPeer:
+		return fmt.Errorf("node %d: %s", h.From, ErrPredatesUpgrade.Error())
+	case own.ID != 0 && h.Upgrade.ID != 0 && own.ID != h.Upgrade.ID:
+		return fmt.Errorf("nodes %d and %d belong to different clusters that were created with the same flags", h.From, config.NodeID)
+	}
 	return nil
+}
+
+func (c *Config) describeUpgrade(nodeID uint64) Upgrade {
+	if c.DescribeUpgrade == nil {
+		return Upgrade{}
+	}
+	return c.DescribeUpgrade(nodeID)
 }
 
 // SendRequest sends request to the Handler.OnRequest of the node at address.

@@ -49,6 +49,8 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 			<-handshakeSlots
 			if errors.Is(err, errNotJoined) {
 				t.config.ObserveCaller(hello.Address, hello.To)
+			} else if errors.Is(err, ErrPredatesUpgrade) {
+				t.config.ObserveOldDatabase(err)
 			} else if err != nil {
 				t.Counters.RefusedConnections.Add(1)
 				logLimiter.Do(func() {

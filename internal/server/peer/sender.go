@@ -186,11 +186,16 @@ func (s *sender) connect() (connection net.Conn, err error) {
 	if len(addresses) == 0 {
 		return nil, fmt.Errorf("node %d has no known address", s.nodeID)
 	}
-	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Class: s.class, Address: config.AdvertisedAddress}
+	hello := handshake{ClusterID: config.ClusterID, From: config.NodeID, To: s.nodeID, Class: s.class, Address: config.AdvertisedAddress, Upgrade: config.describeUpgrade(s.nodeID)}
 	for _, address := range addresses {
 		if connection, _, err = dial(transport.ctx, address, config.TLS, hello, handshakeTimeout); err == nil {
 			break
 		}
+	}
+	if errors.Is(err, ErrRefused) {
+		transport.refusals.Store(s.nodeID, err)
+	} else {
+		transport.refusals.Delete(s.nodeID)
 	}
 	if err == nil && s.isFailing {
 		s.isFailing = false

@@ -64,6 +64,9 @@ type Config struct {
 	// ObserveCaller is set, and ClusterID is not, on a node that has yet to join. It gets the
 	// advertised address of each node that connects and the ID that it dials, and the connection is refused.
 	ObserveCaller func(address string, nodeID uint64)
+	// DescribeUpgrade is optional. ObserveOldDatabase is then called with each ErrPredatesUpgrade.
+	DescribeUpgrade    func(nodeID uint64) Upgrade
+	ObserveOldDatabase func(err error)
 	// ObservePartialMessage, which is optional, is called repeatedly while one message of ClassLive is
 	// slowly arriving from a node or, if not isInbound, at that node. It may block like Handler.OnMessage.
 	ObservePartialMessage func(nodeID uint64, isInbound bool)
@@ -115,6 +118,8 @@ type Transport struct {
 	budget     queueBudget
 	// receivedBulkSizes maps node IDs to *atomic.Uint64.
 	receivedBulkSizes sync.Map
+	// refusals maps node IDs to the error of their last handshake, if that wraps ErrRefused.
+	refusals sync.Map
 	// pingTimeouts is indexed by traffic class.
 	pingTimeouts [len(defaultPingTimeouts)]time.Duration
 
@@ -199,12 +204,19 @@ func (t *Transport) listAddresses(nodeID uint64) []string {
 	if address := t.config.FixedAddresses[nodeID]; address != "" {
 		return []string{address}
 	}
-	addresses := []string{t.config.ResolveAddress(nodeID), t.GetAdvertisedAddress(nodeID)}
+	addresses := []string{t.config.ResolveAddress(nodeID), t.getAdvertisedAddress(nodeID)}
 	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == "" })
 }
 
-// GetAdvertisedAddress returns the address with which a node has last connected or answered, or "".
-func (t *Transport) GetAdvertisedAddress(nodeID uint64) string {
+// GetRefusal returns why a node has refused the last connection, or nil if it has not.
+func (t *Transport) GetRefusal(nodeID uint64) error {
+	stored, _ := t.refusals.Load(nodeID)
+	refusal, _ := stored.(error)
+	return refusal
+}
+
+// getAdvertisedAddress returns the address with which a node has last connected or answered, or "".
+func (t *Transport) getAdvertisedAddress(nodeID uint64) string {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.advertisedAddresses[nodeID]

@@ -334,3 +334,17 @@ func TestMessageThatOutlastsThePingTimeoutArrives(t *testing.T) {
 		})
 	}
 }
+
+func TestHandshakeTellsUpgradedClustersWithOneIDApart(t *testing.T) {
+	validate := func(sender, receiver Upgrade) error {
+		hello := handshake{Version: ProtocolVersion, From: 1, To: 2, Upgrade: sender}
+		return hello.validate(&Config{NodeID: 2, DescribeUpgrade: func(uint64) Upgrade { return receiver }})
+	}
+	require.NoError(t, validate(Upgrade{ID: 7}, Upgrade{}), "the receiver has yet to learn the ID")
+	require.NoError(t, validate(Upgrade{7, true}, Upgrade{7, true}))
+	require.ErrorContains(t, validate(Upgrade{ID: 7}, Upgrade{ID: 9}), "different clusters")
+	require.ErrorIs(t, validate(Upgrade{7, true}, Upgrade{}), ErrPredatesUpgrade)
+	err := validate(Upgrade{}, Upgrade{7, true})
+	require.ErrorContains(t, err, "node 1: its database is from before")
+	require.NotErrorIs(t, err, ErrPredatesUpgrade, "the receiver keeps its database")
+}

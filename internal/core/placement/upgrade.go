@@ -1,0 +1,17 @@
+package placement
+
+import "strings"
+
+// A cluster that was created with node data of format 4 or earlier has a digest of its flags as its ClusterID, which
+// a predecessor with the same flags shares. So its first controller draws Map.UpgradeID, and the map records which
+// nodes have stored that. A directory of such a node that lacks it is an old copy, maybe from the predecessor.
+
+const randomClusterIDLength = 32
+
+func (m *Map) needsUpgradeID() bool {
+	isDigest := m.ClusterID != "" && (len(m.ClusterID) != randomClusterIDLength || strings.Contains(m.ClusterID, "-"))
+	return isDigest && m.UpgradeID == 0
+}
+
+// ReportMapStored tells the Manager that a restart would begin with stored or a later map.
+func (m *Manager) ReportMapStored(stored *Map) { m.config.Self.HasUpgradeID = stored.UpgradeID != 0 }
