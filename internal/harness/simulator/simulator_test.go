@@ -57,6 +57,7 @@ func TestLeaderWithDamagedIndexIsRepaired(t *testing.T) {
 	w.scenario.nodeCount, w.scenario.replicaCount, w.scenario.deviceCount = 3, 3, 0
 	w.scenario.storage = storage.Options{IndexFlushEventCount: 1, ActivePeriod: time.Millisecond, CheckpointInterval: time.Millisecond}
 	w.setUp()
+	w.runFor(2 * time.Second)
 	store, event := w.stores[0], eventlog.NewRecord(&eventlog.Event{ClientID: "client", ID: "retried", Type: typeNote, Data: []byte("1")})
 	push := func() (status sequencer.AppendStatus) {
 		status = sequencer.AppendUnavailable
@@ -85,6 +86,7 @@ func TestDamageUnderAnUnsyncedWriteCountsAsALoss(t *testing.T) {
 	w.scenario.nodeCount, w.scenario.replicaCount, w.scenario.deviceCount = 3, 3, 0
 	w.scenario.storage, w.scenario.replication = storage.Options{CheckpointInterval: time.Hour}, replication.Tuning{}
 	w.setUp()
+	w.runFor(2 * time.Second)
 	store, damaged, other := w.stores[0], w.nodes[0], w.nodes[1]
 	push := func(eventID string, baseSeq uint64) {
 		event := eventlog.NewRecord(&eventlog.Event{ClientID: "client", ID: eventID, Type: typeNote, Data: []byte("1")})
