@@ -1,5 +1,5 @@
 # Three nodes on Kubernetes 1.31 or later. docs/deployment.md has the two secrets
-# that they need. This manifest has not run on a real cluster.
+# that they need, and kubernetes-init.yaml creates their cluster. This manifest has not run on a real cluster.
 apiVersion: v1
 kind: Service
 metadata:
@@ -71,7 +71,6 @@ spec:
             - name: LINEAL_NODE_ID
               valueFrom:
                 fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
-            - { name: LINEAL_CLUSTER_NAME, value: production-1 }
             - name: LINEAL_PEERS
               value: 1=lineal-1.lineal-peers:7450,2=lineal-2.lineal-peers:7450,3=lineal-3.lineal-peers:7450
             # The pod's own name may not resolve yet when it starts.
