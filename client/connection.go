@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,11 +108,8 @@ func convertHandshakeError(response *http.Response, err error) error {
 	if response == nil {
 		return err
 	}
-	serverErr := &ServerError{Code: wire.CodeUnavailable, Message: "WebSocket handshake: " + response.Status}
-	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
-		serverErr.RetryAfterMs = uint32(seconds * 1000)
-	}
-	return serverErr
+	retryAfter := apiclient.ParseRetryAfter(response.Header)
+	return &ServerError{Code: wire.CodeUnavailable, Message: "WebSocket handshake: " + response.Status, RetryAfterMs: uint32(retryAfter.Milliseconds())}
 }
 
 // measureSilence returns 0 if c is nil.

@@ -200,18 +200,35 @@ func TestAnsweredPushKeepsIdleConnection(t *testing.T) {
 func TestUnansweredPushReplacesConnection(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true})
-	for _, acceptsPing := range []bool{true, false} {
-		// No heartbeat is due before the test's timeout.
-		urls := startProxy(t, cluster.URLs()[0], proxyRules{forwardDown: func(_ int64, message *wire.ServerMessage) bool {
-			if welcome := message.GetWelcome(); welcome != nil {
-				welcome.HeartbeatIntervalMs, welcome.AcceptsPing = 600_000, acceptsPing
-			}
-			return message.GetHeartbeat() == nil
-		}})
-		var link network
-		store := openStore(t, urls, client.Options{Server: client.Server{Dial: link.dial}})
-		confirm(t, store, newEvent("note", "answered"))
-		link.silenceConnections()
-		confirm(t, store, newEvent("note", "lost"))
-	}
+	// No heartbeat is due before the test's timeout.
+	urls := startProxy(t, cluster.URLs()[0], proxyRules{forwardDown: func(_ int64, message *wire.ServerMessage) bool {
+		if welcome := message.GetWelcome(); welcome != nil {
+			welcome.HeartbeatIntervalMs = 600_000
+		}
+		return message.GetHeartbeat() == nil
+	}})
+	var link network
+	store := openStore(t, urls, client.Options{Server: client.Server{Dial: link.dial}})
+	confirm(t, store, newEvent("note", "answered"))
+	link.silenceConnections()
+	confirm(t, store, newEvent("note", "lost"))
+}
+
+func TestRetryAfterOfAProxyDoesNotBlockTheOtherURL(t *testing.T) {
+	t.Parallel()
+	var isProxyAsked atomic.Bool
+	proxy := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		isProxyAsked.Store(true)
+		writer.Header().Set("Retry-After", "3600")
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	working := startServer(t, newFakeNode(t, func(device socket, hello *wire.Hello) {
+		if isProxyAsked.Load() {
+			welcomeDevice(device, hello)
+		} else {
+			device.send(newError(&wire.Error{Code: wire.CodeUnavailable}))
+		}
+	}))
+	store := openStore(t, []string{proxy, working}, client.Options{})
+	require.Equal(t, working, waitForState(t, store, client.StateCatchingUp).URL)
 }

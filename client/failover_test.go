@@ -76,7 +76,7 @@ func TestNodeAnswersEarlyHello(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true}), newContext(t)
 	//nolint:bodyclose // websocket.Dial owns the body.
 	conn, _, err := websocket.Dial(ctx, cluster.URLs()[0]+wire.Path, &websocket.DialOptions{
-		Subprotocols: []string{wire.Subprotocol}, HTTPHeader: earlyhello.Encode(&wire.Hello{StoreId: storeID, ClientId: "phone"}),
+		Subprotocols: []string{wire.Subprotocol}, HTTPHeader: earlyhello.Encode(&wire.Hello{StoreId: storeID, ClientId: "phone", AcceptsPartialBlocks: true}),
 	})
 	require.NoError(t, err)
 	defer closeSocket(conn)

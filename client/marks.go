@@ -10,8 +10,6 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-var errMarksUnsupported = errors.New("the node is too old to know marked events")
-
 // markState lets a Store pass the events that an operator has marked. The Store's mutex guards it.
 type markState struct {
 	// markedSeqs is a node's latest list. The Store asks for it only after a failure of Reduce.
@@ -85,10 +83,7 @@ func (s *Store) resumeAfterFailure() {
 func (s *Store) handleMarkMessage(connection *connection, message *wire.ServerMessage) error {
 	switch body := message.GetBody().(type) {
 	case *wire.ServerMessage_Welcome:
-		if s.connectionErr = nil; !body.Welcome.GetAcceptsReports() {
-			s.haltIfFailed()
-			return errMarksUnsupported
-		}
+		s.connectionErr = nil
 	case *wire.ServerMessage_Heartbeat:
 		if id := body.Heartbeat.GetPingId(); id != 0 {
 			connection.send(&wire.ClientMessage{Body: &wire.ClientMessage_Pong{Pong: &wire.Pong{PingId: id}}})

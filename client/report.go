@@ -12,7 +12,7 @@ import (
 type reportState struct {
 	// reportedError stays after the error is overcome.
 	reportedError string
-	// reportConnection is the latest connection whose node accepts reports.
+	// reportConnection is the latest connection that a node has welcomed.
 	reportConnection *connection
 }
 
@@ -20,11 +20,9 @@ func (s *Store) newReport() *wire.Report {
 	return &wire.Report{ReducerVersion: uint64(s.options.ReducerVersion), LastError: s.reportedError, FailedSeq: s.failedSeq}
 }
 
-func (s *Store) startReports(connection *connection, welcome *wire.Welcome) {
-	if welcome.GetAcceptsReports() {
-		s.reportConnection = connection
-		s.sendReport()
-	}
+func (s *Store) startReports(connection *connection) {
+	s.reportConnection = connection
+	s.sendReport()
 }
 
 func (s *Store) sendReport() {

@@ -235,7 +235,7 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 		s.connectionErr = nil
 		s.setStoreDeleted(false)
 		connection.rights.types, connection.rights.typePrefixes = parseWritableTypes(connection.hello.GetToken(), s.options.StoreID)
-		s.startReports(connection, body.Welcome)
+		s.startReports(connection)
 		s.scheduleRefresh(connection, body.Welcome.GetTokenLifetimeMs())
 	case *wire.ServerMessage_TokenAccepted:
 		s.connectionErr, connection.rights.isRefreshing = nil, false

@@ -111,7 +111,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K105](k105-second-data-loss-unreachable.md) | fixed | After a second `accept-data-loss`, a ready node could not reach the partition |
 | [K106](k106-slow-turn-holder-blocks-store.md) | fixed | One slow HTTP writer held a store all the time |
 | [K107](k107-idle-store-state-exceeds-budget.md) | fixed | The state of idle stores exceeded the memory budget |
-| [K108](k108-large-block-on-slow-link.md) | **partly fixed** | A push of 4 MB never reached a device at 200 kbit/s |
+| [K108](k108-large-block-on-slow-link.md) | fixed | A push of 4 MB never reached a device at 200 kbit/s |
 | [K109](k109-live-device-starves-behind-backlogs.md) | fixed | A live device starved while 300 others uploaded their backlogs |
 | [K110](k110-deletion-discards-only-replica.md) | fixed | Deleting a damaged store on a single node stopped its partition, and `accept-data-loss` emptied the intact stores |
 | [K111](k111-recovery-reproduces-old-history.md) | fixed | A recovery that reproduces the lost history strands the recovered storage's commits |

@@ -1,6 +1,6 @@
 # K108: a push of 4 MB never reached a device at 200 kbit/s
 
-Status: partly fixed
+Status: fixed. Nodes now [refuse the SDKs](refusing-old-sdks.md) for which it was still open.
 
 **Found** by an independent tester of overload. After 165 s and two connections, the device's cursor was 0.
 

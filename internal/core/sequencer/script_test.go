@@ -129,8 +129,8 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 			versions[offset].Refusal = "forbidden"
 		}
 		if command.HasArg("failure") {
-			versions[offset].IsFailure, s.showsFailure = new(false), true
-			command.ScanArgs(t, "failure", versions[offset].IsFailure)
+			s.showsFailure = true
+			command.ScanArgs(t, "failure", &versions[offset].IsFailure)
 		}
 		command.MaybeScanArgs(t, "random-id", &versions[offset].RandomClientId)
 		if hasSuccessor {

@@ -23,7 +23,7 @@ var (
 type response struct {
 	dialDuration, welcomeDuration time.Duration
 	err                           error
-	isStale, isReleased           bool
+	isStale                       bool
 }
 
 var healthy = response{dialDuration: 180 * time.Millisecond, welcomeDuration: 60 * time.Millisecond}
@@ -161,7 +161,7 @@ func (m *model) dial(attempt *failover.Attempt) {
 		m.record("open", attempt.Number)
 		m.planner.RecordOpen(m.readClock(), attempt)
 		scheduleStep(result.welcomeDuration, result.err != nil, func() {
-			welcome := &wire.Welcome{HeartbeatIntervalMs: 500, AcceptsPing: !result.isReleased}
+			welcome := &wire.Welcome{HeartbeatIntervalMs: 500}
 			envelope := []*wire.ServerMessage{{Body: &wire.ServerMessage_Welcome{Welcome: welcome}}, newHeartbeat(!result.isStale, 0)}
 			silence := m.now - m.receiveTime
 			isPromoted := m.planner.RecordWelcome(m.readClock(), attempt, envelope, silence)
@@ -233,7 +233,7 @@ func runRandomFaults(seed uint64, stepCount int) *model {
 	m := newModel(func(string) response {
 		result := healthy
 		result.dialDuration = drawItem(random, 180*time.Millisecond, 180*time.Millisecond, 700*time.Millisecond, 3500*time.Millisecond, never)
-		result.isStale, result.isReleased = random.IntN(4) == 0, random.IntN(4) == 0
+		result.isStale = random.IntN(4) == 0
 		switch random.IntN(12) {
 		case 0, 1, 2:
 			result.dialDuration, result.err = drawItem(random, 0, 0, 60*time.Millisecond), errRefused

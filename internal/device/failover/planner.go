@@ -52,8 +52,8 @@ type Attempt struct {
 	Number uint32
 	URL    string
 
-	acceptsRedirect, acceptsMove, isRedirect bool
-	dialTimeout                              time.Duration
+	acceptsRedirect, acceptsRepeatedRedirect, isRedirect bool
+	dialTimeout                                          time.Duration
 	// Each time is zero until that step.
 	dialTime, openTime, welcomeTime time.Time
 }
@@ -124,7 +124,7 @@ func (p *Planner) RecordOpen(now time.Time, attempt *Attempt) {
 
 // CompleteHello sets the fields of hello that describe attempt.
 func (p *Planner) CompleteHello(attempt *Attempt, hello *wire.Hello) {
-	hello.AcceptsRedirect, hello.AcceptsMove = attempt.acceptsRedirect, attempt.acceptsMove
+	hello.AcceptsRedirect, hello.AcceptsRepeatedRedirect = attempt.acceptsRedirect, attempt.acceptsRepeatedRedirect
 	hello.Order = &wire.ConnectionOrder{InstanceId: p.instanceID, Number: attempt.Number}
 }
 

@@ -70,7 +70,7 @@ func TestBusyNodeAdmitsADeviceThatReachesNoReplica(t *testing.T) {
 			switch {
 			case strings.HasPrefix(url, "http://replica"):
 				return replica
-			case !m.hello.GetAcceptsMove():
+			case !m.hello.GetAcceptsRepeatedRedirect():
 				return healthy
 			}
 			redirect := &syncstate.ServerError{Code: wire.CodeRedirect, RedirectURL: "http://replica" + strconv.Itoa(m.dialCount%3)}

@@ -25,7 +25,7 @@ const (
 	MaxDialTimeout = 20 * time.Second
 	// stableDuration is how long a connection must last to reset the backoff.
 	stableDuration = 3 * time.Second
-	// A busy node repeats its redirects while a device accepts moves. After this many that opened no socket, it accepts none.
+	// A busy node repeats its redirects while a device accepts that. After this many that opened no socket, it accepts none.
 	maxUnopenedRedirectCount = 3
 )
 
@@ -90,7 +90,7 @@ func (p *Planner) chooseTarget(attempt *Attempt) {
 		p.redirectURL, p.hasRedirectFailed = "", true
 	}
 	attempt.acceptsRedirect = !p.hasRedirectFailed
-	attempt.acceptsMove = p.redirectURL != "" || p.unopenedRedirectCount < maxUnopenedRedirectCount
+	attempt.acceptsRepeatedRedirect = p.redirectURL != "" || p.unopenedRedirectCount < maxUnopenedRedirectCount
 	if p.redirectURL != "" {
 		attempt.URL, attempt.isRedirect, p.redirectURL = p.redirectURL, true, ""
 		return

@@ -21,8 +21,8 @@ const (
 	alarmDecayInterval = 30 * time.Second
 	// maxStallDuration is how long a silent primary stays open while no candidate replaces it.
 	maxStallDuration = 10 * time.Second
-	// replyInterval is what a node without Ping may take to answer a push, and the default heartbeat interval.
-	replyInterval = 3 * time.Second
+	// defaultHeartbeatInterval holds until a node names another.
+	defaultHeartbeatInterval = 3 * time.Second
 	// minUploadRate, in bytes a second, allows for a push that is still on its way.
 	minUploadRate = 8000
 	// staleTimeout, plus up to as much again, is how long a device stays with a node
@@ -46,8 +46,8 @@ type watchState struct {
 type primaryState struct {
 	heartbeatInterval, announcedMargin time.Duration
 	// margin changes only with a message, so that an alarm does not move its own deadline.
-	margin              time.Duration
-	acceptsPing, isLive bool
+	margin time.Duration
+	isLive bool
 	// requestTime is when the first push since the last message was uploaded, or the Ping after it. It may be zero.
 	requestTime time.Time
 	hasPinged   bool
@@ -60,7 +60,6 @@ type primaryState struct {
 func (p *Planner) observeMessage(now time.Time, message *wire.ServerMessage) {
 	switch body := message.GetBody().(type) {
 	case *wire.ServerMessage_Welcome:
-		p.acceptsPing = body.Welcome.GetAcceptsPing()
 		p.setHeartbeatInterval(body.Welcome.GetHeartbeatIntervalMs())
 	case *wire.ServerMessage_Heartbeat:
 		p.setHeartbeatInterval(body.Heartbeat.GetHeartbeatIntervalMs())
@@ -119,21 +118,17 @@ func (p *Planner) RecordSent(now time.Time, messages []*wire.ClientMessage) (has
 func (p *Planner) IsMoving() bool { return p.remainingMoveCount > 0 }
 
 func (p *Planner) setHeartbeatInterval(intervalMs uint32) {
-	p.heartbeatInterval = cmp.Or(time.Duration(intervalMs)*time.Millisecond, p.heartbeatInterval, replyInterval)
+	p.heartbeatInterval = cmp.Or(time.Duration(intervalMs)*time.Millisecond, p.heartbeatInterval, defaultHeartbeatInterval)
 }
 
 func (p *Planner) recordAlarm(now time.Time) {
 	p.alarmCount, p.alarmTime = min(p.alarmCount+1, maxAlarmCount), now
 }
 
-func (p *Planner) needsPing() bool { return p.acceptsPing && !p.hasPinged && !p.requestTime.IsZero() }
+func (p *Planner) needsPing() bool { return !p.hasPinged && !p.requestTime.IsZero() }
 
 func (p *Planner) getReplyDeadline(silenceStart time.Time) time.Time {
-	timeout := p.margin
-	if !p.acceptsPing {
-		timeout += replyInterval
-	}
-	return getLatest(p.requestTime, silenceStart).Add(timeout)
+	return getLatest(p.requestTime, silenceStart).Add(p.margin)
 }
 
 // getSilenceDeadline returns when a heartbeat or a reply is overdue.

@@ -33,8 +33,6 @@ const (
 	replayPause        = 10 * time.Millisecond
 )
 
-const oldLeaderHint = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)"
-
 var errPushTimeout = errors.New("push timed out")
 
 // chain is the sequence of pushes that the server holds for this connection. The
@@ -154,12 +152,7 @@ func (m *Machine) receiveRestart(now time.Time, restart *wire.Restart) {
 		m.endChain()
 		return
 	}
-	message := restart.GetMessage()
-	hasGroup := slices.ContainsFunc(m.pending.events[:m.findUnsentIndex()], func(sent *pendingEvent) bool { return sent.hasSuccessor })
-	if hasGroup && restart.GetCode() == wire.CodeChainBroken {
-		message += oldLeaderHint
-	}
-	m.pushError = &ServerError{Code: restart.GetCode(), Message: message, RetryAfterMs: restart.GetRetryAfterMs()}
+	m.pushError = &ServerError{Code: restart.GetCode(), Message: restart.GetMessage(), RetryAfterMs: restart.GetRetryAfterMs()}
 	if restart.GetCode() == wire.CodeServerAhead {
 		c.failureCount = 0 // contention is no failure
 	}
@@ -285,8 +278,7 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 		}
 		members, eventCount := readGroup(unsent), c.inFlightCount+len(selected)
 		isFull := size >= c.window.getSize() || eventCount+len(members) > wire.MaxChainEventCount
-		// A leader without atomic groups refuses the whole chain, so the earlier events go first.
-		mustStartChain := (len(members) > 1 && c.failureCount > 0) || c.failureCount >= minimalChainFailureCount
+		mustStartChain := c.failureCount >= minimalChainFailureCount
 		if isFull || (mustStartChain && eventCount > 0) || slices.ContainsFunc(members, mustWait) {
 			break
 		}

@@ -67,10 +67,7 @@ func (m *Machine) replayGroupAt(target *layer, members group, firstSeq uint64) [
 // appendVersions appends the sent versions of g to messages.
 func (g group) appendVersions(messages []*wire.Version, config *Config) []*wire.Version {
 	for index, member := range g {
-		message := &wire.Version{Index: member.chainIndex, Record: member.sent.record.Bytes}
-		if member.sent.dropKind != "" {
-			message.IsFailure = new(member.sent.dropKind == Refused)
-		}
+		message := &wire.Version{Index: member.chainIndex, Record: member.sent.record.Bytes, IsFailure: member.sent.dropKind == Refused}
 		if member.metadata.MayHaveOtherClientID {
 			message.RandomClientId = cmp.Or(config.FormerClientID, config.ClientID)
 		}

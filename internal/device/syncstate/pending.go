@@ -97,14 +97,14 @@ func (m *Machine) resolveConfirmed(resolved *pendingEvent, logged *eventlog.Even
 	m.resolve(resolved, Outcome{Kind: Confirmed, Event: record.Event, IsReplaced: isReplaced}, record.Seq)
 }
 
-// resolveDropped takes the kind from the server, if that knows it, and the reason from the device's replays.
+// resolveDropped takes the kind from the server, and the reason from the device's replays.
 func (m *Machine) resolveDropped(resolved *pendingEvent, dropped *wire.Dropped) {
 	outcome := Outcome{Kind: Dropped, Event: resolved.original.Event, Reason: "an earlier replay dropped the event"}
 	if dropped.GetIsFailure() {
 		outcome.Kind, outcome.Reason = Refused, "an earlier replay failed on the event"
 	}
 	for _, sent := range resolved.tombstones {
-		if dropped.IsFailure == nil || sent.dropKind == outcome.Kind {
+		if sent.dropKind == outcome.Kind {
 			outcome.Kind, outcome.Reason = sent.dropKind, sent.dropReason
 		}
 	}

@@ -122,7 +122,7 @@ func (r *reader) readConnection(ctx context.Context, url string) error {
 	}
 	defer conn.CloseNow() //nolint:errcheck // nothing remains to be sent
 	conn.SetReadLimit(2 * eventlog.MaxPlainSize)
-	hello := &wire.Hello{StoreId: r.storeID, ClientId: "download", CursorSeq: r.cursor.Seq, CursorHash: r.cursor.Hash}
+	hello := &wire.Hello{StoreId: r.storeID, ClientId: "download", CursorSeq: r.cursor.Seq, CursorHash: r.cursor.Hash, AcceptsPartialBlocks: true}
 	for replies := []*wire.ClientMessage{{Body: &wire.ClientMessage_Hello{Hello: hello}}}; ; {
 		if len(replies) > 0 {
 			data, err := proto.Marshal(&wire.ClientEnvelope{Messages: replies})

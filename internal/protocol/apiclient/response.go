@@ -28,10 +28,19 @@ func decodeError(response *http.Response) *apiwire.Error {
 		}
 	}
 	body.Error.Status = response.StatusCode
-	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
-		body.Error.RetryAfter = time.Duration(seconds) * time.Second
-	}
+	body.Error.RetryAfter = ParseRetryAfter(response.Header)
 	return body.Error
+}
+
+// ParseRetryAfter limits the delay that a proxy demands, because that says nothing about the other URLs.
+func ParseRetryAfter(header http.Header) time.Duration {
+	const maxProxyDelay = 5 * time.Second
+	seconds, _ := strconv.ParseUint(header.Get("Retry-After"), 10, 16) // It is 0 without a number.
+	delay := time.Duration(seconds) * time.Second
+	if header.Get(apiwire.NodeHeader) == "" {
+		return min(delay, maxProxyDelay)
+	}
+	return delay
 }
 
 // decodeKnownMembers is json.Unmarshal, but fails if body has no member of result.

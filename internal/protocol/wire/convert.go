@@ -38,6 +38,7 @@ const (
 	CodeDuplicate       = "duplicate"
 	CodeSuperseded      = "superseded"
 	CodeChainBroken     = "chain_broken"
+	CodeUpgradeRequired = "upgrade_required"
 	CodeRedirect        = "redirect"
 )
 

@@ -2,11 +2,6 @@ package wire
 
 import "github.com/wistera/lineal/internal/protocol/eventlog"
 
-// RefusalFlag is set in Version.Index together with Version.Refusal. A leader without
-// refusals would commit the later events, which were replayed on the refused one. This
-// index makes it end the chain instead.
-const RefusalFlag uint64 = 1 << 62
-
 // EarlierRefusal is the reason for a stored refusal, which does not record the type.
 const EarlierRefusal = "the token of an earlier attempt had no right to write the event's type"
 
@@ -35,8 +30,7 @@ func RefuseVersions(message *ClientMessage, checkType func(eventType string) err
 func (v *Version) convertToRefusal(reason string) {
 	tombstone := v.decodeValidRecord().Event
 	tombstone.Type, tombstone.Data = "", nil
-	v.Index, v.Record, v.Refusal = v.GetIndex()|RefusalFlag, eventlog.AppendRecord(nil, &tombstone), reason
-	v.IsFailure = nil
+	v.Record, v.Refusal, v.IsFailure = eventlog.AppendRecord(nil, &tombstone), reason, false
 }
 
 func (v *Version) decodeValidRecord() eventlog.Record {

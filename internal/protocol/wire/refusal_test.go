@@ -11,7 +11,7 @@ import (
 )
 
 func TestRefusalClearsTheFailureFlag(t *testing.T) {
-	version := &wire.Version{IsFailure: new(true), Record: eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: "1", Type: "note", Data: []byte("1")})}
+	version := &wire.Version{IsFailure: true, Record: eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: "1", Type: "note", Data: []byte("1")})}
 	push := &wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: &wire.Push{Versions: []*wire.Version{version}}}}
 	wire.RefuseVersions(push, func(string) error { return errors.New("forbidden") })
 	require.Equal(t, "forbidden", version.GetRefusal())

@@ -817,14 +817,13 @@ type Hello struct {
 	// Lets the node send the error "redirect", also after Welcome. A device clears it
 	// after a redirect led to another one or to an unreachable redirect_url.
 	AcceptsRedirect bool `protobuf:"varint,6,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
-	// Lets the node send Move. Without it, a node that sheds its devices ends the
-	// connection with the error "redirect".
-	AcceptsMove bool    `protobuf:"varint,20,opt,name=accepts_move,json=acceptsMove,proto3" json:"accepts_move,omitempty"`
-	Report      *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
+	// Lets a busy node redirect a device that has cleared accepts_redirect.
+	AcceptsRepeatedRedirect bool    `protobuf:"varint,20,opt,name=accepts_repeated_redirect,json=acceptsRepeatedRedirect,proto3" json:"accepts_repeated_redirect,omitempty"`
+	Report                  *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
 	// The highest version of the structured encoding that the device decodes, or 0.
 	StructureVersion uint32           `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
 	Order            *ConnectionOrder `protobuf:"bytes,13,opt,name=order,proto3" json:"order,omitempty"`
-	// Lets the node send Block.is_partial.
+	// Must be true. A node refuses a device that does not know Block.is_partial with "upgrade_required".
 	AcceptsPartialBlocks bool `protobuf:"varint,21,opt,name=accepts_partial_blocks,json=acceptsPartialBlocks,proto3" json:"accepts_partial_blocks,omitempty"`
 	// The latest Heartbeat.signed_head that the device has stored.
 	SignedHead    []byte `protobuf:"bytes,40,opt,name=signed_head,json=signedHead,proto3" json:"signed_head,omitempty"`
@@ -904,9 +903,9 @@ func (x *Hello) GetAcceptsRedirect() bool {
 	return false
 }
 
-func (x *Hello) GetAcceptsMove() bool {
+func (x *Hello) GetAcceptsRepeatedRedirect() bool {
 	if x != nil {
-		return x.AcceptsMove
+		return x.AcceptsRepeatedRedirect
 	}
 	return false
 }
@@ -1010,10 +1009,9 @@ type Welcome struct {
 	HeartbeatIntervalMs uint32 `protobuf:"varint,2,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	// The remaining lifetime of the token; 0 if it does not expire.
 	TokenLifetimeMs uint64 `protobuf:"varint,3,opt,name=token_lifetime_ms,json=tokenLifetimeMs,proto3" json:"token_lifetime_ms,omitempty"`
-	// Whether the node knows Report. One that does not would close the connection.
+	// Always true. Some devices send no Report or Ping without them.
 	AcceptsReports bool `protobuf:"varint,12,opt,name=accepts_reports,json=acceptsReports,proto3" json:"accepts_reports,omitempty"`
-	// The same for Ping.
-	AcceptsPing bool `protobuf:"varint,13,opt,name=accepts_ping,json=acceptsPing,proto3" json:"accepts_ping,omitempty"`
+	AcceptsPing    bool `protobuf:"varint,13,opt,name=accepts_ping,json=acceptsPing,proto3" json:"accepts_ping,omitempty"`
 	// The version of the structured encoding that both sides may send, or 0.
 	StructureVersion uint32 `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2210,13 +2208,11 @@ type Version struct {
 	// another chain in either scope, and the reducer failed on no event.
 	IsIndependent bool `protobuf:"varint,4,opt,name=is_independent,json=isIndependent,proto3" json:"is_independent,omitempty"`
 	// For a tombstone: the device's own reducer or rebase function has failed on the event.
-	// Set it on every tombstone. A gateway that predates it removes it.
-	IsFailure *bool `protobuf:"varint,5,opt,name=is_failure,json=isFailure,proto3,oneof" json:"is_failure,omitempty"`
+	IsFailure bool `protobuf:"varint,5,opt,name=is_failure,json=isFailure,proto3" json:"is_failure,omitempty"`
 	// For an event that was stored under a random client ID before the device opened its storage: that
 	// ID, which may still be the record's. All events with this value and the same event ID have one outcome.
 	RandomClientId string `protobuf:"bytes,6,opt,name=random_client_id,json=randomClientId,proto3" json:"random_client_id,omitempty"`
-	// Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
-	// of index is then set too.
+	// Between nodes only: why a gateway has replaced the event with a tombstone.
 	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2281,8 +2277,8 @@ func (x *Version) GetIsIndependent() bool {
 }
 
 func (x *Version) GetIsFailure() bool {
-	if x != nil && x.IsFailure != nil {
-		return *x.IsFailure
+	if x != nil {
+		return x.IsFailure
 	}
 	return false
 }
@@ -2786,7 +2782,7 @@ type Dropped struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	EventIds []string               `protobuf:"bytes,1,rep,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	Seq      uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	// Version.is_failure of the committed tombstones. It is absent if the leader does not know it.
+	// Version.is_failure of the committed tombstones. It is always present, because some devices rely on that.
 	IsFailure *bool `protobuf:"varint,3,opt,name=is_failure,json=isFailure,proto3,oneof" json:"is_failure,omitempty"`
 	// If not empty, a node has refused the events, for this reason.
 	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -2897,7 +2893,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"Structured\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\x01 \x01(\rR\tplainSize\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xc4\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xdd\x03\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -2906,8 +2902,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\vcursor_hash\x18\x04 \x01(\x06R\n" +
 	"cursorHash\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12)\n" +
-	"\x10accepts_redirect\x18\x06 \x01(\bR\x0facceptsRedirect\x12!\n" +
-	"\faccepts_move\x18\x14 \x01(\bR\vacceptsMove\x12)\n" +
+	"\x10accepts_redirect\x18\x06 \x01(\bR\x0facceptsRedirect\x12:\n" +
+	"\x19accepts_repeated_redirect\x18\x14 \x01(\bR\x17acceptsRepeatedRedirect\x12)\n" +
 	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportR\x06report\x12+\n" +
 	"\x11structure_version\x18\n" +
 	" \x01(\rR\x10structureVersion\x120\n" +
@@ -3006,17 +3002,16 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\fR\arecords\"6\n" +
 	"\x05Scope\x12\x19\n" +
 	"\bis_keyed\x18\x01 \x01(\bR\aisKeyed\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"\x8e\x02\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\"\xfa\x01\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x127\n" +
 	"\x0eoriginal_scope\x18\x03 \x01(\v2\x10.lineal.v1.ScopeR\roriginalScope\x12%\n" +
-	"\x0eis_independent\x18\x04 \x01(\bR\risIndependent\x12\"\n" +
+	"\x0eis_independent\x18\x04 \x01(\bR\risIndependent\x12\x1d\n" +
 	"\n" +
-	"is_failure\x18\x05 \x01(\bH\x00R\tisFailure\x88\x01\x01\x12(\n" +
+	"is_failure\x18\x05 \x01(\bR\tisFailure\x12(\n" +
 	"\x10random_client_id\x18\x06 \x01(\tR\x0erandomClientId\x12\x18\n" +
-	"\arefusal\x18\f \x01(\tR\arefusalB\r\n" +
-	"\v_is_failure\"\xf8\x01\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal\"\xf8\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12.\n" +
@@ -3216,7 +3211,6 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Clock)(nil),
 		(*ServerMessage_Head)(nil),
 	}
-	file_lineal_v1_sync_proto_msgTypes[27].OneofWrappers = []any{}
 	file_lineal_v1_sync_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -876,9 +876,9 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.AcceptsMove {
+	if m.AcceptsRepeatedRedirect {
 		i--
-		if m.AcceptsMove {
+		if m.AcceptsRepeatedRedirect {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2036,9 +2036,9 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.IsFailure != nil {
+	if m.IsFailure {
 		i--
-		if *m.IsFailure {
+		if m.IsFailure {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2994,7 +2994,7 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.Order.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AcceptsMove {
+	if m.AcceptsRepeatedRedirect {
 		n += 3
 	}
 	if m.AcceptsPartialBlocks {
@@ -3421,7 +3421,7 @@ func (m *Version) SizeVT() (n int) {
 	if m.IsIndependent {
 		n += 2
 	}
-	if m.IsFailure != nil {
+	if m.IsFailure {
 		n += 2
 	}
 	l = len(m.RandomClientId)
@@ -5337,7 +5337,7 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsMove", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRepeatedRedirect", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5354,7 +5354,7 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.AcceptsMove = bool(v != 0)
+			m.AcceptsRepeatedRedirect = bool(v != 0)
 		case 21:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPartialBlocks", wireType)
@@ -8086,8 +8086,7 @@ func (m *Version) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			b := bool(v != 0)
-			m.IsFailure = &b
+			m.IsFailure = bool(v != 0)
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RandomClientId", wireType)

@@ -30,8 +30,8 @@ func validateVersion(clientID string, version *Version) error {
 	if err != nil {
 		return err
 	}
-	if version.GetRefusal() != "" || version.GetIndex()&RefusalFlag != 0 {
-		return fmt.Errorf("only a node may set refusal or bit 62 of index: %w", eventlog.ErrInvalid)
+	if version.GetRefusal() != "" {
+		return fmt.Errorf("only a node may set refusal: %w", eventlog.ErrInvalid)
 	}
 	if record.ClientID != clientID {
 		return fmt.Errorf("record has client_id %.256q, expected %q: %w", record.ClientID, clientID, eventlog.ErrInvalid)

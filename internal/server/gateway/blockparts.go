@@ -27,13 +27,13 @@ func (u *catchUp) limitBlock(block eventlog.Block, cursor eventlog.Cursor) (_ ev
 	if err != nil {
 		return block, false, false // The device reports a damaged block.
 	}
-	part, isPartial := cutBlock(rest, max(eventlog.TargetBlockSize, linkSize), u.connection.acceptsPartialBlocks)
+	part, isPartial := cutBlock(rest, max(eventlog.TargetBlockSize, linkSize))
 	return part, true, isPartial
 }
 
 // cutBlock returns the start of an uncompressed block, of at most maxSize bytes if possible. The log does not
-// mark atomic commits, so the part ends between two clients' events, or else is partial if allowsPartial.
-func cutBlock(block eventlog.Block, maxSize int, allowsPartial bool) (part eventlog.Block, isPartial bool) {
+// mark atomic commits, so the part ends between two clients' events, or else is partial.
+func cutBlock(block eventlog.Block, maxSize int) (part eventlog.Block, isPartial bool) {
 	size, eventCount, completeSize, completeCount, clientID := 0, 0, 0, 0, ""
 	for reader := eventlog.NewReader(block.Data); reader.Next(); eventCount++ {
 		if reader.Record.ClientID != clientID {
@@ -43,7 +43,7 @@ func cutBlock(block eventlog.Block, maxSize int, allowsPartial bool) (part event
 			if completeCount > 0 {
 				return eventlog.NewBlock(block.Start, block.Data[:completeSize], completeCount), false
 			}
-			if allowsPartial && eventCount > 0 {
+			if eventCount > 0 {
 				return eventlog.NewBlock(block.Start, block.Data[:size], eventCount), true
 			}
 		}

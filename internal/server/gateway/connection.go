@@ -57,12 +57,12 @@ type connection struct {
 	catchUp  atomic.Pointer[catchUp]
 	// backlogEndSeq is the last event that the connection must read through the lane.
 	backlogEndSeq uint64
-	move          moveState
+	// moveTime is the earliest time of the next Move, or zero before the Welcome. Gateway.mutex guards it.
+	moveTime time.Time
 	// isSteerable means that the device may be redirected.
-	isSteerable          bool
-	device               deviceState
-	acceptsStructure     bool
-	acceptsPartialBlocks bool
+	isSteerable      bool
+	device           deviceState
+	acceptsStructure bool
 
 	// writeErr is why the token does not allow pushes, or nil.
 	writeErr error

@@ -206,7 +206,7 @@ func (f *fixture) dial() *testDevice {
 }
 
 func newHello(cursor eventlog.Cursor, token string) *wire.ClientMessage {
-	hello := &wire.Hello{StoreId: testStoreID, ClientId: "device", CursorSeq: cursor.Seq, CursorHash: cursor.Hash, Token: token}
+	hello := &wire.Hello{StoreId: testStoreID, ClientId: "device", CursorSeq: cursor.Seq, CursorHash: cursor.Hash, Token: token, AcceptsPartialBlocks: true}
 	return &wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: hello}}
 }
 

@@ -28,7 +28,12 @@ const (
 )
 
 var (
-	errNoHello      = fmt.Errorf("the first envelope does not start with a hello: %w", eventlog.ErrInvalid)
+	errNoHello = fmt.Errorf("the first envelope does not start with a hello: %w", eventlog.ErrInvalid)
+	// errOldSDK has a code that those SDKs retry after, so they keep their storage as it is.
+	errOldSDK = &refusal{
+		code: wire.CodeUpgradeRequired, retryAfter: time.Minute,
+		reason: "the app's Lineal SDK is older than 0.3.0 (hello lacks accepts_partial_blocks): upgrade the app, which then uploads the device's pending events",
+	}
 	errTokenExpired = fmt.Errorf("token has expired: %w", auth.ErrUnauthenticated)
 )
 
@@ -74,6 +79,9 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err := errors.Join(eventlog.ValidateName("store_id", storeID), eventlog.ValidateName("client_id", hello.GetClientId())); err != nil {
 		return err
 	}
+	if !hello.GetAcceptsPartialBlocks() {
+		return errOldSDK
+	}
 	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
 	attempt := admission.Attempt{StoreID: storeID, ClientID: hello.GetClientId(), Token: hello.GetToken(), Host: host}
 	now := time.Now()
@@ -87,7 +95,6 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		c.order = &wire.ConnectionOrder{InstanceId: hello.GetOrder().GetInstanceId(), Number: hello.GetOrder().GetNumber()}
 	}
 	c.acceptsStructure = hello.GetStructureVersion() >= structure.Version && !g.config.Tuning.DisableStructure
-	c.acceptsPartialBlocks = hello.GetAcceptsPartialBlocks()
 	tokenLifetime, err := c.acceptToken(hello.GetToken(), storeID)
 	if err != nil {
 		return err
@@ -97,7 +104,7 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
 		}
 	}
-	move, err := c.checkShedding(hello)
+	moveTime, err := c.checkShedding(hello)
 	if err != nil {
 		return err
 	}
@@ -133,7 +140,7 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err := c.joinFeed(cursor, tokenLifetime, failedSeq != 0); err != nil {
 		return err
 	}
-	if c.allowMoves(move); failedSeq != 0 {
+	if c.allowMoves(moveTime); failedSeq != 0 {
 		go c.sendMarks(failedSeq, false) // The reader must answer pings while this waits for a leader.
 	}
 	return nil
@@ -141,9 +148,9 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 
 // shouldRepeatRedirect reports whether to steer a device that declines redirects, usually because
 // one has failed. Relaying its store costs a large cluster many times what a replica pays. A share is
-// admitted, for devices that cannot reach the replicas. SDKs without Move predate this rule.
+// admitted, for devices that cannot reach the replicas.
 func (g *Gateway) shouldRepeatRedirect(hello *wire.Hello) bool {
-	return g.config.Steering != nil && hello.GetAcceptsMove() && g.scheduler.GetInterval() >= pacing.BusyInterval && rand.Float64() >= unsteeredShare
+	return g.config.Steering != nil && hello.GetAcceptsRepeatedRedirect() && g.scheduler.GetInterval() >= pacing.BusyInterval && rand.Float64() >= unsteeredShare
 }
 
 // joinFeed sends no events to a device that isStopped by its reducer.

@@ -46,13 +46,6 @@ func (s *shedding) recordRefusal(now time.Time, storeID, clientID string) bool {
 	return true
 }
 
-// moveState is guarded by Gateway.mutex.
-type moveState struct {
-	isMovable, acceptsMove bool
-	// nextTime is the earliest time of the next request to move.
-	nextTime time.Time
-}
-
 // MeasureOccupancy returns ConnectionCount, and whether less than a tenth of the limit is free.
 func (g *Gateway) MeasureOccupancy() (count int, isFull bool) {
 	count = g.ConnectionCount()
@@ -68,27 +61,23 @@ func (g *Gateway) SetShedding(isActive bool) {
 	}
 }
 
-// checkShedding returns the error that sends a connecting device to another node, or else how it may be moved later.
-func (c *connection) checkShedding(hello *wire.Hello) (moveState, error) {
+// checkShedding returns the error that sends a connecting device to another node, or else when it may be moved.
+func (c *connection) checkShedding(hello *wire.Hello) (moveTime time.Time, err error) {
 	s, now := &c.gateway.shedding, time.Now()
 	switch {
 	case !s.isActive.Load():
-		return moveState{isMovable: true, acceptsMove: hello.GetAcceptsMove()}, nil
+		return now, nil
 	case s.recordRefusal(now, hello.GetStoreId(), c.clientID):
-		return moveState{}, c.newSheddingError(hello.GetStoreId())
+		return now, &refusal{code: wire.CodeRedirect, reason: "the node is degraded; connect to another", redirectURL: c.findOtherURL(hello.GetStoreId())}
 	}
-	return moveState{isMovable: hello.GetAcceptsMove(), acceptsMove: hello.GetAcceptsMove(), nextTime: now.Add(refusalPeriod)}, nil
+	return now.Add(refusalPeriod), nil
 }
 
 // allowMoves must follow the Welcome.
-func (c *connection) allowMoves(state moveState) {
+func (c *connection) allowMoves(moveTime time.Time) {
 	c.gateway.mutex.Lock()
 	defer c.gateway.mutex.Unlock()
-	c.move = state
-}
-
-func (c *connection) newSheddingError(storeID string) error {
-	return &refusal{code: wire.CodeRedirect, reason: "the node is degraded; connect to another", redirectURL: c.findOtherURL(storeID)}
+	c.moveTime = moveTime
 }
 
 func (c *connection) findOtherURL(storeID string) string {
@@ -99,29 +88,23 @@ func (c *connection) findOtherURL(storeID string) string {
 }
 
 // MoveDevices asks at most maxCount devices to use another node, and returns their number.
-// A device that cannot move without a gap is disconnected, but only while the gateway is shedding.
 func (g *Gateway) MoveDevices(maxCount int) int {
 	moved := g.selectMovableConnections(time.Now(), maxCount)
 	for _, c := range moved {
-		if c.move.acceptsMove {
-			c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Move{Move: &wire.Move{RedirectUrl: c.findOtherURL(c.feed.storeID)}}})
-		} else {
-			c.fail(c.newSheddingError(c.feed.storeID))
-		}
+		c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Move{Move: &wire.Move{RedirectUrl: c.findOtherURL(c.feed.storeID)}}})
 	}
 	return len(moved)
 }
 
 func (g *Gateway) selectMovableConnections(now time.Time, maxCount int) (selected []*connection) {
-	isShedding := g.shedding.isActive.Load()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for c := range g.connections {
 		if len(selected) >= maxCount {
 			break
 		}
-		if c.move.isMovable && (c.move.acceptsMove || isShedding) && !now.Before(c.move.nextTime) && !c.isFailed.Load() {
-			c.move.nextTime, selected = now.Add(moveRepeatInterval), append(selected, c)
+		if !c.moveTime.IsZero() && !now.Before(c.moveTime) && !c.isFailed.Load() {
+			c.moveTime, selected = now.Add(moveRepeatInterval), append(selected, c)
 		}
 	}
 	return selected

@@ -17,7 +17,7 @@ func TestSheddingServesADeviceThatFindsNoOtherNode(t *testing.T) {
 	device := f.connect(startCursor, "")
 	f.gateway.SetShedding(true)
 	f.moveOneDevice()
-	device.expectError(wire.CodeRedirect)
+	device.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetMove() != nil })
 
 	device = f.dial()
 	device.send(newHello(startCursor, ""))
@@ -27,15 +27,9 @@ func TestSheddingServesADeviceThatFindsNoOtherNode(t *testing.T) {
 	require.Zero(t, f.gateway.MoveDevices(10))
 }
 
-func TestMoveKeepsTheConnectionAndNeedsConsent(t *testing.T) {
+func TestMoveKeepsTheConnection(t *testing.T) {
 	f := startFixture(t, Config{})
-	f.connect(startCursor, "").waitUntilLive()
-	require.Zero(t, f.gateway.MoveDevices(10))
-
-	device, hello := f.dial(), newHello(startCursor, "")
-	hello.GetHello().AcceptsMove, device.cursor = true, startCursor
-	device.send(hello)
-	require.NotNil(t, device.receive().GetWelcome())
+	device := f.connect(startCursor, "")
 	f.moveOneDevice()
 	device.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetMove() != nil })
 

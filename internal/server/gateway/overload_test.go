@@ -19,10 +19,10 @@ func (p *congestedPeers) CountWrites() uint64        { return p.writeCount.Add(1
 func TestBusyNodeRepeatsMostRedirects(t *testing.T) {
 	f := startFixture(t, Config{Steering: fixedSteering{replicaURL: "http://replica.test"}})
 	const deviceCount = 150
-	countRedirects := func(acceptsMove bool) (count int) {
+	countRedirects := func(acceptsRepeat bool) (count int) {
 		for index := range deviceCount {
 			device, hello := f.dial(), newHello(startCursor, "")
-			hello.GetHello().AcceptsMove, hello.GetHello().ClientId = acceptsMove, strconv.Itoa(index)
+			hello.GetHello().AcceptsRepeatedRedirect, hello.GetHello().ClientId = acceptsRepeat, strconv.Itoa(index)
 			device.send(hello)
 			if device.receive().GetError().GetRedirectUrl() != "" {
 				count++
@@ -33,7 +33,7 @@ func TestBusyNodeRepeatsMostRedirects(t *testing.T) {
 	require.Zero(t, countRedirects(true), "an idle node")
 	f.gateway.scheduler.SetPeers(&congestedPeers{})
 	require.Eventually(t, func() bool { return f.gateway.scheduler.GetInterval() >= pacing.BusyInterval }, time.Minute, time.Millisecond)
-	require.Zero(t, countRedirects(false), "an earlier SDK")
+	require.Zero(t, countRedirects(false), "a device that cannot reach the replicas")
 	count := countRedirects(true)
 	require.Greater(t, count, deviceCount/2)
 	require.Less(t, count, deviceCount)

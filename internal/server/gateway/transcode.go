@@ -54,9 +54,7 @@ func (u *catchUp) transcodeBlock(block eventlog.Block, afterSeq, headSeq uint64,
 		return nil
 	}
 	hasHugeEvents := block.PlainSize > block.EventCount()*wire.MaxStreamInputSize
-	// The TypeScript SDK of release 0.2.0 shows the events of each message, even if it ends inside an atomic commit.
-	needsOneMessage := !c.acceptsPartialBlocks && block.PlainSize > wire.MaxStreamInputSize
-	if (!isSlowLink && budgetShare < 0.75) || hasHugeEvents || needsOneMessage || !u.prepareStream(block.PlainSize) {
+	if (!isSlowLink && budgetShare < 0.75) || hasHugeEvents || !u.prepareStream(block.PlainSize) {
 		return nil
 	}
 	block, err := c.gateway.log.Decompress(c.feed.storeID, block)

@@ -16,7 +16,6 @@ import (
 func (f *fixture) connectStructured(cursor eventlog.Cursor) *testDevice {
 	device, hello := f.dial(), newHello(cursor, "")
 	device.cursor, hello.GetHello().StructureVersion = cursor, structure.Version+1
-	hello.GetHello().AcceptsPartialBlocks = true
 	device.send(hello)
 	require.EqualValues(f.t, structure.Version, device.receive().GetWelcome().GetStructureVersion())
 	return device

@@ -53,7 +53,7 @@ func (f *fixture) useWebSocket(token string, head eventlog.Cursor, eventID strin
 		require.NoError(f.t, err)
 		require.NoError(f.t, connection.Write(f.ctx, websocket.MessageBinary, data))
 	}
-	send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{StoreId: storeID, ClientId: "tablet", CursorSeq: head.Seq, CursorHash: head.Hash, Token: token}}})
+	send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: &wire.Hello{AcceptsPartialBlocks: true, StoreId: storeID, ClientId: "tablet", CursorSeq: head.Seq, CursorHash: head.Hash, Token: token}}})
 	for frameCount := 0; frameCount < 2; {
 		_, data, err := connection.Read(f.ctx)
 		require.NoError(f.t, err)

@@ -61,7 +61,7 @@ func (r *run) runFaultyConnection(ctx context.Context, store storeConfig, client
 		}
 	}()
 	c := &protocolConnection{socket: socket, chain: 1}
-	c.sendMessage(helloField, encodedMessage{}.addBytes(1, []byte(store.id)).addBytes(2, []byte(clientID)).addBytes(5, []byte(r.adminToken)))
+	c.sendMessage(helloField, encodedMessage{}.addBytes(1, []byte(store.id)).addBytes(2, []byte(clientID)).addBytes(5, []byte(r.adminToken)).addFlag(21, true))
 	var groups []*pendingGroup
 	var baseSeq uint64
 	for sleepRandomly(ctx, 0, chooseItem(0, store.intervalMs)) {

@@ -23,7 +23,7 @@ test("three redirects that open no socket end the acceptance of moves", () => {
     planner.redialer.setRedirect(planner.redialer.createAttempt([]), "http://replica");
     const attempt = planner.redialer.createAttempt([]);
     if (isOpened) planner.recordOpen(0, attempt);
-    return planner.redialer.createAttempt([]).acceptsMove;
+    return planner.redialer.createAttempt([]).acceptsRepeatedRedirect;
   };
   expect([false, false, true, false, false, false].map(followRedirect)).toEqual([true, true, true, true, true, false]);
 });

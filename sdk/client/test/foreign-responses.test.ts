@@ -1,6 +1,7 @@
 import { createServer } from "node:http";
 import { expect, onTestFinished, test } from "vitest";
 import { createReader, HEAD } from "../src/index.js";
+import { parseError } from "../src/transport/http.js";
 import { createSocket } from "../src/transport/socket-node.js";
 import { openDevice, shareNode } from "./support/fixture.js";
 import { createAlternatingFetch, FOREIGN_RESPONSES } from "./support/foreign-responses.js";
@@ -38,24 +39,23 @@ test("a proxy that rejects a token gets a new one", async () => {
   expect(await reader.readPage()).toMatchObject({ isEnd: true });
 });
 
-/** The request with failedRequestNumber gets an error in a node's form, without the header Lineal-Node. */
-function createFailingReader(failedRequestNumber: number, headers: Record<string, string>) {
-  const failure = new Response('{"error":{"code":"not_found","message":"no route"}}', { status: 404, headers });
-  let requestCount = 0;
-  return createReader(createStoreId(), {
-    urls: [getNode().url],
-    fetch: async (url) => (++requestCount === failedRequestNumber ? failure : fetch(url)),
-  });
-}
+test.each([1, 2])(
+  "a gateway's error in a node's form, at request %i, is a temporary failure",
+  async (failedRequestNumber) => {
+    const headers = { "Cache-Control": "no-store" };
+    const failure = new Response('{"error":{"code":"not_found","message":"no route"}}', { status: 404, headers });
+    let requestCount = 0;
+    const reader = createReader(createStoreId(), {
+      urls: [getNode().url],
+      fetch: async (url) => (++requestCount === failedRequestNumber ? failure : fetch(url)),
+    });
+    await reader.readPage();
+    expect(await reader.readPage()).toMatchObject({ isEnd: true });
+  },
+);
 
-test("a gateway's error in a node's form is a temporary failure once a node has answered", async () => {
-  const reader = createFailingReader(2, { "Cache-Control": "no-store" });
-  await reader.readPage();
-  expect(await reader.readPage()).toMatchObject({ isEnd: true });
-});
-
-test("a first error with a generic code is final only with the Cache-Control of a released node", async () => {
-  expect(await createFailingReader(1, {}).readPage()).toMatchObject({ isEnd: true });
-  const refused = createFailingReader(1, { "Cache-Control": "no-store" }).readPage();
-  await expect(refused).rejects.toMatchObject({ code: "not_found" });
+test("only a node can demand a long delay", () => {
+  const parseDelayMs = (headers: Record<string, string>) =>
+    parseError(new Response("", { status: 503, headers: { "Retry-After": "3600", ...headers } }), "").retryAfterMs;
+  expect([parseDelayMs({}), parseDelayMs({ "Lineal-Node": "1" })]).toEqual([5000, 3_600_000]);
 });

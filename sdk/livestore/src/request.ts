@@ -58,7 +58,7 @@ export async function sendPush(
       if (seq !== expectedSeq) throw new Error(`the last event has seq ${seq}, expected ${expectedSeq}`);
       return undefined;
     }
-    const error = parseError(response, body, endpoint.hasSeenNodeHeader);
+    const error = parseError(response, body);
     if (error.code !== "server_ahead" && error.code !== "event_id_conflict") throw error;
     // An ID conflict means that this client committed another event at the number, for example before a crash.
     const fields = JSON.parse(body).error;

@@ -1,4 +1,4 @@
-import { getMessage, LinealError, ServerError } from "../errors.js";
+import { getMessage, ServerError } from "../errors.js";
 import type { Connection } from "../transport/connection.js";
 import type { PassedEvent } from "../types.js";
 
@@ -37,10 +37,6 @@ export class EventMarks {
       await connection.waitForMessages();
       const body = connection.takeMessage()?.body;
       switch (body?.$case) {
-        case "welcome":
-          if (body.value.acceptsReports) break;
-          onUnmarked();
-          throw new LinealError("network", "the node is too old to know marked events");
         case "heartbeat":
           if (body.value.pingId !== 0n) connection.send([{ $case: "pong", value: { pingId: body.value.pingId } }]);
           break;

@@ -84,7 +84,6 @@ export class Syncer {
   /** What operators see. It stays after the error is overcome. */
   #reportedError = "";
   #reportedPassCount = 0;
-  #acceptsReports = false;
   #liveSeq: number | undefined;
   #flushTime = Infinity;
   // The timers belong to the connection.
@@ -170,7 +169,7 @@ export class Syncer {
     for (const timer of [this.#flushTimer, this.#refreshTimer]) clearTimeout(timer);
     this.#connection = undefined;
     this.#flushTime = Infinity;
-    this.#acceptsReports = this.#isStale = false;
+    this.#isStale = false;
     this.machine.disconnect();
     this.freshness.disconnect();
     // A switch shows no status of its own.
@@ -218,7 +217,7 @@ export class Syncer {
   }
 
   #sendReport(): void {
-    if (this.#acceptsReports) this.#connection?.send([{ $case: "report", value: this.#createReport() }]);
+    this.#connection?.send([{ $case: "report", value: this.#createReport() }]);
   }
 
   #createReport(): Report {
@@ -390,10 +389,7 @@ export class Syncer {
   /** Maintains the timers that the machine leaves to its caller. */
   #observeMessage(connection: Connection, { body }: ServerMessage): void {
     if (!body) return;
-    if (body.$case === "welcome") {
-      this.#acceptsReports = body.value.acceptsReports;
-      this.#sendReport();
-    }
+    if (body.$case === "welcome") this.#sendReport();
     if (body.$case === "welcome" || body.$case === "tokenAccepted") {
       this.#error = undefined;
       this.#isRefreshing = false;

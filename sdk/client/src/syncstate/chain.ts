@@ -33,7 +33,6 @@ const STEPS_PER_MS = 64;
 // A late store has long chains, and would otherwise use up the processor time that it lacks.
 const REPEATS_PER_MS = 8;
 const MAX_PUSH_INTERVAL_MS = 100;
-const OLD_LEADER_HINT = " (if this repeats, the leader is too old for atomic commits: upgrade all nodes)";
 
 export type OutgoingMessage = NonNullable<ClientMessage["body"]>;
 
@@ -162,10 +161,7 @@ export class Chain {
       this.end();
       return;
     }
-    const needsHint = restart.code === "chain_broken" && this.#listSentEvents().some((sent) => sent.hasSuccessor);
-    this.#context.reportError(
-      new ServerError({ ...restart, message: restart.message + (needsHint ? OLD_LEADER_HINT : "") }),
-    );
+    this.#context.reportError(new ServerError(restart));
     // Contention is no failure.
     if (restart.code === "server_ahead") this.#failureCount = 0;
     this.#fail(now, restart.retryAfterMs);
@@ -272,9 +268,7 @@ export class Chain {
       if (list.events[index]?.resolution) continue;
       const group = readGroup(list.events, index);
       const isFull = size >= this.#window.size || eventCount + group.length > MAX_PUSH_EVENT_COUNT;
-      // A leader without atomic groups refuses the whole chain, so the earlier events go first.
-      const mustStartChain =
-        (group.length > 1 && this.#failureCount > 0) || this.#failureCount >= MINIMAL_CHAIN_FAILURE_COUNT;
+      const mustStartChain = this.#failureCount >= MINIMAL_CHAIN_FAILURE_COUNT;
       if (isFull || (mustStartChain && eventCount > 0) || !group.every(canPush)) break;
       selected.push(group);
       for (const { original } of group) size += original.bytes.length;
@@ -506,7 +500,7 @@ function encodeGroup(group: readonly PendingEvent[], { clientId, formerClientId 
       record: record.bytes,
       originalScope,
       isIndependent: false,
-      isFailure: drop && drop.kind === "refused",
+      isFailure: drop?.kind === "refused",
       randomClientId: pending.metadata.mayHaveOtherClientId ? formerClientId || clientId : "",
       refusal: "",
     };

@@ -233,7 +233,7 @@ export class Machine {
       token,
       acceptsRedirect: false,
       report: undefined,
-      acceptsMove: false,
+      acceptsRepeatedRedirect: false,
       acceptsPartialBlocks: true,
       signedHead: new Uint8Array(),
       structureVersion: STRUCTURE_VERSION,
@@ -394,8 +394,8 @@ export class Machine {
     for (const id of dropped.eventIds) {
       const own = this.#pending.findUnresolved(id);
       if (!own) continue;
-      // The kind comes from the server, if that knows it, and the reason from the device's replays.
-      const sent = own.sentDrops?.findLast(({ kind }) => dropped.isFailure === undefined || kind === general.kind);
+      // The kind comes from the server, and the reason from the device's replays.
+      const sent = own.sentDrops?.findLast(({ kind }) => kind === general.kind);
       const cause = refusal ?? sent ?? general;
       this.#resolve(own, { ...cause, record: own.original, isReplaced: false }, Number(dropped.seq));
     }

@@ -10,7 +10,6 @@ export class Endpoint {
   /** In random order, which spreads devices over the nodes. */
   readonly urls: string[] = [];
   #token: { value?: string | undefined } = {};
-  #cluster = { hasSeenNodeHeader: false };
 
   constructor(
     readonly storeId: string,
@@ -28,17 +27,7 @@ export class Endpoint {
   withStoreId(storeId: string): Endpoint {
     const endpoint = new Endpoint(storeId, this.server);
     endpoint.#token = this.#token;
-    endpoint.#cluster = this.#cluster;
     return endpoint;
-  }
-
-  /** Whether a response has had the header that tells a node from a proxy. */
-  get hasSeenNodeHeader(): boolean {
-    return this.#cluster.hasSeenNodeHeader;
-  }
-
-  recordNodeHeader(): void {
-    this.#cluster.hasSeenNodeHeader = true;
   }
 
   /** Returns the last token, unless a node has rejected it. */

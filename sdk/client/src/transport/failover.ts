@@ -80,8 +80,8 @@ export class Planner {
   }
 
   /** Adds the fields that describe attempt. */
-  completeHello({ acceptsRedirect, acceptsMove, number }: Attempt, hello: Hello): Hello {
-    return { ...hello, acceptsRedirect, acceptsMove, order: { instanceId: this.#instanceId, number } };
+  completeHello({ acceptsRedirect, acceptsRepeatedRedirect, number }: Attempt, hello: Hello): Hello {
+    return { ...hello, acceptsRedirect, acceptsRepeatedRedirect, order: { instanceId: this.#instanceId, number } };
   }
 
   /** Takes the envelope with a candidate's Welcome, and reports whether that is now the primary. */

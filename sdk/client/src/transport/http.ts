@@ -11,19 +11,10 @@ const RETRY_TIMEOUT_MS = 5000;
 /** Is longer than a node's wait for a leader and than the keep-alive interval of an event stream, 5 s each. */
 export const SILENCE_TIMEOUT_MS = 12_000;
 
-/** Tells a node's response from a proxy's. Nodes up to 0.2.0 do not send it. */
+/** Tells a node's response from a proxy's. */
 const NODE_HEADER = "Lineal-Node";
-// The codes of those nodes. A gateway may use the generic ones too. The others are specific to Lineal, or temporary anyway.
-const GENERIC_CODES = [
-  "invalid_request",
-  "unauthenticated",
-  "forbidden",
-  "too_large",
-  "not_found",
-  "method_not_allowed",
-];
-const OTHER_CODE_PATTERN =
-  /^(server_ahead|event_(id_conflict|dropped|refused)|history_mismatch|store_deleted|no_replica|rate_limited|unavailable|overloaded|internal)$/;
+/** Limits the Retry-After of a proxy, which says nothing about the other URLs. */
+const MAX_PROXY_DELAY_MS = 5000;
 
 export type Parameters = readonly (readonly [name: string, value: string | number])[];
 
@@ -206,10 +197,7 @@ export class HttpClient {
         controller.abort();
       }
     }
-    if (response.headers.has(NODE_HEADER)) this.endpoint.recordNodeHeader();
-    // A node of 0.1.0 has no path outside a store. Another node may, and that one will after its upgrade.
-    const needsHeader = this.endpoint.hasSeenNodeHeader || (response.status === 404 && resource.startsWith("/"));
-    if (!response.ok) throw parseError(response, await readText(readBody()), needsHeader);
+    if (!response.ok) throw parseError(response, await readText(readBody()));
     if (requiredHeader && !response.headers.has(requiredHeader)) {
       controller.abort();
       throw new LinealError("network", `the response of ${baseUrl} lacks a node's header ${requiredHeader}`);
@@ -225,19 +213,19 @@ async function readText(body: AsyncIterable<Uint8Array>): Promise<string> {
   return text;
 }
 
-/**
- * Trusts a generic code without NODE_HEADER only if no node has sent that header yet, and the response forbids
- * caching, as every error of a released node does.
- */
-export function parseError({ status, headers }: Response, body: string, hasSeenNodeHeader: boolean): ServerError {
+/** An error without NODE_HEADER is a proxy's, and temporary. */
+export function parseError({ status, headers }: Response, body: string): ServerError {
+  const [isFromNode, retryAfterMs] = [headers.has(NODE_HEADER), 1000 * Number(headers.get("Retry-After")) || 0];
   let fields = { code: "unavailable", message: `HTTP status ${status} without a node's error body` };
   try {
     const { code, message } = JSON.parse(body).error;
-    const mayBeReleasedNode = !hasSeenNodeHeader && headers.get("Cache-Control")?.includes("no-store");
-    const isKnownCode = OTHER_CODE_PATTERN.test(code) || (mayBeReleasedNode && GENERIC_CODES.includes(code));
-    if (typeof code === "string" && (headers.has(NODE_HEADER) || isKnownCode)) fields = { code, message };
+    if (typeof code === "string" && isFromNode) fields = { code, message };
   } catch {
-    // The response is a proxy's.
+    // The body is not a node's.
   }
-  return new ServerError({ ...fields, status, retryAfterMs: 1000 * Number(headers.get("Retry-After")) || 0 });
+  return new ServerError({
+    ...fields,
+    status,
+    retryAfterMs: Math.min(retryAfterMs, isFromNode ? Infinity : MAX_PROXY_DELAY_MS),
+  });
 }

@@ -15,7 +15,7 @@ const MIN_DIAL_TIMEOUT_MS = 4000;
 const MAX_DIAL_TIMEOUT_MS = 20_000;
 /** How long a connection must last to reset the backoff. */
 const STABLE_DURATION_MS = 3000;
-/** A busy node repeats its redirects while a device accepts moves. After this many that opened no socket, it accepts none. */
+/** A busy node repeats its redirects while a device accepts that. After this many that opened no socket, it accepts none. */
 const MAX_UNOPENED_REDIRECT_COUNT = 3;
 
 /** Returns a number in [0, 1). */
@@ -46,7 +46,7 @@ export interface Attempt {
   readonly dialTimeoutMs: number;
   readonly isRedirect: boolean;
   readonly acceptsRedirect: boolean;
-  readonly acceptsMove: boolean;
+  readonly acceptsRepeatedRedirect: boolean;
   dialTime?: number;
   openTime?: number;
   welcomeTime?: number;
@@ -86,8 +86,8 @@ export class Redialer {
     const dialTimeoutMs = Math.min(MIN_DIAL_TIMEOUT_MS * 2 ** Math.max(this.#failureCount - 1, 0), MAX_DIAL_TIMEOUT_MS);
     this.#redirectUrl = undefined;
     const acceptsRedirect = !this.#hasRedirectFailed;
-    const acceptsMove = isRedirect || this.unopenedRedirectCount < MAX_UNOPENED_REDIRECT_COUNT;
-    return { number: ++this.#lastNumber, url, dialTimeoutMs, isRedirect, acceptsRedirect, acceptsMove };
+    const acceptsRepeatedRedirect = isRedirect || this.unopenedRedirectCount < MAX_UNOPENED_REDIRECT_COUNT;
+    return { number: ++this.#lastNumber, url, dialTimeoutMs, isRedirect, acceptsRedirect, acceptsRepeatedRedirect };
   }
 
   #takeUrl(avoidedUrls: readonly (string | undefined)[]): string {

@@ -1,8 +1,8 @@
 import type { ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import { type Attempt, drawDurationMs, type Redialer } from "./redial.js";
 
-/** What a node without Ping may take to answer a push, and the default heartbeat interval. */
-const REPLY_INTERVAL_MS = 3000;
+/** Holds until a node names another. */
+const DEFAULT_HEARTBEAT_INTERVAL_MS = 3000;
 /** In bytes a millisecond. It allows for a push that is still on its way. */
 const MIN_UPLOAD_RATE = 8;
 /** This, plus up to as much again, is how long a device stays with a node that has lost the majority. */
@@ -20,8 +20,7 @@ export class PrimaryWatch {
   staleDeadline = Infinity;
   /** The number of candidates that the latest Move has left. */
   remainingMoveCount = 0;
-  #heartbeatIntervalMs = REPLY_INTERVAL_MS;
-  #acceptsPing = false;
+  #heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
   /** When the first push since the last message was uploaded, or the Ping after it. */
   #requestTime = Infinity;
   #hasPinged = false;
@@ -34,9 +33,6 @@ export class PrimaryWatch {
       if (body?.$case === "welcome" || body?.$case === "heartbeat")
         this.#heartbeatIntervalMs = body.value.heartbeatIntervalMs || this.#heartbeatIntervalMs;
       switch (body?.$case) {
-        case "welcome":
-          this.#acceptsPing = body.value.acceptsPing;
-          break;
         case "heartbeat":
           this.announcedMarginMs = body.value.minMarginMs;
           if (body.value.isCurrent) this.staleDeadline = Infinity;
@@ -67,11 +63,11 @@ export class PrimaryWatch {
   }
 
   get needsPing(): boolean {
-    return this.#acceptsPing && !this.#hasPinged;
+    return !this.#hasPinged;
   }
 
   getReplyDeadline(silenceStart: number): number {
-    return Math.max(this.#requestTime, silenceStart) + this.marginMs + (this.#acceptsPing ? 0 : REPLY_INTERVAL_MS);
+    return Math.max(this.#requestTime, silenceStart) + this.marginMs;
   }
 
   /** Returns when a heartbeat or a reply is overdue. */

@@ -129,7 +129,7 @@ export class ScriptedServer {
       case "acknowledge":
         return { $case: "acknowledgement", value: { chain: get("chain"), endIndex: get("end") } };
       case "dropped": {
-        const isFailure = command.options.has("failure") ? get("failure") === 1n : undefined;
+        const isFailure = get("failure") === 1n;
         return { $case: "dropped", value: { eventIds: command.words, seq: get("seq"), isFailure, refusal: "" } };
       }
       case "error":

@@ -147,11 +147,8 @@ export interface Hello {
    * after a redirect led to another one or to an unreachable redirect_url.
    */
   acceptsRedirect: boolean;
-  /**
-   * Lets the node send Move. Without it, a node that sheds its devices ends the
-   * connection with the error "redirect".
-   */
-  acceptsMove: boolean;
+  /** Lets a busy node redirect a device that has cleared accepts_redirect. */
+  acceptsRepeatedRedirect: boolean;
   report:
     | Report
     | undefined;
@@ -160,7 +157,7 @@ export interface Hello {
   order:
     | ConnectionOrder
     | undefined;
-  /** Lets the node send Block.is_partial. */
+  /** Must be true. A node refuses a device that does not know Block.is_partial with "upgrade_required". */
   acceptsPartialBlocks: boolean;
   /** The latest Heartbeat.signed_head that the device has stored. */
   signedHead: Uint8Array;
@@ -184,9 +181,8 @@ export interface Welcome {
   heartbeatIntervalMs: number;
   /** The remaining lifetime of the token; 0 if it does not expire. */
   tokenLifetimeMs: bigint;
-  /** Whether the node knows Report. One that does not would close the connection. */
+  /** Always true. Some devices send no Report or Ping without them. */
   acceptsReports: boolean;
-  /** The same for Ping. */
   acceptsPing: boolean;
   /** The version of the structured encoding that both sides may send, or 0. */
   structureVersion: number;
@@ -363,22 +359,14 @@ export interface Version {
    * another chain in either scope, and the reducer failed on no event.
    */
   isIndependent: boolean;
-  /**
-   * For a tombstone: the device's own reducer or rebase function has failed on the event.
-   * Set it on every tombstone. A gateway that predates it removes it.
-   */
-  isFailure?:
-    | boolean
-    | undefined;
+  /** For a tombstone: the device's own reducer or rebase function has failed on the event. */
+  isFailure: boolean;
   /**
    * For an event that was stored under a random client ID before the device opened its storage: that
    * ID, which may still be the record's. All events with this value and the same event ID have one outcome.
    */
   randomClientId: string;
-  /**
-   * Between nodes only: why a gateway has replaced the event with a tombstone. Bit 62
-   * of index is then set too.
-   */
+  /** Between nodes only: why a gateway has replaced the event with a tombstone. */
   refusal: string;
 }
 
@@ -472,7 +460,7 @@ export interface Duplicate {
 export interface Dropped {
   eventIds: string[];
   seq: bigint;
-  /** Version.is_failure of the committed tombstones. It is absent if the leader does not know it. */
+  /** Version.is_failure of the committed tombstones. It is always present, because some devices rely on that. */
   isFailure?:
     | boolean
     | undefined;
@@ -627,8 +615,8 @@ export const Hello: MessageFns<Hello> = {
     if (message.acceptsRedirect !== false) {
       writer.uint32(48).bool(message.acceptsRedirect);
     }
-    if (message.acceptsMove !== false) {
-      writer.uint32(160).bool(message.acceptsMove);
+    if (message.acceptsRepeatedRedirect !== false) {
+      writer.uint32(160).bool(message.acceptsRepeatedRedirect);
     }
     if (message.report !== undefined) {
       Report.encode(message.report, writer.uint32(98).fork()).join();
@@ -1033,7 +1021,7 @@ export const Version: MessageFns<Version> = {
     if (message.isIndependent !== false) {
       writer.uint32(32).bool(message.isIndependent);
     }
-    if (message.isFailure !== undefined) {
+    if (message.isFailure !== false) {
       writer.uint32(40).bool(message.isFailure);
     }
     if (message.randomClientId !== "") {
