@@ -22,12 +22,16 @@ const (
 	DiskSpaceExhausted
 )
 
+// exhaustedAllowance is the bytes of events that an exhausted node still stores. Those that were in flight must
+// reach a majority, or no later entry could commit: neither a deletion, nor the one that a new leader needs for reads.
+const exhaustedAllowance = 4 << 20
+
 // SetDiskSpace reports the free space of this node.
 func (h *Host) SetDiskSpace(space DiskSpace) {
 	if h.diskSpace == space {
 		return
 	}
-	h.diskSpace = space
+	h.diskSpace, h.usedAllowance = space, 0
 	for _, p := range h.peers.values {
 		if p.isLive {
 			h.peers.reserveOutbox(p, 0)
@@ -68,7 +72,10 @@ func (h *Host) FindFullNode(group uint64) uint64 {
 func (r *replica) canStoreEntries(entries []*replicationpb.Entry) bool {
 	h := r.host
 	if h.diskSpace == DiskSpaceExhausted && r.group != MetadataGroup && slices.ContainsFunc(entries, hasCommits) {
-		return false
+		if h.usedAllowance >= exhaustedAllowance {
+			return false
+		}
+		h.usedAllowance += measureEntries(entries)
 	}
 	return len(entries) == 0 || h.cacheSize < h.tuning.MaxBacklogSize || !h.taskQueues.isWriting()
 }

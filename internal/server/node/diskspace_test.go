@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -124,13 +125,21 @@ func TestExhaustedNodeLagsWhileAMajorityHasSpace(t *testing.T) {
 	appendToReplicas(t, c, "store", "first", 0, 1, 2)
 	freeSizes[2].Store(exhaustedFreeSize)
 	waitForProblem(c, 0, "its replicas store no new events")
-	appendToReplicas(t, c, "store", "second", 0, 1)
+	for index := range 8 {
+		c.WaitUntil(func(ctx context.Context) error {
+			if response := pushOverHTTP(ctx, c, "store", fmt.Sprint("large-", index), strings.Repeat("x", 1_000_000)); !strings.HasPrefix(response, "200 ") {
+				return errors.New(response)
+			}
+			return nil
+		})
+	}
+	require.Len(t, readAgreedLog(t, c, "store", 0, 1), 9)
 	replica, err := c.Node(2).Status.DescribeReplica(t.Context(), "store")
 	require.NoError(t, err)
-	require.EqualValues(t, 1, replica.HeadSeq)
+	require.LessOrEqual(t, replica.HeadSeq, uint64(6))
 
 	freeSizes[2].Store(ampleFreeSize)
-	require.Equal(t, []string{"first", "second"}, readAgreedLog(t, c, "store", 0, 1, 2))
+	require.Len(t, readAgreedLog(t, c, "store", 0, 1, 2), 9)
 }
 
 func TestExhaustedClusterRestartsReadsAndDeletes(t *testing.T) {
