@@ -34,7 +34,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K28](k028-lagging-stream-starves-writes.md) | **partly fixed** | A lagging stream downloaded events again and starved the device's writes |
 | [K29](k029-reducer-needs-lazy-events.md) | fixed | A reducer that needs its author's earlier lazy events delays a replay |
 | [K30](k030-conflict-blocks-later-commits.md) | **open** | One real conflict in a recovery blocks later commits for 1 to 24 hours |
-| [K31](k031-livestore-writers-wait-for-turns.md) | **open** | With 300 LiveStore writers, 115 to 147 had no commit in 20 s |
+| [K31](k031-livestore-writers-wait-for-turns.md) | upstream | With 300 LiveStore writers, 115 to 147 had no commit in 20 s |
 | [K32](k032-unexplained-stall-and-exits.md) | fixed | An unexplained stall, silent exits and a timeout |
 | [K33](k033-large-blocks-exceed-budget.md) | **partly fixed** | Large blocks exceed a small budget, and stalled streams delay other stores' reads |
 | [K34](k034-active-stores-exceed-their-share.md) | fixed | Only restores waited for the release of active stores, and snapshots took untraced memory |
@@ -182,7 +182,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K177](k177-repair-fills-half-full-disk.md) | **partly fixed** | The repair of a disk that is more than half full fills it |
 | [K178](k178-large-replays-wait-in-window.md) | fixed | Large replays waited in the push window, and a contended store nearly stopped |
 | [K179](k179-slow-read-blocks-other-stores.md) | fixed | With a small budget, one slow disk read blocked the log reads of all stores |
-| [K180](k180-livestore-commit-during-rebase.md) | **partly fixed** | LiveStore lost commits that overlapped a rebase |
+| [K180](k180-livestore-commit-during-rebase.md) | fixed | LiveStore lost commits that overlapped a rebase |
 | [K181](k181-eviction-starves-slow-writer.md) | fixed | The release of idle state forgot a missed turn, and a slow HTTP writer starved |
 | [K182](k182-stop-at-full-quota-loses-events.md) | fixed | After a mismatch at a full quota, a store forgot acknowledged events before its recovery snapshot |
 | [K183](k183-existing-storage-ignores-snapshot.md) | fixed | An existing storage silently ignored a recovery snapshot |
@@ -332,7 +332,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K327](k327-crash-loop-prevents-rebuild.md) | fixed | A node in a crash loop is never rebuilt |
 | [K328](k328-compaction-timeout-panics.md) | fixed | The timeout of a manual compaction made Pebble panic |
 | [K329](k329-livestore-restored-device-repeats-event.md) | fixed | A restored LiveStore device pushes a rebased event again |
-| [K330](k330-livestore-rebuild-ignores-mark.md) | **open** | A marked event that an older LiveStore app stored as unknown stops its next version |
+| [K330](k330-livestore-rebuild-ignores-mark.md) | fixed | A marked event that an older LiveStore app stored as unknown stops its next version |
 | [K331](k331-wiped-voter-confirms-old-membership.md) | fixed | A substituted voter and one empty disk acknowledge a second history |
 | [K332](k332-finished-swap-refuses-assertion.md) | fixed | With too few failure domains, an assertion is refused at the end of a move |
 | [K333](k333-drops-request-takes-seconds.md) | fixed | `POST drops` with many ID prefixes takes seconds of processor time |
@@ -428,10 +428,10 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K423](k423-full-quota-livelocks-tabs.md) | fixed | At a full quota, tabs with a slow callback upload nothing |
 | [K424](k424-livestore-mark-counts-violations.md) | fixed | A LiveStore device misjudges the foreign keys of a marked event |
 | [K425](k425-livestore-rollback-leaves-stale-query.md) | fixed | A LiveStore query keeps a row that a rebase has removed |
-| [K426](k426-livestore-rebase-fails-hash-check.md) | **partly fixed** | Outside production, a LiveStore rebase shuts the store down |
+| [K426](k426-livestore-rebase-fails-hash-check.md) | fixed | Outside production, a LiveStore rebase shuts the store down |
 | [K427](k427-old-disk-revives-moved-partition.md) | fixed | One old disk revives a moved partition with three voters |
 | [K428](k428-livestore-rebase-reads-stale-cache.md) | fixed | In a LiveStore rebase, materializers read the state from before the rollback |
-| [K429](k429-livestore-rebase-shifts-autoincrement.md) | **partly fixed** | A LiveStore rebase shifts the IDs of an `autoIncrement` column |
+| [K429](k429-livestore-rebase-shifts-autoincrement.md) | fixed | A LiveStore rebase shifts the IDs of an `autoIncrement` column |
 | [K430](k430-blocked-bulk-connection.md) | **open** | A blocked bulk connection gets no detour |
 | [K431](k431-skipped-recovery-creates-storage.md) | **open** | A tab that skips a recovery and begins the next commits a dropped event |
 | [K432](k432-cleanup-deletes-foreign-files.md) | fixed | A node deletes the operator's files in `snapshots/` |
@@ -441,9 +441,9 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K436](k436-livestore-worker-reopen-fails.md) | fixed | A LiveStore event stream keeps a Node.js directory locked after the shutdown |
 | [K437](k437-livestore-leader-start-failure-hangs.md) | fixed | A LiveStore tab's opening hangs if its leader fails to start |
 | [K438](k438-firefox-delays-reconnection.md) | **open** | Firefox delays a device's reconnection after an outage |
-| [K439](k439-livestore-single-tab-waiters-deadlock.md) | **open** | Without `SharedWorker`, two waiting LiveStore tabs block each other |
-| [K440](k440-livestore-unique-swap-diverges.md) | **open** | A LiveStore rebase mishandles a swap of unique values |
-| [K441](k441-livestore-throwing-query-stalls-sync.md) | **open** | A throwing query stalls a LiveStore development build |
-| [K442](k442-livestore-triggers-leave-stale-results.md) | **open** | SQL triggers leave stale LiveStore results |
-| [K443](k443-livestore-registry-opens-twice.md) | **open** | LiveStore's registry opens a store twice |
+| [K439](k439-livestore-single-tab-waiters-deadlock.md) | fixed | Without `SharedWorker`, two waiting LiveStore tabs block each other |
+| [K440](k440-livestore-unique-swap-diverges.md) | fixed | A LiveStore rebase mishandles a swap of unique values |
+| [K441](k441-livestore-throwing-query-stalls-sync.md) | upstream | A throwing query stalls a LiveStore development build |
+| [K442](k442-livestore-triggers-leave-stale-results.md) | fixed | SQL triggers leave stale LiveStore results |
+| [K443](k443-livestore-registry-opens-twice.md) | upstream | LiveStore's registry opens a store twice |
 | [K444](k444-reassigned-node-exits-after-restart.md) | **open** | A node with a reassigned ID exits after an immediate restart |

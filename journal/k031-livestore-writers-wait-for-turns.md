@@ -1,6 +1,6 @@
 # K31: with 300 LiveStore writers, 115 to 147 had no commit in 20 s
 
-Status: open
+Status: upstream
 
 Found by the developers, in the [provider's benchmark](livestore.md). Every writer had committed after 34 to 39 s, in order of arrival, so none starves.
 
@@ -16,4 +16,4 @@ A rerun after the changes for [slow turns](k106-slow-turn-holder-blocks-store.md
 Apps with that many concurrent writers need `@lineal/client`, whose replays run at the same time.
 
 ## Test
-`repro/sdk/livestore-writers-wait-for-turns` shows it.
+The benchmark shows it with `--writers 300`. With `@livestore/sync-cf`, 282 writers had no commit.

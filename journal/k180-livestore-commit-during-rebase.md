@@ -1,10 +1,10 @@
 # K180: LiveStore lost commits that overlapped a rebase
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent tester of clients. With three LiveStore writers on one store, 7 of 7 runs lost commits, one without any fault. Apps stopped with `UNIQUE constraint failed`, and some got a false `history_mismatch`.
 
-It is fixed for a leader in the app's thread, and for a leader in a worker if the app calls `guardAdapter`. Without that call, such a store does not open. One case escapes that refusal; see [What stays open](#what-stays-open).
+It is fixed for a leader in the app's thread, and for a leader in a worker if the app calls `guardAdapter`. Without that call, such a store does not open.
 
 ## Cause
 The faults are in LiveStore 0.4.0, between its session and its leader.
@@ -28,12 +28,12 @@ In a worker, the provider has only the leader. Fault 1 happens in the other thre
 
 Fault 1 also shows with neither Lineal nor a real leader. A stub sends the session one remote event while it commits `a0` to `a9`. In 3 of 3 runs the session never pushed `a3`, and its view was `a2 a3 a5 a4 a6 remote a0 a1 a7 a8 a9`. A leader cannot deliver a remote event with less than that one update.
 
-The provider therefore refuses that setup. Stopping the session at its first pull is not enough, because a store whose session has ended keeps accepting commits. The leader's only influence on the opening is the snapshot. It adds a virtual table there that makes the Store's constructor fail with `wrap the adapter in guardAdapter`, and `guardAdapter` removes it (`snapshot-lock.ts`). The state file keeps the table until a guarded session pulls, so that a reload through the web adapter's fast path is refused too.
+The provider therefore refuses that setup. Stopping the session at its first pull is not enough, because a store whose session has ended keeps accepting commits. The leader's only influence on the opening is the snapshot. It adds a virtual table there that makes the Store's constructor fail with `wrap the adapter in guardAdapter`, and `guardAdapter` removes it (`snapshot-lock.ts`). A browser's state file keeps the table, so that the web adapter's fast path is refused too.
 
-## What stays open
-An unguarded tab that finds an unlocked state file, as after an upgrade from 0.2.0, opens through the fast path before any code of the provider has run. At its first pull the leader reports `invalid` and locks the file, so every later start is refused. That one session can still lose commits.
+## A state file without the lock
+Release 0.3.0 removed the lock for guarded apps, so that they could return to 0.2.0. The first unguarded tab then opened and could lose commits. The lock is now permanent. A transient flag in the snapshot tells `guardAdapter` whether the leader has the provider, so an app without a backend waits for no push channel.
 
-Such a tab runs the same code as a tab of 0.2.0. A permanent lock would refuse it, but also every correct app that returns to 0.2.0 or moves to another backend.
+A file of another backend or an earlier release still opens once through the fast path. If no guarded tab is open at the leader's start, the leader pulls nothing until one has, so that session never rebases on a remote event. Beside a second tab, it can lose commits as it does without any backend.
 
 ## The web adapter
 These runs used `makePersistedAdapter` in Chromium, with 100 commits in each tab. They are not in the suite.
@@ -48,7 +48,7 @@ These runs used `makePersistedAdapter` in Chromium, with 100 commits in each tab
 - Running every push in a detached fiber delayed it. Of 5 commits directly before a shutdown, 1 was stored instead of 5. Only `guardAdapter` detaches now.
 
 ## Test
-In `sdk/livestore/test/store.test.ts`: "commits that overlap rebases apply once and in order", "a local log that lacks a … event gives no history_mismatch" and "commits directly before a shutdown are stored". The first two tests fail without the fix. So do "a store whose leader runs in a worker does not open without guardAdapter" in `shutdown.test.ts` and "a tab without guardAdapter does not open" in `tabs.test.ts`, which also has the expected failure for the open case.
+In `sdk/livestore/test/store.test.ts`: "commits that overlap rebases apply once and in order", "a local log that lacks a … event gives no history_mismatch" and "commits directly before a shutdown are stored". The first two tests fail without the fix. So do "a store whose leader runs in a worker does not open without guardAdapter" in `shutdown.test.ts` and "a tab without guardAdapter does not open" in `tabs.test.ts`.
 
 ## Rerun
 With `--single-thread`, the script had 103 of 300 notes on 0ceb210, and now holds. The tester's load held in 4 of 4 runs, with up to 2,902 events, node kills and app restarts.

@@ -14,5 +14,7 @@ Outside a browser, the leader writes the lock in a savepoint, exports the snapsh
 
 In a browser it does the same if a guarded tab is open when the leader starts. Each guarded tab holds a shared Web Lock for that. Otherwise the lock stays in the file, or the fast path would open every later tab without `guardAdapter`.
 
+Since 0.4.0, a browser's lock is [permanent](k180-livestore-commit-during-rebase.md#a-state-file-without-the-lock), and the test in `tabs.test.ts` is gone.
+
 ## Test
 "the snapshot request of a session that never pulls leaves no lock in the state file" in `sdk/livestore/test/shutdown.test.ts`, and "a tab that closes before its pull leaves no lock in the state file" in `tabs.test.ts`.

@@ -20,4 +20,4 @@ Migration hooks can be asynchronous, and the repair cannot wait. With hooks, tha
 The four cases of "a rebuild that stopped before … starts again" in `sdk/livestore/test/recovery.test.ts` fail without the fix. The script holds in all 12 rounds, as does its control.
 
 ## Cost
-A state of 0.2.0 that ends with an unknown event has no changeset, so it is rebuilt once too. A kill during the `post` hook leaves no trace and is not detected.
+A state of 0.2.0 that ends with an unknown event has no changeset, so it is rebuilt once too. A kill during the `post` hook left no trace. Since 0.4.0, a flag replaces this inference and covers that hook; see [the design](livestore-exact-rebase.md).

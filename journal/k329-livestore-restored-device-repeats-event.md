@@ -14,7 +14,7 @@ The leader ends a page before the event that has the nonce of its first pending 
 
 The first guess was that a fix must remove a pending event during a rebase, which LiveStore's merge cannot do.
 
-A pending event that 0.2.0 stored has no nonce, so it and the pending events after it can still repeat. A search by content would lose equal commits, as in [K290](k290-livestore-equal-commit-is-lost.md).
+A pending event that 0.2.0 stored has no nonce. Since 0.4.0 it gets one from its number, which a copy derives alike unless an earlier release rebased the original. A search by content would lose equal commits, as in [K290](k290-livestore-equal-commit-is-lost.md).
 
 ## Test
 "a restored local log confirms its rebased events" in `sdk/livestore/test/store.test.ts`.

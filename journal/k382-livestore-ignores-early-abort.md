@@ -15,7 +15,7 @@ Only that `addEventListener` call gives access to the signal. The package wraps 
 The first wrapper kept the inherited method, so signals bypassed a later replacement of `EventTarget.prototype.addEventListener`. It now looks that method up at each call.
 
 ## Test
-"an abort in the task of the call starts no leader" in `sdk/livestore/test/shutdown.test.ts`, and `repro/sdk/livestore-abort-in-same-task`.
+"an abort in the task of the call starts no leader" in `sdk/livestore/test/shutdown.test.ts`.
 
 ## Cost
 An app must handle that rejection, for example in an effect under React's `StrictMode`.

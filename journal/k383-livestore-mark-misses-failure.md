@@ -15,7 +15,9 @@ The trial also took the numeric `code` of any error for a result code of SQLite.
 The trial counts the rows of `foreign_key_check` before and after the event. It classifies only the errors that the database throws.
 
 ## Test
-"a store passes a marked event only if it violates a deferred foreign key" and "a store passes a marked event whose materializer throws a DOMException" in `sdk/livestore/test/store.test.ts`, and `repro/sdk/livestore-mark-misses-failure`.
+"a store passes a marked event only if it violates a deferred foreign key" and "a store passes a marked event whose materializer throws a DOMException" in `sdk/livestore/test/store.test.ts`.
+
+Since 0.4.0, deferred foreign keys are [refused](livestore-exact-rebase.md), and that check and its test are gone.
 
 ## Cost
 Each marked event scans the tables that have a foreign key twice.

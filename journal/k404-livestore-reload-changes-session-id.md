@@ -11,7 +11,7 @@ Each opening took the first free ID, and nothing recorded the suffix.
 The tab saves its suffix in `sessionStorage`, and tries that one first. Only the first of its open stores saves it, or a reload would give that store the suffix of the last.
 
 ## Test
-"a reload keeps the suffix of a sessionId after the other tab has closed" in `sdk/livestore/test/tabs.test.ts`, and `repro/sdk/livestore-reload-changes-session-id`.
+"a reload keeps the suffix of a sessionId after the other tab has closed" in `sdk/livestore/test/tabs.test.ts`.
 
 ## Cost
 One item of `sessionStorage` in a duplicated tab.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The package wraps `SqliteDbWrapper.rollback`, and adds the tables of each changeset to the refresh that ends the rebase. After a rollback during the app's `boot`, live queries are refreshed when `boot` returns, because the store is not reachable before.
 
-**Test.** "a query and a subscription lose a row that a rebase removes" in `sdk/livestore/test/rollback.test.ts` failed without the fix. `repro/sdk/livestore-rollback-leaves-stale-query` and its control hold.
+**Test.** "a query and a subscription lose a row that a rebase removes" in `sdk/livestore/test/rollback.test.ts` failed without the fix.
 
 **Cost.** `@livestore/livestore` is now a peer dependency.

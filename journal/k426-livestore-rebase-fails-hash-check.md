@@ -1,6 +1,6 @@
 # K426: outside production, a LiveStore rebase shuts the store down
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the clients, with the Node adapter.
 
@@ -10,6 +10,6 @@ Status: partly fixed
 
 **Fix.** The leader removes that hash from its pending events before a rebase.
 
-**Test.** Three tests in `sdk/livestore/test/rollback.test.ts`, which run outside production, timed out without the fix. `repro/sdk/livestore-rebase-fails-hash-check` and its control hold.
+**Test.** Three tests in `sdk/livestore/test/rollback.test.ts`, which run outside production, timed out without the fix.
 
-**Open.** One run of a property test still got `MaterializerHashMismatchError` with pure materializers. Its cause is not traced, and the repository has no test of it.
+**The remainder.** A session pushes a rebased commit before it replaces that hash, so it now removes the hash too. "a commit that fails in the session's rebase blocks no other" in `conflicts.test.ts` hung without that. LiveStore alone has the mismatch as well, with its mock backend.

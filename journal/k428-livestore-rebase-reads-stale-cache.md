@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Each rollback replaces the result cache with an empty one. The package wraps the method of the class, so that covers a rebase during the app's `boot` too.
 
-**Test.** "a materializer reads the state after the rollback" in `sdk/livestore/test/rollback.test.ts` failed without the fix. `repro/sdk/livestore-rebase-reads-stale-cache` and its control hold.
+**Test.** "a materializer reads the state after the rollback" in `sdk/livestore/test/rollback.test.ts` failed without the fix.
 
 **Cost.** After a rebase, the first run of each query reads SQLite again.

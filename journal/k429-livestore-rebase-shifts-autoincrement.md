@@ -1,6 +1,6 @@
 # K429: a LiveStore rebase shifts the IDs of an `autoIncrement` column
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the clients, with the Node adapter.
 
@@ -10,8 +10,6 @@ Status: partly fixed
 
 **Fix.** A changeset that advances counters also carries their earlier values, and its rollback restores them, in the leader and in each session. The values are in the name of a table that does not exist. SQLite skips such a table, so LiveStore alone can still apply the changeset. Deriving them from the inserted IDs was rejected: an explicit ID, or a row that one event inserts and deletes, would give a wrong counter.
 
-**What stays open.** LiveStore rebuilds the state after a change of tables before the provider can reach the database. The changesets of events that are pending then lack the counters, as do those that release 0.2.0 stored. IDs that have shifted stay so until the next rebuild.
+**Replacement.** That fix missed the events that were pending during a change of tables. Since 0.4.0 the provider refuses `autoIncrement`, and the counters are gone; see [the design](livestore-exact-rebase.md).
 
-**Test.** "a rebase after … rolls back autoIncrement" in `sdk/livestore/test/rollback.test.ts` failed without the fix. The case after a rebuild is an expected failure there. `repro/sdk/livestore-rebase-shifts-autoincrement` and its control hold.
-
-**Cost.** Two to four prepared queries for each materialized event.
+**Test.** "the opening fails after …" in `sdk/livestore/test/conflicts.test.ts`.

@@ -1,6 +1,6 @@
 # K439: without `SharedWorker`, two waiting LiveStore tabs block each other
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the clients, in desktop Chromium with `SharedWorker` deleted.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** LiveStore's single-tab adapter takes no leader's lock, so both workers use the retry of [K280](k280-livestore-next-leader-cannot-open-files.md). By reading, each gets some of the files and waits for the others.
 
-**Test.** `repro/sdk/livestore-single-tab-waiters-deadlock` is expected to fail, and its control holds.
+**Fix.** Without `SharedWorker`, a tab holds a Web Lock while its adapter starts, so only one worker waits for the files. The script then held in 6 of 6 rounds.
+
+**Test.** "without SharedWorker, the tabs that wait for the files open in turn" in `sdk/livestore/test/tabs.test.ts`.

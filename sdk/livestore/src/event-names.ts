@@ -5,7 +5,7 @@
 export const FAILED_PREFIX = "lineal/failed/";
 /** An event that this device never applies. Only the local log has this type. */
 export const MARKED_PREFIX = "lineal/marked/";
-/** A confirmed event that this version of the app cannot apply. Only the local log has this type. */
+/** A confirmed event that a later version of the app may apply or reject. Only the local log has this type. */
 export const DEFERRED_PREFIX = "lineal/deferred/";
 
 /** Returns the type that the app committed. */
@@ -15,6 +15,10 @@ export function getOriginalName(name: string): string {
 
 export function isFailedName(name: string): boolean {
   return getServerName(name).startsWith(FAILED_PREFIX);
+}
+
+export function hasPrefix(name: string): boolean {
+  return getOriginalName(name) !== name;
 }
 
 export function removePrefix(name: string, prefix: string): string {

@@ -2,7 +2,7 @@
 import type { ClientSession } from "@livestore/common";
 import { EventSequenceNumber, type LiveStoreEvent, type LiveStoreSchema } from "@livestore/common/schema";
 import { Effect, Stream } from "@livestore/utils/effect";
-import { isFailedName, MARKED_PREFIX } from "./event-names.js";
+import { hasPrefix } from "./event-names.js";
 import type { SeqNum } from "./handshake.js";
 
 type StreamEvents = ClientSession["leaderThread"]["events"]["stream"];
@@ -50,9 +50,7 @@ export function resumeEventStreams(streamEvents: StreamEvents, isOpen: () => boo
 
 /** Omits the failed and the marked events. Like any type that schema lacks, they would fail the stream. */
 export function omitSkippedEvents(streamEvents: StreamEvents, { eventsDefsMap }: LiveStoreSchema): StreamEvents {
-  const isSkipped = (name: string) =>
-    !eventsDefsMap.has(name) && (isFailedName(name) || name.startsWith(MARKED_PREFIX));
-  return (options) => Stream.filter(streamEvents(options), ({ name }) => !isSkipped(name));
+  return (options) => Stream.filter(streamEvents(options), ({ name }) => eventsDefsMap.has(name) || !hasPrefix(name));
 }
 
 function matchesFilter(values: readonly string[] | undefined, value: string): boolean {

@@ -50,11 +50,9 @@ export class LeaderGuard {
       Object.assign(event, { name });
     };
     // The app's migration hooks run before Transactions replaces the statements that they may use.
-    const preparation = Effect.runSyncExit(
-      Effect.sync(() => {
-        lockSnapshots(dbState);
-        return prepareState(leader, reportError);
-      }),
+    const preparation = Effect.sync(() => prepareState(leader, reportError)).pipe(
+      Effect.ensuring(Effect.sync(() => lockSnapshots(dbState))),
+      Effect.runSyncExit,
     );
     this.rejectedSeqs = Exit.getOrElse(preparation, () => []);
     const transactions = new Transactions(leader, renameRebasedEvent, (cause) => {

@@ -5,9 +5,9 @@ import { EventSequenceNumber, LiveStoreEvent } from "@livestore/common/schema";
 import { Effect } from "@livestore/utils/effect";
 import { readChangesets, revertChangesets } from "./changesets.js";
 import type { StoreEvent } from "./encoding.js";
-import { MARKED_PREFIX } from "./event-names.js";
+import { DEFERRED_PREFIX, MARKED_PREFIX } from "./event-names.js";
 import type { Leader } from "./local-log.js";
-import { markDeferredEvent } from "./rebuild.js";
+import { applyMarks, hasUnappliedEvents } from "./rebuild.js";
 import type { Transactions } from "./transactions.js";
 import { checkArgs, runMaterializer, runTrial } from "./trials.js";
 
@@ -30,12 +30,12 @@ export class Marks {
   async refreshSeqs({ dbEventlog, schema }: Leader, events: readonly StoreEvent[], signal: AbortSignal): Promise<void> {
     const needsRequest = this.#seqs
       ? events.some((event) => checkArgs(schema, event))
-      : events.length + this.rejectedSeqs.length > 0;
+      : events.length > 0 || hasUnappliedEvents(dbEventlog);
     this.#seqs ??= new Set();
     if (!needsRequest) return;
     const parseSeqs = (text: string) => new Set<number>(JSON.parse(text).seqs);
     this.#seqs = await this.log.requestValue({ resource: "marks", signal }, parseSeqs);
-    for (const seq of this.rejectedSeqs) if (this.#seqs.has(seq)) markDeferredEvent(dbEventlog, seq);
+    if (this.#seqs.size > 0) applyMarks(dbEventlog, [...this.#seqs], this.rejectedSeqs);
   }
 
   /** Returns the index of the first marked event of page after index 0, or -1. */
@@ -43,16 +43,20 @@ export class Marks {
     return batch.findIndex(({ eventEncoded }, index) => index > 0 && this.#seqs?.has(eventEncoded.seqNum));
   }
 
-  /** Renames the first event of page if it is marked and fails. The leader must have applied all earlier events. */
+  /** Renames the first event of page if it is marked, and unknown or fails. The leader must have applied all earlier events. */
   renameFailingEvent(leader: Leader, transactions: Transactions, page: Page): Effect.Effect<Page> {
     const [first] = page.batch;
     if (!first || !this.#seqs?.has(first.eventEncoded.seqNum)) return Effect.succeed(page);
     const event = first.eventEncoded;
-    const renamed = { ...first, eventEncoded: { ...event, name: MARKED_PREFIX + event.name } };
+    const addPrefix = (prefix: string) => ({
+      ...page,
+      batch: [{ ...first, eventEncoded: { ...event, name: prefix + event.name } }, ...page.batch.slice(1)],
+    });
+    if (!leader.schema.eventsDefsMap.has(event.name)) return Effect.succeed(addPrefix(DEFERRED_PREFIX));
     return transactions.runWhenIdle(
       Effect.sync(() => {
         try {
-          return canMaterialize(leader, event) ? page : { ...page, batch: [renamed, ...page.batch.slice(1)] };
+          return canMaterialize(leader, event) ? page : addPrefix(MARKED_PREFIX);
         } catch (error) {
           transactions.recordFailure(error);
           throw error;

@@ -26,13 +26,18 @@ type EventRow = Omit<SystemTables.EventlogMetaRow, "argsJson"> & { readonly args
 
 const { EVENTLOG_META_TABLE } = SystemTables;
 const IS_DEFERRED = `name GLOB '${DEFERRED_PREFIX}*'`;
+/** The condition of an index. */
+const IS_UNAPPLIED = `(schemaHash = ${UNKNOWN_EVENT_SCHEMA_HASH} OR ${IS_DEFERRED})`;
 const PAGE_EVENT_COUNT = 1000;
 
-/** Returns the seqs of the confirmed events that the app knows but cannot apply. It throws for a refused schema. */
+/**
+ * Returns the seqs of the confirmed events that the app knows but cannot apply. It throws for a refused schema.
+ * Call it before any other write to the state.
+ */
 export function prepareState(leader: Leader, reportError: (error: unknown) => void): number[] {
   const { dbEventlog, dbState, schema } = leader;
   const rejectedSeqs: number[] = [];
-  const rejectEvent = ({ name, seqNum }: Event, failure: Failure) => {
+  const rejectEvent = ({ name, seqNum }: Event, failure?: Failure) => {
     rejectedSeqs.push(seqNum.global);
     const message = `the state lacks event ${seqNum.global}, because the app rejects this "${name}"; accept it or mark it`;
     reportError(new LinealError("reducer", message, failure));
@@ -40,15 +45,13 @@ export function prepareState(leader: Leader, reportError: (error: unknown) => vo
   // LiveStore writes before this call only if it has built the state. An imported snapshot has no log.
   const isNew =
     (dbState as SqliteDb).metadata._tag === "in-memory" || dbState.select("SELECT 1 WHERE total_changes()").length > 0;
-  const isFlagged = hasFlag(dbState, "complete");
   const prepare = () => {
     dbEventlog.execute(
-      `CREATE INDEX IF NOT EXISTS lineal_deferred ON ${EVENTLOG_META_TABLE} (name) WHERE ${IS_DEFERRED}`,
+      `CREATE INDEX IF NOT EXISTS lineal_unapplied ON ${EVENTLOG_META_TABLE} (name) WHERE ${IS_UNAPPLIED}`,
     );
-    if (!isFlagged) deferUnknownEvents(dbEventlog, 0);
-    const hasRestored = restoreKnownEvents(leader, rejectEvent);
+    const isComplete = !restoreKnownEvents(leader, isNew, rejectEvent) && (isNew || hasFlag(dbState, "complete"));
     // A manual migration can provide rows that no event has.
-    if (schema.state.sqlite.migrations.strategy !== "auto" || !(hasRestored || !(isFlagged || isNew))) return true;
+    if (isComplete || schema.state.sqlite.migrations.strategy !== "auto") return true;
     return rebuildState(leader, rejectEvent, reportError);
   };
   if (!runInSavepoint(dbEventlog, prepare, () => true)) {
@@ -73,44 +76,54 @@ function checkState(leader: Leader): void {
   }
 }
 
+/** Reports whether the local log has an event that applyMarks can change. */
+export function hasUnappliedEvents(dbEventlog: SqliteDb): boolean {
+  const isCandidate = `(${IS_DEFERRED} OR name NOT GLOB 'lineal/*')`;
+  return (
+    dbEventlog.select(`SELECT 1 FROM ${EVENTLOG_META_TABLE} WHERE ${IS_UNAPPLIED} AND ${isCandidate} LIMIT 1`).length >
+    0
+  );
+}
+
 /**
- * Hides the confirmed events after afterSeq whose types were unknown. The rebuild of a later version of the app would
- * fail on a malformed one before the provider runs. See journal/k330-livestore-rebuild-ignores-mark.md.
+ * Defers the marked events whose types are unknown. A later version's rebuild would fail on a malformed one before the
+ * provider runs. Those of rejectedSeqs are not tried again. See journal/k330-livestore-rebuild-ignores-mark.md.
  */
-export function deferUnknownEvents(dbEventlog: SqliteDb, afterSeq: number): void {
-  dbEventlog.execute(
-    `UPDATE ${EVENTLOG_META_TABLE} SET name = '${DEFERRED_PREFIX}' || name
-     WHERE seqNumGlobal > ${afterSeq} AND seqNumGlobal <= ${Eventlog.getBackendHeadFromDb(dbEventlog)}
-     AND seqNumClient = 0 AND schemaHash = ${UNKNOWN_EVENT_SCHEMA_HASH}
-     AND NOT ${IS_DEFERRED} AND name NOT GLOB '${MARKED_PREFIX}*'`,
-  );
+export function applyMarks(dbEventlog: SqliteDb, seqs: readonly number[], rejectedSeqs: readonly number[]): void {
+  const renameEvents = (name: string, condition: string, selectedSeqs: readonly number[]) =>
+    dbEventlog.execute(
+      `UPDATE ${EVENTLOG_META_TABLE} SET name = ${name} WHERE seqNumGlobal IN (${selectedSeqs}) AND seqNumClient = 0
+       AND seqNumGlobal <= ${Eventlog.getBackendHeadFromDb(dbEventlog)} AND ${IS_UNAPPLIED} AND ${condition}`,
+    );
+  renameEvents(`'${DEFERRED_PREFIX}' || name`, "name NOT GLOB 'lineal/*'", seqs);
+  const finalSeqs = seqs.filter((seq) => rejectedSeqs.includes(seq));
+  renameEvents(`'${MARKED_PREFIX}' || substr(name, ${DEFERRED_PREFIX.length + 1})`, IS_DEFERRED, finalSeqs);
 }
 
-/** Ends the attempts to apply the deferred event at seq. */
-export function markDeferredEvent(dbEventlog: SqliteDb, seq: number): void {
-  dbEventlog.execute(
-    `UPDATE ${EVENTLOG_META_TABLE} SET name = '${MARKED_PREFIX}' || substr(name, ${DEFERRED_PREFIX.length + 1})
-     WHERE seqNumGlobal = ${seq} AND seqNumClient = 0 AND ${IS_DEFERRED}`,
-  );
-}
-
-/** Gives each deferred event that the schema accepts its type back, and reports whether there was one. */
-function restoreKnownEvents(leader: Leader, rejectEvent: (event: Event, failure: Failure) => void): boolean {
+/** Records the types of the events that were unknown or deferred, and reports whether the state lacks a valid one. */
+function restoreKnownEvents(
+  leader: Leader,
+  isNew: boolean,
+  rejectEvent: (event: Event, failure?: Failure) => void,
+): boolean {
   const { dbEventlog, schema } = leader;
-  const knownNames = JSON.stringify([...schema.eventsDefsMap.keys()].map((name) => DEFERRED_PREFIX + name));
+  const knownNames = [...schema.eventsDefsMap.keys()].flatMap((name) => [name, DEFERRED_PREFIX + name]);
   const rows = dbEventlog.select<EventRow>(
-    `SELECT * FROM ${EVENTLOG_META_TABLE} WHERE ${IS_DEFERRED} AND name IN (SELECT value FROM json_each(?))`,
-    bindValues(knownNames),
+    `SELECT * FROM ${EVENTLOG_META_TABLE} WHERE ${IS_UNAPPLIED} AND name IN (SELECT value FROM json_each(?))`,
+    bindValues(JSON.stringify(knownNames)),
   );
-  let hasRestored = false;
+  const confirmedSeq = Eventlog.getBackendHeadFromDb(dbEventlog);
+  let lacksEvent = false;
   for (const row of rows) {
     const event = decodeRow({ ...row, name: removePrefix(row.name, DEFERRED_PREFIX) });
-    const failure = checkArgs(schema, event);
-    if (failure) rejectEvent(event, failure);
-    else renameEvent(leader, event.seqNum, event.name);
-    hasRestored ||= !failure;
+    const failure = row.seqNumGlobal <= confirmedSeq && row.seqNumClient === 0 ? checkArgs(schema, event) : undefined;
+    // With asynchronous hooks, another attempt would discard each state that LiveStore has just built.
+    const isRejected = failure || (isNew && row.schemaHash !== UNKNOWN_EVENT_SCHEMA_HASH);
+    if (isRejected) rejectEvent(event, failure);
+    else lacksEvent ||= !isNew || row.name !== event.name;
+    renameEvent(leader, event.seqNum, isRejected ? DEFERRED_PREFIX + event.name : event.name);
   }
-  return hasRestored;
+  return lacksEvent;
 }
 
 /** Returns false at an asynchronous hook, because a leader's start cannot wait for the provider. */
@@ -197,7 +210,7 @@ function decodeRow(row: EventRow): Event {
 }
 
 function renameEvent({ dbEventlog, schema }: Leader, { global, client }: SeqNum, name: string): void {
-  const definition = schema.eventsDefsMap.get(name);
+  const definition = schema.eventsDefsMap.get(removePrefix(name, DEFERRED_PREFIX));
   dbEventlog.execute(
     `UPDATE ${EVENTLOG_META_TABLE} SET name = ?, schemaHash = ? WHERE seqNumGlobal = ? AND seqNumClient = ?`,
     bindValues(name, definition ? Schema.hash(definition.schema) : UNKNOWN_EVENT_SCHEMA_HASH, global, client),

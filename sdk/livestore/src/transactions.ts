@@ -8,7 +8,6 @@ import { Cause, Effect, FiberRef } from "@livestore/utils/effect";
 import { annotateChangesets } from "./changesets.js";
 import type { LocalEvent } from "./handshake.js";
 import type { Leader } from "./local-log.js";
-import { deferUnknownEvents } from "./rebuild.js";
 import { checkSchema } from "./schema-check.js";
 
 type Execute = (statement: string) => void;
@@ -28,7 +27,6 @@ export class Transactions {
   #isOpen = false;
   #hasFailed = false;
   #storedHead: EventSequenceNumber.Client.Composite;
-  #confirmedSeq: number;
   #schemaVersion: number | undefined;
 
   /**
@@ -42,7 +40,6 @@ export class Transactions {
   ) {
     this.#leader = leader;
     this.#storedHead = Eventlog.getClientHeadFromDb(leader.dbEventlog);
-    this.#confirmedSeq = Eventlog.getBackendHeadFromDb(leader.dbEventlog);
     const { materializeEvent } = leader;
     leader.materializeEvent = (event, options) =>
       disablePreemption.pipe(
@@ -81,14 +78,11 @@ export class Transactions {
 
   commit(): void {
     if (this.#isOpen) {
-      const { dbEventlog } = this.#leader;
       this.#checkChangedSchema();
-      deferUnknownEvents(dbEventlog, this.#confirmedSeq);
       annotateChangesets(this.#leader);
       for (const execute of this.#executors) execute("COMMIT");
       this.#isOpen = false;
-      this.#storedHead = Eventlog.getClientHeadFromDb(dbEventlog);
-      this.#confirmedSeq = Eventlog.getBackendHeadFromDb(dbEventlog);
+      this.#storedHead = Eventlog.getClientHeadFromDb(this.#leader.dbEventlog);
     }
     if (--this.#depth === 0) this.#completions.notify();
   }

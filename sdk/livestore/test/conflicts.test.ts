@@ -2,6 +2,7 @@
 import { execFileSync } from "node:child_process";
 import { cpSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { gunzipSync } from "node:zlib";
 import type { Adapter, SqliteDb } from "@livestore/common";
 import { State, type Store } from "@livestore/livestore";
@@ -242,35 +243,88 @@ test("a restored local log does not repeat an event that was stored without a no
   );
 });
 
-test.each([false, true])(
-  "a later version applies the events that were unknown, changesTables=%s",
-  async (changesTables) => {
-    const [storeId, directory, { url }] = [createStoreId(), createDirectory(), node];
-    await pushRemoteEvent(storeId, "stopAdded", { tag: "malformed" });
-    await pushRemoteEvent(storeId, "stopAdded", createArgs("valid", "p"));
-    await pushRemoteEvent(storeId, "stopAdded", createArgs("duplicate", "p"));
-    const old = await openRouteDevice(storeId, { directory, url, omittedType: "stopAdded" });
-    await old.waitForHead(3);
-    await old.close();
-    await commitOffline(storeId, { directory, omittedType: "stopAdded" }, ["visitsCleared", createArgs("pending")]);
-
-    const options = { directory, url, extraTables: changesTables ? extraTables : [] };
-    const upgraded = await openRouteDevice(storeId, options);
-    await upgraded.waitForHead(4);
-    expect(upgraded.readRows("history")).toEqual(["1:valid", "2:pending"]);
-    expect(upgraded.errors.map(String)).toEqual([1, 3].map((seq) => expect.stringContaining(`lacks event ${seq},`)));
-    await upgraded.close();
-
-    for (const seq of ["1", "3"])
+test.each([
+  { changesTables: true, markTime: "before the pull" },
+  { changesTables: true, markTime: "after the pull" },
+  { changesTables: false, markTime: "after the upgrade" },
+  { changesTables: true, markTime: "before the pull", isAsynchronous: true },
+])("a later version applies the valid events that were unknown, with %j", async (parameters) => {
+  const { changesTables, markTime, isAsynchronous } = parameters;
+  const [storeId, directory, { url }] = [createStoreId(), createDirectory(), node];
+  await pushRemoteEvent(storeId, "stopAdded", { tag: "malformed" });
+  await pushRemoteEvent(storeId, "stopAdded", createArgs("valid", "p"));
+  await pushRemoteEvent(storeId, "stopAdded", createArgs("duplicate", "p"));
+  await pushRemoteEvent(storeId, "stopAdded", createArgs("marked", "q", 2));
+  const markEvents = (time: string) => {
+    for (const seq of time === markTime ? ["1", "3", "4"] : []) {
       execFileSync(LINEAL_PATH, ["admin", "mark-event", storeId, seq, "--yes", `--url=${url}`]);
-    const marking = await openRouteDevice(storeId, options);
-    marking.commit("visitsCleared", createArgs("last"));
-    await marking.waitForHead(5);
-    await marking.close();
-    const marked = await openRouteDevice(storeId, options);
-    expect([marked.errors, await readTags(marked.store, "last")]).toEqual([[], ["valid", "pending", "last"]]);
-  },
-);
+    }
+  };
+  const oldOptions = { directory, url, omittedType: "stopAdded" } as const;
+  const runApp = async (options: RouteDeviceOptions, headSeq: number) => {
+    const device = await openRouteDevice(storeId, options);
+    device.commit("visitsCleared", createArgs(`own${headSeq}`));
+    await device.waitForHead(headSeq);
+    const result = { tags: device.readRows("history"), errors: device.errors.map(String) };
+    await device.close();
+    return result;
+  };
+  markEvents("before the pull");
+  await runApp(oldOptions, 5);
+  markEvents("after the pull");
+  await runApp(oldOptions, 6);
+
+  const post = isAsynchronous ? () => sleep(1) : undefined;
+  const options = { directory, url, post, extraTables: changesTables ? extraTables : [] };
+  if (isAsynchronous) await expect(runApp(options, 7)).rejects.toThrow("open the store again");
+  expect(await runApp(options, 7)).toEqual({
+    tags: ["1:valid", "2:marked", "3:own5", "4:own6", "5:own7"],
+    errors: [1, 3].map((seq) => expect.stringContaining(`lacks event ${seq},`)),
+  });
+  markEvents("after the upgrade");
+  await runApp(options, 8);
+  const device = await openRouteDevice(storeId, options);
+  expect([device.errors, await readTags(device.store, "own5")]).toEqual([[], ["valid", "marked", "own5"]]);
+});
+
+test("a later version's rebuild can depend on an event that was unknown", async () => {
+  const [storeId, directory, { url }] = [createStoreId(), createDirectory(), node];
+  await pushRemoteEvent(storeId, "stopAdded", createArgs("stop", "p"));
+  await pushRemoteEvent(storeId, "stopVisited", createArgs("visit", "p"));
+  const schema = createSchema({ omittedType: "stopAdded" });
+  schema.state.materializers.set("stopVisited", () => []);
+  const old = await openRouteDevice(storeId, { directory, url, schema });
+  await old.waitForHead(2);
+  await old.close();
+  const upgraded = await openRouteDevice(storeId, { directory, url, extraTables });
+  expect([upgraded.readRows("history"), upgraded.errors]).toEqual([["1:stop", "2:visit"], []]);
+});
+
+test("a store keeps syncing after a restore, when a node refuses sequence numbers", async () => {
+  const [storeId, directory, backup] = [createStoreId(), createDirectory(), join(createDirectory(), "backup")];
+  const [original, restored] = await Promise.all([TestNode.start(), TestNode.start()]);
+  onTestFinished(async () => void (await Promise.all([original.destroy(), restored.destroy()])));
+  const first = await openRouteDevice(storeId, { directory, url: original.url });
+  first.commit("visitsCleared", createArgs("saved"));
+  await first.waitForHead(1);
+  await first.close();
+  await commitOffline(storeId, { directory }, ["visitsCleared", createArgs("pending")]);
+  execFileSync(LINEAL_PATH, ["backup", backup, `--url=${original.url}`], { stdio: "pipe" });
+  execFileSync(LINEAL_PATH, ["restore", backup, `--url=${restored.url}`], { stdio: "pipe" });
+
+  const { url } = restored;
+  const devices = [
+    await openRouteDevice(storeId, { directory, url }),
+    await openRouteDevice(storeId, { clientId: "b", url }),
+  ];
+  for (let index = 0; index < 60; index++) {
+    for (const device of devices) device.commit("visitsCleared", createArgs(`${device.store.clientId}${index}`));
+    await sleep(index % 5);
+  }
+  for (const device of devices) await device.waitForHead(122);
+  expect(devices.flatMap(({ errors }) => errors)).toEqual([]);
+  expect(await (await fetch(`${url}/v1/stores/${storeId}/events?after_seq=2`)).text()).toContain("cursor_required");
+});
 
 test("a store of commit 02d9d12f opens with the state of a replay, and pushes its pending events", async () => {
   const [storeId, directory, { url }, fixture] = ["route", createDirectory(), node, "testdata/02d9d12f"];

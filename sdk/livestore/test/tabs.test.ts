@@ -147,13 +147,15 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     const texts = createTexts("b", 30);
     await unguarded.evaluate((texts) => tab.commitNotes(texts), texts);
     await expect.poll(() => unguarded.evaluate(() => tab.getPendingCount())).toBe(0);
-    expect(await unguarded.evaluate(() => tab.listNotes())).toEqual(["a", ...texts]);
+    expect(await unguarded.evaluate(() => tab.listNotes())).toEqual(["wrong", "a", ...texts]);
     await expect(openTab().then(() => "opened")).rejects.toThrow(REFUSAL_PATTERN);
 
     options.isGuarded = true;
     options.sessionId = "guarded";
-    await openTab();
+    const guarded = await openTab();
     await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["remote", "a", ...texts]);
+    // The provider has rebuilt the state.
+    await expect.poll(() => guarded.evaluate(() => tab.listNotes())).toEqual(["remote", "a", ...texts]);
   });
 
   test("without SharedWorker, the tabs that wait for the files open in turn", async () => {

@@ -64,4 +64,9 @@ if (self.name.endsWith("-refused")) {
   schema.state.sqlite.migrations = { strategy: "auto", hooks: { init } };
 }
 
+if (self.name.endsWith("-unsynced")) {
+  const post = (database) => database.execute("INSERT INTO positions VALUES (0, 'wrong')");
+  schema.state.sqlite.migrations = { strategy: "auto", hooks: { post } };
+}
+
 makeWorker({ schema, sync: self.name.endsWith("-unsynced") ? undefined : { backend: createBackend } });
