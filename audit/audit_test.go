@@ -49,7 +49,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldUnderNetworkFaultsAndAnOutage(t *testing.T) {
-	script := "cut:0-1 probe:0 reconnect cut:0r>c sleep reset heal cut:0-rc exclude:r kill:1 wipe:1 start:1 probe:r reconnect heal"
+	script := "cut:0-1 probe:0 reconnect cut:0r>c sleep reset heal cut:0-rc exclude:r kill:1 start:1 probe:r kill:1 wipe:1 start:1 reconnect probe:r heal"
 	histories, err := runAudit(t.Context(), options{
 		seed: 1, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
 		scripts: []string{script}, usesProxies: true, probeTimeout: recoveryTimeout,

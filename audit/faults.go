@@ -172,6 +172,10 @@ func applyFault(ctx context.Context, c *cluster, n *node, action string) error {
 		return replaceDirectory(n.DataDirectory, oldCopy)
 	case "wipe":
 		return os.RemoveAll(n.DataDirectory)
+	case "forget":
+		return os.RemoveAll(n.DataDirectory + ".peers.watermarks")
+	case "assert":
+		return runLineal(ctx, n.Command[0], []string{n.URL}, "admin", "assert-disk-current")
 	case "truncate":
 		return truncateLargestFile(filepath.Join(n.DataDirectory, "db"))
 	case "corrupt":

@@ -46,7 +46,7 @@ var moveScripts = []string{
 const finalFaultScript = "kill:0 corrupt:0 start:0 supervise:0 sleep kill:1 start:1 sleep supervise:0"
 
 // lossyFaultScript is outside the fault model: every replica loses data.
-const lossyFaultScript = "sleep copy:012 sleep sleep sleep kill:012 rollback:012 start:012 heal"
+const lossyFaultScript = "sleep copy:012 sleep sleep sleep kill:012 rollback:012 forget:012 start:012 heal"
 
 // networkScripts name links as "a-b", or "a>b" for one direction, where "c" is
 // the clients. "reconnect" restores all links and delivers the bytes that were
@@ -75,18 +75,22 @@ var networkScripts = []string{
 
 // outageScripts restart the other nodes one at a time while node 0 stays down.
 // "exclude" waits until no group counts on node 0, and "recover" until the given
-// nodes have caught up.
+// nodes have caught up. A disk that is empty or known to be old waits for node 0.
+// "forget" deletes the watermark file, and "assert" is lineal admin assert-disk-current.
 var outageScripts = []string{
 	"kill:0 exclude:r kill:1 start:1 probe:r recover:r kill:2 sleep start:2 probe:r start:0 heal",
-	"kill:0 exclude:r kill:1 wipe:1 start:1 probe:r recover:r kill:2 start:2 probe:r start:0 heal",
-	"copy:1 kill:0 exclude:r probe:r kill:1 rollback:1 start:1 probe:r recover:r kill:2 wipe:2 start:2 probe:r recover:r start:0 heal",
-	"cut:0-rc exclude:r copy:1 probe:r kill:1 rollback:1 start:1 probe:r recover:r terminate:2 start:2 probe:r reconnect heal",
+	"kill:0 exclude:r kill:1 wipe:1 start:1 expire kill:2 start:2 start:0 probe:r heal",
+	"copy:1 kill:0 exclude:r probe:r kill:1 rollback:1 forget:1 start:1 probe:r recover:r kill:2 wipe:2 start:2 expire start:0 probe:r heal",
+	"cut:0-rc exclude:r copy:1 probe:r kill:1 rollback:1 start:1 expire terminate:2 start:2 reconnect probe:r heal",
 	"pause:0 exclude:r kill:12 start:12 probe:r resume:0 heal",
 	// Nodes 0 and 1 were a majority before the exclusion, and neither disk knows of it.
 	"copy:1 kill:0 exclude:r probe:r kill:12 rollback:1 start:01 expire sleep sleep sleep start:2 heal",
 	// Node 2 fails before node 0 is excluded, and alone has the newest events.
 	"kill:0 copy:1 sleep kill:12 rollback:1 start:01 expire sleep sleep sleep start:2 heal",
 	"kill:0 exclude:r kill:1 start:1 probe:r recover:r wipe:0 start:0 sleep kill:2 start:2 heal",
+	// Node 1 is only cut off during an assertion, and returns beside an empty or old disk while the promoted node is away.
+	"kill:0 exclude:r cut:1-0r start:0 assert:2 probe:02 kill:02 wipe:2 forget:2 reconnect start:2 expire sleep start:0 heal",
+	"kill:0 exclude:r copy:2 cut:1-0r start:0 assert:2 probe:02 kill:02 rollback:2 reconnect start:2 expire sleep start:0 heal",
 }
 
 // selectScripts returns the scripts of a value of the flag -faults.

@@ -5,8 +5,8 @@
  * Asserted: once a process has finished a comparison, no peer counts the vote or the acknowledgement of
  * a lower generation. So the processes act as the successive starts of one node in recovery.pml.
  *
- * A peer may restart before it has stored a generation, or with an empty disk. WITH_STORED_GENERATIONS
- * allows only restarts that lose no generation. Without it, the assertion fails for two restarts.
+ * A peer may restart at any time, also with an empty disk. WITHOUT_LOST_DISKS leaves only plain restarts. Without it, the
+ * assertion fails for two restarts. WITH_STALLED_DISKS lets a peer answer before it has stored the generation.
  * Each IGNORE_ macro removes one rule, and the check must then fail.
  */
 #ifndef RESTART_LIMIT
@@ -48,9 +48,15 @@ inline repeatComparison(x) {
 #define accepts(p, x) (generation[x] >= known[p])
 #endif
 
+#ifdef WITH_STALLED_DISKS
+#define storeBeforeAnswer(p) skip
+#else
+#define storeBeforeAnswer(p) stored[p] = known[p]
+#endif
+
 #define PEER_STEPS(p, other) \
 	:: d_step { !hasCompared[x] && accepts(p, x) -> \
-		known[p] = max(known[p], generation[x]); \
+		known[p] = max(known[p], generation[x]); storeBeforeAnswer(p); \
 		learnStart(x, p, starts[p]); learnStart(x, other, otherStarts[p]); \
 		answers[x] = answers[x] | 1 << p } \
 	:: d_step { known[p] > generation[x] && known[p] < MAX_GENERATION -> generation[x] = known[p] + 1; repeatComparison(x) } \
@@ -89,10 +95,8 @@ active [2] proctype Peer() {
 end:
 	do
 	:: d_step { stored[self] != known[self] -> stored[self] = known[self] }
-#ifdef WITH_STORED_GENERATIONS
-	:: d_step { restartCount < RESTART_LIMIT && stored[self] == known[self] -> restart(self, readStored(self)) }
-#else
 	:: d_step { restartCount < RESTART_LIMIT -> restart(self, readStored(self)) }
+#ifndef WITHOUT_LOST_DISKS
 	:: d_step { restartCount < RESTART_LIMIT -> restart(self, 0) }
 #endif
 	:: d_step { isComparing[self] ->

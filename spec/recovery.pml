@@ -5,11 +5,12 @@
  * starts as a learner and becomes a voter; with WITH_EXCLUSION, it becomes a learner
  * and then a voter again. Every change of voters passes through a joint configuration.
  * The model lets the last node act throughout, so it covers any length of its silence.
- * WITH_SUBSTITUTION adds to WITH_EXCLUSION, for three nodes, and starts after the exclusion: once, before
- * any loss, node 1 stops and the last node substitutes for it (substitution.go). That may end at any time.
+ * WITH_ASSERTION adds to WITH_EXCLUSION, for three nodes, and starts after the exclusion: the operator may end
+ * the comparison of any current disk, and have the last node promoted beside either voter (promotion.go), while
+ * the other one keeps running. WITH_WATERMARKS, the term of an order outlives the disk.
  *
  * Asserted: a term has one leader; of any two committed logs one is a prefix of the
- * other (P1, P2); a replica that can campaign holds every committed entry; and an
+ * other (P1, P2); a replica that counts as a voter holds every committed entry; and an
  * exclusion lets no entry commit on less than a majority of all N disks.
  *
  * A request is delivered from its sender's current state. A response may be acted on
@@ -82,17 +83,8 @@
 #define voters(n) votersIn(stage[n])
 #define isVoter(n) (voters(n) & node(n))
 #define isMajorityOf(members, s) (2 * countNodes((s & members)) > countNodes(members))
-#define isVoterMajority(n, s) (isJoint(stage[n]) -> isMajorityOf(OLD_VOTERS, s) && isMajorityOf(NEW_VOTERS, s) : \
+#define isMajority(n, s) (isJoint(stage[n]) -> isMajorityOf(OLD_VOTERS, s) && isMajorityOf(NEW_VOTERS, s) : \
 	(voters(n) == ALL -> isMajorityOf(ALL, s) : isMajorityOf(OTHERS, s)))
-#ifdef WITH_SUBSTITUTION
-#define SUBSTITUTED 1
-#define leadsSubstitution(n) (isSubstituting && n == 0)
-#define isStopped(n) (isSubstituting && n == SUBSTITUTED)
-#else
-#define leadsSubstitution(n) false
-#define isStopped(n) false
-#endif
-#define isMajority(n, s) (leadsSubstitution(n) -> s == (node(0) | node(MOVER)) : isVoterMajority(n, s))
 
 /* A learner need not answer if the number of voters is even and no answer shows its promotion. */
 #ifdef IGNORE_JOINT_END
@@ -101,7 +93,7 @@
 #define isLearnerIn(s) (votersIn(s) != ALL)
 #endif
 #if (N - 1) % 2 == 0 || defined(IGNORE_DEMOTION)
-#define canSkipMover(n) (isLearnerIn(newest[n]) && !knowsPromotion[n] && !hasEmptyPeer[n])
+#define canSkipMover(n) (isLearnerIn(newest[n]) && !knowsPromotion[n] && !hasLostVoter[n])
 #else
 #define canSkipMover(n) (newest[n] == REMOVED)
 #endif
@@ -109,24 +101,28 @@
 #ifdef WITH_PROMOTION
 #define hasPromotion(n) (log[n] & jointStarts)
 #else
-#define hasPromotion(n) (log[n] & readmissionStarts)
+#define hasPromotion(n) (log[n] & (readmissionStarts | forcedPromotions))
 #endif
 #ifdef IGNORE_PENDING_PROMOTION
 #define reportsPromotion(n) 0
 #else
 #define reportsPromotion(n) hasPromotion(n)
 #endif
-/* An intact one of two voters needs the learner's answer if the other has lost its data. */
-#if defined(WITH_SUBSTITUTION) && !defined(IGNORE_SUBSTITUTE)
-#define isEmptyPeer(n, p) (n != MOVER && p != MOVER && log[p] == 0)
+/* Beside a lost voter, a majority of all replicas must answer intact, so the learner cannot be skipped. */
+#ifdef IGNORE_INTACT_MAJORITY
+#define isLostVoter(p) false
 #else
-#define isEmptyPeer(n, p) false
+#define isLostVoter(p) (p != MOVER && isLost[p])
 #endif
 
 /* A change in the log shows that the one before it is committed. */
 #define hasUnappliedChange(n) ((stage[n] < JOINT && (log[n] & jointEnds)) || (stage[n] < NEW && (log[n] & (removals | readmissionStarts))) || \
 	(stage[n] < READMITTING && (log[n] & readmissionEnds)))
+#ifdef IGNORE_PROMOTED_LOG
 #define mayBeVoter(n) (isVoter(n) || hasUnappliedChange(n))
+#else
+#define mayBeVoter(n) (isVoter(n) || hasUnappliedChange(n) || hasPromotion(n))
+#endif
 #define isElectable(n) (n < N && mayBeVoter(n % N) && isPrefix(committed, log[n % N]))
 #define hasElectableReplica (isElectable(0) || isElectable(1) || isElectable(2) || isElectable(3) || isElectable(4))
 
@@ -164,21 +160,23 @@ mtype = { FOLLOWER, COMPARING, CANDIDATE, LEADER };
 /* On disk. hasVoted is also set for the term that a replica adopts after comparing. */
 byte term[N], stage[N];
 entries log[N], backupLog;
-bit hasVoted[N];
+bit hasVoted[N], isLost[N];
 byte backupTerm, backupStage;
-bit backupHasVoted;
+bit backupHasVoted, isBackupLost = 1;
 
 /* In memory. peers holds who has answered the probe, or voted. */
 mtype role[N] = FOLLOWER;
 byte peers[N], termFloor[N], newest[N];
 entries logFloor[N];
-bit knowsPromotion[N], hasEmptyPeer[N];
-bit isSubstituting, hasSubstituted;
+bit knowsPromotion[N], hasLostVoter[N];
+/* The term of the operator's order that a node has accepted, or 0, and the order's voter. hasOldDisk: LOSER has not caught up. */
+byte orderTerm[N], orderVoter[N], watermarkTerm;
+bit hasOldDisk;
 /* acknowledged[n * N + p] is the log that leader n knows p to have. */
 entries acknowledged[N * N];
 
 /* The entries of each change of the membership, and the log that MOVER knows to be committed. */
-entries jointStarts, jointEnds, removals, readmissionStarts, readmissionEnds, moverCommitted, committed;
+entries jointStarts, jointEnds, removals, readmissionStarts, readmissionEnds, forcedPromotions, moverCommitted, committed;
 byte electedTerms, restartCount;
 
 hidden byte i, holders;
@@ -193,33 +191,28 @@ inline becomeFollower(n) {
 
 inline observeTerm(n, t) {
 	if
-	:: t > term[n] -> term[n] = t; hasVoted[n] = 0; becomeFollower(n)
+	:: t > term[n] -> term[n] = t; hasVoted[n] = 0; orderTerm[n] = 0; orderVoter[n] = 0; becomeFollower(n)
 	:: else
 	fi
 }
 
-inline endSubstitution() {
-	if
-	:: isSubstituting && role[0] != COMPARING -> becomeFollower(0)
-	:: else
-	fi;
-	isSubstituting = 0
-}
-
-inline startComparison(n) {
+inline restart(n) {
 	becomeFollower(n);
 	role[n] = COMPARING;
 	termFloor[n] = 0;
 	logFloor[n] = 0;
 	newest[n] = stage[n];
-	knowsPromotion[n] = 0;
-	hasEmptyPeer[n] = 0
+	knowsPromotion[n] = (reportsPromotion(n) || (n == LOSER && watermarkTerm != 0 && (log[n] & committed) < entry(watermarkTerm, 0)));
+	hasLostVoter[n] = isLostVoter(n);
+	orderTerm[n] = 0;
+	orderVoter[n] = 0;
+	restartCount++
 }
 
-inline restart(n) {
-	endSubstitution();
-	startComparison(n);
-	restartCount++
+inline checkFloor(n) {
+	logFloor[n] = (logFloor[n] > log[n] -> logFloor[n] : 0);
+	isLost[n] = (isLost[n] && logFloor[n] != 0);
+	hasOldDisk = (hasOldDisk && (n != LOSER || logFloor[n] != 0))
 }
 
 inline finishComparison(n) {
@@ -232,11 +225,11 @@ inline finishComparison(n) {
 #ifdef IGNORE_LOG_FLOOR
 	logFloor[n] = 0;
 #endif
-	logFloor[n] = (logFloor[n] > log[n] -> logFloor[n] : 0);
+	checkFloor(n);
 	termFloor[n] = 0;
 	newest[n] = 0;
 	knowsPromotion[n] = 0;
-	hasEmptyPeer[n] = 0;
+	hasLostVoter[n] = 0;
 	becomeFollower(n)
 }
 
@@ -296,33 +289,62 @@ inline confirmLearner(n, l) {
 	fi
 }
 
+/* Without a leader, a replica copies a more complete log (copy.go). It may stop after it has dropped its own suffix. */
+#ifdef IGNORE_COPY_ORDER
+#define isCopySource(n, p) (log[p % N] != log[n])
+#else
+#define isCopySource(n, p) (log[p % N] > log[n])
+#endif
+#define mayCopy(n, p) (p < N && role[n] == FOLLOWER && (logFloor[n] != 0 || orderTerm[n] != 0) && isCopySource(n, p))
+
+#define hasCurrentDisk(n) (!isLost[n] && (n != LOSER || !hasOldDisk))
+#define partner(n) (n == MOVER -> orderVoter[n] : MOVER)
+#ifdef IGNORE_ORDER_TERM
+#define sharesOrder(n) (orderTerm[n] != 0 && role[partner(n)] == FOLLOWER)
+#else
+#define sharesOrder(n) (orderTerm[n] != 0 && orderTerm[partner(n)] == orderTerm[n] && orderVoter[partner(n)] == orderVoter[n])
+#endif
+#define mayAcceptOrder(n) (role[n] == FOLLOWER && hasCurrentDisk(n) && term[n] < MAX_TERM && stage[n] < READMITTED)
+
+inline acceptOrder(n, voter) {
+	observeTerm(n, term[n] + 1);
+	hasVoted[n] = 1;
+#ifdef WITH_WATERMARKS
+	watermarkTerm = (n == LOSER -> term[n] : watermarkTerm);
+#endif
+	orderTerm[n] = term[n];
+	orderVoter[n] = voter
+}
+
 /* The steps between n and another node p. */
 #define PEER_STEPS(p) \
-	:: d_step { p < N && p != n && role[n] == COMPARING && !(peers[n] & node(p)) && !isStopped(n) && !isStopped(p) && canAnswer(p) -> \
+	:: d_step { p < N && p != n && role[n] == COMPARING && !(peers[n] & node(p)) && canAnswer(p) -> \
 		fenceTerm(p); \
 		peers[n] = peers[n] | node(p); \
 		termFloor[n] = max(termFloor[n], term[p]); \
 		answer = (mayBeVoter(p) -> log[p] : moverCommitted); \
 		logFloor[n] = max(logFloor[n], answer); \
 		knowsPromotion[n] = (knowsPromotion[n] || reportsPromotion(p)); \
-		hasEmptyPeer[n] = (hasEmptyPeer[n] || isEmptyPeer(n, p)); \
+		hasLostVoter[n] = (hasLostVoter[n] || isLostVoter(p)); \
 		newest[n] = max(newest[n], stage[p]) } \
 	:: d_step { p < MOVER && n == MOVER && role[n] == COMPARING && role[p] == LEADER && voters(p) != ALL && !hasPromotion(p) -> \
 		confirmLearner(n, p) } \
-	:: d_step { p < N && p != n && role[n] == CANDIDATE && ((voters(n) & node(p)) || leadsSubstitution(n)) && role[p] != COMPARING && term[p] <= term[n] -> \
+	:: d_step { p < N && p != n && role[n] == CANDIDATE && (voters(n) & node(p)) && role[p] != COMPARING && logFloor[p] == 0 && term[p] <= term[n] -> \
 		observeTerm(p, term[n]); \
 		if \
-		:: !hasVoted[p] && log[n] >= (leadsSubstitution(n) && !mayBeVoter(p) -> moverCommitted : log[p]) && log[n] >= logFloor[p] -> hasVoted[p] = 1; peers[n] = peers[n] | node(p) \
+		:: !hasVoted[p] && log[n] >= log[p] -> hasVoted[p] = 1; peers[n] = peers[n] | node(p) \
 		:: else \
 		fi } \
 	:: d_step { p < N && p != n && role[n] == LEADER && role[p] != COMPARING && term[p] <= term[n] -> \
 		observeTerm(p, term[n]); \
 		becomeFollower(p); \
 		log[p] = log[n]; \
-		logFloor[p] = (logFloor[p] > log[p] -> logFloor[p] : 0); \
-		acknowledged[n * N + p] = log[n] }
+		checkFloor(p); \
+		acknowledged[n * N + p] = log[n] } \
+	:: d_step { mayCopy(n, p) -> observeTerm(n, term[p]); log[n] = log[p]; checkFloor(n) } \
+	:: d_step { mayCopy(n, p) -> log[n] = log[n] & log[p % N] }
 
-#if defined(FIRST_LEADER) || defined(WITH_SUBSTITUTION)
+#if defined(FIRST_LEADER) || defined(WITH_ASSERTION)
 #define hasStarted (electedTerms != 0)
 #else
 #define hasStarted true
@@ -342,23 +364,26 @@ end:
 	:: d_step { role[n] == COMPARING && hasEnoughAnswers(n) -> finishComparison(n) }
 	/* Raft does not campaign with a committed membership change unapplied. */
 	:: d_step { role[n] == FOLLOWER && term[n] < MAX_TERM && isVoter(n) && logFloor[n] == 0 && !hasUnappliedChange(n) ->
-		term[n]++; hasVoted[n] = 1; role[n] = CANDIDATE; peers[n] = node(n) }
+		observeTerm(n, term[n] + 1); hasVoted[n] = 1; role[n] = CANDIDATE; peers[n] = node(n) }
 	:: d_step { role[n] == CANDIDATE && isMajority(n, peers[n]) ->
 		assert(!(electedTerms & (1 << term[n])));
 		electedTerms = electedTerms | (1 << term[n]);
 		role[n] = LEADER; peers[n] = 0; log[n] = log[n] | entry(term[n], 0) }
 	:: d_step { role[n] == CANDIDATE || role[n] == LEADER -> becomeFollower(n) }
-	:: d_step { role[n] == LEADER && !leadsSubstitution(n) -> commit(n) }
-#ifdef WITH_SUBSTITUTION
-	:: d_step { n == 0 && !hasSubstituted && restartCount == 0 && role[n] == FOLLOWER && stage[n] == NEW ->
-		isSubstituting = 1; hasSubstituted = 1; startComparison(SUBSTITUTED) }
-	:: d_step { leadsSubstitution(n) -> endSubstitution() }
-#ifdef IGNORE_PROMOTION_IN_FIRST_COMMIT
-	:: d_step { role[n] == LEADER && leadsSubstitution(n) -> commit(n) }
-#endif
-	/* The learner is the first to know of the commit. */
-	:: d_step { role[n] == LEADER && leadsSubstitution(n) && hasPromotion(n) && acknowledged[n * N + MOVER] == log[n] && term[MOVER] == term[n] ->
-		commit(n); moverCommitted = log[n]; stage[MOVER] = max(stage[MOVER], READMITTING) }
+	:: d_step { role[n] == LEADER -> commit(n) }
+#ifdef WITH_ASSERTION
+	:: d_step { role[n] == COMPARING && hasCurrentDisk(n) && !hasLostVoter[n] -> finishComparison(n) }
+	:: d_step { mayAcceptOrder(n) -> acceptOrder(n, (n == MOVER -> 0 : n)) }
+	:: d_step { n == MOVER && mayAcceptOrder(n) -> acceptOrder(n, 1) }
+	/* The source is the more complete of the two, and the voter if they are equal. */
+	:: d_step { sharesOrder(n) && log[n] >= log[partner(n)] + (n == MOVER) && !(log[n] & entry(term[n], 0)) ->
+		assert(!(electedTerms & (1 << term[n])));
+		electedTerms = electedTerms | (1 << term[n]);
+		proposeChange(n, forcedPromotions) }
+	:: d_step { sharesOrder(n) && (log[n] & log[partner(n)] & entry(term[n], 0)) ->
+		assert(isPrefix(committed, log[n]) || isPrefix(log[n], committed));
+		committed = committed | log[n] }
+	:: d_step { stage[n] < READMITTED && (log[n] & forcedPromotions & committed) -> applyChange(n, forcedPromotions, READMITTED) }
 #endif
 #if defined(WITH_REMOVAL) || defined(WITH_PROMOTION) || defined(WITH_EXCLUSION)
 	/* A leader never proposes its own demotion, but may complete it. */
@@ -371,8 +396,8 @@ end:
 	:: d_step { role[n] == LEADER && stage[n] == NEW && !(log[n] & removals) -> proposeChange(n, removals) }
 	:: d_step { stage[n] == NEW && (log[n] & removals & committed) -> applyChange(n, removals, REMOVED) }
 #elif defined(WITH_EXCLUSION)
-	:: d_step { role[n] == LEADER && stage[n] == NEW && (log[n] & jointEnds) && !(log[n] & readmissionStarts) -> proposeChange(n, readmissionStarts) }
-	:: d_step { role[n] == LEADER && stage[n] == READMITTING && !(log[n] & readmissionEnds) -> proposeChange(n, readmissionEnds) }
+	:: d_step { role[n] == LEADER && stage[n] == NEW && (log[n] & jointEnds) && !hasPromotion(n) -> proposeChange(n, readmissionStarts) }
+	:: d_step { role[n] == LEADER && stage[n] == READMITTING && !(log[n] & (readmissionEnds | forcedPromotions)) -> proposeChange(n, readmissionEnds) }
 	:: d_step { stage[n] == NEW && (log[n] & readmissionStarts & committed) -> applyChange(n, readmissionStarts, READMITTING) }
 	:: d_step { stage[n] == READMITTING && (log[n] & readmissionEnds & committed) -> applyChange(n, readmissionEnds, READMITTED) }
 #else
@@ -382,13 +407,14 @@ end:
 	:: d_step { mayRestart && restartCount < RESTART_LIMIT -> restart(n) }
 #ifndef WITHOUT_BACKUPS
 	:: d_step { n == LOSER && restartCount < RESTART_LIMIT ->
-		backupTerm = term[n]; backupLog = log[n]; backupStage = stage[n]; backupHasVoted = hasVoted[n] }
+		backupTerm = term[n]; backupLog = log[n]; backupStage = stage[n]; backupHasVoted = hasVoted[n]; isBackupLost = isLost[n] }
 #endif
 	:: d_step { mayLoseDisk(n) && restartCount < RESTART_LIMIT ->
+		isLost[n] = isBackupLost; hasOldDisk = 1;
 		term[n] = backupTerm; log[n] = backupLog; stage[n] = backupStage; hasVoted[n] = backupHasVoted; restart(n);
 		moverCommitted = (n == MOVER -> moverCommitted & backupLog : moverCommitted);
 		if
-		:: restartCount == RESTART_LIMIT -> backupTerm = 0; backupLog = 0; backupStage = 0; backupHasVoted = 0
+		:: restartCount == RESTART_LIMIT -> backupTerm = 0; backupLog = 0; backupStage = 0; backupHasVoted = 0; isBackupLost = 1
 		:: else
 		fi }
 	od
@@ -406,7 +432,7 @@ end:
 }
 #endif
 
-#ifdef WITH_SUBSTITUTION
+#ifdef WITH_ASSERTION
 active proctype Start() {
 	d_step {
 		jointStarts = entry(1, 1); jointEnds = entry(1, 2); committed = entry(1, 0) | jointStarts | jointEnds; moverCommitted = committed;

@@ -13,12 +13,11 @@ func TestRecoveryModel(t *testing.T) {
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, model) })
 	t.Run("two restarts", func(t *testing.T) { requireModelHolds(t, model, "RESTART_LIMIT=2", "ENTRIES_PER_TERM=1") })
 	t.Run("five nodes", func(t *testing.T) { requireModelHolds(t, model, fiveNodes...) })
-	for name, change := range map[string][]string{"removal": removal, "promotion": promotion} {
-		t.Run(name, func(t *testing.T) { requireModelHolds(t, model, change...) })
-		t.Run(name+" without JOINT_CONSENSUS", func(t *testing.T) {
-			requireModelFails(t, model, slices.Concat(change, []string{"IGNORE_JOINT_CONSENSUS"})...)
-		})
-	}
+	t.Run("removal", func(t *testing.T) { requireModelHolds(t, model, removal...) })
+	t.Run("promotion", func(t *testing.T) { requireModelHolds(t, model, promotion...) })
+	t.Run("removal without JOINT_CONSENSUS", func(t *testing.T) {
+		requireModelFails(t, model, slices.Concat(removal, []string{"IGNORE_JOINT_CONSENSUS"})...)
+	})
 	for _, rule := range []string{"COMPARISON", "ONE_PEER", "TERM_FLOOR", "VOTE_IN_ADOPTED_TERM", "LOG_FLOOR"} {
 		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, model, "IGNORE_"+rule) })
 	}
@@ -31,39 +30,48 @@ func TestRecoveryModel(t *testing.T) {
 	t.Run("two losses with fencing without ONE_PEER", func(t *testing.T) {
 		requireModelFails(t, model, slices.Concat(twoLosses, []string{"IGNORE_ONE_PEER"})...)
 	})
-	exclusion := []string{"WITH_EXCLUSION", "ENTRIES_PER_TERM=5", "WITHOUT_BACKUPS"}
-	for name, loser := range map[string]string{"a voter": "LOSER=0", "the excluded node": "LOSER=2"} {
-		t.Run("exclusion with a loss on "+name, func(t *testing.T) { requireModelHolds(t, model, slices.Concat(exclusion, []string{loser})...) })
-	}
+	// Beside an empty disk the learner is always awaited, so only old copies test the rules that skip it.
+	exclusion := []string{"WITH_EXCLUSION", "ENTRIES_PER_TERM=5"}
+	t.Run("exclusion with a loss on a voter", func(t *testing.T) { requireModelHolds(t, model, exclusion...) })
+	t.Run("exclusion with a loss on the excluded node", func(t *testing.T) {
+		requireModelHolds(t, model, slices.Concat(exclusion, []string{"LOSER=2", "WITHOUT_BACKUPS"})...)
+	})
 	// Four nodes would shrink to three voters, and commit on two disks.
 	for _, mistake := range []string{"IGNORE_JOINT_END", "IGNORE_PENDING_PROMOTION", "N=4"} {
 		t.Run("exclusion with "+mistake, func(t *testing.T) { requireModelFails(t, model, slices.Concat(exclusion, []string{mistake})...) })
 	}
-	substitution := []string{"WITH_EXCLUSION", "WITH_SUBSTITUTION", "MAX_TERM=3", "ENTRIES_PER_TERM=3", "WITHOUT_BACKUPS"}
-	for name, loser := range map[string]string{"its leader": "LOSER=0", "the learner": "LOSER=2"} {
-		t.Run("substitution with a loss on "+name, func(t *testing.T) { requireModelHolds(t, model, slices.Concat(substitution, []string{loser})...) })
-	}
-	for _, rule := range []string{"SUBSTITUTE", "PROMOTION_IN_FIRST_COMMIT"} {
-		t.Run("substitution without "+rule, func(t *testing.T) {
-			requireModelFails(t, model, slices.Concat(substitution, []string{"IGNORE_" + rule})...)
+	assertion := []string{"WITH_EXCLUSION", "WITH_ASSERTION", "MAX_TERM=3", "ENTRIES_PER_TERM=3"}
+	for name, loser := range map[string]string{"a voter": "LOSER=0", "the learner": "LOSER=2"} {
+		t.Run("assertion with a loss on "+name, func(t *testing.T) {
+			requireModelHolds(t, model, slices.Concat(assertion, []string{loser, "WITHOUT_BACKUPS"})...)
 		})
 	}
+	for _, rule := range []string{"INTACT_MAJORITY", "PROMOTED_LOG", "ORDER_TERM", "COPY_ORDER"} {
+		t.Run("assertion without "+rule, func(t *testing.T) {
+			requireModelFails(t, model, slices.Concat(assertion, []string{"WITHOUT_BACKUPS", "IGNORE_" + rule})...)
+		})
+	}
+	// The voter that has missed the promotion is a second old copy.
+	t.Run("assertion and an old disk without watermarks", func(t *testing.T) { requireModelFails(t, model, assertion...) })
+	t.Run("assertion and an old disk with watermarks", func(t *testing.T) {
+		requireModelHolds(t, model, slices.Concat(assertion, []string{"WITH_WATERMARKS"})...)
+	})
 	// With three nodes, the joint configuration already needs both remaining voters.
 	t.Run("removal without DEMOTION", func(t *testing.T) {
-		requireModelFails(t, model, "N=4", "WITH_REMOVAL", "ENTRIES_PER_TERM=3", "WITHOUT_BACKUPS", "FIRST_LEADER=1", "IGNORE_DEMOTION")
+		requireModelFails(t, model, "N=4", "WITH_REMOVAL", "ENTRIES_PER_TERM=3", "FIRST_LEADER=1", "IGNORE_DEMOTION")
 	})
 }
 
 func TestGenerationModel(t *testing.T) {
 	const model = "generation.pml"
-	stored := []string{"WITH_STORED_GENERATIONS", "RESTART_LIMIT=2"}
-	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, model) })
+	stored := []string{"WITHOUT_LOST_DISKS", "RESTART_LIMIT=2"}
+	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, model, "WITH_STALLED_DISKS") })
 	t.Run("two restarts", func(t *testing.T) { requireModelHolds(t, model, stored...) })
-	t.Run("two restarts without STORAGE", func(t *testing.T) {
-		requireModelFails(t, model, slices.Concat(stored, []string{"IGNORE_STORAGE"})...)
-	})
-	t.Run("both peers lose a generation", func(t *testing.T) { requireModelFails(t, model, "RESTART_LIMIT=2") })
+	for _, macro := range []string{"IGNORE_STORAGE", "WITH_STALLED_DISKS"} {
+		t.Run("two restarts with "+macro, func(t *testing.T) { requireModelFails(t, model, slices.Concat(stored, []string{macro})...) })
+	}
+	t.Run("two restarts with lost disks", func(t *testing.T) { requireModelFails(t, model, "RESTART_LIMIT=2") })
 	for _, rule := range []string{"SUPERSESSION", "REPEATED_COMPARISON", "PROPAGATION", "DISCARDED_ANSWERS"} {
-		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, model, "IGNORE_"+rule) })
+		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, model, "WITH_STALLED_DISKS", "IGNORE_"+rule) })
 	}
 }

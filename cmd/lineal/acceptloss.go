@@ -47,7 +47,7 @@ func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error 
 		if err := sendRequest(node.LossRequest{GoneNodes: c.Gone}); err != nil || !c.Yes {
 			return err
 		}
-		return sendRequest(node.LossRequest{GoneNodes: c.Gone, IsConfirmed: true, StartIDs: result.StartIDs})
+		return sendRequest(node.LossRequest{GoneNodes: c.Gone, IsConfirmed: true, StartIDs: result.StartIDs, LossID: result.LossID})
 	})
 	// A command that fails may still take effect, and then no later one can describe the loss.
 	for _, description := range descriptions {
@@ -76,6 +76,8 @@ func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error 
 
 func describeLoss(loss outage.Loss) string {
 	switch {
+	case loss.IsConflict:
+		return fmt.Sprintf("%v. They are rebuilt from the others, without those events.", loss)
 	case loss.HasCopy:
 		return fmt.Sprintf("%v. Another node has a copy, which may lack the newest events.", loss)
 	case loss.HasDamagedCopy:

@@ -25,8 +25,8 @@ type assertDiskCommand struct {
 // Help extends the output of --help.
 func (*assertDiskCommand) Help() string {
 	return "A restarted node cannot tell its disk from an older copy, so it waits until it has compared its replicas with their peers. " +
-		"This command states that the disk of each running node holds everything that the node ever wrote, and that the nodes that do not answer are stopped. " +
-		"If that is false, as after a restore from a disk snapshot, acknowledged events can be lost."
+		"This command states that the disk of each running node holds everything that the node ever wrote. The nodes that do not answer may be stopped or cut off. " +
+		"If the statement is false, as after a restore from a disk snapshot, acknowledged events can be lost."
 }
 
 func (c *assertDiskCommand) Run(ctx context.Context, admin *adminCommand) error {

@@ -112,8 +112,8 @@ type Engine struct {
 	avoidsLeadership bool
 	// contactTime is the last time at which the node was not cut off.
 	contactTime time.Time
-	// losses holds, by partition, the nodes that are known to have lost its data since it last had a leader.
-	losses map[uint64][]uint64
+	// losses holds, by partition, what its replicas have reported since it last had a leader.
+	losses map[uint64]replication.Outage
 }
 
 // New loads the node's groups from config.DB.
@@ -126,7 +126,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 	}
 	current := config.Placement
 	hostConfig := replication.Config{NodeID: config.NodeID, Seed: random.Uint64(), Logger: config.Logger, Tuning: config.Tuning, Watermarks: config.Watermarks}
-	e := &Engine{Disk: disk, config: config, outbox: newOutbox(config.NodeID), contactCheckTime: now, losses: map[uint64][]uint64{}}
+	e := &Engine{Disk: disk, config: config, outbox: newOutbox(config.NodeID), contactCheckTime: now, losses: map[uint64]replication.Outage{}}
 	e.Host, err = replication.NewHost(now, hostConfig, stored)
 	if err != nil {
 		return nil, fmt.Errorf("start the replicas of node %d: %w", config.NodeID, err)

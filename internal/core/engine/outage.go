@@ -47,21 +47,27 @@ func (e *Engine) reportDataLoss(to, partition uint64) {
 	if partition >= uint64(e.Placement().PartitionCount()) || !e.Placement().IsSettledOn(partition, e.config.NodeID) {
 		return
 	}
-	if nodeIDs := e.Host.ListLostNodes(partition); nodeIDs != nil {
+	if outage := e.Host.DescribeOutage(partition); len(outage.LostNodes)+len(outage.AwaitedNodes) > 0 {
 		envelope := e.outbox.getEnvelope(to, isAlwaysUsable)
-		envelope.DataLosses = append(envelope.DataLosses, &peerwire.DataLoss{Partition: partition, NodeIds: nodeIDs})
+		envelope.DataLosses = append(envelope.DataLosses, &peerwire.DataLoss{Partition: partition, NodeIds: outage.LostNodes, AwaitedNodeIds: outage.AwaitedNodes})
 	}
 }
 
 func (e *Engine) recordDataLoss(loss *peerwire.DataLoss) {
 	if partition := loss.GetPartition(); partition < uint64(e.Placement().PartitionCount()) {
-		e.losses[partition] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.losses[partition], loss.GetNodeIds()))))
+		lostNodes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.losses[partition].LostNodes, loss.GetNodeIds()))))
+		e.losses[partition] = replication.Outage{LostNodes: lostNodes, AwaitedNodes: loss.GetAwaitedNodeIds()}
 	}
 }
 
 func (c collaborator) DescribeOutage(partition uint64) string {
-	if lost := c.losses[partition]; replication.CanCommitAlone(len(lost), len(c.Placement().Replicas(partition))) {
-		return fmt.Sprintf("partition %d has stopped because the nodes %v have lost their data; see lineal status", partition, lost)
+	outage := c.losses[partition]
+	if replication.CanCommitAlone(len(outage.LostNodes), len(c.Placement().Replicas(partition))) {
+		return fmt.Sprintf("partition %d has stopped because the nodes %v have lost their data; see lineal status before you run lineal admin accept-data-loss", partition, outage.LostNodes)
+	}
+	if len(outage.AwaitedNodes) > 0 {
+		return fmt.Sprintf("partition %d waits for the nodes %v, because its running replicas cannot tell whether they hold every acknowledged event; "+
+			"start those nodes, or see in lineal status whether lineal admin assert-disk-current ends the wait", partition, outage.AwaitedNodes)
 	}
 	return "no leader is reachable"
 }

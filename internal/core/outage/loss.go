@@ -19,12 +19,14 @@ type Loss struct {
 	LostNodes        []uint64 `json:"lost_nodes"`
 	// SilentNodes lists the other replicas that have not answered. The loss cannot be accepted without them.
 	SilentNodes []uint64 `json:"silent_nodes,omitempty"`
-	// SuspendedNodes lists the nodes that must resume replication before the loss can be accepted.
-	SuspendedNodes []uint64 `json:"suspended_nodes,omitempty"`
 	// HasCopy: an answering replica has intact data, or several damaged ones can be merged. Otherwise accepting the loss keeps
 	// the readable stores of a damaged one if HasDamagedCopy, or else empties the partitions.
 	HasCopy        bool `json:"has_copy"`
 	HasDamagedCopy bool `json:"has_damaged_copy,omitempty"`
+	// IsConflict: the groups have not stopped, but LostNodes have another history than their other replicas.
+	IsConflict bool `json:"is_conflict,omitempty"`
+	// TermSum tells this loss from a later one of the same groups and nodes.
+	TermSum uint64 `json:"term_sum"`
 }
 
 // String describes the loss in one sentence.
@@ -36,16 +38,10 @@ func (l Loss) String() string {
 	if l.HasMetadataGroup {
 		groups = append(groups, "the metadata group")
 	}
-	return fmt.Sprintf("The nodes %v have lost their data, which has stopped %s", l.LostNodes, strings.Join(groups, " and "))
-}
-
-// CheckSuspendedNodes returns an error that wraps placement.ErrInvalid if l has SuspendedNodes.
-func (l Loss) CheckSuspendedNodes() error {
-	if len(l.SuspendedNodes) == 0 {
-		return nil
+	if l.IsConflict {
+		return fmt.Sprintf("The nodes %v have had events that the other replicas lack, so they have stopped their replicas of %s", l.LostNodes, strings.Join(groups, " and "))
 	}
-	return fmt.Errorf("%v. That loss is not accepted, because they cannot continue while the nodes %v have suspended replication; "+
-		"free disk space on those, and repeat the command: %w", l, l.SuspendedNodes, placement.ErrInvalid)
+	return fmt.Sprintf("The nodes %v have lost their data, which has stopped %s", l.LostNodes, strings.Join(groups, " and "))
 }
 
 // Order holds the resets for one node.
@@ -53,13 +49,18 @@ type Order struct {
 	NodeID uint64              `json:"node_id"`
 	Resets []replication.Reset `json:"resets"`
 	Map    *placement.Map      `json:"map"`
+	// Conflicts lists the groups in which the node gives up its own history.
+	Conflicts []uint64 `json:"conflicts,omitempty"`
 	// GoneNodes lists the nodes that will never run again.
 	GoneNodes []uint64 `json:"gone_nodes,omitempty"`
 }
 
 // Execute starts the resets on their node, and returns those whose replica has not changed meanwhile.
-func (o Order) Execute(manager *placement.Manager) (started []replication.Reset, err error) {
-	manager.MarkNodesGone(o.GoneNodes)
+func (o Order) Execute(host *replication.Host, manager *placement.Manager) (started []replication.Reset, err error) {
+	host.MarkNodesGone(o.GoneNodes)
+	for _, groupID := range o.Conflicts {
+		host.DiscardConflict(groupID)
+	}
 	for _, reset := range o.Resets {
 		if resetErr := manager.ResetGroup(reset, o.Map); resetErr == nil {
 			started = append(started, reset)
@@ -75,9 +76,22 @@ func (o Order) Execute(manager *placement.Manager) (started []replication.Reset,
 func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) {
 	lostNodes := mergeIDs(goneNodes, s.Map.ListRemovedNodes())
 	isGone := func(nodeID uint64) bool { return !s.hasAnswered(nodeID) && slices.Contains(lostNodes, nodeID) }
-	for _, g := range s.listLeaderlessGroups(goneNodes) {
-		lost := g.listLostNodes(isGone)
+	addOrder := func(nodeID uint64) *Order {
+		index := slices.IndexFunc(orders, func(order Order) bool { return order.NodeID == nodeID })
+		if index < 0 {
+			index, orders = len(orders), append(orders, Order{NodeID: nodeID, Map: s.Map, GoneNodes: goneNodes})
+		}
+		return &orders[index]
+	}
+	for _, groupID := range s.Map.ListGroupIDs() {
+		g := s.describeGroup(groupID)
+		lost := s.listLostNodes(g, isGone)
 		if lost == nil {
+			for _, nodeID := range filterIDs(s.nodeIDs, g.hasConflict) {
+				losses = addLoss(losses, Loss{LostNodes: []uint64{nodeID}, HasCopy: true, IsConflict: true, TermSum: g.replicas[nodeID].DamagedTerm}, g.id)
+				order := addOrder(nodeID)
+				order.Conflicts = append(order.Conflicts, g.id)
+			}
 			continue
 		}
 		candidates := g.sortByLog(filterIDs(s.nodeIDs, func(nodeID uint64) bool {
@@ -88,6 +102,9 @@ func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) 
 			SilentNodes: filterIDs(g.members, func(nodeID uint64) bool { return !s.hasAnswered(nodeID) && !isGone(nodeID) }),
 			HasCopy:     len(candidates) > 0 && g.replicas[candidates[0]].LastIndex > 1,
 		}
+		for _, replica := range g.replicas {
+			loss.TermSum = max(loss.TermSum, replica.Term, replica.DamagedTerm)
+		}
 		voters := s.selectVoters(g, candidates)
 		intactIndex := slices.IndexFunc(voters, func(nodeID uint64) bool { return g.replicas[nodeID].Damage == "" })
 		if !loss.HasCopy && intactIndex >= 0 && len(g.listDonors(s.nodeIDs, g.replicas[voters[intactIndex]])) > 0 {
@@ -96,12 +113,9 @@ func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) 
 			// It cannot send a snapshot until its damaged stores are deleted, so it must be able to commit alone.
 			voters, loss.HasCopy, loss.HasDamagedCopy = damaged[:1], false, true
 		}
-		// A reset cannot be undone, and commits nothing without its source and a majority of its voters.
-		if suspended := s.filterSuspended(voters); len(suspended) > 0 && (s.IsSuspended[voters[0]] || 2*len(suspended) >= len(voters)) {
-			loss.SuspendedNodes = suspended
-		}
-		if losses = addLoss(losses, loss, g.id); len(loss.SilentNodes)+len(loss.SuspendedNodes) == 0 && len(voters) > 0 {
-			orders = s.addReset(orders, g, voters, goneNodes)
+		if losses = addLoss(losses, loss, g.id); len(loss.SilentNodes) == 0 && len(voters) > 0 {
+			order := addOrder(voters[0])
+			order.Resets = append(order.Resets, s.planReset(g, voters))
 		}
 	}
 	return losses, orders
@@ -166,71 +180,51 @@ func (g group) listDonors(nodeIDs []uint64, source replication.GroupStatus) (don
 	return donors
 }
 
-// listLostNodes returns the voters without data, or nil if the others can continue by themselves.
-func (g group) listLostNodes(isGone func(uint64) bool) []uint64 {
-	if slices.ContainsFunc(g.members, func(nodeID uint64) bool { return g.replicas[nodeID].IsReset }) && !slices.ContainsFunc(g.voters, isGone) {
-		return nil
-	}
-	// A node that has just started on an empty disk does not know yet that the cluster is not new.
-	hasExisted := slices.ContainsFunc(g.members, func(nodeID uint64) bool {
-		return g.replicas[nodeID].MembershipIndex > 1 || g.replicas[nodeID].HasLostData
-	})
-	isLost := func(nodeID uint64) bool {
-		return isGone(nodeID) || g.replicas[nodeID].HasLostData || (hasExisted && isEmpty(g.replicas[nodeID]))
-	}
-	lost := mergeIDs(filterIDs(g.voters, isLost))
-	if replication.CanCommitAlone(len(lost), len(g.voters)) || 2*len(filterIDs(g.voters, isGone)) >= len(g.voters) {
-		return lost
-	}
-	if len(lost) > 0 && g.isCompleteOnlyOnALearner() {
-		return lost
-	}
-	if nodeIDs := g.listNodesBehindWatermarks(); nodeIDs != nil {
-		return nodeIDs
-	}
-	if len(g.voters) != 2 || len(lost) != 1 || len(g.learners) == 0 || len(filterIDs(g.learners, isLost)) < len(g.learners) {
-		return nil
-	}
-	// The lost voter and the learners may have continued without the other voter, unless that has run throughout.
-	// The lost voter's watermarks may show that they have even so.
-	state := g.replicas[g.voters[1-slices.Index(g.voters, lost[0])]].State
-	if state != replication.StateComparing && state != replication.StateStopped && (g.replicas[lost[0]].MembershipIndex <= 1 || !g.awaitsAnyOf(g.learners)) {
-		return nil
-	}
-	return mergeIDs(lost, g.learners)
+// hasConflict reports whether the replica on nodeID has stopped beside replicas that continue.
+func (g group) hasConflict(nodeID uint64) bool {
+	replica := g.replicas[nodeID]
+	return replica.IsDiverged || (g.hasLeader && replica.State == replication.StateStopped && replica.UnreachedWatermark.Index > 0)
 }
 
-// listNodesBehindWatermarks returns the LostNodes of a voter whose UnreachedWatermark is still beyond every voter's log, or nil.
-func (g group) listNodesBehindWatermarks() []uint64 {
-	for _, nodeID := range g.voters {
-		stopped := g.replicas[nodeID]
-		if !slices.ContainsFunc(g.voters, func(voterID uint64) bool {
-			voter, isReported := g.replicas[voterID]
-			return !isReported || stopped.UnreachedWatermark.IsReachedBy(voter.LastIndex, voter.LastTerm)
-		}) {
-			return stopped.LostNodes
-		}
+// listLostNodes returns the replicas without data, or nil if the others can continue by themselves.
+func (s *Survey) listLostNodes(g group, isGone func(uint64) bool) []uint64 {
+	replicas, goneVoters := mergeIDs(g.voters, g.learners), filterIDs(g.voters, isGone)
+	isResetting := slices.ContainsFunc(g.members, func(nodeID uint64) bool { return g.replicas[nodeID].IsReset })
+	if (g.hasLeader && 2*len(goneVoters) < len(g.voters)) || (isResetting && len(goneVoters) == 0) {
+		return nil
+	}
+	lost := filterIDs(replicas, func(nodeID uint64) bool {
+		return isGone(nodeID) || (s.hasAnswered(nodeID) && !isIntact(g.replicas[nodeID]))
+	})
+	hasLostVoter := slices.ContainsFunc(g.voters, func(nodeID uint64) bool { return slices.Contains(lost, nodeID) })
+	// Only the answer of a gone learner could make up for the missing majority.
+	awaitsGoneNode := hasLostVoter && 2*len(lost) >= len(replicas) && g.awaitsAnyOf(filterIDs(replicas, isGone))
+	switch {
+	case replication.IsLossBeyondRepair(g.voters, g.learners, lost) || 2*len(goneVoters) >= len(g.voters) || awaitsGoneNode:
+		return lost
+	case len(filterIDs(g.members, s.hasAnswered))+len(filterIDs(g.members, isGone)) == len(g.members) && g.hasUnreachedWatermark():
+		return g.voters
 	}
 	return nil
 }
 
-// isCompleteOnlyOnALearner reports whether every voter has answered and lacks an entry that a learner has applied, so that none can be elected.
-func (g group) isCompleteOnlyOnALearner() bool {
-	return slices.ContainsFunc(g.learners, func(learnerID uint64) bool {
-		return !slices.ContainsFunc(g.voters, func(voterID uint64) bool {
-			voter, isReported := g.replicas[voterID]
-			return !isReported || voter.LastIndex >= g.replicas[learnerID].AppliedIndex
-		})
+// hasUnreachedWatermark reports whether a node has applied an entry that no reported log holds.
+func (g group) hasUnreachedWatermark() bool {
+	best := g.replicas[g.sortByLog(g.members)[0]]
+	return slices.ContainsFunc(g.members, func(nodeID uint64) bool {
+		return !g.replicas[nodeID].UnreachedWatermark.IsReachedBy(storage.EntryID{Index: best.LastIndex, Term: best.LastTerm})
 	})
 }
 
 func addLoss(losses []Loss, added Loss, groupID uint64) []Loss {
 	index := slices.IndexFunc(losses, func(loss Loss) bool {
 		return slices.Equal(loss.LostNodes, added.LostNodes) && slices.Equal(loss.SilentNodes, added.SilentNodes) &&
-			slices.Equal(loss.SuspendedNodes, added.SuspendedNodes) && loss.HasCopy == added.HasCopy && loss.HasDamagedCopy == added.HasDamagedCopy
+			loss.IsConflict == added.IsConflict && loss.HasCopy == added.HasCopy && loss.HasDamagedCopy == added.HasDamagedCopy
 	})
 	if index < 0 {
 		index, losses = len(losses), append(losses, added)
+	} else {
+		losses[index].TermSum += added.TermSum
 	}
 	if groupID == replication.MetadataGroup {
 		losses[index].HasMetadataGroup = true
@@ -240,9 +234,9 @@ func addLoss(losses []Loss, added Loss, groupID uint64) []Loss {
 	return losses
 }
 
-// addReset continues g from the first of voters. All resets of a command start the same epoch, later than any that a node knows.
-func (s *Survey) addReset(orders []Order, g group, voters, goneNodes []uint64) []Order {
-	sourceID, source := voters[0], g.replicas[voters[0]]
+// planReset continues g from the first of voters. All resets of a command start the same epoch, later than any that a node knows.
+func (s *Survey) planReset(g group, voters []uint64) replication.Reset {
+	source := g.replicas[voters[0]]
 	epochStart := replication.GetEpochStart(s.highestTerm)
 	reset := replication.Reset{
 		Group: g.id, Voters: mergeIDs(voters), Donors: g.listDonors(s.nodeIDs, source),
@@ -251,12 +245,7 @@ func (s *Survey) addReset(orders []Order, g group, voters, goneNodes []uint64) [
 	for _, replica := range g.replicas {
 		reset.Highest.Index = max(reset.Highest.Index, replica.LastIndex, replica.MembershipIndex, replica.CreationIndex)
 	}
-	index := slices.IndexFunc(orders, func(order Order) bool { return order.NodeID == sourceID })
-	if index < 0 {
-		index, orders = len(orders), append(orders, Order{NodeID: sourceID, Map: s.Map, GoneNodes: goneNodes})
-	}
-	orders[index].Resets = append(orders[index].Resets, reset)
-	return orders
+	return reset
 }
 
 // sortByLog returns nodeIDs with the most complete log first.

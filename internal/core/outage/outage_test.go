@@ -30,69 +30,41 @@ func describeLog(lastIndex uint64, voters ...uint64) replication.GroupStatus {
 
 var missing = replication.GroupStatus{State: replication.StateMissing, HasLostData: true}
 
-func TestAssertionSubstitutesOnlyInAGroupWhoseCommitsAreAllOnAnsweringNodes(t *testing.T) {
+func TestAssertionPromotesOnlyInAGroupWhoseCommitsAreAllOnAnsweringNodes(t *testing.T) {
 	inJointSwap, voter := describeLog(9, 1, 2, 3, 4), describeLog(9, 1, 2)
-	inJointSwap.JointVoters, voter.Learners = [][]uint64{{1, 2, 3}, {1, 2, 4}}, []uint64{3}
-	follower, longerLearner, inJointExclusion := voter, voter, describeLog(9, 1, 2, 3)
+	inJointSwap.JointVoters, voter.Learners, voter.NewestLearner = [][]uint64{{1, 2, 3}, {1, 2, 4}}, []uint64{3}, 3
+	follower, longerLearner, removingVoter, inJointExclusion := voter, voter, voter, describeLog(9, 1, 2, 3)
 	follower.Leader, longerLearner.LastIndex, inJointExclusion.JointVoters = 1, 10, [][]uint64{{1, 2, 3}, {1, 2}}
+	removingVoter.PendingChanges = []replication.PendingChange{{Voters: []uint64{1, 2}, RemovedNode: 3}}
 	for name, test := range map[string]struct {
-		replicas                                  reports
-		isSubstitutionExpected, isRefusalExpected bool
+		replicas          reports
+		expectedSource    uint64
+		isRefusalExpected bool
 	}{
-		"one of two voters and the excluded node": {reports{2: voter, 3: describeLog(5, 1, 2, 3)}, true, false},
-		"a learner with uncommitted entries":      {reports{2: voter, 3: longerLearner}, true, false},
-		"an unfinished exclusion":                 {reports{2: inJointExclusion, 3: describeLog(5, 1, 2, 3)}, true, false},
-		"one voter alone":                         {reports{2: voter}, false, true},
-		"a voter that has a leader":               {reports{2: follower, 3: describeLog(5, 1, 2, 3)}, false, false},
-		"a wiped voter and the excluded node":     {reports{2: missing, 3: describeLog(5, 1, 2, 3)}, false, true},
-		"a voter and a wiped excluded node":       {reports{2: voter, 3: missing}, false, true},
-		"a voter and a removed replica":           {reports{2: describeLog(9, 1, 2), 3: describeLog(5, 1, 2, 3)}, false, true},
-		"both voters, one wiped":                  {reports{1: missing, 2: voter}, false, false},
-		"a majority of the voters":                {reports{2: describeLog(9, 1, 2, 3), 3: describeLog(5, 1, 2, 3)}, false, false},
-		"a minority of the new voters":            {reports{2: inJointSwap, 3: inJointSwap}, false, true},
+		"one of two voters and the excluded node": {reports{2: voter, 3: describeLog(5, 1, 2, 3)}, 2, false},
+		"a learner with uncommitted entries":      {reports{2: voter, 3: longerLearner}, 3, false},
+		"an unfinished exclusion":                 {reports{2: inJointExclusion, 3: describeLog(5, 1, 2, 3)}, 2, false},
+		"one voter alone":                         {reports{2: voter}, 0, true},
+		"a voter that has a leader":               {reports{2: follower, 3: describeLog(5, 1, 2, 3)}, 0, false},
+		"a wiped voter and the excluded node":     {reports{2: missing, 3: describeLog(5, 1, 2, 3)}, 0, true},
+		"a voter and a wiped excluded node":       {reports{2: voter, 3: missing}, 0, true},
+		"a voter and a removed replica":           {reports{2: describeLog(9, 1, 2), 3: describeLog(5, 1, 2, 3)}, 0, true},
+		"a learner whose removal is pending":      {reports{2: removingVoter, 3: describeLog(5, 1, 2, 3)}, 0, true},
+		"both voters, one wiped":                  {reports{1: missing, 2: voter}, 0, false},
+		"a majority of the voters":                {reports{2: describeLog(9, 1, 2, 3), 3: describeLog(5, 1, 2, 3)}, 0, false},
+		"a minority of the new voters":            {reports{2: inJointSwap, 3: inJointSwap}, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			plan, expected := buildSurvey(t, test.replicas).PlanResumption(), map[uint64][]replication.Substitution{}
-			if test.isSubstitutionExpected {
-				expected[2] = []replication.Substitution{{Nodes: []uint64{2, 3}}}
+			plan, expected := buildSurvey(t, test.replicas).PlanResumption(), map[uint64][]replication.Promotion{}
+			if source := test.expectedSource; source != 0 {
+				last := storage.EntryID{Index: test.replicas[source].LastIndex, Term: 2}
+				orders := []replication.Promotion{{Term: 3, Nodes: []uint64{2, 3}, Source: source, Last: last, Promoted: 3}}
+				expected[2], expected[3] = orders, orders
 			}
-			require.Equal(t, expected, plan.Substitutions)
+			require.Equal(t, expected, plan.Promotions)
 			require.Equal(t, test.isRefusalExpected, plan.Refusal != nil)
 		})
 	}
-}
-
-func TestAssertionDoesNotCountOnASuspendedNode(t *testing.T) {
-	pairedVoter, restartedVoter := describeLog(9, 1, 2), describeLog(9, 1, 2, 3)
-	pairedVoter.Learners, restartedVoter.CanAssert = []uint64{3}, true
-	for _, voter := range []replication.GroupStatus{pairedVoter, restartedVoter} {
-		survey := buildSurvey(t, reports{2: voter, 3: describeLog(5, 1, 2, 3)})
-		require.Equal(t, 1, survey.PlanResumption().GroupCount)
-		survey.IsSuspended[3] = true
-		plan := survey.PlanResumption()
-		require.Zero(t, plan.GroupCount)
-		require.Empty(t, plan.Substitutions)
-		require.Equal(t, &outage.Refusal{GroupCount: 1, SilentNodes: []uint64{1}, SuspendedNodes: []uint64{3}}, plan.Refusal)
-	}
-}
-
-func TestRebuildWaitsForASuspendedVoter(t *testing.T) {
-	for _, salvage := range []*outage.Salvage{nil, {}} {
-		survey := buildSurvey(t, reports{2: describeLog(9, 1, 2, 3), 3: describeLog(5, 1, 2, 3)})
-		require.NoError(t, survey.CheckRebuild(1, salvage, nil))
-		survey.IsSuspended[3] = true
-		require.ErrorContains(t, survey.CheckRebuild(1, salvage, nil), "replica on node 3")
-	}
-}
-
-func TestRebuildIgnoresTheOutdatedMembershipOfASuspendedNode(t *testing.T) {
-	outdated := describeLog(5, 1, 2, 4)
-	outdated.HasLostData = true
-	survey := buildSurvey(t, reports{4: outdated})
-	survey.AddReport(2, nil)
-	survey.AddReport(3, nil)
-	survey.IsSuspended[4] = true
-	require.NoError(t, survey.CheckRebuild(1, nil, nil))
 }
 
 func TestRestartedVoterBesideAWipedOneNeedsTheExcludedNode(t *testing.T) {
@@ -101,16 +73,16 @@ func TestRestartedVoterBesideAWipedOneNeedsTheExcludedNode(t *testing.T) {
 	survey := buildSurvey(t, reports{1: missing, 2: restarted})
 	require.Equal(t, &outage.Refusal{GroupCount: 1, SilentNodes: []uint64{3}}, survey.PlanResumption().Refusal)
 	losses, _ := survey.FindLosses([]uint64{3})
-	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 3}, SilentNodes: []uint64{}, HasCopy: true}}, losses)
+	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 3}, SilentNodes: []uint64{}, HasCopy: true, TermSum: 2}}, losses)
 }
 
 func TestLossIsFoundOnlyWhileNoVoterReachesTheWatermark(t *testing.T) {
 	stopped, other := describeLog(9, 1, 2), describeLog(9, 1, 2)
 	stopped.Learners, other.Learners = []uint64{3}, []uint64{3}
 	stopped.State, stopped.HasLostData, stopped.LostNodes = replication.StateStopped, true, []uint64{1, 2}
-	stopped.UnreachedWatermark = replication.Watermark{AppliedIndex: 12}
+	stopped.UnreachedWatermark = replication.Watermark{Index: 12}
 	losses, orders := buildSurvey(t, reports{1: stopped, 2: other, 3: describeLog(5, 1, 2, 3)}).FindLosses(nil)
-	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 2}, SilentNodes: []uint64{}, HasCopy: true}}, losses)
+	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 2}, SilentNodes: []uint64{}, HasCopy: true, TermSum: 2}}, losses)
 	require.Len(t, orders, 1)
 
 	other.LastIndex = 12
@@ -128,11 +100,14 @@ func TestLossIsNotAcceptedWhileASilentNodeMayHaveACopy(t *testing.T) {
 }
 
 func TestDamagedNodeIsRebuiltOnlyFromIntactVoters(t *testing.T) {
-	// Both groups have excluded the silent node 3.
+	// Both groups have removed the silent node 3.
 	survey, metadata := buildSurvey(t, nil), describeLog(9, 1, 2)
 	metadata.Group = replication.MetadataGroup
 	survey.AddReport(2, []replication.GroupStatus{describeLog(9, 1, 2), metadata})
 	require.NoError(t, survey.CheckRebuild(1, nil, []uint64{0}))
+	excluding := describeLog(9, 1, 2)
+	excluding.Learners = []uint64{3}
+	require.ErrorContains(t, buildSurvey(t, reports{2: excluding}).CheckRebuild(1, nil, nil), "partition 0 could not refill the replica without node 3")
 	// The metadata group's refusal names node 3 too.
 	const refusal = "partition 0 has no leader, and its replica on node 3"
 	require.ErrorContains(t, buildSurvey(t, reports{2: describeLog(9, 1, 2, 3)}).CheckRebuild(1, nil, []uint64{0}), refusal)
@@ -159,14 +134,6 @@ func TestRebuildLeavesEveryPartitionAnIntactMajority(t *testing.T) {
 	}
 }
 
-func TestEmptyReplicaCountsAsLostOnlyInAGroupThatHasExisted(t *testing.T) {
-	empty := replication.GroupStatus{State: replication.StateComparing, LastIndex: 1, MembershipIndex: 1}
-	losses, _ := buildSurvey(t, reports{1: empty, 2: empty, 3: empty}).FindLosses(nil)
-	require.Empty(t, losses)
-	losses, _ = buildSurvey(t, reports{1: empty, 2: empty, 3: describeLog(9, 1, 2, 3)}).FindLosses(nil)
-	require.Equal(t, []uint64{1, 2}, losses[0].LostNodes)
-}
-
 func TestLossIsFoundBeforeTheLeaderHasSteppedDown(t *testing.T) {
 	leader := describeLog(9, 1, 2, 3)
 	leader.Leader = 3
@@ -174,13 +141,6 @@ func TestLossIsFoundBeforeTheLeaderHasSteppedDown(t *testing.T) {
 	require.Len(t, losses, 1)
 	losses, _ = buildSurvey(t, reports{3: leader}).FindLosses([]uint64{1, 2})
 	require.Equal(t, []uint64{0}, losses[0].Partitions)
-}
-
-func TestGroupWhoseCommitsAreOnlyOnALearnerContinuesFromIt(t *testing.T) {
-	learner := describeLog(9, 1, 2)
-	learner.Learners, learner.AppliedIndex = []uint64{3}, 9
-	_, orders := buildSurvey(t, reports{1: missing, 2: describeLog(5, 1, 2), 3: learner}).FindLosses(nil)
-	require.EqualValues(t, 3, orders[0].NodeID)
 }
 
 func TestResetStartsAboveEveryTermThatANodeHasSeen(t *testing.T) {
@@ -227,7 +187,7 @@ func TestLossIncludesTheEmptyDestinationOfAMove(t *testing.T) {
 	for _, replicas := range [][]replication.GroupStatus{{{State: replication.StateCatchingUp}}, nil} {
 		survey.AddReport(4, replicas)
 		losses, orders := survey.FindLosses(nil)
-		require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 4}, SilentNodes: []uint64{}, HasCopy: true}}, losses)
+		require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 4}, SilentNodes: []uint64{}, HasCopy: true, TermSum: 2}}, losses)
 		require.Equal(t, uint64(2), orders[0].NodeID)
 	}
 }

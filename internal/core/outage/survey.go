@@ -7,7 +7,6 @@ package outage
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/wistera/lineal/internal/core/placement"
@@ -18,8 +17,6 @@ import (
 type Survey struct {
 	// Map is the newest map that is known.
 	Map *placement.Map
-	// IsSuspended is true, by node, for those that answer but have suspended replication.
-	IsSuspended map[uint64]bool
 	// nodeIDs lists the nodes that have answered, in ascending order.
 	nodeIDs []uint64
 	// replicas holds the reported replicas by node and by group.
@@ -30,7 +27,7 @@ type Survey struct {
 
 // NewSurvey returns a Survey without reports.
 func NewSurvey(current *placement.Map) *Survey {
-	return &Survey{Map: current, IsSuspended: map[uint64]bool{}, replicas: map[uint64]map[uint64]replication.GroupStatus{}}
+	return &Survey{Map: current, replicas: map[uint64]map[uint64]replication.GroupStatus{}}
 }
 
 // AddReport adds the result of Engine.DescribeReplicas on a node. Healthy replicas that have a leader may be left out.
@@ -73,23 +70,12 @@ func (s *Survey) describeGroup(groupID uint64) group {
 		}
 	}
 	g.voters, g.learners, g.members = newest.Voters, newest.Learners, mergeIDs(newest.Voters, newest.Learners, assigned)
-	// The destination of a move has no replica after a restart without data, so only its peers report the loss.
-	for _, nodeID := range filterIDs(g.members, g.isReportedLost) {
-		if replica := g.replicas[nodeID]; !g.hasLeader && s.hasAnswered(nodeID) && replica.LastIndex == 0 {
-			replica.HasLostData = true
-			g.replicas[nodeID] = replica
-		}
-	}
 	// A leader takes a moment to notice that a majority has stopped following it.
 	stopped := filterIDs(g.voters, func(nodeID uint64) bool {
-		return g.replicas[nodeID].Leader == 0 && (g.replicas[nodeID].HasLostData || isEmpty(g.replicas[nodeID]))
+		return g.replicas[nodeID].Leader == 0 && g.replicas[nodeID].HasLostData
 	})
 	g.hasLeader = g.hasLeader && 2*len(stopped) <= len(g.voters)
 	return g
-}
-
-func (g group) isReportedLost(nodeID uint64) bool {
-	return slices.ContainsFunc(g.members, func(memberID uint64) bool { return slices.Contains(g.replicas[memberID].LostNodes, nodeID) })
 }
 
 // listLeaderlessGroups includes the groups whose leader cannot last without goneNodes.
@@ -104,18 +90,6 @@ func (s *Survey) listLeaderlessGroups(goneNodes []uint64) (groups []group) {
 }
 
 func (s *Survey) hasAnswered(nodeID uint64) bool { return s.replicas[nodeID] != nil }
-
-func (s *Survey) filterSuspended(nodeIDs []uint64) []uint64 {
-	return mergeIDs(filterIDs(nodeIDs, func(nodeID uint64) bool { return s.IsSuspended[nodeID] }))
-}
-
-// omitSuspendedNodes returns a copy in which they are silent: they store no entries, and their memberships may be outdated.
-func (s *Survey) omitSuspendedNodes() *Survey {
-	copied := *s
-	copied.nodeIDs, copied.replicas = filterIDs(s.nodeIDs, func(nodeID uint64) bool { return !s.IsSuspended[nodeID] }), maps.Clone(s.replicas)
-	maps.DeleteFunc(copied.replicas, func(nodeID uint64, _ map[uint64]replication.GroupStatus) bool { return s.IsSuspended[nodeID] })
-	return &copied
-}
 
 // Salvage describes a rebuild that keeps every replica of the node except those of LostGroups.
 type Salvage struct {
@@ -134,7 +108,6 @@ func (s *Survey) CheckRebuild(damagedID uint64, salvage *Salvage, leaderlessPart
 	if salvage != nil && salvage.DeletesDatabase {
 		return cmp.Or(s.CheckRebuild(damagedID, nil, leaderlessPartitions), s.checkDeletion(damagedID))
 	}
-	s = s.omitSuspendedNodes()
 	for _, groupID := range s.Map.ListGroupIDs() {
 		g := s.describeGroup(groupID)
 		isKept := salvage != nil && !slices.Contains(salvage.LostGroups, groupID)
@@ -148,11 +121,14 @@ func (s *Survey) CheckRebuild(damagedID uint64, salvage *Salvage, leaderlessPart
 		if slices.Equal(g.voters, []uint64{damagedID}) {
 			return fmt.Errorf("%s has no other replica", groupName)
 		}
-		otherVoters := filterIDs(g.voters, func(nodeID uint64) bool { return nodeID != damagedID })
+		otherVoters := omitID(g.voters, damagedID)
 		unfitVoters := filterIDs(otherVoters, func(nodeID uint64) bool {
-			return !s.hasAnswered(nodeID) || (!isKept && !isIntact(g.replicas[nodeID]))
+			replica, isReported := g.replicas[nodeID]
+			return !s.hasAnswered(nodeID) || (!isKept && isReported && !isIntact(replica))
 		})
 		switch {
+		case !isKept && slices.Contains(g.voters, damagedID) && len(g.voters) == 2 && len(g.learners) > 0 && !slices.ContainsFunc(g.learners, s.hasAnswered):
+			return fmt.Errorf("%s could not refill the replica without node %d, which is unreachable", groupName, g.learners[0])
 		case len(unfitVoters) == 0:
 		case isLeaderless:
 			return fmt.Errorf("%s has no leader, and its replica on node %d is unreachable or incomplete", groupName, unfitVoters[0])
@@ -163,13 +139,9 @@ func (s *Survey) CheckRebuild(damagedID uint64, salvage *Salvage, leaderlessPart
 	return nil
 }
 
-// isIntact does not rely on HasLostData alone, which nodes of an earlier version omit.
+// isIntact is false for a replica that was not reported.
 func isIntact(replica replication.GroupStatus) bool {
-	return !isEmpty(replica) && !replica.HasLostData && replica.Damage == ""
-}
-
-func isEmpty(replica replication.GroupStatus) bool {
-	return replica.State == replication.StateComparing && !replica.CanAssert && replica.LastIndex <= 1
+	return replica.LastIndex > 0 && !replica.HasLostData && replica.Damage == ""
 }
 
 // mergeIDs returns the sorted union of lists.
@@ -179,4 +151,8 @@ func mergeIDs(lists ...[]uint64) []uint64 {
 
 func filterIDs(ids []uint64, isIncluded func(uint64) bool) []uint64 {
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !isIncluded(id) })
+}
+
+func omitID(ids []uint64, omittedID uint64) []uint64 {
+	return filterIDs(ids, func(id uint64) bool { return id != omittedID })
 }

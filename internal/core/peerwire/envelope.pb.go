@@ -432,11 +432,13 @@ func (x *TransferProbe) GetDelayedNodeId() uint64 {
 }
 
 type DataLoss struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	NodeIds       []uint64               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	NodeIds   []uint64               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// The nodes out of contact that the partition waits for, although a majority of its replicas may run.
+	AwaitedNodeIds []uint64 `protobuf:"varint,70,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DataLoss) Reset() {
@@ -479,6 +481,13 @@ func (x *DataLoss) GetPartition() uint64 {
 func (x *DataLoss) GetNodeIds() []uint64 {
 	if x != nil {
 		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *DataLoss) GetAwaitedNodeIds() []uint64 {
+	if x != nil {
+		return x.AwaitedNodeIds
 	}
 	return nil
 }
@@ -836,10 +845,11 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"is_outlier\x18\x04 \x01(\bR\tisOutlier\x12\x1d\n" +
 	"\n" +
 	"is_evicted\x18\x05 \x01(\bR\tisEvicted\x12&\n" +
-	"\x0fdelayed_node_id\x18\x06 \x01(\x04R\rdelayedNodeId\"C\n" +
+	"\x0fdelayed_node_id\x18\x06 \x01(\x04R\rdelayedNodeId\"m\n" +
 	"\bDataLoss\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\"\x98\x01\n" +
+	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x12(\n" +
+	"\x10awaited_node_ids\x18F \x03(\x04R\x0eawaitedNodeIds\"\x98\x01\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12=\n" +
 	"\vread_blocks\x18\x02 \x01(\v2\x1a.lineal.peer.v1.ReadBlocksH\x00R\n" +

@@ -30,10 +30,9 @@ func (m *Manager) AwaitsSeeds() bool {
 func (m *Manager) HasOutdatedMap() bool { return m.current.Version < m.config.MinMapVersion }
 
 // AssertDiskIsCurrent is Host.AssertDiskIsCurrent. If that releases a replica, Config.MinMapVersion no longer applies.
-func (m *Manager) AssertDiskIsCurrent() (releasedCount int) {
-	if releasedCount = m.host.AssertDiskIsCurrent(); releasedCount > 0 {
+func (m *Manager) AssertDiskIsCurrent(coversPeers bool) (releasedCount int) {
+	if releasedCount = m.host.AssertDiskIsCurrent(coversPeers); releasedCount > 0 {
 		m.config.MinMapVersion = 0
-		m.host.SetDiskOld(false)
 	}
 	return releasedCount
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage/kv"
@@ -97,7 +96,7 @@ func TestWatermarksOfAWipedFormerVoterConfirmNoOldDisk(t *testing.T) {
 	c.requireNoRevival(disks)
 }
 
-func TestWatermarksLetTwoVotersRestartWithoutTheOtherNodes(t *testing.T) {
+func TestLastOfTwoReplicasRefillsTheOtherOnlyAfterAnAssertion(t *testing.T) {
 	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 5, partitionCount: 1}, 2)
 	c.commitEvent()
 	c.StoreWatermarks()
@@ -110,6 +109,8 @@ func TestWatermarksLetTwoVotersRestartWithoutTheOtherNodes(t *testing.T) {
 		c.GetNode(nodeID).Start()
 	}
 	c.Run(10 * time.Second)
+	require.True(t, c.FindLeader(0) == nil, "one of two disks is no majority")
+	c.assertDisks()
 	c.commitEvent()
 }
 
@@ -133,8 +134,7 @@ func TestOldDisksOfAllVotersThatAreKnownToLackNodesReviveNothing(t *testing.T) {
 	c.requireNoRevival(disks)
 }
 
-func TestKnownBugOldDiskWithoutAPeerFileBesideAWipedFormerVoter(t *testing.T) {
-	knownbug.ExpectFailure(t, "K12")
+func TestOldDiskWithoutAPeerFileBesideAWipedFormerVoterRevivesNothing(t *testing.T) {
 	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 2, partitionCount: 1}, 2)
 	c.requireNoRevival(c.moveAwayFromTwoVoters(func() { c.joinNodes(2) }))
 }

@@ -130,8 +130,10 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 		return m.current.hasPendingSuccessor(group, nodeID, voters)
 	})
 	host.SetHolderLookup(m.findPossibleHolders)
-	host.SetDiskOld(m.HasOutdatedMap())
 	m.ReportMapStored(config.Map)
+	if m.HasOutdatedMap() {
+		host.MarkDiskOld()
+	}
 	m.beginStartCheck()
 	return m
 }
@@ -172,9 +174,6 @@ func (m *Manager) Cancel(requestID uint64) {
 		m.requests = slices.Delete(m.requests, index, index+1)
 	}
 }
-
-// MarkNodesGone passes nodeIDs to the Host.
-func (m *Manager) MarkNodesGone(nodeIDs []uint64) { m.host.MarkNodesGone(nodeIDs) }
 
 // ResetGroup passes reset to the Host. The metadata group continues with newest, the newest map of
 // any node, unless the local replica has a later one: the reset applies and so publishes its whole log.

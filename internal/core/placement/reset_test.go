@@ -1,17 +1,18 @@
 package placement_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 func TestGoneReplicasThatReturnTogetherDoNotResumeTheirHistory(t *testing.T) {
@@ -38,7 +39,7 @@ func TestGoneReplicasThatReturnTogetherDoNotResumeTheirHistory(t *testing.T) {
 	c.ResetHistory(0, 0)
 	_, orders := survey.FindLosses(goneNodes)
 	for _, order := range orders {
-		_, err := order.Execute(getManager(c.GetNode(order.NodeID)))
+		_, err := order.Execute(c.GetNode(order.NodeID).Host, getManager(c.GetNode(order.NodeID)))
 		require.NoError(t, err)
 		c.GetNode(order.NodeID).Wake()
 	}
@@ -73,7 +74,7 @@ func (c *testCluster) acceptLoss(goneNodes ...uint64) {
 	_, orders := survey.FindLosses(goneNodes)
 	require.NotEmpty(c.t, orders)
 	for _, order := range orders {
-		_, err := order.Execute(getManager(c.GetNode(order.NodeID)))
+		_, err := order.Execute(c.GetNode(order.NodeID).Host, getManager(c.GetNode(order.NodeID)))
 		require.NoError(c.t, err)
 		c.GetNode(order.NodeID).Wake()
 	}
@@ -110,7 +111,7 @@ func TestSoleSurvivorRestartsWithoutTheGoneNodes(t *testing.T) {
 }
 
 // restoreSoleSurvivor gives up nodes 2 and 3, adds nodes 4 and 5, and restarts node 1 on a copy from in between.
-func restoreSoleSurvivor(t *testing.T) (c *testCluster, survivor *replicationtest.Node) {
+func restoreSoleSurvivor(t *testing.T, hasWatermarks bool) (c *testCluster, survivor *replicationtest.Node) {
 	c = startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 1})
 	survivor = c.GetNode(1)
 	c.acceptLoss(2, 3)
@@ -119,22 +120,61 @@ func restoreSoleSurvivor(t *testing.T) (c *testCluster, survivor *replicationtes
 	c.joinNodes(2)
 	c.Run(time.Minute)
 	c.commitEvent()
+	if hasWatermarks {
+		c.StoreWatermarks()
+	}
 	survivor.Crash(true)
 	survivor.Engine = oldDisk
 	survivor.Start()
 	return c, survivor
 }
 
-func TestKnownBugOldDiskOfASoleSurvivorWithoutAPeerFile(t *testing.T) {
-	knownbug.ExpectFailure(t, "K148")
-	c, survivor := restoreSoleSurvivor(t)
+func TestWatermarksExposeTheOldDiskOfASoleSurvivor(t *testing.T) {
+	c, survivor := restoreSoleSurvivor(t, true)
 	c.Isolate(survivor.ID, true, true)
 	c.Run(10 * time.Second)
 	require.Zero(t, survivor.Host.Counters().ElectionCount)
+	c.HealLinks()
+	c.RunUntil(time.Minute, func() error { return c.CheckConvergence(0) })
+}
+
+// Nothing tells the survivor from one that is still alone, so it starts a second history, of any length and term.
+func TestSecondHistoryOfASoleSurvivorReplacesNoCommittedEvent(t *testing.T) {
+	for variant := range 12 {
+		t.Run(fmt.Sprint("variant=", variant), func(t *testing.T) {
+			t.Parallel()
+			c, survivor := restoreSoleSurvivor(t, false)
+			c.Isolate(survivor.ID, true, true)
+			c.IgnoresHistory = true
+			c.Run(10 * time.Second)
+			for range variant % 4 {
+				survivor.Crash(true)
+				survivor.Start()
+				c.Run(5 * time.Second)
+			}
+			for range []int{1, 8, 200}[variant/4] {
+				survivor.Write(0)
+				c.Run(10 * time.Millisecond)
+			}
+			c.Run(time.Minute)
+			nodes, heads := []*replicationtest.Node{survivor, c.GetNode(4), c.GetNode(5)}, map[uint64]eventlog.Cursor{}
+			for _, n := range nodes {
+				heads[n.ID] = n.ReadHead(0)
+			}
+			c.HealLinks()
+			c.Run(10 * time.Minute)
+			var conflictCount uint64
+			for _, n := range nodes {
+				require.Equal(t, heads[n.ID], n.ReadHead(0), "node %d", n.ID)
+				conflictCount += n.Host.Counters().ConflictCount
+			}
+			require.NotZero(t, conflictCount)
+		})
+	}
 }
 
 func TestOldDiskOfASoleSurvivorListensForNodesThatJoinedLater(t *testing.T) {
-	c, survivor := restoreSoleSurvivor(t)
+	c, survivor := restoreSoleSurvivor(t, false)
 	c.GetNode(4).SendDelay, c.GetNode(5).SendDelay = 200*time.Millisecond, 200*time.Millisecond
 	for range 50 {
 		c.Run(10 * time.Millisecond)

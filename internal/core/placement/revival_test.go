@@ -85,14 +85,12 @@ func checkFormerVoters(t *testing.T, group uint64, roles string, hasWatermarks b
 	c.commitEvent()
 }
 
-func TestThreeVotersAwaitOtherNodesOnlyBesideAWipedVoterWithoutWatermarks(t *testing.T) {
-	for _, loss := range []string{"none", "disk", "disk and watermarks"} {
+func TestThreeVotersAwaitOtherNodesOnlyBesideAWipedVoter(t *testing.T) {
+	for _, loss := range []string{"none", "disk"} {
 		t.Run(loss, func(t *testing.T) {
 			c := startCluster(t, 1, clusterSize{nodeCount: 5, partitionCount: 1})
 			c.commitEvent()
-			if loss == "disk" {
-				c.StoreWatermarks()
-			}
+			c.StoreWatermarks()
 			voters := slices.Clone(c.getControllerMap().Replicas(0))
 			for _, n := range c.Nodes {
 				n.Crash(true)
@@ -104,13 +102,13 @@ func TestThreeVotersAwaitOtherNodesOnlyBesideAWipedVoterWithoutWatermarks(t *tes
 				c.GetNode(nodeID).Start()
 			}
 			c.Run(10 * time.Second)
-			if loss == "disk and watermarks" {
+			if loss == "disk" {
 				for _, nodeID := range voters[1:] {
 					n := c.GetNode(nodeID)
 					status := n.Host.Status().Groups[0]
 					require.Len(t, status.AwaitedNodes, 2)
 					require.True(t, status.CanAssert)
-					getManager(n).AssertDiskIsCurrent()
+					getManager(n).AssertDiskIsCurrent(true)
 					n.Wake()
 				}
 				c.Run(10 * time.Second)

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wistera/lineal/internal/core/replication/replicationpb"
-	"github.com/wistera/lineal/internal/storage"
 )
 
 // checkpointEntryType marks the entries at which every replica computes the digest
@@ -51,7 +50,7 @@ func (h *Host) receiveDigest(p *peer, digest *replicationpb.Digest) {
 	}
 }
 
-// recordDigest discards the replica if a majority of the voters agrees on another digest than its own.
+// recordDigest stops the replica if a majority of the voters agrees on another digest than its own.
 func (c *checkpoint) recordDigest(nodeID uint64, digest *replicationpb.Digest) {
 	r := c.replica
 	if digest.Index < c.index {
@@ -73,9 +72,7 @@ func (c *checkpoint) recordDigest(nodeID uint64, digest *replicationpb.Digest) {
 			continue
 		}
 		if counts[hash]++; counts[hash] > len(r.members.voters)/2 {
-			record := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(r.id), IsDiverged: true}
-			r.host.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: mustMarshal(record)}})
-			r.discard(fmt.Errorf("compare group %d at index %d: %w", r.group, digest.Index, errDiverged))
+			r.stopDiverged(fmt.Errorf("a majority has other prefix hashes at index %d of group %d: %w", digest.Index, r.group, errDiverged))
 			return
 		}
 	}

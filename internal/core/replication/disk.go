@@ -192,6 +192,9 @@ func (o *writeChunksOperation) run(d *Disk) {
 	}
 	if isComplete {
 		o.snapshot = buildSnapshot(t.installer.Applied, t.installer.ConfState)
+		if o.committed.Index > 0 && !HasResetBetween(o.committed.Term, t.installer.Applied.Term) {
+			o.discontinuedStoreID = t.installer.FindDiscontinuedStore()
+		}
 	} else if o.needsInventory && o.err == nil {
 		o.inventory = t.installer.BuildInventory()
 	}

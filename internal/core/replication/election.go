@@ -38,13 +38,15 @@ func (e *election) updateRole() {
 	}
 	hadLeader := r.leaderID != 0
 	r.leaderID, r.leaderPeer = replicaID(status.Lead), nil
+	if !hadLeader && r.leaderID != 0 {
+		r.host.snapshotSender.cancel(r)
+	}
 	switch {
 	case status.RaftState == raft.StateLeader:
 		if r.leader == nil {
 			r.beginLeadership()
 		}
 	case r.leaderID != 0:
-		r.substitution = nil
 		r.leaderPeer, r.leaderTime = r.host.peers.getPeer(r.leaderID.nodeID()), r.host.now
 	case hadLeader:
 		e.schedule()
@@ -62,6 +64,9 @@ func (e *election) schedule() {
 	}
 	if r.host.avoidsLeadership {
 		delay += r.host.tuning.PeerTimeout
+	} else if r.group == MetadataGroup && r.host.now < r.host.tuning.PeerTimeout && len(r.members.voters) > 1 && r.log.last != initialEntry {
+		// A node in a crash loop that became the controller would not count its own downtime.
+		delay += 6 * stagger
 	}
 	e.campaignTime, e.campaignCount = r.host.scheduleScan(r.host.now+delay), 0
 	r.recovery.probeTime, r.recovery.probeCount = r.host.scheduleScan(r.host.now+6*stagger), 0
@@ -174,7 +179,7 @@ func (e *election) runTimers() {
 }
 
 func (r *replica) canCampaign() bool {
-	return r.members.hasVoter(r.id) && r.isCaughtUp()
+	return r.members.hasVoter(r.id) && r.canVote()
 }
 
 // checkPreVote reports whether the replica may answer a pre-vote from p. A replica that

@@ -73,6 +73,14 @@ func (c *reconfiguration) excludeSilentFollower() bool {
 	switch f := c.findFollowerToExclude(); {
 	case f == nil:
 		return false
+	case f.isVoter && !c.replica.haveOtherVotersSynced(f):
+		// Heartbeats need no disk, so only an entry shows whether one is stalled.
+		if r := c.replica; r.hardState.GetCommit() == r.log.last.Index && r.raft.Propose(nil) == nil {
+			r.leader.changeIndex = r.log.last.Index + 1
+			r.markDirty()
+			return true
+		}
+		return false
 	case f.isVoter:
 		c.replica.host.counters.ExclusionCount++
 		c.proposeVoterChange(0, f.id)
@@ -80,6 +88,22 @@ func (c *reconfiguration) excludeSilentFollower() bool {
 		c.proposeLearnerChange(raftpb.ConfChangeRemoveNode, f.id)
 	}
 	return true
+}
+
+// haveOtherVotersSynced reports whether a majority of the voters other than excluded has just stored an entry, and this node's
+// disk works too. If the exclusion committed beside a stalled disk, the group could not even readmit that voter.
+func (r *replica) haveOtherVotersSynced(excluded *follower) bool {
+	h := r.host
+	syncedCount := 0
+	if h.MeasureRunningWrite() < h.tuning.PeerTimeout {
+		syncedCount++
+	}
+	for _, f := range r.leader.followers {
+		if f != excluded && f.isVoter && f.matchTime > excluded.peer.contactTime && h.now-f.matchTime < h.tuning.PeerTimeout {
+			syncedCount++
+		}
+	}
+	return syncedCount > (len(r.members.voters)-1)/2
 }
 
 // readmitLearner reports whether it has proposed a change. It needs no confirmed target, and so no
@@ -153,5 +177,5 @@ func (r *replica) listBlockingNodes() (nodeIDs []uint64) {
 }
 
 func (r *replica) canExclude() bool {
-	return r.isJoint() || r.substitution != nil || len(r.members.voters)%2 == 1
+	return r.isJoint() || len(r.members.voters)%2 == 1
 }

@@ -16,7 +16,7 @@ import (
 // exclusionTime is the default of Tuning.ExclusionDelay, and the time for the change.
 const exclusionTime = 3500 * time.Millisecond
 
-func TestReplicasRestartOnAnyDiskWhileOneIsDown(t *testing.T) {
+func TestReplicasRestartWhileOneIsDown(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		t.Run(fmt.Sprint("replicas=", replicaCount), func(t *testing.T) {
 			c := startCluster(t, replicaCount, replicaCount, 1, replicationtest.Options{})
@@ -28,7 +28,12 @@ func TestReplicasRestartOnAnyDiskWhileOneIsDown(t *testing.T) {
 			c.GetNode(1).Crash(false)
 			c.Run(exclusionTime)
 			for index, n := range c.Nodes[1:] {
-				for _, disk := range []*kv.Memory{n.Engine.Crash(0), backups[index], kv.NewMemory()} {
+				disks := []*kv.Memory{n.Engine.Crash(0), backups[index]}
+				if replicaCount == 5 {
+					// The other three are a majority. TestLostVoterOfTwoWaitsForTheExcludedNode has three replicas.
+					disks = append(disks, kv.NewMemory())
+				}
+				for _, disk := range disks {
 					restartWithDisk(n, disk)
 					require.Less(t, waitForConvergence(t, c, 0), 2*time.Second)
 					commitEvents(t, c)
@@ -191,4 +196,28 @@ func TestPromotionOfASuccessorDoesNotMakeAnExcludedNodeBlockRestarts(t *testing.
 		require.Empty(t, status.BlockingNodes)
 		return slices.Equal(status.Voters, target)
 	})
+}
+
+func TestVoterIsNotExcludedBesideAStalledDisk(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	paused, stalled := findFollowers(c, c.FindLeader(0))
+	stalled.SyncDelay = time.Hour
+	commitEvents(t, c)
+	paused.Pause(5 * time.Second)
+	c.Run(7 * time.Second)
+	commitEvents(t, c)
+}
+
+func TestLeaderReportsThatItCommitsNothing(t *testing.T) {
+	c := excludeThirdNode(t, 1)
+	leader := c.FindLeader(0)
+	stalled := c.GetNode(3 - leader.ID)
+	c.Run(time.Minute)
+	stalled.SyncDelay = time.Hour
+	c.Write(0)
+	c.Run(time.Second)
+	require.False(t, getGroupStatus(leader, 0).IsStalled)
+	c.Run(5 * time.Second)
+	require.True(t, getGroupStatus(leader, 0).IsStalled)
+	require.Contains(t, getGroupStatus(leader, 0).LaggingNodes, stalled.ID)
 }

@@ -20,22 +20,19 @@ import (
 //  2. A process that learns of a higher generation of its own node exceeds it, and all its replicas compare again.
 //  3. Envelopes carry the generations that their receiver may lack, unless they are idle. So a node
 //     that has lost its disk, or has never heard a process, knows of it before anything that depends on it.
-//  4. A node stores the generations before its next vote or entry. An answer does not wait for that, because
-//     the disk may be stalled. Instead, a comparison discards the answer of a process that has a successor.
+//  4. A node stores the generations before its next vote or entry and, unless its disk is stalled, before its answer counts.
+//     A comparison discards the answer of a process that has a successor.
 //
 // The clock only makes it likely that a new process has the highest generation without rule 2.
-//
-// A process of release 0.2.0 has no generation. Only a node that has heard it, and then a
-// successor that has one, ignores it. Other such processes may be downgrades on another disk.
 
 // generationTable holds the highest known generation of each node. This node's is that of this process.
 type generationTable struct {
 	host     *Host
 	byNodeID map[uint64]uint64
 	hash     uint64
-	// supersededIncarnations holds, by node ID, the last process without a generation that had a successor with one.
-	supersededIncarnations map[uint64]uint64
-	// isChanged: no write of the node record has been requested since either map changed.
+	// stored is byNodeID as of the last write of the node record.
+	stored map[uint64]uint64
+	// isChanged: no write of the node record has been requested since byNodeID changed.
 	isChanged bool
 	// Rule 2 does not apply before takeoverTime, which limits the rate at which two processes alternate.
 	takeoverTime time.Duration
@@ -47,22 +44,18 @@ const generationWarningInterval = time.Minute
 
 func (h *Host) restoreGenerations(now time.Time) {
 	t := &h.generations
-	t.host, t.byNodeID, t.supersededIncarnations = h, map[uint64]uint64{}, map[uint64]uint64{}
-	maps.Copy(t.supersededIncarnations, h.record.SupersededIncarnations)
+	t.host, t.byNodeID, t.stored = h, map[uint64]uint64{}, h.record.Generations
 	for nodeID, generation := range h.record.Generations {
 		t.setGeneration(nodeID, generation)
 	}
 	t.exceedGeneration(max(t.getOwnGeneration(), uint64(max(now.UnixNano(), 0))))
 }
 
-// isGeneration tells a generation from the incarnation of a process up to release 0.2.0, which is odd.
-func isGeneration(incarnation uint64) bool { return incarnation%2 == 0 }
-
 func (t *generationTable) getOwnGeneration() uint64 { return t.byNodeID[t.host.nodeID] }
 
 // exceedGeneration adds 30 random bits, so that two processes that exceed the same generation get different ones.
 func (t *generationTable) exceedGeneration(generation uint64) {
-	t.setGeneration(t.host.nodeID, (generation|1)+1+2*(t.host.incarnation>>34))
+	t.setGeneration(t.host.nodeID, generation+1+t.host.incarnation>>34)
 }
 
 func (t *generationTable) setGeneration(nodeID, generation uint64) {
@@ -75,7 +68,7 @@ func (t *generationTable) setGeneration(nodeID, generation uint64) {
 
 // isIdleEnvelope reports whether no election, commit, read or comparison can depend on envelope.
 func isIdleEnvelope(envelope *replicationpb.Envelope) bool {
-	return len(envelope.Probes) == 0 && len(envelope.ProbeReplies) == 0 && !slices.ContainsFunc(envelope.RaftMessages, func(m *replicationpb.RaftMessage) bool {
+	return len(envelope.Probes)+len(envelope.ProbeReplies)+len(envelope.CopyRequests)+len(envelope.CopyReplies) == 0 && !slices.ContainsFunc(envelope.RaftMessages, func(m *replicationpb.RaftMessage) bool {
 		messageType := raftpb.MessageType(m.Type)
 		return (messageType != raftpb.MsgHeartbeat && messageType != raftpb.MsgHeartbeatResp) || len(m.Context) > 0
 	})
@@ -87,7 +80,7 @@ func (t *generationTable) fillHeader(p *peer, envelope *replicationpb.Envelope) 
 		return
 	}
 	envelope.ReceiverGeneration, envelope.GenerationHash = t.byNodeID[p.nodeID], t.hash
-	if p.generationHash != t.hash && !p.lacksGeneration {
+	if p.generationHash != t.hash {
 		for _, nodeID := range slices.Sorted(maps.Keys(t.byNodeID)) {
 			envelope.Generations = append(envelope.Generations, &replicationpb.NodeGeneration{NodeId: nodeID, Generation: t.byNodeID[nodeID]})
 		}
@@ -105,24 +98,11 @@ func (t *generationTable) receiveHeader(p *peer, envelope *replicationpb.Envelop
 	for _, known := range envelope.Generations {
 		t.raiseGeneration(known.NodeId, known.Generation)
 	}
-	switch {
-	case !t.isSuperseded(p, envelope):
-		t.recordSender(p, envelope)
-	case !isGeneration(envelope.Incarnation):
-		t.logWarning("ignoring a process of release 0.2.0 or earlier, because a later one has run with its node ID; stop or restart it", p)
+	if !t.isSuperseded(p, envelope) {
+		t.raiseGeneration(p.nodeID, envelope.Incarnation)
+		p.generationHash = cmp.Or(envelope.GenerationHash, p.generationHash)
 	}
 	return true
-}
-
-func (t *generationTable) recordSender(p *peer, envelope *replicationpb.Envelope) {
-	if p.lacksGeneration = !isGeneration(envelope.Incarnation); p.lacksGeneration {
-		return
-	}
-	t.raiseGeneration(p.nodeID, envelope.Incarnation)
-	p.generationHash = cmp.Or(envelope.GenerationHash, p.generationHash)
-	if previous := p.incarnations[0].id; !isGeneration(previous) && p.incarnations.findSender(envelope) < 0 {
-		t.supersededIncarnations[p.nodeID], t.isChanged = previous, true
-	}
 }
 
 func (t *generationTable) raiseGeneration(nodeID, generation uint64) {
@@ -140,9 +120,6 @@ func (t *generationTable) raiseGeneration(nodeID, generation uint64) {
 
 // isSuperseded reports whether rule 1 applies to the sender of envelope.
 func (t *generationTable) isSuperseded(p *peer, envelope *replicationpb.Envelope) bool {
-	if !isGeneration(envelope.Incarnation) {
-		return envelope.Incarnation == t.supersededIncarnations[p.nodeID]
-	}
 	return envelope.Incarnation < t.byNodeID[p.nodeID]
 }
 
@@ -154,8 +131,9 @@ func (t *generationTable) fillRejection(p *peer, envelope *replicationpb.Envelop
 // takeOverFrom applies rule 2 to a generation of this node that p has named.
 func (t *generationTable) takeOverFrom(generation uint64, p *peer) {
 	h := t.host
-	if slices.ContainsFunc(h.replicas.values, func(r *replica) bool { return !r.recovery.isComparing }) {
-		t.logWarning("a peer knows a later process with this node ID, so the replicas compare their state again; if both processes run, stop one", p)
+	if h.now >= t.warningTime && slices.ContainsFunc(h.replicas.values, func(r *replica) bool { return !r.recovery.isComparing }) {
+		t.warningTime = h.now + generationWarningInterval
+		h.logger.Warn("a peer knows a later process with this node ID, so the replicas compare their state again; if both processes run, stop one", "peer", p.nodeID)
 	}
 	for _, r := range slices.Clone(h.replicas.values) {
 		r.returnToStartState()
@@ -167,7 +145,7 @@ func (t *generationTable) takeOverFrom(generation uint64, p *peer) {
 // returnToStartState abandons everything that a restart would, and begins a comparison.
 func (r *replica) returnToStartState() {
 	r.host.snapshotReceiver.cancel(r)
-	r.substitution, r.election.isPreVoteCanceled = nil, true
+	r.election.isPreVoteCanceled = true
 	// The other process may have asked for votes in the same term, under the same replica ID.
 	if status := r.raft.BasicStatus(); status.RaftState == raft.StateCandidate {
 		r.raft.adoptTerm(status.GetTerm() + 1)
@@ -182,9 +160,7 @@ func (t *generationTable) requestWrite() {
 	}
 }
 
-func (t *generationTable) logWarning(message string, p *peer) {
-	if t.host.now >= t.warningTime {
-		t.warningTime = t.host.now + generationWarningInterval
-		t.host.logger.Warn(message, "peer", p.nodeID)
-	}
+// mustStoreBeforeAnswer applies rule 4 to a probe from nodeID.
+func (t *generationTable) mustStoreBeforeAnswer(nodeID uint64) bool {
+	return t.stored[nodeID] < t.byNodeID[nodeID] && t.host.measureDiskDelay() < t.host.tuning.PeerTimeout/2
 }

@@ -2,14 +2,12 @@ package replication_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/core/replication"
-	"github.com/wistera/lineal/internal/core/replication/replicationpb"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
@@ -169,28 +167,14 @@ func TestStartWithEarlierClockDoesNotWaitForDiskOfPeer(t *testing.T) {
 	}
 }
 
-func TestProcessWithoutGenerationIsIgnoredOnlyAfterItsReplacement(t *testing.T) {
-	const replacedIncarnation, downgradedIncarnation = 1, 3
+func TestComparisonEndsOnlyOnceThePeersHaveStoredTheGeneration(t *testing.T) {
 	c, _ := startIdleCluster(t, 1, 1)
-	receiver, sender, sequence := c.GetNode(1), c.GetNode(3), uint64(0)
-	isAccepted := func(incarnation uint64) bool {
-		sequence++
-		data, err := (&replicationpb.Envelope{Version: 1, Incarnation: incarnation, Sequence: sequence, IsReceiving: true}).MarshalVT()
-		require.NoError(t, err)
-		require.NoError(t, receiver.Host.Receive(receiver.Now(), sender.ID, data))
-		return slices.Contains(receiver.Host.Status().LivePeers, sender.ID)
-	}
-	sender.Crash(true)
-	c.Run(time.Second)
-	require.True(t, isAccepted(replacedIncarnation))
-
-	sender.Start()
+	restarted, follower := findFollowers(c, c.FindLeader(0))
+	follower.SyncDelay = 300 * time.Millisecond
+	restartNode(restarted)
+	c.Run(140 * time.Millisecond)
+	require.Equal(t, []uint64{follower.ID}, getGroupStatus(restarted, 0).AwaitedNodes)
 	waitForConvergence(t, c, 0)
-	c.Run(time.Second)
-	sender.Crash(true)
-	restartNode(receiver)
-	require.False(t, isAccepted(replacedIncarnation))
-	require.True(t, isAccepted(downgradedIncarnation))
 }
 
 // Each peer reaches a random one of a node's two machines, beside network partitions and restarts.

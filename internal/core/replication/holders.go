@@ -16,54 +16,34 @@ func (h *Host) SetHolderLookup(findPossibleHolders HolderLookup) {
 	h.findPossibleHolders = findPossibleHolders
 }
 
-// SetDiskOld reports whether the disk is known to be an old copy. If so, the call must precede the first Flush.
-func (h *Host) SetDiskOld(isOld bool) { h.hasOldDisk = isOld }
-
-func (c *recovery) needsHolders() bool {
-	r := c.replica
-	members := r.getNewestMembership()
-	if r.host.findPossibleHolders == nil || !c.isComparing || !members.hasVoter(r.id) || r.isAwaitingFirstCommit() {
-		return false
-	}
-	if r.host.hasOldDisk && r.dataState == dataComplete {
-		// The other voters may run on copies of the same age.
-		return true
-	}
-	return len(members.voters) == 1 || slices.ContainsFunc(listNodes(members.voters), func(nodeID uint64) bool {
-		if nodeID == r.host.nodeID && members.hasVoterPairs() {
-			// Every election also needs the intact voters. They wait instead, and an assertion can release them.
-			return false
-		}
-		state := c.getDataState(nodeID)
-		return state == dataLost && !c.hasConfirmedMembership(nodeID)
-	})
+// SetSuccessorLookup sets the function that returns the nodes that hold a group, or nil if this node is among them.
+func (h *Host) SetSuccessorLookup(findSuccessors func(group uint64) []uint64) {
+	h.findSuccessors = findSuccessors
 }
 
-// listPossibleHolders omits the learners, because exclusion.go decides which of them are awaited.
 func (c *recovery) listPossibleHolders() []uint64 {
-	if !c.needsHolders() {
+	r := c.replica
+	if r.isAwaitingFirstCommit() {
 		return nil
 	}
-	r := c.replica
 	nodeIDs, _ := r.host.findPossibleHolders(r.group)
-	nodeIDs = slices.Clone(nodeIDs)
+	nodeIDs = slices.Concat(nodeIDs, r.reconfiguration.target)
 	for _, answer := range c.answers {
 		nodeIDs = append(nodeIDs, answer.SuccessorNodes...)
 	}
-	learners := listNodes(r.getNewestMembership().learners)
-	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(learners, nodeID) || r.host.isGone(nodeID) })
+	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return r.host.isGone(nodeID) || r.host.peers.isRemovedAndSilent(nodeID) })
 }
 
 // isListeningForHolders gives nodes that have joined after a reset, and that an old map lacks, the time to dial this one.
-func (c *recovery) isListeningForHolders() bool {
-	h := c.replica.host
-	return len(h.record.GoneNodes) > 0 && c.needsHolders() && !h.isDue(h.tuning.PeerTimeout)
+func (h *Host) isListeningForHolders() bool {
+	return len(h.record.GoneNodes) > 0 && !h.isDue(h.tuning.PeerTimeout)
 }
 
-func (c *recovery) hasUnknownHolders() bool {
-	if !c.needsHolders() {
+func (c *recovery) hasUnknownHolders(state *comparison) bool {
+	r := c.replica
+	if !state.needsHolders() || r.isAwaitingFirstCommit() {
 		return false
 	}
-	_, isKnown := c.replica.host.findPossibleHolders(c.replica.group)
+	_, isKnown := r.host.findPossibleHolders(r.group)
 	return !isKnown
 }

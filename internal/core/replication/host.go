@@ -13,6 +13,7 @@
 //   - Of two processes with one node ID, peers count only the one that compared last (generation.go).
 //   - A group stops if the voters that have lost their data could have committed
 //     without the others (loss.go). Only an operator resets it (reset.go).
+//   - Only an operator makes a replica discard committed entries (conflict.go).
 //   - A replica ID is never reused after its removal.
 //   - Time affects progress only, never safety.
 package replication
@@ -114,7 +115,6 @@ type Host struct {
 	findPredecessor     PredecessorLookup
 	hasPendingSuccessor PendingSuccessorLookup
 	findPossibleHolders HolderLookup
-	hasOldDisk          bool
 	// remnants holds what is known of groups whose replica was removed or damaged.
 	remnants    map[uint64]*remnant
 	peers       peerTable
@@ -151,6 +151,8 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 		logger:   config.Logger,
 		random:   rand.New(rand.NewPCG(config.Seed, config.NodeID)),
 		remnants: map[uint64]*remnant{},
+
+		findPossibleHolders: func(uint64) ([]uint64, bool) { return nil, true },
 	}
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
@@ -165,6 +167,8 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 	h.restoreWatermarks(config.Watermarks)
 	return h, nil
 }
+
+func (h *Host) advanceClock(now time.Time) { h.now = h.clock.Advance(now) }
 
 // NodeID returns the ID of this node.
 func (h *Host) NodeID() uint64 { return h.nodeID }

@@ -20,6 +20,9 @@ type leaderState struct {
 	isReady   bool
 	// contactTime is the last time at which a majority was in contact.
 	contactTime time.Duration
+	// progressTime is the last time at which commitIndex advanced or was the end of the log.
+	progressTime time.Duration
+	commitIndex  uint64
 
 	// At heartbeatTime, a group with unacknowledged work sends heartbeats. At idleHeartbeatTime, any group does.
 	heartbeatTime     time.Duration
@@ -50,6 +53,8 @@ type follower struct {
 	isResponsive bool
 	matchIndex   uint64
 	commitIndex  uint64
+	// matchTime is the last time at which matchIndex advanced.
+	matchTime time.Duration
 	// needsAppend: Raft's next append probes the follower's log, so it is sent even if empty.
 	needsAppend bool
 	lag         lagMeter
@@ -77,6 +82,7 @@ func (r *replica) beginLeadership() {
 		term:              r.hardState.GetTerm(),
 		startTime:         r.host.now,
 		contactTime:       r.host.now,
+		progressTime:      r.host.now,
 		idleHeartbeatTime: r.host.peers.alignWithPings(r.host.now + r.host.drawJitter(r.host.tuning.IdleHeartbeatInterval)),
 		checkpointTime:    r.host.now + r.host.tuning.CheckpointInterval/10 + r.host.drawJitter(r.host.tuning.CheckpointInterval),
 	}
@@ -165,9 +171,6 @@ func (h *Host) HasMajorityContact(group uint64) bool {
 }
 
 func (r *replica) hasMajorityContact() bool {
-	if r.substitution != nil {
-		return r.substitution.holdsForAll(func(f *follower) bool { return f.isResponsive })
-	}
 	return r.hasContactWithMajorityOf(r.log.confState.GetVoters()) && r.hasContactWithMajorityOf(r.log.confState.GetVotersOutgoing())
 }
 
@@ -206,7 +209,7 @@ func (r *replica) checkFollowerResponse(m *replicationpb.RaftMessage) bool {
 		r.election.restartTerm()
 		return false
 	case !m.Reject && m.Index > f.matchIndex:
-		f.matchIndex, r.leader.retryCount = m.Index, 0
+		f.matchIndex, f.matchTime, r.leader.retryCount = m.Index, r.host.now, 0
 	}
 	return true
 }
@@ -214,7 +217,10 @@ func (r *replica) checkFollowerResponse(m *replicationpb.RaftMessage) bool {
 // advance acts on the progress of a leader's followers and of its own disk.
 func (l *leaderState) advance() {
 	r := l.replica
-	l.isReady = r.applied.Term == l.term && l.transferee == 0 && r.substitution == nil
+	l.isReady = r.applied.Term == l.term && l.transferee == 0
+	if commitIndex := r.hardState.GetCommit(); commitIndex > l.commitIndex {
+		l.commitIndex, l.progressTime = commitIndex, r.host.now
+	}
 	r.replicatedIndex = r.applied.Index
 	for _, f := range l.followers {
 		r.replicatedIndex = min(r.replicatedIndex, f.matchIndex)
@@ -223,11 +229,7 @@ func (l *leaderState) advance() {
 	}
 	r.evictEntries(0)
 	l.finishReads()
-	if r.substitution != nil {
-		r.substitution.advance()
-	} else {
-		r.reconfiguration.reconcileMembers()
-	}
+	r.reconfiguration.reconcileMembers()
 }
 
 // resetFollower handles a change in the liveness of a node, which may have lost messages.
@@ -251,6 +253,9 @@ func (l *leaderState) resetFollower(nodeID uint64) {
 
 func (l *leaderState) runTimers(shouldHandOver bool) {
 	r := l.replica
+	if l.commitIndex == r.log.last.Index {
+		l.progressTime = r.host.now
+	}
 	if r.hasMajorityContact() {
 		l.contactTime = r.host.now
 	} else if r.host.now-l.contactTime > r.host.tuning.PeerTimeout+r.host.TimeoutExtension {
@@ -266,7 +271,7 @@ func (l *leaderState) runTimers(shouldHandOver bool) {
 		r.election.restartTerm()
 		return
 	}
-	if shouldHandOver && l.transferee == 0 && r.substitution == nil {
+	if shouldHandOver && l.transferee == 0 {
 		l.startTransfer(0)
 	}
 	if r.reconfiguration.findFollowerToExclude() != nil || r.reconfiguration.hasSurplusVoter() {

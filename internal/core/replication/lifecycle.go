@@ -12,8 +12,6 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
-var errDiverged = errors.New("prefix hashes differ from those of a majority")
-
 // maxRepairDelay bounds the backoff between repairs of a replica whose disk keeps damaging it.
 const maxRepairDelay = 5 * time.Minute
 
@@ -121,6 +119,7 @@ func (r *replica) close() {
 	if r.leader != nil {
 		r.endLeadership()
 	}
+	r.host.snapshotSender.cancel(r)
 	r.host.snapshotReceiver.cancel(r)
 	r.host.countSharedGroup(r.members, -1)
 	r.host.cacheSize -= r.log.cacheSize
@@ -183,8 +182,15 @@ func (r *replica) discard(damage error) {
 
 // recordDamage starts the repair of a replica. If its ID is unreadable (0), the leader's next message supplies it.
 func (h *Host) recordDamage(group uint64, id replicaID, known remnant) {
-	h.logger.Error("replica is damaged and will be rebuilt from its peers", "group", group, "error", known.damage)
-	h.counters.DamageCount++
+	if known.isDiverged() {
+		h.logger.Error("replica has stopped and keeps its data, because its history conflicts with that of its peers; see lineal status", "group", group, "error", known.damage)
+		h.counters.ConflictCount++
+		// Its peers would stop at that membership too.
+		known.members, id = membership{}, 0
+	} else {
+		h.logger.Error("replica is damaged and will be rebuilt from its peers", "group", group, "error", known.damage)
+		h.counters.DamageCount++
+	}
 	previous := h.getRemnant(group)
 	if previous.repairTime > 0 && h.now-previous.repairTime < 2*maxRepairDelay {
 		known.repairDelay = min(max(2*previous.repairDelay, h.tuning.PeerTimeout), maxRepairDelay)

@@ -16,86 +16,70 @@ const (
 	lossLogInterval = time.Minute
 )
 
-// CanCommitAlone reports whether count of voterCount voters may have committed an entry without
-// the others. Half can be enough, because the voters may be the union of a joint configuration.
-func CanCommitAlone(count, voterCount int) bool {
-	return voterCount > 0 && 2*count >= voterCount && count >= min(voterCount, 2)
+// MarkDiskOld reports that the disk is known to be an old copy. The call must precede the first Flush.
+func (h *Host) MarkDiskOld() {
+	h.markReplicasLost("peer file", func(*replica) bool { return true })
 }
 
-// getDataState returns what the replica knows of the replica on nodeID. It is unspecified without an answer.
-func (c *recovery) getDataState(nodeID uint64) replicationpb.DataState {
-	r := c.replica
-	answer := c.answers[nodeID]
-	switch {
-	case nodeID == r.host.nodeID:
-		return r.dataState
-	case answer == nil && r.host.peers.isRemovedAndSilent(nodeID):
-		return dataLost
+// markReplicasLost stores the state, because the file that shows the disk to be old may be updated before they have caught up.
+func (h *Host) markReplicasLost(fileName string, isOld func(*replica) bool) {
+	oldCount := 0
+	for _, r := range h.replicas.values {
+		if r.dataState == dataComplete && isOld(r) {
+			r.setDataState(dataLost)
+			oldCount++
+		}
 	}
-	return answer.GetDataState()
-}
-
-// findQuorum returns the replicas that are in one of states, or nil if they cannot have committed alone.
-func (c *recovery) findQuorum(states ...replicationpb.DataState) []uint64 {
-	if c.replica.isAwaitingFirstCommit() {
-		return nil
+	if oldCount > 0 {
+		h.logger.Warn("the data directory is older than the "+fileName+", so its replicas count as lost until they have caught up", "replica_count", oldCount)
 	}
-	voters := c.replica.getNewestMembership().voters
-	found := slices.DeleteFunc(listNodes(voters), func(nodeID uint64) bool { return !slices.Contains(states, c.getDataState(nodeID)) })
-	switch {
-	case CanCommitAlone(len(found), len(voters)):
-		return found
-	case slices.Contains(states, c.replica.dataState):
-		return c.findQuorumBehindWatermarks()
-	}
-	return c.findSubstitutes(states...)
 }
 
-// mayLackCommittedEntries reports whether a committed entry may be in no log that the replica has heard of.
-// The answers then give no floor, so the replica neither ends its comparison nor lowers the floor that it has.
-func (c *recovery) mayLackCommittedEntries() bool {
-	return c.findQuorum(dataLost) != nil
+// setDataState stores state. The replica's later votes and acknowledgements wait for that write.
+func (r *replica) setDataState(state replicationpb.DataState) {
+	r.dataState = state
+	r.host.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: r.encodeRecord()}})
 }
 
-// listLostVoters returns the voters whose loss has stopped the group of the replica, or nil.
-func (c *recovery) listLostVoters() []uint64 {
+// listStoppingNodes returns the nodes whose loss has stopped the group of the replica, or nil.
+func (c *recovery) listStoppingNodes() []uint64 {
 	r := c.replica
 	if r.leaderID != 0 || r.isCaughtUp() {
 		return nil
 	}
-	return c.findQuorum(dataLost)
+	state := c.describeComparison()
+	if nodeIDs := state.listStoppingNodes(); nodeIDs != nil || c.reachesWatermarks() || len(state.listAwaitedNodes()) > 0 {
+		return nodeIDs
+	}
+	return listNodes(state.members.voters)
 }
 
-// ListLostNodes returns the nodes whose loss of data has stopped group, or only this node if it has no replica.
-func (h *Host) ListLostNodes(group uint64) []uint64 {
-	if r := h.replicas.get(group); r != nil {
-		return r.recovery.listLostVoters()
-	}
-	return []uint64{h.nodeID}
+// Outage says why a group has no leader, as far as one node knows.
+type Outage struct {
+	// LostNodes have stopped the group by losing their data. A node without a replica names itself.
+	LostNodes []uint64
+	// AwaitedNodes are out of contact, and the group waits for them although a majority of its replicas may run.
+	AwaitedNodes []uint64
 }
 
-// mayBeVoter is false for a learner without a pending promotion. No commit relies on such a replica.
-func (r *replica) mayBeVoter() bool {
-	for _, answer := range r.recovery.answers {
-		if slices.Contains(answer.PendingMembers, uint64(r.id)) {
-			return true
-		}
+// DescribeOutage returns a zero Outage if group has a leader, or only lacks a majority.
+func (h *Host) DescribeOutage(group uint64) Outage {
+	r := h.replicas.get(group)
+	if r == nil {
+		return Outage{LostNodes: []uint64{h.nodeID}}
 	}
-	newest := r.getNewestMembership()
-	// One of two voters may have lost the only other record of a substitution.
-	return newest.hasVoter(r.id) ||
-		(len(newest.voters) == 2 && slices.ContainsFunc(listNodes(newest.voters), func(nodeID uint64) bool { return !r.recovery.isIntact(nodeID) }))
-}
-
-// markComplete records that no commit relies on data that the replica has lost. Its later acknowledgements wait for that write.
-func (c *recovery) markComplete() {
-	r := c.replica
-	if r.dataState == dataComplete {
-		return
+	isLive := func(nodeID uint64) bool { return nodeID == h.nodeID || h.peers.getPeer(nodeID).isLive }
+	state := r.recovery.describeComparison()
+	members := listNodes(state.members.listReplicas())
+	switch {
+	case r.leaderID != 0 || h.now < h.tuning.PeerTimeout || 2*len(slices.DeleteFunc(slices.Clone(members), isLive)) > len(members):
+		return Outage{LostNodes: r.recovery.listStoppingNodes()}
+	case r.recovery.isComparing:
+		return Outage{r.recovery.listStoppingNodes(), slices.DeleteFunc(state.listAwaitedNodes(), isLive)}
+	case len(state.members.learners) > 0:
+		return Outage{AwaitedNodes: slices.DeleteFunc(listNodes(state.members.voters), isLive)}
 	}
-	if r.dataState = dataComplete; !r.isEmpty() {
-		r.host.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: r.encodeRecord()}})
-	}
+	return Outage{}
 }
 
 // lossLog limits the log entries about stopped groups, of which a node may have thousands.
@@ -112,7 +96,7 @@ func (h *Host) logStoppedGroups() {
 	var nodeIDs []uint64
 	groupCount := 0
 	for _, r := range h.replicas.values {
-		if lost := r.recovery.listLostVoters(); lost != nil {
+		if lost := r.recovery.listStoppingNodes(); lost != nil {
 			nodeIDs, groupCount = append(nodeIDs, lost...), groupCount+1
 		}
 	}

@@ -41,7 +41,7 @@ func requireStopped(t *testing.T, c *replicationtest.Cluster, lostNodes ...uint6
 		for _, n := range c.Nodes {
 			if n.Host != nil {
 				if status := getGroupStatus(n, 0); status.State == "" {
-					require.Equal(t, []uint64{n.ID}, n.Host.ListLostNodes(0), "a node without a replica")
+					require.Equal(t, []uint64{n.ID}, n.Host.DescribeOutage(0).LostNodes, "a node without a replica")
 				} else if status.State != replication.StateElecting || slices.Contains(lostNodes, n.ID) {
 					require.Equal(t, replication.StateStopped, status.State)
 					require.Equal(t, lostNodes, status.LostNodes)
@@ -61,7 +61,7 @@ func TestGroupStopsUntilTheDisksOfItsMajorityReturn(t *testing.T) {
 	disks := unmountDisks(c.Nodes[:2]...)
 	c.Run(time.Minute)
 	require.Nil(t, c.FindLeader(0))
-	require.Zero(t, c.GetNode(1).Host.AssertDiskIsCurrent())
+	require.Zero(t, c.GetNode(1).Host.AssertDiskIsCurrent(true))
 	c.HealLinks()
 	requireStopped(t, c, 1, 2)
 	for index, disk := range disks {

@@ -67,9 +67,14 @@ func (m membership) listReplicas() []uint64 { return slices.Concat(m.voters, m.l
 func (m membership) hasVoter(id replicaID) bool   { return slices.Contains(m.voters, uint64(id)) }
 func (m membership) hasLearner(id replicaID) bool { return slices.Contains(m.learners, uint64(id)) }
 
-// hasVoterPairs reports whether each set of voters has two members.
-func (m membership) hasVoterPairs() bool {
-	return len(m.voters) == 2 || (len(m.voters) == 3 && m.isEvenSwap)
+// findReplica returns the member on nodeID, or 0.
+func (m membership) findReplica(nodeID uint64) replicaID {
+	for _, id := range m.listReplicas() {
+		if replicaID(id).nodeID() == nodeID {
+			return replicaID(id)
+		}
+	}
+	return 0
 }
 
 func (m membership) hasRemoved(id replicaID) bool {

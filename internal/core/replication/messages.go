@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wistera/lineal/internal/base/planted"
@@ -20,9 +18,6 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		}
 		return
 	}
-	if r.substitution != nil {
-		r.substitution.amendMessage(message)
-	}
 	p := r.host.peers.get(to.nodeID())
 	if p == nil || !p.isLive {
 		return
@@ -34,11 +29,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		encoded.ReplicatedIndex = r.replicatedIndex
-		encoded.Entries = make([]*replicationpb.Entry, len(message.Entries))
-		for index, entry := range message.Entries {
-			encoded.Entries[index] = &replicationpb.Entry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.GetData()}
-		}
+		encoded.ReplicatedIndex, encoded.Entries = r.replicatedIndex, encodeEntries(message.Entries)
 		if r.leader != nil && r.leader.queueAppend(p, encoded) {
 			return
 		}
@@ -54,6 +45,14 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		encoded.Commit = r.hardState.GetCommit()
 	}
 	r.host.peers.addRaftMessage(p, encoded)
+}
+
+func encodeEntries(entries []*raftpb.Entry) []*replicationpb.Entry {
+	encoded := make([]*replicationpb.Entry, len(entries))
+	for index, entry := range entries {
+		encoded[index] = &replicationpb.Entry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.GetData()}
+	}
+	return encoded
 }
 
 func (t *peerTable) addRaftMessage(p *peer, message *replicationpb.RaftMessage) {
@@ -96,11 +95,11 @@ func (h *Host) receiveRaftMessage(p *peer, m *replicationpb.RaftMessage) {
 		isAccepted = r.checkFollowerResponse(m)
 	case raftpb.MsgPreVote:
 		last := storage.EntryID{Index: m.Index, Term: m.LogTerm}
-		if isAccepted = r.election.checkPreVote(p) && r.recovery.allowsCandidate(last); isAccepted {
+		if isAccepted = r.election.checkPreVote(p) && r.canVote(); isAccepted {
 			r.election.resolveConcurrentPreVote(p, m.Term, last)
 		}
 	case raftpb.MsgVote:
-		isAccepted = m.Term > r.recovery.termFloor && r.recovery.allowsCandidate(storage.EntryID{Index: m.Index, Term: m.LogTerm})
+		isAccepted = m.Term > r.recovery.termFloor && r.canVote()
 	case raftpb.MsgTimeoutNow:
 		isAccepted = r.canCampaign()
 	case raftpb.MsgPreVoteResp:
@@ -109,16 +108,8 @@ func (h *Host) receiveRaftMessage(p *peer, m *replicationpb.RaftMessage) {
 	default:
 		isAccepted = false
 	}
-	if !isAccepted {
-		return
-	}
-	message := decodeRaftMessage(m)
-	if messageType == raftpb.MsgVote || messageType == raftpb.MsgPreVote {
-		r.ignoreUncommittedEntries(message)
-	}
-	r.raft.step(message)
-	if r.substitution != nil && (messageType == raftpb.MsgVoteResp || messageType == raftpb.MsgPreVoteResp) {
-		r.substitution.recordVote(p.nodeID, message)
+	if isAccepted {
+		r.raft.step(decodeRaftMessage(m))
 	}
 }
 
@@ -126,11 +117,11 @@ func (h *Host) receiveRaftMessage(p *peer, m *replicationpb.RaftMessage) {
 // request creates the replica: it is a new learner, or this node lost its disk.
 func (h *Host) findReceiver(p *peer, group uint64, id replicaID, isRequest bool) *replica {
 	r := h.replicas.get(group)
-	if isRequest && id.nodeID() == h.nodeID && id > h.remnants[group].getRemovedID() && (r == nil || id > r.id) {
+	if isRequest && (r == nil || id > r.id) && h.mayCreateReplica(group, id) {
 		if r == nil {
 			h.createEmptyReplica(group, id)
 		} else {
-			r.replace(id)
+			r.changeID(id)
 		}
 		r = h.replicas.get(group)
 	}
@@ -153,8 +144,7 @@ func (r *replica) checkLeaderMessage(m *replicationpb.RaftMessage) bool {
 	if m.Term < r.hardState.GetTerm() {
 		return true
 	}
-	if index := r.findConflictWithCommit(m); index != 0 {
-		r.discard(fmt.Errorf("group %d has committed another entry at index %d than its leader holds: %w", r.group, index, errDiverged))
+	if r.stopIfAppendConflicts(m) {
 		return false
 	}
 	r.leaderTime = r.host.now
@@ -171,20 +161,4 @@ func (r *replica) checkLeaderMessage(m *replicationpb.RaftMessage) bool {
 	}
 	r.truncateIdleLog()
 	return true
-}
-
-// findConflictWithCommit returns the index of a committed entry that an append contradicts, or 0. Raft would not notice.
-// A substitution is abandoned after its first commit if one substitute fails and a power loss makes the others forget it.
-func (r *replica) findConflictWithCommit(m *replicationpb.RaftMessage) uint64 {
-	index, term := min(r.hardState.GetCommit(), m.Index+uint64(len(m.Entries))), m.LogTerm
-	if raftpb.MessageType(m.Type) != raftpb.MsgApp || index < m.Index {
-		return 0
-	}
-	if index > m.Index {
-		term = m.Entries[index-m.Index-1].Term
-	}
-	if ownTerm := r.log.findTerm(index); ownTerm == 0 || ownTerm == term {
-		return 0
-	}
-	return index
 }

@@ -23,9 +23,8 @@ type nodeRecord struct {
 	Origin int `json:"origin,omitempty"`
 	// GoneNodes accumulates the arguments of Host.MarkNodesGone.
 	GoneNodes []uint64 `json:"gone_nodes,omitempty"`
-	// Generations and SupersededIncarnations are copies from the generationTable.
-	Generations            map[uint64]uint64 `json:"generations,omitempty"`
-	SupersededIncarnations map[uint64]uint64 `json:"superseded_incarnations,omitempty"`
+	// Generations is a copy from the generationTable.
+	Generations map[uint64]uint64 `json:"generations,omitempty"`
 }
 
 // takeRecordChange returns the record to write, or nil.
@@ -35,7 +34,6 @@ func (h *Host) takeRecordChange() *nodeRecord {
 	}
 	record := h.record
 	record.Generations, h.isRecordChanged = maps.Clone(h.generations.byNodeID), false
-	record.SupersededIncarnations = maps.Clone(h.generations.supersededIncarnations)
 	return &record
 }
 

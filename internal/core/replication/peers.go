@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/replication/replicationpb"
@@ -23,9 +22,8 @@ const (
 type peer struct {
 	nodeID       uint64
 	incarnations incarnationList
-	// generationHash is the peer's last generationTable.hash. lacksGeneration: it runs a release up to 0.2.0.
-	generationHash  uint64
-	lacksGeneration bool
+	// generationHash is the peer's last generationTable.hash.
+	generationHash uint64
 	// isReceiving: envelopes from the peer arrive. isLive: the peer also receives ours.
 	isReceiving bool
 	isLive      bool
@@ -129,9 +127,6 @@ func (h *Host) setPeerLive(p *peer, isLive bool) {
 func (h *Host) handlePeerChange(p *peer) {
 	p.appendQueue.discardAppends(func(queuedAppend) bool { return true })
 	for _, r := range h.replicas.values {
-		if r.substitution != nil && slices.Contains(listNodes(r.members.listReplicas()), p.nodeID) {
-			r.substitution.end()
-		}
 		if r.leader != nil {
 			r.leader.resetFollower(p.nodeID)
 		} else if r.leaderID.nodeID() == p.nodeID && !p.isLive {
@@ -213,6 +208,12 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 	}
 	for _, message := range envelope.RaftMessages {
 		h.receiveRaftMessage(p, message)
+	}
+	for _, request := range envelope.CopyRequests {
+		h.receiveCopyRequest(p, request)
+	}
+	for _, reply := range envelope.CopyReplies {
+		h.receiveCopyReply(reply)
 	}
 	for _, digest := range envelope.Digests {
 		h.receiveDigest(p, digest)

@@ -4,6 +4,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/wistera/lineal/internal/storage"
 )
 
 // raftNode adds the operations that etcd raft offers only through its own timers, or not at all.
@@ -23,8 +25,6 @@ func newRaftNode(id replicaID, log *raftLog, appliedIndex uint64, logger raft.Lo
 		MaxSizePerMsg: maxMessageSize, MaxCommittedSizePerReady: maxApplyingSize,
 		MaxInflightMsgs: maxInflightMessageCount, MaxInflightBytes: maxInflightSize,
 		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		// A substitution proposes a change before the first commit of its term. Its callers keep Raft's other conditions.
-		DisableConfChangeValidation: true,
 	})
 	if err != nil {
 		// NewRawNode reports invalid arguments by panicking.
@@ -75,9 +75,12 @@ func (n raftNode) advanceCommit(index uint64) {
 
 func (n raftNode) isLeader() bool { return n.BasicStatus().RaftState == raft.StateLeader }
 
-// respondFor grants a vote or a pre-vote, or acknowledges the log up to index, in the name of a voter.
-func (n raftNode) respondFor(voterID uint64, messageType raftpb.MessageType, term, index uint64) {
-	n.step(&raftpb.Message{Type: &messageType, From: &voterID, Term: &term, Index: &index})
+// appendCopy appends entries after previous, adopts term and commit, and leaves the node a follower without a leader.
+func (n raftNode) appendCopy(term uint64, previous storage.EntryID, entries []*raftpb.Entry, commit uint64) {
+	n.step(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(raft.LocalAppendThread), Term: &term, Index: &previous.Index, LogTerm: &previous.Term, Entries: entries, Commit: &commit,
+	})
+	n.forgetLeader()
 }
 
 // retryAppend makes a leader read its log again for a follower that is behind.

@@ -228,7 +228,11 @@ func (c *reconfiguration) proposeChange(change *raftpb.ConfChangeV2) {
 // applyChange applies a committed change and returns the new configuration.
 func (c *reconfiguration) applyChange(entry *raftpb.Entry) *raftpb.ConfState {
 	r := c.replica
-	state := r.raft.ApplyConfChange(decodeMembershipChange(entry))
+	change := decodeMembershipChange(entry)
+	if isPromotion(change) && r.isJoint() {
+		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
+	}
+	state := r.raft.ApplyConfChange(change)
 	r.log.confState = state
 	r.setMembers(makeMembership(getEntryID(entry), state))
 	if r.leader != nil {

@@ -10,23 +10,22 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
-// recovery protects a group from a replica that may have forgotten votes and
-// acknowledgements. An empty disk is the oldest possible copy, so the same rules
-// create a cluster, restart a node and refill a wiped one. spec/recovery.pml models them.
+// maxTermSkip leaves a sole voter room for millions of starts within an epoch.
+const maxTermSkip = 1 << 10
+
+// recovery protects a group from a replica that may have forgotten votes and acknowledgements.
+// Any disk may be an old copy, so the rules apply at every start. spec/recovery.pml models them.
 //
-//  1. The replica ignores Raft until every other replica of the newest known
-//     membership has answered a probe of this start. Whoever received a forgotten
-//     vote or acknowledgement is among them. exclusion.go exempts some learners,
-//     and holders.go adds nodes for a replica that no other voter can vouch for.
+//  1. The replica ignores Raft until every other replica of the newest known membership has answered a probe
+//     of this start. Whoever received a forgotten vote or acknowledgement is among them. comparison.go has the exceptions.
 //  2. It adopts the highest term in the answers and votes only in later terms.
-//  3. Until its log is as complete as the most complete one in the answers, it does
-//     not campaign, and votes only for candidates whose log is that complete.
+//  3. It neither votes nor campaigns until its log is as complete as the most complete one in the answers.
+//     It gets that log from a leader, or else copies it (copy.go).
+//  4. A replica that is empty, damaged or known to be old is lost until then, and its answer is no evidence.
+//     Beside a lost voter, a majority of all replicas, learners included, must answer intact.
 //
 // A node that an operator has removed counts as one that answered with an empty disk.
-// The rules hold while a minority has lost data; beyond that, loss.go stops the group.
-//
-// A replica that has never been a voter has nothing to forget, so the word of a
-// confirmed leader is enough for it. That lets a learner replace a dead voter.
+// No commit relies on a learner, so the answer of a confirmed leader is enough for it. That lets it replace a dead voter.
 type recovery struct {
 	replica *replica
 	// Without a leader, the replica probes at probeTime.
@@ -44,65 +43,64 @@ type recovery struct {
 	hints     []uint64
 	termFloor uint64
 	logFloor  storage.EntryID
+	// isLearnerConfirmed: no commit relies on what the replica has lost, so a snapshot is a complete refill.
+	isLearnerConfirmed bool
 }
-
-func (c *recovery) allowsCandidate(last storage.EntryID) bool { return !isBehind(last, c.logFloor) }
 
 func (c *recovery) finish() { c.answers, c.hints, c.logFloor = nil, nil, storage.EntryID{} }
 
 func (r *replica) isCaughtUp() bool {
-	return !r.recovery.isComparing && r.recovery.allowsCandidate(r.log.last)
+	return !r.recovery.isComparing && !isBehind(r.log.last, r.recovery.logFloor)
 }
 
 func (r *replica) getNewestMembership() membership {
 	return selectNewerMembership(r.members, r.recovery.newest)
 }
 
-// listRequiredNodes returns the nodes whose answers rule 1 needs, including this one.
-func (r *replica) listRequiredNodes() []uint64 {
-	newest := r.getNewestMembership()
-	members := newest.listRequiredReplicas()
-	for _, answer := range r.recovery.answers {
-		// A change takes effect on each replica at a different time.
-		if answer.LastIndex > newest.entry.Index {
-			members = append(members, answer.PendingMembers...)
+func (r *replica) canVote() bool { return r.isCaughtUp() && r.dataState == dataComplete }
+
+func (c *recovery) describeComparison() *comparison {
+	r, h := c.replica, c.replica.host
+	state := &comparison{members: r.getNewestMembership(), listHolders: c.listPossibleHolders}
+	addAnswer := func(nodeID uint64, dataState replicationpb.DataState) {
+		// The source of a reset is the whole history, so the other voters have lost nothing.
+		if dataState == dataComplete || r.isAwaitingFirstCommit() {
+			state.intactNodes = append(state.intactNodes, nodeID)
+		} else {
+			state.lostNodes = append(state.lostNodes, nodeID)
 		}
 	}
-	return listNodes(members)
+	addAnswer(h.nodeID, r.dataState)
+	// A change takes effect on each replica at a different time.
+	var pendingMembers []uint64
+	if r.log.last.Index > state.members.entry.Index {
+		pendingMembers = r.listPendingMembers()
+	}
+	for nodeID, answer := range c.answers {
+		if addAnswer(nodeID, answer.DataState); answer.LastIndex > state.members.entry.Index {
+			pendingMembers = append(pendingMembers, answer.PendingMembers...)
+		}
+	}
+	state.pendingNodes = listNodes(pendingMembers)
+	for _, nodeID := range listNodes(slices.Concat(state.members.listReplicas(), pendingMembers)) {
+		if c.answers[nodeID] == nil && (h.peers.isRemovedAndSilent(nodeID) || (planted.IsActive(planted.SkipVoterBeforeExclusion) && slices.Contains(h.peers.silentNodes, nodeID))) {
+			addAnswer(nodeID, dataLost)
+		}
+	}
+	if h.watermarks.Groups[r.group].PromotionTerm <= state.members.entry.Term || planted.IsActive(planted.ForgetPromotion) {
+		state.silentLearners = slices.DeleteFunc(listNodes(state.members.learners), func(nodeID uint64) bool { return !c.isSilent(nodeID) })
+	}
+	return state
 }
 
-// listAwaitedNodes returns the nodes whose answers the replica still needs.
-func (c *recovery) listAwaitedNodes() []uint64 {
-	r := c.replica
-	nodeIDs := r.listRequiredNodes()
-	if slices.ContainsFunc(nodeIDs, r.host.peers.isRemovedAndSilent) {
-		// The removed node may have been the last one to know that the group has moved.
-		nodeIDs = append(nodeIDs, r.reconfiguration.target...)
+// isSilent reports whether nodeID is out of contact, and has had the time to make it or is out of contact with an answering node too.
+func (c *recovery) isSilent(nodeID uint64) bool {
+	h := c.replica.host
+	isReported := false
+	for answeringID := range c.answers {
+		isReported = isReported || slices.Contains(h.peers.getPeer(answeringID).silentNodes, nodeID)
 	}
-	nodeIDs = slices.Concat(nodeIDs, c.listSuccessors(), c.listAwaitedSubstitutes(), c.listSubstitutedLearners(), c.listPossibleHolders())
-	slices.Sort(nodeIDs)
-	return slices.DeleteFunc(slices.Compact(nodeIDs), func(nodeID uint64) bool {
-		return nodeID == r.host.nodeID || c.answers[nodeID] != nil || r.host.peers.isRemovedAndSilent(nodeID) ||
-			(planted.IsActive(planted.SkipVoterBeforeExclusion) && slices.Contains(r.host.peers.silentNodes, nodeID))
-	})
-}
-
-// listSuccessors returns the nodes that answer for a voter that has no data and whose map says
-// that the group has left it. It may have lost the only tombstone that would name the newer members.
-func (c *recovery) listSuccessors() (nodeIDs []uint64) {
-	voters := c.replica.getNewestMembership().voters
-	if len(voters) < 2 || c.replica.isAwaitingFirstCommit() {
-		return nil
-	}
-	for _, nodeID := range listNodes(voters) {
-		nodeIDs = append(nodeIDs, c.answers[nodeID].GetSuccessorNodes()...)
-	}
-	return slices.DeleteFunc(nodeIDs, c.replica.host.isGone)
-}
-
-// SetSuccessorLookup sets the function that returns the nodes that hold a group, or nil if this node is among them.
-func (h *Host) SetSuccessorLookup(findSuccessors func(group uint64) []uint64) {
-	h.findSuccessors = findSuccessors
+	return nodeID != h.nodeID && !h.peers.getPeer(nodeID).isLive && (isReported || h.now >= c.startTime+h.tuning.PeerTimeout)
 }
 
 // SetRemovedNodes names the nodes that have left the cluster for good. The targets of the same map must be set with it.
@@ -129,26 +127,31 @@ func (c *recovery) addProbeHint(nodeID uint64) {
 // how a replica without a leader finds one, or learns that it was removed.
 func (c *recovery) sendProbes() {
 	r := c.replica
-	nodeIDs := slices.Concat(r.listRequiredNodes(), c.listSuccessors(), c.listAwaitedSubstitutes(), c.listSubstitutedLearners(), c.listPossibleHolders(), c.hints, r.reconfiguration.target)
+	state := c.describeComparison()
 	// A learner gets no pre-vote, so only a probe tells it that its leader has stepped down.
-	nodeIDs = append(nodeIDs, listNodes(r.members.learners)...)
-	slices.Sort(nodeIDs)
-	probe := &replicationpb.Probe{Group: r.group, ReplicaId: uint64(r.id), Nonce: c.nonce, IsComparing: c.isComparing}
-	for _, nodeID := range slices.Compact(nodeIDs) {
-		if nodeID != r.host.nodeID && c.shouldProbe(r.host.peers.watchPeer(nodeID)) {
-			outbox := r.host.peers.reserveOutbox(r.host.peers.getPeer(nodeID), 0)
-			outbox.Probes = append(outbox.Probes, probe)
-		}
+	members := slices.Concat(state.members.listReplicas(), r.members.learners)
+	nodeIDs := slices.Concat(listNodes(members), state.pendingNodes, c.hints, r.reconfiguration.target)
+	if c.isComparing && state.needsHolders() {
+		nodeIDs = append(nodeIDs, c.listPossibleHolders()...)
 	}
+	slices.Sort(nodeIDs)
+	for _, nodeID := range slices.Compact(nodeIDs) {
+		if nodeID == r.host.nodeID || !r.host.peers.watchPeer(nodeID).isLive {
+			continue
+		}
+		outbox := r.host.peers.reserveOutbox(r.host.peers.getPeer(nodeID), 0)
+		outbox.Probes = append(outbox.Probes, &replicationpb.Probe{
+			Group: r.group, ReplicaId: uint64(r.id), ReceiverId: uint64(state.members.findReplica(nodeID)), Nonce: c.nonce, IsComparing: c.isComparing,
+		})
+	}
+	r.logCopy.isRequestDue = true
+	r.markDirty()
 	c.probeTime = r.host.scheduleScan(r.host.now + 2*r.host.tuning.HeartbeatInterval<<min(c.probeCount, 3))
+	if silenceTime := c.startTime + r.host.tuning.PeerTimeout; c.isComparing && r.host.now < silenceTime {
+		c.probeTime = min(c.probeTime, r.host.scheduleScan(silenceTime))
+	}
 	c.probeCount++
 	c.evaluateAnswers()
-}
-
-// shouldProbe includes a silent peer that the comparison awaits, because it may use Host.AnswerComparisons.
-func (c *recovery) shouldProbe(p *peer) bool {
-	h := c.replica.host
-	return p.isLive || (c.isComparing && h.now >= h.tuning.PeerTimeout && slices.Contains(c.listAwaitedNodes(), p.nodeID))
 }
 
 // describeGroup returns what this node knows of group, with or without a replica.
@@ -165,19 +168,18 @@ func (h *Host) describeGroup(group uint64) *replicationpb.ProbeReply {
 		reply.PendingMembers, reply.DataState = r.listPendingMembers(), r.dataState
 		reply.IsReset = r.isAwaitingFirstCommit() && r.isCaughtUp()
 		// A learner cannot lead, so nobody must wait for the uncommitted end of its log.
-		if r.isPossibleLeader() {
+		if last = r.members.entry; r.mayBeVoter() {
 			last = r.log.last
 		}
 	}
 	reply.Term, reply.Membership = known.term, known.members.encode()
-	last = selectMoreComplete(last, known.members.entry)
 	reply.LastIndex, reply.LastTerm = last.Index, last.Term
 	return reply
 }
 
-// isPossibleLeader is false for a learner, unless it lags in applying and so cannot be sure that it still is one.
-func (r *replica) isPossibleLeader() bool {
-	return r.members.hasVoter(r.id) || r.members.entry.Index < r.hardState.GetCommit()
+// mayBeVoter is false for a learner, unless it lags in applying or has its own promotion in its log.
+func (r *replica) mayBeVoter() bool {
+	return r.members.hasVoter(r.id) || r.members.entry.Index < r.hardState.GetCommit() || slices.Contains(r.listPendingMembers(), uint64(r.id))
 }
 
 func (t *peerTable) sendProbeReply(p *peer, reply *replicationpb.ProbeReply) {
@@ -190,9 +192,9 @@ func (h *Host) buildProbeReply(probe *replicationpb.Probe) *replicationpb.ProbeR
 		r.process()
 	}
 	reply := h.describeGroup(probe.Group)
-	mark := h.getWatermark(probe.Group)
-	reply.Nonce, reply.SubstitutionWatermark = probe.Nonce, mark.SubstitutionIndex
-	reply.MembershipWatermark, reply.MembershipWatermarkTerm = mark.MembershipIndex, mark.MembershipTerm
+	mark := h.watermarks.Groups[probe.Group]
+	reply.Nonce, reply.WatermarkIndex, reply.WatermarkTerm = probe.Nonce, mark.Index, mark.Term
+	reply.IsGenerationUnstored = h.generations.mustStoreBeforeAnswer(replicaID(probe.ReplicaId).nodeID())
 	if reply.DataState != dataComplete && h.findSuccessors != nil {
 		reply.SuccessorNodes = h.findSuccessors(probe.Group)
 	}
@@ -206,6 +208,11 @@ func (h *Host) receiveProbe(p *peer, probe *replicationpb.Probe) {
 	}
 	r := h.replicas.get(probe.Group)
 	h.peers.sendProbeReply(p, h.buildProbeReply(probe))
+	if r == nil && h.mayCreateReplica(probe.Group, replicaID(probe.ReceiverId)) {
+		// This node has lost its disk, and the election may need its vote.
+		h.createEmptyReplica(probe.Group, replicaID(probe.ReceiverId))
+		h.replicas.get(probe.Group).recovery.addProbeHint(p.nodeID)
+	}
 	if r == nil || r.isClosed {
 		return
 	}
@@ -239,6 +246,9 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 	}
 	// A membership is committed, so it is true however old the reply is.
 	members := decodeMembership(reply.Membership)
+	if r.stopIfContradicted(members.entry) {
+		return
+	}
 	previous := r.getNewestMembership()
 	r.recovery.newest = selectNewerMembership(previous, members)
 	if r.recovery.newest.hasRemoved(r.id) {
@@ -252,14 +262,16 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 	if reply.Nonce != r.recovery.nonce || r.isClosed || r.isCaughtUp() {
 		return
 	}
+	if c := &r.recovery; reply.IsGenerationUnstored && c.isComparing {
+		c.probeTime = min(c.probeTime, h.scheduleScan(h.now+timerResolution<<min(c.probeCount, 4)/2))
+		return
+	}
 	if r.recovery.answers == nil {
 		r.recovery.answers = map[uint64]*replicationpb.ProbeReply{}
 	}
 	r.recovery.answers[p.nodeID] = reply
 	if r.recovery.isComparing && (reply.IsLearnerConfirmed || (reply.IsReset && members.hasVoter(r.id))) {
-		if reply.IsLearnerConfirmed {
-			r.recovery.markComplete()
-		}
+		r.recovery.isLearnerConfirmed = reply.IsLearnerConfirmed
 		r.recovery.endComparison()
 	}
 	r.recovery.evaluateAnswers()
@@ -278,15 +290,17 @@ func (c *recovery) learnCommit(committed storage.EntryID) {
 
 func (c *recovery) evaluateAnswers() {
 	r := c.replica
-	if r.isCaughtUp() || r.reset != nil || c.mayLackCommittedEntries() {
+	if r.isCaughtUp() || r.reset != nil {
+		return
+	}
+	// Without evidence the answers give no floor, so the replica neither ends its comparison nor lowers the floor that it has.
+	state := c.describeComparison()
+	if !state.hasEvidence() || !c.reachesWatermarks() {
 		return
 	}
 	c.updateLogFloor()
-	if c.isComparing && r.getNewestMembership().entry.Index >= r.id.creationIndex() && len(c.listAwaitedNodes()) == 0 &&
-		!c.hasUnknownHolders() && !c.isListeningForHolders() && !r.host.holdsComparisons {
-		if !r.mayBeVoter() {
-			c.markComplete()
-		}
+	if c.isComparing && state.members.entry.Index >= r.id.creationIndex() && len(state.listAwaitedNodes()) == 0 &&
+		!c.hasUnknownHolders(state) && (!state.needsHolders() || !r.host.isListeningForHolders()) && !r.host.holdsComparisons {
 		c.endComparison()
 	}
 	r.markDirty()
@@ -298,8 +312,12 @@ func (c *recovery) updateLogFloor() { c.logFloor = c.findMostCompleteAnswer() }
 
 func (c *recovery) findMostCompleteAnswer() storage.EntryID {
 	last := c.newest.entry
-	for _, nodeID := range c.replica.listRequiredNodes() {
-		last = selectMoreComplete(last, storage.EntryID{Index: c.answers[nodeID].GetLastIndex(), Term: c.answers[nodeID].GetLastTerm()})
+	members := listNodes(c.replica.getNewestMembership().listReplicas())
+	for nodeID, answer := range c.answers {
+		// A replica whose addition is pending has nothing that the members lack, and a removed one may never answer again.
+		if slices.Contains(members, nodeID) {
+			last = selectMoreComplete(last, getLastEntry(answer))
+		}
 	}
 	return last
 }
@@ -312,7 +330,11 @@ func (c *recovery) endComparison() {
 	for _, answer := range c.answers {
 		c.termFloor = max(c.termFloor, answer.Term)
 	}
-	c.isComparing = false
+	if r.isOnlyVoter() && r.hasData {
+		// Nobody may have seen its last term. If the disk is an old copy, conflict.go then tells the two histories apart.
+		c.termFloor += r.host.random.Uint64N(maxTermSkip)
+	}
+	c.isComparing, r.logCopy.isRequestDue = false, true
 	r.raft.adoptTerm(c.termFloor)
 	r.election.schedule()
 	if !r.canCampaign() {
@@ -321,25 +343,41 @@ func (c *recovery) endComparison() {
 	}
 }
 
-// AssertDiskIsCurrent records the operator's assertion that this node's disk is not
-// a restored copy. Replicas stop waiting for a silent peer's answer or log; it returns
-// their number. A false assertion can lose acknowledged events. Replicas that have
-// lost data keep waiting, because for them the assertion cannot be true.
-func (h *Host) AssertDiskIsCurrent() int {
+func (c *recovery) repeatComparison() {
+	r := c.replica
+	c.isComparing, c.answers, c.nonce, c.startTime, r.promotion = true, nil, r.host.DrawNonce(), r.host.now, nil
+	if c.isLearnerConfirmed = false; r.raft.isLeader() {
+		r.raft.adoptTerm(r.raft.BasicStatus().GetTerm() + 1)
+	}
+	r.election.forgetLeader()
+	c.probeTime, c.probeCount = r.host.scheduleScan(r.host.now), 0
+}
+
+// AssertDiskIsCurrent records the operator's assertion that this node's disk is not a restored copy and, if coversPeers,
+// that no other running node's is, unless it counts as lost. Replicas stop waiting for a silent peer's answer or
+// log; it returns their number. A false assertion can lose acknowledged events.
+func (h *Host) AssertDiskIsCurrent(coversPeers bool) int {
 	releasedCount := 0
 	for _, r := range h.replicas.values {
-		if r.recovery.canAssert() {
-			maps.DeleteFunc(r.recovery.answers, func(nodeID uint64, _ *replicationpb.ProbeReply) bool { return !h.peers.getPeer(nodeID).isLive })
-			r.recovery.endComparison()
-			releasedCount++
+		if !r.recovery.canAssert() || (r.dataState != dataComplete && !coversPeers) {
+			continue
 		}
+		if r.dataState == dataComplete {
+			maps.DeleteFunc(r.recovery.answers, func(nodeID uint64, _ *replicationpb.ProbeReply) bool { return !h.peers.getPeer(nodeID).isLive })
+		}
+		r.recovery.endComparison()
+		releasedCount++
 	}
-	h.logger.Warn("operator asserted that the disk is current", "released_replica_count", releasedCount)
 	return releasedCount
 }
 
 func (c *recovery) canAssert() bool {
 	r := c.replica
-	return !r.isCaughtUp() && r.leaderID == 0 && r.dataState == dataComplete && r.reset == nil && !c.mayLackCommittedEntries() &&
-		len(c.listAwaitedSubstitutes()) == 0
+	if r.isCaughtUp() || r.leaderID != 0 || r.reset != nil || r.getNewestMembership().entry.Index < r.id.creationIndex() || !c.reachesWatermarks() {
+		return false
+	}
+	if !c.isComparing {
+		return r.dataState == dataComplete && r.logCopy.findSource() == nil
+	}
+	return c.describeComparison().allowsAssertion(r.host.nodeID)
 }

@@ -92,7 +92,7 @@ func TestAssertionEndsWaitForLostNode(t *testing.T) {
 	c.Run(time.Minute)
 	require.Nil(t, c.FindLeader(0))
 	require.True(t, getGroupStatus(restarted, 0).CanAssert)
-	require.Equal(t, 1, restarted.Host.AssertDiskIsCurrent())
+	require.Equal(t, 1, restarted.Host.AssertDiskIsCurrent(false))
 	waitForConvergence(t, c, 0)
 	commitEvents(t, c)
 }
@@ -176,7 +176,7 @@ func TestLearnerReplacesDeadVoter(t *testing.T) {
 	waitForTargets(t, c, targets)
 }
 
-func TestDivergedReplicaIsRepaired(t *testing.T) {
+func TestDivergedReplicaStopsUntilTheOperatorGivesItUp(t *testing.T) {
 	for _, isLeader := range []bool{false, true} {
 		c := startCluster(t, 3, 3, 1, replicationtest.Options{Tuning: smallTuning})
 		waitForConvergence(t, c, 0)
@@ -187,10 +187,25 @@ func TestDivergedReplicaIsRepaired(t *testing.T) {
 		_, err := diverged.DB.Apply([]storage.ApplyRequest{{Group: 0, Values: []storage.Value{{Key: "stray", Data: []byte("1")}}}})
 		require.NoError(t, err)
 		commitEvents(t, c)
-		c.Run(10 * time.Second)
+		require.NoError(t, diverged.DB.Sync())
+		for range 2 {
+			c.Run(10 * time.Second)
+			commitEvents(t, c)
+			for _, n := range c.Nodes {
+				require.Equal(t, n == diverged, n.Host.Counters().ConflictCount == 1, "node %d", n.ID)
+				values, err := n.DB.ReadValues(0)
+				require.NoError(t, err)
+				require.Equal(t, n == diverged, len(values) == 1, "node %d", n.ID)
+				restartNode(n)
+				c.Run(2 * time.Second)
+			}
+		}
+		losses, orders := surveyNodes(t, c).FindLosses(nil)
+		require.Equal(t, []uint64{diverged.ID}, losses[0].LostNodes)
+		require.Equal(t, []uint64{0}, orders[0].Conflicts)
+		diverged.Host.DiscardConflict(0)
 		waitForConvergence(t, c, 0)
 		for _, n := range c.Nodes {
-			require.Equal(t, n == diverged, n.Host.Counters().DamageCount == 1, "node %d", n.ID)
 			values, err := n.DB.ReadValues(0)
 			require.NoError(t, err)
 			require.Empty(t, values)
@@ -260,4 +275,20 @@ func TestDamageOnEveryReplicaDeletesNothing(t *testing.T) {
 	require.Nil(t, c.FindLeader(0))
 	require.Equal(t, replication.StateDamaged, getGroupStatus(c.GetNode(1), 0).State)
 	require.Equal(t, c.CountCommits(0), c.GetNode(1).ReadHead(0).Seq)
+}
+
+// With two voters, an election needs the vote of the wiped one.
+func TestWipedVoterCopiesTheLogBeforeAnyElection(t *testing.T) {
+	for seed := range uint64(20) {
+		c := excludeThirdNode(t, seed)
+		c.Run(time.Duration(seed%2) * time.Minute)
+		wiped, intact := c.GetNode(1), c.GetNode(2)
+		restartNode(intact)
+		restartWithDisk(wiped, kv.NewMemory())
+		c.GetNode(3).Start()
+		stepUntil(t, c, func() bool { return getGroupStatus(intact, 0).Leader != 0 || getGroupStatus(wiped, 0).Leader != 0 })
+		require.False(t, getGroupStatus(wiped, 0).HasLostData, "seed %d", seed)
+		require.EqualValues(t, 1, wiped.Host.Counters().SnapshotCount)
+		waitForConvergence(t, c, 0)
+	}
 }

@@ -44,13 +44,14 @@ type replica struct {
 	transferTime time.Duration
 
 	recovery  recovery
+	logCopy   logCopy
 	dataState replicationpb.DataState
 	// reset is set while the replica applies the rest of its log for Host.ResetGroup.
 	reset *Reset
 	// isResetSource: Host.ResetGroup has created the replica.
 	isResetSource bool
-	// substitution is set while the replica executes Host.StartSubstitution.
-	substitution    *substitution
+	// promotion is the last order of Host.StartPromotion, or nil.
+	promotion       *promotion
 	reconfiguration reconfiguration
 	// replicatedIndex is an index up to which every replica has the log.
 	replicatedIndex uint64
@@ -80,7 +81,7 @@ func (h *Host) createReplica(group uint64, id replicaID, log *raftLog, applied s
 	}
 	r.raft = newRaftNode(id, log, applied.Index, raftLogger{h.logger, group}, r.markDirty)
 	r.recovery = recovery{replica: r, isComparing: true, nonce: h.DrawNonce(), startTime: h.now, probeTime: h.scheduleScan(h.now)}
-	r.election.replica, r.reconfiguration.replica, r.checkpoint.replica = r, r, r
+	r.election.replica, r.reconfiguration.replica, r.checkpoint.replica, r.logCopy.replica = r, r, r, r
 	if isWiped := applied.Index <= initialEntry.Index; (isWiped && planted.IsActive(planted.VoteWithWipedDisk)) || (!isWiped && planted.IsActive(planted.VoteWithOldDisk)) {
 		r.recovery.isComparing = false
 	}
@@ -139,11 +140,15 @@ func (r *replica) process() {
 	} else {
 		r.lag.update(r.host.now, r.log.last.Index, r.leaderCommit)
 	}
+	if r.leaderID == 0 {
+		r.logCopy.sendRequest()
+		r.advancePromotion()
+	}
 	if !r.recovery.isComparing && r.recovery.answers != nil && r.isCaughtUp() {
 		r.recovery.finish()
 	}
 	if r.dataState != dataComplete && r.isCaughtUp() && !r.isEmpty() {
-		r.recovery.markComplete()
+		r.setDataState(dataComplete)
 	}
 	r.reportLeadership()
 }

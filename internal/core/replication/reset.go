@@ -16,7 +16,7 @@ import (
 //  2. The other voters keep their data under the new ID until a snapshot replaces it, and count as lost
 //     until then. A replica outside the new membership keeps its data until that has committed an entry.
 //     So if the source is lost meanwhile, the group stops again and can be reset from the next best replica.
-//  3. Until its first commit, the source lets the other voters take part although they are a lost
+//  3. Until its first commit, the source lets the other voters copy its data although they are a lost
 //     majority. It stores that, so the reset survives a restart.
 //  4. A replica that is told of a later epoch than its own counts as lost.
 
@@ -178,32 +178,27 @@ func (r *replica) isAwaitingFirstCommit() bool {
 	return r.isResetSource && r.hasData && r.hardState.GetCommit() == r.id.creationIndex() && r.getNewestMembership().isResetOnly()
 }
 
-// handleRemoval applies rule 2 to a committed membership that lacks r.
+// handleRemoval follows a committed membership that lacks r. Its data stays under rule 2, and also while the node is
+// meant to hold the group: the membership may be of a conflicting history, which only the later refill shows.
 func (r *replica) handleRemoval(members membership) {
-	index := slices.IndexFunc(members.listReplicas(), func(id uint64) bool { return replicaID(id).nodeID() == r.host.nodeID })
-	switch {
-	case !members.isResetOnly():
-		r.remove()
-	case index >= 0:
-		r.changeID(replicaID(members.listReplicas()[index]))
-	default:
-		r.markObsolete()
-	}
-}
-
-// replace makes way for this node's later replica with id, which a leader or a candidate has addressed.
-func (r *replica) replace(id replicaID) {
-	if id.creationIndex() > max(r.id.creationIndex(), r.log.last.Index)+ResetGap/2 {
+	isAssigned := slices.Contains(r.reconfiguration.target, r.host.nodeID)
+	switch id := members.findReplica(r.host.nodeID); {
+	case id != 0:
 		r.changeID(id)
-	} else {
+	case members.isResetOnly() || (isAssigned && !r.isEmpty()):
+		r.markObsolete()
+	default:
 		r.remove()
-		r.host.createEmptyReplica(r.group, id)
 	}
 }
 
 // changeID replaces r by a lost replica with id and the same data. While r has disk work, the next message repeats the attempt.
 func (r *replica) changeID(id replicaID) {
 	h := r.host
+	if r.isMember && id.creationIndex() <= r.members.entry.Index {
+		r.stopDiverged(fmt.Errorf("a peer has replaced the replica at index %d of group %d, after which it is still a member: %w", id.creationIndex(), r.group, errDiverged))
+		return
+	}
 	r.markObsolete()
 	if r.process(); r.isClosed || r.reset != nil || r.pendingWriteCount > 0 || r.applied.Index < r.hardState.GetCommit() {
 		return
@@ -216,7 +211,7 @@ func (r *replica) changeID(id replicaID) {
 	}
 }
 
-// markObsolete stops a replica of an earlier epoch. It keeps probing, and so learns when it may be deleted.
+// markObsolete stops a replica that is no longer a member. It keeps probing, and so learns when it may be deleted.
 func (r *replica) markObsolete() {
 	if r.reset == nil && (r.dataState != dataLost || r.isCaughtUp()) {
 		r.dataState = dataLost

@@ -78,8 +78,8 @@ func TestLossOfTheSourceDuringAResetKeepsTheOtherCopy(t *testing.T) {
 func TestLossOfTheOnlyCopyDuringAResetCanBeAccepted(t *testing.T) {
 	c := loseMajority(t, 1, 3)
 	source := acceptLoss(t, c)
-	stepUntil(t, c, func() bool { return getGroupStatus(source, 0).Leader != 0 })
-	// The other voters have voted, and have no snapshot yet.
+	stepUntil(t, c, func() bool { return getGroupStatus(c.GetNode(1), 0).CreationIndex >= replication.ResetGap })
+	// The other voters know of the reset, and have no snapshot yet.
 	source.Crash(true)
 	c.Run(time.Second)
 	c.ResetHistory(0, 0)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ type incomingSnapshot struct {
 	peer    *peer
 	from    uint64
 	term    uint64
+	// isCopy: the sender is no leader.
+	isCopy bool
 	// chunks holds the received chunks that are not written yet, by index.
 	chunks       map[uint64][]byte
 	writtenCount uint64
@@ -70,7 +73,7 @@ func (s *snapshotReceiver) receiveChunk(p *peer, chunk *replicationpb.SnapshotCh
 // findTransfer returns the transfer of chunk, which it starts if it can, or nil.
 func (s *snapshotReceiver) findTransfer(p *peer, chunk *replicationpb.SnapshotChunk) *incomingSnapshot {
 	r := s.host.findReceiver(p, chunk.Group, replicaID(chunk.To), false)
-	if r == nil || replicaID(chunk.From).nodeID() != p.nodeID || chunk.Term < r.hardState.GetTerm() {
+	if r == nil || replicaID(chunk.From).nodeID() != p.nodeID || chunk.Term < r.hardState.GetTerm() || (chunk.IsCopy && r.leaderID != 0) {
 		return nil
 	}
 	if r.incoming != nil && r.incoming.id == chunk.TransferId {
@@ -89,7 +92,7 @@ func (s *snapshotReceiver) findTransfer(p *peer, chunk *replicationpb.SnapshotCh
 		}
 		s.cancel(s.incoming[index].replica)
 	}
-	r.incoming = &incomingSnapshot{id: chunk.TransferId, replica: r, peer: p, from: chunk.From, term: chunk.Term, chunks: map[uint64][]byte{}}
+	r.incoming = &incomingSnapshot{id: chunk.TransferId, replica: r, peer: p, from: chunk.From, term: chunk.Term, isCopy: chunk.IsCopy, chunks: map[uint64][]byte{}}
 	s.incoming = append(s.incoming, r.incoming)
 	return r.incoming
 }
@@ -117,6 +120,7 @@ func (s *snapshotReceiver) queueChunkWrites(t *incomingSnapshot) {
 		known := s.host.remnants[t.replica.group]
 		s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, &writeChunksOperation{
 			transfer: t, group: t.replica.group, chunks: chunks, needsInventory: t.writtenCount == 0 && (known == nil || known.damage == nil),
+			committed: t.replica.applied,
 		})
 	}
 }
@@ -126,11 +130,14 @@ type writeChunksOperation struct {
 	group          uint64
 	chunks         [][]byte
 	needsInventory bool
+	// committed is the replica's applied entry. It is zero if the data on the disk is damaged.
+	committed storage.EntryID
 
 	inventory []byte
-	// snapshot is set after the last chunk.
-	snapshot *raftpb.Snapshot
-	err      error
+	// snapshot is set after the last chunk, and discontinuedStoreID if it lacks a local event.
+	snapshot            *raftpb.Snapshot
+	discontinuedStoreID string
+	err                 error
 }
 
 func (o *writeChunksOperation) complete(h *Host) {
@@ -149,8 +156,13 @@ func (o *writeChunksOperation) complete(h *Host) {
 	if o.err != nil {
 		h.logger.Error("cannot stage a snapshot", "group", r.group, "peer", t.peer.nodeID, "error", o.err)
 		h.snapshotReceiver.cancel(r)
-	} else if o.snapshot != nil {
-		r.raft.offerSnapshot(t.from, t.term, o.snapshot)
+	} else if o.discontinuedStoreID != "" {
+		r.stopDiverged(fmt.Errorf("the snapshot of node %d lacks events of store %q in group %d: %w", t.peer.nodeID, o.discontinuedStoreID, r.group, errDiverged))
+	} else if o.snapshot != nil && !r.stopIfContradicted(t.installer.Applied) {
+		if r.raft.offerSnapshot(t.from, t.term, o.snapshot); t.isCopy {
+			r.raft.forgetLeader()
+			r.logCopy.isRequestDue = true
+		}
 		r.process()
 		// If Raft accepted the snapshot, beginSnapshotWrite has detached the transfer.
 		h.snapshotReceiver.cancel(r)
@@ -168,6 +180,9 @@ func (r *replica) beginSnapshotWrite(snapshot *raftpb.Snapshot, write *writeItem
 	*r.log = raftLog{truncated: entry, last: entry, confState: metadata.GetConfState()}
 	r.setMembers(makeMembership(entry, metadata.GetConfState()))
 	write.update.Install = r.host.snapshotReceiver.detach(r).installer
+	if r.recovery.isLearnerConfirmed {
+		r.dataState = dataComplete
+	}
 	write.update.Metadata = r.encodeRecord()
 	if known := r.host.remnants[r.group]; known != nil && known.damage != nil {
 		// The tombstone survives an installation, and may be what is damaged.

@@ -100,8 +100,10 @@ func (s *snapshotSender) end(t *outgoingSnapshot, status raft.SnapshotStatus) {
 	}
 	s.outgoing = slices.DeleteFunc(s.outgoing, func(other *outgoingSnapshot) bool { return other == t })
 	s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, closeSourceOperation{t})
-	t.replica.raft.ReportSnapshot(uint64(t.to.id), status)
-	t.replica.leader.expectResponses()
+	if t.replica.leader != nil {
+		t.replica.raft.ReportSnapshot(uint64(t.to.id), status)
+		t.replica.leader.expectResponses()
+	}
 }
 
 // queueOperations fills the idle snapshot worker.
@@ -150,6 +152,7 @@ func (s *snapshotSender) queueOperations() {
 func (t *outgoingSnapshot) buildChunk(index uint64, data []byte) *replicationpb.SnapshotChunk {
 	return &replicationpb.SnapshotChunk{
 		Group: t.replica.group, TransferId: t.id, From: uint64(t.replica.id), To: uint64(t.to.id), Term: t.term, ChunkIndex: index, Data: data,
+		IsCopy: t.replica.leader == nil,
 	}
 }
 

@@ -1,11 +1,13 @@
 package replication
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"time"
 )
+
+// stallTimeout is the time without a commit after which a group with a leader counts as unavailable.
+const stallTimeout = 5 * time.Second
 
 // Counters holds totals since the start of the Host.
 type Counters struct {
@@ -24,6 +26,8 @@ type Counters struct {
 	IncrementalSnapshotCount uint64 `json:"incremental_snapshot_count"`
 	DamageCount              uint64 `json:"damage_count"`
 	DigestMismatchCount      uint64 `json:"digest_mismatch_count"`
+	// ConflictCount counts the replicas that have stopped because their history conflicts with that of their peers.
+	ConflictCount uint64 `json:"conflict_count"`
 }
 
 // ReplicaState summarizes what a replica is doing.
@@ -78,16 +82,22 @@ type GroupStatus struct {
 	IsResetPending bool `json:"is_reset_pending,omitempty"`
 	// JointVoters holds the old and the new voters while the replica is in a joint configuration.
 	JointVoters [][]uint64 `json:"joint_voters,omitempty"`
-	// HasLostData: the replica was empty or damaged, and has not caught up since.
+	// PendingChanges and NewestLearner are set without a leader, for the plan of a Promotion. Promotion is the order in progress.
+	PendingChanges []PendingChange `json:"pending_changes,omitempty"`
+	NewestLearner  uint64          `json:"newest_learner,omitempty"`
+	Promotion      *Promotion      `json:"promotion,omitempty"`
+	// HasLostData: the replica was empty, damaged or known to be old, and has not caught up since.
 	HasLostData bool `json:"has_lost_data,omitempty"`
-	// LostNodes lists the voters that have lost their data, if they are so many that the group has stopped.
+	// LostNodes lists the replicas that have lost their data, if they are so many that the group has stopped.
 	LostNodes []uint64 `json:"lost_nodes,omitempty"`
-	// UnreachedWatermark is set if the group has stopped because no known log reaches it.
+	// UnreachedWatermark is the node's watermark if the replica's log ends before it.
 	UnreachedWatermark Watermark `json:"unreached_watermark,omitzero"`
 	// LaggingNodes lists, on the leader, the replicas that are out of contact or far behind.
 	LaggingNodes []uint64 `json:"lagging_nodes,omitempty"`
 	// Rebuilds describes, on the leader, the replicas that have needed a snapshot and are still behind.
 	Rebuilds []RebuildStatus `json:"rebuilds,omitempty"`
+	// IsStalled: the leader has had uncommitted entries for stallTimeout, and has committed none. A voter's disk may be stalled.
+	IsStalled bool `json:"is_stalled,omitempty"`
 	// BlockingNodes lists, on the leader, the nodes without contact that a restarted replica would
 	// wait for. CanExclude tells whether the group will stop counting on one if it stays silent.
 	BlockingNodes []uint64 `json:"blocking_nodes,omitempty"`
@@ -97,8 +107,6 @@ type GroupStatus struct {
 	AwaitedNodes []uint64 `json:"awaited_nodes,omitempty"`
 	WaitSeconds  float64  `json:"wait_seconds,omitempty"`
 	CanAssert    bool     `json:"can_assert,omitempty"`
-	// OptionalLearner is the node that a Substitution may omit, or 0.
-	OptionalLearner uint64 `json:"optional_learner,omitempty"`
 	// AwaitsMap: the node has been told of peers that its map lacks, so AwaitedNodes may be incomplete.
 	AwaitsMap bool `json:"awaits_map,omitempty"`
 	// Damage explains StateDamaged. In another state, the group's only voter has some unreadable stores.
@@ -106,12 +114,12 @@ type GroupStatus struct {
 	// DamagedIndex and DamagedTerm are those of the last entry in the log of a replica in StateDamaged.
 	DamagedIndex uint64 `json:"damaged_index,omitempty"`
 	DamagedTerm  uint64 `json:"damaged_term,omitempty"`
-	// IsDiverged: the damage is a difference from the majority, so a readable store may be wrong.
+	// IsDiverged: the damage is a conflict with the history of other replicas, so only an operator has it rebuilt.
 	IsDiverged bool `json:"is_diverged,omitempty"`
 }
 
 func (s *GroupStatus) setDamage(known *remnant) {
-	s.Damage, s.IsDiverged = known.damage.Error(), errors.Is(known.damage, errDiverged)
+	s.Damage, s.IsDiverged = known.damage.Error(), known.isDiverged()
 	s.DamagedIndex, s.DamagedTerm = known.last.Index, known.last.Term
 }
 
@@ -171,7 +179,7 @@ func (h *Host) Status() Status {
 	}
 	for _, group := range slices.Sorted(maps.Keys(h.remnants)) {
 		// No leader repairs a replica with an unreadable ID once its group has left this node.
-		if damage := h.remnants[group].damage; damage != nil && h.replicas.get(group) == nil && (h.findSuccessors == nil || h.findSuccessors(group) == nil) {
+		if damage := h.remnants[group].damage; damage != nil && h.replicas.get(group) == nil && (h.remnants[group].isDiverged() || h.findSuccessors == nil || h.findSuccessors(group) == nil) {
 			damaged := GroupStatus{Group: group, State: StateDamaged, HasLostData: true}
 			damaged.setDamage(h.remnants[group])
 			status.Groups = append(status.Groups, damaged)
@@ -187,11 +195,13 @@ func (r *replica) describe() GroupStatus {
 		LastIndex: r.log.last.Index, LastTerm: r.log.last.Term, AppliedIndex: r.applied.Index, LeaderSilence: r.host.now - r.leaderTime,
 		Voters: listNodes(members.voters), Learners: listNodes(members.learners), MembershipIndex: members.entry.Index,
 		CreationIndex: r.id.creationIndex(), IsReset: r.isResetPending() || r.isAwaitingFirstCommit(), IsResetPending: r.isResetPending(),
-		HasLostData: r.dataState == dataLost, LostNodes: r.recovery.listLostVoters(), CanAssert: r.recovery.canAssert(),
-		OptionalLearner: r.findOptionalLearner().nodeID(),
+		HasLostData: r.dataState == dataLost, LostNodes: r.recovery.listStoppingNodes(), CanAssert: r.recovery.canAssert(),
 	}
-	if status.LostNodes != nil && status.HasLostData && r.recovery.findQuorumBehindWatermarks() != nil {
-		status.UnreachedWatermark = r.host.getWatermark(r.group)
+	if mark := r.host.watermarks.Groups[r.group]; !mark.IsReachedBy(r.log.last) {
+		status.UnreachedWatermark = mark
+	}
+	if r.leaderID == 0 {
+		status.PendingChanges, status.NewestLearner, status.Promotion = r.describePendingChanges(), members.findNewestLearner(), r.getPromotion()
 	}
 	if r.isJoint() {
 		status.JointVoters = [][]uint64{listNodes(r.log.confState.GetVotersOutgoing()), listNodes(r.log.confState.GetVoters())}
@@ -201,7 +211,8 @@ func (r *replica) describe() GroupStatus {
 	}
 	switch {
 	case r.recovery.isComparing && status.LostNodes == nil:
-		status.State, status.AwaitedNodes, status.AwaitsMap = StateComparing, r.recovery.listAwaitedNodes(), r.recovery.hasUnknownHolders()
+		state := r.recovery.describeComparison()
+		status.State, status.AwaitedNodes, status.AwaitsMap = StateComparing, state.listAwaitedNodes(), r.recovery.hasUnknownHolders(state)
 		status.WaitSeconds = (r.host.now - r.recovery.startTime).Seconds()
 	case status.Damage != "":
 		status.State = StateDamaged
@@ -213,8 +224,9 @@ func (r *replica) describe() GroupStatus {
 		status.State, status.BlockingNodes = StateLeader, r.listBlockingNodes()
 		status.Rebuilds = r.leader.describeRebuilds()
 		status.CanExclude = status.BlockingNodes != nil && r.canExclude()
+		status.IsStalled = r.leader.commitIndex < r.log.last.Index && r.host.now-r.leader.progressTime >= stallTimeout
 		for _, f := range r.leader.followers {
-			if !r.isCloseToLeader(f) {
+			if !r.isCloseToLeader(f) || (status.IsStalled && f.matchIndex <= r.leader.commitIndex) {
 				status.LaggingNodes = append(status.LaggingNodes, f.peer.nodeID)
 			}
 		}

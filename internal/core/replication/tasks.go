@@ -1,13 +1,13 @@
 package replication
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wistera/lineal/internal/core/replication/replicationpb"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -55,8 +55,6 @@ type writeItem struct {
 	update     storage.RaftUpdate
 	shouldSync bool
 	responses  []*raftpb.Message
-	// blockedApply, if not nil, waits for the write.
-	blockedApply *applyItem
 	// Set by Disk.Run: the values of an installed metadata snapshot, and damage that prevented the write.
 	values []storage.Value
 	damage error
@@ -81,8 +79,6 @@ type applyItem struct {
 	// An item that needs the disk is deferred once, and waits while isLoading.
 	wasDeferred, isLoading bool
 	isOnlyCopy             bool
-	// blockingWriteCount counts the unfinished writes that have the item as blockedApply.
-	blockingWriteCount int
 	// Set by Disk.Run.
 	missing         []storage.MissingState
 	values          []storage.Value
@@ -102,6 +98,8 @@ type fetchItem struct {
 	replica   *replica
 	group     uint64
 	low, high uint64
+	// request is nil unless the entries are for a logCopy.
+	request *replicationpb.CopyRequest
 	// Set by Disk.Run.
 	entries []*raftpb.Entry
 	err     error
@@ -155,24 +153,16 @@ func (q *taskQueues) queueApplies(r *replica, entries []*raftpb.Entry) {
 	if len(r.pendingApplies) == 0 {
 		q.applyingReplicas = append(q.applyingReplicas, r)
 	}
-	var firstItem *applyItem
-	hasLaterChange := false
 	for _, entry := range entries {
 		if count := len(r.pendingApplies); count == 0 || !r.pendingApplies[count-1].canGrow() {
 			r.pendingApplies = append(r.pendingApplies, &applyItem{replica: r, group: r.group})
 		}
 		item := r.pendingApplies[len(r.pendingApplies)-1]
-		item.entries, firstItem = append(item.entries, entry), cmp.Or(firstItem, item)
+		item.entries = append(item.entries, entry)
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
-			item.confState, hasLaterChange = r.reconfiguration.applyChange(entry), item != firstItem
+			item.confState = r.reconfiguration.applyChange(entry)
 		}
 		r.members.entry = getEntryID(entry)
-	}
-	// A substitution commits the learner's promotion with earlier entries. If a power loss kept only
-	// those, the learner would hold a commit that the silent voter lacks, and could not be elected.
-	if hasLaterChange && r.isHardStateDirty && !r.isClosed {
-		firstItem.blockingWriteCount++
-		q.queueWrite(writeItem{replica: r, update: storage.RaftUpdate{Group: r.group}, shouldSync: true, blockedApply: firstItem})
 	}
 }
 
@@ -249,7 +239,7 @@ func (q *taskQueues) isApplying(r *replica) bool {
 func (q *taskQueues) startApplyTask() {
 	task := &Task{Worker: ApplyWorker}
 	q.applyingReplicas = slices.DeleteFunc(q.applyingReplicas, func(r *replica) bool {
-		if len(r.pendingApplies) > 0 && !r.pendingApplies[0].isLoading && r.pendingApplies[0].blockingWriteCount == 0 {
+		if len(r.pendingApplies) > 0 && !r.pendingApplies[0].isLoading {
 			r.pendingApplies[0].isOnlyCopy = r.isOnlyVoter() || r.reset != nil
 			task.applies = append(task.applies, r.pendingApplies[0])
 			r.pendingApplies = slices.Delete(r.pendingApplies, 0, 1)
@@ -272,6 +262,9 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 	if task.ShouldSync {
 		h.recordWriteDuration(h.now - task.startTime)
 	}
+	if task.nodeRecord != nil {
+		h.generations.stored = task.nodeRecord.Generations
+	}
 	for index := range task.writes {
 		h.taskQueues.completeWrite(&task.writes[index])
 	}
@@ -293,9 +286,7 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 
 func (q *taskQueues) completeWrite(write *writeItem) {
 	r := write.replica
-	if r.pendingWriteCount--; write.blockedApply != nil {
-		write.blockedApply.blockingWriteCount--
-	}
+	r.pendingWriteCount--
 	if write.isBarrier() {
 		if q.barrierCounts[r.group]--; q.barrierCounts[r.group] == 0 {
 			delete(q.barrierCounts, r.group)
@@ -314,7 +305,9 @@ func (q *taskQueues) completeWrite(write *writeItem) {
 	if bootstrap := write.update.Bootstrap; bootstrap != nil && len(bootstrap.Values) > 0 {
 		q.host.output.MetadataChanges = append(q.host.output.MetadataChanges, MetadataChange{Values: bootstrap.Values})
 	}
-	r.sendResponses(write.responses)
+	if r.sendResponses(write.responses); r.leaderID == 0 {
+		r.markDirty()
+	}
 }
 
 func (q *taskQueues) completeApply(item *applyItem) {
@@ -364,12 +357,16 @@ func (h *Host) deferApply(item *applyItem) {
 
 func (q *taskQueues) completeFetch(item *fetchItem) {
 	r := item.replica
-	r.isFetching = false
-	if r.isClosed || r.leader == nil || item.low <= r.log.truncated.Index {
+	r.isFetching = r.isFetching && item.request != nil
+	if r.isClosed || (r.leader == nil && item.request == nil) || item.low <= r.log.truncated.Index {
 		return
 	}
 	if item.err != nil {
 		q.host.reportReadError(r.group, item.err)
+		return
+	}
+	if item.request != nil {
+		r.sendCopy(item.request, item.entries)
 		return
 	}
 	r.log.fetched = item.entries

@@ -6,96 +6,54 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
-// requireRecoveryOfBothVoters restarts nodes 1 and 2 together, node 1 on disk.
-func requireRecoveryOfBothVoters(t *testing.T, c *replicationtest.Cluster, disk *kv.Memory) {
-	c.GetNode(2).Crash(true)
-	restartWithDisk(c.GetNode(1), disk)
-	c.GetNode(2).Start()
-	c.Run(5 * time.Second)
-	require.True(t, c.FindLeader(0) != nil, "no leader: %+v, %+v", getGroupStatus(c.GetNode(1), 0), getGroupStatus(c.GetNode(2), 0))
-	commitEvents(t, c)
-}
-
-func TestVotersRestartTogetherWithoutTheExcludedNode(t *testing.T) {
-	t.Run("on an empty disk, with watermarks from before the exclusion", func(t *testing.T) {
-		c, _ := startIdleCluster(t, 1, 1)
-		c.StoreWatermarks()
-		c.GetNode(3).Crash(true)
-		c.Run(exclusionTime)
-		commitEvents(t, c)
-		requireRecoveryOfBothVoters(t, c, kv.NewMemory())
-	})
-	t.Run("on an old disk", func(t *testing.T) {
-		c := excludeThirdNode(t, 1)
-		backup := c.GetNode(1).Engine.Clone()
-		commitEvents(t, c)
-		c.StoreWatermarks()
-		requireRecoveryOfBothVoters(t, c, backup)
-	})
-	t.Run("after a substitution", func(t *testing.T) {
-		c := failVoterBeforeReadmission(t, 1)
-		assertUntilResumed(t, c)
-		c.GetNode(2).Start()
-		c.Run(5 * time.Second)
-		c.GetNode(3).Crash(true)
-		c.Run(exclusionTime)
-		commitEvents(t, c)
-		c.StoreWatermarks()
-		requireRecoveryOfBothVoters(t, c, kv.NewMemory())
-	})
-}
-
-func TestSubstitutionWatermarkEndsWithARestoreOfAllDisks(t *testing.T) {
-	lost, _ := startIdleCluster(t, 1, 1)
-	for range 20 {
-		commitEvents(t, lost)
+// The third case has no watermark, so nothing shows that the disk is old.
+func TestLostVoterOfTwoWaitsForTheExcludedNode(t *testing.T) {
+	for _, name := range []string{"empty disk", "old disk", "old disk without watermarks"} {
+		t.Run(name, func(t *testing.T) {
+			c := excludeThirdNode(t, 1)
+			disk := c.GetNode(1).Engine.Clone()
+			commitEvents(t, c)
+			switch name {
+			case "empty disk":
+				disk = kv.NewMemory()
+			case "old disk":
+				c.StoreWatermarks()
+			}
+			restartNode(c.GetNode(2))
+			restartWithDisk(c.GetNode(1), disk)
+			if name != "old disk without watermarks" {
+				requireNoRevival(t, c)
+			}
+			waitForConvergence(t, c, 0)
+		})
 	}
-	lost.GetNode(3).Crash(true)
-	lost.Run(exclusionTime)
-	lost.GetNode(2).Crash(true)
-	lost.GetNode(3).Start()
-	lost.Run(5 * time.Second)
-	assertUntilResumed(t, lost)
-	lost.GetNode(2).Start()
-	waitForConvergence(t, lost, 0)
-	lost.StoreWatermarks()
-	require.NotZero(t, lost.GetNode(1).Watermarks.Groups[0].SubstitutionIndex)
+}
 
+func TestOneWatermarkStopsAGroupWhoseDisksAreAllOld(t *testing.T) {
 	c, _ := startIdleCluster(t, 1, 1)
+	var disks []*kv.Memory
+	for _, n := range c.Nodes {
+		disks = append(disks, n.Engine.Clone())
+	}
+	commitEvents(t, c)
+	c.StoreWatermarks()
+	c.GetNode(2).Watermarks, c.GetNode(3).Watermarks = replication.Watermarks{}, replication.Watermarks{}
 	for index, n := range c.Nodes {
 		n.Crash(true)
-		n.Watermarks = lost.Nodes[index].Watermarks
+		n.Engine, disks[index] = disks[index], n.Engine
 	}
 	for _, n := range c.Nodes {
 		n.Start()
 	}
-	waitForConvergence(t, c, 0)
-	c.GetNode(3).Crash(true)
-	c.Run(exclusionTime)
-	c.StoreWatermarks()
-	requireRecoveryOfBothVoters(t, c, c.GetNode(1).Engine)
-}
-
-func TestKnownBugVotersWithoutWatermarksRestartTogether(t *testing.T) {
-	knownbug.ExpectFailure(t, "K133")
-	requireRecoveryOfBothVoters(t, excludeThirdNode(t, 1), kv.NewMemory())
-}
-
-func TestVoterContinuesBesideAWipedVoterAndAnEmptyLearner(t *testing.T) {
-	c := excludeThirdNode(t, 1)
-	c.StoreWatermarks()
-	c.GetNode(1).Crash(true)
-	c.GetNode(2).Crash(true)
-	c.GetNode(1).Engine, c.GetNode(3).Engine = kv.NewMemory(), kv.NewMemory()
-	for _, n := range c.Nodes {
-		n.Start()
-	}
+	requireStopped(t, c, 1, 2, 3)
+	losses, _ := surveyNodes(t, c).FindLosses(nil)
+	require.Len(t, losses, 1)
+	restartWithDisk(c.GetNode(2), disks[1])
 	waitForConvergence(t, c, 0)
 }
 
@@ -127,14 +85,16 @@ func TestOldDisksOfBothVotersStopTheGroup(t *testing.T) {
 }
 
 func TestPowerLossLeavesNoDiskBehindItsWatermarks(t *testing.T) {
-	for seed := range uint64(30) {
-		c := excludeThirdNode(t, seed)
+	for seed := range uint64(40) {
+		replicaCount := []int{1, 3}[seed%2]
+		c := startCluster(t, replicaCount, replicaCount, 1, replicationtest.Options{Seed: seed})
+		waitForConvergence(t, c, 0)
 		c.GetNode(1).SyncDelay = 20 * time.Millisecond
 		stopWrites := c.StartWrites(time.Millisecond, 0)
 		c.Run(c.DrawDuration(100 * time.Millisecond))
 		stopWrites()
 		c.StoreWatermarks()
-		for _, n := range c.Nodes[:2] {
+		for _, n := range c.Nodes {
 			n.Crash(false)
 			n.Start()
 			require.False(t, getGroupStatus(n, 0).HasLostData, "seed %d, node %d", seed, n.ID)
@@ -142,22 +102,8 @@ func TestPowerLossLeavesNoDiskBehindItsWatermarks(t *testing.T) {
 	}
 }
 
-func TestWatermarksOfAnEarlierClusterHaveNoEffect(t *testing.T) {
-	earlier := excludeThirdNode(t, 1)
-	earlier.StoreWatermarks()
-	c, _ := startIdleCluster(t, 2, 1)
-	for index, n := range c.Nodes {
-		n.Crash(true)
-		n.Watermarks = earlier.Nodes[index].Watermarks
-	}
-	for _, n := range c.Nodes {
-		n.Start()
-	}
-	waitForConvergence(t, c, 0)
-}
-
-// The substituted leader's uncommitted entries reach beyond the index of the newest membership.
-func TestRecreatedWatermarksDoNotConfirmASubstitutedVoter(t *testing.T) {
+// The bypassed leader's uncommitted entries reach beyond the index of the newest membership.
+func TestRecreatedWatermarksDoNotConfirmABypassedVoter(t *testing.T) {
 	c := excludeThirdNode(t, 1)
 	failed := c.FindLeader(0)
 	remaining := c.GetNode(3 - failed.ID)
@@ -185,9 +131,9 @@ func TestRecreatedWatermarksDoNotConfirmASubstitutedVoter(t *testing.T) {
 	waitForConvergence(t, c, 0)
 }
 
-// substituteWithNewWatermarks substitutes node 3 for node 2, recreates the watermarks of node 1,
-// and stops all nodes. It returns a copy of node 1's disk from before the substitution.
-func substituteWithNewWatermarks(t *testing.T) (*replicationtest.Cluster, *kv.Memory) {
+// promoteWithNewWatermarks promotes node 3 without node 2, recreates the watermarks of node 1,
+// and stops all nodes. It returns a copy of node 1's disk from before the promotion.
+func promoteWithNewWatermarks(t *testing.T) (*replicationtest.Cluster, *kv.Memory) {
 	c := failVoterBeforeReadmission(t, 1)
 	remaining := c.GetNode(1)
 	backup := remaining.Engine.Clone()
@@ -197,24 +143,18 @@ func substituteWithNewWatermarks(t *testing.T) (*replicationtest.Cluster, *kv.Me
 	waitForConvergence(t, c, 0)
 	commitEvents(t, c)
 	c.StoreWatermarks()
-	require.Zero(t, remaining.Watermarks.Groups[0].SubstitutionIndex)
+	require.Zero(t, remaining.Watermarks.Groups[0].PromotionTerm)
 	remaining.Crash(true)
 	c.GetNode(3).Crash(true)
 	return c, backup
 }
 
 func TestVoterBehindItsWatermarksAwaitsTheLearner(t *testing.T) {
-	for _, name := range []string{"old disk", "old disk without an applied watermark", "empty disk"} {
+	for _, name := range []string{"old disk", "empty disk"} {
 		t.Run(name, func(t *testing.T) {
-			c, disk := substituteWithNewWatermarks(t)
-			switch name {
-			case "empty disk":
+			c, disk := promoteWithNewWatermarks(t)
+			if name == "empty disk" {
 				disk = kv.NewMemory()
-			case "old disk without an applied watermark":
-				// A group has none while it has three voters.
-				mark := c.GetNode(1).Watermarks.Groups[0]
-				mark.AppliedIndex = 0
-				c.GetNode(1).Watermarks.Groups[0] = mark
 			}
 			c.GetNode(1).Engine = disk
 			c.GetNode(1).Start()
@@ -259,8 +199,8 @@ func TestGroupStopsIfNoLogReachesTheWatermarks(t *testing.T) {
 		swapDisks()
 		waitForConvergence(t, c, 0)
 	}
-	t.Run("the substitute has an empty disk", func(t *testing.T) {
-		c, backup := substituteWithNewWatermarks(t)
+	t.Run("the promoted node has an empty disk", func(t *testing.T) {
+		c, backup := promoteWithNewWatermarks(t)
 		requireStop(t, c, map[uint64]*kv.Memory{1: backup, 3: kv.NewMemory()})
 	})
 	t.Run("the other voter has an old disk and no watermarks", func(t *testing.T) {

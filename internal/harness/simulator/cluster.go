@@ -24,8 +24,8 @@ type cluster struct {
 	processes []*nodeProcess
 	// unmountedCount counts the nodes that run without their disk, which they will get back.
 	unmountedCount int
-	// substitutedNodes lists the nodes that were stopped during an assertion and have not caught up since.
-	substitutedNodes []*node
+	// bypassedNodes lists the nodes that were silent during a promotion and have not caught up since.
+	bypassedNodes []*node
 	// isAcceptingLoss is set from the loss of a majority until every node has caught up.
 	isAcceptingLoss bool
 	// downNode stays down during the restart phase.

@@ -104,6 +104,9 @@ func (w *world) endFaults() {
 	for _, repair := range w.repairs {
 		repair()
 	}
+	for delay := interventionDelay; delay < 4*interventionDelay; delay += interventionDelay / 2 {
+		w.schedule(nil, delay, w.assertLastOfTwoDisks)
+	}
 }
 
 // drawNode favors leaders.

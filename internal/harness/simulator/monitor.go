@@ -110,8 +110,8 @@ func (w *world) coverCounters() {
 			}
 		}
 		// Checksums catch every simulated damage, so replicas can differ only through a bug.
-		if host.DigestMismatchCount > 0 {
-			w.addViolation(checker.P2, nil, process.name, "replicas reported different prefix hashes at the same Raft index")
+		if host.DigestMismatchCount+host.ConflictCount > 0 {
+			w.addViolation(checker.P2, nil, process.name, "replicas reported different histories")
 		}
 	}
 }

@@ -36,9 +36,21 @@ func (w *world) assertDisksAreCurrent(destroyed *node) {
 	}
 }
 
-// runAssertion executes one step of lineal admin assert-disk-current, if the nodes that do not answer are stopped.
+// assertLastOfTwoDisks makes the assertion that a group needs if it has only two replicas, and one is lost.
+func (w *world) assertLastOfTwoDisks() {
+	for _, lost := range w.nodes {
+		if w.isCalm && !lost.isStopped && slices.ContainsFunc(lost.state.Host.Status().Groups, func(group replication.GroupStatus) bool {
+			return group.HasLostData && group.CanAssert && len(group.Voters) == 2 && len(group.Learners) == 0
+		}) && w.mayLoseData(lost) {
+			w.cover("operator: last of two disks asserted to be current")
+			w.runAssertion(lost)
+		}
+	}
+}
+
+// runAssertion executes one step of lineal admin assert-disk-current. The nodes that do not answer may be running.
 func (w *world) runAssertion(via *node) {
-	if via.isStopped || slices.ContainsFunc(w.nodes, func(other *node) bool { return !other.isStopped && !w.canCall(via, other) }) {
+	if via.isStopped || via.isPaused {
 		return
 	}
 	survey, _ := via.surveyCluster()
@@ -50,15 +62,16 @@ func (w *world) runAssertion(via *node) {
 	w.cover("operator: disks asserted to be current")
 	for _, running := range w.nodes {
 		if !w.canCall(via, running) {
-			if len(plan.Substitutions) > 0 && !slices.Contains(w.substitutedNodes, running) {
-				w.substitutedNodes = append(w.substitutedNodes, running)
+			if len(plan.Promotions) > 0 && !slices.Contains(w.bypassedNodes, running) {
+				w.bypassedNodes = append(w.bypassedNodes, running)
 			}
 			continue
 		}
-		running.state.Manager.AssertDiskIsCurrent()
-		running.state.Host.PrepareSubstitutions(slices.Concat(plan.Preparations[running.id], plan.Substitutions[running.id])...)
-		if running.storeWatermarks(); outage.StartSubstitutions(running.state.Host, plan.Substitutions[running.id]) > 0 {
-			w.cover("operator: learner substituted for a voter")
+		running.state.Host.PreparePromotions(plan.Promotions[running.id]...)
+		running.storeWatermarks()
+		running.state.Manager.AssertDiskIsCurrent(true)
+		if outage.StartPromotions(running.state.Host, plan.Promotions[running.id]) > 0 {
+			w.cover("operator: learner promoted")
 		}
 		running.requestFlush()
 	}
@@ -83,7 +96,7 @@ func (w *world) runLossAcceptance(via *node) (hasReset bool) {
 			// After a failure of a disk, the reset lacks its merge and is refused.
 			order.Resets[index].NewerStores, _ = reset.MergeDonors(context.Background(), source.db, openDonor, nil)
 		}
-		_, err := order.Execute(source.state.Manager)
+		_, err := order.Execute(source.state.Host, source.state.Manager)
 		w.require(err)
 		source.requestFlush()
 	}

@@ -54,14 +54,19 @@ func (w *world) failVoterBeforeReadmission() bool {
 	return true
 }
 
-// failVotersAndAssert stops failing, starts excluded, and repeats the operator's assertion until failing return.
+// failVotersAndAssert stops or isolates failing, starts excluded, and repeats the operator's assertion until failing return.
 func (w *world) failVotersAndAssert(failing []*node, remaining, excluded *node) {
 	outageTime := w.drawDuration(time.Second, 4*time.Second)
 	for _, voter := range failing {
-		if !voter.isStopped && !w.isCalm {
+		if !w.isCalm && w.drawChance(0.4) {
+			w.isolateNode(voter, outageTime)
+		} else if !voter.isStopped && !w.isCalm {
 			voter.stop()
 			w.scheduleRepair(outageTime, voter.start)
 		}
+	}
+	if w.drawChance(0.5) && !remaining.isStopped {
+		remaining.backup = remaining.engine.Crash(0)
 	}
 	if excluded.start(); w.drawChance(0.5) {
 		w.schedule(nil, outageTime-time.Millisecond, func() { w.loseDiskAfterAssertion(remaining, excluded) })
@@ -75,7 +80,7 @@ func (w *world) assertAndDisturb(remaining, excluded *node) {
 	if w.isCalm || !w.isEveryDiskCurrent() {
 		return
 	}
-	if w.runAssertion(remaining); !w.hasSubstitutedVoter() || w.drawChance(0.85) {
+	if w.runAssertion(remaining); !w.hasBypassedVoter() || w.drawChance(0.85) {
 		return
 	}
 	w.schedule(nil, w.drawDuration(0, commandInterval), func() {
@@ -89,10 +94,17 @@ func (w *world) assertAndDisturb(remaining, excluded *node) {
 	})
 }
 
-// loseDiskAfterAssertion offers the returning voters a majority with an empty disk.
+// loseDiskAfterAssertion offers the returning voters a majority with an empty or old disk.
 func (w *world) loseDiskAfterAssertion(target, isolated *node) {
-	if !w.isCalm && w.hasSubstitutedVoter() && w.loseDisk(target, kv.NewMemory()) {
-		if w.cover("operator: disk lost after an assertion"); w.drawChance(0.8) {
+	if w.isCalm || !w.hasBypassedVoter() {
+		return
+	}
+	replacement, isEmpty := kv.NewMemory(), target.backup == nil || !w.mayRollBackDisk(target) || w.drawChance(0.5)
+	if !isEmpty {
+		replacement = target.backup.Clone()
+	}
+	if w.loseDisk(target, replacement) {
+		if w.cover("operator: disk lost after an assertion"); isEmpty && w.drawChance(0.8) {
 			target.watermarks, target.hasLostWatermarks = replication.Watermarks{}, true
 		}
 		w.isolateNode(isolated, w.drawDuration(0, 8*time.Second))
@@ -103,15 +115,15 @@ func (w *world) isEveryDiskCurrent() bool {
 	return !slices.ContainsFunc(w.nodes, func(current *node) bool { return !w.mayLoseData(current) })
 }
 
-// mayRollBackDisk is false while a substituted voter's disk would be a second old copy, which only watermarks expose.
+// mayRollBackDisk is false while a bypassed voter's disk would be a second old copy, which only watermarks expose.
 func (w *world) mayRollBackDisk(target *node) bool {
-	return !target.hasLostWatermarks || !w.hasSubstitutedVoter()
+	return !target.hasLostWatermarks || !w.hasBypassedVoter()
 }
 
-// hasSubstitutedVoter reports whether a node's disk is from before an assertion. Its peer then needs the learner to recover from a loss.
-func (w *world) hasSubstitutedVoter() bool {
-	w.substitutedNodes = slices.DeleteFunc(w.substitutedNodes, func(substituted *node) bool { return substituted.findUnsettledGroup() == "" })
-	return len(w.substitutedNodes) > 0
+// hasBypassedVoter reports whether a node's disk is from before an assertion. Its peer then needs the learner to recover from a loss.
+func (w *world) hasBypassedVoter() bool {
+	w.bypassedNodes = slices.DeleteFunc(w.bypassedNodes, func(bypassed *node) bool { return bypassed.findUnsettledGroup() == "" })
+	return len(w.bypassedNodes) > 0
 }
 
 // loseMajority wipes a majority of the disks at a moment at which the others
@@ -125,7 +137,7 @@ func (w *world) loseMajority() bool {
 	survivors, targets := nodes[:len(nodes)/2], nodes[len(nodes)/2:]
 	for attempt := range 30 {
 		w.schedule(nil, time.Duration(attempt)*pollInterval/2, func() {
-			if !w.isCalm && w.stores[0].getHeadSeq() > 0 && w.isEveryDiskCurrent() && !w.hasSubstitutedVoter() && survivors[0].hasFirstDisk && w.haveAppliedEverything(survivors) {
+			if !w.isCalm && w.stores[0].getHeadSeq() > 0 && w.isEveryDiskCurrent() && !w.hasBypassedVoter() && survivors[0].hasFirstDisk && w.haveAppliedEverything(survivors) {
 				w.wipeMajority(survivors, targets)
 			}
 		})

@@ -19,8 +19,8 @@ const (
 	restartTimeout = 20 * time.Second
 )
 
-// runRestartPhase keeps one node down and restarts others, one at a time and sometimes on an old or
-// empty disk. Every group must recover without an operator. It reports false if it does not apply.
+// runRestartPhase keeps one node down and restarts others, one at a time and sometimes on an old or empty disk.
+// Every group must recover without an operator, but may need the missing node once a disk counts as lost. It reports false if it does not apply.
 func (w *world) runRestartPhase() bool {
 	if w.scenario.replicaCount < 3 || slices.ContainsFunc(w.nodes, (*node).hasIncompleteGroup) {
 		return false
@@ -36,6 +36,10 @@ func (w *world) runRestartPhase() bool {
 		w.runFor(w.drawDuration(0, 500*time.Millisecond))
 		if target := w.drawNode(); !target.isStopped {
 			w.restartOnRandomDisk(target)
+			if !w.runUntil(restartTimeout, func() bool { return w.findRestartObstacle() == "" }) && w.isAwaited(w.downNode) {
+				w.cover("phase: a lost disk waits for the missing node")
+				break
+			}
 			w.requireRecovery()
 		}
 	}
@@ -51,8 +55,18 @@ func (n *node) hasIncompleteGroup() bool {
 	})
 }
 
+// isAwaited reports whether the status names awaited as the reason why a replica that has lost its data waits.
+func (w *world) isAwaited(awaited *node) bool {
+	return slices.ContainsFunc(w.nodes, func(current *node) bool {
+		// A damaged database is replaced only once its replicas can be refilled.
+		return (current.starting != nil && current.starting.steps == nil && current.hasLostData) || !current.isStopped && slices.ContainsFunc(current.state.Host.Status().Groups, func(group replication.GroupStatus) bool {
+			return group.HasLostData && slices.Contains(group.AwaitedNodes, awaited.id)
+		})
+	})
+}
+
 func (w *world) restartOnRandomDisk(target *node) {
-	canLoseData := w.mayLoseData(target) && !w.hasSubstitutedVoter()
+	canLoseData := w.mayLoseData(target) && !w.hasBypassedVoter()
 	target.stop()
 	target.engine = w.dropUnsyncedWrites(target.engine)
 	if replacement := drawItem(&w.scheduler, nil, kv.NewMemory(), target.backup); replacement != nil && canLoseData {

@@ -15,7 +15,7 @@ const (
 )
 
 // runSwapPhase drains a voter while another replica is excluded. During or soon after the
-// swap, a voter restarts, maybe on an old or empty disk, or the excluded replica must substitute for one.
+// swap, a voter restarts, maybe on an old or empty disk, or the excluded replica must be promoted beside one.
 func (w *world) runSwapPhase() {
 	replicas := w.listReplicas(w.stores[0])
 	if len(replicas) < 3 || len(replicas)%2 == 0 || slices.ContainsFunc(w.nodes, (*node).hasIncompleteGroup) || !w.joinNode() {

@@ -57,6 +57,9 @@ func TestOperatorEndpointsNeedTheClusterAdminRight(t *testing.T) {
 		"/metrics":                              http.MethodGet, "/debug/pprof/": http.MethodGet, "/debug/pprof/heap": http.MethodGet,
 	} {
 		for token, expectedCode := range expectedCodes {
+			if token == adminToken && method == http.MethodPost && path != "/v1/admin/accept-data-loss" {
+				expectedCode = http.StatusBadRequest // The request lacks its condition.
+			}
 			code, body := sendRequest(t, method, c.URL(0)+path, token)
 			require.Equal(t, expectedCode, code, "%s with token %q: %.200s", path, token, body)
 		}

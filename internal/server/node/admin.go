@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -24,8 +25,16 @@ const (
 
 // NodeChange is the body of a request to drain, activate or remove a node.
 type NodeChange struct {
-	// BaseVersion, if not 0, is the version of the placement that the caller has read; see placement.Request.
+	// BaseVersion is the version of the placement that the caller has read; see placement.Request.
 	BaseVersion uint64 `json:"base_version,omitzero"`
+}
+
+// checkPresence refuses a request that a proxy could deliver after any later one.
+func (c NodeChange) checkPresence() error {
+	if c.BaseVersion == 0 {
+		return fmt.Errorf("base_version is required: it is the map_version of GET %splacement: %w", AdminPrefix, placement.ErrInvalid)
+	}
+	return nil
 }
 
 // NodeAddition is the body of a request to add a node.
@@ -84,7 +93,7 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	for _, action := range []placement.Action{placement.ActionDrain, placement.ActionActivate, placement.ActionRemove} {
 		route(http.MethodPost, "nodes/{node}/"+string(action), acceptChange(func(request *http.Request, change NodeChange) (any, error) {
 			nodeID, err := a.findRequestedNode(request)
-			if err != nil {
+			if err := cmp.Or(err, change.checkPresence()); err != nil {
 				return nil, err
 			}
 			return a.membership.ChangeNode(request.Context(), placement.Request{Action: action, Node: placement.Node{ID: nodeID}, BaseVersion: change.BaseVersion})
@@ -132,6 +141,9 @@ func (a adminAPI) serveNodeAddition(request *http.Request, added NodeAddition) (
 	if _, _, err := net.SplitHostPort(added.PeerAddress); err != nil {
 		return nil, fmt.Errorf("peer_address (%w): %w", err, eventlog.ErrInvalid)
 	}
+	if err := added.checkPresence(); err != nil {
+		return nil, err
+	}
 	return a.membership.ChangeNode(request.Context(), placement.Request{Action: placement.ActionJoin, Node: added.Node, BaseVersion: added.BaseVersion})
 }
 
@@ -158,13 +170,16 @@ func (a adminAPI) serveDiskAssertion(request *http.Request, assertion AssertionR
 	if err != nil {
 		return nil, err
 	}
+	if err := assertion.StartIDs.checkPresence(); err != nil {
+		return nil, err
+	}
 	// The node checks this too, but any error of a peer counts as temporary.
 	if survey, err := a.recovery.surveyNode(request.Context(), nodeID, struct{}{}); err == nil {
 		if err := assertion.StartIDs.checkNode(nodeID, survey.StartID); err != nil {
 			return nil, err
 		}
 	}
-	count, err := a.recovery.assertDisk(request.Context(), nodeID, assertion)
+	count, err := a.recovery.assertDisk(request.Context(), nodeID, diskAssertion{StartIDs: assertion.StartIDs})
 	return AssertionResult{count}, err
 }
 

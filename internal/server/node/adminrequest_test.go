@@ -45,5 +45,12 @@ func TestAdminEndpointsRefuseWhatTheyWouldIgnore(t *testing.T) {
 		status, _ := sendRequest(t, http.MethodGet, c.URL(0)+node.AdminPrefix+path, "")
 		assert.Equal(t, http.StatusOK, status, path)
 	}
-	assert.Equal(t, http.StatusOK, postBody("nodes/1/activate", "{}"))
+	assert.Equal(t, http.StatusOK, postBody("nodes/1/activate", `{"base_version":1000}`))
+
+	for path, unconditional := range map[string]string{
+		"nodes": `{"id":2,"peer_address":"127.0.0.1:1"}`, "nodes/1/activate": "{}", "nodes/1/drain": "{}", "nodes/1/remove": "{}",
+		"assert-disk-current": "{}", "nodes/1/assert-disk-current": `{"start_ids":{}}`, "accept-data-loss": `{"is_confirmed":true,"start_ids":{"1":"a"}}`,
+	} {
+		assert.Equal(t, http.StatusBadRequest, postBody(path, unconditional), path)
+	}
 }

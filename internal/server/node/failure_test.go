@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -125,12 +126,15 @@ func checkPowerCutBesideLaggingNode(t *testing.T, c *testcluster.Cluster, writes
 	require.Contains(t, strings.Join(status.Problems, "\n"), "lineal admin assert-disk-current")
 	require.Contains(t, strings.Join(status.Problems, "\n"), "Node 2 has restarted")
 
-	code, body := sendRequest(t, http.MethodPost, c.URL(2)+"/v1/admin/nodes/2/assert-disk-current", "")
-	require.Equal(t, http.StatusOK, code, body)
+	assertionURL := c.URL(2) + "/v1/admin/nodes/2/assert-disk-current"
+	response, err := http.Post(assertionURL, "application/json", strings.NewReader(encodeAssertion(t, status))) //nolint:noctx // The node has a timeout.
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
 	if mayBeExcluded {
-		// An excluded replica also has to substitute for node 1, which the command orders until the partitions are available.
+		// An excluded replica also has to be promoted, which the command orders until the partitions are available.
 		c.WaitUntil(func(ctx context.Context) error {
-			_, err := c.Node(2).Recovery.AssertDisksAreCurrent(ctx, nil)
+			_, err := assertDisks(ctx, c.Node(2))
 			return errors.Join(err, c.Node(2).Status.CheckReadiness(ctx), c.Node(2).Cluster.DescribeCluster(ctx).Nodes[2].Replicas.CheckSettled())
 		})
 	}
@@ -150,9 +154,9 @@ func checkWipeBesideLaggingNode(t *testing.T, c *testcluster.Cluster, writes *lo
 	c.Heal()
 	c.Restart(1)
 
-	count, err := c.Node(1).Recovery.AssertDiskIsCurrent(t.Context())
+	result, err := assertDisks(t.Context(), c.Node(1))
 	require.NoError(t, err)
-	require.Zero(t, count, "an empty disk cannot be current")
+	require.Zero(t, result.ResumedReplicaCount, "an empty disk cannot be current")
 	_, _, err = tryAppend(t.Context(), c.Node(2), "store-0", "early")
 	require.ErrorIs(t, err, backend.ErrUnavailable)
 	_, err = c.Node(1).Backend.ReadHead(t.Context(), "store-1")
@@ -230,4 +234,26 @@ func TestLeadershipTransfersFailNoAppend(t *testing.T) {
 	}
 	writes.verify(t, c, 0, 1, 2)
 	require.Zero(t, len(writes.failures), "failures among %d appends: %v", writes.eventCount, errors.Join(writes.failures...))
+}
+
+func encodeAssertion(t *testing.T, status node.ClusterStatus) string {
+	body, err := json.Marshal(node.AssertionRequest{StartIDs: status.GetStartIDs()})
+	require.NoError(t, err)
+	return string(body)
+}
+
+// assertDisks executes one step of lineal admin assert-disk-current.
+func assertDisks(ctx context.Context, via *node.Node) (node.AssertionResult, error) {
+	status := via.Cluster.DescribeCluster(ctx)
+	return via.Recovery.AssertDisksAreCurrent(ctx, status.GetStartIDs())
+}
+
+// confirmDataLoss executes lineal admin accept-data-loss --yes.
+func confirmDataLoss(ctx context.Context, via *node.Node, goneNodes ...uint64) error {
+	result, err := via.Recovery.AcceptDataLoss(ctx, node.LossRequest{GoneNodes: goneNodes})
+	if err != nil {
+		return err
+	}
+	_, err = via.Recovery.AcceptDataLoss(ctx, node.LossRequest{GoneNodes: goneNodes, IsConfirmed: true, StartIDs: result.StartIDs, LossID: result.LossID})
+	return err
 }

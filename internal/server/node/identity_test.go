@@ -99,7 +99,7 @@ func TestAssertionReleasesASingleNodeWhoseSeedsNeverStart(t *testing.T) {
 	hasSeeds = true
 	c.Restart(0)
 	waitForProblem(c, 0, "lineal admin assert-disk-current")
-	_, err := c.Node(0).Recovery.AssertDisksAreCurrent(t.Context(), nil)
+	_, err := assertDisks(t.Context(), c.Node(0))
 	require.NoError(t, err)
 	appendEvent(c, 0, "asserted")
 }
@@ -231,18 +231,21 @@ func TestRestoreOfAllDisksServesWithoutPeerAndWatermarkFiles(t *testing.T) {
 	appendEvent(c, 0, "restored")
 }
 
-func TestAssertionReleasesDisksThatAreOlderThanTheirPeerFiles(t *testing.T) {
+func TestOnlyAnAcceptedLossReleasesDisksThatAreOlderThanTheirPeerFiles(t *testing.T) {
 	t.Parallel()
 	c := restoreDisksFromBeforeAJoin(t)
 	for index := range 3 {
 		c.Restart(index)
 	}
 	waitForProblem(c, 0, "runs on an old copy of its disk, as its peer file shows")
-	waitForProblem(c, 0, "give up everything newer than the copies: lineal admin assert-disk-current")
-	require.NotContains(t, strings.Join(c.Node(0).Cluster.DescribeCluster(t.Context()).Problems, "\n"), "no running node's disk is a restored copy")
-	_, err := c.Node(0).Recovery.AssertDisksAreCurrent(t.Context(), nil)
+	waitForProblem(c, 0, "The nodes [1 2 3] have lost their data")
+	result, err := assertDisks(t.Context(), c.Node(0))
 	require.NoError(t, err)
-	appendEvent(c, 0, "asserted")
+	require.Zero(t, result.ResumedReplicaCount)
+	requireNoAcknowledgement(t, c.Node(0))
+	err = confirmDataLoss(t.Context(), c.Node(0))
+	require.NoError(t, err)
+	appendEvent(c, 0, "accepted")
 	for index := range 3 {
 		c.Restart(index)
 	}

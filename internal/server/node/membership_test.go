@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"slices"
@@ -164,8 +165,9 @@ func TestEveryNodeKnowsANodeThatWasJustAdded(t *testing.T) {
 	}
 	for index := range 6 {
 		added := placement.Node{ID: uint64(10 + index), PeerAddress: fmt.Sprint("127.0.0.1:", 1+index)}
-		require.NoError(t, callAdmin(index, "nodes", added))
-		require.NoError(t, callAdmin(index+1, fmt.Sprintf("nodes/%d/remove", added.ID), nil))
+		change := node.NodeChange{BaseVersion: math.MaxUint32}
+		require.NoError(t, callAdmin(index, "nodes", node.NodeAddition{Node: added, NodeChange: change}))
+		require.NoError(t, callAdmin(index+1, fmt.Sprintf("nodes/%d/remove", added.ID), change))
 	}
 	require.ErrorContains(t, callAdmin(0, "nodes/99/drain", nil), "HTTP 404")
 }

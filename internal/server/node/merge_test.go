@@ -100,7 +100,7 @@ func writePayloadToTables(t *testing.T, c *testcluster.Cluster) string {
 // requireLossKeepsIntactStore accepts the loss. It allows a node with a damaged file to stop for its repair afterwards.
 func requireLossKeepsIntactStore(t *testing.T, c *testcluster.Cluster) {
 	c.WaitUntil(func(ctx context.Context) error {
-		_, lossErr := c.Node(0).Recovery.AcceptDataLoss(ctx, node.LossRequest{IsConfirmed: true})
+		lossErr := confirmDataLoss(ctx, c.Node(0))
 		head, err := c.Node(0).Backend.ReadHead(ctx, "intact")
 		if err != nil {
 			return errors.Join(lossErr, err)
@@ -167,7 +167,7 @@ func TestMergeFailsUntilItsSourceHasFreeSpace(t *testing.T) {
 	loseMajority(t, c, func() { damageHead(t, c.DataDirectory(1), "damaged") })
 	isLow.Store(true)
 	c.WaitUntil(func(ctx context.Context) error {
-		_, err := c.Node(2).Recovery.AcceptDataLoss(ctx, node.LossRequest{IsConfirmed: true})
+		err := confirmDataLoss(ctx, c.Node(2))
 		if require.Error(t, err); strings.Contains(err.Error(), "node 3 has 100 MiB of free disk space") {
 			return nil
 		}

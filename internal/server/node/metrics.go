@@ -107,6 +107,7 @@ func (c stateCollector) collectEngine() []prometheus.Metric {
 		newGauge("replicas", "Replicas on this node.", replicas.Total),
 		newGauge("leaderless_replicas", "Replicas on this node that know no leader.", replicas.Leaderless),
 		newGauge("recovering_replicas", "Replicas on this node that may not vote yet.", replicas.Recovering),
+		newGauge("conflicting_replicas", "Replicas on this node that have stopped because their history differs from that of their peers.", replicas.Conflicting),
 		newGauge("degraded_partitions", "Led partitions with a replica that is missing, unreachable or recovering.", replicas.Degraded),
 		newGauge("replication_lag_entries", "Largest number of Raft entries that a replica on this node holds but has not applied.", replicas.MaxLag),
 	}

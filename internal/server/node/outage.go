@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/leader"
@@ -32,8 +33,9 @@ type LossRequest struct {
 	GoneNodes []uint64 `json:"gone_nodes,omitempty"`
 	// IsConfirmed resets the partitions. Without it, nothing changes.
 	IsConfirmed bool `json:"is_confirmed,omitempty"`
-	// StartIDs, if not nil, is from the result of the unconfirmed request.
+	// A confirmed request needs StartIDs and LossID from the result of the unconfirmed one.
 	StartIDs StartIDs `json:"start_ids,omitzero"`
+	LossID   string   `json:"loss_id,omitempty"`
 }
 
 // LossResult answers a LossRequest.
@@ -42,6 +44,8 @@ type LossResult struct {
 	StartIDs StartIDs      `json:"start_ids,omitzero"`
 	// ProvenLosses lists the partitions that have a leader, but refuse pushes.
 	ProvenLosses []leader.ProvenLoss `json:"proven_losses,omitempty"`
+	// LossID is a digest of Losses.
+	LossID string `json:"loss_id"`
 	// HasEarlierReset: a loss was accepted before this request. IsResetPending: a restart could still undo that.
 	HasEarlierReset bool `json:"has_earlier_reset,omitempty"`
 	IsResetPending  bool `json:"is_reset_pending,omitempty"`
@@ -56,6 +60,14 @@ type nodeSurvey struct {
 	err         error
 }
 
+// diskAssertion is one node's part of an assertion.
+type diskAssertion struct {
+	StartIDs StartIDs `json:"start_ids"`
+	// CoversPeers: the operator vouches for every running node, not only for this one.
+	CoversPeers bool                    `json:"covers_peers,omitempty"`
+	Promotions  []replication.Promotion `json:"promotions,omitempty"`
+}
+
 // Recovery executes an operator's commands that resume stopped partitions.
 type Recovery struct {
 	*environment
@@ -64,38 +76,28 @@ type Recovery struct {
 	merger      *storeMerger
 	surveyNode  procedure[struct{}, nodeSurvey]
 	resetGroups procedure[outage.Order, int]
-	assertDisk  procedure[AssertionRequest, int]
-	substitute  procedure[[]replication.Substitution, int]
-
-	prepareSubstitutions procedure[[]replication.Substitution, struct{}]
+	assertDisk  procedure[diskAssertion, int]
+	watermarks  *watermarkFile
 }
 
 func newRecovery(env *environment, loop *loop, calls *peerCalls, membership *Membership, watermarks *watermarkFile) *Recovery {
-	r := &Recovery{environment: env, loop: loop, membership: membership, merger: newStoreMerger(env, loop, calls)}
+	r := &Recovery{environment: env, loop: loop, membership: membership, watermarks: watermarks, merger: newStoreMerger(env, loop, calls)}
 	r.surveyNode = registerProcedure(calls, "survey_node", r.surveyOwnReplicas)
 	r.resetGroups = registerProcedure(calls, "reset_groups", r.resetOwnGroups)
-	r.assertDisk = registerProcedure(calls, "assert_disk_is_current", func(ctx context.Context, assertion AssertionRequest) (int, error) {
-		if err := assertion.StartIDs.checkNode(r.config.NodeID, r.startID); err != nil {
-			return 0, err
-		}
-		return r.AssertDiskIsCurrent(ctx)
-	})
-	r.prepareSubstitutions = registerProcedure(calls, "prepare_substitutions", func(ctx context.Context, orders []replication.Substitution) (struct{}, error) {
-		return struct{}{}, watermarks.storeWatermarks(ctx, orders...)
-	})
-	r.substitute = registerProcedure(calls, "start_substitutions", func(ctx context.Context, orders []replication.Substitution) (int, error) {
-		if err := watermarks.storeWatermarks(ctx, orders...); err != nil {
-			return 0, err
-		}
-		return runOnLoop(ctx, loop, func(time.Time) int { return outage.StartSubstitutions(loop.engine.Host, orders) })
-	})
+	r.assertDisk = registerProcedure(calls, "assert_disk_is_current", r.assertOwnDisk)
 	return r
 }
 
-// AssertDiskIsCurrent states that this node's disk is not a restored copy, so that its
-// replicas stop waiting for peers that are gone. It returns the number of those replicas.
-func (r *Recovery) AssertDiskIsCurrent(ctx context.Context) (int, error) {
-	count, err := runOnLoop(ctx, r.loop, func(time.Time) int { return r.loop.engine.Manager.AssertDiskIsCurrent() })
+// assertOwnDisk returns the number of replicas that stop waiting for silent peers.
+func (r *Recovery) assertOwnDisk(ctx context.Context, assertion diskAssertion) (int, error) {
+	if err := assertion.StartIDs.checkNode(r.config.NodeID, r.startID); err != nil {
+		return 0, err
+	}
+	r.watermarks.storeWatermarks(ctx, assertion.Promotions...)
+	count, err := runOnLoop(ctx, r.loop, func(time.Time) int {
+		releasedCount := r.loop.engine.Manager.AssertDiskIsCurrent(assertion.CoversPeers)
+		return max(releasedCount, outage.StartPromotions(r.loop.engine.Host, assertion.Promotions))
+	})
 	if err != nil {
 		return 0, err
 	}
@@ -160,7 +162,7 @@ func (r *Recovery) resetOwnGroups(ctx context.Context, order outage.Order) (int,
 		return 0, err
 	}
 	executed, err := runOnLoop(ctx, r.loop, func(time.Time) (executed execution) {
-		executed.started, executed.err = order.Execute(r.loop.engine.Manager)
+		executed.started, executed.err = order.Execute(r.loop.engine.Host, r.loop.engine.Manager)
 		r.logger.Warn("an operator reset groups to the replicas of this node", "group_count", len(executed.started))
 		return executed
 	})
@@ -196,7 +198,12 @@ func (r *Recovery) executeOrders(ctx context.Context, orders []outage.Order) err
 // AcceptDataLoss returns the losses that have stopped partitions. If request is confirmed,
 // each of them continues from its most complete remaining replica.
 func (r *Recovery) AcceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
+	if request.IsConfirmed && (request.LossID == "" || len(request.StartIDs) == 0) {
+		return LossResult{}, fmt.Errorf("is_confirmed requires start_ids and loss_id from the result of the request without it: %w", placement.ErrInvalid)
+	}
 	result, err := r.tryAcceptDataLoss(ctx, request)
+	// The first attempt has accepted a part of the losses.
+	request.LossID = ""
 	for attemptCount := 1; errors.Is(err, errReplicaChanged) && attemptCount < maxResetAttemptCount && r.sleep(replication.DefaultPeerTimeout); attemptCount++ {
 		_, err = r.tryAcceptDataLoss(ctx, request)
 	}
@@ -205,7 +212,7 @@ func (r *Recovery) AcceptDataLoss(ctx context.Context, request LossRequest) (Los
 
 func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
 	survey, startIDs, failures := r.surveyCluster(ctx)
-	if err := request.StartIDs.checkCluster(startIDs); err != nil {
+	if err := request.StartIDs.checkCluster(startIDs); err != nil && request.IsConfirmed {
 		return LossResult{}, err
 	}
 	for _, nodeID := range request.GoneNodes {
@@ -222,60 +229,38 @@ func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest) (
 	losses, orders := survey.FindLosses(request.GoneNodes)
 	pendingNodeID, isPending := survey.FindPendingReset()
 	result := LossResult{Losses: losses, StartIDs: startIDs, HasEarlierReset: survey.HasEarlierReset(), IsResetPending: isPending}
+	result.LossID = fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%#v", losses)))
 	if !request.IsConfirmed {
 		return result, nil
+	}
+	if request.LossID != "" && request.LossID != result.LossID {
+		return LossResult{}, fmt.Errorf("the losses differ from those of loss_id %.32q: %w", request.LossID, placement.ErrStateChanged)
 	}
 	err := r.executeOrders(ctx, orders)
 	if err == nil && isPending {
 		err = fmt.Errorf("node %d has not stored its resets yet; repeat the command: %w", pendingNodeID, backend.ErrUnavailable)
 	}
-	for _, loss := range losses {
-		if refusal := loss.CheckSuspendedNodes(); err == nil && refusal != nil {
-			if err = refusal; len(orders) > 0 {
-				err = fmt.Errorf("only a part of the losses is accepted. %w", refusal)
-			}
-		}
-	}
 	return result, err
 }
 
-// AssertDisksAreCurrent states that no running node's disk is a restored copy and that the silent nodes
-// are stopped, so that the groups that have a majority of their replicas running continue without them.
+// AssertDisksAreCurrent states that no running node's disk is a restored copy, so that the groups that
+// have a majority of their replicas running continue without the silent nodes. Those may be running too.
 func (r *Recovery) AssertDisksAreCurrent(ctx context.Context, expected StartIDs) (AssertionResult, error) {
-	survey, startIDs, failures := r.surveyCluster(ctx)
+	if err := expected.checkPresence(); err != nil {
+		return AssertionResult{}, err
+	}
+	survey, startIDs, _ := r.surveyCluster(ctx)
 	if err := expected.checkCluster(startIDs); err != nil {
 		return AssertionResult{}, err
 	}
 	plan := survey.PlanResumption()
-	if err := r.storePreparations(ctx, plan.Preparations); err != nil {
-		return AssertionResult{}, err
-	}
 	var resumedCount atomic.Int64
-	err := errors.Join(mapConcurrently(survey.Map.Nodes(), func(member placement.Node) error {
-		// A node of an earlier version fails the survey, but knows this call.
-		count, err := r.assertDisk(ctx, member.ID, AssertionRequest{startIDs})
-		if resumedCount.Add(int64(count)); failures[member.ID] != nil {
-			return nil
-		}
-		if orders := plan.Substitutions[member.ID]; err == nil && len(orders) > 0 {
-			if count, err = r.substitute(ctx, member.ID, orders); err != nil {
-				return fmt.Errorf("resume %d groups on node %d, which must run this version: %w", len(orders), member.ID, err)
-			}
-			resumedCount.Add(int64(count))
-		}
+	err := errors.Join(mapConcurrently(slices.Sorted(maps.Keys(startIDs)), func(nodeID uint64) error {
+		count, err := r.assertDisk(ctx, nodeID, diskAssertion{StartIDs: startIDs, CoversPeers: true, Promotions: plan.Promotions[nodeID]})
+		resumedCount.Add(int64(count))
 		return err
 	})...)
 	return AssertionResult{int(resumedCount.Load())}, err
-}
-
-func (r *Recovery) storePreparations(ctx context.Context, preparations map[uint64][]replication.Substitution) error {
-	return errors.Join(mapConcurrently(slices.Sorted(maps.Keys(preparations)), func(nodeID uint64) error {
-		// A node of 0.2.0 has no watermarks, so it confirms no membership.
-		if _, err := r.prepareSubstitutions(ctx, nodeID, preparations[nodeID]); err != nil && !strings.Contains(err.Error(), unknownProcedureMessage) {
-			return fmt.Errorf("store the watermarks of %d groups on node %d: %w", len(preparations[nodeID]), nodeID, err)
-		}
-		return nil
-	})...)
 }
 
 func (s *ClusterStatus) explainOutages(current *placement.Map) {
@@ -287,20 +272,17 @@ func (s *ClusterStatus) explainOutages(current *placement.Map) {
 	for _, loss := range s.Losses {
 		lossProblems = append(lossProblems, loss.String()+".")
 	}
-	if len(s.Losses) > 0 {
-		s.Problems = slices.Concat(lossProblems, []string{"They resume when those nodes run on their earlier data directories. " +
-			"Only if these are gone for good, give up the events that no other node holds: lineal admin accept-data-loss"}, s.Problems)
+	if slices.ContainsFunc(s.Losses, func(loss outage.Loss) bool { return !loss.IsConflict }) {
+		lossProblems = append(lossProblems, "They resume when those nodes run on their earlier data directories. "+
+			"Only if these are gone for good, or were restored on purpose, give up the events that no other node holds: lineal admin accept-data-loss")
+	} else if len(s.Losses) > 0 {
+		lossProblems = append(lossProblems, "Acknowledged events may be lost, as after a restore of several disks. Copy the data directories of those nodes, "+
+			"then have their replicas rebuilt: lineal admin accept-data-loss")
 	}
-	if s.ResumableGroupCount > 0 && slices.ContainsFunc(s.Nodes, MemberStatus.awaitsNewerDisk) {
-		s.Problems = append(s.Problems, fmt.Sprintf("%d groups wait for newer disks. Start the nodes on those. "+
-			"Only if they are gone for good, or all disks were restored on purpose, give up everything newer than the copies: lineal admin assert-disk-current", s.ResumableGroupCount))
-	} else if len(resumption.SuspendedNodes) > 0 {
-		s.Problems = append(s.Problems, fmt.Sprintf("%d groups can resume without the suspended nodes %v and any that do not answer. Free disk space on the former. "+
-			"Only if the latter are stopped, and no running node's disk is a restored copy, you can instead run: lineal admin assert-disk-current",
-			s.ResumableGroupCount, resumption.SuspendedNodes))
-	} else if s.ResumableGroupCount > 0 {
-		s.Problems = append(s.Problems, fmt.Sprintf("%d groups can resume without the nodes that do not answer. "+
-			"Only if those are stopped and cannot be started, and no running node's disk is a restored copy, run: lineal admin assert-disk-current", s.ResumableGroupCount))
+	s.Problems = slices.Insert(s.Problems, 0, lossProblems...)
+	if s.ResumableGroupCount > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf("%d groups can resume without the nodes that they wait for, whether those are stopped or cut off. "+
+			"If no running node's disk is a restored copy, run: lineal admin assert-disk-current", s.ResumableGroupCount))
 	}
 	if s.Refusal != nil {
 		s.Problems = append(s.Problems, s.Refusal.String())

@@ -48,7 +48,7 @@ func waitForProblem(c *testcluster.Cluster, askedIndex int, expected string) {
 // acceptDataLoss repeats the command until all partitions are available, as a node may still be starting.
 func acceptDataLoss(c *testcluster.Cluster, askedIndex int, goneNodes ...uint64) {
 	c.WaitUntil(func(ctx context.Context) error {
-		if _, err := c.Node(askedIndex).Recovery.AcceptDataLoss(ctx, node.LossRequest{GoneNodes: goneNodes, IsConfirmed: true}); err != nil {
+		if err := confirmDataLoss(ctx, c.Node(askedIndex), goneNodes...); err != nil {
 			return err
 		}
 		if status := c.Node(askedIndex).Cluster.DescribeCluster(ctx); len(status.UnavailablePartitions)+len(status.Losses) > 0 {
@@ -189,9 +189,9 @@ func TestLossIsAcceptedOnlyWithAnAnswerFromEveryNodeThatIsNotGone(t *testing.T) 
 	writes.verify(t, c, 0, 1, 2)
 	c.Stop(0)
 	c.Stop(1)
-	_, err := c.Node(2).Recovery.AcceptDataLoss(t.Context(), node.LossRequest{GoneNodes: []uint64{1}, IsConfirmed: true})
+	err := confirmDataLoss(t.Context(), c.Node(2), 1)
 	require.ErrorContains(t, err, "node 2 may hold newer data but does not answer")
-	_, err = c.Node(2).Recovery.AcceptDataLoss(t.Context(), node.LossRequest{GoneNodes: []uint64{1, 2, 3}, IsConfirmed: true})
+	err = confirmDataLoss(t.Context(), c.Node(2), 1, 2, 3)
 	require.ErrorContains(t, err, "node 3 is named as gone, but it answers")
 	acceptDataLoss(c, 2, 1, 2)
 	writes.verify(t, c, 2)

@@ -280,8 +280,6 @@ func (m MemberStatus) awaitsMap() bool {
 	return m.Status != nil && slices.ContainsFunc(m.TroubledReplicas, func(replica replication.GroupStatus) bool { return replica.AwaitsMap })
 }
 
-func (m MemberStatus) awaitsNewerDisk() bool { return m.awaitsMap() && m.HasOutdatedMap }
-
 func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 	report := func(format string, arguments ...any) {
 		problems = append(problems, fmt.Sprintf("Node %d ", m.NodeID)+fmt.Sprintf(format, arguments...))
@@ -309,15 +307,24 @@ func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 		report("cannot reach node %d directly, and sends through node %d.", detour.To, detour.Via)
 	}
 	counts, awaited := map[replication.ReplicaState]int{}, map[uint64]bool{}
-	damage, partlyReadableCount := "", 0
+	damage, partlyReadableCount, stalledCount, laggingIDs := "", 0, 0, []uint64{}
 	for _, replica := range m.TroubledReplicas {
+		if replica.IsDiverged {
+			continue // ClusterStatus.Losses has it.
+		}
 		counts[replica.State]++
+		if replica.IsStalled {
+			stalledCount, laggingIDs = stalledCount+1, append(laggingIDs, replica.LaggingNodes...)
+		}
 		for _, nodeID := range replica.AwaitedNodes {
 			awaited[nodeID] = true
 		}
 		if damage = cmp.Or(damage, replica.Damage); replica.Damage != "" && replica.State == replication.StateLeader {
 			partlyReadableCount++
 		}
+	}
+	if slices.Sort(laggingIDs); stalledCount > 0 {
+		report("leads %d groups that commit nothing, because its own disk or the nodes %v store no entries. If a disk stays stalled, stop its node.", stalledCount, slices.Compact(laggingIDs))
 	}
 	if partlyReadableCount > 0 {
 		report("has damage in %d partitions that have no other replica (%.300q). Their damaged stores get 503, and the others stay in service. "+
@@ -326,8 +333,8 @@ func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 	silentIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(awaited)), func(nodeID uint64) bool {
 		return slices.ContainsFunc(members, func(member MemberStatus) bool { return member.NodeID == nodeID && member.Status != nil })
 	})
-	if count := counts[replication.StateComparing]; m.awaitsNewerDisk() {
-		report("runs on an old copy of its disk, as its peer file shows, and %d of its replicas wait for a node with a newer disk.", count)
+	if count := counts[replication.StateComparing]; m.HasOutdatedMap {
+		report("runs on an old copy of its disk, as its peer file shows, and waits for a node with a newer disk. The file may name nodes that this status lacks.")
 	} else if m.awaitsMap() {
 		report("has restarted, and %d of its replicas wait for nodes that only --join names, so its disk may be an old copy. Start one of those nodes. "+
 			"One that has yet to join must not have the peer file of an earlier cluster.", count)

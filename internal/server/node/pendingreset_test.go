@@ -45,7 +45,7 @@ func TestRepeatedLossRequestFailsUntilTheResetIsDurable(t *testing.T) {
 	defer resumeSyncs()
 	for range 2 {
 		c.WaitUntil(func(context.Context) error {
-			_, err := c.Node(2).Recovery.AcceptDataLoss(t.Context(), node.LossRequest{IsConfirmed: true})
+			err := confirmDataLoss(t.Context(), c.Node(2))
 			if require.Error(t, err); strings.Contains(err.Error(), "node 3 has not stored its resets") {
 				return nil
 			}

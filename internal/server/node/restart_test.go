@@ -57,7 +57,7 @@ func TestAssertionResumesBesideAnExcludedNodeAndLasts(t *testing.T) {
 	c.Restart(2)
 	waitForProblem(c, 2, "run: lineal admin assert-disk-current")
 	c.WaitUntil(func(ctx context.Context) error {
-		if _, err := c.Node(2).Recovery.AssertDisksAreCurrent(ctx, nil); err != nil {
+		if _, err := assertDisks(ctx, c.Node(2)); err != nil {
 			return err
 		}
 		return c.Node(2).Status.CheckReadiness(ctx)

@@ -7,13 +7,20 @@ import (
 )
 
 // StartIDs has the Status.StartID of each node that answers, by node ID. It limits an operator's statement about
-// disks and stopped nodes to the outage for which it was made, during which the placement's version cannot change.
-// Nil is no condition. An empty value matches any state, because nodes of release 0.2.0 omit start IDs.
+// disks to the processes for which it was made. The placement's version cannot, because it stands still during an outage.
 type StartIDs map[uint64]string
+
+// checkPresence refuses a request that a proxy could deliver during any later outage.
+func (s StartIDs) checkPresence() error {
+	if len(s) == 0 {
+		return fmt.Errorf("start_ids is required: it names the start_id of each node that answers in GET %scluster: %w", AdminPrefix, placement.ErrInvalid)
+	}
+	return nil
+}
 
 // checkNode fails unless s names the process with startID.
 func (s StartIDs) checkNode(nodeID uint64, startID string) error {
-	if expected, isListed := s[nodeID]; s != nil && (!isListed || (expected != "" && expected != startID)) {
+	if s[nodeID] != startID {
 		return fmt.Errorf("node %d has restarted or returned: %w", nodeID, placement.ErrStateChanged)
 	}
 	return nil
@@ -26,8 +33,8 @@ func (s StartIDs) checkCluster(actual StartIDs) error {
 			return err
 		}
 	}
-	for nodeID, expected := range s {
-		if _, hasAnswered := actual[nodeID]; !hasAnswered && expected != "" {
+	for nodeID := range s {
+		if _, hasAnswered := actual[nodeID]; !hasAnswered {
 			return fmt.Errorf("node %d no longer answers: %w", nodeID, placement.ErrStateChanged)
 		}
 	}

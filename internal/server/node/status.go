@@ -34,7 +34,7 @@ type Status struct {
 	HasOutdatedMap bool `json:"has_outdated_map,omitempty"`
 	// StartID is random, and differs after each start of the node.
 	StartID string `json:"start_id"`
-	// LedPartitions lists the partitions that this node leads, in contact with a majority.
+	// LedPartitions lists the partitions that this node leads, in contact with a majority that commits.
 	LedPartitions []uint64             `json:"led_partitions"`
 	Replicas      ReplicaCounts        `json:"replicas"`
 	Disk          DiskStatus           `json:"disk"`
@@ -59,6 +59,8 @@ type ReplicaCounts struct {
 	lacksContact bool
 	// Degraded replicas lead a group that has a missing, unreachable or lagging member, or unreadable stores.
 	Degraded int `json:"degraded"`
+	// Conflicting replicas have stopped, because their history differs from that of their peers.
+	Conflicting int `json:"conflicting,omitempty"`
 	// MaxLag is the largest number of entries that a replica has received but not applied.
 	MaxLag uint64 `json:"max_lag"`
 }
@@ -137,7 +139,11 @@ func (s *StatusReporter) describeEngine(now time.Time) Status {
 	status.QuotaRefusals = s.loop.engine.ListQuotaRefusals()
 	status.Replicas, status.TroubledReplicas = s.classifyReplicas(host.Groups)
 	status.HasOutdatedMap = s.loop.engine.Manager.HasOutdatedMap()
-	status.LedPartitions = slices.DeleteFunc(s.loop.engine.Leader.ListPartitions(), func(partition uint64) bool { return !s.loop.isServing(partition) })
+	isStalled := map[uint64]bool{}
+	for _, replica := range status.TroubledReplicas {
+		isStalled[replica.Group] = replica.IsStalled
+	}
+	status.LedPartitions = slices.DeleteFunc(s.loop.engine.Leader.ListPartitions(), func(partition uint64) bool { return isStalled[partition] || !s.loop.isServing(partition) })
 	return status
 }
 
@@ -167,8 +173,11 @@ func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (cou
 		if isCatchingUpWithLeader(group) && s.loop.engine.Placement().IsSettledOn(group.Group, s.config.NodeID) {
 			counts.returning++
 		}
-		if isLeader && (len(group.LaggingNodes)+len(group.Rebuilds) > 0 || len(group.Voters) < expectedVoterCount || group.Damage != "") {
+		if isLeader && (len(group.LaggingNodes)+len(group.Rebuilds) > 0 || group.IsStalled || len(group.Voters) < expectedVoterCount || group.Damage != "") {
 			counts.Degraded++
+		}
+		if group.IsDiverged {
+			counts.Conflicting++
 		}
 		if counts != before {
 			troubled = append(troubled, group)

@@ -4,10 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -65,27 +63,27 @@ func (f *watermarkFile) readWatermarks(clusterID string) replication.Watermarks 
 
 func (f *watermarkFile) storePeriodically() {
 	for f.config.PeerFile != "" && f.sleep(watermarkInterval) {
-		_ = f.storeWatermarks(f.ctx) // It logs the failure, and the next call repeats the write.
+		f.storeWatermarks(f.ctx)
 	}
 }
 
-// storeWatermarks returns nil once no outdated file exists, and the file, if any, covers substitutions.
-func (f *watermarkFile) storeWatermarks(ctx context.Context, substitutions ...replication.Substitution) error {
+// storeWatermarks first raises the watermarks for promotions. The next call repeats a write that has failed.
+func (f *watermarkFile) storeWatermarks(ctx context.Context, promotions ...replication.Promotion) {
 	if f.config.PeerFile == "" {
-		return nil
+		return
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// A call that ctx had cancelled would drop the change that it collects.
 	current, err := runOnLoop(context.WithoutCancel(ctx), f.loop, func(time.Time) *replication.Watermarks {
-		f.loop.engine.Host.PrepareSubstitutions(substitutions...)
+		f.loop.engine.Host.PreparePromotions(promotions...)
 		return f.loop.engine.Host.CollectWatermarks()
 	})
 	if current == nil {
 		current = f.unwritten
 	}
 	if err != nil || current == nil {
-		return err
+		return
 	}
 	data, err := json.Marshal(watermarkRecord{watermarkFileVersion, f.placement.Load().ClusterID, f.config.NodeID, *current})
 	if err == nil {
@@ -93,21 +91,10 @@ func (f *watermarkFile) storeWatermarks(ctx context.Context, substitutions ...re
 	}
 	if err == nil {
 		f.unwritten = nil
-		return nil
+		return
 	}
 	if f.unwritten == nil {
 		f.logger.Warn("cannot write the watermark file; set --peer-file to a writable path outside the data directory", "error", err)
 	}
 	f.unwritten = current
-	return f.removeFile()
-}
-
-func (f *watermarkFile) removeFile() error {
-	if _, err := os.Lstat(f.getPath()); errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		return nil
-	}
-	if err := errors.Join(os.Remove(f.getPath()), atomicfile.SyncDirectory(filepath.Dir(f.getPath()))); err != nil {
-		return fmt.Errorf("the watermark file %s can be neither updated nor deleted: %w", f.getPath(), err)
-	}
-	return nil
 }

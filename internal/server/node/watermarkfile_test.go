@@ -3,8 +3,10 @@ package node_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,23 +22,26 @@ func getWatermarkPath(c *testcluster.Cluster, index int) string {
 	return c.DataDirectory(index) + node.PeerFileExtension + node.WatermarkFileExtension
 }
 
-// waitForWatermarks waits until isExpected accepts the stored watermark of every group on a node.
-func waitForWatermarks(c *testcluster.Cluster, index int, isExpected func(replication.Watermark) bool) {
-	c.WaitUntil(func(context.Context) error {
+// waitForWatermarks waits until the file of a node has every entry that its replicas have applied.
+func waitForWatermarks(c *testcluster.Cluster, index int) {
+	c.WaitUntil(func(ctx context.Context) error {
 		var stored replication.Watermarks
-		data, err := os.ReadFile(getWatermarkPath(c, index))
-		if err == nil {
-			err = json.Unmarshal(data, &stored)
+		data, readErr := os.ReadFile(getWatermarkPath(c, index))
+		if err := errors.Join(readErr, json.Unmarshal(data, &stored)); err != nil {
+			return err
 		}
-		if err == nil && len(stored.Groups) <= watermarkPartitionCount {
-			err = fmt.Errorf("only %d groups have a watermark", len(stored.Groups))
-		}
-		for group, mark := range stored.Groups {
-			if !isExpected(mark) {
-				err = fmt.Errorf("group %d has the watermark %+v", group, mark)
+		for leaderIndex := range 2 {
+			status, err := c.Node(leaderIndex).Status.DescribeNode(ctx)
+			if err != nil {
+				return err
+			}
+			for _, replica := range status.TroubledReplicas {
+				if mark := stored.Groups[replica.Group]; mark.Index < replica.LastIndex {
+					return fmt.Errorf("group %d has the watermark %+v, expected index %d", replica.Group, mark, replica.LastIndex)
+				}
 			}
 		}
-		return err
+		return nil
 	})
 }
 
@@ -52,20 +57,28 @@ func startWithExcludedNode(t *testing.T) (c *testcluster.Cluster, copyPaths []st
 		waitUntilHeldBy(c, 0, 1, 2)
 	}
 	c.Stop(2)
-	for index := range 2 {
-		waitForWatermarks(c, index, func(mark replication.Watermark) bool { return mark.AppliedIndex > 0 })
-	}
+	waitForExclusion(c, 0)
 	appendEvent(c, 0, "excluded")
+	waitForWatermarks(c, 0)
+	waitForWatermarks(c, 1)
 	return c, copyPaths
 }
 
-func TestWatermarkFileLetsBothVotersRestartAfterALostDisk(t *testing.T) {
+func TestWipedVoterOfTwoWaitsForTheExcludedNodeAndThenCopiesTheLog(t *testing.T) {
 	t.Parallel()
 	c, _ := startWithExcludedNode(t)
 	c.Stop(1)
 	wipeDisks(t, c, 0)
 	c.Restart(1)
 	c.Restart(0)
+	waitForProblem(c, 1, "cannot resume without the nodes [3]")
+	c.WaitUntil(func(ctx context.Context) error {
+		if _, _, err := tryAppend(ctx, c.Node(1), testStoreID, "restarted"); err == nil || !strings.Contains(err.Error(), "waits for the nodes [3]") {
+			return fmt.Errorf("the push has ended with error=%v, expected one that names the wait", err) //nolint:errorlint // err may be nil.
+		}
+		return nil
+	})
+	c.Restart(2)
 	appendEvent(c, 0, "restarted")
 	require.Equal(t, []string{"copied", "excluded", "restarted"}, readAgreedLog(t, c, testStoreID, 0, 1))
 }
@@ -81,23 +94,8 @@ func TestWatermarkFilesStopAMajorityOfOldDisks(t *testing.T) {
 	}
 	waitForProblem(c, 2, "The nodes [1 2] have lost their data")
 	requireNoAcknowledgement(t, c.Node(2))
-	_, err := c.Node(2).Recovery.AcceptDataLoss(t.Context(), node.LossRequest{IsConfirmed: true})
+	err := confirmDataLoss(t.Context(), c.Node(2))
 	require.NoError(t, err)
 	appendEvent(c, 0, "accepted")
 	require.Equal(t, []string{"copied", "accepted"}, readAgreedLog(t, c, testStoreID, 0, 1, 2))
-}
-
-func TestWatermarkFileThatCannotBeUpdatedIsDeleted(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{PartitionCount: watermarkPartitionCount, Configure: usePeerFile})
-	waitForWatermarks(c, 0, func(mark replication.Watermark) bool { return mark.MembershipIndex > 0 })
-	c.WaitUntil(func(context.Context) error { return os.Mkdir(getWatermarkPath(c, 0)+".tmp", 0o700) })
-	c.Stop(2)
-	c.WaitUntil(func(context.Context) error {
-		if _, err := os.Stat(getWatermarkPath(c, 0)); err == nil {
-			return os.ErrExist
-		}
-		return nil
-	})
-	appendEvent(c, 0, "without a file")
 }

@@ -29,7 +29,7 @@ type DataState int32
 const (
 	DataState_DATA_STATE_UNSPECIFIED DataState = 0
 	DataState_DATA_STATE_COMPLETE    DataState = 1
-	// The replica is missing, or was empty or damaged and has not caught up since.
+	// The replica is missing, or was empty, damaged or known to be old and has not caught up since.
 	DataState_DATA_STATE_LOST DataState = 2
 )
 
@@ -79,8 +79,7 @@ func (DataState) EnumDescriptor() ([]byte, []int) {
 type Envelope struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Different on every start of the sender. An even value is the sender's generation, which
-	// orders the processes of its node. Nodes up to 0.2.0 send a random odd value.
+	// The sender's generation, which orders the processes of its node.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Orders the header fields of one incarnation. 0: the header is to be ignored.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -115,7 +114,9 @@ type Envelope struct {
 	SnapshotChunks []*SnapshotChunk  `protobuf:"bytes,12,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
 	SnapshotAcks   []*SnapshotAck    `protobuf:"bytes,13,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
 	// Opaque messages of the placement layer.
-	Controls      [][]byte `protobuf:"bytes,14,rep,name=controls,proto3" json:"controls,omitempty"`
+	Controls      [][]byte       `protobuf:"bytes,14,rep,name=controls,proto3" json:"controls,omitempty"`
+	CopyRequests  []*CopyRequest `protobuf:"bytes,70,rep,name=copy_requests,json=copyRequests,proto3" json:"copy_requests,omitempty"`
+	CopyReplies   []*CopyReply   `protobuf:"bytes,71,rep,name=copy_replies,json=copyReplies,proto3" json:"copy_replies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +308,20 @@ func (x *Envelope) GetSnapshotAcks() []*SnapshotAck {
 func (x *Envelope) GetControls() [][]byte {
 	if x != nil {
 		return x.Controls
+	}
+	return nil
+}
+
+func (x *Envelope) GetCopyRequests() []*CopyRequest {
+	if x != nil {
+		return x.CopyRequests
+	}
+	return nil
+}
+
+func (x *Envelope) GetCopyReplies() []*CopyReply {
+	if x != nil {
+		return x.CopyReplies
 	}
 	return nil
 }
@@ -663,7 +678,9 @@ type Probe struct {
 	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Nonce     uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The sender takes no part in Raft yet.
-	IsComparing   bool `protobuf:"varint,4,opt,name=is_comparing,json=isComparing,proto3" json:"is_comparing,omitempty"`
+	IsComparing bool `protobuf:"varint,4,opt,name=is_comparing,json=isComparing,proto3" json:"is_comparing,omitempty"`
+	// The receiver's replica in the newest membership that the sender knows, or 0.
+	ReceiverId    uint64 `protobuf:"varint,70,opt,name=receiver_id,json=receiverId,proto3" json:"receiver_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,13 +743,20 @@ func (x *Probe) GetIsComparing() bool {
 	return false
 }
 
+func (x *Probe) GetReceiverId() uint64 {
+	if x != nil {
+		return x.ReceiverId
+	}
+	return 0
+}
+
 type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The probe's nonce, or 0 in an unsolicited notice of a membership change.
 	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// From a voter, the end of its log. From others, which cannot lead, a committed entry.
+	// From a voter, the end of its log. From a learner, which cannot lead, its last applied entry. 0 without data.
 	LastIndex  uint64      `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm   uint64      `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Membership *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
@@ -746,14 +770,13 @@ type ProbeReply struct {
 	IsReset bool `protobuf:"varint,10,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
 	// From a node that has no data and is not meant to: the nodes that its map assigns the group to.
 	SuccessorNodes []uint64 `protobuf:"varint,11,rep,packed,name=successor_nodes,json=successorNodes,proto3" json:"successor_nodes,omitempty"`
-	// The sender's watermarks, which may have outlived its disk: the index of the newest membership
-	// that it has known, or 0 if it cannot tell, and the end of its log at its last substitution.
-	MembershipWatermark   uint64 `protobuf:"varint,12,opt,name=membership_watermark,json=membershipWatermark,proto3" json:"membership_watermark,omitempty"`
-	SubstitutionWatermark uint64 `protobuf:"varint,13,opt,name=substitution_watermark,json=substitutionWatermark,proto3" json:"substitution_watermark,omitempty"`
-	// The term of the entry at membership_watermark, or 0 if the sender cannot tell.
-	MembershipWatermarkTerm uint64 `protobuf:"varint,14,opt,name=membership_watermark_term,json=membershipWatermarkTerm,proto3" json:"membership_watermark_term,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The last entry that the sender is known to have applied, also on an earlier disk, or 0.
+	WatermarkIndex uint64 `protobuf:"varint,70,opt,name=watermark_index,json=watermarkIndex,proto3" json:"watermark_index,omitempty"`
+	WatermarkTerm  uint64 `protobuf:"varint,71,opt,name=watermark_term,json=watermarkTerm,proto3" json:"watermark_term,omitempty"`
+	// The sender has yet to sync the generation of the probing process.
+	IsGenerationUnstored bool `protobuf:"varint,72,opt,name=is_generation_unstored,json=isGenerationUnstored,proto3" json:"is_generation_unstored,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -863,23 +886,171 @@ func (x *ProbeReply) GetSuccessorNodes() []uint64 {
 	return nil
 }
 
-func (x *ProbeReply) GetMembershipWatermark() uint64 {
+func (x *ProbeReply) GetWatermarkIndex() uint64 {
 	if x != nil {
-		return x.MembershipWatermark
+		return x.WatermarkIndex
 	}
 	return 0
 }
 
-func (x *ProbeReply) GetSubstitutionWatermark() uint64 {
+func (x *ProbeReply) GetWatermarkTerm() uint64 {
 	if x != nil {
-		return x.SubstitutionWatermark
+		return x.WatermarkTerm
 	}
 	return 0
 }
 
-func (x *ProbeReply) GetMembershipWatermarkTerm() uint64 {
+func (x *ProbeReply) GetIsGenerationUnstored() bool {
 	if x != nil {
-		return x.MembershipWatermarkTerm
+		return x.IsGenerationUnstored
+	}
+	return false
+}
+
+// CopyRequest asks a replica without a leader for its log after the entry at index, which the sender has synced.
+type CopyRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Index     uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	LogTerm   uint64                 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	// The sender has stored term for an operator's promotion whose source is the receiver.
+	IsPromoting   bool `protobuf:"varint,6,opt,name=is_promoting,json=isPromoting,proto3" json:"is_promoting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyRequest) Reset() {
+	*x = CopyRequest{}
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyRequest) ProtoMessage() {}
+
+func (x *CopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
+func (*CopyRequest) Descriptor() ([]byte, []int) {
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CopyRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetIsPromoting() bool {
+	if x != nil {
+		return x.IsPromoting
+	}
+	return false
+}
+
+type CopyReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no entries if the sender has another entry than the request's, or none.
+	Append *RaftMessage `protobuf:"bytes,1,opt,name=append,proto3" json:"append,omitempty"`
+	// The end of the sender's log.
+	LastIndex     uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm      uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyReply) Reset() {
+	*x = CopyReply{}
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyReply) ProtoMessage() {}
+
+func (x *CopyReply) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
+func (*CopyReply) Descriptor() ([]byte, []int) {
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CopyReply) GetAppend() *RaftMessage {
+	if x != nil {
+		return x.Append
+	}
+	return nil
+}
+
+func (x *CopyReply) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *CopyReply) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
 	}
 	return 0
 }
@@ -896,7 +1067,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[7]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1079,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[7]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1092,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Digest) GetGroup() uint64 {
@@ -953,7 +1124,9 @@ type SnapshotChunk struct {
 	To         uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
 	Term       uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	// The maximum, without data, only tells the receiver that the transfer continues.
-	ChunkIndex    uint64 `protobuf:"varint,6,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	ChunkIndex uint64 `protobuf:"varint,6,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	// The sender is no leader, and answers a CopyRequest.
+	IsCopy        bool   `protobuf:"varint,70,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	Data          []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -961,7 +1134,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[8]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1146,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[8]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1159,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetGroup() uint64 {
@@ -1031,6 +1204,13 @@ func (x *SnapshotChunk) GetChunkIndex() uint64 {
 	return 0
 }
 
+func (x *SnapshotChunk) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
 func (x *SnapshotChunk) GetData() []byte {
 	if x != nil {
 		return x.Data
@@ -1053,7 +1233,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[9]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1245,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[9]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1258,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -1123,7 +1303,7 @@ type ReplicaRecord struct {
 	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// In a tombstone: the newest membership known at removal.
 	Membership *Membership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
-	// The replica's stores differed from those of a majority.
+	// The replica's history conflicts with that of its peers.
 	IsDiverged bool `protobuf:"varint,4,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// The replica has not caught up since it was empty or damaged.
 	IsIncomplete bool `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
@@ -1137,7 +1317,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[10]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1329,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[10]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1342,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaRecord) GetVersion() uint32 {
@@ -1225,7 +1405,7 @@ type ValueBatch struct {
 
 func (x *ValueBatch) Reset() {
 	*x = ValueBatch{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[11]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1417,7 @@ func (x *ValueBatch) String() string {
 func (*ValueBatch) ProtoMessage() {}
 
 func (x *ValueBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[11]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1430,7 @@ func (x *ValueBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueBatch.ProtoReflect.Descriptor instead.
 func (*ValueBatch) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ValueBatch) GetVersion() uint32 {
@@ -1278,7 +1458,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[12]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1470,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_replication_v1_replication_proto_msgTypes[12]
+	mi := &file_lineal_replication_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1483,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_lineal_replication_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Value) GetKey() string {
@@ -1324,7 +1504,7 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xde\b\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xec\t\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1351,7 +1531,9 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\adigests\x18\v \x03(\v2\x1d.lineal.replication.v1.DigestR\adigests\x12M\n" +
 	"\x0fsnapshot_chunks\x18\f \x03(\v2$.lineal.replication.v1.SnapshotChunkR\x0esnapshotChunks\x12G\n" +
 	"\rsnapshot_acks\x18\r \x03(\v2\".lineal.replication.v1.SnapshotAckR\fsnapshotAcks\x12\x1a\n" +
-	"\bcontrols\x18\x0e \x03(\fR\bcontrolsJ\x04\b\x14\x10\x17J\x04\b\x1e\x10#\"I\n" +
+	"\bcontrols\x18\x0e \x03(\fR\bcontrols\x12G\n" +
+	"\rcopy_requests\x18F \x03(\v2\".lineal.replication.v1.CopyRequestR\fcopyRequests\x12C\n" +
+	"\fcopy_replies\x18G \x03(\v2 .lineal.replication.v1.CopyReplyR\vcopyRepliesJ\x04\b\x14\x10\x17J\x04\b\x1e\x10#\"I\n" +
 	"\x0eNodeGeneration\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1e\n" +
 	"\n" +
@@ -1385,13 +1567,15 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\x04R\blearners\x12 \n" +
 	"\fis_even_swap\x18\x05 \x01(\bR\n" +
-	"isEvenSwap\"u\n" +
+	"isEvenSwap\"\x96\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
-	"\fis_comparing\x18\x04 \x01(\bR\visComparing\"\xd1\x04\n" +
+	"\fis_comparing\x18\x04 \x01(\bR\visComparing\x12\x1f\n" +
+	"\vreceiver_id\x18F \x01(\x04R\n" +
+	"receiverId\"\xb7\x04\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -1409,14 +1593,27 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"data_state\x18\t \x01(\x0e2 .lineal.replication.v1.DataStateR\tdataState\x12\x19\n" +
 	"\bis_reset\x18\n" +
 	" \x01(\bR\aisReset\x12'\n" +
-	"\x0fsuccessor_nodes\x18\v \x03(\x04R\x0esuccessorNodes\x121\n" +
-	"\x14membership_watermark\x18\f \x01(\x04R\x13membershipWatermark\x125\n" +
-	"\x16substitution_watermark\x18\r \x01(\x04R\x15substitutionWatermark\x12:\n" +
-	"\x19membership_watermark_term\x18\x0e \x01(\x04R\x17membershipWatermarkTerm\"H\n" +
+	"\x0fsuccessor_nodes\x18\v \x03(\x04R\x0esuccessorNodes\x12'\n" +
+	"\x0fwatermark_index\x18F \x01(\x04R\x0ewatermarkIndex\x12%\n" +
+	"\x0ewatermark_term\x18G \x01(\x04R\rwatermarkTerm\x124\n" +
+	"\x16is_generation_unstored\x18H \x01(\bR\x14isGenerationUnstoredJ\x04\b\f\x10\x0f\"\xaa\x01\n" +
+	"\vCopyRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x19\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\x12!\n" +
+	"\fis_promoting\x18\x06 \x01(\bR\visPromoting\"\x83\x01\n" +
+	"\tCopyReply\x12:\n" +
+	"\x06append\x18\x01 \x01(\v2\".lineal.replication.v1.RaftMessageR\x06append\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"H\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\xb3\x01\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\xcc\x01\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -1425,7 +1622,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vchunk_index\x18\x06 \x01(\x04R\n" +
-	"chunkIndex\x12\x12\n" +
+	"chunkIndex\x12\x17\n" +
+	"\ais_copy\x18F \x01(\bR\x06isCopy\x12\x12\n" +
 	"\x04data\x18\a \x01(\fR\x04data\"\xad\x01\n" +
 	"\vSnapshotAck\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
@@ -1475,7 +1673,7 @@ func file_lineal_replication_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_replication_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lineal_replication_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_lineal_replication_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_lineal_replication_v1_replication_proto_goTypes = []any{
 	(DataState)(0),         // 0: lineal.replication.v1.DataState
 	(*Envelope)(nil),       // 1: lineal.replication.v1.Envelope
@@ -1485,31 +1683,36 @@ var file_lineal_replication_v1_replication_proto_goTypes = []any{
 	(*Membership)(nil),     // 5: lineal.replication.v1.Membership
 	(*Probe)(nil),          // 6: lineal.replication.v1.Probe
 	(*ProbeReply)(nil),     // 7: lineal.replication.v1.ProbeReply
-	(*Digest)(nil),         // 8: lineal.replication.v1.Digest
-	(*SnapshotChunk)(nil),  // 9: lineal.replication.v1.SnapshotChunk
-	(*SnapshotAck)(nil),    // 10: lineal.replication.v1.SnapshotAck
-	(*ReplicaRecord)(nil),  // 11: lineal.replication.v1.ReplicaRecord
-	(*ValueBatch)(nil),     // 12: lineal.replication.v1.ValueBatch
-	(*Value)(nil),          // 13: lineal.replication.v1.Value
+	(*CopyRequest)(nil),    // 8: lineal.replication.v1.CopyRequest
+	(*CopyReply)(nil),      // 9: lineal.replication.v1.CopyReply
+	(*Digest)(nil),         // 10: lineal.replication.v1.Digest
+	(*SnapshotChunk)(nil),  // 11: lineal.replication.v1.SnapshotChunk
+	(*SnapshotAck)(nil),    // 12: lineal.replication.v1.SnapshotAck
+	(*ReplicaRecord)(nil),  // 13: lineal.replication.v1.ReplicaRecord
+	(*ValueBatch)(nil),     // 14: lineal.replication.v1.ValueBatch
+	(*Value)(nil),          // 15: lineal.replication.v1.Value
 }
 var file_lineal_replication_v1_replication_proto_depIdxs = []int32{
 	2,  // 0: lineal.replication.v1.Envelope.generations:type_name -> lineal.replication.v1.NodeGeneration
 	3,  // 1: lineal.replication.v1.Envelope.raft_messages:type_name -> lineal.replication.v1.RaftMessage
 	6,  // 2: lineal.replication.v1.Envelope.probes:type_name -> lineal.replication.v1.Probe
 	7,  // 3: lineal.replication.v1.Envelope.probe_replies:type_name -> lineal.replication.v1.ProbeReply
-	8,  // 4: lineal.replication.v1.Envelope.digests:type_name -> lineal.replication.v1.Digest
-	9,  // 5: lineal.replication.v1.Envelope.snapshot_chunks:type_name -> lineal.replication.v1.SnapshotChunk
-	10, // 6: lineal.replication.v1.Envelope.snapshot_acks:type_name -> lineal.replication.v1.SnapshotAck
-	4,  // 7: lineal.replication.v1.RaftMessage.entries:type_name -> lineal.replication.v1.Entry
-	5,  // 8: lineal.replication.v1.ProbeReply.membership:type_name -> lineal.replication.v1.Membership
-	0,  // 9: lineal.replication.v1.ProbeReply.data_state:type_name -> lineal.replication.v1.DataState
-	5,  // 10: lineal.replication.v1.ReplicaRecord.membership:type_name -> lineal.replication.v1.Membership
-	13, // 11: lineal.replication.v1.ValueBatch.values:type_name -> lineal.replication.v1.Value
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 4: lineal.replication.v1.Envelope.digests:type_name -> lineal.replication.v1.Digest
+	11, // 5: lineal.replication.v1.Envelope.snapshot_chunks:type_name -> lineal.replication.v1.SnapshotChunk
+	12, // 6: lineal.replication.v1.Envelope.snapshot_acks:type_name -> lineal.replication.v1.SnapshotAck
+	8,  // 7: lineal.replication.v1.Envelope.copy_requests:type_name -> lineal.replication.v1.CopyRequest
+	9,  // 8: lineal.replication.v1.Envelope.copy_replies:type_name -> lineal.replication.v1.CopyReply
+	4,  // 9: lineal.replication.v1.RaftMessage.entries:type_name -> lineal.replication.v1.Entry
+	5,  // 10: lineal.replication.v1.ProbeReply.membership:type_name -> lineal.replication.v1.Membership
+	0,  // 11: lineal.replication.v1.ProbeReply.data_state:type_name -> lineal.replication.v1.DataState
+	3,  // 12: lineal.replication.v1.CopyReply.append:type_name -> lineal.replication.v1.RaftMessage
+	5,  // 13: lineal.replication.v1.ReplicaRecord.membership:type_name -> lineal.replication.v1.Membership
+	15, // 14: lineal.replication.v1.ValueBatch.values:type_name -> lineal.replication.v1.Value
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_lineal_replication_v1_replication_proto_init() }
@@ -1523,7 +1726,7 @@ func file_lineal_replication_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_replication_v1_replication_proto_rawDesc), len(file_lineal_replication_v1_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,8 @@ type Cluster struct {
 	ReadRate float64
 	// PayloadSize is the number of random bytes in the data of each event.
 	PayloadSize int
+	// IgnoresHistory switches the safety checks off, for faults beyond the fault model.
+	IgnoresHistory bool
 	// IgnoresSenderRoutes delivers the envelopes of every machine of a node, whichever of them the receiver reaches.
 	IgnoresSenderRoutes bool
 	// EnvelopeCount, ByteCount and TraceHash summarize all envelopes that were sent.

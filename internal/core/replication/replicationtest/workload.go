@@ -67,6 +67,9 @@ func (n *Node) ReadHead(group uint64) eventlog.Cursor {
 func (n *Node) checkOutput(output *replication.Output) {
 	c := n.cluster
 	for _, result := range output.Applied {
+		if c.IgnoresHistory {
+			break
+		}
 		h := c.getHistory(result.Group)
 		if result.Status == storage.StatusCommitted && result.Head.Seq == uint64(len(h.hashes))+1 {
 			h.hashes = append(h.hashes, result.Head.Hash)
@@ -85,7 +88,7 @@ func (n *Node) checkOutput(output *replication.Output) {
 			continue
 		}
 		h := c.getHistory(change.Group)
-		if earlier, isTaken := h.leadersByTerm[change.Term]; isTaken {
+		if earlier, isTaken := h.leadersByTerm[change.Term]; isTaken && !c.IgnoresHistory {
 			c.t.Fatalf("at %v node %d became ready as %+v, after node %d in the same term", c.now, n.ID, change, earlier)
 		}
 		h.leadersByTerm[change.Term] = n.ID
@@ -94,7 +97,7 @@ func (n *Node) checkOutput(output *replication.Output) {
 	for _, read := range output.Reads {
 		expectedSeq, isPending := n.reads[read.RequestID]
 		delete(n.reads, read.RequestID)
-		if !isPending || (read.Err == nil && n.Host.HasReplica(read.Group) && n.ReadHead(read.Group).Seq < expectedSeq) {
+		if !isPending || (read.Err == nil && !c.IgnoresHistory && n.Host.HasReplica(read.Group) && n.ReadHead(read.Group).Seq < expectedSeq) {
 			c.t.Fatalf("at %v node %d finished %+v twice or before sequence number %d", c.now, n.ID, read, expectedSeq)
 		}
 	}
@@ -103,10 +106,14 @@ func (n *Node) checkOutput(output *replication.Output) {
 // Write makes every node that believes it leads group propose an event, and sometimes start a read.
 func (c *Cluster) Write(group uint64) {
 	for _, n := range slices.Concat(c.Nodes, c.duplicates) {
-		l := n.leaderships[group]
-		if n.Host == nil || l == nil || c.now < n.pauseEnd {
-			continue
-		}
+		n.Write(group)
+	}
+}
+
+// Write is Cluster.Write for one node.
+func (n *Node) Write(group uint64) {
+	c := n.cluster
+	if l := n.leaderships[group]; n.Host != nil && l != nil && c.now >= n.pauseEnd {
 		id := c.Random.Uint64()
 		record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "client", ID: fmt.Sprint("term", l.term, ".", l.head.Seq), Type: "test", Data: c.drawPayload()})
 		block := eventlog.NewBlock(l.head, record, 1)

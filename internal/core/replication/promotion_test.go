@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
@@ -43,9 +42,9 @@ func assertDisks(t *testing.T, c *replicationtest.Cluster) {
 	plan := surveyNodes(t, c).PlanResumption()
 	for _, n := range c.Nodes {
 		if n.Host != nil {
-			n.Host.PrepareSubstitutions(plan.Preparations[n.ID]...)
-			n.Host.AssertDiskIsCurrent()
-			outage.StartSubstitutions(n.Host, plan.Substitutions[n.ID])
+			n.Host.PreparePromotions(plan.Promotions[n.ID]...)
+			n.Host.AssertDiskIsCurrent(true)
+			outage.StartPromotions(n.Host, plan.Promotions[n.ID])
 			n.Wake()
 		}
 	}
@@ -105,7 +104,7 @@ func failVoterDuringExclusion(t *testing.T, seed uint64) *replicationtest.Cluste
 	return c
 }
 
-// interruptAssertion calls interrupt at every stage of a substitution.
+// interruptAssertion calls interrupt at every stage of a promotion.
 func interruptAssertion(t *testing.T, interrupt func(t *testing.T, c *replicationtest.Cluster)) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -137,7 +136,7 @@ func TestLearnerThatLosesPowerKeepsItsPromotionWithTheEndOfItsExclusion(t *testi
 		c := failVoterDuringExclusion(t, seed)
 		learner := c.GetNode(3)
 		assertDisks(t, c)
-		stepUntil(t, c, func() bool { return getGroupStatus(learner, 0).JointVoters != nil })
+		stepUntil(t, c, func() bool { return getGroupStatus(learner, 0).Promotion != nil })
 		c.Run(time.Duration(seed) * 200 * time.Microsecond)
 		restartNode(learner)
 		restartWithDisk(c.GetNode(1), kv.NewMemory())
@@ -167,39 +166,39 @@ func TestAbandonedAssertionYieldsToALaterOne(t *testing.T) {
 	})
 }
 
-func TestSubstitutedVoterDoesNotReviveItsHistory(t *testing.T) {
+func TestBypassedVoterDoesNotReviveItsHistory(t *testing.T) {
 	for _, isPaused := range []bool{false, true} {
 		t.Run(fmt.Sprint("paused=", isPaused), func(t *testing.T) {
 			c := excludeThirdNode(t, 1)
-			substituted, learner := c.GetNode(2), c.GetNode(3)
+			bypassed, learner := c.GetNode(2), c.GetNode(3)
 			if isPaused {
-				substituted.Pause(time.Minute)
+				bypassed.Pause(time.Minute)
 			} else {
-				substituted.Crash(true)
+				bypassed.Crash(true)
 			}
 			learner.Start()
 			for range 3 {
 				c.Run(2 * time.Second)
-				assertDisksWithout(t, c, substituted)
+				assertDisksWithout(t, c, bypassed)
 			}
 			c.Run(exclusionTime)
-			c.Isolate(substituted.ID, true, true)
+			c.Isolate(bypassed.ID, true, true)
 			commitEvents(t, c)
 			restartWithDisk(c.GetNode(1), kv.NewMemory())
 			c.HealLinks()
 			if c.Isolate(learner.ID, true, true); !isPaused {
-				substituted.Start()
+				bypassed.Start()
 			}
 			c.Run(2 * time.Minute)
 			require.Nil(t, c.FindLeader(0))
-			require.Zero(t, substituted.Host.AssertDiskIsCurrent())
+			require.Zero(t, bypassed.Host.AssertDiskIsCurrent(true))
 			c.HealLinks()
 			waitForConvergence(t, c, 0)
 		})
 	}
 }
 
-func TestSubstitutedVoterAsksALearnerThatRuns(t *testing.T) {
+func TestBypassedVoterAsksALearnerThatRuns(t *testing.T) {
 	c := failVoterBeforeReadmission(t, 1)
 	backup := c.GetNode(1).Engine.Clone()
 	assertUntilResumed(t, c)
@@ -213,7 +212,7 @@ func TestSubstitutedVoterAsksALearnerThatRuns(t *testing.T) {
 	waitForConvergence(t, c, 0)
 }
 
-func TestSubstitutedVoterStopsIfBothOtherDisksAreLost(t *testing.T) {
+func TestBypassedVoterStopsIfBothOtherDisksAreLost(t *testing.T) {
 	c := failVoterBeforeReadmission(t, 1)
 	assertUntilResumed(t, c)
 	unmountDisks(c.GetNode(1), c.GetNode(3))
@@ -223,7 +222,7 @@ func TestSubstitutedVoterStopsIfBothOtherDisksAreLost(t *testing.T) {
 	require.Equal(t, []uint64{1, 3}, getGroupStatus(c.GetNode(2), 0).LostNodes)
 }
 
-func TestLearnerSubstitutesAmongFiveReplicas(t *testing.T) {
+func TestLearnerIsPromotedAmongFiveReplicas(t *testing.T) {
 	c := startCluster(t, 5, 5, 1, replicationtest.Options{})
 	waitForConvergence(t, c, 0)
 	c.GetNode(5).Crash(true)
@@ -236,47 +235,65 @@ func TestLearnerSubstitutesAmongFiveReplicas(t *testing.T) {
 	require.True(t, slices.Contains(getGroupStatus(c.FindLeader(0), 0).Voters, 5))
 }
 
-// Without watermarks, nodes 1 and 2 are in a state that they also reach without an assertion, and in which they must continue.
-func TestKnownBugSubstitutedVoterRevivesItsHistoryWhileTheLearnerIsSilent(t *testing.T) {
-	knownbug.ExpectFailure(t, "K45")
-	requireNoRevivalWithoutTheLearner(t, func(*replicationtest.Cluster) {})
+// requireNoRevival requires that nodes 1 and 2 wait for node 3, also after another assertion.
+func requireNoRevival(t *testing.T, c *replicationtest.Cluster) {
+	c.Run(10 * time.Second)
+	require.True(t, c.FindLeader(0) == nil, "the earlier history has a leader")
+	require.Equal(t, []uint64{3}, getGroupStatus(c.GetNode(1), 0).AwaitedNodes)
+	c.GetNode(3).Start()
+	waitForConvergence(t, c, 0)
+	commitEvents(t, c)
 }
 
-func TestWatermarksKeepASubstitutedVoterFromRevivingItsHistory(t *testing.T) {
-	requireNoRevivalWithoutTheLearner(t, (*replicationtest.Cluster).StoreWatermarks)
+func TestVoterThatWasOnlyCutOffRevivesNothingBesideAnEmptyDisk(t *testing.T) {
+	c := excludeThirdNode(t, 1)
+	cutOff := c.GetNode(2)
+	c.Isolate(cutOff.ID, true, true)
+	c.GetNode(3).Start()
+	c.Run(5 * time.Second)
+	assertDisksWithout(t, c, cutOff)
+	c.Run(exclusionTime)
+	commitEvents(t, c)
+	c.GetNode(3).Crash(true)
+	restartWithDisk(c.GetNode(1), kv.NewMemory())
+	c.HealLinks()
+	c.Run(5 * time.Second)
+	require.NotNil(t, surveyNodes(t, c).PlanResumption().Refusal)
+	assertDisks(t, c)
+	requireNoRevival(t, c)
 }
 
-// requireNoRevivalWithoutTheLearner calls afterAssertion before node 1 forgets the assertion.
-func requireNoRevivalWithoutTheLearner(t *testing.T, afterAssertion func(*replicationtest.Cluster)) {
-	requireNoRevival := func(t *testing.T, c *replicationtest.Cluster) {
-		c.Run(time.Minute)
-		require.True(t, c.FindLeader(0) == nil, "the earlier history has a leader")
+// The watermarks are stored once, before the promotion starts.
+func TestBypassedVoterRevivesNothingBesideACopyFromBeforeTheAssertion(t *testing.T) {
+	c := failVoterBeforeReadmission(t, 1)
+	backup := c.GetNode(1).Engine.Clone()
+	assertDisks(t, c)
+	c.StoreWatermarks()
+	assertUntilResumed(t, c)
+	c.GetNode(3).Crash(true)
+	restartWithDisk(c.GetNode(1), backup)
+	c.GetNode(2).Start()
+	requireNoRevival(t, c)
+}
+
+// Node 3 is reachable from the two voters in turn, and the operator asserts on each side.
+func TestAssertionsOnBothSidesOfANetworkPartitionKeepOneHistory(t *testing.T) {
+	for seed := range uint64(60) {
+		c := excludeThirdNode(t, seed)
+		stopWrites := c.StartWrites(5*time.Millisecond, 0)
+		c.Isolate(2, true, true)
 		c.GetNode(3).Start()
-		waitForConvergence(t, c, 0)
-	}
-	t.Run("beside a copy from before the assertion", func(t *testing.T) {
-		c := failVoterBeforeReadmission(t, 1)
-		backup := c.GetNode(1).Engine.Clone()
-		assertUntilResumed(t, c)
-		afterAssertion(c)
-		c.GetNode(3).Crash(true)
-		restartWithDisk(c.GetNode(1), backup)
-		c.GetNode(2).Start()
-		requireNoRevival(t, c)
-	})
-	t.Run("after it was only cut off", func(t *testing.T) {
-		c := excludeThirdNode(t, 1)
-		cutOff := c.GetNode(2)
-		c.Isolate(cutOff.ID, true, true)
-		c.GetNode(3).Start()
-		c.Run(5 * time.Second)
-		assertDisksWithout(t, c, cutOff)
-		afterAssertion(c)
-		c.Run(exclusionTime)
-		commitEvents(t, c)
-		c.GetNode(3).Crash(true)
-		restartWithDisk(c.GetNode(1), kv.NewMemory())
+		c.Run(3 * time.Second)
+		for _, cutOffID := range []uint64{2, 1, 2, 1} {
+			c.HealLinks()
+			c.Isolate(cutOffID, true, true)
+			c.Run(2 * time.Second)
+			assertDisksWithout(t, c, c.GetNode(cutOffID))
+			c.Run(c.DrawDuration([]time.Duration{10 * time.Millisecond, 200 * time.Millisecond, 5 * time.Second}[seed%3]))
+		}
 		c.HealLinks()
-		requireNoRevival(t, c)
-	})
+		stopWrites()
+		waitForConvergence(t, c, 0)
+		commitEvents(t, c)
+	}
 }

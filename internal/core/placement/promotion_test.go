@@ -40,9 +40,9 @@ func (c *testCluster) runAssertionStep() outage.Resumption {
 	}
 	plan := survey.PlanResumption()
 	for _, n := range nodes {
-		n.Host.PrepareSubstitutions(plan.Preparations[n.ID]...)
-		getManager(n).AssertDiskIsCurrent()
-		outage.StartSubstitutions(n.Host, plan.Substitutions[n.ID])
+		n.Host.PreparePromotions(plan.Promotions[n.ID]...)
+		getManager(n).AssertDiskIsCurrent(true)
+		outage.StartPromotions(n.Host, plan.Promotions[n.ID])
 		n.Wake()
 	}
 	return plan
@@ -60,7 +60,7 @@ func (c *testCluster) failVoterDuringADrain(failedID uint64, delay time.Duration
 	c.GetNode(2).Start()
 }
 
-func TestExcludedReplicaSubstitutesAfterAMove(t *testing.T) {
+func TestExcludedReplicaIsPromotedAfterAMove(t *testing.T) {
 	for _, failedID := range []uint64{3, 4} {
 		t.Run(fmt.Sprint("failed=", failedID), func(t *testing.T) {
 			t.Parallel()
@@ -77,8 +77,8 @@ func TestExcludedReplicaSubstitutesAfterAMove(t *testing.T) {
 }
 
 // Each seed kills a voter at another stage of the swaps. That voter returns while the excluded
-// node, which has substituted for it, is silent, and while another node has an empty or old disk.
-func TestSubstitutionDuringASwapSurvivesALostDisk(t *testing.T) {
+// node, which was promoted without it, is silent, and while another node has an empty or old disk.
+func TestPromotionDuringASwapSurvivesALostDisk(t *testing.T) {
 	for seed := range 8 * *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -146,7 +146,7 @@ func (c *testCluster) runUntilLeaderMatches(isMatch func(replication.GroupStatus
 }
 
 // Each seed kills a voter while node 4 receives its snapshots. After the assertion, that voter returns beside an empty disk.
-func TestDestinationSubstitutesBeforeItsFirstSnapshot(t *testing.T) {
+func TestPromotionBeforeTheFirstSnapshotOfADestination(t *testing.T) {
 	for seed := range 2 * *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -179,7 +179,7 @@ func TestDestinationSubstitutesBeforeItsFirstSnapshot(t *testing.T) {
 }
 
 // The leader steps down without a new term, and the demoted source is neither a voter nor in the target.
-func TestDemotedSourceSubstitutesAfterItsLeaderStepsDown(t *testing.T) {
+func TestDemotedSourceIsPromotedAfterItsLeaderStepsDown(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 8, domainCount: 3})
 	c.GetNode(2).Crash(true)
@@ -232,8 +232,8 @@ func assertDisksDuringSlowDrain(t *testing.T, seed uint64) *testCluster {
 	return c
 }
 
-// Only node 3 knows that the swap has ended, so it later asks the destination, although the source has led the substitution.
-func TestDestinationStoresTheWatermarkOfASubstitution(t *testing.T) {
+// Only node 3 knows that the swap has ended, so it later asks the destination, although the source has led the promotion.
+func TestWipedDestinationRevivesNothingAfterAPromotion(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, clusterSize{nodeCount: 4, partitionCount: 16, domainCount: 3})
 	// The group returns to node 4. Otherwise that node's initial map would name other holders after the loss of its disk.
@@ -294,8 +294,8 @@ func TestAssertionWithFewerDomainsThanReplicasAfterTheSourceIsRemoved(t *testing
 }
 
 // Each seed kills a voter at another stage of a rebuild, and restarts the destination. After the assertion,
-// that voter returns while a substitute is silent, another node has an empty disk, and the operator asserts again.
-func TestSubstitutionOmitsARestartedDestinationWithoutACopy(t *testing.T) {
+// that voter returns while a participant is silent, another node has an empty disk, and the operator asserts again.
+func TestPromotionOmitsARestartedDestinationWithoutACopy(t *testing.T) {
 	for seed := range 2 * *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -329,7 +329,7 @@ func TestSubstitutionOmitsARestartedDestinationWithoutACopy(t *testing.T) {
 	}
 }
 
-func TestSubstitutionNeverOmitsTheOlderLearner(t *testing.T) {
+func TestPromotionNeverOmitsTheOlderLearner(t *testing.T) {
 	t.Parallel()
 	c := startSlowRebuild(t, 1)
 	c.Run(400 * time.Millisecond)
@@ -337,12 +337,10 @@ func TestSubstitutionNeverOmitsTheOlderLearner(t *testing.T) {
 	c.GetNode(2).Engine = kv.NewMemory()
 	c.GetNode(2).Start()
 	require.NotNil(t, c.assertDisks().Refusal)
-	require.ErrorIs(t, c.GetNode(1).Host.StartSubstitution(replication.Substitution{Nodes: []uint64{1, 4}}), replication.ErrStaleOrder)
 	require.True(t, c.FindLeader(0) == nil)
 }
 
-func TestKnownBugRestartedDestinationRefusesAnAssertionWithFiveReplicas(t *testing.T) {
-	knownbug.ExpectFailure(t, "K317")
+func TestPromotionOmitsARestartedDestinationAmongFiveReplicas(t *testing.T) {
 	c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 5, partitionCount: 1}, 5)
 	c.GetNode(2).Crash(true)
 	c.Run(rebuildDelay)
@@ -355,4 +353,5 @@ func TestKnownBugRestartedDestinationRefusesAnAssertionWithFiveReplicas(t *testi
 	c.GetNode(2).Start()
 	c.GetNode(6).Start()
 	require.Nil(t, c.assertDisks().Refusal)
+	c.requireLeaders()
 }

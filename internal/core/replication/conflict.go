@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/core/replication/replicationpb"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// Two histories of one group exist only after a fault beyond the model, such as old copies of most of its disks.
+// Both may hold acknowledged events, so a replica that meets the other one stops and keeps its data, across restarts too.
+// Only an operator gives that up: by Host.DiscardConflict, or by a reset, whose later epoch conflicts with nothing.
+
+var errDiverged = errors.New("the committed history differs from that of other replicas")
+
+// contradicts reports whether no log can hold both entry and the replica's committed entries.
+func (r *replica) contradicts(entry storage.EntryID) bool {
+	index := max(min(entry.Index, r.hardState.GetCommit()), r.log.truncated.Index)
+	term := r.log.findTerm(index)
+	if entry.Term == 0 || term == 0 || GetEpochStart(term) != GetEpochStart(entry.Term) {
+		return false
+	}
+	return (entry.Index <= index && entry.Term > term) || (entry.Index >= index && entry.Term < term)
+}
+
+// stopIfContradicted reports whether it has stopped r. entry is committed, or in a log that must include all of r's commits.
+func (r *replica) stopIfContradicted(entry storage.EntryID) bool {
+	if !r.contradicts(entry) {
+		return false
+	}
+	r.stopDiverged(fmt.Errorf("a peer has term %d at index %d of group %d: %w", entry.Term, entry.Index, r.group, errDiverged))
+	return true
+}
+
+// stopIfAppendConflicts checks the last entry of an append that r has committed. Raft would not notice a difference there.
+func (r *replica) stopIfAppendConflicts(m *replicationpb.RaftMessage) bool {
+	entry := storage.EntryID{Index: m.Index, Term: m.LogTerm}
+	if raftpb.MessageType(m.Type) == raftpb.MsgHeartbeat {
+		entry.Index = m.Commit
+	} else if index := min(r.hardState.GetCommit(), m.Index+uint64(len(m.Entries))); index > m.Index {
+		entry = storage.EntryID{Index: index, Term: m.Entries[index-m.Index-1].Term}
+	}
+	return r.stopIfContradicted(entry)
+}
+
+func (r *replica) stopDiverged(cause error) {
+	record := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(r.id), IsDiverged: true}
+	r.host.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: mustMarshal(record)}})
+	r.discard(cause)
+}
+
+func (known *remnant) isDiverged() bool { return known != nil && errors.Is(known.damage, errDiverged) }
+
+// mayCreateReplica reports whether an empty replica with id may take the place of what the node has left of group.
+func (h *Host) mayCreateReplica(group uint64, id replicaID) bool {
+	known := h.remnants[group]
+	return id.nodeID() == h.nodeID && id > known.getRemovedID() && (!known.isDiverged() || HasResetBetween(known.last.Index, id.creationIndex()))
+}
+
+// DiscardConflict lets the peers refill a replica that has diverged, or whose watermark they do not reach.
+func (h *Host) DiscardConflict(group uint64) {
+	if known := h.remnants[group]; known.isDiverged() {
+		known.damage = errors.New("an operator has given up its conflicting history")
+	}
+	delete(h.watermarks.Groups, group)
+	h.watermarks.isChanged = true
+	if r := h.replicas.get(group); r != nil {
+		r.recovery.evaluateAnswers()
+	}
+}
