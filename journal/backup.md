@@ -42,3 +42,19 @@ Loading the same large store with the importer took 27 s, so the restore is boun
 ## The status page
 
 It polls the newest 50 events instead of following the stream, because a store with thousands of events a second would flood the tab. Its policy requires Trusted Types, so the browser refuses any later use of `innerHTML`.
+
+## Starting a cluster from a backup
+A restore ran in a cluster that already served. One push before it made that store a conflict, and a device that dialed early saw an incomplete store. The manual said "keep devices away", which nobody can do with 1.5 million devices that redial.
+
+| Option | Verdict |
+|---|---|
+| A maintenance mode that an operator switches on and off | Rejected. It is a state that can be forgotten, and a push can precede it. |
+| A flag of `serve` | Rejected. It would stay in unit files, and needs a restart to end. |
+| A marker in each partition | Rejected. A store list or a new leader would need the same check, and ending it is not atomic. |
+| `init --from`: the initial map names the backup, and one later change ends the restore | Chosen. No map without the state exists before the end, so an outdated or restarted node refuses too. |
+
+The backup's checksum is its ID, so a rerun with the same backup resumes, and any other gets `already_initialized`. The files are verified before the cluster is created, since that cannot be undone. A backup of a cluster that is still restoring is refused, because it would look complete. The cost is one load of the map for each HTTP request.
+
+A backup cannot know later deletions, so `--deleted-stores` takes a list and restores their markers first. A line with surrounding spaces or JSON is refused: it would match no store, and the intended one would return silently.
+
+An export has no tombstones, so after an import a cloned device can commit an event that the original dropped. Extra lines would break every program that reads exports, and a second file is a second backup format. An import therefore counts as another history, like a restore of an older backup, and the fault model says so.

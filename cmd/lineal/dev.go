@@ -17,12 +17,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/internal/base/filelock"
-	"github.com/wistera/lineal/internal/core/startup"
-	"github.com/wistera/lineal/internal/server/node"
 )
 
 const (
@@ -34,10 +31,11 @@ const (
 )
 
 type devCommand struct {
-	Nodes          int      `default:"3" help:"Number of node processes, at most 50."`
-	DataDirectory  string   `name:"data-dir" default:"lineal-dev" type:"path" help:"Directory for the nodes' data and logs, and for cluster.json. Existing data is reused."`
-	Port           int      `default:"7400" help:"Port of the first node. The cluster uses ports up to PORT+99."`
-	ServeArguments []string `arg:"" optional:"" help:"Further flags for every node, after --; see lineal serve --help."`
+	Nodes          int         `default:"3" help:"Number of node processes, at most 50."`
+	DataDirectory  string      `name:"data-dir" default:"lineal-dev" type:"path" help:"Directory for the nodes' data and logs, and for cluster.json. Existing data is reused."`
+	Port           int         `default:"7400" help:"Port of the first node. The cluster uses ports up to PORT+99."`
+	Source         sourceFlags `embed:""`
+	ServeArguments []string    `arg:"" optional:"" help:"Further flags for every node, after --; see lineal serve --help."`
 }
 
 // devNode is one entry of cluster.json.
@@ -63,6 +61,10 @@ func (c *devCommand) Run(ctx context.Context) error {
 	}
 	if maxPort := math.MaxUint16 - maxDevNodeCount - c.Nodes + 1; c.Port < 1 || c.Port > maxPort {
 		return fmt.Errorf("--port is %d, expected 1 to %d", c.Port, maxPort)
+	}
+	job, request, err := c.Source.verifySource(ctx)
+	if err != nil {
+		return err
 	}
 	if err := os.MkdirAll(c.DataDirectory, 0o700); err != nil {
 		return err
@@ -92,8 +94,8 @@ func (c *devCommand) Run(ctx context.Context) error {
 		}
 	}
 	starts, startCtx := errgroup.WithContext(ctx)
-	starts.Go(func() error { return c.initializeCluster(startCtx, nodes[0]) })
-	starts.Go(func() error { return waitForDevNodes(startCtx, nodes) })
+	starts.Go(func() error { return initializeDevCluster(startCtx, nodes, request, job) })
+	starts.Go(func() error { return waitForDevNodes(startCtx, nodes, job == nil) })
 	if err := starts.Wait(); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -151,22 +153,6 @@ func (c *devCommand) checkNodeCount() error {
 	return nil
 }
 
-// initializeCluster does nothing if the cluster exists. It uses the peer port, because the flags for the nodes may require tokens.
-func (c *devCommand) initializeCluster(ctx context.Context, first *devNode) error {
-	var serve serveCommand
-	if _, err := kong.Must(&serve, kong.OptionFunc(useDecimalIntegers)).Parse(first.Command[2:]); err != nil {
-		return err
-	}
-	config, err := serve.buildConfig()
-	if err != nil || len(config.InitialNodes) == 0 {
-		return err
-	}
-	if _, err := node.RequestInit(ctx, config.PeerAddress, config.PeerTLS, startup.InitRequest{}); !startup.HasCode(err, startup.CodeInitialized) {
-		return err
-	}
-	return nil
-}
-
 func formatDevAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
 func formatDevPeers(port, nodeCount int) string {
@@ -192,7 +178,7 @@ func (c *devCommand) planNodes() ([]*devNode, error) {
 			executable, "serve", "--node-id", strconv.Itoa(index + 1), "--data-dir", directory, "--listen", address,
 			"--peer-address", formatDevAddress(c.Port + maxDevNodeCount + index),
 		}
-		if peers := formatDevPeers(c.Port, c.Nodes); c.Nodes > 1 {
+		if peers := formatDevPeers(c.Port, c.Nodes); c.Nodes > 1 || c.Source.From != nil {
 			// The stored placement has the addresses of the previous run, which may have had any port.
 			command = append(command, "--peers", peers, "--peer-dial", peers)
 		}
@@ -247,7 +233,7 @@ func (n *devNode) readLastLogLine() string {
 }
 
 // waitForDevNodes returns nil once all nodes are ready or ctx has ended.
-func waitForDevNodes(ctx context.Context, nodes []*devNode) error {
+func waitForDevNodes(ctx context.Context, nodes []*devNode, hasTimeout bool) error {
 	for start, readyCount := time.Now(), 0; readyCount < len(nodes) && ctx.Err() == nil; {
 		if nodes[readyCount].isReady(ctx) {
 			readyCount++
@@ -263,7 +249,7 @@ func waitForDevNodes(ctx context.Context, nodes []*devNode) error {
 			default:
 			}
 		}
-		if readyCount < len(nodes) && time.Since(start) > devStartTimeout {
+		if hasTimeout && readyCount < len(nodes) && time.Since(start) > devStartTimeout {
 			return fmt.Errorf("node %d is not ready after %v; see %s", readyCount+1, devStartTimeout, nodes[readyCount].logPath)
 		}
 	}

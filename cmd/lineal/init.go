@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/server/node"
 )
@@ -17,6 +16,7 @@ import (
 const initPollInterval = 50 * time.Millisecond
 
 type initCommand struct {
+	Source sourceFlags `embed:""`
 	Client clientFlags `embed:""`
 }
 
@@ -25,30 +25,42 @@ func (c *initCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var result node.InitResult
-	if err := client.CallJSON(ctx, http.MethodPost, node.InitPath, startup.InitRequest{RequestID: rand.Text()}, &result); err != nil {
+	job, request, err := c.Source.verifySource(ctx)
+	if err != nil {
 		return err
 	}
-	if err := c.waitUntilAvailable(ctx); err != nil {
+	request.RequestID = rand.Text()
+	var result node.InitResult
+	if err := client.CallJSON(ctx, http.MethodPost, node.InitPath, request, &result); err != nil {
+		return err
+	}
+	// A restore needs only a majority, and may resume while a node is down.
+	isSettled := func(member node.MemberStatus) bool {
+		return member.Status == nil && job != nil || member.Status != nil && member.Replicas.CheckSettled() == nil
+	}
+	if err := c.Client.waitForNodes(ctx, isSettled); err != nil {
 		return fmt.Errorf("created cluster %s, but it does not serve yet; see lineal status: %w", result.ClusterID, err)
+	}
+	if job != nil {
+		if err := job.fillNewCluster(ctx, &c.Client); err != nil || job.JSON {
+			return err
+		}
 	}
 	_, err = fmt.Printf("Created cluster %s.\n", result.ClusterID)
 	return err
 }
 
-// waitUntilAvailable waits until every node has its replicas and every partition a leader.
-func (c *initCommand) waitUntilAvailable(ctx context.Context) error {
+// waitForNodes waits until isDone is true for every node.
+func (f *clientFlags) waitForNodes(ctx context.Context, isDone func(node.MemberStatus) bool) error {
 	for start := time.Now(); ; time.Sleep(initPollInterval) {
 		var status node.ClusterStatus
-		if err := c.Client.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
+		if err := f.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(status.Nodes, func(member node.MemberStatus) bool {
-			return member.Status == nil || member.Replicas.CheckSettled() != nil
-		}) {
+		if !slices.ContainsFunc(status.Nodes, func(member node.MemberStatus) bool { return !isDone(member) }) {
 			return nil
 		}
-		if timeout := c.Client.RetryTimeout; timeout >= 0 && time.Since(start) > timeout {
+		if timeout := f.RetryTimeout; timeout >= 0 && time.Since(start) > timeout {
 			return fmt.Errorf("after %v: %s", timeout, strings.Join(status.Problems, " "))
 		}
 	}

@@ -17,12 +17,15 @@ func decodeLocalPath(ctx *kong.DecodeContext, target reflect.Value) error {
 	if err := ctx.Scan.PopValueInto("path", &path); err != nil {
 		return err
 	}
+	if target.Kind() == reflect.Pointer && target.IsNil() {
+		target.Set(reflect.New(target.Type().Elem()))
+	}
 	if urlPattern.MatchString(path) {
 		return fmt.Errorf("%q is a URL, expected a local path", path)
 	}
 	if path != "" && path != "-" {
 		path = kong.ExpandPath(path)
 	}
-	target.SetString(path)
+	reflect.Indirect(target).SetString(path)
 	return nil
 }

@@ -9,17 +9,32 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/base/textfile"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
 
 type restoreCommand struct {
-	Directory     string        `arg:"" type:"path" help:"Directory that lineal backup wrote."`
+	Directory string       `arg:"" type:"path" help:"Directory that lineal backup wrote."`
+	DryRun    bool         `env:"-" help:"Only verify the backup. This needs no cluster."`
+	Restore   restoreFlags `embed:""`
+	Client    clientFlags  `embed:""`
+}
+
+// restoreFlags is embedded by restore, init and dev.
+type restoreFlags struct {
 	DeletedStores string        `env:"-" type:"path" placeholder:"FILE" help:"File with the IDs of the stores that were deleted after the backup, one on each line. They stay deleted."`
-	DryRun        bool          `env:"-" help:"Only verify the backup. This needs no cluster."`
 	Transfer      transferFlags `embed:""`
-	Client        clientFlags   `embed:""`
+}
+
+// restoreJob loads one backup into a cluster.
+type restoreJob struct {
+	transferFlags
+	directory       string
+	manifest        *backup.Manifest
+	deletedStoreIDs []string
+	startTime       time.Time
 }
 
 type restoreResult struct {
@@ -29,17 +44,11 @@ type restoreResult struct {
 
 // Help extends the output of --help.
 func (*restoreCommand) Help() string {
-	return "The cluster may have any number of nodes and partitions. Keep devices away from it until the command has finished: " +
-		"before that, they would find their stores incomplete. Nothing that the cluster already has is replaced."
+	return "Nothing that the cluster already has is replaced, and it keeps serving clients. To start a new cluster from a backup, use lineal init --from."
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	startTime := time.Now()
-	manifest, err := backup.ReadManifest(c.Directory)
-	if err != nil {
-		return err
-	}
-	deletedStoreIDs, err := readStoreIDs(c.DeletedStores)
+	job, err := c.Restore.newJob(c.Directory)
 	if err != nil {
 		return err
 	}
@@ -49,34 +58,56 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		err = client.CallJSON(ctx, http.MethodGet, backupwire.SourcePath, nil, nil)
 	}
 	if err == nil {
-		err = c.Transfer.runPhase("Verifying", manifest.EventCount, func(options backup.Options) error {
-			return backup.Verify(ctx, c.Directory, manifest, options)
-		})
+		err = job.verifyBackup(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("%w (nothing was restored)", err)
 	}
-	result := restoreResult{transferResult: transferResult{c.Directory, c.DryRun, manifest.Summary}}
-	description := fmt.Sprintf("The backup of %s is intact: %s.\n", manifest.StartTime.Format(time.RFC3339), formatTotals(manifest.Totals))
 	if c.DryRun {
-		return c.Transfer.printResult(result, description)
+		return job.printReport(nil)
 	}
-	if err := backup.MarkDeleted(ctx, client, deletedStoreIDs); err != nil {
+	return job.restoreBackup(ctx, client)
+}
+
+func (f *restoreFlags) newJob(directory string) (job *restoreJob, err error) {
+	job = &restoreJob{transferFlags: f.Transfer, directory: directory, startTime: time.Now()}
+	if job.manifest, err = backup.ReadManifest(directory); err == nil {
+		job.deletedStoreIDs, err = readStoreIDs(f.DeletedStores)
+	}
+	return job, err
+}
+
+func (j *restoreJob) verifyBackup(ctx context.Context) error {
+	return j.runPhase("Verifying", j.manifest.EventCount, func(options backup.Options) error {
+		return backup.Verify(ctx, j.directory, j.manifest, options)
+	})
+}
+
+func (j *restoreJob) restoreBackup(ctx context.Context, client *apiclient.Client) error {
+	if err := backup.MarkDeleted(ctx, client, j.deletedStoreIDs); err != nil {
 		return err
 	}
 	var report backup.Report
-	err = c.Transfer.runPhase("Restoring", manifest.EventCount, func(options backup.Options) (err error) {
-		report, err = backup.Restore(ctx, client, c.Directory, manifest, options)
+	err := j.runPhase("Restoring", j.manifest.EventCount, func(options backup.Options) (err error) {
+		report, err = backup.Restore(ctx, client, j.directory, j.manifest, options)
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("%w; run the command again to resume", err)
 	}
-	result.Report = &report
-	if err := c.Transfer.printResult(result, description+formatReport(report, manifest.Totals, time.Since(startTime))); err != nil || report.ConflictCount == 0 {
+	if err := j.printReport(&report); err != nil || report.ConflictCount == 0 {
 		return err
 	}
-	return fmt.Errorf("%d stores are not restored, because the cluster has other content for them; restore into a new cluster", report.ConflictCount)
+	return fmt.Errorf("%d stores are not restored, because the cluster has other content for them; start a new cluster with lineal init --from", report.ConflictCount)
+}
+
+// printReport takes nil for a dry run.
+func (j *restoreJob) printReport(report *backup.Report) error {
+	text := fmt.Sprintf("The backup of %s is intact: %s.\n", j.manifest.StartTime.Format(time.RFC3339), formatTotals(j.manifest.Totals))
+	if report != nil {
+		text += formatReport(*report, j.manifest.Totals, time.Since(j.startTime))
+	}
+	return j.printResult(restoreResult{transferResult{j.directory, report == nil, j.manifest.Summary}, report}, text)
 }
 
 // readStoreIDs returns the lines of the file at path, which may be empty.

@@ -14,12 +14,13 @@ const formatVersion = 1
 // delta holds the nodes and groups of a Map that changed after BaseVersion. It
 // updates any map from that version on, so no history of changes is kept.
 type delta struct {
-	BaseVersion uint64       `json:"base_version"`
-	Version     uint64       `json:"version"`
-	UpgradeID   uint64       `json:"upgrade_id,omitempty"`
-	Nodes       []Node       `json:"nodes,omitempty"`
-	Groups      []assignment `json:"groups,omitempty"`
-	Quotas      *Quotas      `json:"quotas,omitempty"`
+	BaseVersion     uint64       `json:"base_version"`
+	Version         uint64       `json:"version"`
+	UpgradeID       uint64       `json:"upgrade_id,omitempty"`
+	Nodes           []Node       `json:"nodes,omitempty"`
+	Groups          []assignment `json:"groups,omitempty"`
+	Quotas          *Quotas      `json:"quotas,omitempty"`
+	HasRestoreEnded bool         `json:"has_restore_ended,omitempty"`
 }
 
 // buildDelta returns the changes after baseVersion, or nil if there are none.
@@ -27,7 +28,7 @@ func (m *Map) buildDelta(baseVersion uint64) *delta {
 	if m.Version <= baseVersion {
 		return nil
 	}
-	d := &delta{BaseVersion: baseVersion, Version: m.Version, UpgradeID: m.UpgradeID}
+	d := &delta{BaseVersion: baseVersion, Version: m.Version, UpgradeID: m.UpgradeID, HasRestoreEnded: m.hasRestoreEnded}
 	if m.quotas.getVersion() > baseVersion {
 		d.Quotas = m.quotas
 	}
@@ -50,6 +51,7 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 		return m, nil
 	}
 	next := m.clone(d.Version)
+	next.hasRestoreEnded = m.hasRestoreEnded || d.HasRestoreEnded
 	next.UpgradeID = d.UpgradeID
 	if replication.HasResetBetween(m.Version, d.Version) {
 		// d has every node. The reset may have lost a join that m includes.
@@ -77,7 +79,7 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 
 // clone returns a copy that the caller may change until it publishes it.
 func (m *Map) clone(version uint64) *Map {
-	return &Map{Creation: m.Creation, Version: version, UpgradeID: m.UpgradeID, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups), quotas: m.quotas}
+	return &Map{Creation: m.Creation, Version: version, UpgradeID: m.UpgradeID, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups), quotas: m.quotas, hasRestoreEnded: m.hasRestoreEnded}
 }
 
 // renumber returns m as a version that has changed every node and group, so that it replaces any earlier map.

@@ -80,6 +80,8 @@ type Creation struct {
 	ReplicaCount int `json:"replica_count"`
 	// InitRequestID identifies the request that has created the cluster, so that its sender can repeat it.
 	InitRequestID string `json:"init_request_id,omitempty"`
+	// BackupID identifies the backup with which the cluster starts, if any.
+	BackupID string `json:"backup_id,omitempty"`
 }
 
 // Map is one version of the cluster's membership and placement.
@@ -93,8 +95,9 @@ type Map struct {
 	// nodes is sorted by ID.
 	nodes []Node
 	// groups holds the partitions, followed by the metadata group.
-	groups []assignment
-	quotas *Quotas
+	groups          []assignment
+	quotas          *Quotas
+	hasRestoreEnded bool
 }
 
 // assignment is the placement of one group.

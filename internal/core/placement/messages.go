@@ -130,10 +130,11 @@ type Result struct {
 
 // ClusterStatus is the controller's view of the cluster.
 type ClusterStatus struct {
-	Controller uint64        `json:"controller"`
-	MapVersion uint64        `json:"map_version"`
-	Nodes      []NodeStatus  `json:"nodes"`
-	Quotas     []QuotaStatus `json:"quotas,omitempty"`
+	Controller  uint64        `json:"controller"`
+	MapVersion  uint64        `json:"map_version"`
+	Nodes       []NodeStatus  `json:"nodes"`
+	Quotas      []QuotaStatus `json:"quotas,omitempty"`
+	IsRestoring bool          `json:"is_restoring,omitempty"`
 	// MovingGroupCount counts the groups with a move in progress.
 	MovingGroupCount int `json:"moving_group_count"`
 	// LeaderlessGroupCount counts the groups that no node has recently reported to lead.

@@ -18,6 +18,10 @@ func (c *controller) handleRequest(now time.Duration, next *Map, request Request
 	if request.Action == ActionDescribe {
 		return &response{Status: c.describeCluster(now, next)}
 	}
+	if request.Action == ActionEndRestore {
+		next.hasRestoreEnded = true
+		return &response{}
+	}
 	if request.Action == ActionSetQuota || request.Action == ActionRemoveQuota {
 		return c.changeQuota(next, request)
 	}
@@ -195,7 +199,7 @@ func (c *controller) mayBeMember(now time.Duration, m *Map, draining Node) bool 
 
 func (c *controller) describeCluster(now time.Duration, m *Map) *ClusterStatus {
 	p := c.newPlanner(now, m)
-	status := &ClusterStatus{Controller: c.nodeID, MapVersion: c.current.Version, Quotas: c.describeQuotas(m)}
+	status := &ClusterStatus{Controller: c.nodeID, MapVersion: c.current.Version, Quotas: c.describeQuotas(m), IsRestoring: m.IsRestoring()}
 	replicaCounts := map[uint64]int{}
 	for _, group := range p.groups {
 		for _, nodeID := range m.Replicas(m.getGroupID(group.index)) {

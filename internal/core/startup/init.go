@@ -34,6 +34,8 @@ const (
 type InitRequest struct {
 	// RequestID, if set, is a random value that makes a repetition of a successful request succeed too.
 	RequestID string `json:"request_id,omitempty"`
+	// BackupID, if set, keeps clients away until placement.ActionEndRestore. A request with the same one counts as a repetition.
+	BackupID string `json:"backup_id,omitempty"`
 }
 
 // describeInitialCluster returns a value that is equal on nodes whose settings describe the same cluster.
@@ -59,7 +61,8 @@ func newInitializedError(nodeID uint64, clusterID string) *Error {
 
 // answerRepeatedInit is the answer of a member of current.
 func answerRepeatedInit(request InitRequest, nodeID uint64, current *placement.Map) Response {
-	if request.RequestID == "" || request.RequestID != current.InitRequestID {
+	isSameBackup := request.BackupID != "" && request.BackupID == current.BackupID
+	if !isSameBackup && (request.RequestID == "" || request.RequestID != current.InitRequestID) {
 		return Response{Error: newInitializedError(nodeID, current.ClusterID)}
 	}
 	return Response{Identity: Identity{ClusterID: current.ClusterID}}
@@ -74,8 +77,9 @@ func (s *Starter) answerInit(request Request) Response {
 		return Response{Error: newError(CodeRefused, "this node runs without --peers; send the request to one that has them")}
 	case s.ClusterID != "":
 		return Response{Error: newError(CodeRefused, "node %d runs with --cluster-id %s, so it waits for that cluster; start it without the flag to create a new one", s.Self.ID, s.ClusterID)}
-	case len(request.Init.RequestID) > maxRequestIDLength:
-		return Response{Error: newError(CodeRefused, "request_id has %d bytes, maximum %d", len(request.Init.RequestID), maxRequestIDLength)}
+	case max(len(request.Init.RequestID), len(request.Init.BackupID)) > maxRequestIDLength:
+		return Response{Error: newError(CodeRefused, "request_id has %d bytes and backup_id %d, maximum %d",
+			len(request.Init.RequestID), len(request.Init.BackupID), maxRequestIDLength)}
 	case nodes[0].ID == s.Self.ID:
 		err := s.initialize(request.Init, nodes)
 		// Another request may have committed first.
@@ -123,7 +127,7 @@ func (s *Starter) initialize(request InitRequest, nodes []placement.Node) error 
 	if _, err := io.ReadFull(s.Random, clusterID); err != nil {
 		return err
 	}
-	initial.ClusterID, initial.InitRequestID = hex.EncodeToString(clusterID), request.RequestID
+	initial.ClusterID, initial.InitRequestID, initial.BackupID = hex.EncodeToString(clusterID), request.RequestID, request.BackupID
 	for index, response := range s.Send(Request{Kind: KindPrepare, Map: initial}, addresses...) {
 		if response.Error != nil {
 			return describeNodeError(others[index], response.Error)

@@ -63,6 +63,8 @@ type Manifest struct {
 	Summary
 	// Files omits the partitions without stores.
 	Files []File `json:"files"`
+	// ID is the manifest's checksum. Only ReadManifest sets it.
+	ID string `json:"-"`
 }
 
 // File describes the file of one partition.
@@ -124,7 +126,7 @@ func ReadManifest(directory string) (*Manifest, error) {
 	case hashJSON(file.Backup) != file.SHA256:
 		err = fmt.Errorf("SHA-256 is %s, expected %s", hashJSON(file.Backup), file.SHA256)
 	default:
-		err = json.Unmarshal(file.Backup, manifest)
+		manifest.ID, err = file.SHA256, json.Unmarshal(file.Backup, manifest)
 	}
 	for _, listed := range manifest.Files {
 		if !filepath.IsLocal(listed.Name) {

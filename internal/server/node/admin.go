@@ -108,6 +108,7 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	}))
 	route(http.MethodPost, "trust-sequence-numbers", acceptChange(a.serveCutRemoval))
 	route(http.MethodPost, "restore/start", acceptChange(a.serveRestoreStart))
+	route(http.MethodPost, "restore/end", acceptChange(a.serveRestoreEnd))
 	route(http.MethodPost, "mark-event", a.serveEventMark)
 	for _, action := range []placement.Action{placement.ActionSetQuota, placement.ActionRemoveQuota} {
 		route(http.MethodPost, string(action), a.newQuotaHandler(action))

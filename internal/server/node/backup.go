@@ -24,6 +24,9 @@ func (b *Backend) ReadBackupPage(ctx context.Context, request *backupwire.PageRe
 		return nil, fmt.Errorf("partition %d of cluster %.64q was requested from cluster %q, which has %d partitions: %w",
 			partition, request.GetClusterId(), current.ClusterID, current.PartitionCount(), eventlog.ErrInvalid)
 	}
+	if b.placement.Load().IsRestoring() {
+		return nil, fmt.Errorf("the cluster is incomplete: it %s: %w", restoreExplanation, eventlog.ErrInvalid)
+	}
 	barrier, err := b.readBarrier(ctx, partition)
 	if err != nil {
 		return nil, err

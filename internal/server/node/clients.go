@@ -116,10 +116,14 @@ func (s *clientServer) evictStore(_ context.Context, storeID string) (struct{}, 
 	return struct{}{}, nil
 }
 
-// guardStart answers in the place of next while the node has no engine.
+// guardStart answers in the place of next while the node has no engine, or its stores are incomplete.
 func (s *clientServer) guardStart(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		switch reason := s.waitReason.Load(); {
+		reason := s.waitReason.Load()
+		if reason == nil && isStorePath(request.URL.Path) && s.placement.Load().IsRestoring() {
+			reason = new(error(errRestoring))
+		}
+		switch {
 		case reason == nil || (request.URL.Path == InitPath && request.Method == http.MethodPost):
 			next.ServeHTTP(response, request)
 		case request.URL.Path == "/healthz":

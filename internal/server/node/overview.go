@@ -175,6 +175,9 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 	}
 	status.explainOutages(current)
 	status.explainHistories()
+	if current.IsRestoring() {
+		status.Problems = append(status.Problems, "The cluster "+restoreExplanation+".")
+	}
 	slices.SortFunc(status.BusiestStores, leader.CompareActivity)
 	status.BusiestStores = status.BusiestStores[:min(len(status.BusiestStores), maxBusyStoreCount)]
 	return status

@@ -65,6 +65,8 @@ func (s *StatusReporter) judgeReadiness(counts ReplicaCounts) error {
 	switch {
 	case s.leadership.isStopping.Load():
 		return errStopped
+	case s.placement.Load().IsRestoring():
+		return errRestoring
 	case verdict.State.ShedsDevices():
 		return callError(fmt.Sprintf("node %d %s", s.config.NodeID, verdict.Describe()))
 	case counts.lacksContact && !s.wasReady.Load():

@@ -32,6 +32,7 @@ type Status struct {
 	Health          HealthStatus `json:"health"`
 	// HasOutdatedMap: the peer file shows that the disk is an old copy, and no node has supplied the newer map.
 	HasOutdatedMap bool `json:"has_outdated_map,omitempty"`
+	IsRestoring    bool `json:"is_restoring,omitempty"`
 	// StartID is random, and differs after each start of the node.
 	StartID string `json:"start_id"`
 	// LedPartitions lists the partitions that this node leads, in contact with a majority that commits.
@@ -123,7 +124,7 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 	status.NodeID, status.ClusterID, status.URL = s.config.NodeID, s.placement.Load().ClusterID, s.config.URL
 	status.Version, status.Commit, status.UptimeSeconds = release.Version, release.GetCommit(), time.Since(s.startTime).Seconds()
 	status.IsStopping, status.ConnectionCount = s.leadership.isStopping.Load(), s.gateway.ConnectionCount()
-	status.StartID = s.startID
+	status.StartID, status.IsRestoring = s.startID, s.placement.Load().IsRestoring()
 	status.IsReady = s.judgeReadiness(status.Replicas) == nil
 	verdict := s.health.verdict.Load()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
