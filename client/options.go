@@ -93,9 +93,12 @@ type Options struct {
 	RecoveryTimeout time.Duration
 	// MaxPendingSize bounds the pending events, in bytes. The default is 256 MiB.
 	MaxPendingSize int
-	// MinSnapshotBacklog is the number of missing events from which the Store asks for a published
-	// snapshot, which it takes if that is the smaller download; see Cluster.RunSnapshotWorker.
-	// The default is 10,000. With a negative value, it always reads the log.
+	// IsViewShared states that all devices and snapshot workers with this ReducerVersion build the same view,
+	// whoever their user is. Only then does the Store take published snapshots; see Cluster.RunSnapshotWorker.
+	IsViewShared bool
+	// MinSnapshotBacklog is the number of missing events from which the Store asks for a snapshot, which
+	// it takes if that is the smaller download. The default is 10,000. A positive value implies
+	// IsViewShared. With a negative value, the Store always reads the log.
 	MinSnapshotBacklog int
 	// isolateFunctions derives these from Reduce, Rebase and SkipEvent.
 	reduce    syncstate.Reducer

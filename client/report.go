@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -11,7 +12,8 @@ import (
 // reportState is what a Store tells operators through its node. The Store's mutex guards it.
 type reportState struct {
 	// reportedError stays after the error is overcome.
-	reportedError string
+	reportedError      string
+	reportedStaleCount int
 	// reportConnection is the latest connection that a node has welcomed.
 	reportConnection *connection
 }
@@ -33,6 +35,10 @@ func (s *Store) sendReport() {
 
 // reportStatus follows every change of the status. No other error hides a failure of Reduce.
 func (s *Store) reportStatus() {
+	if core := &s.machineStatus; core.StaleDecisionCount > s.reportedStaleCount && s.reducerErr == nil {
+		s.reportedStaleCount = core.StaleDecisionCount
+		s.reportError(errors.New(core.LastStaleReason))
+	}
 	if err := cmp.Or(s.callbackErr, s.connectionErr, s.machineStatus.PushError); err != nil && s.reducerErr == nil {
 		s.reportError(err)
 	}

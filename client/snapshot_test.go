@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -410,5 +411,24 @@ func TestSnapshotNeverTakesTheCheckpointPastACallback(t *testing.T) {
 			require.NoError(t, device.Close())
 			require.True(t, assert.ObjectsAreEqual(readLog(t, f.server), delivered), "OnConfirmed got %d events", len(delivered))
 		})
+	}
+}
+
+func TestOnlyASharedViewComesFromASnapshot(t *testing.T) {
+	f := newSnapshotFixture(t)
+	confirm(t, f.writer, newSlotEvents(600, slotCount)...)
+	last := confirm(t, f.writer, slices.Repeat([]client.Event{{Type: "note", Data: []byte("0"), ConflictKeys: []string{}}}, 10_000)...)
+	f.publishSnapshot(1)
+	for _, isViewShared := range []bool{false, true} {
+		f.takeRequests("")
+		// The reducer of this user ignores all events.
+		device := openStore(t, f.proxyURLs, client.Options{IsViewShared: isViewShared, Reduce: func(client.Transaction, *client.Event) error { return nil }})
+		if isViewShared {
+			require.Eventually(t, func() bool { return len(f.takeRequests("snapshot")) > 0 }, testTimeout, time.Millisecond)
+			return
+		}
+		waitForSeq(t, device, last.Seq)
+		require.Empty(t, f.takeRequests("snapshot"))
+		require.Empty(t, readView(device))
 	}
 }

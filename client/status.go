@@ -80,6 +80,9 @@ type Status struct {
 	// UnrecoverableCount is the number of this client's confirmed events that the server
 	// has lost and RecoverySnapshot lacked. It is 0 until the Store has first been live.
 	UnrecoverableCount int
+	// StaleDecisionCount is the number of this Store's confirmed events that Rebase would have dropped or replaced
+	// otherwise at their position in the log, because their ConflictKeys miss a read. Each Outcome has a Reason.
+	StaleDecisionCount int
 	// PassedEventCount is the length of Store.PassedEvents.
 	PassedEventCount int
 	// LastError is the latest obstacle to sync, or nil once that is overcome.
@@ -101,8 +104,8 @@ func (s *Store) getStatus() Status {
 	status := Status{
 		Cursor: core.Cursor, HeadSeq: progress.HeadSeq, Lag: progress.HeadSeq - core.Cursor.Seq, CatchUpProgress: 1, PendingCount: len(s.pending),
 		HasSynced: progress.HasSynced, IsViewOutdated: s.rebuildView != nil, UnrecoverableCount: core.UnrecoverableCount,
-		PassedEventCount: len(s.passedEvents),
-		LastError:        cmp.Or(s.storageErr, context.Cause(s.ctx), s.reducerErr, s.callbackErr, s.connectionErr, core.PushError, s.skippedEventsErr),
+		PassedEventCount: len(s.passedEvents), StaleDecisionCount: core.StaleDecisionCount,
+		LastError: cmp.Or(s.storageErr, context.Cause(s.ctx), s.reducerErr, s.callbackErr, s.connectionErr, core.PushError, s.skippedEventsErr),
 	}
 	fresh := s.readFreshness(time.Now())
 	if fresh.syncedAt != 0 {

@@ -125,7 +125,9 @@ func openStore(options Options) (*Store, error) {
 	options.ClientID, options.ReducerVersion, options.Start = state.clientID, initial.reducerVersion, nil
 	options.RetainedSize = cmp.Or(options.RetainedSize, defaultRetainedSize)
 	options.RecoverySize = cmp.Or(options.RecoverySize, max(defaultRecoverySize, options.RetainedSize))
-	options.MinSnapshotBacklog = cmp.Or(options.MinSnapshotBacklog, snapshotsync.DefaultMinBacklog)
+	if options.IsViewShared {
+		options.MinSnapshotBacklog = cmp.Or(options.MinSnapshotBacklog, snapshotsync.DefaultMinBacklog)
+	}
 	options.MaxPendingSize = cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)
 
 	s := &Store{

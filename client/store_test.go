@@ -5,6 +5,7 @@ import (
 	"iter"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/examples/jobs"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 func TestOpenRefusesInvalidOptions(t *testing.T) {
@@ -157,4 +159,28 @@ func TestDeviceLeavesIsolatedNode(t *testing.T) {
 	}
 	confirm(t, store, newEvent("note", 2))
 	require.NotEqual(t, isolatedURL, store.Status().URL)
+}
+
+func TestConflictKeysThatMissAReadAreReported(t *testing.T) {
+	urls := startCluster(t).URLs()
+	first, second := openStore(t, urls, client.Options{}), openStore(t, urls, client.Options{})
+	require.NoError(t, second.WaitUntilSynced(newContext(t)))
+	// This device pushes before it has read the first one's claim.
+	var isReleased atomic.Bool
+	late := openStore(t, startProxy(t, urls[0], proxyRules{forwardDown: func(_ int64, message *wire.ServerMessage) bool {
+		return isReleased.Load() || message.GetWelcome() != nil
+	}}), client.Options{})
+	confirm(t, first, newClaim(1, "Alice"))
+	claim := newClaim(1, "Bob")
+	claim.ConflictKeys = []string{"technician/Bob"}
+	receipt := commit(t, late, claim)
+	waitForSeq(t, second, 2)
+	isReleased.Store(true)
+	late.GoOffline()
+	late.GoOnline()
+
+	outcome := waitForOutcome(t, receipt)
+	require.Equal(t, client.Confirmed, outcome.Kind)
+	require.Contains(t, outcome.Reason, "conflict keys miss a read")
+	require.Equal(t, []int{0, 1}, []int{first.Status().StaleDecisionCount, late.Status().StaleDecisionCount})
 }

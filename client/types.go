@@ -61,6 +61,7 @@ type (
 
 	// Outcome is the final result of a commit: its Kind, the Event (the version in
 	// the log, if it was confirmed), whether it IsReplaced, and the Reason for a drop.
+	// A confirmed event has a Reason only if it counts in Status.StaleDecisionCount.
 	Outcome = syncstate.Outcome
 	// OutcomeKind is Confirmed, Dropped or Refused.
 	OutcomeKind = syncstate.OutcomeKind

@@ -65,10 +65,10 @@ func newLocalView(confirmed *layer) *localView {
 	return v
 }
 
-// IsLocalView reports whether view belongs to a replay for the app, which the server never sees.
+// IsLocalView reports whether the server never sees the decisions on view: those for the app, and those of checkDecision.
 func IsLocalView(view View) bool {
 	top, isLayer := view.(*layer)
-	if isLayer {
+	if isLayer && top.base != nil {
 		_, isLayer = top.base.(*localView)
 	}
 	return isLayer

@@ -42,6 +42,9 @@ type Machine struct {
 	// See SetCopiesExcluded.
 	areCopiesExcluded bool
 
+	staleDecisionCount int
+	lastStaleReason    string
+
 	connection connection
 	headSeq    uint64
 	pushError  error
@@ -174,6 +177,7 @@ func (m *Machine) PendingEvents() []eventlog.Record {
 func (m *Machine) Status() Status {
 	return Status{
 		Cursor: m.cursor, HeadSeq: m.headSeq, PendingCount: len(m.pending.events), PushError: m.pushError,
+		StaleDecisionCount: m.staleDecisionCount, LastStaleReason: m.lastStaleReason,
 		IsWelcomed: m.connection.isWelcomed, IsLive: m.connection.isLive(), UnrecoverableCount: m.recovery.countUnrecoverable(),
 	}
 }

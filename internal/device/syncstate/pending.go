@@ -1,7 +1,6 @@
 package syncstate
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -20,6 +19,9 @@ type pendingEvent struct {
 	// sent is the version that the open chain has at chainIndex, or nil.
 	sent       *version
 	chainIndex uint64
+	// wasSent stays set after the chain has ended. staleReason is the result of checkDecision.
+	wasSent     bool
+	staleReason string
 	// tombstones holds the latest sent tombstone of each kind, the last one last. The
 	// server may have committed any of them, whatever a later replay has decided.
 	tombstones []*version
@@ -33,7 +35,7 @@ type pendingEvent struct {
 }
 
 func (p *pendingEvent) setSent(sent *version) {
-	if p.sent = sent; sent.dropKind != "" {
+	if p.sent, p.wasSent = sent, true; sent.dropKind != "" {
 		p.tombstones = append(slices.DeleteFunc(p.tombstones, func(other *version) bool { return other.dropKind == sent.dropKind }), sent)
 	}
 }
@@ -92,9 +94,11 @@ func (m *Machine) resolveConfirmed(resolved *pendingEvent, logged *eventlog.Even
 	}
 	record := eventlog.NewRecord(logged)
 	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: record.Bytes, GroupID: resolved.metadata.GroupID})
-	original := &resolved.original
-	isReplaced := record.Type != original.Type || !bytes.Equal(record.Data, original.Data) || !record.ConflictKeys.Equal(original.ConflictKeys)
-	m.resolve(resolved, Outcome{Kind: Confirmed, Event: record.Event, IsReplaced: isReplaced}, record.Seq)
+	if resolved.staleReason != "" {
+		m.staleDecisionCount, m.lastStaleReason = m.staleDecisionCount+1, resolved.staleReason
+	}
+	isReplaced := !hasSameContent(&record.Event, &resolved.original.Event)
+	m.resolve(resolved, Outcome{Kind: Confirmed, Event: record.Event, IsReplaced: isReplaced, Reason: resolved.staleReason}, record.Seq)
 }
 
 // resolveDropped takes the kind from the server, and the reason from the device's replays.

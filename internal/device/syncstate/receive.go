@@ -162,6 +162,7 @@ func (m *Machine) reduceConfirmed(records []eventlog.Record) (appliedCount int, 
 	defer m.local.invalidateWrites(endWrite)
 	for index := range records {
 		event := &records[index].Event
+		m.checkDecision(event)
 		if err := m.reduceForeign(m.confirmed, event, event.Seq); err != nil {
 			m.confirmed.rollBack(endWrite)
 			return appliedCount, &ReducerError{Seq: event.Seq, Err: err}

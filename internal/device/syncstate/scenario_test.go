@@ -233,6 +233,9 @@ func (s *scenario) printOutcomes(title string, outcomes []syncstate.Outcome) {
 		if outcome.IsReplaced {
 			line += " replaced"
 		}
+		if outcome.Kind == syncstate.Confirmed && outcome.Reason != "" {
+			line += " stale"
+		}
 		lines = append(lines, line)
 	}
 	s.output = append(s.output, abbreviateList(lines)...)

@@ -73,7 +73,8 @@ type Outcome struct {
 	Event eventlog.Event
 	// IsReplaced reports that the version in the log differs from the committed one.
 	IsReplaced bool
-	Reason     string
+	// Reason is empty for a confirmed event, unless its decision was stale; see checkDecision.
+	Reason string
 }
 
 // Metadata is what a device stores with a pending event at its commit, and never
@@ -171,6 +172,9 @@ type Status struct {
 	PendingCount int
 	// UnrecoverableCount counts the own events that neither the server nor the device has kept.
 	UnrecoverableCount int
+	// StaleDecisionCount counts the confirmed outcomes that have a Reason, and LastStaleReason is the latest.
+	StaleDecisionCount int
+	LastStaleReason    string
 	// IsWelcomed reports that a node accepted the current connection.
 	IsWelcomed bool
 	// IsLive reports that catch-up has ended and that the node is in contact with

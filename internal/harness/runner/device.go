@@ -78,7 +78,7 @@ func (d *device) open(ctx context.Context, hasReader bool) (err error) {
 		StoreID: d.store.ID, ClientID: d.ID, Storage: client.InMemory(), Server: d.store.endpoint.newServer(d.store.ID, d.ID, d.link),
 		OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
 		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq]}, StartOffline: d.StartsOffline,
-		RecoverySize: -1,
+		RecoverySize: -1, IsViewShared: true,
 	}
 	instrument.ShareEvents(&options, d.app.Reduce, d.app.Rebase, d.store.decodeCache)
 	instrument.ObserveView(&options, d.recordSnapshot)

@@ -32,9 +32,7 @@ func (d *device) commit() {
 	if w.drawChance(d.atomicShare) {
 		eventCount = w.drawInt(2, 4)
 	}
-	d.isReading = true
 	view := draftView{mapView{}, d.machine.View()}
-	d.isReading = false
 	events := make([]eventlog.Event, eventCount)
 	for index := range events {
 		events[index], _ = w.drawEvent(view, d.clientID, d.newEventID(), deviceTypes)
@@ -86,7 +84,5 @@ func (d *device) checkGroups() {
 }
 
 func (d *device) isShown(key eventlog.EventKey) bool {
-	d.isReading = true
-	defer func() { d.isReading = false }()
 	return slices.ContainsFunc(d.machine.PendingEvents(), func(record eventlog.Record) bool { return record.Key() == key })
 }

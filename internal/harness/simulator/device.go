@@ -72,9 +72,6 @@ type deviceProcess struct {
 	idCount    int
 	// nextSearchTime is when the device may look for another snapshot.
 	nextSearchTime time.Duration
-	// isReading is set while the app reads its view. Those replays never reach the
-	// server, so they are no evidence for P6.
-	isReading bool
 }
 
 // addDevice starts a device from disk, which may be the copy of another device's.
@@ -123,7 +120,7 @@ func (d *device) rebase(view syncstate.View, event *eventlog.Event) syncstate.De
 		// Like a timestamp, this gives the retry after a crash other content than the log has.
 		result.Data = fmt.Appendf(nil, `%s,"process":%q}`, result.Data[:len(result.Data)-1], d.idPrefix)
 	}
-	if !d.isReading {
+	if !syncstate.IsLocalView(view) {
 		d.recorder.RecordReplay(view, event, result)
 	}
 	return toDecision(event, result)

@@ -64,9 +64,7 @@ func (s *stream) readPage() {
 	}
 	var state *eventstream.Device
 	if s.includesPending {
-		d.isReading = true
 		state = &eventstream.Device{ClientID: d.clientID, Cursor: cursor, Pending: d.machine.PendingEvents(), Drops: d.disk.drops}
-		d.isReading = false
 		for _, pending := range d.disk.Pending {
 			state.Unresolved.Append(pending.Event.ID)
 		}

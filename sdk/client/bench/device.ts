@@ -88,7 +88,13 @@ export async function measureCatchUp(options: DeviceOptions, storage: StorageBac
   const startTime = performance.now();
   // With a token, each new URL costs a CORS preflight.
   const server = { urls, getToken: () => "bench" };
-  const store = await openStore<Events, Values>({ storeId, storage, server, reduce: REDUCERS[reducer] });
+  const store = await openStore<Events, Values>({
+    storeId,
+    storage,
+    server,
+    reduce: REDUCERS[reducer],
+    isViewShared: true,
+  });
   await store.waitUntilSynced();
   const liveMs = performance.now() - startTime;
   await store.close();
@@ -173,6 +179,7 @@ export async function measureLive(options: LiveOptions, storage: StorageBackend,
     storage,
     server: { urls },
     reduce: REDUCERS[reducer],
+    isViewShared: true,
     rebase: (view, { data }) => (view.get(data.id) ? drop("exists") : keep()),
     onConfirmed: (events) => deliveries.push([events.at(-1)?.seq ?? 0, getTime()]),
   });

@@ -104,6 +104,11 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
    * A recovery snapshot is `invalid` for a storage that did not begin with one.
    */
   readonly start?: Snapshot<Events> | undefined;
+  /**
+   * States that all devices and snapshot workers with this reducerVersion build the same view, whoever their user is.
+   * Only then does the device take published snapshots. It is false by default, unless minSnapshotBacklog is set.
+   */
+  readonly isViewShared?: boolean | undefined;
   /** The number of missing events from which the device looks for a snapshot. The default is 10,000, and Infinity means never. */
   readonly minSnapshotBacklog?: number | undefined;
   /** Defers the first connection until goOnline. A tab that joins others adopts their setting. */

@@ -104,7 +104,7 @@ export interface Outcome<Events = Untyped> {
   readonly event: LogEvent<Events>;
   /** Whether the version in the log differs from the committed one. */
   readonly isReplaced: boolean;
-  /** Why the event was dropped or refused. */
+  /** Why the event was dropped or refused. A confirmed event has one only if it counts in `staleDecisionCount`. */
   readonly reason: string;
 }
 
@@ -229,6 +229,11 @@ export interface Status {
   readonly unrecoverableCount: number;
   /** The marked events that the reducer has failed on since the store was opened. */
   readonly passedEvents: readonly PassedEvent[];
+  /**
+   * How many confirmed events `rebase` would have dropped or replaced otherwise at their position in the log, because
+   * their `conflictKeys` miss a read. The owner counts them from its opening. Each outcome has a `reason`.
+   */
+  readonly staleDecisionCount: number;
   /** Whether this tab holds the connection. It is always true for a storage that tabs do not share. */
   readonly isOwner: boolean;
   /** Is false for memoryStorage, and for IndexedDB unless the browser has agreed not to evict the site's data. */

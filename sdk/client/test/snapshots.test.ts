@@ -192,6 +192,16 @@ describe("a device", () => {
     expect(scanView(await open({ startOffline: true }))).toEqual(scanView(store));
   });
 
+  test("makes no request unless the app states that its view is shared", async () => {
+    const { storeId, open, publish, link, allowBlocks } = await createFixture();
+    allowBlocks();
+    await getNode().seed(storeId, 10_000);
+    await publish();
+    const store = await open({ minSnapshotBacklog: undefined, reduce() {} });
+    await store.waitUntilSynced();
+    expect([link.resources, store.query((view) => view.scan(""))]).toEqual([[], []]);
+  });
+
   test("makes no request for a short backlog, and downloads only the changed parts for a long one", async () => {
     const { open, publish, seed, link, countParts, readManifest, expectReplayedView } = await createFixture();
     await publish();

@@ -2,10 +2,10 @@ import { inspect } from "node:util";
 import { runInNewContext } from "node:vm";
 import { expect, onTestFinished, test } from "vitest";
 import { parseJson } from "../src/eventlog/json.js";
-import { type Json, keep, memoryStorage, openStore, type StoreOptions, type Transaction } from "../src/index.js";
+import { drop, type Json, keep, memoryStorage, openStore, type StoreOptions, type Transaction } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { normalizeValue } from "../src/syncstate/values.js";
-import { createTemporaryPath, shareNode } from "./support/fixture.js";
+import { createTemporaryPath, readServerLog, shareNode, startProxy } from "./support/fixture.js";
 import { createStoreId } from "./support/server.js";
 
 const getNode = shareNode();
@@ -182,4 +182,22 @@ test.each<[string, (event: object) => unknown]>([
   expect(upgraded.getStatus().seq).toBe(1);
   const reader = await openUntyped({ ...options, reduce });
   await expect.poll(() => reader.getStatus()).toMatchObject({ ...expected, state: "stopped", seq: 0 });
+});
+
+test("conflict keys that miss a read are reported", async () => {
+  const [storeId, proxy] = [createStoreId(), await startProxy(getNode().url)];
+  const store = await openUntyped({
+    storeId,
+    server: { urls: [proxy.url] },
+    reduce: (transaction, { type }) => transaction.set(type, true),
+    rebase: (view) => (view.get("note") ? drop("too late") : keep()),
+  });
+  await store.waitUntilSynced();
+  proxy.discardsDownstream = true;
+  await getNode().seed(storeId, 1);
+  const receipt = await store.commit({ type: "claim", data: 1, conflictKeys: ["job"] });
+  await expect.poll(() => readServerLog(storeId, getNode().url)).toHaveLength(2);
+  proxy.heal();
+  expect(await receipt.wait()).toMatchObject({ kind: "confirmed", reason: expect.stringContaining("miss a read") });
+  expect(store.getStatus().staleDecisionCount).toBe(1);
 });

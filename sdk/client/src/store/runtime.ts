@@ -45,6 +45,7 @@ const INITIAL_LINK: LinkState = {
   headSeq: 0,
   liveSeq: 0,
   passedEvents: [],
+  staleDecisionCount: 0,
   syncedAt: 0,
   isLate: false,
   expiryTime: Infinity,
@@ -301,8 +302,9 @@ export class DeviceRuntime {
 
   #createSnapshotLoader(): SnapshotLoader {
     const { reduce, minSnapshotBacklog = DEFAULT_MIN_SNAPSHOT_BACKLOG } = this.options;
+    const { isViewShared = this.options.minSnapshotBacklog !== undefined } = this.options;
     const rows = new DownloadRows((task) => this.saver.runExclusively(task));
-    const minBacklog = reduce && canDecodeParts() ? minSnapshotBacklog : Infinity;
+    const minBacklog = reduce && isViewShared && canDecodeParts() ? minSnapshotBacklog : Infinity;
     return new SnapshotLoader(this.replica, this.rebuilder, new RemoteSnapshots(this.endpoint), rows, minBacklog);
   }
 
@@ -506,6 +508,7 @@ export class DeviceRuntime {
       pendingCount: this.replica.pending.length,
       unrecoverableCount: this.replica.machine.recovery?.unrecoverableCount ?? 0,
       passedEvents: this.marks.passedEvents,
+      staleDecisionCount: link.staleDecisionCount,
       isOwner: this.#syncer !== undefined || !this.saver.state.database.tabs,
       isStoragePersistent: this.saver.state.database.isPersistent ?? true,
       lastError: this.saver.error ?? this.stopSignal.reason ?? link.error ?? this.saver.quotaError,

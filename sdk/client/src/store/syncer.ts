@@ -47,6 +47,7 @@ export interface LinkState extends Freshness {
   /** Is set while a snapshot is downloaded. */
   readonly snapshotProgress?: number | undefined;
   readonly passedEvents: readonly PassedEvent[];
+  readonly staleDecisionCount: number;
   readonly error?: LinealError | undefined;
 }
 
@@ -144,6 +145,7 @@ export class Syncer {
       liveSeq: this.#liveSeq ?? 0,
       snapshotProgress,
       passedEvents: this.host.marks.passedEvents,
+      staleDecisionCount: machine.staleDecisionCount,
       error: this.#reducerError ?? this.host.callbacks.error ?? this.#error ?? machine.pushError,
     };
   }
@@ -196,7 +198,7 @@ export class Syncer {
         Math.min(Math.ceil(this.#flushTime - now), MAX_TIMEOUT_MS),
       );
     }
-    this.#updateReport();
+    this.#updateReport(effects);
     this.host.onEffects(effects);
     // This flushes again, so it must follow the delivery of these effects.
     if (effects.error) this.#connection?.fail(effects.error);
@@ -206,10 +208,12 @@ export class Syncer {
     if (this.#connection) this.flush();
   }
 
-  #updateReport(): void {
+  #updateReport({ checkpoint }: Effects): void {
     const { error, passedEvents } = this.getLinkState();
     const passed = passedEvents.length > this.#reportedPassCount ? passedEvents.at(-1) : undefined;
-    const message = error?.message ?? (passed && `passed marked event seq ${passed.seq}: ${passed.message}`);
+    const stale = checkpoint?.outcomes.findLast(({ kind, reason }) => kind === "confirmed" && reason);
+    const message =
+      error?.message ?? stale?.reason ?? (passed && `passed marked event seq ${passed.seq}: ${passed.message}`);
     this.#reportedPassCount = passedEvents.length;
     if (!message || message === this.#reportedError) return;
     this.#reportedError = message;

@@ -13,7 +13,16 @@ const TAKEOVER_BACKOFF_FACTOR = 4;
 const HEARTBEAT_INTERVAL_MS = 1000;
 /** Each message from the node moves expiryTime. Other tabs hear of that in steps. */
 const EXPIRY_STEP_MS = 250;
-const ANNOUNCED_FIELDS = ["state", "url", "error", "snapshotProgress", "passedEvents", "syncedAt", "isLate"] as const;
+const ANNOUNCED_FIELDS = [
+  "state",
+  "url",
+  "error",
+  "snapshotProgress",
+  "passedEvents",
+  "staleDecisionCount",
+  "syncedAt",
+  "isLate",
+] as const;
 
 /** The time of the default setting of a tab without a server. No tab adopts it, so startOffline still counts. */
 export const NO_SETTING_TIME = -1;

@@ -439,6 +439,7 @@ export class Chain {
   #setSentVersion(pending: PendingEvent, version: Version): void {
     this.#size += version.record.bytes.length - (pending.sent?.record.bytes.length ?? 0);
     pending.sent = version;
+    pending.wasSent = true;
     const { drop } = version;
     if (drop) pending.sentDrops = [...(pending.sentDrops ?? []).filter(({ kind }) => kind !== drop.kind), drop];
   }

@@ -31,7 +31,7 @@ import {
   type Recovery,
   RecoveryProgress,
 } from "./recovery.js";
-import { type AppFunctions, reduceForeign } from "./replay.js";
+import { type AppFunctions, checkDecision, reduceForeign } from "./replay.js";
 import { ScratchView } from "./scratch.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
 
@@ -115,6 +115,8 @@ export class Machine {
   headSeq: number;
   /** Why the last push was delayed, until an event is resolved. */
   pushError: LinealError | undefined;
+  /** Counts the confirmed outcomes that have a reason. */
+  staleDecisionCount = 0;
   /** When flush must be called without further input. */
   deadline = Infinity;
   /** All pushes wait until the cursor has reached it. */
@@ -338,6 +340,8 @@ export class Machine {
     // A failure also undoes the earlier events of an atomic group of this device.
     let [completeSeq, completeWrite] = [batch.start.seq, firstWrite];
     for (const record of batch.records) {
+      const own = this.#pending.findUnresolved(record.id, record.clientId);
+      if (own) checkDecision(this.#config, this.#confirmed, own, record);
       try {
         reduceForeign(this.#config, this.#confirmed, record);
       } catch (error) {
@@ -347,7 +351,7 @@ export class Machine {
         this.failedCursor = sliceBatch(batch, batch.start, record.seq).end;
         throw new ReducerError(record.seq, error);
       }
-      if (this.#pending.hasSuccessor(record)) continue;
+      if (own?.hasSuccessor) continue;
       completeSeq = record.seq;
       completeWrite = this.#confirmed.nextWrite;
     }
@@ -407,7 +411,8 @@ export class Machine {
     if (record.clientId !== this.#config.clientId && pending.sent) this.#connection.chain.end();
     this.#effects.ownEvents.push(createOwnEvent(record, pending.metadata.groupId));
     const isReplaced = !areBytesEqual(record.withClientId(this.#config.clientId).bytes, pending.original.bytes);
-    this.#resolve(pending, { kind: "confirmed", record, isReplaced, reason: "" }, record.seq);
+    if (pending.staleReason) this.staleDecisionCount++;
+    this.#resolve(pending, { kind: "confirmed", record, isReplaced, reason: pending.staleReason ?? "" }, record.seq);
   }
 
   #resolve(pending: PendingEvent, resolution: Resolution, seq: number): void {

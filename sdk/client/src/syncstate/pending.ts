@@ -55,6 +55,10 @@ export interface PendingEvent {
   /** The version that the open chain has at chainIndex. */
   sent: Version | undefined;
   chainIndex: number;
+  /** Stays set after the chain has ended. */
+  wasSent?: boolean;
+  /** The result of checkDecision. */
+  staleReason?: string;
   /**
    * The cause of the latest sent tombstone of each kind, the last one last. The server may have committed any
    * of them, whatever a later replay has decided.

@@ -1,10 +1,11 @@
 import type { StoreOptions } from "../api.js";
 import { getMessage, SeqReadError } from "../errors.js";
+import { areBytesEqual } from "../eventlog/bytes.js";
 import { createRecord, type LogRecord } from "../eventlog/record.js";
 import { createValidRecord } from "../eventlog/validate.js";
 import type { LogEvent, NewEvent } from "../types.js";
 import type { Layer } from "./layer.js";
-import type { Version } from "./pending.js";
+import type { PendingEvent, Version } from "./pending.js";
 
 /** The app's pure functions. */
 export type AppFunctions = Pick<StoreOptions, "reduce" | "rebase" | "skipEvent">;
@@ -33,6 +34,20 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
     const tombstone = createTombstone(original, "refused", getMessage(error));
     return { ...tombstone, hasReadSeq: target.hasReadSeq, ...(error instanceof SeqReadError && { error }) };
   }
+}
+
+/**
+ * Repeats the decision on an own event with keys, just before the confirmed view applies logged. The server has
+ * checked only the event's keys, so a different result means that they miss a read.
+ */
+export function checkDecision({ rebase }: AppFunctions, confirmed: Layer, own: PendingEvent, logged: LogRecord): void {
+  const { original, wasSent } = own;
+  // An earlier process may have decided with another version of the app.
+  if (!rebase || !wasSent || original.conflictKeys === null || logged.clientId !== original.clientId) return;
+  if (areBytesEqual(replayEvent({ rebase }, confirmed, original, 0).record.bytes, logged.bytes)) return;
+  own.staleReason =
+    `stale decision: rebase decides otherwise on event "${logged.id}" of type "${original.type}" at seq ${logged.seq}, ` +
+    "so its conflict keys miss a read, or rebase is not deterministic";
 }
 
 /** Lets `{ ...event, data }` and `{ ...event, dataJson }` mean what their author intends. */

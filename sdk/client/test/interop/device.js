@@ -21,10 +21,11 @@ const reportedStates = new Set();
 // The key "#" names the sequence of events in the view. Each new sequence is reported
 // with its last event, so that the Go side can compute the checker's witness for it.
 /** @type {import("@lineal/client").Reducer<Events, Record<string, string>>} */
-function reduce(transaction, event) {
+function reduce(transaction, { clientId, id, type, data, dataJson, conflictKeys }) {
+  const event = { clientId, id, type, data, dataJson, conflictKeys };
   const parent = transaction.get("#") ?? "";
   const state = createHash("sha256")
-    .update(JSON.stringify([parent, { ...event, seq: 0 }]))
+    .update(JSON.stringify([parent, event]))
     .digest("base64")
     .slice(0, 16);
   if (!reportedStates.has(state)) report({ kind: "state", state, parent, event });

@@ -250,7 +250,7 @@ class Scenario {
 function formatOutcomes(title: string, outcomes: Resolution[]): readonly string[] {
   return abbreviateList(
     outcomes.map(({ kind, record, reason, isReplaced }) => {
-      return `${title} ${kind} ${formatRecord(record)}${kind === "dropped" ? ` (${reason})` : ""}${isReplaced ? " replaced" : ""}`;
+      return `${title} ${kind} ${formatRecord(record)}${kind === "dropped" ? ` (${reason})` : ""}${isReplaced ? " replaced" : ""}${kind === "confirmed" && reason ? " stale" : ""}`;
     }),
   );
 }

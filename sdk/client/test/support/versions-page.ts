@@ -16,6 +16,7 @@ class VersionedTab {
       storage: indexedDbStorage(storeId),
       server: { urls: [url] },
       ...app,
+      isViewShared: true,
       reduce(transaction, event) {
         if (transaction.getSeq() === failedSeq) throw new Error("malformed");
         app.reduce?.(transaction, event);

@@ -1,0 +1,34 @@
+package syncstate
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// checkDecision repeats the decision on an own event with keys, just before the confirmed view applies
+// logged. The server has checked only the event's keys, so a different result means that they miss a read.
+func (m *Machine) checkDecision(logged *eventlog.Event) {
+	if m.config.Rebase == nil || len(m.pending.events) == 0 || logged.ClientID != m.config.ClientID {
+		return
+	}
+	own := m.findUnresolved(logged.ClientID, logged.ID)
+	// An earlier process may have decided with another version of the app.
+	if own == nil || !own.wasSent || own.original.ConflictKeys.IsWholeStore() {
+		return
+	}
+	expected := &own.original.Event
+	decision, err := m.callRebase(m.confirmed, *expected)
+	if decision.Replacement != nil {
+		expected = decision.Replacement
+	}
+	if err != nil || decision.IsDropped || !hasSameContent(expected, logged) {
+		own.staleReason = fmt.Sprintf("stale decision: rebase decides otherwise on event %q of type %q at seq %d, "+
+			"so its conflict keys miss a read, or rebase is not deterministic", logged.ID, own.original.Type, logged.Seq)
+	}
+}
+
+func hasSameContent(a, b *eventlog.Event) bool {
+	return a.Type == b.Type && bytes.Equal(a.Data, b.Data) && a.ConflictKeys.Equal(b.ConflictKeys)
+}
