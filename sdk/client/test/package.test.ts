@@ -52,7 +52,7 @@ test("the packed package, installed outside the checkout, compiles and runs the 
 test("a git URL, which installs the workspace's root, gives the same package", () => {
   const readManifest = (path: string) => JSON.parse(readFileSync(join(REPOSITORY_DIRECTORY, path), "utf8"));
   const [root, client] = [readManifest("package.json"), readManifest("sdk/client/package.json")];
-  for (const field of ["dependencies", "peerDependencies", "peerDependenciesMeta", "engines"]) {
+  for (const field of ["dependencies", "optionalDependencies", "peerDependencies", "peerDependenciesMeta", "engines"]) {
     expect(root[field], field).toEqual(client[field]);
   }
   expect(JSON.stringify(root.exports).replaceAll("sdk/client/", "")).toBe(JSON.stringify(client.exports));

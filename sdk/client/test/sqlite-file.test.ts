@@ -8,10 +8,10 @@ import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { memoryStorage, sqliteStorage } from "../src/index.js";
 import { openSqliteFile, sqliteFileStorage } from "../src/node.js";
 import { lockFile } from "../src/storage/file-lock.js";
+import { loadSystemLocks } from "../src/storage/system-locks.js";
 import { openAsyncDriver } from "./support/async-driver.js";
 import { createTemporaryPath, openDevice } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
-import { expectFailure } from "./support/known-bug.js";
 import { REPOSITORY_DIRECTORY } from "./support/server.js";
 
 const openFile = (path: string) => openDevice("store", undefined, { storage: sqliteFileStorage(path) });
@@ -200,9 +200,6 @@ function failNextCheckpoint(): void {
   onTestFinished(() => spy.mockRestore());
 }
 
-test("an overwrite at the start of the first checkpoint fails a commit after an open on a full disk", () =>
-  expectFailureAfterOverwrite("before", (path) => prepareCrashedFiles(path).then(failNextCheckpoint)));
-
 async function removeMarkers(path: string): Promise<void> {
   new Database(path).exec("DROP TABLE checkpoint_marker_0; DROP TABLE checkpoint_marker_1").close();
 }
@@ -210,18 +207,27 @@ async function removeMarkers(path: string): Promise<void> {
 test("a commit fails if the database is overwritten at the start of the first checkpoint after an upgrade", () =>
   expectFailureAfterOverwrite("before", removeMarkers));
 
-expectFailure(
-  "K6",
-  "an overwrite at the start of the first checkpoint fails a commit after an upgrade on a full disk",
-  () => expectFailureAfterOverwrite("before", (path) => removeMarkers(path).then(failNextCheckpoint)),
+test.each([
+  ["a crash", prepareCrashedFiles, 2],
+  ["an upgrade", removeMarkers, 0],
+])(
+  "after %s, a file is read-only if its first checkpoint fails on a full disk",
+  async (_, prepareFiles, pendingCount) => {
+    const { path } = await prepareOverwrite();
+    await prepareFiles(path);
+    failNextCheckpoint();
+    const store = await openFile(path);
+    expect(store.getStatus()).toMatchObject({ pendingCount });
+    const expected = { code: "storage", message: expect.stringContaining("free disk space") };
+    await expect(store.commitAll(createNotes(1))).rejects.toMatchObject(expected);
+    await store.close().catch(() => {});
+    const reopened = await openFile(path);
+    await reopened.commitAll(createNotes(1));
+    expect(reopened.getStatus()).toMatchObject({ pendingCount: pendingCount + 1 });
+  },
 );
 
 describe.runIf(process.platform === "linux")("on Linux", () => {
-  function hideFlockProgram(): void {
-    vi.stubEnv("PATH", dirname(createTemporaryPath()));
-    onTestFinished(() => void vi.unstubAllEnvs());
-  }
-
   async function openBesideForeignSocket(): Promise<void> {
     const path = createTemporaryPath();
     await (await openFile(path)).close();
@@ -244,18 +250,14 @@ describe.runIf(process.platform === "linux")("on Linux", () => {
 
   test("a process without access to the file cannot block its opening", openBesideForeignSocket);
 
-  test("an open fails without the program flock, and leaves the file usable", async () => {
-    const path = createTemporaryPath();
-    const store = await openFile(path);
-    // The copy releases SQLite's own lock.
-    fs.cpSync(dirname(path), createTemporaryPath("copy"), { recursive: true });
-    hideFlockProgram();
-    expect(openInOtherProcess(path)).toBe("storage");
-    await store.commitAll(createNotes(1));
-    await store.close();
-    await expect(openFile(path)).rejects.toThrow('the program "flock" of util-linux or BusyBox');
-    vi.unstubAllEnvs();
-    expect((await openFile(path)).getStatus().pendingCount).toBe(1);
+  test("an open fails if the file system has no lock that survives a copy", async () => {
+    const locks = await loadSystemLocks();
+    const { convertRecordLock } = locks;
+    // The call fails with EINVAL for a negative offset too.
+    const spy = vi.spyOn(locks, "convertRecordLock").mockImplementation((path) => convertRecordLock(path, -1));
+    onTestFinished(() => spy.mockRestore());
+    const expected = { code: "storage", message: expect.stringContaining("fcntl(F_OFD_SETLK) failed with EINVAL") };
+    await expect(openFile(createTemporaryPath())).rejects.toMatchObject(expected);
   });
 
   test("a closed file opens while a child process still has its descriptors", async () => {
@@ -270,29 +272,6 @@ describe.runIf(process.platform === "linux")("on Linux", () => {
     onTestFinished(() => void child.kill());
     await store.close();
     expect((await openFile(path)).getStatus().state).toBe("offline");
-  });
-
-  test.each([
-    ["flock", "did not end within 10 s"],
-    ["perl", "opened"],
-  ])("an open ends although the program %s hangs", async (program, expected) => {
-    const programPath = createTemporaryPath(program);
-    fs.writeFileSync(programPath, '#!/bin/sh\n: > "$0.started"; exec sleep 60', { mode: 0o700 });
-    vi.stubEnv("PATH", `${dirname(programPath)}:${process.env.PATH}`);
-    onTestFinished(() => void vi.useRealTimers().unstubAllEnvs());
-    vi.useFakeTimers({ toFake: ["setInterval", "clearInterval"] });
-    const result = openFile(createTemporaryPath()).then(() => "opened", String);
-    while (!fs.existsSync(`${programPath}.started`)) await new Promise((resolve) => setTimeout(resolve, 5));
-    vi.unstubAllEnvs().advanceTimersByTime(10_000);
-    expect(await result).toContain(expected);
-  });
-
-  test("an open reports the error of the program flock", async () => {
-    hideFlockProgram();
-    const script = "#!/bin/sh\necho 'flock: No locks available' >&2\nexit 1\n";
-    fs.writeFileSync(`${process.env.PATH}/flock`, script, { mode: 0o700 });
-    const expected = { code: "storage", message: expect.stringContaining("No locks available") };
-    await expect(openFile(createTemporaryPath())).rejects.toMatchObject(expected);
   });
 });
 
@@ -398,54 +377,33 @@ test("a file that is not in WAL mode does not admit another SQLite program", asy
   await expectCommitsBesideSqliteProgram(path, COUNT_QUERY);
 });
 
-test.runIf(process.platform === "linux")("an open fails if a copy admits a reader before perl runs", async () => {
+test.each(["NORMAL", "EXCLUSIVE"])("an open fails if a copy admits a reader in %s locking mode", async (mode) => {
   // The copy of an open file has its commits in the WAL, as after a kill.
   const [sourcePath, path] = [createTemporaryPath(), createTemporaryPath()];
   await (await openFile(sourcePath)).commitAll(createNotes(3));
   for (const suffix of ["", "-wal"]) fs.copyFileSync(sourcePath + suffix, path + suffix);
-  const wrapperPath = createTemporaryPath("perl");
-  const perlPath = execFileSync("sh", ["-c", "command -v perl"], { encoding: "utf8" }).trim();
-  const script = `#!/bin/sh\n: > "$0.paused"; while [ -e "$0.paused" ]; do sleep 0.01; done; exec "${perlPath}" "$@"`;
-  fs.writeFileSync(wrapperPath, script, { mode: 0o700 });
-  vi.stubEnv("PATH", `${dirname(wrapperPath)}:${process.env.PATH}`);
-  onTestFinished(() => void vi.unstubAllEnvs());
-  const opened = openFile(path);
-  await vi.waitUntil(() => fs.existsSync(`${wrapperPath}.paused`), { timeout: 20_000 });
-  vi.unstubAllEnvs();
-  fs.readFileSync(path);
-  const program = await startSqliteProgram(path, COUNT_QUERY);
-  expect(program.result).not.toBe("SQLITE_BUSY");
-  fs.rmSync(`${wrapperPath}.paused`);
-  await expect(opened.then(() => "opened")).rejects.toMatchObject({ code: "locked" });
-  await program.closeConnection();
+  const driver = await openSqliteFile(path);
+  let program: Awaited<ReturnType<typeof startSqliteProgram>> | undefined;
+  const storage = sqliteStorage(() => ({
+    close: () => driver.close(),
+    async execute(sql, parameters) {
+      if (sql === "PRAGMA journal_mode = WAL") {
+        fs.readFileSync(path);
+        program = await startSqliteProgram(path, `PRAGMA locking_mode = ${mode}`, COUNT_QUERY);
+      }
+      return driver.execute(sql, parameters);
+    },
+  }));
+  await expect(openDevice("store", undefined, { storage })).rejects.toMatchObject({ code: "locked" });
+  expect(program?.result).toBe("1");
+  await program?.closeConnection();
   expect((await openFile(path)).getStatus().pendingCount).toBe(3);
 });
 
-test("PERL5OPT=-Mstrict does not admit another SQLite program", () => {
-  vi.stubEnv("PERL5OPT", "-Mstrict");
+test("without any program on the search path, a reader changes nothing after a copy of the directory", () => {
+  vi.stubEnv("PATH", dirname(createTemporaryPath()));
   onTestFinished(() => void vi.unstubAllEnvs());
   return expectCommitsBesideSqliteProgram(createTemporaryPath(), COUNT_QUERY);
-});
-
-describe.runIf(process.platform === "linux")("without the program perl", () => {
-  function hidePerlProgram(): void {
-    const linkPath = createTemporaryPath("flock");
-    fs.symlinkSync(execFileSync("sh", ["-c", "command -v flock"], { encoding: "utf8" }).trim(), linkPath);
-    vi.stubEnv("PATH", dirname(linkPath));
-    onTestFinished(() => void vi.unstubAllEnvs());
-  }
-
-  test("a store commits, and keeps SQLite's own lock", async () => {
-    hidePerlProgram();
-    const path = createTemporaryPath();
-    await (await openFile(path)).commitAll(createNotes(1));
-    expect(await runSqliteProgram(path, COUNT_QUERY)).toBe("SQLITE_BUSY");
-  });
-
-  expectFailure("K343", "after a copy of the directory, a reader changes nothing", () => {
-    hidePerlProgram();
-    return expectCommitsBesideSqliteProgram(createTemporaryPath(), COUNT_QUERY);
-  });
 });
 
 const EXIT_STATEMENTS = ["process.exit()", 'process.kill(process.pid, "SIGKILL")'];

@@ -22,14 +22,6 @@ export class CheckpointMarkers {
     this.#nonce = undefined;
   }
 
-  /** Continues the cycle that a crash has interrupted, so the older marker stays out of the WAL if a checkpoint fails. */
-  resumeCycle(isInWal: (nonce: Buffer) => boolean): void {
-    if (!this.#hasTables()) return;
-    const query = `${TABLE_NAMES.map((name) => `SELECT nonce, cycle FROM ${name}`).join(" UNION ")} ORDER BY cycle DESC`;
-    const nonce = this.database.prepare(query).pluck().get() as Buffer | undefined;
-    if (nonce && isInWal(nonce)) this.#nonce = nonce;
-  }
-
   #hasTables(): boolean {
     return this.#readNumber(`count(*) FROM sqlite_master WHERE name = '${TABLE_NAMES[0]}'`) > 0;
   }
@@ -42,15 +34,16 @@ export class CheckpointMarkers {
     return nonce;
   }
 
-  /** Adds a marker to a file of an earlier release. */
-  tryCreateFirstMarker(): void {
-    if (this.#hasTables()) return;
+  /** Adds a marker to a new file or one of an earlier release. Returns false if that fails, as on a full disk. */
+  tryCreateFirstMarker(): boolean {
+    if (this.#hasTables()) return true;
     try {
       this.database.exec("BEGIN");
       this.commitWithMarker();
+      return true;
     } catch {
-      // A store must open on a full disk.
       if (this.database.inTransaction) this.database.exec("ROLLBACK");
+      return false;
     }
   }
 

@@ -132,7 +132,7 @@ class IndexedDatabase implements Database {
     try {
       return await write();
     } catch (error) {
-      if (!(error instanceof QuotaError && batch.mayUseReserve && (await this.#hasReserve()))) throw error;
+      if (!(error instanceof QuotaError && batch.mayUseReserve)) throw error;
       this.#reserveTermSignal = undefined;
       await this.#freeSpace([[RESERVE_STORE_NAME, (store) => store.delete(RESERVE_KEY)]]);
       return write();
@@ -168,6 +168,8 @@ class IndexedDatabase implements Database {
 
   async checkSpace(size: number): Promise<void> {
     await this.connection.migrateDatabase();
+    // Chromium measures the site's usage again only after a transaction has succeeded.
+    if (size > 0) await this.#freeSpace([[RESERVE_STORE_NAME, (store) => store.delete(PROBE_KEY)]]);
     await this.#requireReserve();
     if (size === 0) return;
     const bytes = createIncompressibleBytes(size);

@@ -16,12 +16,14 @@ import { CheckpointMarkers } from "./checkpoint-markers.js";
 import type { StorageBackend } from "./database.js";
 import { lockFile } from "./file-lock.js";
 import { type SqliteDriver, type SqliteRow, sqliteStorage } from "./sqlite.js";
-import { enterWalMode, pinSqliteLock } from "./sqlite-lock.js";
+import { loadSystemLocks, type SystemLocks } from "./system-locks.js";
 import { WalReader } from "./wal-reader.js";
 
 /** The WAL is copied into the database after this many transactions, or when it grows beyond MAX_WAL_SIZE bytes. */
 const MAX_WAL_TRANSACTION_COUNT = 32;
 const MAX_WAL_SIZE = 1 << 20;
+/** The first of the 510 bytes that each SQLite connection locks before it reads. */
+const SHARED_LOCK_OFFSET = (1 << 30) + 2;
 
 /** Keeps the state in the SQLite file at path, which is created with its directory. It needs better-sqlite3. */
 export function sqliteFileStorage(path: string): StorageBackend {
@@ -40,6 +42,8 @@ export async function openSqliteFile(path: string): Promise<SqliteDriver> {
   // better-sqlite3 trims the path.
   if (!/\S$/.test(path)) throw new LinealError("invalid", `the path "${path}" is empty or ends with white space`);
   const { default: Database } = await import("better-sqlite3");
+  // On Windows, SQLite's lock belongs to its handle.
+  const locks = process.platform === "win32" ? undefined : await loadSystemLocks();
   // An existing file is not opened: closing it would release SQLite's lock, which keeps other programs out.
   if (!existsSync(path)) {
     mkdirSync(dirname(path), { recursive: true, mode: 0o700 });
@@ -56,7 +60,7 @@ export async function openSqliteFile(path: string): Promise<SqliteDriver> {
       new WatchedFile(`${realPath}-wal`),
       new WatchedFile(`${realPath}-lock`),
     ] as const;
-    return createDriver(new Database(realPath, { timeout: 0 }), files, releaseLock);
+    return createDriver(new Database(realPath, { timeout: 0 }), files, locks, releaseLock);
   } catch (error) {
     releaseLock();
     throw error;
@@ -66,6 +70,7 @@ export async function openSqliteFile(path: string): Promise<SqliteDriver> {
 function createDriver(
   database: Database,
   files: readonly [main: WatchedFile, wal: WatchedFile, lock: WatchedFile],
+  locks: SystemLocks | undefined,
   releaseLock: () => void,
 ): SqliteDriver {
   const statements = new Map<string, Statement>();
@@ -77,6 +82,7 @@ function createDriver(
   let walFrameCount = 0;
   let initialChangeCount: unknown;
   let isFirstTransaction = true;
+  let isReadOnly = false;
   let releasePinnedLock: (() => void) | undefined;
   const runStatement = (sql: string, parameters: unknown[] = []): SqliteRow[] => {
     const statement = statements.get(sql) ?? database.prepare(sql);
@@ -92,6 +98,7 @@ function createDriver(
     // A transaction that only reads must work on a full disk, and gets no marker.
     let nonce: Buffer | undefined;
     if (readChangeCount() === initialChangeCount) runStatement("COMMIT");
+    else if (isReadOnly) throw new Error(`"${mainFile.path}" is read-only until it is opened with free disk space`);
     else nonce = markers.commitWithMarker();
     mainFile.checkState();
     // The first transaction may change the schema, which total_changes does not count.
@@ -106,14 +113,10 @@ function createDriver(
     }
     if (isFirstTransaction) {
       isFirstTransaction = false;
-      // The next checkpoint needs a marker that is only in the main file. The store has not read its state yet.
-      markers.tryCreateFirstMarker();
-      markers.resumeCycle((storedNonce) => {
-        walFrameCount = walReader.countRecoverableFrames(storedNonce);
-        return walFrameCount > 0;
-      });
+      // A checkpoint notices an overwrite only by a marker in the main file. The store has not read its state yet.
+      const hasMarker = markers.tryCreateFirstMarker();
       walFile.recordState();
-      runCheckpoint();
+      isReadOnly = !runCheckpoint() || !hasMarker;
     } else if (
       ++walTransactionCount >= MAX_WAL_TRANSACTION_COUNT ||
       walFile.size > Math.max(previousWalSize, MAX_WAL_SIZE)
@@ -121,7 +124,8 @@ function createDriver(
       runCheckpoint();
     }
   };
-  const runCheckpoint = () => {
+  /** Returns false if the WAL still has the commits, as on a full disk. */
+  const runCheckpoint = (): boolean => {
     walTransactionCount = 0;
     // The checkpoint changes the file's size and time itself, so only the content can show another writer.
     const readContent = () => readLastKeys(database) + markers.readMarkers();
@@ -130,9 +134,10 @@ function createDriver(
     const isComplete = tryCheckpoint(database, "PASSIVE");
     mainFile.recordState();
     if (readContent() !== expectedContent) throw mainFile.createModifiedError();
-    if (!isComplete) return;
+    if (!isComplete) return false;
     markers.startCycle();
     walFrameCount = 0;
+    return true;
   };
   return {
     execute(sql, parameters) {
@@ -143,17 +148,12 @@ function createDriver(
         for (const file of files) file.removeWorldAccess();
         return [];
       }
-      // A foreign file is refused before this statement.
-      const needsPinnedLock = sql === "PRAGMA journal_mode = WAL" && !releasePinnedLock;
-      if (needsPinnedLock) enterWalMode(database);
       const rows = runStatement(sql, parameters);
+      // A foreign file is refused before this statement, after which SQLite keeps its exclusive lock.
+      if (sql === "PRAGMA journal_mode = WAL" && locks) releasePinnedLock ??= pinSqliteLock(database, locks);
       if (sql.startsWith("BEGIN")) initialChangeCount = readChangeCount();
       if (!database.inTransaction) for (const file of files) file.recordState();
-      if (!needsPinnedLock) return rows;
-      return pinSqliteLock(database).then((release) => {
-        releasePinnedLock = release;
-        return rows;
-      });
+      return rows;
     },
     close() {
       if (!database.open) return;
@@ -165,6 +165,20 @@ function createDriver(
       releaseLock();
     },
   };
+}
+
+/**
+ * SQLite's POSIX lock ends when the app closes any descriptor of the file. Another SQLite program could then write,
+ * or copy outdated frames of the WAL into the file as it closes. So one byte gets a lock that outlasts such a close,
+ * while the others exclude those programs. The returned function must follow the close of database.
+ */
+function pinSqliteLock(database: Database, locks: SystemLocks): () => void {
+  try {
+    return locks.convertRecordLock(database.name, SHARED_LOCK_OFFSET);
+  } catch (cause) {
+    if ((cause as NodeJS.ErrnoException).code !== "EAGAIN") throw cause;
+    throw new LinealError("locked", `another program has the SQLite file "${database.name}" open`, { cause });
+  }
 }
 
 /** Reads the last key of each log, bypassing SQLite's cache. Every write changes one. */
