@@ -41,6 +41,7 @@ type clientServer struct {
 	http          *http.Server
 	snapshots     *viewSnapshots
 	acceptOnce    sync.Once
+	requests      requestTracker
 	compactions   compactionWaiter
 	// waitReason is set while the node accepts connections but has no engine.
 	waitReason atomic.Pointer[error]
@@ -86,7 +87,7 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	statuspage.Register(mux)
 	mux.Handle("GET /metrics", metricsHandler)
 	s.http = &http.Server{
-		Handler:           httpapi.GuardOrigin(origins, s.guardStart(httpapi.TrackUploads(httpapi.ExpandStoreParameter(mux)))),
+		Handler:           httpapi.GuardOrigin(origins, s.guardStart(s.requests.trackRequests(httpapi.TrackUploads(httpapi.ExpandStoreParameter(mux))))),
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 		ConnContext: httpapi.AttachConnection, ConnState: gateway.TrackIdleSocket,
 		// Anyone can cause these messages, such as those about failed TLS handshakes.

@@ -3,14 +3,21 @@ package node
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 const (
 	// drainTimePerDevice moves devices away at a rate that the other nodes absorb.
 	drainTimePerDevice = 2 * time.Millisecond
 	requestGracePeriod = 2 * time.Second
+	// A load balancer counts as updated once it has sent no request for balancerQuietPeriod.
+	balancerQuietPeriod = 1500 * time.Millisecond
+	maxBalancerDelay    = 5 * time.Second
 	// peerDrainTimeout bounds the wait for a peer that is silent.
 	peerDrainTimeout = time.Second
 )
@@ -26,12 +33,47 @@ func (n *Node) Shutdown(ctx context.Context, maxDrainPeriod time.Duration) error
 	steps.Go(func() {
 		n.clients.gateway.Drain(ctx, min(maxDrainPeriod, time.Duration(n.clients.gateway.ConnectionCount())*drainTimePerDevice))
 	})
+	if len(n.placement.Load().Nodes()) > 1 {
+		steps.Go(func() { n.clients.requests.waitForBalancer(ctx, min(maxDrainPeriod, maxBalancerDelay)) })
+	}
 	steps.Wait()
 	graceCtx, cancel := context.WithTimeout(ctx, requestGracePeriod)
 	defer cancel()
 	n.clients.shutDown(graceCtx)
 	n.drainPeerMessages(ctx)
 	return n.Close()
+}
+
+// requestTracker lets a stopping node serve until its load balancer has noticed.
+type requestTracker struct {
+	lastRequestTime atomic.Pointer[time.Time]
+	isDraining      atomic.Bool
+}
+
+func (t *requestTracker) trackRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if path := request.URL.Path; path != wire.Path && isStorePath(path) {
+			t.lastRequestTime.Store(new(time.Now()))
+			if t.isDraining.Load() {
+				// A balancer of connections moves only new ones, and closing an idle one races with its next request.
+				response.Header().Set("Connection", "close")
+			}
+		}
+		next.ServeHTTP(response, request)
+	})
+}
+
+func (t *requestTracker) waitForBalancer(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	t.isDraining.Store(true)
+	for last := t.lastRequestTime.Load(); last != nil && time.Since(*last) < balancerQuietPeriod; last = t.lastRequestTime.Load() {
+		select {
+		case <-time.After(time.Until(last.Add(balancerQuietPeriod))):
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // drainPeerMessages delivers the last answers of the handover. Without them, a peer
