@@ -40,6 +40,6 @@ An unknown type fails `store.events()`, so the provider filters that stream. Thi
 A pending event without a nonce gets one from its number, which each copy of the log derives alike ([K329](k329-livestore-restored-device-repeats-event.md)).
 
 ## Cost
-A rebase runs each pending materializer twice in the leader, and three times in a session. One remote event under 1,000 pending ones took 1.78, 1.80 and 2.01 s before, and 1.89, 2.24 and 2.47 s after, alternately on three busy cores.
+The source grew from 3,520 to 4,007 lines. A rebase runs each pending materializer twice in the leader, and three times in a session. One remote event under 1,000 pending ones took 1.78, 1.80 and 2.01 s before, and 1.89, 2.24 and 2.47 s after, alternately on three busy cores.
 
-`convergence.test.ts` passed 30 seeds (`LINEAL_SEED_COUNT=30`). After each of 14 kills at 70 ms steps through an opening that rebuilds 5,000 events, the next one had 5,000 rows.
+`convergence.test.ts` passed 30 seeds (`LINEAL_SEED_COUNT=30`). After each of 14 kills at steps of 70 ms, 8 of them during an opening that rebuilds 5,000 events, the next opening had 5,000 rows.
