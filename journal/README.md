@@ -13,7 +13,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K7](k007-older-tab-decides-newer-commit.md) | fixed | An older reducer could decide the commit of a suspended tab with a newer one |
 | [K8](k008-upgraded-storage-reports-has-synced.md) | fixed | A storage of release 0.1.0 reported `hasSynced` during its first sync |
 | [K9](k009-view-older-than-pending-commit.md) | fixed | After a reload, the view could be older than the one on which a pending commit was made |
-| [K10](k010-second-history-after-empty-start.md) | **partly fixed** | Initial nodes that started empty acknowledged a second history |
+| [K10](k010-second-history-after-empty-start.md) | fixed | Initial nodes that started empty acknowledged a second history |
 | [K11](k011-old-disks-on-a-majority.md) | detected | Old disk copies on a majority, or empty disks on all nodes, went unnoticed |
 | [K12](k012-old-disk-beside-wiped-voter.md) | **partly fixed** | An old disk beside a wiped former voter revived a stale history |
 | [K13](k013-recovered-event-dropped-after-timeout.md) | **open** | An acknowledged event is dropped if its dependency returns after 1 to 24 hours |
@@ -365,17 +365,17 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K360](k360-resumed-owner-receipts-hang.md) | fixed | The receipts of a resumed owner tab never settle |
 | [K361](k361-large-calls-block-peer-replies.md) | fixed | Stalled writes of snapshot parts delay a node's reads of other stores |
 | [K362](k362-one-store-takes-all-upload-slots.md) | fixed | One store's slow or stalled uploads delay a worker's other snapshots |
-| [K363](k363-reused-address-duplicates-node-id.md) | **partly fixed** | A reused peer address gives two running nodes one ID |
-| [K364](k364-reused-seed-address-stops-nodes.md) | **partly fixed** | Running nodes exit when another cluster uses their seed's former address |
+| [K363](k363-reused-address-duplicates-node-id.md) | fixed | A reused peer address gives two running nodes one ID |
+| [K364](k364-reused-seed-address-stops-nodes.md) | fixed | Running nodes exit when another cluster uses their seed's former address |
 | [K365](k365-retired-machine-joins-former-cluster.md) | fixed | A retired machine joins its former cluster instead of its seed |
 | [K366](k366-wiped-node-takes-dead-node-id.md) | fixed | A node at a dead node's address takes that node's ID after a lost disk |
-| [K367](k367-replaced-node-with-moved-seed.md) | **partly fixed** | A replaced machine cannot join after its seeds have moved |
+| [K367](k367-replaced-node-with-moved-seed.md) | fixed | A replaced machine cannot join after its seeds have moved |
 | [K368](k368-dev-returns-to-first-port.md) | fixed | `lineal dev` does not start on its first port after a run on another |
 | [K369](k369-drop-lookup-blocks-live-stream.md) | fixed | An unanswered `POST drops` blocks a live stream |
 | [K370](k370-empty-nodes-cut-off-survivors.md) | fixed | Stopped nodes that no majority needs make all running nodes unready |
 | [K371](k371-large-push-overflows-peer-queues.md) | fixed | With a small budget, one large push makes other stores' pushes fail |
 | [K372](k372-resumed-tab-keeps-replaced-client-id.md) | **partly fixed** | A resumed tab keeps a replaced client ID, and commits an event twice |
-| [K373](k373-upgraded-predecessor-disk-is-accepted.md) | **partly fixed** | A cluster accepts the disk of an upgraded predecessor |
+| [K373](k373-upgraded-predecessor-disk-is-accepted.md) | fixed | A cluster accepts the disk of an upgraded predecessor |
 | [K374](k374-livestore-aborted-open-keeps-lock.md) | fixed | A LiveStore store hangs after a signal has aborted its opening |
 | [K375](k375-slow-reducer-livelocks-tabs.md) | fixed | With a slow reducer, tabs livelock in a catch-up |
 | [K376](k376-cut-link-stops-store-list.md) | fixed | In a large cluster, a cut link stops the store list and the change feed |
@@ -403,7 +403,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K398](k398-small-append-waits-for-every-backlog.md) | fixed | A small append waited for every partition with a backlog |
 | [K399](k399-repair-ignores-file-deleted-while-waiting.md) | fixed | A repair ignores a file that is deleted while it waits |
 | [K400](k400-accepted-loss-waits-for-suspended-node.md) | fixed | Partitions wait for a suspended node after an accepted loss |
-| [K401](k401-empty-disk-adopts-foreign-identity.md) | **open** | An empty disk adopts the identity of a predecessor |
+| [K401](k401-empty-disk-adopts-foreign-identity.md) | fixed | An empty disk adopts the identity of a predecessor |
 | [K402](k402-sqlite-reader-enters-during-open.md) | **partly fixed** | A copy during a Node.js open admits a SQLite reader |
 | [K403](k403-reopen-locked-beside-worker-threads.md) | fixed | Beside other worker threads, a closed SQLite file is briefly still locked |
 | [K404](k404-livestore-reload-changes-session-id.md) | fixed | A duplicated LiveStore tab gets the original's session at a reload |
@@ -446,4 +446,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K441](k441-livestore-throwing-query-stalls-sync.md) | upstream | A throwing query stalls a LiveStore development build |
 | [K442](k442-livestore-triggers-leave-stale-results.md) | fixed | SQL triggers leave stale LiveStore results |
 | [K443](k443-livestore-registry-opens-twice.md) | upstream | LiveStore's registry opens a store twice |
-| [K444](k444-reassigned-node-exits-after-restart.md) | **open** | A node with a reassigned ID exits after an immediate restart |
+| [K444](k444-reassigned-node-exits-after-restart.md) | fixed | A node with a reassigned ID exits after an immediate restart |

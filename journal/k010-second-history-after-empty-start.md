@@ -1,5 +1,7 @@
 # K10: initial nodes that started empty acknowledged a second history
-Status: partly fixed
+Status: fixed
+
+**Fixed** by [stated identity](stated-identity.md). Only `lineal init` creates a cluster, and its ID is random. `TestInitialNodesWithoutDisksAndPeerFilesCreateNoCluster` and `TestDirectoryOfAPredecessorIsRefused` show it. The rest of this file describes 0.3.0.
 
 **Found** during the work on [lost majorities](lost-majority.md), and shown on processes by an independent tester of the operator's tools. It has three cases:
 

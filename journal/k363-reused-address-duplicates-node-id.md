@@ -1,6 +1,8 @@
 # K363: a reused peer address gives two running nodes one ID
 
-Status: partly fixed
+Status: fixed
+
+**Fixed** by [stated identity](stated-identity.md). An address confers no ID. `TestAddressConfersNoID` and `TestEmptyDirectoryGetsAnIDFromItsSettingsOrPeerFileButNotFromItsAddress` show it. The rest of this file describes 0.3.0.
 
 **Found** by an independent tester of the operator's tools. Node 4 is stopped. A new node joins at its address without `--node-id`, and node 4 starts on its intact disk at another address. The new node is cut off for some seconds, and then node 2 is on its side of that network partition. Both processes run as node 4, both sides have a majority, and 32 of 60 stores acknowledge one `seq` for two events.
 

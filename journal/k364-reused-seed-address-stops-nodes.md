@@ -1,6 +1,8 @@
 # K364: running nodes exit when another cluster uses their seed's former address
 
-Status: partly fixed
+Status: fixed
+
+**Fixed** by [stated identity](stated-identity.md). A node with data no longer judges its directory by a seed. `TestSeedAddressOfAnotherClusterDisturbsNoMember` shows it. The rest of this file describes 0.3.0.
 
 **Found** by an independent tester of the operator's tools. Nodes 4 and 5 have joined through node 1. Node 1 changes its address, and nodes 4 and 5 are restarted later with their old flags. Then a cluster with another name starts at node 1's former address. Nodes 4 and 5 exit within 5 s, and 27 of 60 stores are unreadable. Their error says that their directories belong to another cluster, and advises empty ones.
 

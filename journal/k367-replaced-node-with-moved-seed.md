@@ -1,6 +1,8 @@
 # K367: a replaced machine cannot join after its seeds have moved
 
-Status: partly fixed
+Status: fixed
+
+**Fixed** by [stated identity](stated-identity.md). A replacement names its ID, and joins through the nodes that dial that ID. `TestSeedAddressOfAnotherClusterDisturbsNoMember` shows it. The rest of this file describes 0.3.0.
 
 **Found** by an independent tester of the operator's tools. Node 4 has joined through node 1, which then changes its address. Node 4 is replaced by a machine with the old flags, including `--cluster-name`, and neither data nor a peer file. It asks only the former address, and never becomes ready.
 

@@ -1,6 +1,8 @@
 # K373: a cluster accepts the disk of an upgraded predecessor
 
-Status: partly fixed
+Status: fixed
+
+**Fixed** by [stated identity](stated-identity.md). New clusters have a random ID, and upgraded ones a random upgrade ID. `TestDirectoryOfAPredecessorIsRefused` and `TestDatabaseFromBeforeTheUpgradeIsSetAsideAfterIt` show it. During the upgrade itself, every node must start on its own disk. The rest of this file describes 0.3.0.
 
 **Found** by an independent tester of the operator's tools. A cluster of 0.1.0 is upgraded and backed up. It is created again with the same flags, and the backup is restored. Then node 1 starts on its directory of the earlier cluster. They serve both histories: reads of 8 to 12 of 20 stores get 200 without an acknowledged event.
 

@@ -25,6 +25,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Why a call has failed.
+type ErrorCode int32
+
+const (
+	// It has succeeded.
+	ErrorCode_ERROR_CODE_UNSPECIFIED ErrorCode = 0
+	// Another attempt or another node may succeed.
+	ErrorCode_ERROR_CODE_UNAVAILABLE   ErrorCode = 1
+	ErrorCode_ERROR_CODE_STORE_DELETED ErrorCode = 2
+	// The call was conditional on an earlier state of the node.
+	ErrorCode_ERROR_CODE_STATE_CHANGED ErrorCode = 3
+	// Set by the caller's own node.
+	ErrorCode_ERROR_CODE_CONNECTION_FAILED ErrorCode = 4
+)
+
+// Enum value maps for ErrorCode.
+var (
+	ErrorCode_name = map[int32]string{
+		0: "ERROR_CODE_UNSPECIFIED",
+		1: "ERROR_CODE_UNAVAILABLE",
+		2: "ERROR_CODE_STORE_DELETED",
+		3: "ERROR_CODE_STATE_CHANGED",
+		4: "ERROR_CODE_CONNECTION_FAILED",
+	}
+	ErrorCode_value = map[string]int32{
+		"ERROR_CODE_UNSPECIFIED":       0,
+		"ERROR_CODE_UNAVAILABLE":       1,
+		"ERROR_CODE_STORE_DELETED":     2,
+		"ERROR_CODE_STATE_CHANGED":     3,
+		"ERROR_CODE_CONNECTION_FAILED": 4,
+	}
+)
+
+func (x ErrorCode) Enum() *ErrorCode {
+	p := new(ErrorCode)
+	*p = x
+	return p
+}
+
+func (x ErrorCode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ErrorCode) Descriptor() protoreflect.EnumDescriptor {
+	return file_lineal_peer_v1_envelope_proto_enumTypes[0].Descriptor()
+}
+
+func (ErrorCode) Type() protoreflect.EnumType {
+	return &file_lineal_peer_v1_envelope_proto_enumTypes[0]
+}
+
+func (x ErrorCode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ErrorCode.Descriptor instead.
+func (ErrorCode) EnumDescriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_envelope_proto_rawDescGZIP(), []int{0}
+}
+
 // One frame.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -342,7 +402,7 @@ func (x *Probe) GetIsFull() bool {
 }
 
 // Concerns a large message that blocks a live connection, and therefore uses the bulk connection.
-// Nodes up to 0.2.0 ignore it. See internal/core/health.
+// See internal/core/health.
 type TransferProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not 0, the sender's clock. Asks for an answer with it as echo_time_ns. Either the request or the answer has padding.
@@ -715,13 +775,14 @@ func (x *Procedure) GetArgument() []byte {
 }
 
 type Reply struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Error          string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	IsStoreDeleted bool                   `protobuf:"varint,3,opt,name=is_store_deleted,json=isStoreDeleted,proto3" json:"is_store_deleted,omitempty"`
-	Blocks         []*wire.Block          `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Result         []byte                 `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
-	// For each of blocks, whether it is sealed. Nodes up to 0.2.0 omit it.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// For people. Programs read error_code.
+	Error     string        `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	ErrorCode ErrorCode     `protobuf:"varint,80,opt,name=error_code,json=errorCode,proto3,enum=lineal.peer.v1.ErrorCode" json:"error_code,omitempty"`
+	Blocks    []*wire.Block `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Result    []byte        `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	// For each of blocks, whether it is sealed.
 	IsSealed      []bool `protobuf:"varint,6,rep,packed,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -771,11 +832,11 @@ func (x *Reply) GetError() string {
 	return ""
 }
 
-func (x *Reply) GetIsStoreDeleted() bool {
+func (x *Reply) GetErrorCode() ErrorCode {
 	if x != nil {
-		return x.IsStoreDeleted
+		return x.ErrorCode
 	}
-	return false
+	return ErrorCode_ERROR_CODE_UNSPECIFIED
 }
 
 func (x *Reply) GetBlocks() []*wire.Block {
@@ -866,14 +927,21 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"shouldSeal\";\n" +
 	"\tProcedure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bargument\x18\x02 \x01(\fR\bargument\"\xb6\x01\n" +
+	"\bargument\x18\x02 \x01(\fR\bargument\"\xcc\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\x12(\n" +
-	"\x10is_store_deleted\x18\x03 \x01(\bR\x0eisStoreDeleted\x12(\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x128\n" +
+	"\n" +
+	"error_code\x18P \x01(\x0e2\x19.lineal.peer.v1.ErrorCodeR\terrorCode\x12(\n" +
 	"\x06blocks\x18\x04 \x03(\v2\x10.lineal.v1.BlockR\x06blocks\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12\x1b\n" +
-	"\tis_sealed\x18\x06 \x03(\bR\bisSealedB2Z0github.com/wistera/lineal/internal/core/peerwireb\x06proto3"
+	"\tis_sealed\x18\x06 \x03(\bR\bisSealedJ\x04\b\x03\x10\x04*\xa1\x01\n" +
+	"\tErrorCode\x12\x1a\n" +
+	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16ERROR_CODE_UNAVAILABLE\x10\x01\x12\x1c\n" +
+	"\x18ERROR_CODE_STORE_DELETED\x10\x02\x12\x1c\n" +
+	"\x18ERROR_CODE_STATE_CHANGED\x10\x03\x12 \n" +
+	"\x1cERROR_CODE_CONNECTION_FAILED\x10\x04B2Z0github.com/wistera/lineal/internal/core/peerwireb\x06proto3"
 
 var (
 	file_lineal_peer_v1_envelope_proto_rawDescOnce sync.Once
@@ -887,41 +955,44 @@ func file_lineal_peer_v1_envelope_proto_rawDescGZIP() []byte {
 	return file_lineal_peer_v1_envelope_proto_rawDescData
 }
 
+var file_lineal_peer_v1_envelope_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_lineal_peer_v1_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_lineal_peer_v1_envelope_proto_goTypes = []any{
-	(*Envelope)(nil),      // 0: lineal.peer.v1.Envelope
-	(*Forwarded)(nil),     // 1: lineal.peer.v1.Forwarded
-	(*Probe)(nil),         // 2: lineal.peer.v1.Probe
-	(*TransferProbe)(nil), // 3: lineal.peer.v1.TransferProbe
-	(*DataLoss)(nil),      // 4: lineal.peer.v1.DataLoss
-	(*Call)(nil),          // 5: lineal.peer.v1.Call
-	(*ReadBlocks)(nil),    // 6: lineal.peer.v1.ReadBlocks
-	(*Procedure)(nil),     // 7: lineal.peer.v1.Procedure
-	(*Reply)(nil),         // 8: lineal.peer.v1.Reply
-	(*RelayBatch)(nil),    // 9: lineal.peer.v1.RelayBatch
-	(*LeaderBatch)(nil),   // 10: lineal.peer.v1.LeaderBatch
-	(*Location)(nil),      // 11: lineal.peer.v1.Location
-	(*wire.Block)(nil),    // 12: lineal.v1.Block
+	(ErrorCode)(0),        // 0: lineal.peer.v1.ErrorCode
+	(*Envelope)(nil),      // 1: lineal.peer.v1.Envelope
+	(*Forwarded)(nil),     // 2: lineal.peer.v1.Forwarded
+	(*Probe)(nil),         // 3: lineal.peer.v1.Probe
+	(*TransferProbe)(nil), // 4: lineal.peer.v1.TransferProbe
+	(*DataLoss)(nil),      // 5: lineal.peer.v1.DataLoss
+	(*Call)(nil),          // 6: lineal.peer.v1.Call
+	(*ReadBlocks)(nil),    // 7: lineal.peer.v1.ReadBlocks
+	(*Procedure)(nil),     // 8: lineal.peer.v1.Procedure
+	(*Reply)(nil),         // 9: lineal.peer.v1.Reply
+	(*RelayBatch)(nil),    // 10: lineal.peer.v1.RelayBatch
+	(*LeaderBatch)(nil),   // 11: lineal.peer.v1.LeaderBatch
+	(*Location)(nil),      // 12: lineal.peer.v1.Location
+	(*wire.Block)(nil),    // 13: lineal.v1.Block
 }
 var file_lineal_peer_v1_envelope_proto_depIdxs = []int32{
-	9,  // 0: lineal.peer.v1.Envelope.relay_batch:type_name -> lineal.peer.v1.RelayBatch
-	10, // 1: lineal.peer.v1.Envelope.leader_batch:type_name -> lineal.peer.v1.LeaderBatch
-	11, // 2: lineal.peer.v1.Envelope.locations:type_name -> lineal.peer.v1.Location
-	5,  // 3: lineal.peer.v1.Envelope.call:type_name -> lineal.peer.v1.Call
-	8,  // 4: lineal.peer.v1.Envelope.reply:type_name -> lineal.peer.v1.Reply
-	2,  // 5: lineal.peer.v1.Envelope.probe:type_name -> lineal.peer.v1.Probe
-	1,  // 6: lineal.peer.v1.Envelope.forwarded:type_name -> lineal.peer.v1.Forwarded
-	4,  // 7: lineal.peer.v1.Envelope.data_losses:type_name -> lineal.peer.v1.DataLoss
-	3,  // 8: lineal.peer.v1.Envelope.transfer_probe:type_name -> lineal.peer.v1.TransferProbe
-	0,  // 9: lineal.peer.v1.Forwarded.envelope:type_name -> lineal.peer.v1.Envelope
-	6,  // 10: lineal.peer.v1.Call.read_blocks:type_name -> lineal.peer.v1.ReadBlocks
-	7,  // 11: lineal.peer.v1.Call.procedure:type_name -> lineal.peer.v1.Procedure
-	12, // 12: lineal.peer.v1.Reply.blocks:type_name -> lineal.v1.Block
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 0: lineal.peer.v1.Envelope.relay_batch:type_name -> lineal.peer.v1.RelayBatch
+	11, // 1: lineal.peer.v1.Envelope.leader_batch:type_name -> lineal.peer.v1.LeaderBatch
+	12, // 2: lineal.peer.v1.Envelope.locations:type_name -> lineal.peer.v1.Location
+	6,  // 3: lineal.peer.v1.Envelope.call:type_name -> lineal.peer.v1.Call
+	9,  // 4: lineal.peer.v1.Envelope.reply:type_name -> lineal.peer.v1.Reply
+	3,  // 5: lineal.peer.v1.Envelope.probe:type_name -> lineal.peer.v1.Probe
+	2,  // 6: lineal.peer.v1.Envelope.forwarded:type_name -> lineal.peer.v1.Forwarded
+	5,  // 7: lineal.peer.v1.Envelope.data_losses:type_name -> lineal.peer.v1.DataLoss
+	4,  // 8: lineal.peer.v1.Envelope.transfer_probe:type_name -> lineal.peer.v1.TransferProbe
+	1,  // 9: lineal.peer.v1.Forwarded.envelope:type_name -> lineal.peer.v1.Envelope
+	7,  // 10: lineal.peer.v1.Call.read_blocks:type_name -> lineal.peer.v1.ReadBlocks
+	8,  // 11: lineal.peer.v1.Call.procedure:type_name -> lineal.peer.v1.Procedure
+	0,  // 12: lineal.peer.v1.Reply.error_code:type_name -> lineal.peer.v1.ErrorCode
+	13, // 13: lineal.peer.v1.Reply.blocks:type_name -> lineal.v1.Block
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_lineal_peer_v1_envelope_proto_init() }
@@ -939,13 +1010,14 @@ func file_lineal_peer_v1_envelope_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_peer_v1_envelope_proto_rawDesc), len(file_lineal_peer_v1_envelope_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_lineal_peer_v1_envelope_proto_goTypes,
 		DependencyIndexes: file_lineal_peer_v1_envelope_proto_depIdxs,
+		EnumInfos:         file_lineal_peer_v1_envelope_proto_enumTypes,
 		MessageInfos:      file_lineal_peer_v1_envelope_proto_msgTypes,
 	}.Build()
 	File_lineal_peer_v1_envelope_proto = out.File

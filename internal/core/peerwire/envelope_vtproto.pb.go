@@ -742,6 +742,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ErrorCode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErrorCode))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.IsSealed) > 0 {
 		for iNdEx := len(m.IsSealed) - 1; iNdEx >= 0; iNdEx-- {
 			i--
@@ -785,16 +792,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x22
 		}
-	}
-	if m.IsStoreDeleted {
-		i--
-		if m.IsStoreDeleted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
 	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
@@ -1094,9 +1091,6 @@ func (m *Reply) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsStoreDeleted {
-		n += 2
-	}
 	if len(m.Blocks) > 0 {
 		for _, e := range m.Blocks {
 			if size, ok := interface{}(e).(interface {
@@ -1115,6 +1109,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if len(m.IsSealed) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.IsSealed))) + len(m.IsSealed)*1
+	}
+	if m.ErrorCode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErrorCode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3019,26 +3016,6 @@ func (m *Reply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreDeleted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsStoreDeleted = bool(v != 0)
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Blocks", wireType)
@@ -3184,6 +3161,25 @@ func (m *Reply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsSealed", wireType)
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErrorCode", wireType)
+			}
+			m.ErrorCode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErrorCode |= ErrorCode(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -48,7 +48,7 @@ func measureEntries(entries []*replicationpb.Entry) (size int) {
 
 // isWindowFull reports whether an append to p would have to wait.
 func (p *peer) isWindowFull() bool {
-	return p.link.canAcknowledge() && p.link.live.getFreeSize() <= p.outboxSize
+	return p.link.live.getFreeSize() <= p.outboxSize
 }
 
 // hasQueueRoom lets the queue of p grow while it is smaller than the free part of the budget, so that slow peers leave room for the others.

@@ -17,8 +17,8 @@ func (l *incarnationList) findSender(envelope *replicationpb.Envelope) int {
 	return slices.IndexFunc(l[:], func(known incarnation) bool { return known.id == envelope.Incarnation })
 }
 
-// isObsolete reports whether envelope is a delayed one of an earlier process. Up to release 0.2.0, IDs are
-// random, so one with a higher sequence number than any before may be from the current process.
+// isObsolete reports whether envelope is a delayed one of an earlier process. One with a higher
+// sequence number than any before shows that the process still runs, and generation.go handles it.
 func (l *incarnationList) isObsolete(envelope *replicationpb.Envelope) bool {
 	index := l.findSender(envelope)
 	return index > 0 && envelope.Sequence != 0 && envelope.Sequence <= l[index].sequence

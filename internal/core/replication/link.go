@@ -17,17 +17,11 @@ type link struct {
 	minRoundTrip time.Duration
 }
 
-// canAcknowledge is false for a peer of release 0.2.0, to which no window applies.
-func (l *link) canAcknowledge() bool { return l.live.acknowledgedSequence > 0 }
-
 // getRoundTrip ignores a single slow sample.
 func (l *link) getRoundTrip() time.Duration { return min(l.roundTrips[0], l.roundTrips[1]) }
 
 // getQueueDelay returns how much longer than a round trip a live envelope has been in flight.
 func (l *link) getQueueDelay(now time.Duration) time.Duration {
-	if !l.canAcknowledge() {
-		return 0
-	}
 	return max(l.live.getOldestAge(now)-l.getRoundTrip(), 0)
 }
 

@@ -21,8 +21,7 @@ const (
 // An acknowledgement is cumulative, and so also releases the envelopes that were lost.
 type sendWindow struct {
 	// sequence is that of the last envelope.
-	sequence uint64
-	// acknowledgedSequence is 0 for a peer that has acknowledged nothing, such as one of release 0.2.0.
+	sequence             uint64
 	acknowledgedSequence uint64
 	inflight             []sentEnvelope
 	inflightSize         int

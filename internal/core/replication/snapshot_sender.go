@@ -138,9 +138,7 @@ func (s *snapshotSender) queueOperations() {
 		}
 		// The transfers to one peer share the element of the first.
 		reservedSize := &reservedSizes[slices.IndexFunc(s.outgoing, func(other *outgoingSnapshot) bool { return other.to.peer == t.to.peer })]
-		if link := &t.to.peer.link; link.canAcknowledge() {
-			count = min(count, (link.bulk.getFreeSize()-*reservedSize+nominalChunkSize-1)/nominalChunkSize)
-		}
+		count = min(count, (t.to.peer.link.bulk.getFreeSize()-*reservedSize+nominalChunkSize-1)/nominalChunkSize)
 		if count > 0 && !t.isRead && s.host.isDue(s.readTime) {
 			*reservedSize += count * nominalChunkSize
 			s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, &readChunksOperation{transfer: t, group: t.replica.group, maxCount: count, inventory: t.inventory})
@@ -197,7 +195,7 @@ func (s *snapshotSender) receiveAck(ack *replicationpb.SnapshotAck) {
 func (s *snapshotSender) runTimers() {
 	for _, t := range slices.Clone(s.outgoing) {
 		h, link := s.host, &t.to.peer.link
-		isBulkStalled := link.canAcknowledge() && min(link.bulk.getOldestAge(h.now), h.now-t.startTime) > bulkTimeoutCount*h.tuning.PeerTimeout
+		isBulkStalled := min(link.bulk.getOldestAge(h.now), h.now-t.startTime) > bulkTimeoutCount*h.tuning.PeerTimeout
 		if h.peers.isLongSilent(t.to.peer) || t.retryCount >= snapshotTimeoutCount || isBulkStalled || t.isObsolete() {
 			s.end(t, raft.SnapshotFailure)
 		} else if h.now >= t.retryTime && t.to.peer.isLive {
@@ -210,8 +208,8 @@ func (s *snapshotSender) runTimers() {
 // retryTransfer follows a timeout without progress. A copy of a chunk that is still crossing a slow link would only delay it.
 func (s *snapshotSender) retryTransfer(t *outgoingSnapshot) {
 	p := t.to.peer
-	isInflight := p.link.canAcknowledge() && p.link.bulk.acknowledgedSequence < t.bulkSequence
-	if isInflight || (p.link.canAcknowledge() && p.link.bulk.getFreeSize() <= 0) {
+	isInflight := p.link.bulk.acknowledgedSequence < t.bulkSequence
+	if isInflight || p.link.bulk.getFreeSize() <= 0 {
 		// The acknowledgement of this envelope shows that the earlier ones have arrived or are lost.
 		s.host.peers.sendBulkEnvelope(p)
 	}

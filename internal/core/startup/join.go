@@ -107,7 +107,7 @@ func (s Settings) describeWait(clusterID string, contacts []contact) error {
 	case len(s.InitialNodes) > 0:
 		reason = "lineal init to create a cluster, or for a running node of an existing one"
 	default:
-		reason = "a running node at an address in --join"
+		reason = "a running node at an address in --join. If it replaces a node, --node-id lets it use the nodes that dial it too"
 	}
 	return newError(CodeWaiting, "this node has no data and waits for %s. Other nodes: %s", reason, describeContacts(contacts))
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
@@ -40,12 +41,9 @@ const (
 	unreservedArgumentSize, argumentCopyCount = 16 << 10, 2
 	// argumentStallTimeout is below procedureTimeout, so that the replies behind a waiting call arrive in time.
 	argumentStallTimeout = procedureTimeout / 2
-	// unknownProcedureMessage is the same in every release.
-	unknownProcedureMessage = "unknown procedure"
-	connectionFailedMessage = "connection failed"
-
-	describeReplicaProcedure = "describe_replica"
 )
+
+var errConnectionFailed = errors.New("connection failed")
 
 // callError is a temporary failure of one peer. Its text omits that of backend.ErrUnavailable,
 // because the other nodes may still serve every store.
@@ -94,7 +92,7 @@ func (t *callTable) failCalls(nodeID uint64) {
 	t.update(nodeID, func(target *callee) {
 		target.failureTime = time.Now()
 		for _, replies := range target.replies {
-			replies <- &peerwire.Reply{Error: connectionFailedMessage}
+			replies <- &peerwire.Reply{ErrorCode: peerwire.ErrorCode_ERROR_CODE_CONNECTION_FAILED}
 		}
 		clear(target.replies)
 	})
@@ -147,8 +145,7 @@ func (c *peerCalls) callPeer(ctx context.Context, nodeID uint64, timeout time.Du
 	reply, err := receiveReply(ctx, c.environment, replies, timeout, func() uint64 {
 		return c.transport.GetReceivedBulkSize(cmp.Or(c.health.findDetour(nodeID), nodeID))
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		c.update(nodeID, func(target *callee) {
 			if delete(target.replies, call.GetId()); ctx.Err() == nil {
 				target.failureTime = time.Now()
@@ -156,15 +153,30 @@ func (c *peerCalls) callPeer(ctx context.Context, nodeID uint64, timeout time.Du
 			}
 		})
 		return nil, err
-	case reply.GetIsStoreDeleted():
+	}
+	switch reply.GetErrorCode() {
+	case peerwire.ErrorCode_ERROR_CODE_UNSPECIFIED:
+		return reply, nil
+	case peerwire.ErrorCode_ERROR_CODE_STORE_DELETED:
 		return nil, fmt.Errorf("node %d: %w", nodeID, backend.ErrStoreDeleted)
-	case reply.GetError() != "":
-		if reply.GetError() == connectionFailedMessage {
-			c.health.recordUnansweredCall(nodeID)
-		}
+	case peerwire.ErrorCode_ERROR_CODE_STATE_CHANGED:
+		return nil, fmt.Errorf("node %d: %w", nodeID, placement.ErrStateChanged)
+	case peerwire.ErrorCode_ERROR_CODE_CONNECTION_FAILED:
+		c.health.recordUnansweredCall(nodeID)
+		return nil, callError(fmt.Sprintf("node %d: %v", nodeID, cmp.Or(c.transport.GetRefusal(nodeID), errConnectionFailed)))
+	default:
 		return nil, callError(fmt.Sprintf("node %d: %s", nodeID, reply.GetError()))
 	}
-	return reply, nil
+}
+
+func newErrorReply(call *peerwire.Call, err error) *peerwire.Reply {
+	code := peerwire.ErrorCode_ERROR_CODE_UNAVAILABLE
+	if errors.Is(err, backend.ErrStoreDeleted) {
+		code = peerwire.ErrorCode_ERROR_CODE_STORE_DELETED
+	} else if errors.Is(err, placement.ErrStateChanged) {
+		code = peerwire.ErrorCode_ERROR_CODE_STATE_CHANGED
+	}
+	return &peerwire.Reply{Id: call.GetId(), Error: err.Error(), ErrorCode: code}
 }
 
 // receiveReply keeps waiting while getReceivedSize grows, since the reply or those ahead of it are
@@ -203,7 +215,7 @@ func (c *peerCalls) acceptCall(from uint64, call *peerwire.Call) {
 	reservation := c.argumentMemory.NewReservation(strconv.FormatUint(from, 10))
 	if err := c.reserveArgument(&reservation, len(call.GetProcedure().GetArgument())); err != nil {
 		if c.ctx.Err() == nil {
-			c.sendReply(from, &peerwire.Reply{Id: call.GetId(), Error: err.Error()})
+			c.sendReply(from, newErrorReply(call, err))
 		}
 		return
 	}
@@ -214,8 +226,7 @@ func (c *peerCalls) acceptCall(from uint64, call *peerwire.Call) {
 			defer func() { <-c.servedSlots }()
 			c.serveCall(from, call)
 		case <-time.After(maxCallQueueDuration):
-			reason := fmt.Sprintf("the call waited %v behind %d running calls", maxCallQueueDuration, maxServedCallCount)
-			c.sendReply(from, &peerwire.Reply{Id: call.GetId(), Error: reason})
+			c.sendReply(from, newErrorReply(call, fmt.Errorf("the call waited %v behind %d running calls", maxCallQueueDuration, maxServedCallCount)))
 		case <-c.ctx.Done():
 		}
 		return nil
@@ -230,10 +241,10 @@ func (c *peerCalls) serveCall(from uint64, call *peerwire.Call) {
 	} else if serve := c.procedures[call.GetProcedure().GetName()]; serve != nil {
 		reply.Result, err = serve(c.ctx, call.GetProcedure().GetArgument())
 	} else {
-		err = fmt.Errorf("%s %q", unknownProcedureMessage, call.GetProcedure().GetName())
+		err = fmt.Errorf("unknown procedure %q", call.GetProcedure().GetName())
 	}
 	if err != nil {
-		reply.Error, reply.IsStoreDeleted = err.Error(), errors.Is(err, backend.ErrStoreDeleted)
+		reply = newErrorReply(call, err)
 	}
 	c.sendReply(from, reply)
 }

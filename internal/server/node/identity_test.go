@@ -302,6 +302,7 @@ func TestDirectoryOfAPredecessorIsRefused(t *testing.T) {
 	configure = omitClusterID
 	c.Restart(0)
 	requireNoAcknowledgement(t, c.Node(0))
+	waitForProblem(c, 1, "node 2 belongs to cluster")
 	seq, _ := appendEvent(c, 1, "beside")
 	require.EqualValues(t, 2, seq)
 }

@@ -88,7 +88,7 @@ func newClusterInspector(env *environment, loop *loop, calls *peerCalls, own *St
 	return &ClusterInspector{
 		environment: env, loop: loop, marks: marks,
 		describeNode:    registerProcedure(calls, "describe_node", func(ctx context.Context, _ struct{}) (Status, error) { return own.DescribeNode(ctx) }),
-		describeReplica: registerProcedure(calls, describeReplicaProcedure, own.DescribeReplica),
+		describeReplica: registerProcedure(calls, "describe_replica", own.DescribeReplica),
 		listNodeDevices: registerProcedure(calls, "list_devices", own.listOwnDevices),
 	}
 }
