@@ -78,7 +78,9 @@ test.each([
     for (const statement of statements) database.execute(statement);
   };
   const opening = openRouteDevice(createStoreId(), { url: OFFLINE_URL, post });
-  await expect(opening).rejects.toThrow(new RegExp(`exactly: table "(t|stops)" (has|is) ${problem}; `));
+  await expect(opening.then(() => "opened")).rejects.toThrow(
+    new RegExp(`exactly: table "(t|stops)" (has|is) ${problem}; `),
+  );
 });
 
 test("the opening names each refused table of the schema, and unknownEventHandling", async () => {
@@ -88,7 +90,9 @@ test("the opening names each refused table of the schema, and unknownEventHandli
   ];
   const schema = { ...createSchema({ extraTables }), unknownEventHandling: { strategy: "fail" } } as const;
   const opening = openRouteDevice(createStoreId(), { url: OFFLINE_URL, schema });
-  await expect(opening).rejects.toThrow(/"first" has no primary key.*"second" has an autoIncrement.*"fail" stops/);
+  await expect(opening.then(() => "opened")).rejects.toThrow(
+    /"first" has no primary key.*"second" has an autoIncrement.*"fail" stops/,
+  );
 });
 
 test("a materializer that creates a trigger shuts the store down", async () => {
@@ -109,7 +113,9 @@ test.each([
   const [storeId, directory, { url }] = [createStoreId(), createDirectory(), node];
   await commitOffline(storeId, { directory, url: undefined, ...refused }, ["stopAdded", createArgs("a")]);
   for (let index = 0; index < 2; index++) {
-    await expect(openRouteDevice(storeId, { directory, url, ...refused })).rejects.toThrow("Pending events are kept");
+    await expect(openRouteDevice(storeId, { directory, url, ...refused }).then(() => "opened")).rejects.toThrow(
+      "Pending events are kept",
+    );
   }
   const device = await openRouteDevice(storeId, { directory, url });
   await device.waitForHead(1);

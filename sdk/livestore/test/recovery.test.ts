@@ -179,7 +179,9 @@ test.each([false, true])("a failed repair fails the opening, usesWorker=%s", asy
   copyFileSync(`${statePath}.stale`, statePath);
   alterState(storeId, "CREATE UNIQUE INDEX fault ON notes (length(text))");
 
-  await expect(openDevice(storeId, "a", { urls, directory, usesWorker })).rejects.toThrow("UNIQUE constraint failed");
+  await expect(openDevice(storeId, "a", { urls, directory, usesWorker }).then(() => "opened")).rejects.toThrow(
+    "UNIQUE constraint failed",
+  );
   alterState(storeId, "DROP INDEX fault");
   expect((await openDevice(storeId, "a", { urls, directory })).listOrderedNotes()).toEqual(["a0", "a1"]);
 });
@@ -262,7 +264,10 @@ test.each([
     `DROP TABLE __lineal_flags; DELETE FROM __livestore_session_changeset WHERE seqNumGlobal = 0;
     UPDATE __livestore_session_changeset SET debug = NULL; ${sql}`,
   );
-  if (isAsynchronous) await expect(openOffline(storeId, { hooks: { post } })).rejects.toThrow("open the store again");
+  if (isAsynchronous)
+    await expect(openOffline(storeId, { hooks: { post } }).then(() => "opened")).rejects.toThrow(
+      "open the store again",
+    );
 
   const second = await openOffline(storeId, { hooks: { post } });
   await second.addNotes("last");
