@@ -39,7 +39,7 @@ func (s *Store) deliverEffects() {
 
 // deliverCheckpoint keeps each outcome deferred in the storage until OnOutcome has returned for it.
 func (s *Store) deliverCheckpoint(checkpoint syncstate.Checkpoint) {
-	s.own.add(checkpoint.OwnEvents, s.options.RecoverySize)
+	s.own.Add(checkpoint.OwnEvents, s.options.RecoverySize)
 	outcomes := checkpoint.Outcomes
 	if s.options.OnOutcome == nil {
 		s.resolveReceipts(outcomes)

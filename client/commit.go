@@ -90,7 +90,7 @@ func (s *Store) enqueueCommits(events []Event, isAtomic bool) ([]*Receipt, *comm
 	if s.isStoreDeleted {
 		return nil, nil, &ServerError{Code: wire.CodeStoreDeleted, Message: "the store is deleted, so no event can be confirmed"}
 	}
-	baseSeq := s.machineStatus.Cursor.Seq
+	metadata := syncstate.Metadata{BaseSeq: new(s.machineStatus.Cursor.Seq), RecoveryCount: s.machineStatus.RecoveryCount}
 	receipts, size, ids, commitLength := make([]*Receipt, 0, len(events)), s.pendingSize, s.ids, 1
 	if isAtomic {
 		commitLength = max(1, len(events))
@@ -98,7 +98,7 @@ func (s *Store) enqueueCommits(events []Event, isAtomic bool) ([]*Receipt, *comm
 	for members := range slices.Chunk(events, commitLength) {
 		records := ids.encodeCommit(members, s.options.ClientID, len(s.pending)+s.unsavedCount+len(receipts))
 		for _, record := range records {
-			receipt := &Receipt{ID: record.ID, store: s, record: record, metadata: syncstate.Metadata{BaseSeq: &baseSeq}}
+			receipt := &Receipt{ID: record.ID, store: s, record: record, metadata: metadata}
 			if isAtomic {
 				receipt.metadata.GroupID = records[0].ID
 			}
@@ -131,14 +131,14 @@ func (s *Store) applyCommits(receipts []*Receipt) {
 	s.unsavedCount -= len(receipts)
 	for _, receipt := range receipts {
 		s.addPending(receipt)
-		s.machine.CommitToGroup(receipt.record.Event, receipt.metadata.GroupID)
+		s.machine.CommitWithMetadata(receipt.record.Event, receipt.metadata)
 	}
 	s.flush()
 }
 
 func (s *Store) addPending(receipt *Receipt) {
 	s.pending = append(s.pending, receipt)
-	s.unresolved.Append(receipt.ID)
+	s.unsettled.Append(receipt.ID)
 }
 
 // resolveReceipts relies on outcomes being in commit order.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -18,13 +18,12 @@ func readGroups(t *testing.T, urls []string, writer *client.Store) map[string][]
 	reinstalled := openStore(t, urls, client.Options{ClientID: writer.ClientID()})
 	waitForSeq(t, reinstalled, writer.Status().Cursor.Seq)
 	require.NoError(t, reinstalled.Close())
-	snapshot, groups := reinstalled.RecoverySnapshot(), map[string][]client.LogEvent{}
-	for _, event := range snapshot.Pending {
-		if groupID := snapshot.Recovery.GroupIDs[event.ID]; groupID != "" {
-			groups[groupID] = append(groups[groupID], event)
-		} else {
-			groups[event.ID] = []client.LogEvent{event}
-		}
+	groups := map[string][]client.LogEvent{}
+	for _, own := range reinstalled.ListOwnEvents() {
+		record, err := eventlog.DecodeRecord(own.Record)
+		require.NoError(t, err)
+		groupID := cmp.Or(own.GroupID, record.ID)
+		groups[groupID] = append(groups[groupID], record.Event)
 	}
 	return groups
 }
@@ -78,16 +77,14 @@ func TestNewStorageSplitsNoAtomicCommitOfABacklog(t *testing.T) {
 	}
 }
 
-func TestKnownBugNewStorageKeepsAnAtomicCommitOfAReleasedSDK(t *testing.T) {
-	knownbug.ExpectFailure(t, "K55")
+func TestNewStorageKeepsARunOfUnmarkedEventsTogether(t *testing.T) {
 	cluster := startCluster(t)
 	// An SDK of 0.2.0 numbers the events of an atomic commit as any others.
-	events := newNotes(2)
-	for index := range events {
-		events[index].ClientID, events[index].ID = "tablet", fmt.Sprint("q3Zk_0aB9xYw.", index+1)
+	var events []client.LogEvent
+	for index, event := range newNotes(2) {
+		event.ClientID, event.ID = "tablet", fmt.Sprint("q3Zk_0aB9xYw.", index+1)
+		events = append(events, event.ToLogEvent())
 	}
-	groupIDs := map[string]string{events[0].ID: events[0].ID, events[1].ID: events[0].ID}
-	start := &client.Snapshot{Pending: []client.LogEvent{events[0].ToLogEvent(), events[1].ToLogEvent()}, Recovery: &client.Recovery{GroupIDs: groupIDs}}
-	writer := openStore(t, cluster.URLs(), client.Options{ClientID: "tablet", Start: start})
+	writer := openStore(t, cluster.URLs(), client.Options{ClientID: "tablet", Start: &client.Snapshot{Pending: events}})
 	require.Len(t, readGroups(t, cluster.URLs(), writer), 1)
 }

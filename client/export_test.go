@@ -1,5 +1,11 @@
 package client
 
+import (
+	"slices"
+
+	"github.com/wistera/lineal/internal/device/syncstate"
+)
+
 // IsConfirmedCall reports whether a call of the Reducer applies its event to the confirmed view.
 func IsConfirmedCall(transaction Transaction) bool {
 	return transaction.(*reducerCall).original.Seq > 0
@@ -10,4 +16,11 @@ func (s *Store) HasOpenCheckpoint() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.checkpoint != nil
+}
+
+// ListOwnEvents returns the confirmed events that s keeps for a recovery.
+func (s *Store) ListOwnEvents() []syncstate.OwnEvent {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.own.Events)
 }

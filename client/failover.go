@@ -170,7 +170,9 @@ func (s *Store) recordFailure(failed *connection, err error) {
 			// The next connection verifies the cursor itself. The marks were those of the lost history.
 			s.markedSeqs = nil
 			s.resumeAfterFailure()
-		case code == wire.CodeHistoryMismatch || code == wire.CodeStoreDeleted || errors.Is(err, ErrHistoryMismatch):
+		case code == wire.CodeHistoryMismatch || errors.Is(err, ErrHistoryMismatch):
+			s.haltForRecovery(err)
+		case code == wire.CodeStoreDeleted:
 			s.stopSync(fmt.Errorf("sync store %q: %w", s.options.StoreID, err))
 		case s.planner.RecordFailure(now, failed.attempt, err):
 			s.removeConnection(failed.attempt, err)

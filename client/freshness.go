@@ -61,9 +61,13 @@ func (s *Store) announceFreshness(now time.Time) time.Time {
 func (s *Store) WaitUntilSynced(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	requestNumber := s.freshness.RequestHead()
-	s.flushIfConnected()
-	for headSeq, hasHead := uint64(0), false; ; {
+	var tracker *freshness.Tracker
+	for requestNumber, headSeq, hasHead := 0, uint64(0), false; ; {
+		// A recovery replaces the tracker, and makes its heads obsolete.
+		if tracker != s.freshness {
+			tracker, requestNumber, hasHead = s.freshness, s.freshness.RequestHead(), false
+			s.flushIfConnected()
+		}
 		if !hasHead {
 			headSeq, hasHead = s.freshness.GetHead(requestNumber)
 		}

@@ -36,9 +36,6 @@ func overwriteResults(t *testing.T, store *client.Store) {
 	for _, record := range store.RetainedEvents() {
 		clear(record.Bytes)
 	}
-	for _, event := range store.RecoverySnapshot().Pending {
-		overwriteLogEvent(&event)
-	}
 	for message, err := range store.Stream(newContext(t), client.StreamOptions{IncludePending: true}) {
 		require.NoError(t, err)
 		overwriteLogEvent(&message.Event)

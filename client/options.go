@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"time"
 
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/keyvalue"
@@ -12,10 +11,9 @@ import (
 )
 
 const (
-	defaultRetainedSize    = 1 << 20
-	defaultMaxPendingSize  = 256 << 20
-	defaultRecoverySize    = 16 << 20
-	defaultRecoveryTimeout = 24 * time.Hour
+	defaultRetainedSize   = 1 << 20
+	defaultMaxPendingSize = 256 << 20
+	defaultRecoverySize   = 16 << 20
 )
 
 // Server says how to reach a cluster.
@@ -44,8 +42,8 @@ type Server struct {
 // panic, the same call is repeated with backoff, and Status.LastError is ErrCallback.
 type Options struct {
 	StoreID string
-	// ClientID identifies the device. The default is random. The storage keeps it.
-	// It may replace a random ID, and then applies to the pending events too.
+	// ClientID identifies the device. The default is random. The storage keeps it,
+	// and Open fails with ErrInvalid for another.
 	ClientID string
 	// Storage is SQLite(path) or InMemory().
 	Storage Storage
@@ -72,9 +70,7 @@ type Options struct {
 	// has returned, so a crash can repeat the latest outcomes but never loses one.
 	OnOutcome func(outcome Outcome)
 
-	// Start is the initial state of a new storage. An existing storage uses it only for a
-	// rebuild, and for the events that a later RecoverySnapshot adds. Open fails with ErrInvalid
-	// if Start is a RecoverySnapshot and the storage did not begin with one.
+	// Start is the initial state of a new storage. An existing storage uses it only for a rebuild or a recovery.
 	Start *Snapshot
 	// StartOffline defers the first connection until GoOnline.
 	StartOffline bool
@@ -83,14 +79,9 @@ type Options struct {
 	// The default is 1 MiB. A negative value keeps none.
 	RetainedSize int
 	// RecoverySize is how many bytes of its own confirmed events the device keeps
-	// besides those, for RecoverySnapshot. The default is 16 MiB, or RetainedSize if
+	// besides those, for Recover. The default is 16 MiB, or RetainedSize if
 	// that is larger. A negative value keeps none.
 	RecoverySize int
-	// RecoveryTimeout is how long, from the creation of a storage by RecoverySnapshot,
-	// its events wait for the lost events of other devices before Rebase or Reduce may
-	// withdraw or replace them. The default is 24 hours. A negative value ends the wait.
-	// A new commit limits the remaining wait to 1 hour, or to 1/24 of a longer timeout.
-	RecoveryTimeout time.Duration
 	// MaxPendingSize bounds the pending events, in bytes. The default is 256 MiB.
 	MaxPendingSize int
 	// IsViewShared states that all devices and snapshot workers with this ReducerVersion build the same view,
@@ -122,8 +113,6 @@ type Snapshot struct {
 	// Pending holds this client's events that follow Cursor, with their IDs. They
 	// are pushed once the Store has reached the head of the log.
 	Pending []LogEvent
-	// Recovery is set by RecoverySnapshot.
-	Recovery *Recovery
 }
 
 // Filter selects events. An event must match one value of each non-empty list.

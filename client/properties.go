@@ -7,14 +7,13 @@ import (
 
 // The names in the table properties, whose values are JSON.
 const (
-	discardedProperty    = "discarded_own_events"
-	manifestProperty     = "manifest"
-	viewProperty         = "view"
-	identityProperty     = "identity"
-	recoveryProperty     = "recovery"
-	abandonedProperty    = "is_abandoned"
-	recoveredIDsProperty = "recovered_ids"
-	deletedProperty      = "is_store_deleted"
+	discardedProperty = "discarded_own_events"
+	manifestProperty  = "manifest"
+	viewProperty      = "view"
+	identityProperty  = "identity"
+	recoveryProperty  = "recovery"
+	abandonedProperty = "is_abandoned"
+	deletedProperty   = "is_store_deleted"
 )
 
 func (t *sqliteTransaction) saveProperty(name string, value any) {

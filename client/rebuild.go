@@ -81,8 +81,9 @@ func (s *Store) rebuildFromRetained() {
 	if err = s.endRebuild(err); err != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if !s.recordReducerError(err) {
-			s.stopSync(fmt.Errorf("sync store %q: %w", s.options.StoreID, err))
+		// The only other cause is the end of sync.
+		if !s.recordReducerError(err) && errors.Is(err, ErrHistoryMismatch) {
+			s.haltForRecovery(err)
 		}
 	}
 }

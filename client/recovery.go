@@ -1,199 +1,148 @@
 package client
 
 import (
-	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/device/eventstream"
+	"github.com/wistera/lineal/internal/device/freshness"
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/syncstate"
-	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// Recovery is the part of a RecoverySnapshot that describes the lost history. Apps
-// pass it on unchanged. It can be encoded as JSON.
-type Recovery struct {
-	History syncstate.Recovery `json:"history"`
-	// GroupIDs maps the ID of each event of an atomic commit to that of its first event.
-	GroupIDs map[string]string `json:"group_ids,omitempty"`
-	// FormerClientID is the random ID that the storage had before Options.ClientID replaced it.
-	FormerClientID string `json:"former_client_id,omitempty"`
-	// RandomClientID is the client ID unless the app has chosen that. It stays replaceable.
-	RandomClientID string `json:"random_client_id,omitempty"`
-	// ConfirmedCount is the number of leading pending events that the old storage has confirmed.
-	ConfirmedCount int `json:"confirmed_count,omitempty"`
-	// ResolvedIDs lists the dropped, refused or discarded events that another snapshot may still have.
-	// It must not add them again.
-	ResolvedIDs []string `json:"resolved_ids,omitempty"`
+// errAbandoned stops a storage that an SDK of schema version 3 has copied for a recovery. The copy
+// can have reproduced the lost history, so that no node refuses the cursor any longer.
+var errAbandoned = fmt.Errorf("another storage has recovered from this one: %w", ErrHistoryMismatch)
+
+// recoveryState is guarded by the Store's mutex.
+type recoveryState struct {
+	// initialView is the view before the first event.
+	initialView []keyvalue.Entry
+	own         syncstate.OwnLog
+	// savedOwnSeq is the last event of own that was handed to the storage.
+	savedOwnSeq uint64
+	// mismatchErr keeps the Store disconnected until a recovery. It is not stored, because its cause may be a wrong URL.
+	mismatchErr         error
+	isRecoveryRequested bool
 }
 
-// recoverySource is the part of a RecoverySnapshot that is known at Open.
-type recoverySource struct {
-	initialView    []keyvalue.Entry
-	randomClientID string
-	recoveredIDs   eventstream.IDList
-}
-
-// newRecoverySource takes the view before the first event from where a rebuild would.
-func newRecoverySource(state, initial *storedState, start *Snapshot) recoverySource {
-	source := recoverySource{initialView: state.initialView, recoveredIDs: state.recoveredIDs}
-	if start.canStartRebuild(initial.reducerVersion, Cursor{}) {
-		source.initialView = initial.initialView
-	}
-	if !state.origin.IsChosen {
-		source.randomClientID = state.clientID
-	}
-	return source
-}
-
-// RecoverySnapshot returns the Start for a new storage, with the same ClientID,
-// after sync has stopped with ErrHistoryMismatch. It begins at the start of the log,
-// with the view that Options.Start gave the storage there.
-// Its pending events are this client's confirmed events (see Options.RecoverySize)
-// and then its pending ones, with their IDs. Those that the server still has are
-// confirmed where they are. The others are rebased and committed again (see
-// Options.RecoveryTimeout). The new Store's Status.UnrecoverableCount reports the rest.
+// Recover continues on the server's history after sync has stopped with ErrHistoryMismatch,
+// and else does nothing. It returns once that is durable, and does not wait for the network.
 //
-// After a mismatch, the call marks this storage so that it stays stopped at every later Open.
-func (s *Store) RecoverySnapshot() *Snapshot {
-	s.abandonStorage()
+// The view returns to the start of the log, and OnConfirmed gets the log from there. This client's
+// confirmed events (see Options.RecoverySize) that the server has lost are pushed again, and then the
+// pending ones. Those that do not apply as they are become UnresolvedEvents.
+//
+// A running callback delays the recovery, so a callback must not call Recover.
+func (s *Store) Recover(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	start := s.machineStatus.Cursor
-	if len(s.retained.batches) > 0 {
-		start = s.retained.batches[0].start
+	err := context.Cause(s.ctx)
+	if err == nil && s.mismatchErr == nil {
+		return nil
 	}
-	snapshot := &Snapshot{Recovery: &Recovery{
-		GroupIDs: map[string]string{}, FormerClientID: s.formerClientID, RandomClientID: s.randomClientID,
-	}}
-	snapshot.View = make(map[string][]byte, len(s.initialView))
-	for _, entry := range s.initialView {
-		snapshot.View[entry.Key] = bytes.Clone(entry.Value)
-	}
-	isListed := map[string]bool{}
-	addEvent := func(event LogEvent, groupID string) {
-		if !isListed[event.ID] {
-			isListed[event.ID], event.ClientID = true, s.options.ClientID
-			snapshot.Pending = append(snapshot.Pending, cloneEvent(event))
+	s.isRecoveryRequested = true
+	sendSignal(s.wakeup)
+	for count := s.machineStatus.RecoveryCount; err == nil && count == s.machineStatus.RecoveryCount; {
+		changed := s.getChangeSignal()
+		s.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
 		}
-		if groupID != "" {
-			snapshot.Recovery.GroupIDs[event.ID] = groupID
-		}
+		s.mutex.Lock()
+		err = errors.Join(context.Cause(ctx), context.Cause(s.ctx))
 	}
-	var lastOwnID string
-	for _, own := range s.own.events {
-		record, _ := eventlog.DecodeRecord(own.Record) // It was decoded before.
-		addEvent(record.Event, own.GroupID)
-		lastOwnID = record.ID
+	if err == nil {
+		err = s.saveNow(nil)
 	}
-	snapshot.Recovery.History = s.machine.DescribeHistory(start, s.retained.decodeAll(), lastOwnID, s.own.discarded)
-	snapshot.Recovery.ConfirmedCount = len(snapshot.Pending)
-	for _, receipt := range s.pending {
-		addEvent(receipt.record.Event, receipt.metadata.GroupID)
-	}
-	knownIDs := s.recoveredIDs.ListIDs()
-	for _, drop := range s.drops {
-		knownIDs = append(knownIDs, drop.EventID)
-	}
-	for _, id := range knownIDs {
-		if !isListed[id] {
-			isListed[id] = true
-			snapshot.Recovery.ResolvedIDs = append(snapshot.Recovery.ResolvedIDs, id)
-		}
-	}
-	return snapshot
-}
-
-// checkRecoveryTarget fails if the existing state would ignore the recovery snapshot that initial describes.
-func checkRecoveryTarget(state, initial *storedState) error {
-	// Without recoveredIDs, the storage may have begun with a recovery of release 0.1.0.
-	if initial.Recovery != nil && state.Recovery == nil && state.recoveredIDs != nil {
-		return fmt.Errorf("the option Start is a recovery snapshot, but the storage exists and did not begin with one: %w", ErrInvalid)
+	if err != nil {
+		return fmt.Errorf("recover store %q: %w", s.options.StoreID, err)
 	}
 	return nil
 }
 
-// addLateEvents saves the events of a recovery snapshot that neither state nor one of its
-// predecessors has had. initial is the state that start, the current snapshot, describes.
-func addLateEvents(database *sqliteDatabase, state, initial *storedState, start *Snapshot) error {
-	if state == initial || initial.Recovery == nil {
-		return nil
+// haltForRecovery shows err, an ErrHistoryMismatch, as StateStopped. The caller holds the mutex.
+func (s *Store) haltForRecovery(err error) {
+	s.mismatchErr = fmt.Errorf("sync store %q: %w", s.options.StoreID, err)
+	s.reducerErr, s.failedSeq, s.markedSeqs = nil, 0, nil
+	if s.halted.Err() != nil {
+		s.halted, s.halt = context.WithCancelCause(s.ctx)
 	}
-	change := storageChange{}
-	if state.Recovery == nil {
-		// checkRecoveryTarget admits only a storage of an earlier release, whose recovery begins now.
-		state.Recovery, change.recovery = initial.Recovery, initial.Recovery
-	}
-	lateEvents := findLateEvents(state, initial.Pending, start.Recovery.ConfirmedCount, change.recovery != nil)
-	isRecovered := newIDSet(state.recoveredIDs)
-	for _, id := range initial.recoveredIDs.ListIDs() {
-		if !isRecovered[id] {
-			state.recoveredIDs.Append(id)
-			change.recoveredIDs = state.recoveredIDs
-		}
-	}
-	if state.recoveredIDs == nil {
-		change.recoveredIDs = initial.recoveredIDs
-	}
-	if change.recoveredIDs == nil {
-		return nil
-	}
-	for _, pending := range lateEvents {
-		state.Pending = append(state.Pending, pending)
-		change.commits = append(change.commits, &Receipt{record: eventlog.NewRecord(&pending.Event), metadata: pending.Metadata})
-	}
-	return database.save(&change)
+	s.halt(s.mismatchErr)
+	s.disconnect()
 }
 
-// findLateEvents returns those of a snapshot's events that state must add. The first confirmedCount were confirmed.
-func findLateEvents(state *storedState, events []syncstate.Pending, confirmedCount int, isNewRecovery bool) []syncstate.Pending {
-	knownIDs := newIDSet(state.recoveredIDs)
-	for _, own := range state.own.events {
-		record, _ := eventlog.DecodeRecord(own.Record) // It was decoded before.
-		knownIDs[record.ID] = true
+// startRecovery adds the whole change to one checkpoint. The caller is the sync goroutine,
+// holds the mutex and has no connection.
+func (s *Store) startRecovery() {
+	s.flush()
+	if s.deliverEffects(); s.ctx.Err() != nil {
+		return
 	}
-	for _, pending := range state.Pending {
-		knownIDs[pending.Event.ID] = true
+	checkpoint, summed := s.machine.Recover(keyvalue.NewTable(slices.Clone(s.initialView)), &s.own), s.openCheckpoint()
+	summed.isRecovery, summed.RecoveredChanges = true, nil
+	summed.rebuild.tableChange = tableChange{isCleared: true, size: checkpoint.ViewSize}
+	summed.rebuild.addChanges(slices.Clone(s.initialView))
+	s.completeRebuild()
+
+	s.recoveryState = recoveryState{initialView: s.initialView}
+	s.header.progress, s.header.CallbackCursor, s.header.SnapshotSeq = progress{}, Cursor{}, 0
+	s.retained, s.fetched, s.savedSeq = retainedLog{}, retainedLog{}, 0
+	for _, backlog := range s.streamBacklogs {
+		*backlog = retainedLog{}
 	}
-	isKnown := func(pending syncstate.Pending) bool { return knownIDs[pending.Event.ID] }
-	startIndex := 0
-	if state.recoveredIDs == nil {
-		for index, pending := range events {
-			if isKnown(pending) {
-				startIndex = index + 1
-			}
-		}
-		if !isNewRecovery && state.own.discarded.EventCount > 0 {
-			// Any event that the old storage has not confirmed may be late. The server recognizes the others as duplicates.
-			startIndex = max(startIndex, min(confirmedCount, len(events)))
-		}
-	} else if state.Recovery.Discarded.LastSeq > 0 {
-		// An earlier snapshot begins with events that are counted as discarded. They must not follow their successors.
-		startIndex = max(min(slices.IndexFunc(events, isKnown), confirmedCount), 0)
-	}
-	for _, drop := range state.drops {
-		knownIDs[drop.EventID] = true
-	}
-	return slices.DeleteFunc(slices.Clone(events[startIndex:]), isKnown)
+	s.selection, s.isLoadingSnapshot, s.unusableSeq, s.skippedEventsErr = nil, false, 0, nil
+	s.passedEvents, s.connectionErr, s.machineStatus = nil, nil, s.machine.Status()
+	s.freshness = freshness.New(convertTime(time.Now()), 0, 0)
+	s.halted, s.halt = context.WithCancelCause(s.ctx)
+	s.addCheckpoint(checkpoint)
+	s.notifyChange()
 }
 
-func newIDSet(list eventstream.IDList) map[string]bool {
-	set := map[string]bool{}
-	for _, id := range list.ListIDs() {
-		set[id] = true
+// UnresolvedEvents returns, in commit order, this client's events of a lost history that do not
+// apply to the log as they are. They are stored, and are not in the view. Each is retried when the
+// log changes, and leaves the list only once it applies or through DiscardUnresolved.
+func (s *Store) UnresolvedEvents() []UnresolvedEvent {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	events := slices.DeleteFunc(s.machine.ListRecovered(), func(event UnresolvedEvent) bool { return event.Reason == "" })
+	for index := range events {
+		events[index].Event = cloneEvent(events[index].Event)
 	}
-	return set
+	return events
 }
 
-// loadOwnEvents also takes the retained events, which in a file of schema version 2 are the only copy.
-func (s *Store) loadOwnEvents(stored ownLog, snapshotSeq uint64) {
-	var events []syncstate.OwnEvent
-	for _, record := range s.retained.decodeAll() {
-		if record.Seq > max(stored.getLastSeq(), snapshotSeq) && s.machine.IsOwnClient(record.ClientID) {
-			events = append(events, syncstate.OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes)})
+// DiscardUnresolved durably removes the UnresolvedEvents with these IDs, and the others of their
+// atomic commits. If one of ids is not in that list, it fails with ErrInvalid and removes none.
+func (s *Store) DiscardUnresolved(ids ...string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := ErrClosed
+	if !s.isClosed {
+		ids, err = s.machine.DiscardUnresolved(ids)
+	}
+	if err == nil {
+		s.flush()
+		// The machine's checkpoint may wait for a callback, which may be the caller.
+		err = s.saveNow(ids)
+	}
+	if err != nil {
+		return fmt.Errorf("discard events of store %q: %w", s.options.StoreID, err)
+	}
+	return nil
+}
+
+// listUnsettledIDs returns the events that may still be pushed. The caller holds the mutex.
+func (s *Store) listUnsettledIDs() eventstream.IDList {
+	ids := slices.Clone(s.unsettled)
+	for _, event := range s.machine.ListRecovered() {
+		if !s.unsettled.Contains(event.Event.ID) {
+			ids.Append(event.Event.ID)
 		}
 	}
-	s.own = stored
-	s.own.add(events, s.options.RecoverySize)
+	return ids
 }

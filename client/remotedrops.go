@@ -18,21 +18,22 @@ const dropLookupInterval = time.Minute
 // dropLookup is a call of findRemoteDrops, which all reads share.
 type dropLookup struct {
 	done chan struct{}
-	// drops is valid once done is closed.
+	// drops and err are valid once done is closed.
 	drops []eventstream.Drop
+	err   error
 }
 
-func (l *dropLookup) isDone() bool {
+func (l *dropLookup) hasSucceeded() bool {
 	select {
 	case <-l.done:
-		return true
+		return l.err == nil
 	default:
 		return false
 	}
 }
 
-// advancePosition yields the messages of position.Advance, and then the drops that only the server knows.
-// If isLive, it does not wait for those, because their arrival wakes the stream.
+// advancePosition yields the messages of position.Advance, and then ends the events that the device has no record of.
+// If isLive, it does not wait for the server, whose answer wakes the stream. A failure leaves them open.
 func (s *Store) advancePosition(ctx context.Context, position *eventstream.Position, records []Record, snapshot storeSnapshot, filter apiwire.Filter, isLive bool) iter.Seq[Message] {
 	return func(yield func(Message) bool) {
 		for message := range position.Advance(records, snapshot.device, filter) {
@@ -51,8 +52,8 @@ func (s *Store) advancePosition(ctx context.Context, position *eventstream.Posit
 			case <-ctx.Done():
 			}
 		}
-		if lookup != nil && lookup.isDone() {
-			position.ReportDrops(lookup.drops)(yield)
+		if lookup != nil && lookup.hasSucceeded() {
+			position.EndUnknownEvents(ids, lookup.drops)(yield)
 		}
 	}
 }
@@ -73,7 +74,7 @@ func (s *Store) startDropLookup(ids []string, device *eventstream.Device, isLive
 	s.recentDropLookups[key] = lookup
 	s.runningDropLookupCount++
 	go func() {
-		lookup.drops = s.findRemoteDrops(s.ctx, ids, device)
+		lookup.drops, lookup.err = s.findRemoteDrops(s.ctx, ids, device)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		close(lookup.done)
@@ -83,20 +84,20 @@ func (s *Store) startDropLookup(ids []string, device *eventstream.Device, isLive
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			delete(s.recentDropLookups, key)
-			// A new tombstone wakes no live stream.
+			// A live stream repeats a lookup that has failed.
 			s.notifyChange()
 		})
 	}()
 	return lookup
 }
 
-// findRemoteDrops returns those of ids that have a tombstone. A failure leaves them open, and fails no local read.
-func (s *Store) findRemoteDrops(ctx context.Context, ids []string, device *eventstream.Device) (drops []eventstream.Drop) {
+// findRemoteDrops returns those of ids that have a tombstone.
+func (s *Store) findRemoteDrops(ctx context.Context, ids []string, device *eventstream.Device) (drops []eventstream.Drop, err error) {
 	clientID := device.ClientID
-	if device.HasRandomClientID {
+	if slices.ContainsFunc(ids, s.isCopyable) {
 		clientID = "" // The other copy may have replaced it.
 	}
-	_ = s.callServer(ctx, device.Cursor.Seq, func(ctx context.Context) error {
+	err = s.callServer(ctx, device.Cursor.Seq, func(ctx context.Context) error {
 		for chunk := range slices.Chunk(ids, eventlog.MaxPushEventCount) {
 			found, err := s.endpoint.getAPI().FindDrops(ctx, s.options.StoreID, apiwire.OutcomeRequest{ClientID: clientID, IDs: chunk})
 			if err != nil {
@@ -112,5 +113,5 @@ func (s *Store) findRemoteDrops(ctx context.Context, ids []string, device *event
 		}
 		return nil
 	})
-	return drops
+	return drops, err
 }

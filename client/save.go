@@ -22,6 +22,8 @@ const (
 type summedCheckpoint struct {
 	syncstate.Checkpoint
 	summedChanges
+	// isRecovery deletes what the storage has of the lost history, before the other changes.
+	isRecovery bool
 	// rebuild precedes the changes to the view.
 	rebuild  rebuildChange
 	download tableChange
@@ -31,6 +33,7 @@ type summedCheckpoint struct {
 func (c *summedCheckpoint) add(next *syncstate.Checkpoint) {
 	c.Cursor, c.ViewSize = next.Cursor, next.ViewSize
 	c.Recovery = cmp.Or(next.Recovery, c.Recovery)
+	c.RecoveredChanges = append(c.RecoveredChanges, next.RecoveredChanges...)
 	c.Outcomes = append(c.Outcomes, next.Outcomes...)
 	c.DeferredOutcomes = append(c.DeferredOutcomes, next.DeferredOutcomes...)
 	c.addChanges(next.ViewChanges)
@@ -43,8 +46,6 @@ type saveState struct {
 	checkpoint      *summedCheckpoint
 	isCheckpointDue bool
 	isSaving        bool
-	// isDatabaseClosed is set once the saver takes no more work.
-	isDatabaseClosed bool
 	// deliveredCursor is that of the latest addCheckpoint. The machine's may be ahead, by events that wait for a callback.
 	deliveredCursor Cursor
 	// callbackCheckpoint covers the events of the running OnConfirmed, until a commit makes it part of checkpoint.
@@ -61,8 +62,8 @@ type saveState struct {
 // commitGroup holds the commits that share one transaction.
 type commitGroup struct {
 	receipts []*Receipt
-	// isAbandoned adds the mark of abandonStorage.
-	isAbandoned bool
+	// discardedIDs leave the recovered events.
+	discardedIDs []string
 	// saved is closed once err is set.
 	saved chan struct{}
 	err   error
@@ -80,15 +81,28 @@ func (s *Store) addToGroup(receipts []*Receipt) *commitGroup {
 	return s.group
 }
 
+// saveNow stores the open checkpoint and removes discardedIDs. It releases the caller's mutex while it waits.
+func (s *Store) saveNow(discardedIDs []string) error {
+	if s.database == nil {
+		return nil
+	}
+	group := s.addToGroup(nil)
+	group.discardedIDs, s.isCheckpointDue = append(group.discardedIDs, discardedIDs...), true
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	<-group.saved
+	return group.err
+}
+
 // addCallbackCheckpoint lets the stored view pass the running OnConfirmed, whose position is then stored beside it.
 func (s *Store) addCallbackCheckpoint() {
 	if s.callbackCheckpoint == nil {
 		return
 	}
 	checkpoint := *s.callbackCheckpoint
-	s.callbackCheckpoint.ViewChanges, s.callbackCheckpoint.OwnEvents = nil, nil
+	s.callbackCheckpoint.ViewChanges, s.callbackCheckpoint.OwnEvents, s.callbackCheckpoint.RecoveredChanges = nil, nil, nil
 	s.callbackCheckpoint, s.unreportedCursor = nil, s.deliveredCursor
-	s.own.add(checkpoint.OwnEvents, s.options.RecoverySize)
+	s.own.Add(checkpoint.OwnEvents, s.options.RecoverySize)
 	s.addCheckpoint(deferOutcomes(checkpoint))
 }
 
@@ -171,13 +185,13 @@ func (s *Store) runSaver() {
 func (s *Store) takeChange() (*commitGroup, *storageChange) {
 	group, change := s.group, &storageChange{}
 	if group != nil {
-		change.commits, change.isAbandoned = group.receipts, group.isAbandoned
+		change.commits, change.discardedIDs = group.receipts, group.discardedIDs
 	}
 	if s.isCheckpointDue && s.checkpoint != nil {
 		change.checkpoint, change.header, s.checkpoint = s.checkpoint, s.header, nil
 		change.header.CallbackCursor = s.getCallbackCursor()
 		change.confirmed = s.retained.selectBatches(s.savedSeq, change.checkpoint.Cursor.Seq)
-		change.retainedAfterSeq, change.own = s.retained.getStartSeq(), s.own.takeUnsaved()
+		change.retainedAfterSeq, change.own = s.retained.getStartSeq(), s.takeUnsavedOwnEvents()
 		s.savedSeq = change.checkpoint.Cursor.Seq
 	}
 	if s.isDeletionSaved != s.isStoreDeleted {
@@ -208,17 +222,14 @@ func (s *Store) saveChange(change *storageChange) {
 
 // forgetOutcomes records that the storage no longer holds these events as pending.
 func (s *Store) forgetOutcomes(outcomes []Outcome) {
-	previousDropCount := len(s.drops)
 	for _, outcome := range outcomes {
-		s.unresolved.Remove(outcome.Event.ID)
-		if outcome.Kind != Confirmed {
+		s.unsettled.Remove(outcome.Event.ID)
+		if outcome.Kind == Dropped || outcome.Kind == Refused {
 			s.drops = append(s.drops, eventstream.Drop{EventID: outcome.Event.ID, Kind: outcome.Kind, Reason: outcome.Reason})
 		}
 	}
 	// Streams hold earlier slices of drops, so elements are never overwritten.
-	if len(s.drops) > previousDropCount {
-		s.drops = eventstream.CompactDrops(s.drops)
-	}
+	s.drops = s.drops[max(0, len(s.drops)-eventstream.MaxDropCount):]
 	if len(outcomes) > 0 {
 		s.notifyChange()
 	}
@@ -230,7 +241,7 @@ func (s *Store) closeDatabase() error {
 		return nil
 	}
 	s.mutex.Lock()
-	s.isCheckpointDue, s.isDatabaseClosed = s.isCheckpointDue || s.checkpoint != nil, true
+	s.isCheckpointDue = s.isCheckpointDue || s.checkpoint != nil
 	s.startSaver()
 	s.mutex.Unlock()
 	s.saver.Wait()

@@ -332,8 +332,8 @@ func TestServerRestoredFromBackup(t *testing.T) {
 		}
 	}
 
-	recovered := openStore(t, server.URLs, client.Options{ClientID: writer.ClientID(), Start: stores[0].RecoverySnapshot()})
-	newLog := checkConvergence(t, server, recovered)
+	require.NoError(t, stores[0].Recover(newContext(t)))
+	newLog := checkConvergence(t, server, stores[0])
 	require.Len(t, newLog, 161)
 	require.Equal(t, oldLog[60].ID, newLog[120].ID)
 	require.Equal(t, pending.ID, newLog[160].ID)

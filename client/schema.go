@@ -24,6 +24,10 @@ var schemaMigrations = [...]string{`
 ALTER TABLE pending ADD COLUMN metadata BLOB NOT NULL DEFAULT '{}';
 CREATE TABLE own_events (seq INTEGER PRIMARY KEY, record BLOB NOT NULL, group_id TEXT NOT NULL);
 CREATE TABLE properties (name TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+`, `
+CREATE TABLE recovered (
+	position INTEGER PRIMARY KEY, event_id TEXT NOT NULL UNIQUE, record BLOB NOT NULL, group_id TEXT NOT NULL, reason TEXT NOT NULL);
+DELETE FROM properties WHERE name = 'recovered_ids';
 `}
 
 // createSchema migrates a new file too, so that all files have the same schema.

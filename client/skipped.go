@@ -26,7 +26,7 @@ func (s *Store) resumeSkippedEvents() {
 	}
 	after, untilSeq := s.header.CallbackCursor, s.machineStatus.Cursor.Seq
 	if !s.retained.containsEvent(after.Seq + 1) {
-		s.syncer.Go(s.deliverSkippedEvents)
+		s.startSkippedEvents()
 		return
 	}
 	// The events are at hand, so their call precedes the stored outcomes and the connection.
@@ -35,17 +35,24 @@ func (s *Store) resumeSkippedEvents() {
 	s.header.CallbackCursor, s.unreportedCursor = Cursor{}, after
 }
 
+func (s *Store) startSkippedEvents() {
+	recoveryCount := s.machineStatus.RecoveryCount
+	s.syncer.Go(func() { s.deliverSkippedEvents(recoveryCount) })
+}
+
 // deliverSkippedEvents gives OnConfirmed the events that a snapshot has skipped, and the later ones
 // until it reaches the view. It reads one batch at a time, and only while the view is at the head.
-func (s *Store) deliverSkippedEvents() {
+// A later recovery ends it.
+func (s *Store) deliverSkippedEvents(recoveryCount int) {
 	backlog := s.openBacklog(true)
 	defer s.closeBacklog(backlog)
 	for failureCount := 0; s.ctx.Err() == nil; {
 		s.mutex.Lock()
 		after, status, changed := s.header.CallbackCursor, s.getStatus(), s.getChangeSignal()
-		isDone := after == status.Cursor && len(s.undelivered) == 0
-		if isDone {
+		isDone := recoveryCount != s.machineStatus.RecoveryCount
+		if !isDone && after == status.Cursor && len(s.undelivered) == 0 {
 			s.setCallbackCursor(Cursor{})
+			isDone = true
 		}
 		s.mutex.Unlock()
 		switch {
@@ -53,7 +60,7 @@ func (s *Store) deliverSkippedEvents() {
 			return
 		case after == status.Cursor || !status.State.isAtHead():
 			s.waitForRetry(nil, changed)
-		case s.deliverSkippedBatch(after, status, backlog) == nil:
+		case s.deliverSkippedBatch(after, status, backlog, recoveryCount) == nil:
 			failureCount = 0
 		default:
 			failureCount++
@@ -62,12 +69,15 @@ func (s *Store) deliverSkippedEvents() {
 	}
 }
 
-func (s *Store) deliverSkippedBatch(after Cursor, status Status, backlog *retainedLog) error {
+func (s *Store) deliverSkippedBatch(after Cursor, status Status, backlog *retainedLog, recoveryCount int) error {
 	records, err := s.readConfirmed(s.ctx, after, storeSnapshot{Status: status}, batchEventCount, backlog)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err == nil {
+	if err == nil && recoveryCount == s.machineStatus.RecoveryCount {
 		err = s.callUnlocked("OnConfirmed", func() { s.options.OnConfirmed(records) })
+	}
+	if recoveryCount != s.machineStatus.RecoveryCount {
+		return nil
 	}
 	if s.skippedEventsErr = exposeServerError(err); err == nil {
 		for index := range records {

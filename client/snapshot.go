@@ -213,9 +213,9 @@ func (s *Store) installSnapshot(cursor Cursor, selection *snapshotSelection) err
 		s.options.observeSnapshot(cursor, view.Entries())
 	} else if s.options.OnConfirmed != nil && !s.isCallbackBehind() {
 		s.header.CallbackCursor = previous
-		s.syncer.Go(s.deliverSkippedEvents)
+		s.startSkippedEvents()
 	}
-	s.own.add(checkpoint.OwnEvents, s.options.RecoverySize)
+	s.own.Add(checkpoint.OwnEvents, s.options.RecoverySize)
 	s.addCheckpoint(checkpoint)
 	s.flush()
 	s.deliverEffects()

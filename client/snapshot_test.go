@@ -119,7 +119,7 @@ func TestPendingEventsKeepTheirOutcomesAcrossASnapshot(t *testing.T) {
 	require.Equal(t, client.Outcome{Kind: client.Confirmed, Event: log[1]}, outcomes[1])
 	require.Equal(t, client.Dropped, outcomes[2].Kind)
 	require.Equal(t, log[603], outcomes[3].Event)
-	require.Len(t, device.RecoverySnapshot().Pending, 3)
+	require.Len(t, device.ListOwnEvents(), 3)
 }
 
 func TestConsumersGetTheEventsThatASnapshotSkips(t *testing.T) {

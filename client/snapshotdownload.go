@@ -102,13 +102,8 @@ func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor) (
 	}
 	s.mutex.Lock()
 	ids := s.machine.ListUnresolvedIDs()
-	prefixes, _ := s.machine.ListCopyablePrefixes()
 	s.mutex.Unlock()
-	clientIDs, err := s.listOtherAuthors(ctx, prefixes)
-	if err != nil {
-		return nil, err
-	}
-	clientIDs = slices.DeleteFunc(append(clientIDs, s.options.ClientID, s.formerClientID), func(id string) bool { return id == "" })
+	clientIDs := slices.DeleteFunc([]string{s.options.ClientID, s.origin.FormerClientID}, func(id string) bool { return id == "" })
 	return s.endpoint.readLoggedEvents(ctx, snapshotCursor, clientIDs, ids)
 }
 

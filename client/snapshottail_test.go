@@ -44,7 +44,7 @@ func TestEventsBeforeASnapshotAreReadableOffline(t *testing.T) {
 			require.Equal(t, eventCount, len(page.Messages))
 			require.Equal(t, readLog(t, f.server)[650-eventCount], page.Messages[eventCount-1].Event)
 			if usesSnapshot {
-				require.Equal(t, 50, len(device.RecoverySnapshot().Pending))
+				require.Equal(t, 50, len(device.ListOwnEvents()))
 			}
 		})
 	}

@@ -85,8 +85,7 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 	err = d.runTransaction(func(t *sqliteTransaction) {
 		t.migrateSchema(version)
 		state = t.loadState(initial.storeID)
-		t.err = cmp.Or(t.err, checkRecoveryTarget(state, initial))
-		t.adoptClientID(state, initial)
+		t.err = cmp.Or(t.err, checkClientID(state, initial))
 		d.views.loadViews(t, state, initial.reducerVersion)
 	})
 	return state, err
@@ -101,21 +100,16 @@ func (d *sqliteDatabase) save(change *storageChange) error {
 			t.insertPending(&receipt.record, receipt.metadata)
 		}
 		if checkpoint := change.checkpoint; checkpoint != nil {
+			if checkpoint.isRecovery {
+				t.deleteLostHistory()
+			}
 			t.saveCheckpoint(&checkpoint.Checkpoint)
 			d.views.saveViews(t, checkpoint, change.header)
 			t.saveConfirmed(change.confirmed, change.retainedAfterSeq)
 			t.saveTail(&checkpoint.tail)
 			t.saveOwnLog(change.own)
 		}
-		if change.recovery != nil {
-			t.saveProperty(recoveryProperty, change.recovery)
-		}
-		if change.recoveredIDs != nil {
-			t.saveProperty(recoveredIDsProperty, change.recoveredIDs)
-		}
-		if change.isAbandoned {
-			t.saveProperty(abandonedProperty, true)
-		}
+		t.deleteRecovered(change.discardedIDs...)
 		if change.isStoreDeleted != nil {
 			t.saveProperty(deletedProperty, change.isStoreDeleted)
 		}
@@ -183,8 +177,6 @@ func (t *sqliteTransaction) createState(state *storedState) {
 	t.createSchema()
 	t.execute(`INSERT INTO device (store_id, client_id, cursor) VALUES (?, ?, ?)`, state.storeID, state.clientID, state.Cursor.String())
 	t.saveProperty(identityProperty, state.origin)
-	t.saveProperty(recoveryProperty, state.Recovery)
-	t.saveProperty(recoveredIDsProperty, state.recoveredIDs)
 	for _, pending := range state.Pending {
 		record := eventlog.NewRecord(&pending.Event)
 		t.insertPending(&record, pending.Metadata)
@@ -202,6 +194,7 @@ func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
 	if checkpoint.Recovery != nil {
 		t.saveProperty(recoveryProperty, checkpoint.Recovery)
 	}
+	t.saveRecovered(checkpoint.RecoveredChanges)
 	isFinal := map[string]bool{}
 	for _, outcome := range checkpoint.Outcomes {
 		isFinal[outcome.Event.ID] = true
@@ -216,21 +209,15 @@ func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
 	}
 	for _, outcome := range checkpoint.Outcomes {
 		t.execute(`DELETE FROM pending WHERE event_id = ?`, outcome.Event.ID)
-		if outcome.Kind != Confirmed {
+		if outcome.Kind == Dropped || outcome.Kind == Refused {
 			t.insertDrop(&outcome)
 		}
 	}
 }
 
-// insertDrop keeps the same rows as eventstream.CompactDrops.
 func (t *sqliteTransaction) insertDrop(outcome *Outcome) {
 	t.execute(`INSERT INTO drops (event_id, kind, reason) VALUES (?, ?, ?)`, outcome.Event.ID, outcome.Kind, outcome.Reason)
-	var id, nextID string
-	t.scanRows(`SELECT expired.event_id, successor.event_id FROM drops expired JOIN drops successor ON successor.position = expired.position + 1
-		WHERE expired.position = last_insert_rowid() - ?`, []any{&id, &nextID}, func() error { return nil }, eventstream.MaxDropCount)
-	if eventstream.IsLaterID(nextID, id) {
-		t.execute(`DELETE FROM drops WHERE position = last_insert_rowid() - ?`, eventstream.MaxDropCount)
-	}
+	t.execute(`DELETE FROM drops WHERE position <= last_insert_rowid() - ?`, eventstream.MaxDropCount)
 }
 
 func (t *sqliteTransaction) saveConfirmed(batches []confirmedBatch, retainedAfterSeq uint64) {
@@ -259,9 +246,9 @@ func (t *sqliteTransaction) loadState(storeID string) *storedState {
 		state.drops = append(state.drops, drop)
 		return nil
 	})
-	state.Pending, state.own = t.loadPending(), t.loadOwnLog()
+	state.Pending, state.own, state.Recovered = t.loadPending(), t.loadOwnLog(), t.loadRecovered()
+	t.loadProperty(identityProperty, &state.origin)
 	t.loadProperty(recoveryProperty, &state.Recovery)
-	t.loadProperty(recoveredIDsProperty, &state.recoveredIDs)
 	t.loadProperty(abandonedProperty, &state.isAbandoned)
 	t.loadProperty(deletedProperty, &state.isStoreDeleted)
 	state.retained = t.loadConfirmed("confirmed", state.Cursor)

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 	"reflect"
 	"time"
@@ -31,20 +30,17 @@ const (
 	// StateForbidden is StateLive while nodes refuse the pushes, because the token
 	// lacks the write right or binds another client ID. The Store keeps asking for a new one.
 	StateForbidden ConnectionState = "forbidden"
-	// StateRecovering is StateLive while a recovered event waits for other devices,
-	// and all later commits wait behind it. LastError is ErrAwaitingRecovery.
-	StateRecovering ConnectionState = "recovering"
 	// StateStale means that the node has no contact with a majority of the replicas, or that its next
 	// message is overdue.
 	StateStale ConnectionState = "stale"
-	// StateStopped means that sync has ended for good. LastError is ErrClosed,
-	// ErrStorage, ErrHistoryMismatch or a deleted store's *ServerError. It may also be
-	// a *ReducerError; sync then resumes if an operator marks that event.
+	// StateStopped means that sync has ended. LastError is ErrClosed, ErrStorage or a deleted
+	// store's *ServerError, which are final. After ErrHistoryMismatch, Recover resumes sync.
+	// After a *ReducerError, it resumes if an operator marks that event.
 	StateStopped ConnectionState = "stopped"
 )
 
 func (s ConnectionState) isAtHead() bool {
-	return s == StateLive || s == StateForbidden || s == StateRecovering
+	return s == StateLive || s == StateForbidden
 }
 
 // Status describes the progress of sync.
@@ -75,10 +71,14 @@ type Status struct {
 	// CallbackLag is the number of events by which OnConfirmed is behind Cursor after such a snapshot,
 	// or while the stored view is ahead of its running call.
 	CallbackLag uint64
-	// PendingCount is the number of commits without an outcome.
+	// PendingCount is the number of commits without an outcome, and of recovered events that wait for their push.
 	PendingCount int
+	// UnresolvedCount is the length of Store.UnresolvedEvents.
+	UnresolvedCount int
+	// RecoveryCount is the number of recoveries of this storage. Each has returned Cursor to the start of the log.
+	RecoveryCount int
 	// UnrecoverableCount is the number of this client's confirmed events that the server
-	// has lost and RecoverySnapshot lacked. It is 0 until the Store has first been live.
+	// has lost and that exceeded Options.RecoverySize. It is 0 until the Store has been live after Recover.
 	UnrecoverableCount int
 	// StaleDecisionCount is the number of this Store's confirmed events that Rebase would have dropped or replaced
 	// otherwise at their position in the log, because their ConflictKeys miss a read. Each Outcome has a Reason.
@@ -102,10 +102,11 @@ func (s *Store) getStatus() Status {
 		progress.HeadSeq = max(progress.HeadSeq, s.connection.readAheadHeadSeq.Load())
 	}
 	status := Status{
-		Cursor: core.Cursor, HeadSeq: progress.HeadSeq, Lag: progress.HeadSeq - core.Cursor.Seq, CatchUpProgress: 1, PendingCount: len(s.pending),
+		Cursor: core.Cursor, HeadSeq: progress.HeadSeq, Lag: progress.HeadSeq - core.Cursor.Seq, CatchUpProgress: 1,
+		PendingCount: len(s.pending) + core.RecoveringCount, UnresolvedCount: core.UnresolvedCount, RecoveryCount: core.RecoveryCount,
 		HasSynced: progress.HasSynced, IsViewOutdated: s.rebuildView != nil, UnrecoverableCount: core.UnrecoverableCount,
 		PassedEventCount: len(s.passedEvents), StaleDecisionCount: core.StaleDecisionCount,
-		LastError: cmp.Or(s.storageErr, context.Cause(s.ctx), s.reducerErr, s.callbackErr, s.connectionErr, core.PushError, s.skippedEventsErr),
+		LastError: cmp.Or(s.storageErr, context.Cause(s.ctx), s.mismatchErr, s.reducerErr, s.callbackErr, s.connectionErr, core.PushError, s.skippedEventsErr),
 	}
 	fresh := s.readFreshness(time.Now())
 	if fresh.syncedAt != 0 {
@@ -137,8 +138,6 @@ func (s *Store) getStatus() Status {
 		status.State = fresh.state
 	case core.IsLive && getErrorCode(core.PushError) == wire.CodeForbidden:
 		status.State = StateForbidden
-	case core.IsLive && errors.Is(core.PushError, ErrAwaitingRecovery):
-		status.State = StateRecovering
 	case core.IsLive:
 		status.State = StateLive
 	case s.isNodeStale:

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/wistera/lineal/internal/device/eventstream"
 	"github.com/wistera/lineal/internal/device/keyvalue"
@@ -43,9 +42,7 @@ type storedState struct {
 	origin            identityOrigin
 	// hasClientIDOption reports that Options.ClientID is set. It is not stored.
 	hasClientIDOption bool
-	// recoveredIDs lists the events that recovery snapshots have added or reported as resolved. It is nil in a storage of release 0.2.0.
-	recoveredIDs eventstream.IDList
-	// isAbandoned is the mark of abandonStorage.
+	// isAbandoned is a mark of schema version 3; see errAbandoned.
 	isAbandoned bool
 	// initialView is the view before the first event.
 	initialView []keyvalue.Entry
@@ -57,7 +54,7 @@ type storedState struct {
 	downloadView   *keyvalue.Table
 	rebuildView    *keyvalue.Table
 	downloadTail   retainedLog
-	own            ownLog
+	own            syncstate.OwnLog
 	isStoreDeleted bool
 	retained       retainedLog
 	drops          []eventstream.Drop
@@ -65,10 +62,8 @@ type storedState struct {
 
 type storageChange struct {
 	commits []*Receipt
-	// recovery and recoveredIDs are nil if they have not changed.
-	recovery     *syncstate.Recovery
-	recoveredIDs eventstream.IDList
-	isAbandoned  bool
+	// discardedIDs leave the recovered events, after the checkpoint.
+	discardedIDs []string
 	// isStoreDeleted is nil if it has not changed.
 	isStoreDeleted *bool
 	// checkpoint may be nil. The fields below belong to it.
@@ -79,7 +74,7 @@ type storageChange struct {
 	// retainedAfterSeq is the last confirmed event that need not be kept.
 	retainedAfterSeq uint64
 	// own is nil if the client has no new confirmed events.
-	own *ownLog
+	own *syncstate.OwnLog
 }
 
 // newStoredState validates options and returns the state of a new storage.
@@ -89,22 +84,8 @@ func newStoredState(options *Options) (*storedState, error) {
 		return nil, err
 	}
 	start := cmp.Or(options.Start, &Snapshot{})
-	recovery := cmp.Or(start.Recovery, &Recovery{})
 	state.hasClientIDOption = options.ClientID != ""
-	state.origin = identityOrigin{
-		IsChosen: state.hasClientIDOption && options.ClientID != recovery.RandomClientID, FormerClientID: recovery.FormerClientID,
-	}
-	state.recoveredIDs = eventstream.IDList{}
-	if start.Recovery != nil {
-		for _, event := range start.Pending {
-			state.recoveredIDs.Append(event.ID)
-		}
-		for _, id := range recovery.ResolvedIDs {
-			state.recoveredIDs.Append(id)
-		}
-		state.Recovery = new(recovery.History)
-		state.Recovery.StartTime = time.Now().Round(0) // The monotonic clock stops while a device sleeps.
-	}
+	state.origin.IsChosen = state.hasClientIDOption
 	state.Cursor = cmp.Or(start.Cursor, eventlog.StartCursor(state.storeID))
 	entries := make([]keyvalue.Entry, 0, len(start.View))
 	for key, value := range start.View {
@@ -136,9 +117,7 @@ func newStoredState(options *Options) (*storedState, error) {
 			return nil, fmt.Errorf("Start.Pending: event %q appears twice: %w", event.ID, ErrInvalid)
 		}
 		isUsed[event.ID], event.Seq = true, 0
-		state.Pending = append(state.Pending, syncstate.Pending{
-			Event: eventlog.NewRecord(&event).Event, Metadata: syncstate.Metadata{GroupID: recovery.GroupIDs[event.ID]},
-		})
+		state.Pending = append(state.Pending, syncstate.Pending{Event: eventlog.NewRecord(&event).Event})
 	}
 	return state, nil
 }

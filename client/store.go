@@ -16,7 +16,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"sync"
@@ -35,10 +34,7 @@ type Store struct {
 	endpoint *endpoint
 	// database is nil for InMemory.
 	database *sqliteDatabase
-	// hasFormerEvents belongs to the sync goroutine; see delayFormerEvents.
-	hasFormerEvents bool
-	formerClientID  string
-	recoverySource
+	origin   identityOrigin
 	// ctx ends when sync stops for good. Its cause is the reason.
 	ctx       context.Context
 	stop      context.CancelCauseFunc
@@ -67,11 +63,10 @@ type Store struct {
 	// pending holds the stored commits that OnOutcome has not seen, in order.
 	pending     []*Receipt
 	pendingSize int
-	// unresolved lists the events that the storage holds as pending.
-	unresolved eventstream.IDList
-	drops      []eventstream.Drop
+	// unsettled lists the events that the storage holds as pending.
+	unsettled eventstream.IDList
+	drops     []eventstream.Drop
 
-	own      ownLog
 	retained retainedLog
 	// streamBacklogs holds, for each live stream, the latest events that it has not read.
 	streamBacklogs []*retainedLog
@@ -83,6 +78,7 @@ type Store struct {
 	// fetchPauseEndTime bounds yieldToSync.
 	fetchPauseEndTime time.Time
 
+	recoveryState
 	rebuildState
 	snapshotState
 	markState
@@ -115,12 +111,6 @@ func openStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if database != nil {
-		if err := addLateEvents(database, state, initial, options.Start); err != nil {
-			return nil, errors.Join(err, database.close())
-		}
-	}
-	markCopyableEvents(state)
 	start := options.Start
 	options.ClientID, options.ReducerVersion, options.Start = state.clientID, initial.reducerVersion, nil
 	options.RetainedSize = cmp.Or(options.RetainedSize, defaultRetainedSize)
@@ -131,28 +121,28 @@ func openStore(options Options) (*Store, error) {
 	options.MaxPendingSize = cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)
 
 	s := &Store{
-		options: options, endpoint: endpoint, database: database, ids: idGenerator{prefix: newRandomID() + "."},
-		drops: state.drops, retained: state.retained, formerClientID: state.origin.FormerClientID,
+		options: options, endpoint: endpoint, database: database, ids: idGenerator{prefix: newRandomID()[:syncstate.IDPrefixLength] + "."},
+		drops: state.drops, retained: state.retained, origin: state.origin,
 	}
-	s.recoverySource = newRecoverySource(state, initial, start)
+	// The view before the first event comes from where a rebuild would take it.
+	if s.initialView = state.initialView; start.canStartRebuild(initial.reducerVersion, Cursor{}) {
+		s.initialView = initial.initialView
+	}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.halted, s.halt = context.WithCancelCause(s.ctx)
 	s.closeOnce = sync.OnceValue(s.shutDown)
 	s.savedSeq, state.HeadSeq = state.Cursor.Seq, state.header.HeadSeq
 	s.isStoreDeleted, s.isDeletionSaved = state.isStoreDeleted, state.isStoreDeleted
 	for _, pending := range state.Pending {
-		if s.formerClientID != "" && (pending.Event.ClientID == s.formerClientID || pending.BaseSeq == nil) {
-			s.hasFormerEvents, pending.Event.ClientID = true, options.ClientID
-		}
+		pending.Event.ClientID = options.ClientID
 		receipt := s.newReceipt(&pending.Event)
 		receipt.metadata = pending.Metadata
 		s.pendingSize += len(receipt.record.Bytes)
 		s.addPending(receipt)
 	}
 	s.machine = syncstate.New(syncstate.Config{
-		StoreID: options.StoreID, ClientID: options.ClientID, FormerClientID: s.formerClientID,
-		RecoveryTimeout: cmp.Or(options.RecoveryTimeout, defaultRecoveryTimeout),
-		Reduce:          options.reduce, Rebase: options.rebase, SkipEvent: s.skipEvent, DecodeCache: options.decodeCache,
+		StoreID: options.StoreID, ClientID: options.ClientID, FormerClientID: s.origin.FormerClientID, IsCopyable: s.isCopyable,
+		Reduce: options.reduce, Rebase: options.rebase, SkipEvent: s.skipEvent, DecodeCache: options.decodeCache,
 		GetTime: time.Now, CanPush: s.canPush,
 	}, state.State)
 	s.machineStatus = s.machine.Status()
@@ -171,7 +161,7 @@ func openStore(options Options) (*Store, error) {
 		s.resetDownload(nil)
 	}
 	if state.isAbandoned {
-		s.stopSync(fmt.Errorf("sync store %q: %w", options.StoreID, errAbandoned))
+		s.haltForRecovery(errAbandoned)
 	}
 	s.resumeSkippedEvents()
 	// Stored outcomes may be ready for OnOutcome without a connection.

@@ -50,7 +50,7 @@ func TestCommitRefusesInvalidEvents(t *testing.T) {
 	}
 	require.Zero(t, store.Status().PendingCount)
 	receipt := commit(t, store, newEvent("note", 1))
-	require.Regexp(t, `^[\w-]{12}\.1$`, receipt.ID)
+	require.Regexp(t, `^[\w-]{11}\.1$`, receipt.ID)
 
 	require.NoError(t, store.Close())
 	_, err := receipt.Wait(t.Context())

@@ -98,7 +98,7 @@ func (s *Store) takeSnapshot(includePending bool) (storeSnapshot, <-chan struct{
 	if includePending {
 		snapshot.device = &eventstream.Device{
 			ClientID: s.options.ClientID, Cursor: snapshot.Cursor, Pending: s.machine.PendingEvents(),
-			Unresolved: slices.Clone(s.unresolved), Drops: s.drops, HasRandomClientID: s.randomClientID != "" || s.formerClientID != "",
+			Unsettled: s.listUnsettledIDs(), Drops: s.drops, IsCopyable: s.isCopyable,
 		}
 	}
 	return snapshot, s.getChangeSignal()

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"slices"
@@ -15,81 +16,59 @@ import (
 	"github.com/wistera/lineal/internal/device/eventstream"
 )
 
-func TestRestoredDeviceReportsOnlyItsForgottenDrops(t *testing.T) {
-	urls, path := startCluster(t).URLs(), newPath(t)
-	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Bob"))
-	var log timeline
-	readOffline := func(events ...client.Event) []client.MessageKind {
-		store := openStore(t, nil, client.Options{Storage: client.SQLite(path)})
-		_, err := store.CommitAll(events)
-		require.NoError(t, err)
-		log.kinds = nil
-		for _, message := range collectMessages(t, store.Stream(newContext(t), client.StreamOptions{After: log.cursor, IncludePending: true})) {
-			require.NoError(t, log.apply(message))
-		}
-		require.NoError(t, store.Close())
-		return slices.DeleteFunc(log.kinds, func(kind client.MessageKind) bool {
-			return kind != client.MessageConfirmed && kind != client.MessageDropped
-		})
+// readFinalKinds resumes log on store, closes that, and returns the kinds of the messages but the last.
+func readFinalKinds(t *testing.T, log *timeline, store *client.Store) []client.MessageKind {
+	log.kinds = nil
+	for _, message := range collectMessages(t, store.Stream(newContext(t), client.StreamOptions{After: log.cursor, IncludePending: true})) {
+		require.NoError(t, log.apply(message))
 	}
-	syncEvents := func(events ...client.Event) {
-		store := openStore(t, urls, client.Options{Storage: client.SQLite(path)})
-		_, err := store.CommitAll(events)
-		require.NoError(t, err)
-		require.NoError(t, store.WaitUntilSynced(newContext(t)))
-		require.NoError(t, store.Close())
-	}
-	claims := slices.Repeat([]client.Event{newClaim(1, "Alice")}, eventstream.MaxDropCount+1)
-	// The first claim hides the second, whose drop is the one that the storage keeps.
-	readOffline(claims[:2]...)
-	require.Len(t, log.pending, 1)
-	syncEvents(claims...)
-	backup, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, []client.MessageKind{client.MessageConfirmed, client.MessageDropped}, readOffline(newNotes(1)...))
-
-	syncEvents()
-	require.NoError(t, os.WriteFile(path, backup, 0o600))
-	require.Empty(t, readOffline())
-	syncEvents()
-	require.Equal(t, []client.MessageKind{client.MessageConfirmed}, readOffline())
+	require.NoError(t, store.Close())
+	return log.kinds[:len(log.kinds)-1]
 }
 
-func TestRestoredDeviceReportsTheDropsOfItsLaterFile(t *testing.T) {
-	for name, clientIDs := range map[string][2]string{"random": {}, "chosen": {"tablet", "tablet"}, "replaced": {"", "tablet"}} {
-		t.Run(name, func(t *testing.T) {
-			urls, path := startCluster(t).URLs(), newPath(t)
-			confirm(t, openStore(t, urls, client.Options{}), newClaim(0, "Bob"), newClaim(1, "Bob"))
-			options := client.Options{Storage: client.SQLite(path), ClientID: clientIDs[0]}
-			require.NoError(t, openStore(t, nil, options).Close())
-			backup, err := os.ReadFile(path)
-			require.NoError(t, err)
-			var log timeline
-			readAndClose := func(store *client.Store) []client.MessageKind {
-				log.kinds = nil
-				for _, message := range collectMessages(t, store.Stream(newContext(t), client.StreamOptions{After: log.cursor, IncludePending: true})) {
-					require.NoError(t, log.apply(message))
-				}
-				require.NoError(t, store.Close())
-				return log.kinds[:len(log.kinds)-1]
-			}
-			store := openStore(t, nil, options)
-			commit(t, store, newClaim(1, "Alice"), newEvent("blocked", 1))
-			readAndClose(store)
+func openSyncedStore(t *testing.T, urls []string, options client.Options) *client.Store {
+	store := openStore(t, urls, options)
+	require.NoError(t, store.WaitUntilSynced(newContext(t)))
+	return store
+}
 
-			later := options
-			later.ClientID = clientIDs[1]
-			store = openStore(t, urls, later)
-			require.NoError(t, store.WaitUntilSynced(newContext(t)))
-			require.NoError(t, store.Close())
+func TestForgottenRefusalIsNotReportedAsDropped(t *testing.T) {
+	urls, options := startCluster(t).URLs(), client.Options{Storage: client.SQLite(newPath(t)), StartOffline: true}
+	confirm(t, openStore(t, urls, client.Options{}), newClaim(0, "Bob"))
+	var log timeline
+	store := openStore(t, urls, options)
+	commit(t, store, newEvent("blocked", 1))
+	pullStream(t, &log, store.Stream(newContext(t), client.StreamOptions{IncludePending: true}))(client.MessagePending)
+	commit(t, store, slices.Repeat([]client.Event{newClaim(0, "Alice")}, eventstream.MaxDropCount+1)...)
+	store.GoOnline()
+	require.NoError(t, errors.Join(store.WaitUntilSynced(newContext(t)), store.Close()))
+	require.Equal(t, []client.MessageKind{client.MessageRollback, client.MessageConfirmed}, readFinalKinds(t, &log, openStore(t, nil, options)))
+	options.StartOffline = false
+	require.Equal(t, []client.MessageKind{client.MessageRefused}, readFinalKinds(t, &log, openSyncedStore(t, urls, options)))
+}
 
-			require.NoError(t, os.WriteFile(path, backup, 0o600))
-			require.Equal(t, []client.MessageKind{client.MessageRollback}, readAndClose(openStore(t, nil, options)))
-			store = openStore(t, urls, options)
-			require.NoError(t, store.WaitUntilSynced(newContext(t)))
-			require.Equal(t, []client.MessageKind{client.MessageConfirmed, client.MessageConfirmed, client.MessageDropped, client.MessageRefused}, readAndClose(store))
-		})
-	}
+func TestRestoredDeviceEndsTheEventsOfItsLaterFile(t *testing.T) {
+	urls, path := startCluster(t).URLs(), newPath(t)
+	confirm(t, openStore(t, urls, client.Options{}), newClaim(0, "Bob"), newClaim(1, "Bob"))
+	options := client.Options{Storage: client.SQLite(path)}
+	require.NoError(t, openStore(t, nil, options).Close())
+	backup, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var log timeline
+	store := openStore(t, nil, options)
+	commit(t, store, newClaim(1, "Alice"), newEvent("blocked", 1))
+	readFinalKinds(t, &log, store)
+	require.NoError(t, errors.Join(openSyncedStore(t, urls, options).Close(), os.WriteFile(path, backup, 0o600)))
+	store = openStore(t, nil, options)
+	commit(t, store, newEvent("note", "never pushed"))
+	readFinalKinds(t, &log, store)
+
+	require.NoError(t, os.WriteFile(path, backup, 0o600))
+	require.Equal(t, []client.MessageKind{client.MessageRollback}, readFinalKinds(t, &log, openStore(t, nil, options)))
+	store = openSyncedStore(t, urls, options)
+	expected := []client.MessageKind{client.MessageConfirmed, client.MessageConfirmed, client.MessageDropped, client.MessageRefused, client.MessageUnknown}
+	require.Equal(t, expected, readFinalKinds(t, &log, store))
+	require.Equal(t, store.Status().Cursor.String(), log.cursor, "the cursor still names an event")
 }
 
 func TestLiveStreamContinuesDuringDropLookup(t *testing.T) {

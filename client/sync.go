@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/device/failover"
@@ -135,12 +134,15 @@ func (s *Store) beginSession(shouldResetBackoff bool) *connection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.deliverEffects()
+	if s.isRecoveryRequested {
+		s.startRecovery()
+	}
 	s.installDownload()
 	select {
 	case <-s.wakeup:
 	default:
 	}
-	if s.isOffline {
+	if s.isOffline || s.mismatchErr != nil {
 		s.haltIfFailed()
 		return nil
 	}
@@ -165,8 +167,7 @@ func (s *Store) prepareSession(ctx context.Context) error {
 			return err
 		}
 	}
-	s.startCopyCheck()
-	return s.delayFormerEvents(ctx)
+	return nil
 }
 
 // runSession reads each primary in turn. It returns the delays before the next session.
@@ -268,7 +269,7 @@ func (s *Store) scheduleRefresh(connection *connection, lifetimeMs uint64) {
 
 func (s *Store) refreshToken(connection *connection, failureCount int) {
 	s.mutex.Lock()
-	precedingIDs := slices.Clone(s.unresolved)
+	precedingIDs := s.listUnsettledIDs()
 	s.mutex.Unlock()
 	token, err := s.endpoint.fetchToken(connection.ctx)
 	s.mutex.Lock()

@@ -63,8 +63,11 @@ type (
 	// the log, if it was confirmed), whether it IsReplaced, and the Reason for a drop.
 	// A confirmed event has a Reason only if it counts in Status.StaleDecisionCount.
 	Outcome = syncstate.Outcome
-	// OutcomeKind is Confirmed, Dropped or Refused.
+	// OutcomeKind is Confirmed, Dropped, Refused or Unresolved.
 	OutcomeKind = syncstate.OutcomeKind
+	// UnresolvedEvent is an Event of a lost history, the Reason why it does not apply,
+	// and the GroupID that it shares with the others of an atomic commit.
+	UnresolvedEvent = syncstate.RecoveredEvent
 
 	// Message is one element of a stream or a page: its Kind, an Event or EventIDs,
 	// a Reason, and the Cursor that resumes after it. It can be encoded as JSON.
@@ -87,6 +90,9 @@ const (
 	// Refused means that the device's own Reducer or RebaseFunc failed on the event,
 	// or replaced it with an invalid one.
 	Refused = syncstate.Refused
+	// Unresolved means that the event was pending at a call of Recover and does not apply to
+	// the new history. It has moved to Store.UnresolvedEvents, and may be confirmed from there.
+	Unresolved = syncstate.Unresolved
 )
 
 // The kinds of messages in streams and pages.
@@ -102,6 +108,9 @@ const (
 	MessageDropped = eventstream.Dropped
 	// MessageRefused is MessageDropped for the outcome Refused.
 	MessageRefused = eventstream.Refused
+	// MessageUnknown ends a retracted event of which neither the storage nor the server has a record,
+	// as after a restore of the device's file. Only another copy of the storage can still commit it.
+	MessageUnknown = eventstream.Unknown
 	// MessageProgress only advances the cursor, past events that the filter skipped.
 	MessageProgress = eventstream.Progress
 	// MessageCaughtUp reports that the stream has reached the server's head.
@@ -117,10 +126,8 @@ var (
 	ErrInvalid = eventlog.ErrInvalid
 	// ErrTooLarge marks an event that exceeds a limit.
 	ErrTooLarge = eventlog.ErrTooLarge
-	// ErrHistoryMismatch marks a cursor that is not in the server's history.
+	// ErrHistoryMismatch marks a cursor that is not in the server's history; see Store.Recover.
 	ErrHistoryMismatch = eventlog.ErrHistoryMismatch
-	// ErrAwaitingRecovery marks a recovered event that waits; see Options.RecoveryTimeout.
-	ErrAwaitingRecovery = syncstate.ErrAwaitingRecovery
 	// ErrCallback marks a panic of OnConfirmed or OnOutcome. The Store repeats the call.
 	ErrCallback = errors.New("callback failed")
 	// ErrClosed marks a call on a closed Store.

@@ -16,7 +16,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K10](k010-second-history-after-empty-start.md) | fixed | Initial nodes that started empty acknowledged a second history |
 | [K11](k011-old-disks-on-a-majority.md) | detected | Old disk copies on a majority, or empty disks on all nodes, went unnoticed |
 | [K12](k012-old-disk-beside-wiped-voter.md) | **partly fixed** | An old disk beside a wiped former voter revived a stale history |
-| [K13](k013-recovered-event-dropped-after-timeout.md) | **open** | An acknowledged event is dropped if its dependency returns after 1 to 24 hours |
+| [K13](k013-recovered-event-dropped-after-timeout.md) | fixed | An acknowledged event is dropped if its dependency returns after 1 to 24 hours |
 | [K14](k014-refusal-repeated-as-drop.md) | fixed | After a crash, a refusal is reported again as a drop |
 | [K15](k015-infinite-numbers-and-gateway-errors.md) | fixed | TypeScript stores `[1e999]` as `[null]`, and a gateway's error counts as a node's |
 | [K16](k016-livestore-erases-pending-events.md) | fixed | `reportsBackendIdMismatch` erased pending events |
@@ -33,7 +33,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K27](k027-wiped-node-with-departed-seeds.md) | fixed | A wiped node whose `--join` named only removed nodes could not start |
 | [K28](k028-lagging-stream-starves-writes.md) | **partly fixed** | A lagging stream downloaded events again and starved the device's writes |
 | [K29](k029-reducer-needs-lazy-events.md) | fixed | A reducer that needs its author's earlier lazy events delays a replay |
-| [K30](k030-conflict-blocks-later-commits.md) | **open** | One real conflict in a recovery blocks later commits for 1 to 24 hours |
+| [K30](k030-conflict-blocks-later-commits.md) | fixed | One real conflict in a recovery blocks later commits for 1 to 24 hours |
 | [K31](k031-livestore-writers-wait-for-turns.md) | upstream | With 300 LiveStore writers, 115 to 147 had no commit in 20 s |
 | [K32](k032-unexplained-stall-and-exits.md) | fixed | An unexplained stall, silent exits and a timeout |
 | [K33](k033-large-blocks-exceed-budget.md) | **partly fixed** | Large blocks exceed a small budget, and stalled streams delay other stores' reads |
@@ -58,7 +58,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K52](k052-resumed-tab-applies-twice.md) | fixed | After a full quota, a resumed tab applied its commits twice |
 | [K53](k053-recovery-loses-start-view.md) | fixed | A recovery loses the app's start view |
 | [K54](k054-recovery-drops-before-dependency.md) | fixed | A recovered event is dropped while the log still lacks its dependency |
-| [K55](k055-recovery-splits-atomic-commit.md) | **partly fixed** | A recovery commits part of an atomic commit |
+| [K55](k055-recovery-splits-atomic-commit.md) | fixed | A recovery commits part of an atomic commit |
 | [K56](k056-refusal-reported-as-drop.md) | fixed | Under contention, a refusal is reported as a drop |
 | [K57](k057-tab-receipts-lose-outcomes.md) | fixed | A suspended tab's receipts lost their outcomes |
 | [K58](k058-false-conflict-after-key-eviction.md) | fixed | With a small memory budget, independent pushes got a false conflict |
@@ -117,7 +117,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K111](k111-recovery-reproduces-old-history.md) | fixed | A recovery that reproduces the lost history strands the recovered storage's commits |
 | [K112](k112-expired-certificate-prevents-failover.md) | fixed | One node's expired certificate stopped the command line and the Go SDK's HTTP reads |
 | [K113](k113-node-without-keys-refuses-valid-tokens.md) | fixed | A node that started during a JWKS outage was ready and answered 401 to valid tokens |
-| [K114](k114-migrated-storage-adopts-client-id.md) | **partly fixed** | A migrated storage with a chosen ID of 12 characters is taken over by another client |
+| [K114](k114-migrated-storage-adopts-client-id.md) | fixed | A migrated storage with a chosen ID of 12 characters is taken over by another client |
 | [K115](k115-large-push-stops-slow-cluster.md) | fixed | One large push over a slow link stopped the other stores |
 | [K116](k116-large-block-unreadable-over-slow-link.md) | fixed | A node without a replica could never read a large block over a slow link to its peers |
 | [K117](k117-missing-format-marker.md) | fixed | A node that lost Pebble's format marker failed every start, and was not rebuilt |
@@ -255,7 +255,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K250](k250-typescript-worker-on-a-slow-uplink.md) | fixed | The TypeScript snapshot worker never publishes over a slow uplink |
 | [K251](k251-snapshot-events-never-finish.md) | fixed | A snapshot never finishes on a link that breaks every 500 KB |
 | [K252](k252-snapshot-downloads-excess-events.md) | fixed | A snapshot downloads 60 MB of events to retain 1 MiB |
-| [K253](k253-restored-device-omits-final-message.md) | **partly fixed** | After a restore of the device, a shown event gets no final message |
+| [K253](k253-restored-device-omits-final-message.md) | fixed | After a restore of the device, a shown event gets no final message |
 | [K254](k254-retry-denies-accepted-loss.md) | fixed | `accept-data-loss --yes` denied a loss that it had accepted |
 | [K255](k255-pauses-omit-the-wait-for-devices.md) | fixed | Beside devices on slow links, shortened pauses made fast HTTP writers wait over 30 s |
 | [K256](k256-timing-starves-contended-backlog.md) | fixed | Timing the reducer starved a backlog beside another writer |
@@ -374,7 +374,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K369](k369-drop-lookup-blocks-live-stream.md) | fixed | An unanswered `POST drops` blocks a live stream |
 | [K370](k370-empty-nodes-cut-off-survivors.md) | fixed | Stopped nodes that no majority needs make all running nodes unready |
 | [K371](k371-large-push-overflows-peer-queues.md) | fixed | With a small budget, one large push makes other stores' pushes fail |
-| [K372](k372-resumed-tab-keeps-replaced-client-id.md) | **partly fixed** | A resumed tab keeps a replaced client ID, and commits an event twice |
+| [K372](k372-resumed-tab-keeps-replaced-client-id.md) | fixed | A resumed tab keeps a replaced client ID, and commits an event twice |
 | [K373](k373-upgraded-predecessor-disk-is-accepted.md) | fixed | A cluster accepts the disk of an upgraded predecessor |
 | [K374](k374-livestore-aborted-open-keeps-lock.md) | fixed | A LiveStore store hangs after a signal has aborted its opening |
 | [K375](k375-slow-reducer-livelocks-tabs.md) | fixed | With a slow reducer, tabs livelock in a catch-up |
@@ -433,7 +433,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K428](k428-livestore-rebase-reads-stale-cache.md) | fixed | In a LiveStore rebase, materializers read the state from before the rollback |
 | [K429](k429-livestore-rebase-shifts-autoincrement.md) | fixed | A LiveStore rebase shifts the IDs of an `autoIncrement` column |
 | [K430](k430-blocked-bulk-connection.md) | **open** | A blocked bulk connection gets no detour |
-| [K431](k431-skipped-recovery-creates-storage.md) | **open** | A tab that skips a recovery and begins the next commits a dropped event |
+| [K431](k431-skipped-recovery-creates-storage.md) | fixed | A tab that skips a recovery and begins the next commits a dropped event |
 | [K432](k432-cleanup-deletes-foreign-files.md) | fixed | A node deletes the operator's files in `snapshots/` |
 | [K433](k433-dev-reports-another-cluster-ready.md) | fixed | `dev` reports another cluster as its own |
 | [K434](k434-feed-follower-exits-behind-nginx.md) | fixed | `stores --follow` exits behind nginx while one node is paused |

@@ -1,6 +1,6 @@
 # K13: an acknowledged event is dropped if its dependency returns after 1 to 24 hours
 
-Status: open
+Status: fixed
 
 The design of the recovery left it open; see [device-recovery.md](device-recovery.md). `TestKnownBugRecoveredEventWaitsForADependencyThatReturnsAfterTwoHours` reproduces it: after a new commit and two hours, the device withdraws the event.
 
@@ -18,3 +18,5 @@ The design of the recovery left it open; see [device-recovery.md](device-recover
 The second option, with a weaker promise of order, is the only one that would shorten the delay of uploads. It was not attempted.
 
 **Own events beyond `RecoverySize`.** A device cannot return what it has not kept, and it cannot know which events a backup holds. The option sets the bound, and `UnrecoverableCount` reports the rest.
+
+**Fix in 0.4.0.** The second option: [recovery in place](recovery-in-place.md) has no timeout. The bound of `RecoverySize` is part of the fault model.

@@ -1,6 +1,6 @@
 # K55: a recovery commits part of an atomic commit
 
-Status: partly fixed
+Status: fixed
 
 An independent tester of recovery found it: after a reinstallation and a restore, `debit` was confirmed and `credit` dropped.
 
@@ -19,3 +19,5 @@ An independent tester of recovery found it: after a reinstallation and a restore
 **Test.** `TestNewStorageRecoversTheCommitsOfItsClientSeparately`, `TestNewStorageSplitsNoAtomicCommitOfABacklog` and "a new storage of the same client" failed without the fix. The original script and its control hold. `TestRecoveryReportsWhatItCannotRecover` has 16 more bytes of `RecoverySize` for its two longer IDs, and the same counts.
 
 **Cost.** After a store's first atomic commit, its IDs have up to 9 more bytes. In a recovery from another storage, the commits of a backlog that share a run have one outcome.
+
+**Fix in 0.4.0.** [New IDs](event-id-boundaries.md) show that they mark their boundaries, and consecutive unmarked events recover as one commit. An unmarked run of more than 256 events or 1 MiB is still cut at that limit.

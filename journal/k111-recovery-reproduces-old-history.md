@@ -15,3 +15,5 @@ Storing the mismatch itself would be simpler, but one start with a wrong URL, or
 **Test.** `TestOldStorageStaysStoppedAfterItsHistoryIsReproduced` and "the open (closed) old storage stays stopped after its history is reproduced" failed without the fix. The script and its control hold. `recovery-tabs.test.ts` runs it, with late commits of two tabs, in three browsers.
 
 **Cost.** One write for the first snapshot. Each transaction of a TypeScript owner reads one more log, which is usually empty. An app that takes the snapshot and does not use it can no longer continue on the old storage.
+
+**In 0.4.0,** [recovery in place](recovery-in-place.md) leaves no old storage, so the mark and its remainder are gone.

@@ -1,6 +1,6 @@
 # K114: a migrated storage with a chosen ID of 12 characters is taken over by another client
 
-Status: partly fixed
+Status: fixed
 
 An independent tester of upgrades found it: the log got an event of `alice-tablet` under `bob`.
 
@@ -13,3 +13,5 @@ An independent tester of upgrades found it: the log got an event of `alice-table
 **Test.** `TestMigratedStorageKeepsAChosenClientID` and "a migrated storage of …" failed without the fix. The script and its control hold. `TestKnownBugMigratedStorageKeepsAMixedCaseClientID` shows the rest.
 
 **Cost.** One write at the first open of such a storage.
+
+**Fix in 0.4.0.** A stored client ID [never changes](fixed-client-id.md).

@@ -1,6 +1,6 @@
 # K253: after a restore of the device, a shown event gets no final message
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the fix for [K224](k224-confirmed-event-reported-as-dropped.md). A stream shows a pending event, and the device's file is restored from before that commit. If the event was never pushed, or was dropped, the resumed stream gave only `rollback`, in both SDKs. S18 promises `confirmed`, `dropped` or `refused`. The consumer's lists stay correct.
 
@@ -17,3 +17,5 @@ Such events stay in the cursor as one range for each open of the store. In TypeS
 **Tests.** `TestRestoredDeviceReportsTheDropsOfItsLaterFile`, and "a restored device reports a drop of its later file" in `sdk/client/test/stream-drops.test.ts`, failed without the fix. The latter replaces an expected failure that resumed the stream only offline. A device first learns the event's ID from the cursor, so the new test resumes offline and then online. The unpushed event is an expected failure there.
 
 **Cost.** Reads make that request once a minute while their cursor has such an event, which is for ever if the event was never pushed. A page or a bounded stream waits for it; a live stream [does not](k369-drop-lookup-blocks-live-stream.md). A node of 0.2.0 lacks the path. The browser bundle grew by 0.5 KB, and a search found no unused method in it, so its limit rose from 68 to 69 KB.
+
+**Fix in 0.4.0.** Once the server has answered that it has no tombstone, the stream [ends the event with `unknown`](unknown-stream-message.md). The fault model states the case.

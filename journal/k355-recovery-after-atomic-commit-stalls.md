@@ -17,7 +17,7 @@ The last two rows are from one run each. The default `recoverySize` holds more e
 
 **Fix.** Both SDKs keep a stream's IDs in segments of a bounded number of ranges. A message searches and packs only the segment that it changes, and the token reuses the encodings of the others. The search of `unresolved` and the removal of its first range are no longer linear. The token's format is unchanged.
 
-**Test.** `TestTokenPacksOnlyTheChangedSegment` fails without the cache, and "a change, a search and a token read no range of an unrelated segment" in `id-list.test.ts` failed without the fix. [`repro/sdk/recovery-after-atomic-commit-stalls`](../repro/sdk/recovery-after-atomic-commit-stalls/README.md) holds. Its pending streams took, in one run each on a busy machine:
+**Test.** `TestTokenPacksOnlyTheChangedSegment` fails without the cache, and "a change, a search and a token read no range of an unrelated segment" in `id-list.test.ts` failed without the fix. `repro/sdk/recovery-after-atomic-commit-stalls` holds. Its pending streams took, in one run each on a busy machine:
 
 | Own events | Go | TypeScript |
 |---|---|---|

@@ -1,6 +1,6 @@
 # K372: a resumed tab keeps a replaced client ID, and commits an event twice
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the clients, by reading, and then in 3 of 3 runs in Chromium. Release 0.2.0 has it too.
 
@@ -16,4 +16,6 @@ The stop alone was the first attempt. By reading, a resumed owner can push befor
 
 **Cost.** A suspended or stopped tab prevents the replacement until it closes.
 
-**What remains.** A suspended former owner that still runs 0.2.0 holds no such lock, so it keeps the bug: [the script](../repro/sdk/released-tab-keeps-replaced-client-id/README.md) showed it in 2 of 2 runs. By reading, only a higher `reducerVersion` or a new version of the database stops such a tab. The latter was not tried, because a suspended tab would block the upgrade.
+**What remains.** A suspended former owner that still runs 0.2.0 holds no such lock, so it keeps the bug: the script showed it in 2 of 2 runs. By reading, only a higher `reducerVersion` or a new version of the database stops such a tab. The latter was not tried, because a suspended tab would block the upgrade.
+
+**Fix in 0.4.0.** A stored client ID [never changes](fixed-client-id.md).

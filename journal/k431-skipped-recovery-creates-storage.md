@@ -1,6 +1,6 @@
 # K431: a tab that skips a recovery and begins the next commits a dropped event
 
-Status: open
+Status: fixed
 
 **Found** by reading, during the fix of [K411](k411-second-recovery-commits-dropped-event.md), and then in a test of the TypeScript SDK. By reading, Go and release 0.2.0 have it too.
 
@@ -11,3 +11,5 @@ Status: open
 **Attempts.** None. C would have to read B, which may be deleted, moved or locked. An app avoids the case if it recovers from its latest storage first.
 
 **Test.** "a refusal stays final if a tab that skips a recovery creates the next storage" in `recovery.test.ts` is expected to fail.
+
+**Fix in 0.4.0.** With [recovery in place](recovery-in-place.md), a device has one storage, which knows all its drops.

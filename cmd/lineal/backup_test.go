@@ -26,9 +26,9 @@ func newClusterFixture(t *testing.T, directory string, options testcluster.Optio
 }
 
 // openDevice keeps one storage file for each name.
-func (f *clientFixture) openDevice(clientID, name string, start *client.Snapshot) *client.Store {
+func (f *clientFixture) openDevice(clientID string) *client.Store {
 	device, err := client.Open(client.Options{
-		StoreID: "crew", ClientID: clientID, Storage: client.SQLite(filepath.Join(f.directory, name+".db")), Start: start,
+		StoreID: "crew", ClientID: clientID, Storage: client.SQLite(filepath.Join(f.directory, clientID+".db")),
 		Server: client.Server{URLs: f.URLs()}, Reduce: func(client.Transaction, *client.Event) error { return nil },
 	})
 	require.NoError(f.t, err)
@@ -61,7 +61,7 @@ func (f *clientFixture) waitForStop(device *client.Store, expectedCode string, e
 func TestDevicesAheadOfARestoredLogGetAMismatchAndRecover(t *testing.T) {
 	t.Parallel()
 	old := newClusterFixture(t, t.TempDir(), testcluster.Options{})
-	tablet, phone := old.openDevice("tablet", "tablet", nil), old.openDevice("phone", "phone", nil)
+	tablet, phone := old.openDevice("tablet"), old.openDevice("phone")
 	old.commitEvents(tablet, 60)
 	old.waitForSeq(tablet, 60)
 	assert.Contains(t, old.mustRun("", "backup", "nightly"), "Backed up 60 events")
@@ -77,15 +77,17 @@ func TestDevicesAheadOfARestoredLogGetAMismatchAndRecover(t *testing.T) {
 
 	f := newClusterFixture(t, old.directory, testcluster.Options{NodeCount: 1, PartitionCount: 3})
 	assert.Contains(t, f.mustRun("", "restore", "nightly"), "Restored 1 of 1 stores")
-	tablet = f.openDevice("tablet", "tablet", nil)
+	tablet = f.openDevice("tablet")
 	f.waitForStop(tablet, wire.CodeHistoryMismatch, 3)
 	// The phone's sequence number exists again, in another history.
 	f.mustRun(strings.Repeat(`{"type":"later","data":2}`+"\n", 60), "push", "crew", "--run-id=later")
-	phone = f.openDevice("phone", "phone", nil)
+	phone = f.openDevice("phone")
 	f.waitForStop(phone, wire.CodeHistoryMismatch, 0)
 
-	f.waitForSeq(f.openDevice("tablet", "tablet.recovered", tablet.RecoverySnapshot()), 153)
-	f.waitForSeq(f.openDevice("phone", "phone.recovered", phone.RecoverySnapshot()), 163)
+	require.NoError(t, tablet.Recover(t.Context()))
+	f.waitForSeq(tablet, 153)
+	require.NoError(t, phone.Recover(t.Context()))
+	f.waitForSeq(phone, 163)
 	newLog := f.mustRun("", "export", "crew")
 	for line := range strings.Lines(lostLog) {
 		_, event, _ := strings.Cut(line, ",")
@@ -126,7 +128,7 @@ func TestDeletedStoreNeverReturns(t *testing.T) {
 	f.mustRun(formatLines(1, 2000), "import", "crew")
 	f.mustRun("", "push", "other", "--type=a", "--data=1")
 	f.mustRun("", "backup", "before")
-	connected, stale := f.openDevice("tablet", "tablet", nil), f.openDevice("phone", "phone", nil)
+	connected, stale := f.openDevice("tablet"), f.openDevice("phone")
 	f.waitForSeq(connected, 2000)
 	f.waitForSeq(stale, 2000)
 	stale.GoOffline()

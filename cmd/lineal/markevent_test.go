@@ -18,7 +18,7 @@ func TestDevicesPassAMarkedEvent(t *testing.T) {
 		f.mustRun("", "push", "crew", "--type=step", "--data", step)
 	}
 	export := f.mustRun("", "export", "crew")
-	stopped, offline := f.openStepDevice("stopped", "", client.Options{ReducerVersion: 4}), f.openStepDevice("offline", "", client.Options{})
+	stopped, offline := f.openStepDevice("stopped", client.Options{ReducerVersion: 4}), f.openStepDevice("offline", client.Options{})
 	for _, device := range []*client.Store{stopped, offline} {
 		require.ErrorAs(t, device.WaitUntilSynced(t.Context()), new(*client.ReducerError))
 	}
@@ -66,8 +66,8 @@ func TestDevicesPassAMarkedEvent(t *testing.T) {
 
 	f.mustRun("", "backup", "nightly")
 	restored := f.restoreCluster()
-	requirePass(restored.openStepDevice("new", "", client.Options{RetainedSize: -1}))
+	requirePass(restored.openStepDevice("new", client.Options{RetainedSize: -1}))
 	// These rebuild their views from the server and from retained events.
-	requirePass(restored.openStepDevice("new", "", client.Options{ReducerVersion: 2}))
-	requirePass(restored.openStepDevice("stopped", "", client.Options{ReducerVersion: 5}))
+	requirePass(restored.openStepDevice("new", client.Options{ReducerVersion: 2}))
+	requirePass(restored.openStepDevice("stopped", client.Options{ReducerVersion: 5}))
 }

@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -21,7 +19,7 @@ import (
 // loseEvent returns a restored cluster that lacks the last event of the closed device "phone".
 func loseEvent(t *testing.T, options client.Options, event client.Event) *clientFixture {
 	old := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 1})
-	device := old.openStepDevice("phone", ".db", options)
+	device := old.openStepDevice("phone", options)
 	old.commitEvents(device, 1)
 	old.waitForSeq(device, 1)
 	old.mustRun("", "backup", "nightly")
@@ -32,53 +30,28 @@ func loseEvent(t *testing.T, options client.Options, event client.Event) *client
 	return old.restoreCluster()
 }
 
-func TestOldStorageStaysStoppedAfterItsHistoryIsReproduced(t *testing.T) {
-	for _, isClosed := range []bool{false, true} {
-		t.Run(fmt.Sprint("closed=", isClosed), func(t *testing.T) {
-			t.Parallel()
-			f := loseEvent(t, client.Options{}, newStep(0, nil))
-			old := f.openStepDevice("phone", ".db", client.Options{})
-			f.waitForStop(old, wire.CodeHistoryMismatch, 0)
-			if isClosed {
-				require.NoError(t, old.Close())
-			}
-			recovered := f.openStepDevice("phone", ".recovered.db", client.Options{Start: old.RecoverySnapshot()})
-			f.waitForSeq(recovered, 2)
-			require.Equal(t, old.Status().Cursor, recovered.Status().Cursor)
-			for _, isOffline := range []bool{false, true} {
-				require.NoError(t, old.Close())
-				old = f.openStepDevice("phone", ".db", client.Options{StartOffline: isOffline})
-				require.ErrorIs(t, old.Status().LastError, client.ErrHistoryMismatch)
-				require.Equal(t, client.StateStopped, old.Status().State)
-			}
-		})
-	}
-}
-
-func TestMismatchWithoutARecoverySnapshotIsNotStored(t *testing.T) {
+func TestMismatchIsNotStored(t *testing.T) {
 	t.Parallel()
 	f := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 1})
-	device := f.openStepDevice("phone", ".db", client.Options{})
+	device := f.openStepDevice("phone", client.Options{})
 	f.commitEvents(device, 1)
 	f.waitForSeq(device, 1)
-	require.Len(t, device.RecoverySnapshot().Pending, 1)
+	require.NoError(t, device.Recover(t.Context()))
+	require.EqualValues(t, 1, device.Status().Cursor.Seq, "Recover has acted without a mismatch")
 	require.NoError(t, device.Close())
 	other := newClusterFixture(t, f.directory, testcluster.Options{NodeCount: 1})
-	device = other.openStepDevice("phone", ".db", client.Options{})
+	device = other.openStepDevice("phone", client.Options{})
 	other.waitForStop(device, wire.CodeHistoryMismatch, 0)
 	require.NoError(t, device.Close())
-	require.NoError(t, f.openStepDevice("phone", ".db", client.Options{}).WaitUntilSynced(t.Context()))
+	require.NoError(t, f.openStepDevice("phone", client.Options{}).WaitUntilSynced(t.Context()))
 }
 
 func TestRecoveryKeepsTheStartView(t *testing.T) {
 	t.Parallel()
 	f := loseEvent(t, client.Options{Start: &client.Snapshot{View: map[string][]byte{"0": []byte("0")}}}, newStep(1, nil))
-	recovered := f.recoverDevice("phone", client.Options{RecoveryTimeout: -1})
+	recovered := f.recoverDevice("phone", client.Options{})
 	require.NoError(t, recovered.WaitUntilSynced(t.Context()))
 	assert.EqualValues(t, 2, recovered.Status().Cursor.Seq)
-	data, err := json.Marshal(recovered.RecoverySnapshot().View)
-	require.NoError(t, err)
-	assert.JSONEq(t, `{"0":"MA=="}`, string(data))
 }
 
 func TestRestoreResumesADeviceThatIsStoppedOnARemovedEvent(t *testing.T) {
@@ -91,7 +64,7 @@ func TestRestoreResumesADeviceThatIsStoppedOnARemovedEvent(t *testing.T) {
 	restored.mustRun("", "push", "crew", "--type=step", "--data=1")
 
 	route := newSwitchableRoute(old.URL(0))
-	device := old.openStepDevice("phone", ".db", client.Options{Server: client.Server{Dial: route.dial}})
+	device := old.openStepDevice("phone", client.Options{Server: client.Server{Dial: route.dial}})
 	waitUntil(t, func(t *assert.CollectT) { assert.Equal(t, client.StateStopped, device.Status().State) })
 	_, isReducerErr := errors.AsType[*client.ReducerError](device.Status().LastError)
 	require.True(t, isReducerErr)

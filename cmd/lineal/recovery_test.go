@@ -2,13 +2,10 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -38,9 +35,9 @@ func newStep(step int, keys []string) client.Event {
 	return client.Event{Type: "step", Data: fmt.Append(nil, step), ConflictKeys: keys}
 }
 
-func (f *clientFixture) openStepDevice(clientID, suffix string, options client.Options) *client.Store {
+func (f *clientFixture) openStepDevice(clientID string, options client.Options) *client.Store {
 	options.StoreID, options.ClientID, options.Reduce, options.Server.URLs = "crew", clientID, reduceStep, f.URLs()
-	options.Storage = client.SQLite(filepath.Join(f.directory, clientID+suffix))
+	options.Storage = client.SQLite(filepath.Join(f.directory, clientID+".db"))
 	device, err := client.Open(options)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { assert.NoError(f.t, device.Close()) })
@@ -54,20 +51,10 @@ func (f *clientFixture) restoreCluster() *clientFixture {
 }
 
 func (f *clientFixture) recoverDevice(clientID string, options client.Options) *client.Store {
-	old := f.openStepDevice(clientID, ".db", options)
-	f.waitForStop(old, wire.CodeHistoryMismatch, 0)
-	data, err := json.Marshal(old.RecoverySnapshot())
-	require.NoError(f.t, errors.Join(err, json.Unmarshal(data, &options.Start)))
-	return f.openStepDevice(clientID, ".recovered.db", options)
-}
-
-func (f *clientFixture) waitForHeldEvent(device *client.Store) {
-	f.t.Helper()
-	waitUntil(f.t, func(t *assert.CollectT) {
-		status := device.Status()
-		assert.ErrorIs(t, status.LastError, client.ErrAwaitingRecovery)
-		assert.Equal(t, client.StateRecovering, status.State)
-	})
+	device := f.openStepDevice(clientID, options)
+	f.waitForStop(device, wire.CodeHistoryMismatch, 0)
+	require.NoError(f.t, device.Recover(f.t.Context()))
+	return device
 }
 
 func TestDependentEventsSurviveEveryOrderOfRecovery(t *testing.T) {
@@ -77,7 +64,7 @@ func TestDependentEventsSurviveEveryOrderOfRecovery(t *testing.T) {
 			old := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 1})
 			var devices []*client.Store
 			for _, clientID := range []string{"a", "b", "c"} {
-				devices = append(devices, old.openStepDevice(clientID, ".db", client.Options{}))
+				devices = append(devices, old.openStepDevice(clientID, client.Options{}))
 			}
 			for step := range 12 {
 				if step == 3 {
@@ -102,14 +89,14 @@ func TestDependentEventsSurviveEveryOrderOfRecovery(t *testing.T) {
 			f := old.restoreCluster()
 			for position, clientID := range strings.Split(order, "") {
 				if devices[position] = f.recoverDevice(clientID, client.Options{}); position < 2 {
-					f.waitForHeldEvent(devices[position])
+					waitUntil(t, func(t *assert.CollectT) { assert.Positive(t, devices[position].Status().UnresolvedCount) })
 					require.NoError(t, devices[position].Close())
-					devices[position] = f.openStepDevice(clientID, ".recovered.db", client.Options{})
+					devices[position] = f.openStepDevice(clientID, client.Options{})
 				}
 			}
 			for _, device := range devices {
 				f.waitForSeq(device, 12)
-				assert.Zero(t, device.Status().UnrecoverableCount)
+				assert.Zero(t, device.Status().UnrecoverableCount+device.Status().UnresolvedCount)
 			}
 			assert.Equal(t, expectedLog, f.mustRun("", "export", "crew"))
 		})
@@ -120,7 +107,7 @@ func TestRecoveryReportsWhatItCannotRecover(t *testing.T) {
 	t.Parallel()
 	old := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 1})
 	options := client.Options{RecoverySize: 336}
-	device := old.openStepDevice("phone", ".db", options)
+	device := old.openStepDevice("phone", options)
 	old.commitEvents(device, 20)
 	old.waitForSeq(device, 20)
 	old.mustRun("", "backup", "nightly")
@@ -138,20 +125,18 @@ func TestRecoveryReportsWhatItCannotRecover(t *testing.T) {
 	f := old.restoreCluster()
 	device = f.recoverDevice("phone", options)
 	f.commitEvents(device, 1)
-	waitUntil(t, func(t *assert.CollectT) { assert.Equal(t, 3, device.Status().PendingCount) })
-	f.waitForHeldEvent(device)
-	require.NoError(t, device.Close())
-	options.RecoveryTimeout = time.Second
-	device = f.openStepDevice("phone", ".recovered.db", options)
-	assert.Equal(t, 12, device.Status().UnrecoverableCount)
 	f.waitForSeq(device, 29)
-	assert.Equal(t, append(slices.Repeat([]client.OutcomeKind{client.Confirmed}, 8), client.Refused, client.Refused, client.Confirmed), kinds)
+	require.NoError(t, device.Close())
+	device = f.openStepDevice("phone", options)
+	assert.Equal(t, 12, device.Status().UnrecoverableCount)
+	assert.Equal(t, 2, device.Status().UnresolvedCount)
+	assert.Equal(t, []client.OutcomeKind{client.Confirmed}, kinds)
 }
 
 func TestDeletedStoreRefusesCommitsUntilItIsRestored(t *testing.T) {
 	t.Parallel()
 	f := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 1})
-	device := f.openStepDevice("phone", ".db", client.Options{})
+	device := f.openStepDevice("phone", client.Options{})
 	f.commitEvents(device, 1)
 	f.waitForSeq(device, 1)
 	f.mustRun("", "backup", "nightly")
@@ -162,7 +147,7 @@ func TestDeletedStoreRefusesCommitsUntilItIsRestored(t *testing.T) {
 		_, err := device.Commit(newStep(0, nil))
 		require.ErrorContains(t, err, wire.CodeStoreDeleted)
 		require.NoError(t, device.Close())
-		device = f.openStepDevice("phone", ".db", client.Options{StartOffline: isOffline})
+		device = f.openStepDevice("phone", client.Options{StartOffline: isOffline})
 	}
 	require.NoError(t, device.WaitUntilSynced(t.Context()))
 	f.commitEvents(device, 1)

@@ -36,7 +36,8 @@ export async function openDevice({ storeId, nodeUrls }: BoardConfig, technician:
     // Unlike a receipt or a stream, onOutcome covers every commit, also one from before a reload.
     // It runs in one tab only and may repeat after a crash, so notices are stored by event ID.
     onOutcome({ kind, event, reason }) {
-      if (kind === "confirmed") return;
+      // The store itself keeps the unresolved events.
+      if (kind === "confirmed" || kind === "unresolved") return;
       notices.set([...listOtherNotices(event.id), { event, reason }].slice(-MAX_NOTICE_COUNT));
     },
   });

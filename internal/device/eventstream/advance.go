@@ -24,16 +24,15 @@ import (
 // Device is a device's state at one instant.
 type Device struct {
 	ClientID string
-	// HasRandomClientID reports that the storage has or had a random client ID. Any other
-	// has the same ID in all its copies, and may have event IDs that the app has chosen.
-	HasRandomClientID bool
-	Cursor            eventlog.Cursor
+	// IsCopyable, if not nil, reports whether the log may have the event under another client ID.
+	IsCopyable func(eventID string) bool
+	Cursor     eventlog.Cursor
 	// Pending holds the versions that follow Cursor in the device's view.
 	Pending []eventlog.Record
-	// Unresolved lists the events whose outcome is not stored yet. A crash can
-	// make any of them pending again.
-	Unresolved IDList
-	// Drops holds the stored drops that CompactDrops keeps.
+	// Unsettled lists the recovered events and those whose outcome is not stored yet.
+	// Any of them can become pending again.
+	Unsettled IDList
+	// Drops holds the latest MaxDropCount stored drops.
 	Drops []Drop
 }
 
@@ -123,7 +122,7 @@ func (s *step) rollBack(keptCount int) bool {
 
 func (s *step) confirm(record *eventlog.Record) bool {
 	// The log may have the event under the former client ID, or under that of a copy of the storage.
-	isOpen := s.open.containsID(record.ID) && (record.ClientID == s.device.ClientID || (s.device.HasRandomClientID && IsGeneratedID(record.ID)))
+	isOpen := s.open.containsID(record.ID) && (record.ClientID == s.device.ClientID || (s.device.IsCopyable != nil && s.device.IsCopyable(record.ID)))
 	// An event that was shown needs its final message, even if its replacement has left the filter.
 	isMatch := isOpen || s.filter.Matches(&record.Event)
 	switch {
@@ -189,24 +188,18 @@ func hasEqualBytes(a, b eventlog.Record) bool { return bytes.Equal(a.Bytes, b.By
 // reportDrops ends the open events that the device has resolved. The consumer is
 // at the device's cursor, so it has already passed those that were confirmed.
 func (s *step) reportDrops() bool {
-	mayHaveForgotten := len(s.device.Drops) >= MaxDropCount
-	unresolved := newIDSet(s.device.Unresolved)
-	for _, part := range slices.DeleteFunc(s.open.listRanges(), unresolved.containsRange) {
+	unsettled := newIDSet(s.device.Unsettled)
+	for _, part := range slices.DeleteFunc(s.open.listRanges(), unsettled.containsRange) {
 		// Unknown events stay open, so a search for each would be repeated at every step.
 		if !slices.ContainsFunc(s.device.Drops, func(drop Drop) bool { return strings.HasPrefix(drop.EventID, part.Prefix) }) {
 			continue
 		}
 		for id := range (IDList{part}).all() {
-			if unresolved.containsID(id) {
+			if unsettled.containsID(id) {
 				continue
 			}
-			found := Drop{EventID: id}
-			if index := slices.IndexFunc(s.device.Drops, func(drop Drop) bool { return drop.EventID == id }); index >= 0 {
-				found = s.device.Drops[index]
-			} else if !mayHaveForgotten || !slices.ContainsFunc(s.device.Drops, func(drop Drop) bool { return IsLaterID(drop.EventID, id) }) {
-				continue
-			}
-			if !s.reportDrop(found) {
+			index := slices.IndexFunc(s.device.Drops, func(drop Drop) bool { return drop.EventID == id })
+			if index >= 0 && !s.endEvent(id, &s.device.Drops[index]) {
 				return false
 			}
 		}
@@ -214,32 +207,39 @@ func (s *step) reportDrops() bool {
 	return true
 }
 
-func (s *step) reportDrop(drop Drop) bool {
-	s.open.removeID(drop.EventID)
-	message := Message{Kind: Dropped, EventIDs: []string{drop.EventID}, Reason: drop.Reason}
-	if drop.Kind == syncstate.Refused {
-		message.Kind = Refused
+// endEvent takes a nil drop for an event with an unknown outcome.
+func (s *step) endEvent(id string, drop *Drop) bool {
+	s.open.removeID(id)
+	message := Message{Kind: Unknown, EventIDs: []string{id}}
+	if drop != nil {
+		if message.Kind, message.Reason = Dropped, drop.Reason; drop.Kind == syncstate.Refused {
+			message.Kind = Refused
+		}
 	}
 	return s.emit(message)
 }
 
 // ListUnknownIDs returns the open events of which device has no record, once Advance has reached its cursor.
-// Another copy of the storage has committed them, so only the server can know of their drops.
+// Another copy of the storage has committed them, or their drops are older than device.Drops.
 func (p *Position) ListUnknownIDs(device *Device) []string {
 	if device == nil || p.Confirmed != device.Cursor {
 		return nil
 	}
-	unresolved := newIDSet(device.Unresolved)
-	candidates := slices.DeleteFunc(p.open.listRanges(), unresolved.containsRange)
-	return slices.DeleteFunc(slices.Collect(candidates.all()), unresolved.containsID)
+	unsettled := newIDSet(device.Unsettled)
+	candidates := slices.DeleteFunc(p.open.listRanges(), unsettled.containsRange)
+	return slices.DeleteFunc(slices.Collect(candidates.all()), unsettled.containsID)
 }
 
-// ReportDrops yields the final messages for drops, whose IDs must come from ListUnknownIDs.
-func (p *Position) ReportDrops(drops []Drop) iter.Seq[Message] {
+// EndUnknownEvents yields the final messages for the result of ListUnknownIDs.
+// drops holds those of the events that the server has a tombstone for.
+func (p *Position) EndUnknownEvents(ids []string, drops []Drop) iter.Seq[Message] {
 	return func(yield func(Message) bool) {
-		s := step{Position: p, yield: yield}
-		for _, drop := range drops {
-			if !s.reportDrop(drop) {
+		s, dropByID := step{Position: p, yield: yield}, map[string]*Drop{}
+		for index := range drops {
+			dropByID[drops[index].EventID] = &drops[index]
+		}
+		for _, id := range ids {
+			if !s.endEvent(id, dropByID[id]) {
 				return
 			}
 		}

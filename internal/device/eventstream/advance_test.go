@@ -127,7 +127,7 @@ func (m *model) getDevice() *Device {
 	device := &Device{ClientID: "own", Cursor: m.cursors[m.deviceSeq], Drops: m.drops}
 	for _, candidate := range m.commits {
 		if !candidate.isStored {
-			device.Unresolved.Append(candidate.record.ID)
+			device.Unsettled.Append(candidate.record.ID)
 		}
 		if !candidate.isResolved && !candidate.isHidden {
 			device.Pending = append(device.Pending, candidate.record)
@@ -251,7 +251,7 @@ func newBacklog(eventCount int) *Device {
 	device := &Device{ClientID: "own", Cursor: eventlog.StartCursor("store")}
 	for index := range eventCount {
 		device.Pending = append(device.Pending, newRecord("own", fmt.Sprintf("prefix.%d", index+1), "a", 0))
-		device.Unresolved.Append(device.Pending[index].ID)
+		device.Unsettled.Append(device.Pending[index].ID)
 	}
 	return device
 }
@@ -292,31 +292,23 @@ func newDrops(prefix string, dropCount int) (drops []Drop) {
 	return drops
 }
 
-func TestUnknownEventIsDroppedOnlyIfItsDropWasForgotten(t *testing.T) {
-	for _, test := range []struct {
-		drops    []Drop
-		expected []Kind
-	}{
-		{nil, []Kind{Rollback}},
-		{newDrops("other", MaxDropCount+1), []Kind{Rollback}},
-		{newDrops("prefix", MaxDropCount+1), []Kind{Rollback, Dropped}},
-		{append(newDrops("prefix", 3), newDrops("other", MaxDropCount+1)...), []Kind{Rollback, Dropped}},
-	} {
-		position, device := showBacklog(t, newBacklog(1)), newBacklog(0)
-		device.Drops = CompactDrops(test.drops)
-		require.LessOrEqual(t, len(device.Drops), MaxDropCount+1)
-		require.Equal(t, test.expected, listKinds(position.Advance(nil, device, apiwire.Filter{})))
-		require.Len(t, position.ListUnknownIDs(device), 2-len(test.expected))
-	}
+func TestOnlyTheServerEndsAnEventWithoutAStoredOutcome(t *testing.T) {
+	position, device := showBacklog(t, newBacklog(3)), newBacklog(0)
+	device.Drops = newDrops("prefix", MaxDropCount+3)[3:]
+	require.Equal(t, []Kind{Rollback}, listKinds(position.Advance(nil, device, apiwire.Filter{})))
+	ids := position.ListUnknownIDs(device)
+	drops := []Drop{{EventID: ids[2], Kind: syncstate.Dropped}, {EventID: ids[0], Kind: syncstate.Refused}}
+	require.Equal(t, []Kind{Refused, Unknown, Dropped}, listKinds(position.EndUnknownEvents(ids, drops)))
+	require.Equal(t, device.Cursor.String(), position.String())
 }
 
 func TestEventConfirmedUnderAnotherClientIDIsNotDropped(t *testing.T) {
 	const id = "Zk3vQ1x9bA2c.0"
 	device := newBacklog(0)
 	device.Pending = []eventlog.Record{newRecord("own", id, "a", 0)}
-	device.Unresolved.Append(id)
+	device.Unsettled.Append(id)
 	position, confirmed := showBacklog(t, device), device.Pending
-	device = &Device{ClientID: "chosen", HasRandomClientID: true, Cursor: device.Cursor.Advance(confirmed[0].Bytes, 1), Drops: newDrops("Zk3vQ1x9bA2c", MaxDropCount)}
+	device = &Device{ClientID: "chosen", IsCopyable: syncstate.IsLegacyID, Cursor: device.Cursor.Advance(confirmed[0].Bytes, 1), Drops: newDrops("Zk3vQ1x9bA2c", MaxDropCount)}
 	require.Equal(t, []Kind{Confirmed}, listKinds(position.Advance(confirmed, device, apiwire.Filter{})))
 }
 
@@ -324,7 +316,7 @@ func TestAnotherClientsEventWithAChosenIDDoesNotHideADrop(t *testing.T) {
 	const id = "legacy-event.1"
 	device := newBacklog(0)
 	device.Pending = []eventlog.Record{newRecord("own", id, "a", 0)}
-	device.Unresolved.Append(id)
+	device.Unsettled.Append(id)
 	position, confirmed := showBacklog(t, device), []eventlog.Record{newRecord("other", id, "a", 0)}
 	device = &Device{ClientID: "own", Cursor: device.Cursor.Advance(confirmed[0].Bytes, 1), Drops: []Drop{{EventID: id}}}
 	require.Equal(t, []Kind{Rollback, Confirmed, Dropped}, listKinds(position.Advance(confirmed, device, apiwire.Filter{})))
@@ -375,7 +367,7 @@ func TestBacklogWithSkippedCountersResumesWithoutRollback(t *testing.T) {
 	device := &Device{ClientID: "own", Cursor: eventlog.StartCursor("store")}
 	for index := range 3 * maxSegmentRangeCount {
 		device.Pending = append(device.Pending, newRecord("own", fmt.Sprintf("prefix.%d", 2*index), "a", 0))
-		device.Unresolved.Append(device.Pending[index].ID)
+		device.Unsettled.Append(device.Pending[index].ID)
 	}
 	position := &Position{Confirmed: device.Cursor}
 	require.Len(t, listKinds(position.Advance(nil, device, apiwire.Filter{})), len(device.Pending))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"iter"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,18 +37,6 @@ func splitID(id string) (prefix string, counter int64) {
 func newSingleRange(id string) idRange {
 	prefix, counter := splitID(id)
 	return idRange{prefix, counter, 1}
-}
-
-var generatedIDPattern = regexp.MustCompile(`^[\w-]{12}\.\d+$`)
-
-// IsGeneratedID reports whether id has the form that the SDKs assign. No other device draws such an ID.
-func IsGeneratedID(id string) bool { return generatedIDPattern.MatchString(id) }
-
-// IsLaterID reports whether id has the prefix of earlierID and a higher counter.
-func IsLaterID(id, earlierID string) bool {
-	prefix, counter := splitID(id)
-	earlierPrefix, earlierCounter := splitID(earlierID)
-	return prefix == earlierPrefix && counter > earlierCounter
 }
 
 // Append adds id at the end.

@@ -16,6 +16,7 @@ const (
 	Rollback  Kind = "rollback"
 	Dropped   Kind = "dropped"
 	Refused   Kind = "refused"
+	Unknown   Kind = "unknown"
 	Progress  Kind = "progress"
 	CaughtUp  Kind = "caught_up"
 	Stale     Kind = "stale"
@@ -28,7 +29,7 @@ type Message struct {
 	// Event is set for Confirmed and Pending. Its memory is shared: do not modify it.
 	Event eventlog.Event
 	// EventIDs lists, oldest first, the pending events that a Rollback retracts.
-	// For Dropped and Refused it holds the ID of the one event concerned.
+	// For Dropped, Refused and Unknown it holds the ID of the one event concerned.
 	EventIDs []string
 	// Reason explains Dropped, Refused and Stale.
 	Reason string

@@ -19,17 +19,11 @@ const (
 // pending was committed on. The server checks a replay only within the event's
 // scope, so it would accept a decision that an older view has caused.
 func (m *Machine) hasReachedBase(pending *pendingEvent) bool {
-	if pending.metadata.BaseSeq == nil {
+	if pending.metadata.BaseSeq == nil || pending.isFromLostHistory {
 		return m.hasBeenLive
 	}
 	return m.cursor.Seq >= *pending.metadata.BaseSeq
 }
-
-// DelayPushes makes all pushes wait until the cursor has reached seq.
-func (m *Machine) DelayPushes(seq uint64) { m.minPushSeq = seq }
-
-// ArePushesDelayed reports whether the cursor precedes the seq of DelayPushes.
-func (m *Machine) ArePushesDelayed() bool { return m.cursor.Seq < m.minPushSeq }
 
 // checkBase detects a log that was restored to a position between the stored
 // cursor and the base of a pending event, which the handshake cannot notice.

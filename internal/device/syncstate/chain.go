@@ -232,7 +232,7 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 		// Otherwise the offer stays open, and the chain keeps its position, until the queue changes.
 		return false
 	}
-	if m.holdReplay(now) {
+	if m.withdrawChain(now) {
 		return false
 	}
 	if len(changed) > 0 && slices.ContainsFunc(m.pending.events[:m.findUnsentIndex()], func(pending *pendingEvent) bool {
@@ -262,13 +262,13 @@ func (m *Machine) isPushDelayed(record *eventlog.Record) bool {
 // those are only the leading ones with keys, which the backlog rarely touches.
 func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	c := &m.connection.chain
-	if now.Before(c.retryTime) || m.cursor.Seq < max(c.minSeq, m.minPushSeq) {
+	if now.Before(c.retryTime) || m.cursor.Seq < c.minSeq {
 		return nil
 	}
 	size := c.size
 	mustWait := func(pending *pendingEvent) bool {
 		// A copy's version of the event need not conflict with it, so nothing else would make the device read that first.
-		needsHead := pending.original.ConflictKeys.IsWholeStore() || (pending.metadata.MayHaveOtherClientID && !m.areCopiesExcluded)
+		needsHead := pending.original.ConflictKeys.IsWholeStore() || pending.isCopyable
 		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep()) || m.isPushDelayed(&pending.original)
 	}
 	for unsent := m.pending.events[m.findUnsentIndex():]; len(unsent) > 0; {
@@ -316,12 +316,19 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	if c.eventCount == 0 {
 		push.WaitMs = c.window.getWaitMs(now)
 	}
-	pushed := selected
+	var pushed []*pendingEvent
 	// Replacements may be larger than their originals.
 	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
 		members := readGroup(selected)
 		results := m.replaySteps(members)
-		if m.holdGroup(now, members, results) || (results[0].isWidened && !m.connection.isInStep()) ||
+		if results[0].dropKind == Unresolved {
+			for _, member := range members {
+				m.markUnresolved(member, results[0].dropReason)
+			}
+			selected = selected[len(members):]
+			continue
+		}
+		if (results[0].isWidened && !m.connection.isInStep()) ||
 			slices.ContainsFunc(results, func(result version) bool { return m.isPushDelayed(&result.record) }) {
 			break
 		}
@@ -331,6 +338,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 				push.IsSpeculative = push.IsSpeculative || m.dependsOnQueue(scope)
 			}
 		}
+		pushed = append(pushed, members...)
 		push.Versions, selected = members.appendVersions(push.Versions, &m.config), selected[len(members):]
 	}
 	if push.IsSpeculative && !m.scratch.hasFailure {
@@ -342,6 +350,9 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	}
 	if len(push.Versions) > 0 {
 		m.sendPush(push)
+	} else if len(selected) == 0 && m.findUnsentIndex() < len(m.pending.events) {
+		// All have become unresolved, so no response would start the next push.
+		m.setDeadline(now)
 	}
 }
 

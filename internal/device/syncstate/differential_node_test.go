@@ -2,6 +2,7 @@ package syncstate_test
 
 import (
 	"encoding/base64"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -21,6 +23,7 @@ type simulatedLink struct {
 	clientID string
 	// peer is nil for the scenario's device.
 	peer                            *syncstate.Machine
+	peerEvents                      syncstate.OwnLog
 	origin                          sequencer.Origin
 	isOpen, isSubscribed, hasFailed bool
 	upstream                        []*wire.ClientMessage
@@ -29,6 +32,9 @@ type simulatedLink struct {
 
 func (l *simulatedLink) sendEffects(effects syncstate.Effects) {
 	l.upstream, l.hasFailed = append(l.upstream, effects.Messages...), l.hasFailed || effects.Err != nil
+	if l.peer != nil && effects.Checkpoint != nil {
+		l.peerEvents.Add(effects.Checkpoint.OwnEvents, math.MaxInt)
+	}
 }
 
 // simulatedNode connects devices to a sequencer. Its log is that of the scenario.
@@ -52,7 +58,11 @@ func (n *simulatedNode) restoreBackup(headSeq int) {
 	n.generator.addCommand("truncate seq=%d", headSeq)
 	n.applied.TruncateEvents(uint64(headSeq))
 	for index, link := range n.links {
-		if n.closeLink(link); index > 0 {
+		if n.closeLink(link); link.peer != nil {
+			link.sendEffects(link.peer.Flush(n.generator.now))
+			link.peer.Recover(new(keyvalue.Table), &link.peerEvents)
+			link.peerEvents = syncstate.OwnLog{}
+		} else if index > 0 {
 			link.peer = syncstate.New(syncstate.Config{
 				StoreID: scenarioStoreID, ClientID: link.clientID, Reduce: reduceScenarioEvent, Rebase: rebaseScenarioEvent,
 				SkipEvent: func(*eventlog.Event, error) bool { return true },
@@ -133,7 +143,7 @@ func (n *simulatedNode) closeLink(link *simulatedLink) {
 		return
 	}
 	n.sequencer.Disconnect(link.origin)
-	if *link = (simulatedLink{clientID: link.clientID, peer: link.peer}); link.peer != nil {
+	if *link = (simulatedLink{clientID: link.clientID, peer: link.peer, peerEvents: link.peerEvents}); link.peer != nil {
 		link.peer.Disconnect()
 	} else {
 		n.generator.addCommand("disconnect")

@@ -20,8 +20,8 @@ import (
 const generatedStepCount = 400
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestDifferential")
-	seedCount = flag.Uint64("seed-count", 40, "the number of seeds of TestDifferential")
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of the random tests")
+	seedCount = flag.Uint64("seed-count", 40, "the number of seeds of the random tests")
 )
 
 // TestDifferential records random scenarios with this SDK's output, and runs them on
@@ -50,14 +50,21 @@ type generator struct {
 	random   *rand.Rand
 	node     *simulatedNode
 	commands []string
+	// ownSizes holds the values of own_size to draw from.
+	ownSizes []int
 	// eventCount and recoveryCount keep event IDs and stream names unique.
 	eventCount, recoveryCount int
 }
 
-func generateScenario(t *testing.T, seed uint64) (text []byte) {
-	g := &generator{scenario: newScenario(), t: t, random: rand.New(rand.NewPCG(seed, 0))}
+func newGenerator(t *testing.T, seed uint64) *generator {
+	g := &generator{scenario: newScenario(), t: t, random: rand.New(rand.NewPCG(seed, 0)), ownSizes: []int{0, 200}}
 	g.node = newSimulatedNode(g)
 	g.onEffects = g.node.links[0].sendEffects
+	return g
+}
+
+func generateScenario(t *testing.T, seed uint64) (text []byte) {
+	g := newGenerator(t, seed)
 	for range generatedStepCount {
 		g.commands, g.output = nil, nil
 		for g.random.IntN(4) > 0 {
@@ -100,7 +107,7 @@ func (g *generator) runRandomAction() {
 }
 
 func (g *generator) injectFault(link *simulatedLink) {
-	switch g.random.IntN(10) {
+	switch g.random.IntN(11) {
 	case 0, 1, 2:
 		g.node.closeLink(link)
 	case 3, 4, 5:
@@ -110,14 +117,25 @@ func (g *generator) injectFault(link *simulatedLink) {
 		g.addCommand("wait ms=%d", drawElement(g, 1000, 10_000, 15_000, 120_000, 3_600_000, 3_600_000))
 	case 8:
 		g.node.startTerm()
+	case 10:
+		g.discardEvent()
 	case 9:
-		g.addCommand("recover retained_after=%d own_after=%d", g.drawSeq(), drawElement(g, 0, g.drawSeq()))
-		g.recoveryCount++
-		g.node.restoreBackup(g.random.IntN(len(g.server.log) + 1))
+		g.restoreBackup()
 	}
 }
 
-func (g *generator) drawSeq() uint64 { return g.random.Uint64N(g.machine.Status().Cursor.Seq + 1) }
+// restoreBackup cuts the log and recovers all devices.
+func (g *generator) restoreBackup() {
+	g.addCommand("recover own_size=%d", drawElement(g, g.ownSizes...))
+	g.recoveryCount++
+	g.node.restoreBackup(g.random.IntN(len(g.server.log) + 1))
+}
+
+func (g *generator) discardEvent() {
+	if events := g.machine.ListRecovered(); len(events) > 0 {
+		g.addCommand("discard %s", drawElement(g, events...).Event.ID)
+	}
+}
 
 func (g *generator) commitEvents(link *simulatedLink) {
 	words := make([]string, drawElement(g, 1, 1, 1, 2, 2, 4))

@@ -51,6 +51,11 @@ func (m *Machine) replayGroupAt(target *layer, members group, firstSeq uint64) [
 			seq += uint64(index)
 		}
 		result := m.replayEvent(target, &member.original, seq)
+		if member.isFromLostHistory {
+			if reason := findObstacle(&member.original, &result); reason != "" {
+				return dropGroup(Unresolved, reason)
+			}
+		}
 		if hasReadSeq = hasReadSeq || result.hasReadSeq; result.dropKind != "" {
 			return dropGroup(result.dropKind, result.dropReason)
 		}
@@ -68,7 +73,7 @@ func (m *Machine) replayGroupAt(target *layer, members group, firstSeq uint64) [
 func (g group) appendVersions(messages []*wire.Version, config *Config) []*wire.Version {
 	for index, member := range g {
 		message := &wire.Version{Index: member.chainIndex, Record: member.sent.record.Bytes, IsFailure: member.sent.dropKind == Refused}
-		if member.metadata.MayHaveOtherClientID {
+		if member.isCopyable {
 			message.RandomClientId = cmp.Or(config.FormerClientID, config.ClientID)
 		}
 		if index < len(g)-1 {
@@ -86,11 +91,11 @@ func (g group) appendVersions(messages []*wire.Version, config *Config) []*wire.
 	return messages
 }
 
-// holdIncompleteGroup takes the records that lead from the cursor to end. If they end inside a group
-// of this device, it keeps that part until the next block, and returns the others and their end.
-// If isPartial, they may end inside any device's group, so it keeps them all.
+// holdIncompleteGroup takes the records that lead from the cursor to end. If they may end inside an atomic commit,
+// it keeps that part until the next message, and returns the others and their end. If isPartial, it keeps them all.
+// The other blocks of a restored or imported log can end inside a commit too, which only the event IDs show.
 func (m *Machine) holdIncompleteGroup(records []eventlog.Record, end eventlog.Cursor, isPartial bool) ([]eventlog.Record, eventlog.Cursor) {
-	completeCount := len(records)
+	completeCount := len(records) - countOpenRun(records)
 	if isPartial {
 		completeCount = 0
 	}
@@ -105,7 +110,7 @@ func (m *Machine) holdIncompleteGroup(records []eventlog.Record, end eventlog.Cu
 	return complete, advanceOverRecords(m.cursor, complete)
 }
 
-// applyIncompleteGroup is for a log that ends inside a group, because it was imported from a part of another.
+// applyIncompleteGroup precedes a frame, which shows that the log ends with the held events.
 func (m *Machine) applyIncompleteGroup() error {
 	records := m.connection.incompleteGroup
 	if len(records) == 0 {

@@ -38,9 +38,6 @@ type Machine struct {
 	// ownEvents belongs to the next checkpoint.
 	ownEvents   []OwnEvent
 	hasBeenLive bool
-	minPushSeq  uint64
-	// See SetCopiesExcluded.
-	areCopiesExcluded bool
 
 	staleDecisionCount int
 	lastStaleReason    string
@@ -70,6 +67,8 @@ type connection struct {
 	// baseCheckTime is zero unless it waits for the base of a pending event; see checkBase.
 	baseCheckTime time.Time
 	baseMissCount int
+	// retriedCursor is where the unresolved events were last retried.
+	retriedCursor eventlog.Cursor
 	chain         chain
 }
 
@@ -88,9 +87,10 @@ func New(config Config, state State) *Machine {
 	}
 	m := &Machine{
 		config: config, cursor: state.Cursor, checkpointCursor: state.Cursor, headSeq: max(state.HeadSeq, state.Cursor.Seq),
-		confirmed: &layer{stored: state.View}, recovery: newRecoveryProgress(state.Recovery),
+		confirmed: &layer{stored: state.View},
 	}
 	m.local, m.scratch.base = newLocalView(m.confirmed), m.confirmed
+	m.loadRecovery(&state)
 	for _, pending := range state.Pending {
 		m.addPending(pending)
 	}
@@ -102,7 +102,12 @@ func (m *Machine) Commit(event eventlog.Event) { m.CommitToGroup(event, "") }
 
 // CommitToGroup is Commit with a Metadata.GroupID. No other call may come between those for one group.
 func (m *Machine) CommitToGroup(event eventlog.Event, groupID string) {
-	m.addPending(Pending{Event: event, Metadata: Metadata{BaseSeq: new(m.cursor.Seq), GroupID: groupID}})
+	m.CommitWithMetadata(event, Metadata{BaseSeq: new(m.cursor.Seq), GroupID: groupID, RecoveryCount: m.Status().RecoveryCount})
+}
+
+// CommitWithMetadata is CommitToGroup for an event that may have been committed on an earlier view.
+func (m *Machine) CommitWithMetadata(event eventlog.Event, metadata Metadata) {
+	m.addPending(Pending{Event: event, Metadata: metadata})
 }
 
 // Disconnect forgets the connection. Pending events stay pending.
@@ -120,14 +125,15 @@ func (m *Machine) send(message *wire.ClientMessage) {
 func (m *Machine) Flush(now time.Time) Effects {
 	m.deadline = time.Time{}
 	m.hasBeenLive = m.hasBeenLive || m.connection.isLive()
-	m.effects.Checkpoint = m.takeCheckpoint(now)
 	if m.connection.isWelcomed {
 		if m.connection.overlap == nil {
+			m.retryUnresolved(now)
 			m.advanceChain(now)
 		}
 		m.checkDelivery(now)
 		m.checkBase(now)
 	}
+	m.effects.Checkpoint = m.takeCheckpoint()
 	effects := m.effects
 	m.effects, m.lastBatchSize = Effects{}, min(len(effects.Confirmed), 64)
 	return effects
@@ -138,17 +144,17 @@ func (m *Machine) Deadline() time.Time { return m.deadline }
 
 func (m *Machine) setDeadline(at time.Time) { m.deadline = deadline.Earliest(m.deadline, at) }
 
-func (m *Machine) takeCheckpoint(now time.Time) *Checkpoint {
+func (m *Machine) takeCheckpoint() *Checkpoint {
 	outcomes, deferred := m.pending.takeOutcomes(m.getReportableSeq())
-	recovery := m.takeRecovery(now)
-	if m.cursor == m.checkpointCursor && len(outcomes) == 0 && len(deferred) == 0 && recovery == nil {
+	recovery, recoveredChanges := m.takeRecoveryChanges()
+	if m.cursor == m.checkpointCursor && len(outcomes) == 0 && len(deferred) == 0 && recovery == nil && len(recoveredChanges) == 0 {
 		return nil
 	}
 	m.checkpointCursor = m.cursor
 	changes := m.confirmed.mergeIntoStored()
 	checkpoint := &Checkpoint{
 		Cursor: m.cursor, ViewChanges: changes, ViewSize: m.confirmed.stored.Size(), Outcomes: outcomes, DeferredOutcomes: deferred,
-		OwnEvents: m.ownEvents, Recovery: recovery,
+		OwnEvents: m.ownEvents, Recovery: recovery, RecoveredChanges: recoveredChanges,
 	}
 	m.ownEvents = nil
 	return checkpoint
@@ -175,9 +181,11 @@ func (m *Machine) PendingEvents() []eventlog.Record {
 
 // Status returns the current progress.
 func (m *Machine) Status() Status {
-	return Status{
+	status := Status{
 		Cursor: m.cursor, HeadSeq: m.headSeq, PendingCount: len(m.pending.events), PushError: m.pushError,
 		StaleDecisionCount: m.staleDecisionCount, LastStaleReason: m.lastStaleReason,
-		IsWelcomed: m.connection.isWelcomed, IsLive: m.connection.isLive(), UnrecoverableCount: m.recovery.countUnrecoverable(),
+		IsWelcomed: m.connection.isWelcomed, IsLive: m.connection.isLive(),
 	}
+	m.recovery.describe(&status)
+	return status
 }

@@ -14,6 +14,12 @@ type pendingEvent struct {
 	metadata Metadata
 	// position counts the events committed before this one, since New.
 	position int
+	// isCopyable is the result of Config.IsCopyable.
+	isCopyable bool
+	// isFromLostHistory makes a replay keep the event as it is, or leave it unresolved.
+	isFromLostHistory bool
+	// isRecovered marks an entry of State.Recovered, whose outcome is not reported.
+	isRecovered bool
 	// hasSuccessor reports that the next pending event belongs to the same atomic commit.
 	hasSuccessor bool
 	// sent is the version that the open chain has at chainIndex, or nil.
@@ -35,7 +41,7 @@ type pendingEvent struct {
 }
 
 func (p *pendingEvent) setSent(sent *version) {
-	if p.sent, p.wasSent = sent, true; sent.dropKind != "" {
+	if p.sent, p.wasSent = sent, true; sent.dropKind != "" && sent.dropKind != Unresolved {
 		p.tombstones = append(slices.DeleteFunc(p.tombstones, func(other *version) bool { return other.dropKind == sent.dropKind }), sent)
 	}
 }
@@ -53,34 +59,45 @@ type pendingList struct {
 	// hasHadGroup is false until an event gets a successor, which saves a lookup for each confirmed event.
 	hasHadGroup bool
 
-	events        []*pendingEvent
+	events []*pendingEvent
+	// byID holds the events without an outcome.
 	byID          map[string]*pendingEvent
 	nextPosition  int
 	newlyResolved []*pendingEvent
 }
 
-func (m *Machine) addPending(pending Pending) {
+// addPending returns nil if the event is pending already.
+func (m *Machine) addPending(pending Pending) *pendingEvent {
 	list := &m.pending
-	if list.byID[pending.Event.ID] != nil {
-		return
+	if list.byID[pending.Event.ID] != nil && pending.Outcome == nil {
+		return nil
 	}
 	if list.byID == nil {
 		list.byID = map[string]*pendingEvent{}
 	}
 	pending.Event.ClientID, pending.Event.Seq = m.config.ClientID, 0
-	added := &pendingEvent{original: eventlog.NewRecord(&pending.Event), metadata: pending.Metadata, position: list.nextPosition, outcome: pending.Outcome}
+	added := &pendingEvent{
+		original: eventlog.NewRecord(&pending.Event), metadata: pending.Metadata, position: list.nextPosition, outcome: pending.Outcome,
+		isCopyable: m.isCopyable(pending.Event.ID), isFromLostHistory: m.recovery.isFromLostHistory(pending.Metadata),
+	}
 	list.nextPosition++
-	if count := len(list.events); count > 0 && pending.GroupID != "" {
+	if count := len(list.events); count > 0 && pending.GroupID != "" && pending.Outcome == nil {
 		list.events[count-1].hasSuccessor = list.events[count-1].metadata.GroupID == pending.GroupID
 		list.hasHadGroup = list.hasHadGroup || list.events[count-1].hasSuccessor
 	}
-	list.events = append(list.events, added)
-	list.byID[added.original.ID] = added
+	if list.events = append(list.events, added); added.outcome == nil {
+		list.byID[added.original.ID] = added
+	}
+	return added
+}
+
+func (m *Machine) isCopyable(id string) bool {
+	return m.config.IsCopyable != nil && m.config.IsCopyable(id)
 }
 
 // findUnresolved returns the pending event with this identity, unless it has an outcome.
 func (m *Machine) findUnresolved(clientID, id string) *pendingEvent {
-	if found := m.pending.byID[id]; found != nil && found.outcome == nil && (m.IsOwnClient(clientID) || found.metadata.MayHaveOtherClientID) {
+	if found := m.pending.byID[id]; found != nil && (m.IsOwnClient(clientID) || found.isCopyable) {
 		return found
 	}
 	return nil
@@ -120,7 +137,13 @@ func (m *Machine) resolveDropped(resolved *pendingEvent, dropped *wire.Dropped) 
 
 func (m *Machine) resolve(resolved *pendingEvent, outcome Outcome, seq uint64) {
 	resolved.outcome, resolved.outcomeSeq = &outcome, seq
-	m.pending.newlyResolved = append(m.pending.newlyResolved, resolved)
+	delete(m.pending.byID, resolved.original.ID)
+	if !resolved.isRecovered {
+		m.pending.newlyResolved = append(m.pending.newlyResolved, resolved)
+	}
+	if m.recovery != nil {
+		m.recovery.recordResolution(resolved)
+	}
 	m.connection.chain.recordResolution(resolved)
 	m.local.invalidateEvent(resolved)
 	m.pushError = nil
@@ -130,13 +153,14 @@ func (m *Machine) resolve(resolved *pendingEvent, outcome Outcome, seq uint64) {
 // and lists the new outcomes that must wait.
 func (l *pendingList) takeOutcomes(cursorSeq uint64) (outcomes, deferred []Outcome) {
 	for len(l.events) > 0 && l.events[0].outcome != nil && l.events[0].outcomeSeq <= cursorSeq {
-		outcomes = append(outcomes, *l.events[0].outcome)
-		delete(l.byID, l.events[0].original.ID)
+		if !l.events[0].isRecovered {
+			outcomes = append(outcomes, *l.events[0].outcome)
+		}
 		l.events[0] = nil
 		l.events = l.events[1:]
 	}
 	for _, resolved := range l.newlyResolved {
-		if l.byID[resolved.original.ID] == resolved {
+		if len(l.events) > 0 && resolved.position >= l.events[0].position {
 			deferred = append(deferred, *resolved.outcome)
 		}
 	}

@@ -129,7 +129,6 @@ func (m *Machine) receiveFrame(frame *wire.Frame) error {
 func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor) error {
 	firstIndex := len(m.effects.Confirmed)
 	m.headSeq = max(m.headSeq, end.Seq)
-	m.recovery.checkAnchor(m.cursor, records[firstIndex:])
 	appliedCount, err := m.reduceConfirmed(records[firstIndex:])
 	if failure, hasFailed := errors.AsType[*ReducerError](err); hasFailed {
 		m.failedCursor = advanceOverRecords(m.cursor, records[firstIndex:][:failure.Seq-m.cursor.Seq])
@@ -140,12 +139,8 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 	for index := firstIndex; index < len(records); index++ {
 		record := &records[index]
 		m.scratch.confirm(record)
-		if m.recovery == nil && !m.IsOwnClient(record.ClientID) && len(m.pending.events) == 0 {
-			continue
-		}
-		m.observeConfirmed(record)
-		if own := m.findUnresolved(record.ClientID, record.ID); own != nil {
-			m.resolveConfirmed(own, &record.Event)
+		if m.recovery != nil || m.IsOwnClient(record.ClientID) || len(m.pending.events) > 0 {
+			m.observeConfirmed(record)
 		}
 	}
 	m.cursor, m.effects.Confirmed = end, records

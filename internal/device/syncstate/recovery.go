@@ -5,100 +5,185 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// ErrAwaitingRecovery marks a recovered event that waits for the lost events of other devices.
-var ErrAwaitingRecovery = errors.New("waiting for other devices to recover")
+// After the server has lost the device's history, Recover moves the own confirmed events to State.Recovered
+// and returns to the start of the log. An event leaves that list only when the log shows it or the app discards it.
+//
+// An entry without a Reason is also in the pending list, and is pushed like a commit, but has no Outcome. No replay
+// changes or withdraws an event of a lost history, because what it depends on may still return from another device.
+// One that does not apply as it is becomes unresolved: it leaves the pending list, and returns once it applies.
+// journal/recovery-in-place.md gives the reasons.
 
-// A new commit waits behind a recovered event for Config.RecoveryTimeout divided by
-// blockTimeoutDivisor, or for minBlockTimeout if that is longer.
 const (
-	minBlockTimeout     = time.Hour
-	blockTimeoutDivisor = 24
+	// Two retries of the unresolved events are minRetryInterval apart, plus 1 ms for each repeatsPerMillisecond events.
+	minRetryInterval = 100 * time.Millisecond
+	reasonReplaced   = "the rebase function would replace the event"
+	reasonIgnored    = "the reducer would ignore the event"
+	reasonDropped    = "the event was dropped"
 )
 
-// Recovery is what a device knows of the history that the server has lost. Its
-// recovered events are the pending ones without a BaseSeq. It is stored as JSON.
+var errChainWithdrawn = errors.New("a pushed event of the lost history no longer applies")
+
+// Recovery describes the histories that the server has lost. It is stored as JSON.
 type Recovery struct {
-	// StartTime is when Config.RecoveryTimeout began.
-	StartTime time.Time `json:"start_time"`
-	// BlockTime is when a waiting event first blocked a commit that was made after StartTime.
-	// It is cleared once no recovered event is pending.
-	BlockTime time.Time `json:"block_time,omitzero"`
-	// Anchor is the position in the old history after which Awaited is complete. It
-	// is nil once the new history has passed through it.
-	Anchor *eventlog.Cursor `json:"anchor,omitempty"`
-	// Awaited lists the events that the new history has not shown yet.
-	Awaited []AwaitedEvent `json:"awaited,omitempty"`
+	// Count is the number of calls of Recover. It is 0 in a storage of format version 3 that began with a recovery.
+	Count int `json:"count"`
 	// Discarded counts the own events that the device has not retained and the new history has not shown yet.
 	Discarded EventRange `json:"discarded"`
 	// HasReachedHead reports that the device has read the new history to its end.
 	HasReachedHead bool `json:"has_reached_head,omitempty"`
 }
 
-// AwaitedEvent is another client's event that preceded the recovered event DependentID.
-type AwaitedEvent struct {
-	ClientID    string `json:"client_id"`
-	ID          string `json:"id"`
-	DependentID string `json:"dependent_id"`
-	// IsLater reports that it followed DependentID, the snapshot's last event or "", and so
-	// precedes only the events that later snapshots add.
-	IsLater bool `json:"is_later,omitempty"`
-}
-
-// EventRange counts a client's events from FirstSeq to LastSeq.
-type EventRange struct {
-	FirstSeq   uint64 `json:"first_seq"`
-	LastSeq    uint64 `json:"last_seq"`
-	EventCount int    `json:"event_count"`
-}
-
-// Merge returns a range with the events of both.
-func (r EventRange) Merge(other EventRange) EventRange {
-	switch {
-	case r.EventCount == 0:
-		return other
-	case other.EventCount == 0:
-		return r
-	}
-	return EventRange{min(r.FirstSeq, other.FirstSeq), max(r.LastSeq, other.LastSeq), r.EventCount + other.EventCount}
-}
-
-// OwnEvent is a confirmed event of this client.
-type OwnEvent struct {
-	Seq     uint64
-	Record  []byte
+// RecoveredEvent is an own event of a lost history that the log has not shown.
+type RecoveredEvent struct {
+	Event eventlog.Event
+	// GroupID is the same for the events of an atomic commit, and else empty.
 	GroupID string
-	// IsFromOtherStorage is not stored. It reports that the event was never pending here, so GroupID is unknown.
-	IsFromOtherStorage bool
+	// Reason says why the event is unresolved. It is empty while the event is pending.
+	Reason string
 }
 
-type eventIdentity struct{ clientID, id string }
+// RecoveredChange appends Event to State.Recovered, or replaces the entry with its ID, or removes that.
+type RecoveredChange struct {
+	RecoveredEvent
+	IsRemoved bool
+}
 
-// recoveryProgress compares the new history with a Recovery.
+type recoveredEntry struct {
+	RecoveredEvent
+	index int
+	// hasTombstone reports that the server has dropped the event, so that a retry is futile.
+	hasTombstone bool
+}
+
+// recoveryProgress is nil in a Machine that has never recovered.
 type recoveryProgress struct {
 	Recovery
-	// isMissing holds the events of Awaited that have not arrived since it was last updated.
-	isMissing map[eventIdentity]bool
-	// dependentPosition caches findDependentPosition until Awaited changes.
-	dependentPosition *int
-	hasChanged        bool
+	entryByID                  map[string]*recoveredEntry
+	nextIndex, unresolvedCount int
+	retryTime                  time.Time
+	// reported and changes belong to the next checkpoint.
+	reported Recovery
+	changes  []RecoveredChange
 }
 
-func newRecoveryProgress(recovery *Recovery) *recoveryProgress {
-	if recovery == nil {
+// loadRecovery precedes the stored pending events, which may depend on the recovered ones.
+func (m *Machine) loadRecovery(state *State) {
+	if state.Recovery == nil {
+		return
+	}
+	m.recovery = &recoveryProgress{Recovery: *state.Recovery, reported: *state.Recovery, entryByID: map[string]*recoveredEntry{}}
+	for _, event := range state.Recovered {
+		if m.recovery.setEntry(event); event.Reason == "" {
+			m.addRecovered(event)
+		}
+	}
+	m.recovery.changes = nil
+}
+
+func (m *Machine) addRecovered(event RecoveredEvent) {
+	if added := m.addPending(Pending{Event: event.Event, Metadata: Metadata{GroupID: event.GroupID}}); added != nil {
+		added.isRecovered = true
+	}
+}
+
+// isFromLostHistory reports whether an event was committed before the last recovery.
+func (r *recoveryProgress) isFromLostHistory(metadata Metadata) bool {
+	return r != nil && (metadata.BaseSeq == nil || metadata.RecoveryCount < r.Count)
+}
+
+func (r *recoveryProgress) setEntry(event RecoveredEvent) *recoveredEntry {
+	entry := r.entryByID[event.Event.ID]
+	if entry == nil {
+		entry = &recoveredEntry{index: r.nextIndex}
+		r.entryByID[event.Event.ID], r.nextIndex = entry, r.nextIndex+1
+	} else if entry.Reason != "" {
+		r.unresolvedCount--
+	}
+	if entry.RecoveredEvent = event; event.Reason != "" {
+		r.unresolvedCount++
+	}
+	r.changes = append(r.changes, RecoveredChange{RecoveredEvent: event})
+	return entry
+}
+
+// removeEntry returns nil if the list lacks id.
+func (r *recoveryProgress) removeEntry(id string) *recoveredEntry {
+	if r == nil || r.entryByID[id] == nil {
 		return nil
 	}
-	r := &recoveryProgress{Recovery: *recovery, isMissing: map[eventIdentity]bool{}}
-	for _, awaited := range r.Awaited {
-		r.isMissing[eventIdentity{awaited.ClientID, awaited.ID}] = true
+	entry := r.entryByID[id]
+	if delete(r.entryByID, id); entry.Reason != "" {
+		r.unresolvedCount--
 	}
-	return r
+	r.changes = append(r.changes, RecoveredChange{entry.RecoveredEvent, true})
+	return entry
+}
+
+// ListRecovered returns the current State.Recovered. The events must not be modified.
+func (m *Machine) ListRecovered() (events []RecoveredEvent) {
+	if m.recovery == nil {
+		return nil
+	}
+	for _, entry := range slices.SortedFunc(maps.Values(m.recovery.entryByID), func(a, b *recoveredEntry) int { return a.index - b.index }) {
+		events = append(events, entry.RecoveredEvent)
+	}
+	return events
+}
+
+// Recover returns to the start of the log, with view as the state there, and takes ownership of view.
+// The Machine must be disconnected and flushed, and own must have the OwnEvents of all its checkpoints.
+//
+// The result must be stored atomically with view, and with the deletion of own and of the earlier State.Recovered.
+func (m *Machine) Recover(view *keyvalue.Table, own *OwnLog) *Checkpoint {
+	state := State{View: view, Recovery: &Recovery{Count: 1, Discarded: own.Discarded}}
+	if previous := m.recovery; previous != nil {
+		state.Recovery.Count, state.Recovery.Discarded = previous.Count+1, previous.Discarded.Merge(own.Discarded)
+	}
+	for _, event := range own.Events {
+		record, _ := eventlog.DecodeRecord(event.Record) // It was decoded before.
+		if m.pending.byID[record.ID] == nil {
+			state.Recovered = append(state.Recovered, RecoveredEvent{Event: record.Event, GroupID: event.GroupID})
+		}
+	}
+	state.Recovered = append(state.Recovered, m.ListRecovered()...)
+	for _, pending := range m.pending.events {
+		if !pending.isRecovered {
+			state.Pending = append(state.Pending, Pending{pending.original.Event, pending.metadata, pending.outcome})
+		}
+	}
+	*m = *New(m.config, state)
+	checkpoint := &Checkpoint{Cursor: m.cursor, ViewSize: view.Size(), Recovery: state.Recovery}
+	for _, event := range state.Recovered {
+		checkpoint.RecoveredChanges = append(checkpoint.RecoveredChanges, RecoveredChange{RecoveredEvent: event})
+	}
+	return checkpoint
+}
+
+// DiscardUnresolved removes the events with ids, and the others of their atomic commits. It returns the IDs of all.
+// The next checkpoint has the change. After an error, nothing has changed.
+func (m *Machine) DiscardUnresolved(ids []string) (discardedIDs []string, err error) {
+	isSelected := map[string]bool{}
+	for _, id := range ids {
+		if m.recovery == nil || m.recovery.entryByID[id] == nil || m.recovery.entryByID[id].Reason == "" {
+			return nil, fmt.Errorf("event %.256q is not unresolved: %w", id, eventlog.ErrInvalid)
+		}
+		isSelected[cmp.Or(m.recovery.entryByID[id].GroupID, id)] = true
+	}
+	for _, event := range m.ListRecovered() {
+		if event.Reason != "" && isSelected[cmp.Or(event.GroupID, event.Event.ID)] {
+			m.recovery.removeEntry(event.Event.ID)
+			discardedIDs = append(discardedIDs, event.Event.ID)
+		}
+	}
+	return discardedIDs, nil
 }
 
 // IsOwnClient reports whether this device has committed under clientID.
@@ -106,196 +191,146 @@ func (m *Machine) IsOwnClient(clientID string) bool {
 	return clientID == m.config.ClientID || clientID == m.config.FormerClientID
 }
 
-// observeConfirmed runs before record resolves a pending event.
+// confirmListedEvent reports whether logged is a pending or an unresolved event, which it then ends.
+func (m *Machine) confirmListedEvent(logged *eventlog.Event) bool {
+	if own := m.findUnresolved(logged.ClientID, logged.ID); own != nil {
+		m.resolveConfirmed(own, logged)
+		return true
+	}
+	if m.recovery == nil || (!m.IsOwnClient(logged.ClientID) && !m.isCopyable(logged.ID)) {
+		return false
+	}
+	entry := m.recovery.removeEntry(logged.ID)
+	if entry != nil {
+		m.ownEvents = append(m.ownEvents, OwnEvent{Seq: logged.Seq, Record: eventlog.NewRecord(logged).Bytes, GroupID: entry.GroupID})
+	}
+	return entry != nil
+}
+
+// observeConfirmed receives each confirmed event.
 func (m *Machine) observeConfirmed(record *eventlog.Record) {
-	r := m.recovery
+	isListed, r := m.confirmListedEvent(&record.Event), m.recovery
 	if !m.IsOwnClient(record.ClientID) {
-		if identity := (eventIdentity{record.ClientID, record.ID}); r != nil && r.isMissing[identity] {
-			delete(r.isMissing, identity)
-			r.hasChanged = true
-		}
 		return
 	}
-	if m.findUnresolved(record.ClientID, record.ID) != nil {
-		// The discarded events preceded every pending one, so later own events are another storage's.
-		if r != nil && r.Discarded.LastSeq > record.Seq {
-			r.Discarded.LastSeq, r.hasChanged = record.Seq, true
-		}
-		return
+	if !isListed {
+		m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes), IsFromOtherStorage: true})
 	}
-	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes), IsFromOtherStorage: true})
-	if r != nil && r.Discarded.EventCount > 0 && r.Discarded.FirstSeq <= record.Seq && record.Seq <= r.Discarded.LastSeq {
-		r.Discarded.FirstSeq, r.hasChanged = record.Seq+1, true
-		r.Discarded.EventCount--
+	switch {
+	case r == nil || r.Discarded.LastSeq < record.Seq:
+	case isListed:
+		// The discarded events preceded every listed one, so later own events are another storage's.
+		r.Discarded.LastSeq = record.Seq
+	case r.Discarded.EventCount > 0 && r.Discarded.FirstSeq <= record.Seq:
+		r.Discarded.FirstSeq, r.Discarded.EventCount = record.Seq+1, r.Discarded.EventCount-1
 	}
 }
 
-// checkAnchor looks for the anchor among the positions from start to the end of records.
-func (r *recoveryProgress) checkAnchor(start eventlog.Cursor, records []eventlog.Record) {
-	if r == nil || r.Anchor == nil || r.Anchor.Seq < start.Seq || r.Anchor.Seq > start.Seq+uint64(len(records)) {
-		return
-	}
-	for _, record := range records[:r.Anchor.Seq-start.Seq] {
-		start = start.Advance(record.Bytes, 1)
-	}
-	if start == *r.Anchor {
-		r.Anchor, r.hasChanged = nil, true
+// recordResolution updates the entry of an event that has just got its outcome.
+func (r *recoveryProgress) recordResolution(resolved *pendingEvent) {
+	switch outcome := resolved.outcome; {
+	case outcome.Kind == Confirmed:
+		r.removeEntry(resolved.original.ID)
+	case outcome.Kind == Unresolved || resolved.isRecovered:
+		event := RecoveredEvent{resolved.original.Event, resolved.metadata.GroupID, cmp.Or(outcome.Reason, reasonDropped)}
+		r.setEntry(event).hasTombstone = outcome.Kind != Unresolved
 	}
 }
 
-// takeRecovery returns the state of the recovery if it has changed.
-func (m *Machine) takeRecovery(now time.Time) *Recovery {
-	r := m.recovery
-	if r == nil {
-		return nil
+// findObstacle returns why an event of a lost history must not be pushed as result, or "".
+func findObstacle(original *eventlog.Record, result *version) string {
+	switch {
+	case result.dropKind != "":
+		return cmp.Or(result.dropReason, reasonDropped)
+	case !bytes.Equal(result.record.Bytes, original.Bytes):
+		return reasonReplaced
+	case result.isIgnored:
+		return reasonIgnored
 	}
-	if m.hasBeenLive && !r.HasReachedHead {
-		r.HasReachedHead, r.hasChanged = true, true
+	return ""
+}
+
+func (m *Machine) markUnresolved(pending *pendingEvent, reason string) {
+	m.resolve(pending, Outcome{Kind: Unresolved, Event: pending.original.Event, Reason: reason}, 0)
+}
+
+// withdrawChain ends the connection if a sent event has become unresolved. Nothing else
+// takes a chain out of the rebase queue without deciding its events.
+func (m *Machine) withdrawChain(now time.Time) (isWithdrawn bool) {
+	if m.recovery == nil {
+		return false
 	}
-	if !r.BlockTime.IsZero() && !slices.ContainsFunc(m.pending.events, (*pendingEvent).isRecovered) {
-		r.BlockTime, r.hasChanged = time.Time{}, true
+	for _, pending := range m.pending.events[:m.findUnsentIndex()] {
+		if pending.sent != nil && pending.sent.dropKind == Unresolved {
+			m.markUnresolved(pending, pending.sent.dropReason)
+			isWithdrawn = true
+		}
 	}
-	// Until the timeout, a later snapshot may add events that must wait.
-	if r.isAwaiting() && !m.isRecoveredEventNext() && !now.Before(r.StartTime.Add(m.config.RecoveryTimeout)) {
-		r.Anchor, r.Awaited, r.isMissing, r.hasChanged = nil, nil, nil, true
+	if isWithdrawn {
+		m.failChain(now, maxRetryDelay)
+		m.effects.Err = errChainWithdrawn
 	}
-	if !r.hasChanged {
-		return nil
+	return isWithdrawn
+}
+
+// retryUnresolved makes the unresolved events that apply pending again, once for each connection and position.
+func (m *Machine) retryUnresolved(now time.Time) {
+	r, c := m.recovery, &m.connection
+	if r == nil || !c.isLive() || c.retriedCursor == m.cursor {
+		return
 	}
-	r.hasChanged, r.dependentPosition = false, nil
-	r.Awaited = slices.DeleteFunc(slices.Clone(r.Awaited), func(awaited AwaitedEvent) bool {
-		return !r.isMissing[eventIdentity{awaited.ClientID, awaited.ID}]
+	if r.unresolvedCount > 0 && now.Before(r.retryTime) {
+		m.setDeadline(r.retryTime)
+		return
+	}
+	if c.retriedCursor = m.cursor; r.unresolvedCount == 0 {
+		return
+	}
+	r.retryTime = now.Add(minRetryInterval + time.Duration(len(r.entryByID)/repeatsPerMillisecond)*time.Millisecond)
+	events := slices.DeleteFunc(m.ListRecovered(), func(event RecoveredEvent) bool {
+		return event.Reason == "" || r.entryByID[event.Event.ID].hasTombstone || m.pending.byID[event.Event.ID] != nil
 	})
-	return new(r.Recovery)
-}
-
-func (r *recoveryProgress) isAwaiting() bool { return r.Anchor != nil || len(r.Awaited) > 0 }
-
-func (p *pendingEvent) isRecovered() bool { return p.metadata.BaseSeq == nil }
-
-func (m *Machine) isRecoveredEventNext() bool {
-	return len(m.pending.events) > 0 && m.pending.events[0].isRecovered()
-}
-
-// findDependentPosition returns the first position of a pending event that an awaited one has preceded.
-func (r *recoveryProgress) findDependentPosition(pending *pendingList) int {
-	if r.dependentPosition == nil {
-		first := math.MaxInt
-		for _, awaited := range r.Awaited {
-			if dependent := pending.byID[awaited.DependentID]; dependent == nil {
-				first = 0
-			} else if awaited.IsLater {
-				first = min(first, dependent.position+1)
-			} else {
-				first = min(first, dependent.position)
+	for target, seq := (&layer{base: m.confirmed}), m.cursor.Seq+1; len(events) > 0; {
+		var members group
+		for _, event := range events {
+			if len(members) > 0 && (event.GroupID == "" || event.GroupID != events[0].GroupID) {
+				break
+			}
+			event.Event.ClientID = m.config.ClientID
+			members = append(members, &pendingEvent{original: eventlog.NewRecord(&event.Event), isFromLostHistory: true})
+		}
+		if m.replayGroupAt(target, members, seq)[0].dropKind == "" {
+			seq += uint64(len(members))
+			for _, event := range events[:len(members)] {
+				event.Reason = ""
+				r.setEntry(event)
+				m.addRecovered(event)
 			}
 		}
-		r.dependentPosition = &first
+		events = events[len(members):]
 	}
-	return *r.dependentPosition
 }
 
-func (r *recoveryProgress) countUnrecoverable() int {
-	if r == nil || !r.HasReachedHead {
-		return 0
-	}
-	return r.Discarded.EventCount
-}
-
-// holdVersion reports whether result must not be sent yet: it withdraws, replaces or
-// ignores a recovered event, and the log may still lack an event that preceded it.
-func (m *Machine) holdVersion(now time.Time, pending *pendingEvent, result *version) bool {
+// takeRecoveryChanges returns the changes since the last call.
+func (m *Machine) takeRecoveryChanges() (recovery *Recovery, changes []RecoveredChange) {
 	r := m.recovery
-	if r == nil || !pending.isRecovered() || (!result.isIgnored && bytes.Equal(result.record.Bytes, pending.original.Bytes)) {
-		return false
+	if r == nil {
+		return nil, nil
 	}
-	if r.Anchor == nil && pending.position < r.findDependentPosition(&m.pending) {
-		return false
+	if r.HasReachedHead = r.HasReachedHead || m.hasBeenLive; r.Recovery != r.reported {
+		r.reported, recovery = r.Recovery, new(r.Recovery)
 	}
-	deadline := m.updateRecoveryDeadline(now)
-	if !now.Before(deadline) {
-		return false
-	}
-	m.setDeadline(deadline)
-	err := fmt.Errorf("%w until %s, because event %q does not apply to the log (%s)", ErrAwaitingRecovery,
-		deadline.UTC().Format(time.RFC3339), pending.original.ID, cmp.Or(result.dropReason, "it would be replaced or have no effect"))
-	// A new error value would announce a change of the status at every flush.
-	if m.pushError == nil || m.pushError.Error() != err.Error() {
-		m.pushError = err
-	}
-	return true
+	changes, r.changes = r.changes, nil
+	return recovery, changes
 }
 
-// updateRecoveryDeadline returns the end of the wait of a held event, which new commits shorten.
-func (m *Machine) updateRecoveryDeadline(now time.Time) time.Time {
-	r, timeout := m.recovery, m.config.RecoveryTimeout
-	if r.BlockTime.IsZero() && m.pending.events[len(m.pending.events)-1].metadata.BaseSeq != nil {
-		r.BlockTime, r.hasChanged = now.Round(0), true
+// describe adds the progress of the recovery to status.
+func (r *recoveryProgress) describe(status *Status) {
+	if r == nil {
+		return
 	}
-	if !r.BlockTime.IsZero() {
-		timeout = min(timeout, r.BlockTime.Sub(r.StartTime)+max(minBlockTimeout, timeout/blockTimeoutDivisor))
+	status.RecoveryCount, status.RecoveringCount, status.UnresolvedCount = r.Count, len(r.entryByID)-r.unresolvedCount, r.unresolvedCount
+	if r.HasReachedHead {
+		status.UnrecoverableCount = r.Discarded.EventCount
 	}
-	return r.StartTime.Add(timeout)
-}
-
-// holdGroup reports whether holdVersion applies to any of members, whose versions are results.
-func (m *Machine) holdGroup(now time.Time, members group, results []version) bool {
-	for index, member := range members {
-		if m.holdVersion(now, member, &results[index]) {
-			return true
-		}
-	}
-	return false
-}
-
-// holdReplay ends the connection if a sent version must be held. Nothing else
-// takes a chain out of the rebase queue without deciding its events.
-func (m *Machine) holdReplay(now time.Time) bool {
-	isHeld := m.recovery != nil && slices.ContainsFunc(m.pending.events[:m.findUnsentIndex()], func(pending *pendingEvent) bool {
-		return pending.sent != nil && m.holdVersion(now, pending, pending.sent)
-	})
-	if isHeld {
-		m.failChain(now, maxRetryDelay)
-		m.effects.Err = m.pushError
-	}
-	return isHeld
-}
-
-// DescribeHistory returns the Recovery for a new storage. retained holds the
-// confirmed events from the position start to the cursor. lastOwnID is that of the
-// client's last confirmed event that the snapshot has, or "".
-func (m *Machine) DescribeHistory(start eventlog.Cursor, retained []eventlog.Record, lastOwnID string, discarded EventRange) Recovery {
-	recovery := Recovery{Anchor: &start, Discarded: discarded}
-	var dependentID string
-	for _, pending := range slices.Backward(m.pending.events) {
-		dependentID = pending.original.ID
-		if base := pending.metadata.BaseSeq; base != nil && *base > m.cursor.Seq {
-			// The events up to base are unknown, so no history must match.
-			recovery.Anchor = &eventlog.Cursor{Seq: *base}
-		}
-	}
-	isLater := dependentID == ""
-	if isLater {
-		dependentID = lastOwnID
-	}
-	// No event stands for another, because an HTTP writer may push its own again in any order.
-	for _, record := range slices.Backward(retained) {
-		if m.IsOwnClient(record.ClientID) {
-			dependentID, isLater = record.ID, false
-		} else {
-			recovery.Awaited = append(recovery.Awaited, AwaitedEvent{record.ClientID, record.ID, dependentID, isLater})
-		}
-	}
-	slices.Reverse(recovery.Awaited)
-	if r := m.recovery; r != nil {
-		// An earlier recovery may be unfinished.
-		if slices.ContainsFunc(m.pending.events, (*pendingEvent).isRecovered) {
-			recovery.Anchor, recovery.Awaited = cmp.Or(r.Anchor, recovery.Anchor), slices.Concat(r.Awaited, recovery.Awaited)
-		}
-		recovery.Discarded = r.Discarded.Merge(discarded)
-	}
-	if recovery.Anchor.Seq == 0 {
-		recovery.Anchor = nil
-	}
-	return recovery
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,11 +42,15 @@ type scenario struct {
 	hello     *wire.Hello
 	saved     syncstate.State
 	unsaved   []*syncstate.Checkpoint
+	own       []syncstate.OwnEvent
 	drops     []eventstream.Drop
 	consumers map[string]*eventstream.Position
 	output    []string
 	// onEffects, if not nil, receives the result of each flush.
 	onEffects func(syncstate.Effects)
+	// onSaved, if not nil, receives each checkpoint before it is stored.
+	onSaved      func(*syncstate.Checkpoint)
+	discardedIDs []string
 }
 
 func newScenario() *scenario {
@@ -78,6 +83,9 @@ func (s *scenario) runStep(t *testing.T, step *datadriven.TestData) string {
 	} else if status.IsWelcomed {
 		line += " welcomed"
 	}
+	if status.UnresolvedCount > 0 {
+		line += fmt.Sprintf(" unresolved=%d", status.UnresolvedCount)
+	}
 	if status.UnrecoverableCount > 0 {
 		line += fmt.Sprintf(" unrecoverable=%d", status.UnrecoverableCount)
 	}
@@ -98,7 +106,7 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 		s.flushDevice()
 		s.recoverDevice(c)
 	case "commit", "commit-atomic":
-		records, metadata := parseEvents(c.words), syncstate.Metadata{BaseSeq: new(s.machine.Status().Cursor.Seq)}
+		records, metadata := parseEvents(c.words), syncstate.Metadata{BaseSeq: new(s.machine.Status().Cursor.Seq), RecoveryCount: s.machine.Status().RecoveryCount}
 		if c.name == "commit-atomic" {
 			metadata.GroupID = records[0].ID
 		}
@@ -106,9 +114,10 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 			s.saved.Pending = append(s.saved.Pending, syncstate.Pending{Event: record.Event, Metadata: metadata})
 			s.machine.CommitToGroup(record.Event, metadata.GroupID)
 		}
-	case "commit-late":
-		for _, record := range parseEvents(c.words) {
-			s.saved.Pending = append(s.saved.Pending, syncstate.Pending{Event: record.Event})
+	case "discard":
+		for _, id := range c.words {
+			ids, _ := s.machine.DiscardUnresolved([]string{id}) // A generated scenario names other events too.
+			s.discardedIDs = append(s.discardedIDs, ids...)
 		}
 	case "connect":
 		s.machine.Connect(s.now, "")
@@ -128,6 +137,15 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 		s.printList("confirmed_view", formatView(s.machine.ConfirmedView()))
 		s.printList("view", formatView(s.machine.View()))
 		s.printList("pending", formatRecords(s.machine.PendingEvents()))
+		var unresolved []string
+		for _, event := range s.machine.ListRecovered() {
+			if event.Reason != "" {
+				unresolved = append(unresolved, formatEvent(&event.Event))
+			}
+		}
+		if len(unresolved) > 0 {
+			s.printList("unresolved", unresolved)
+		}
 	case "stream":
 		s.flushDevice()
 		s.advanceStream(t, c)
@@ -145,64 +163,64 @@ func (s *scenario) openDevice(c command) {
 		s.saved.Cursor, s.saved.View = s.server.getCursor(seq), new(keyvalue.Table)
 	}
 	s.unsaved = nil
-	for index := range s.saved.Pending {
-		s.saved.Pending[index].MayHaveOtherClientID = c.getNumber("copied") == 1
+	isCopied := map[string]bool{}
+	for _, pending := range s.saved.Pending {
+		isCopied[pending.Event.ID] = c.getNumber("copied") == 1
 	}
 	s.machine = syncstate.New(syncstate.Config{
-		StoreID: scenarioStoreID, ClientID: "me", FormerClientID: c.options["former"], RecoveryTimeout: time.Duration(cmp.Or(c.getNumber("hours"), 1)) * time.Hour,
+		StoreID: scenarioStoreID, ClientID: "me", FormerClientID: c.options["former"],
 		Reduce: reduceScenarioEvent, Rebase: rebaseScenarioEvent,
-		SkipEvent: func(*eventlog.Event, error) bool { return c.getNumber("skip") == 1 },
-	}, syncstate.State{Cursor: s.saved.Cursor, View: keyvalue.NewTable(s.saved.View.Entries()), Pending: s.saved.Pending, Recovery: s.saved.Recovery})
+		IsCopyable: func(id string) bool { return isCopied[id] },
+		SkipEvent:  func(*eventlog.Event, error) bool { return c.getNumber("skip") == 1 },
+	}, syncstate.State{Cursor: s.saved.Cursor, View: keyvalue.NewTable(s.saved.View.Entries()), Pending: s.saved.Pending, Recovery: s.saved.Recovery, Recovered: s.saved.Recovered})
 }
 
 func (s *scenario) recoverDevice(c command) {
 	s.saveCheckpoints()
-	log, startSeq := s.server.log[:s.saved.Cursor.Seq], c.getNumber("retained_after")
-	var (
-		pending   []syncstate.Pending
-		discarded syncstate.EventRange
-	)
-	for index, record := range log {
-		switch seq := uint64(index + 1); {
-		case record.ClientID != "me":
-		case seq <= c.getNumber("own_after"):
-			discarded = discarded.Merge(syncstate.EventRange{FirstSeq: seq, LastSeq: seq, EventCount: 1})
-		default:
-			pending = append(pending, syncstate.Pending{Event: record.Event})
-		}
-	}
-	var lastOwnID string
-	if len(pending) > 0 {
-		lastOwnID = pending[len(pending)-1].Event.ID
-	}
-	for _, event := range s.saved.Pending {
-		if slices.ContainsFunc(pending, func(listed syncstate.Pending) bool { return listed.Event.ID == event.Event.ID }) {
-			continue // It is confirmed, and its outcome was deferred.
-		}
-		pending = append(pending, syncstate.Pending{Event: event.Event, Metadata: syncstate.Metadata{GroupID: event.GroupID}})
-	}
-	recovery := s.machine.DescribeHistory(s.server.getCursor(startSeq), log[startSeq:], lastOwnID, discarded)
-	recovery.StartTime, s.drops = s.now, nil
-	s.saved = syncstate.State{View: new(keyvalue.Table), Pending: pending, Recovery: &recovery}
+	s.machine.Disconnect()
+	var own syncstate.OwnLog
+	own.Add(s.own, cmp.Or(int(c.getNumber("own_size")), math.MaxInt))
+	s.unsaved = append(s.unsaved, s.machine.Recover(new(keyvalue.Table), &own))
+	s.saved.View, s.saved.Recovered, s.own = new(keyvalue.Table), nil, nil
+	s.saveCheckpoints()
 	s.openDevice(c)
 }
 
 func (s *scenario) saveCheckpoints() {
 	for _, checkpoint := range s.unsaved {
+		if s.onSaved != nil {
+			s.onSaved(checkpoint)
+		}
 		s.saved.Cursor, s.saved.Recovery = checkpoint.Cursor, cmp.Or(checkpoint.Recovery, s.saved.Recovery)
 		s.saved.View.Apply(checkpoint.ViewChanges)
+		s.own = append(s.own, checkpoint.OwnEvents...)
+		s.saved.Recovered = applyRecoveredChanges(s.saved.Recovered, checkpoint.RecoveredChanges)
 		for _, outcome := range checkpoint.DeferredOutcomes {
 			index := slices.IndexFunc(s.saved.Pending, func(pending syncstate.Pending) bool { return pending.Event.ID == outcome.Event.ID })
 			s.saved.Pending[index].Outcome = &outcome
 		}
 		s.saved.Pending = s.saved.Pending[len(checkpoint.Outcomes):]
 		for _, outcome := range checkpoint.Outcomes {
-			if outcome.Kind != syncstate.Confirmed {
+			if outcome.Kind == syncstate.Dropped || outcome.Kind == syncstate.Refused {
 				s.drops = append(s.drops, eventstream.Drop{EventID: outcome.Event.ID, Kind: outcome.Kind, Reason: outcome.Reason})
 			}
 		}
 	}
 	s.unsaved = nil
+}
+
+func applyRecoveredChanges(events []syncstate.RecoveredEvent, changes []syncstate.RecoveredChange) []syncstate.RecoveredEvent {
+	for _, change := range changes {
+		switch index := slices.IndexFunc(events, func(event syncstate.RecoveredEvent) bool { return event.Event.ID == change.Event.ID }); {
+		case change.IsRemoved:
+			events = slices.Delete(events, index, index+1)
+		case index < 0:
+			events = append(events, change.RecoveredEvent)
+		default:
+			events[index] = change.RecoveredEvent
+		}
+	}
+	return events
 }
 
 func (s *scenario) flushDevice() {
@@ -287,7 +305,12 @@ func (s *scenario) advanceStream(t *testing.T, c command) {
 	cursor := s.machine.Status().Cursor
 	device := &eventstream.Device{ClientID: "me", Cursor: cursor, Pending: s.machine.PendingEvents(), Drops: s.drops}
 	for _, pending := range s.saved.Pending {
-		device.Unresolved.Append(pending.Event.ID)
+		device.Unsettled.Append(pending.Event.ID)
+	}
+	for _, event := range s.machine.ListRecovered() {
+		if !device.Unsettled.Contains(event.Event.ID) {
+			device.Unsettled.Append(event.Event.ID)
+		}
 	}
 	if c.getNumber("confirmed") == 1 {
 		device = nil
@@ -366,13 +389,11 @@ func classifyError(err error) string {
 	switch {
 	case errors.Is(err, eventlog.ErrHistoryMismatch):
 		return "history_mismatch"
-	case errors.Is(err, syncstate.ErrAwaitingRecovery):
-		return "awaiting_recovery"
 	case errors.Is(err, errConstraint) || errors.Is(err, syncstate.ErrQueuedByCopy):
 		return "reducer"
 	case errors.Is(err, eventlog.ErrCorrupt) || errors.Is(err, eventlog.ErrInvalid):
 		return "corrupt"
-	case errors.Is(err, os.ErrDeadlineExceeded) || strings.Contains(err.Error(), "timed out"):
+	case errors.Is(err, os.ErrDeadlineExceeded) || strings.Contains(err.Error(), "timed out") || strings.Contains(err.Error(), "no longer applies"):
 		return "network"
 	}
 	return err.Error()

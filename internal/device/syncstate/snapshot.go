@@ -9,10 +9,12 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// CanSkipEvents is false during a recovery, which compares each event with the lost history.
+// CanSkipEvents is false while each confirmed event must be seen, so that a snapshot must not replace any.
 func (m *Machine) CanSkipEvents() bool {
-	r := m.recovery
-	return r == nil || (r.HasReachedHead && (!r.isAwaiting() || !m.isRecoveredEventNext()))
+	if slices.ContainsFunc(m.pending.events, func(pending *pendingEvent) bool { return pending.isCopyable }) {
+		return false
+	}
+	return m.recovery == nil || m.recovery.HasReachedHead
 }
 
 // PauseCatchUp leaves the link to the download of a snapshot, until the connection ends. The
@@ -24,11 +26,16 @@ func (m *Machine) CopyConfirmedEntries() []keyvalue.Entry {
 	return slices.Clone(m.confirmed.stored.Entries())
 }
 
-// ListUnresolvedIDs returns the IDs of the pending events that have no outcome.
+// ListUnresolvedIDs returns the IDs of the pending events that have no outcome, and those of the unresolved ones.
 func (m *Machine) ListUnresolvedIDs() (ids []string) {
 	for _, pending := range m.pending.events {
 		if pending.outcome == nil {
 			ids = append(ids, pending.original.ID)
+		}
+	}
+	for _, event := range m.ListRecovered() {
+		if m.pending.byID[event.Event.ID] == nil {
+			ids = append(ids, event.Event.ID)
 		}
 	}
 	return ids
@@ -49,13 +56,14 @@ func (m *Machine) InstallSnapshot(view *keyvalue.Table, cursor eventlog.Cursor, 
 		return nil, fmt.Errorf("the snapshot at seq %d ends inside an atomic commit: %w", cursor.Seq, eventlog.ErrInvalid)
 	}
 	for index := range logged {
-		if own := m.findUnresolved(logged[index].ClientID, logged[index].ID); own != nil && !planted.IsActive(planted.IgnoreSkippedOutcomes) {
-			m.resolveConfirmed(own, &logged[index])
+		if !planted.IsActive(planted.IgnoreSkippedOutcomes) {
+			m.confirmListedEvent(&logged[index])
 		}
 	}
 	m.ReplaceView(view)
 	m.cursor, m.checkpointCursor, m.headSeq = cursor, cursor, max(m.headSeq, cursor.Seq)
 	checkpoint := &Checkpoint{Cursor: cursor, ViewSize: view.Size(), OwnEvents: m.ownEvents}
+	checkpoint.Recovery, checkpoint.RecoveredChanges = m.takeRecoveryChanges()
 	for _, resolved := range m.pending.newlyResolved {
 		checkpoint.DeferredOutcomes = append(checkpoint.DeferredOutcomes, *resolved.outcome)
 	}

@@ -63,6 +63,8 @@ const (
 	// Refused means that the RebaseFunc replaced the event with an invalid one, that it
 	// or the Reducer failed on the event, or that the token may not write its type.
 	Refused OutcomeKind = "refused"
+	// Unresolved means that the event was committed on a lost history and has moved to State.Recovered.
+	Unresolved OutcomeKind = "unresolved"
 )
 
 // Outcome is the final result of a pending event.
@@ -84,9 +86,8 @@ type Metadata struct {
 	BaseSeq *uint64 `json:"base_seq,omitempty"`
 	// GroupID is the ID of the first event of an atomic commit.
 	GroupID string `json:"group_id,omitempty"`
-	// MayHaveOtherClientID is not stored. It reports that a copy of the storage may push the event under
-	// another client ID, so the event ID alone identifies it.
-	MayHaveOtherClientID bool `json:"-"`
+	// RecoveryCount is the Recovery.Count of that view.
+	RecoveryCount int `json:"recovery_count,omitempty"`
 }
 
 // Pending is a committed event whose outcome has not been reported.
@@ -107,8 +108,10 @@ type State struct {
 	View *keyvalue.Table
 	// Pending is in commit order.
 	Pending []Pending
-	// Recovery is nil unless the storage began with a recovery from another history.
+	// Recovery is nil unless the server has lost a history of this storage.
 	Recovery *Recovery
+	// Recovered is in commit order.
+	Recovered []RecoveredEvent
 }
 
 // Checkpoint is a change to State that must be stored atomically. Losing the
@@ -128,6 +131,8 @@ type Checkpoint struct {
 	OwnEvents []OwnEvent
 	// Recovery, if not nil, replaces State.Recovery. It must not be modified.
 	Recovery *Recovery
+	// RecoveredChanges apply to State.Recovered in order.
+	RecoveredChanges []RecoveredChange
 }
 
 // Effects is the output of Machine.Flush.
@@ -147,8 +152,9 @@ type Config struct {
 	StoreID, ClientID string
 	// FormerClientID, if not empty, is another ID under which the log may hold pending events.
 	FormerClientID string
-	// RecoveryTimeout is how long a recovered event waits for those of other devices.
-	RecoveryTimeout time.Duration
+	// IsCopyable, if not nil, reports whether a copy of the storage may push the event under
+	// another client ID, so that eventID alone identifies it.
+	IsCopyable func(eventID string) bool
 	// Reduce may be nil: the view then stays as it is.
 	Reduce Reducer
 	// Rebase may be nil: every event is then kept.
@@ -170,6 +176,9 @@ type Status struct {
 	// HeadSeq is the highest confirmed sequence number that a node has reported.
 	HeadSeq      uint64
 	PendingCount int
+	// RecoveryCount is Recovery.Count. RecoveringCount counts the recovered events
+	// among the pending ones, and UnresolvedCount the other recovered events.
+	RecoveryCount, RecoveringCount, UnresolvedCount int
 	// UnrecoverableCount counts the own events that neither the server nor the device has kept.
 	UnrecoverableCount int
 	// StaleDecisionCount counts the confirmed outcomes that have a Reason, and LastStaleReason is the latest.

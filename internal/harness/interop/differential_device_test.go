@@ -130,9 +130,6 @@ func (d *differentialDevice) open(t *testing.T, input operation) {
 			d.outcomes = append(d.outcomes, observedResult{string(outcome.Kind), reportEvent(outcome.Event), outcome.IsReplaced, outcome.Reason})
 		},
 	}
-	if input.Name == "recover" {
-		options.Start = d.store.RecoverySnapshot()
-	}
 	d.close(t)
 	var err error
 	d.store, err = client.Open(options)
@@ -161,6 +158,12 @@ func (d *differentialDevice) runOperation(t *testing.T, input operation) observa
 			if !status.IsViewOutdated {
 				break
 			}
+		}
+		if input.Name == "recover" {
+			d.store.GoOnline()
+			require.ErrorIs(t, d.store.WaitUntilSynced(ctx), client.ErrHistoryMismatch)
+			d.store.GoOffline()
+			err = d.store.Recover(ctx)
 		}
 	case "commit":
 		_, err = d.store.CommitAll(events)

@@ -96,15 +96,16 @@ func (o observation) normalize(numberByID map[string]int) observation {
 func TestDifferential(t *testing.T) {
 	script := filepath.Join(typescript.RequireSDK(t), "test/interop/differential-device.js")
 	url := testcluster.Start(t, testcluster.Options{NodeCount: 1}).URLs()[0]
+	emptyURL := testcluster.Start(t, testcluster.Options{NodeCount: 1}).URLs()[0]
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			compareDevices(t, script, url, seed)
+			compareDevices(t, script, url, emptyURL, seed)
 		})
 	}
 }
 
-func compareDevices(t *testing.T, script, url string, seed uint64) {
+func compareDevices(t *testing.T, script, url, emptyURL string, seed uint64) {
 	input := operation{Name: "open", StoreID: fmt.Sprint("seed-", seed), URL: url, Path: filepath.Join(t.TempDir(), "db"), ReducerVersion: 1}
 	runOnTypeScript, device := startTypeScriptDevice(t, script), &differentialDevice{}
 	defer device.close(t)
@@ -118,11 +119,15 @@ func compareDevices(t *testing.T, script, url string, seed uint64) {
 			"Go is expected and TypeScript is actual, after %v with %.500s", names, fmt.Sprintf("%+v", input))
 		input.Name = drawElement(random, "commit", "commit", "commit", "commit-atomic", "commit-atomic", "append", "append", "sync", "sync", "open", "open")
 		input.Events = drawEvents(random, input.Name != "append")
-		switch percentile := random.IntN(100); {
-		case input.Name == "open" && percentile < 30:
+		if input.Name == "open" && random.IntN(100) < 30 {
 			input.ReducerVersion = 1 + random.IntN(3)
-		case input.Name == "open" && percentile < 45:
-			input.Name, input.Path = "recover", input.Path+"+"
+		}
+		// The retries of a later sync would depend on timing, so the recovery comes last.
+		switch operationCount - index {
+		case 3:
+			input.Name, input.URL = "recover", emptyURL
+		case 2:
+			input.Name = "open"
 		}
 	}
 }

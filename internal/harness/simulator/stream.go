@@ -66,7 +66,7 @@ func (s *stream) readPage() {
 	if s.includesPending {
 		state = &eventstream.Device{ClientID: d.clientID, Cursor: cursor, Pending: d.machine.PendingEvents(), Drops: d.disk.drops}
 		for _, pending := range d.disk.Pending {
-			state.Unresolved.Append(pending.Event.ID)
+			state.Unsettled.Append(pending.Event.ID)
 		}
 	}
 	messageCount := 0

@@ -12,6 +12,7 @@ import type {
   Snapshot,
   Status,
   StreamOptions,
+  UnresolvedEvent,
   Untyped,
   View,
   WaitOptions,
@@ -69,7 +70,7 @@ export interface Socket {
 
 export interface StoreOptions<Events = Untyped, Values = Untyped> {
   readonly storeId: string;
-  /** Identifies the device. The default is random. The storage keeps it, and only a random one can be replaced. */
+  /** Identifies the device. The default is random. The storage keeps it, and refuses to open with another. */
   readonly clientId?: string | undefined;
   /** indexedDbStorage(name), sqliteStorage(openDriver), sqliteFileStorage(path) or memoryStorage(). */
   readonly storage: StorageBackend;
@@ -99,10 +100,7 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
    */
   readonly onOutcome?: ((outcome: Outcome<Events>) => unknown) | undefined;
 
-  /**
-   * The initial state of a new storage. An existing one uses it only for a rebuild, or to continue a recovery.
-   * A recovery snapshot is `invalid` for a storage that did not begin with one.
-   */
+  /** The initial state of a new storage. An existing one uses it only for a rebuild or a recovery. */
   readonly start?: Snapshot<Events> | undefined;
   /**
    * States that all devices and snapshot workers with this reducerVersion build the same view, whoever their user is.
@@ -117,12 +115,6 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
   readonly retainedSize?: number | undefined;
   /** How many bytes of its own confirmed events the device keeps for a recovery. The default is 16 MiB or retainedSize, whichever is larger. */
   readonly recoverySize?: number | undefined;
-  /**
-   * How long, from the creation of a storage by getRecoverySnapshot, its events wait for the lost events of other
-   * devices before `rebase` or `reduce` may withdraw or replace them. The default is 24 hours, and 0 ends the wait.
-   * A new commit limits the remaining wait to 1 hour, or to 1/24 of a longer timeout.
-   */
-  readonly recoveryTimeoutMs?: number | undefined;
   /** Bounds the pending events, in bytes. The default is 256 MiB. */
   readonly maxPendingSize?: number | undefined;
 }
@@ -198,11 +190,20 @@ export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events
   notifyNetworkAvailable(): void;
 
   /**
-   * Returns the `start` for a new storage with the same clientId, after a `history_mismatch`. Its pending
-   * events are this client's confirmed events (see `recoverySize`) and then its pending ones, with their IDs.
-   * After a mismatch, the call marks this storage so that it stays stopped at every later open.
+   * Continues on the server's history after sync has stopped with `history_mismatch`, and else does nothing.
+   * It resolves once that is durable, for all tabs, and does not wait for the network. The view returns to the
+   * start of the log, and onConfirmed gets the log from there. This client's confirmed events (see `recoverySize`)
+   * that the server has lost are pushed again, and then the pending ones. Those that do not apply become unresolved.
    */
-  getRecoverySnapshot(): Snapshot<Events>;
+  recover(options?: WaitOptions): Promise<void>;
+  /**
+   * Returns, in commit order, this client's events of a lost history that do not apply to the log as they are.
+   * They are stored, and are not in the view. Each is retried when the log changes, and leaves the list only
+   * once it applies or through discardUnresolved.
+   */
+  getUnresolvedEvents(): UnresolvedEvent<Events>[];
+  /** Durably removes unresolved events, and the others of their atomic commits. Any other ID makes the call `invalid`. */
+  discardUnresolved(ids: readonly string[], options?: WaitOptions): Promise<void>;
   /** Returns the latest confirmed events of all clients; see `retainedSize`. */
   getRetainedEvents(): LogEvent<Events>[];
 

@@ -22,8 +22,6 @@ export type ErrorCode =
   | "reducer"
   /** onConfirmed or onOutcome threw or rejected. The store repeats the call. */
   | "callback"
-  /** A recovered event waits for those of other devices; see recoveryTimeoutMs. */
-  | "awaiting_recovery"
   /** Data does not match its size or hash. */
   | "corrupt"
   /** A connection failed or timed out. */

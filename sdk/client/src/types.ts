@@ -94,8 +94,10 @@ export type Decision<Events = Untyped> =
  * - `confirmed`: the event is in the log and durable on a majority.
  * - `dropped`: the rebase function withdrew it.
  * - `refused`: the device's own reducer or rebase function threw on it, or its replacement was invalid.
+ * - `unresolved`: it was pending at a call of recover, and does not apply to the new history. It has
+ *   moved to getUnresolvedEvents, and may be confirmed from there.
  */
-export type OutcomeKind = "confirmed" | "dropped" | "refused";
+export type OutcomeKind = "confirmed" | "dropped" | "refused" | "unresolved";
 
 /** The final result of a commit. */
 export interface Outcome<Events = Untyped> {
@@ -104,8 +106,16 @@ export interface Outcome<Events = Untyped> {
   readonly event: LogEvent<Events>;
   /** Whether the version in the log differs from the committed one. */
   readonly isReplaced: boolean;
-  /** Why the event was dropped or refused. A confirmed event has one only if it counts in `staleDecisionCount`. */
+  /** Why the event was not confirmed. A confirmed event has one only if it counts in `staleDecisionCount`. */
   readonly reason: string;
+}
+
+/** An own event of a history that the server has lost, which does not apply to the log as it is. */
+export interface UnresolvedEvent<Events = Untyped> {
+  readonly event: LogEvent<Events>;
+  readonly reason: string;
+  /** Is the same for the events of an atomic commit. */
+  readonly groupId: string | undefined;
 }
 
 /** One element of a stream or a page, as plain data. `cursor` resumes after it. */
@@ -118,8 +128,8 @@ export type MessageBody<Events = Untyped> =
   | { readonly kind: "pending"; readonly event: LogEvent<Events> }
   /** Retracts the last entries of the pending list, oldest first. */
   | { readonly kind: "rollback"; readonly eventIds: readonly string[] }
-  /** Reports that one retracted event will never be confirmed. */
-  | { readonly kind: "dropped" | "refused"; readonly eventIds: readonly [string]; readonly reason: string }
+  /** Ends one retracted event. It will never be confirmed or, if `unknown`, only through another copy of the storage. */
+  | { readonly kind: "dropped" | "refused" | "unknown"; readonly eventIds: readonly [string]; readonly reason: string }
   /** Only advances the cursor, past events that the filter skipped. */
   | { readonly kind: "progress" }
   /** The stream has reached the server's head. */
@@ -182,13 +192,11 @@ export type ConnectionState =
   | "live"
   /** Like `live`, but the token lacks the write right or binds another client ID. The store asks for a new one. */
   | "forbidden"
-  /** Like `live`, but a recovered event waits for other devices, and all later commits wait behind it. */
-  | "recovering"
   /** The node has no contact with a majority of the replicas, or its next message is overdue. */
   | "stale"
   /**
-   * Sync has ended for good: `closed`, `storage`, `newer_version`, `history_mismatch` or `store_deleted`.
-   * After `reducer`, it resumes if an operator marks the event.
+   * Sync has ended for good: `closed`, `storage`, `newer_version` or `store_deleted`.
+   * After `history_mismatch`, recover resumes it. After `reducer`, it resumes if an operator marks the event.
    */
   | "stopped";
 
@@ -223,9 +231,13 @@ export interface Status {
   readonly isLoadingSnapshot: boolean;
   /** The number of events that onConfirmed still lacks, after a snapshot or because it is slow. */
   readonly callbackLag: number;
-  /** The number of commits without an outcome. */
+  /** The number of commits without an outcome, and of recovered events that wait for their push. */
   readonly pendingCount: number;
-  /** How many of this client's confirmed events both the server and the recovery snapshot lack. It is 0 until first live. */
+  /** The length of getUnresolvedEvents. */
+  readonly unresolvedCount: number;
+  /** The number of recoveries of this storage. Each has returned `cursor` to the start of the log. */
+  readonly recoveryCount: number;
+  /** How many of this client's confirmed events the server has lost beyond `recoverySize`. It is 0 until live after recover. */
   readonly unrecoverableCount: number;
   /** The marked events that the reducer has failed on since the store was opened. */
   readonly passedEvents: readonly PassedEvent[];
@@ -252,26 +264,4 @@ export interface Snapshot<Events = Untyped> {
   readonly reducerVersion?: number;
   /** This client's events that follow `cursor`, with their IDs. They are pushed once the store has reached the head. */
   readonly pending?: readonly LogEvent<Events>[];
-  /** Describes the lost history, as JSON data. getRecoverySnapshot sets it, and apps pass it on unchanged. */
-  readonly recovery?: {
-    readonly history: import("./syncstate/recovery.js").Recovery;
-    readonly groupIds: readonly (readonly [eventId: string, groupId: string])[];
-    readonly formerClientId?: string | undefined;
-    /** The client ID unless the app has chosen that. It stays replaceable. */
-    readonly randomClientId?: string | undefined;
-    /** That of the old storage. While one of its tabs has a newer reducer, an older one must not replay the events. */
-    readonly tabGroupName?: string | undefined;
-    /** The number of leading pending events that the old storage has confirmed. */
-    readonly confirmedCount?: number;
-    /** The dropped, refused or discarded events that another snapshot may still have. It must not add them again. */
-    readonly resolvedIds?: readonly string[];
-    /** The dropped and refused events whose onOutcome has not completed. The new storage reports them and pushes none. */
-    readonly drops?: readonly {
-      readonly event: LogEvent<Events>;
-      readonly kind: OutcomeKind;
-      readonly reason: string;
-      /** The ID of the next event of `pending` in commit order, or "". */
-      readonly nextId: string;
-    }[];
-  };
 }

@@ -1,91 +1,46 @@
-import { copyFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { drop } from "../src/index.js";
-import { sqliteFileStorage } from "../src/node.js";
-import { createTemporaryPath, openDevice, readServerLog, shareNode } from "./support/fixture.js";
-import { createStoreId } from "./support/server.js";
-
-const getNode = shareNode();
-
-/** Returns the paths of a closed file with three pending events, and of its copy. */
-async function commitAndCopy(storeId: string, conflictKeys: string[] | null) {
-  const [originalPath, copyPath] = [createTemporaryPath(), createTemporaryPath()];
-  const offline = await openDevice(storeId, undefined, { storage: sqliteFileStorage(originalPath) });
-  await offline.commitAll([1, 2, 3].map((index) => ({ type: "note", data: { index }, conflictKeys })));
-  await offline.close();
-  copyFileSync(originalPath, copyPath);
-  return [originalPath, copyPath] as const;
-}
+import { copyStorage, openDevice, readServerLog, startOwnNode } from "./support/fixture.js";
+import { FIXTURE_STORE_ID } from "./support/observe.js";
 
 test.each([
-  { conflictKeys: null, isConcurrent: false },
-  { conflictKeys: ["job"], isConcurrent: false },
-  { conflictKeys: [], isConcurrent: false },
-  { conflictKeys: null, isConcurrent: true },
-  { conflictKeys: ["job"], isConcurrent: true },
-  { conflictKeys: [], isConcurrent: true },
-])("a copy with another client ID applies events once: %j", async ({ conflictKeys, isConcurrent }) => {
-  const [storeId, { url }] = [createStoreId(), getNode()];
-  const [originalPath, copyPath] = await commitAndCopy(storeId, conflictKeys);
-
-  const copy = await openDevice(storeId, url, {
-    storage: sqliteFileStorage(copyPath),
-    clientId: "tablet",
-    startOffline: true,
-  });
-  const original = await openDevice(storeId, url, { storage: sqliteFileStorage(originalPath), startOffline: true });
-  copy.goOnline();
-  if (!isConcurrent) await copy.waitUntilSynced();
-  original.goOnline();
-  await Promise.all([copy.waitUntilSynced(), original.waitUntilSynced()]);
-  expect(await readServerLog(storeId, url)).toHaveLength(3);
+  [FIXTURE_STORE_ID, "4a471a4/sqlite.db"],
+  ["legacy", "02d9d12f-recovery/random.db"],
+])("a stored client ID never changes: %s", async (storeId, name) => {
+  const storage = copyStorage(name);
+  const refusal = { code: "invalid", message: expect.stringContaining('not to client "bob"') };
+  await expect(openDevice(storeId, undefined, { storage, clientId: "bob" })).rejects.toMatchObject(refusal);
+  expect((await openDevice(storeId, undefined, { storage })).getStatus().pendingCount).toBeGreaterThan(0);
 });
 
-test.each([
-  { droppingId: "tablet", keepingId: undefined },
-  { droppingId: undefined, keepingId: "tablet" },
-  { droppingId: "tablet", keepingId: "phone" },
-])("an event that a copy has dropped stays dropped: %j", async ({ droppingId, keepingId }) => {
-  const [storeId, { url }] = [createStoreId(), getNode()];
-  const [originalPath, copyPath] = await commitAndCopy(storeId, null);
-  const dropping = await openDevice(storeId, url, {
-    storage: sqliteFileStorage(copyPath),
-    clientId: droppingId,
-    rebase: () => drop("locked"),
-  });
-  await dropping.waitUntilSynced();
-  const keeping = await openDevice(storeId, url, { storage: sqliteFileStorage(originalPath), clientId: keepingId });
-  await keeping.waitUntilSynced();
-  expect(await readServerLog(storeId, url)).toHaveLength(0);
-});
+// Both files have the same three pending events. In one, release 0.3.0 has replaced the random client ID.
+const ORDERS = [
+  ["random.db", "replaced.db"],
+  ["replaced.db", "random.db"],
+];
+const openCopy = (name: string, url: string, options = {}) =>
+  openDevice("legacy", url, { storage: copyStorage(`02d9d12f-recovery/${name}`), startOffline: true, ...options });
 
-test.each([undefined, "phone"])("a recovery of client %s finds the events that a copy has pushed", async (clientId) => {
-  const [storeId, { url }, storage] = [createStoreId(), getNode(), sqliteFileStorage(createTemporaryPath())];
-  const [originalPath, copyPath] = await commitAndCopy(storeId, null);
-  const copy = await openDevice(storeId, url, { storage: sqliteFileStorage(copyPath), clientId: "tablet" });
-  await copy.waitUntilSynced();
-  const old = await openDevice(storeId, url, { storage: sqliteFileStorage(originalPath), clientId });
-  await old.waitUntilSynced();
-  const start = old.getRecoverySnapshot();
-  await (await openDevice(storeId, url, { storage, clientId: old.clientId, start })).waitUntilSynced();
-  expect(await readServerLog(storeId, url)).toHaveLength(3);
-});
-
-test("the pending events of many opens share one request for their authors", async () => {
-  const [storeId, { url }, storage] = [createStoreId(), getNode(), sqliteFileStorage(createTemporaryPath())];
-  for (let index = 0; index < 20; index++) {
-    const offline = await openDevice(storeId, undefined, { storage });
-    await offline.commit({ type: "note", data: { index }, conflictKeys: [] });
-    await offline.close();
+test.each(ORDERS)("the copies %s and %s apply their events once", async (firstName, secondName) => {
+  for (const isConcurrent of [false, true]) {
+    const { url } = await startOwnNode();
+    const [first, second] = [await openCopy(firstName, url), await openCopy(secondName, url)];
+    first.goOnline();
+    if (!isConcurrent) await first.waitUntilSynced();
+    second.goOnline();
+    await Promise.all([first.waitUntilSynced(), second.waitUntilSynced()]);
+    expect(await readServerLog("legacy", url)).toHaveLength(3);
   }
-  const statusByUrl = new Map<string, number>();
-  const recordRequest: typeof fetch = async (target, init) => {
-    statusByUrl.set(String(target), 0);
-    const response = await fetch(target, init);
-    statusByUrl.set(String(target), response.status);
-    return response;
-  };
-  await openDevice(storeId, url, { storage, server: { urls: [url], fetch: recordRequest } });
-  await expect.poll(() => [...statusByUrl.values()]).toContain(200);
-  expect(statusByUrl.size).toBe(1);
+});
+
+test.each(ORDERS)("an event that %s has dropped stays dropped for %s", async (firstName, secondName) => {
+  const { url } = await startOwnNode();
+  for (const store of [
+    await openCopy(firstName, url, { rebase: () => drop("locked") }),
+    await openCopy(secondName, url),
+  ]) {
+    store.goOnline();
+    await store.waitUntilSynced();
+  }
+  expect(await readServerLog("legacy", url)).toEqual([]);
 });

@@ -258,7 +258,7 @@ describeBrowsers((fixture) => {
 
     test("the events that follow a refused commit are kept for a recovery", async () => {
       const page = await openStore(await (await limitQuota(fixture))(), createStoreId());
-      const countKeptEvents = () => page.evaluate(() => tab.store.getRecoverySnapshot().pending?.length);
+      const countKeptEvents = () => page.evaluate(async () => (await tab.readOwnLog()).events.length);
       await page.evaluate(() => tab.commitRandomNotes(1, 0));
       await syncStore(page);
       await expect(page.evaluate(() => tab.commitRandomNotes(16, 1_000_000))).rejects.toThrow(/storage quota/);
@@ -266,7 +266,7 @@ describeBrowsers((fixture) => {
       await expect.poll(() => getState(page)).toMatchObject({ error: "" });
       await page.evaluate(() => tab.commitRandomNotes(4, 0));
       await syncStore(page);
-      expect(await countKeptEvents()).toBe(4);
+      await expect.poll(countKeptEvents).toBe(4);
     });
 
     test.each(["the owner", "another tab"])(

@@ -68,9 +68,9 @@ describeBrowsers((fixture) => {
     });
     const page = await openTab(2, 1);
     await page.evaluate(() => versionedTab.store.waitUntilSynced());
-    const { pending, recovery } = await page.evaluate(() => versionedTab.store.getRecoverySnapshot());
-    expect(pending?.map(({ dataJson }) => dataJson)).toEqual(['{"index":1}', '{"index":2}']);
-    expect(recovery?.groupIds).toHaveLength(2);
+    await page.evaluate(() => versionedTab.store.close());
+    const { events } = await page.evaluate(() => versionedTab.readOwnLog());
+    expect(events).toMatchObject([1, 2].map((index) => ({ data: { index }, groupId: events[0]?.id })));
   });
 
   test.skipIf(fixture.browserName === "webkit")("parts that exceed the quota are held in memory", async () => {

@@ -21,6 +21,7 @@ import {
   startProxy,
 } from "./support/fixture.js";
 import { createNotes, type Events, jobsApp, listEvents, readThrough, type Values } from "./support/jobs.js";
+import { readOwnLog } from "./support/own-log.js";
 import { createStoreId } from "./support/server.js";
 import { publishSnapshot, seedNotes } from "./support/snapshots.js";
 import { createApp } from "./support/versioned-app.js";
@@ -73,6 +74,7 @@ async function createFixture(node = getNode()) {
   await seedNotes(node, storeId, EVENT_COUNT);
   return {
     storeId,
+    storage: sqliteFileStorage(path),
     storeUrl,
     proxy,
     link,
@@ -80,14 +82,14 @@ async function createFixture(node = getNode()) {
     expectReplayedView,
     allowBlocks: () => allowBlocks(),
     /** Leaves a storage with pending notes that are in the log, as after a lost acknowledgement. */
-    async commitWithoutOutcome(noteCount: number, method: "commitAll" | "commitAtomic", authorId?: string) {
+    async commitWithoutOutcome(noteCount: number, method: "commitAll" | "commitAtomic") {
       const store = await open({ startOffline: true });
       await store[method](createNotes(noteCount).map((note) => ({ ...note, conflictKeys: [] })));
       const events = store.getPendingEvents().map(({ id, type, data }) => ({ id, type, data, conflict_keys: [] }));
       await store.close();
       while (events.length > 0) {
         const body = JSON.stringify({
-          client_id: authorId ?? store.clientId,
+          client_id: store.clientId,
           base_seq: 0,
           events: events.splice(0, 1000),
         });
@@ -148,16 +150,6 @@ test.each([false, true])("a catch-up asks for blocks and times out, unless it is
 });
 
 describe("a device", () => {
-  test("finds in a snapshot the events that a copy of its storage pushed as another client", async () => {
-    const { storeId, open, publish, seed, commitWithoutOutcome, countParts } = await createFixture();
-    await commitWithoutOutcome(2, "commitAll", "copy");
-    await seed(2);
-    await publish();
-    await (await open()).waitUntilSynced();
-    expect(countParts()).toBeGreaterThan(0);
-    expect(await readServerLog(storeId, getNode().url)).toHaveLength(EVENT_COUNT + 4);
-  });
-
   test.each([[[]], [["job"]]])(
     "pushes an event without conflicts during catch-up after a restart: %j",
     async (conflictKeys) => {
@@ -223,7 +215,7 @@ describe("a device", () => {
   });
 
   test("keeps the outcomes of events whose acknowledgements were lost in the skipped range", async () => {
-    const { storeId, proxy, open, publish, seed, expectReplayedView } = await createFixture();
+    const { storeId, storage, proxy, open, publish, seed, expectReplayedView } = await createFixture();
     await publish(2);
     const outcomes: Outcome<Events>[] = [];
     const store = await open({
@@ -256,7 +248,8 @@ describe("a device", () => {
       ["dropped", false, 0, { job: "2", by: "me" }],
       ["confirmed", false, 2 * EVENT_COUNT + 3, { number: 2 }],
     ]);
-    expect(upgraded.getRecoverySnapshot().pending).toHaveLength(3);
+    await upgraded.close();
+    expect((await readOwnLog(storage)).events).toHaveLength(3);
   });
 
   test("never shows a pending event twice, also with more than one request for outcomes", async () => {
@@ -311,7 +304,7 @@ describe("a device", () => {
     [1 << 20, 128],
     [1 << 30, EVENT_COUNT],
   ])("reads the last %i bytes offline although a snapshot includes them", async (retainedSize, limit) => {
-    const { storeId, open, publish, allowBlocks, countParts } = await createFixture();
+    const { storeId, storage, open, publish, allowBlocks, countParts } = await createFixture();
     const usesSnapshot = limit < EVENT_COUNT;
     await publish();
     if (!usesSnapshot) allowBlocks();
@@ -322,7 +315,8 @@ describe("a device", () => {
     const offline = await open({ retainedSize, startOffline: true });
     const { messages } = await offline.readPage({ before: offline.getStatus().cursor, limit });
     expect(listEvents(messages).reverse()).toEqual((await readServerLog(storeId, getNode().url)).slice(-limit));
-    expect(offline.getRecoverySnapshot().pending?.length).toBe(usesSnapshot ? 0 : EVENT_COUNT);
+    await offline.close();
+    expect((await readOwnLog(storage)).events.length).toBe(usesSnapshot ? 0 : EVENT_COUNT);
   });
 
   test("downloads about retainedSize bytes of events although the last ones are the smallest", async () => {

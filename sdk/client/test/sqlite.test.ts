@@ -101,7 +101,6 @@ test("a file that is open, foreign, newer or damaged is refused", async () => {
   await store.commitAll(createNotes(1));
   await store.close();
   await expect(open("other")).rejects.toMatchObject({ code: "invalid" });
-  await (await open("store", "phone")).close();
   await expect(open("store", "other")).rejects.toMatchObject({ code: "invalid" });
   await runStatement(path, "UPDATE pending SET value = x'ff'");
   await expect(open()).rejects.toMatchObject({ code: "storage" });

@@ -283,7 +283,7 @@ describe("sync", () => {
     expect(store.query((view) => view.get("count"))).toBe(21);
   });
 
-  test("a history mismatch stops sync, and the recovery snapshot restores the device's events", async () => {
+  test("a history mismatch stops sync, and a recovery restores the device's events", async () => {
     const [storeId, node] = [createStoreId(), await startOwnNode()];
     const store = await openDevice(storeId, node.url);
     const receipts = await store.commitAll(createNotes(3));
@@ -295,11 +295,8 @@ describe("sync", () => {
     expect(store.query((view) => view.get("count"))).toBe(4);
     expect(listEvents(await readThrough(store.stream(), "stale"))).toHaveLength(3);
 
-    const recovered = await openDevice(storeId, node.url, {
-      clientId: store.clientId,
-      start: store.getRecoverySnapshot(),
-    });
-    await recovered.waitUntilSynced();
+    await store.recover();
+    await store.waitUntilSynced();
     expect((await readServerLog(storeId, node.url)).map((event) => event.id)).toEqual(receipts.map(({ id }) => id));
   });
 });

@@ -2,11 +2,10 @@ import { once } from "node:events";
 import { copyFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { MAX_DROP_COUNT } from "../src/eventstream/drops.js";
-import type { NewEvent, StoreOptions } from "../src/index.js";
+import { drop, type NewEvent, type StoreOptions } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { createTemporaryPath, openDevice, shareNode } from "./support/fixture.js";
 import { collect, createNotes, type Events, type Values } from "./support/jobs.js";
-import { expectFailure } from "./support/known-bug.js";
 import { createStoreId } from "./support/server.js";
 
 const getNode = shareNode();
@@ -27,7 +26,7 @@ async function createFixture() {
       kinds: messages.map(({ kind }) => kind).filter((kind) => kind !== "pending" && kind !== "rollback"),
     };
   };
-  const syncEvents = async (events: NewEvent<Events>[], options: { clientId?: string } = {}) => {
+  const syncEvents = async (events: NewEvent<Events>[], options: Partial<StoreOptions<Events, Values>> = {}) => {
     const store = await openDevice(storeId, getNode().url, { storage: sqliteFileStorage(path), ...options });
     await store.commitAll(events);
     await store.waitUntilSynced();
@@ -43,26 +42,29 @@ async function createFixture() {
   return { storeId, path, readOffline, readOnline, syncEvents };
 }
 
-test.each(["a restore", "a new clientId"])("a confirmed event is not reported as dropped after %s", async (trigger) => {
+test("a confirmed event is not reported as dropped after a restore", async () => {
   const [{ path, readOffline, syncEvents }, backupPath] = [await createFixture(), createTemporaryPath()];
-  const isRestore = trigger === "a restore";
   await syncEvents(createClaims(MAX_DROP_COUNT));
-  if (isRestore) copyFileSync(path, backupPath);
+  copyFileSync(path, backupPath);
   const shown = await readOffline(createNotes(1));
-  if (!isRestore) copyFileSync(path, backupPath);
   await syncEvents([]);
   copyFileSync(backupPath, path);
   const { cursor, kinds } = await readOffline([], shown.cursor);
-  await syncEvents([], isRestore ? {} : { clientId: "tablet-7" });
+  await syncEvents([]);
   expect([...kinds, ...(await readOffline([], cursor)).kinds]).toEqual(["confirmed"]);
 });
 
-test("forgotten drops of an earlier open are reported", async () => {
-  const { readOffline, syncEvents } = await createFixture();
-  // The first claim hides the second, whose drop is the one that the storage keeps.
-  const { cursor } = await readOffline(createClaims(2));
-  for (const claimCount of [0, MAX_DROP_COUNT, MAX_DROP_COUNT]) await syncEvents(createClaims(claimCount));
-  expect((await readOffline([], cursor)).kinds).toEqual(["confirmed", "dropped"]);
+test("a forgotten refusal is not reported as dropped", async () => {
+  const { readOffline, readOnline, syncEvents } = await createFixture();
+  // The first claim hides the others, whose drops displace its refusal.
+  const { cursor } = await readOffline(createClaims(MAX_DROP_COUNT + 2));
+  const rebase: StoreOptions<Events, Values>["rebase"] = (_, { id }) => {
+    if (id.endsWith(".1")) throw new Error("failure");
+    return drop("conflict");
+  };
+  await syncEvents([], { rebase });
+  expect((await readOffline([], cursor)).kinds).toEqual(["confirmed"]);
+  expect(await readOnline(cursor)).toEqual(["rollback", "confirmed", "refused"]);
 });
 
 test("another client's event with the same app-chosen ID does not hide a drop", async () => {
@@ -79,19 +81,16 @@ test("another client's event with the same app-chosen ID does not hide a drop", 
   await expect.poll(readKinds).toEqual(["rollback", "confirmed", "dropped"]);
 });
 
-test.each([{}, { clientId: "tablet-7" }])(
-  "a restored device reports a drop of its later file with %o",
-  async (options) => {
-    const [{ path, readOffline, readOnline, syncEvents }, backupPath] = [await createFixture(), createTemporaryPath()];
-    await readOffline([]);
-    copyFileSync(path, backupPath);
-    const shown = await readOffline(createClaims(1));
-    await syncEvents([], options);
-    copyFileSync(backupPath, path);
-    const { cursor, kinds } = await readOffline([], shown.cursor);
-    expect([...kinds, ...(await readOnline(cursor))]).toEqual(["confirmed", "dropped"]);
-  },
-);
+test("a restored device reports a drop of its later file", async () => {
+  const [{ path, readOffline, readOnline, syncEvents }, backupPath] = [await createFixture(), createTemporaryPath()];
+  await readOffline([]);
+  copyFileSync(path, backupPath);
+  const shown = await readOffline(createClaims(1));
+  await syncEvents([]);
+  copyFileSync(backupPath, path);
+  const { cursor, kinds } = await readOffline([], shown.cursor);
+  expect([...kinds, ...(await readOnline(cursor))]).toEqual(["confirmed", "dropped"]);
+});
 
 test("a live stream continues while the request for drops is unanswered", async () => {
   const [{ storeId, path, readOffline, syncEvents }, backupPath] = [await createFixture(), createTemporaryPath()];
@@ -119,8 +118,7 @@ test("a live stream continues while the request for drops is unanswered", async 
   expect([options.signal.aborted, requestCount]).toEqual([false, 1]);
 });
 
-/** Returns the messages for an event that only the overwritten file had, and the number of requests for its drop. */
-async function readUnpushedEvent() {
+test("an event that a copy may still push ends as unknown, and reads share one request", async () => {
   const [{ path, readOffline, readOnline }, backupPath] = [await createFixture(), createTemporaryPath()];
   await readOffline([]);
   copyFileSync(path, backupPath);
@@ -132,13 +130,5 @@ async function readUnpushedEvent() {
     return fetch(url, init);
   };
   const kinds = await readOnline(cursor, { server: { urls: [getNode().url], fetch: countRequest } });
-  return { kinds, requestCount };
-}
-
-test("an event that a copy may still push is not reported as dropped, and reads share one request", async () => {
-  expect(await readUnpushedEvent()).toEqual({ kinds: ["rollback", "confirmed"], requestCount: 1 });
-});
-
-expectFailure("K253", "an unpushed event that a restore has removed gets a final message", async () => {
-  expect((await readUnpushedEvent()).kinds).toEqual(["rollback", "confirmed", "dropped"]);
+  expect({ kinds, requestCount }).toEqual({ kinds: ["rollback", "confirmed", "unknown"], requestCount: 1 });
 });

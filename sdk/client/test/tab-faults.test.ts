@@ -15,8 +15,8 @@ const CLAIM = { type: "claim", data: { job: "1", by: "ann" } } as const;
 
 function countOwnEvents(page: TestPage) {
   return page.evaluate(async () => {
-    const { pending = [], recovery } = await tab.store.getRecoverySnapshot();
-    return { keptCount: pending.length, discardedCount: recovery?.history.discarded.eventCount ?? 0 };
+    const { events, discardedCount } = await tab.readOwnLog();
+    return { keptCount: events.length, discardedCount };
   });
 }
 
@@ -100,35 +100,6 @@ describeBrowsers(({ browserName, loadPage }) => {
     await former.evaluate(() => dispatchEvent(new Event("notify")));
     await expect.poll(() => getState(former)).toMatchObject({ isOwner: false });
     await expect.poll(() => former.evaluate(() => tab.store.getStatus().state)).toBe("live");
-  });
-
-  test.each([1, 2])("a single tab replaces its random client ID during a close, in %i opens", async (openCount) => {
-    const page = await openTab(createStoreId());
-    await page.evaluate(async (clientIds) => {
-      await Promise.all([tab.store.close(), tab.reopenStores(tab.store.storeId, clientIds)]);
-    }, Array<string>(openCount).fill("tablet-7"));
-  });
-
-  test("a suspended former owner prevents a new client ID, and an unnoticed tab stops after one", async () => {
-    const storeId = createStoreId();
-    const [former, successor] = [await openTab(storeId, false), await openTab(storeId, false)];
-    const replaceClientId = () =>
-      successor.evaluate(async (url) => {
-        await tab.store.close();
-        await tab.open(tab.store.storeId, url, false, { clientId: "tablet-7" });
-      }, getNode().url);
-    const resumePage = await blockPage(former, () => {});
-    await expect.poll(() => getState(successor)).toMatchObject({ isOwner: true });
-    await expect(replaceClientId()).rejects.toThrow("close its other tabs");
-
-    // This is the result for a tab that opens just after the query.
-    await successor.evaluate(() => void Object.assign(navigator.locks, { query: async () => ({}) }));
-    await replaceClientId();
-    await resumePage();
-    const ids = await former.evaluate((events) => tab.commitEach(events), createNotes(2));
-    expect((await getState(former)).error).toContain('changed clientId to "tablet-7"');
-    await expect.poll(() => getState(successor)).toMatchObject({ seq: 2, pendingCount: 0 });
-    expect(await readServerLog(storeId, getNode().url)).toMatchObject(ids.map((id) => ({ id, clientId: "tablet-7" })));
   });
 
   test("an owner keeps the ownership while it reduces one block for 8 s", async () => {

@@ -14,7 +14,6 @@ const STATE_LABELS = {
   catching_up: "Catching up",
   live: "Live",
   forbidden: "Not allowed to save",
-  recovering: "Waiting for other devices",
   stale: "No majority",
   stopped: "Stopped",
 };
@@ -22,6 +21,8 @@ const STATE_LABELS = {
 export function DevicePanel({ device }: { device: Device }) {
   const { store, technician } = device;
   const notices = useSyncExternalStore(device.notices.subscribe, device.notices.get);
+  const recoveryCount = useView(store, () => store.getStatus().recoveryCount);
+  const unresolvedEvents = useView(store, () => store.getUnresolvedEvents());
   const [failure, setFailure] = useState<{ action: Action; reason: string }>();
 
   async function commitAction(action: Action): Promise<boolean> {
@@ -40,7 +41,8 @@ export function DevicePanel({ device }: { device: Device }) {
       <DeviceHeader device={device} />
       <JobForm technician={technician} commitAction={commitAction} />
       <JobColumns device={device} commitAction={commitAction} />
-      <TimelineList device={device} commitAction={commitAction} />
+      {/* A recovery ends the timeline's stream, so a new one starts. */}
+      <TimelineList key={recoveryCount} device={device} commitAction={commitAction} />
       <div className="notices">
         <div>
           {notices.map(({ event, reason }) => (
@@ -53,6 +55,19 @@ export function DevicePanel({ device }: { device: Device }) {
               onDismiss={() => device.dismissNotice(event.id)}
             >
               {" before this device had the latest events."}
+            </ActionNotice>
+          ))}
+          {unresolvedEvents.map(({ event, reason }) => (
+            <ActionNotice
+              key={event.id}
+              device={device}
+              action={event}
+              heading="Not restored yet"
+              reason={reason}
+              buttonLabel="Discard"
+              onDismiss={() => store.discardUnresolved([event.id]).catch(console.error)}
+            >
+              {" before the server was restored. It is sent again once it applies."}
             </ActionNotice>
           ))}
           {failure && (
@@ -95,10 +110,19 @@ function DeviceHeader({ device }: { device: Device }) {
           />
         </label>
       </header>
-      {state === "stopped" && (
-        <p className="notice" role="alert">
-          Sync has stopped; reload the page. {lastError?.message}
-        </p>
+      {lastError?.code === "history_mismatch" ? (
+        <div className="notice" role="alert">
+          <p>The server has lost events that this device has seen.</p>
+          <button type="button" onClick={() => device.store.recover().catch(console.error)}>
+            Recover
+          </button>
+        </div>
+      ) : (
+        state === "stopped" && (
+          <p className="notice" role="alert">
+            Sync has stopped; reload the page. {lastError?.message}
+          </p>
+        )
       )}
     </>
   );
@@ -109,12 +133,21 @@ interface ActionNoticeProps {
   action: Action;
   heading: string;
   reason: string;
+  buttonLabel?: string;
   onDismiss(): void;
   /** Completes the sentence that describes action. */
   children: string;
 }
 
-function ActionNotice({ device, action, heading, reason, onDismiss, children }: ActionNoticeProps) {
+function ActionNotice({
+  device,
+  action,
+  heading,
+  reason,
+  buttonLabel = "Dismiss",
+  onDismiss,
+  children,
+}: ActionNoticeProps) {
   const title = useView(device.store, (view) => getJob(view, action.data.jobId)?.title);
   return (
     <div className="notice" role="alert">
@@ -126,7 +159,7 @@ function ActionNotice({ device, action, heading, reason, onDismiss, children }: 
         {children}
       </p>
       <button type="button" onClick={onDismiss}>
-        Dismiss
+        {buttonLabel}
       </button>
     </div>
   );

@@ -17,19 +17,23 @@ function* checkViews(log, views, reducerVersion) {
     if (digestBySeq.get(sample.seq) !== sample.digest) yield ["a confirmed view differs from the log", sample];
 }
 
-function* checkCommits({ records, logs, tabs, finalEpoch }) {
+function* checkCommits({ records, logs, tabs, finalEpoch, unresolvedIds }) {
   const eventByIdByEpoch = logs.map((log) => new Map(log.map((event) => [event.id, event])));
   const reportedIds = new Set();
   const settledIds = new Set(selectRecords(records, { kind: "rejected_receipt" }).map(({ id }) => id));
   for (const outcome of selectRecords(records, { kind: "outcome" })) {
-    const { epoch, id, outcomeKind, seq, dataJson, source } = outcome;
-    const event = eventByIdByEpoch[epoch].get(id);
-    const isCorrect = event
-      ? outcomeKind === "confirmed" && event.seq === seq && JSON.stringify(event.data) === dataJson
-      : outcomeKind === "dropped";
-    if (!isCorrect) yield ["an outcome differs from the log", { outcome, event }];
-    if (source === "receipt") settledIds.add(id);
-    else if (epoch === finalEpoch || outcomeKind === "dropped") reportedIds.add(id);
+    const { id, outcomeKind, seq, dataJson, source } = outcome;
+    const events = eventByIdByEpoch.flatMap((eventById) => eventById.get(id) ?? []);
+    const isLogged = eventByIdByEpoch[finalEpoch].has(id);
+    const isCorrect = {
+      confirmed: events.some((event) => event.seq === seq && JSON.stringify(event.data) === dataJson),
+      dropped: !isLogged,
+      unresolved: finalEpoch > 0,
+    }[outcomeKind];
+    if (!isCorrect) yield ["an outcome differs from the log", { outcome, events }];
+    if (outcomeKind !== "dropped" && isLogged === unresolvedIds.includes(id))
+      yield ["an event is lost, or both logged and unresolved", outcome];
+    (source === "receipt" ? settledIds : reportedIds).add(id);
   }
   const lastSeqByPage = new Map();
   for (const commit of selectRecords(records, { kind: "commit" })) {
@@ -40,6 +44,8 @@ function* checkCommits({ records, logs, tabs, finalEpoch }) {
     const [firstSeq, secondSeq] = ids.map((id) => eventByIdByEpoch[finalEpoch].get(id)?.seq);
     if (ids.length === 2 && (firstSeq || secondSeq) && firstSeq + 1 !== secondSeq)
       yield ["the log splits an atomic commit", commit];
+    // A recovered event may return after later ones.
+    if (commit.epoch !== finalEpoch) continue;
     if (firstSeq < lastSeqByPage.get(pageId)) yield ["the log reorders a page's commits", commit];
     if (firstSeq) lastSeqByPage.set(pageId, firstSeq);
   }
@@ -58,7 +64,7 @@ function* checkBatches(log, batches) {
   if (coveredSeq !== log.length) yield ["onConfirmed ends before the head", { coveredSeq, headSeq: log.length }];
 }
 
-function* checkStream(expectedEvents, messages, isFinal) {
+function* checkStream(expectedEvents, messages, isFinal, unresolvedIds) {
   const [shown, openIds, endedIds] = [[], new Set(), new Set()];
   let nextIndex = 0;
   for (const message of messages) {
@@ -83,12 +89,15 @@ function* checkStream(expectedEvents, messages, isFinal) {
           .splice(-eventIds.length)
           .map((entry) => entry.id)
           .join() === eventIds.join();
+    } else if (messageKind === "unknown") {
+      isExpected = false;
     } else if (messageKind === "dropped" || messageKind === "refused") {
       isExpected = openIds.delete(id) && !isShown && !expectedEvents.some((event) => event.id === id);
       endedIds.add(id);
     }
     if (!isExpected) yield [`a stream has an unexpected message "${messageKind}"`, message];
   }
+  for (const id of unresolvedIds) openIds.delete(id);
   if (
     isFinal &&
     (openIds.size > 0 || shown.length > 0 || expectedEvents.slice(nextIndex).some(({ type }) => type !== "bulk"))
@@ -111,6 +120,7 @@ export function* checkHistory(history) {
         expectedEvents,
         selectRecords(records, { kind: "stream", epoch, tabIndex }),
         epoch === finalEpoch,
+        history.unresolvedIds,
       );
     }
   }

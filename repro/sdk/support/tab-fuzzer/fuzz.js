@@ -213,7 +213,7 @@ async function runHttpWriter(endTime) {
   }
 }
 
-/** Ends the commits and waits for all outcomes. Returns the tabs' epoch. */
+/** Ends the commits and waits for all outcomes. Returns the status of a tab. */
 async function drainTabs() {
   for (const target of tabs)
     if (target.reducerVersion < reducerVersion || !(await evaluateInTab(target, () => Boolean(tab.store))))
@@ -227,7 +227,8 @@ async function drainTabs() {
   await sleep(3000);
   const readStatus = () => {
     const status = tab.store?.getStatus();
-    return { ...status, epoch: tab.epoch, lastError: status?.lastError?.message };
+    const unresolvedIds = tab.store?.getUnresolvedEvents().map(({ event }) => event.id);
+    return { ...status, epoch: tab.epoch, unresolvedIds, lastError: status?.lastError?.message };
   };
   // A slow onOutcome takes 10 ms on average, and all calls may still be due.
   const eventCount = records.flatMap(({ ids = [] }) => ids).length;
@@ -243,7 +244,7 @@ async function drainTabs() {
   }, timeoutMs);
   if (!isSynced) addRecord({ kind: "violation", rule: "the tabs do not sync", statuses });
   for (let recordCount = -1; recordCount !== records.length; await sleep(2500)) recordCount = records.length;
-  return statuses[0]?.epoch ?? epoch;
+  return statuses[0] ?? { epoch };
 }
 
 harness.runScenario(async () => {
@@ -262,13 +263,13 @@ harness.runScenario(async () => {
   for (const tab of tabs) await reopenTab(tab);
   const endTime = Date.now() + DURATION_MS;
   await Promise.all([runHttpWriter(endTime), isControl || injectFaults(endTime)]);
-  const finalEpoch = await drainTabs();
+  const { epoch: finalEpoch, unresolvedIds = [] } = await drainTabs();
   // Tabs that were not ahead of the backup continue in epoch 0 on the restored node.
   const logs = await Promise.all(
     (finalEpoch === 0 ? [nodes[epoch]] : nodes).map(({ url }) => harness.readLog(url, STORE_ID)),
   );
   if (RECORD_PATH) await writeFile(RECORD_PATH, records.map((record) => `${JSON.stringify(record)}\n`));
-  const violations = [...checkHistory({ records, logs, tabs, finalEpoch, reducerVersion })];
+  const violations = [...checkHistory({ records, logs, tabs, finalEpoch, unresolvedIds, reducerVersion })];
   for (const [rule, detail] of new Map(violations.toReversed()))
     console.log(`${rule}: ${JSON.stringify(detail).slice(0, 1000)}`);
   const commitCount = records.filter(({ kind }) => kind === "commit").length;
@@ -276,6 +277,6 @@ harness.runScenario(async () => {
   return {
     isBroken: violations.length > 0,
     expected: "no violation",
-    actual: `${violations.length} in ${commitCount} commits and ${logs[finalEpoch].length} events, with ${JSON.stringify({ ...config, reducerVersion, finalEpoch })}`,
+    actual: `${violations.length} in ${commitCount} commits and ${logs[finalEpoch].length} events, with ${JSON.stringify({ ...config, reducerVersion, finalEpoch, unresolvedCount: unresolvedIds.length })}`,
   };
 });

@@ -1,4 +1,4 @@
-// Runs in each tab: commits at random, and prints what the store reports. Epoch 0 is the first storage, 1 the recovered one.
+// Runs in each tab: commits at random, and prints what the store reports. Epoch 1 begins with the recovery.
 import {
   CONTENDED_KEY_COUNT,
   computeDigest,
@@ -10,39 +10,40 @@ import {
 } from "./app.js";
 
 const STOP_CODES = ["closed", "newer_version", "history_mismatch", "reducer"];
-const EXPECTED_CODES = [...STOP_CODES, "network", "unavailable", "callback", "awaiting_recovery"];
+const EXPECTED_CODES = [...STOP_CODES, "network", "unavailable", "callback"];
 const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 const drawInteger = (limit) => Math.floor(Math.random() * limit);
 const printRecord = (kind, fields) => console.log(JSON.stringify({ kind, ...fields }));
 const printViolation = (rule, detail) => printRecord("violation", { rule, detail });
 
-function printOutcome(epoch, source, { kind, event }) {
-  printRecord("outcome", { epoch, source, outcomeKind: kind, id: event.id, seq: event.seq, dataJson: event.dataJson });
+function printOutcome(source, { kind, event }) {
+  printRecord("outcome", { source, outcomeKind: kind, id: event.id, seq: event.seq, dataJson: event.dataJson });
 }
 
 export class Tab {
-  /** Is undefined while the recovered storage opens. */
   store;
-  epoch = 0;
   isCommitting = true;
-  #startedCommits;
 
   constructor(sdk, config) {
     this.sdk = sdk;
     this.config = config;
   }
 
+  get epoch() {
+    return Math.min(this.store?.getStatus().recoveryCount ?? 0, 1);
+  }
+
   async startWorkload() {
-    this.store = await this.#openStore(0);
-    this.#recoverAfterMismatch(this.store, this.#followStream(this.store, 0));
+    this.store = await this.#openStore();
+    this.#recoverAfterMismatch();
     this.#runCommitLoop();
   }
 
-  async #openStore(epoch, options) {
+  async #openStore() {
     const { url, clientId, reducerVersion, retainedSize, hasSlowCallbacks } = this.config;
     const store = await this.sdk.openStore({
       storeId: STORE_ID,
-      storage: this.sdk.indexedDbStorage(`epoch-${epoch}`),
+      storage: this.sdk.indexedDbStorage("device"),
       server: { urls: [url] },
       clientId,
       reducerVersion,
@@ -50,19 +51,18 @@ export class Tab {
       reduce: createReducer(reducerVersion),
       rebase: rebaseEvent,
       minSnapshotBacklog: 200,
-      recoveryTimeoutMs: 3000,
-      async onOutcome(outcome) {
+      onOutcome: async (outcome) => {
         if (hasSlowCallbacks && Math.random() < 0.1) await sleep(drawInteger(200));
-        printOutcome(epoch, "callback", outcome);
+        printOutcome("callback", outcome);
       },
-      async onConfirmed(events) {
+      onConfirmed: async (events) => {
+        const { epoch } = this;
         if (hasSlowCallbacks && Math.random() < 0.1) await sleep(drawInteger(300));
         if (hasSlowCallbacks && Math.random() < 0.02) throw new Error("injected failure of onConfirmed");
         printRecord("batch", { epoch, firstSeq: events[0].seq, lastSeq: events.at(-1).seq, eventCount: events.length });
       },
-      ...options,
     });
-    store.subscribe(() => this.#checkState(store, epoch));
+    store.subscribe(() => this.#checkState(store, this.epoch));
     return store;
   }
 
@@ -96,6 +96,7 @@ export class Tab {
           includePending: true,
           filter,
         })) {
+          if (epoch !== this.epoch) return;
           after = cursor;
           if (event?.type === "bulk" && event.seq % 50) {
             precedingIds.push(event.id);
@@ -122,22 +123,22 @@ export class Tab {
     }
   }
 
-  async #recoverAfterMismatch(store, streamEnd) {
-    for await (const { lastError } of store.changes()) if (lastError?.code === "history_mismatch") break;
-    await sleep(drawInteger(1500));
-    await streamEnd;
-    this.store = undefined;
-    await this.#startedCommits;
-    this.store = await this.#openStore(1, { clientId: store.clientId, start: store.getRecoverySnapshot() });
-    this.epoch = 1;
-    this.#followStream(this.store, 1);
+  async #recoverAfterMismatch() {
+    let streamEpoch;
+    for await (const { lastError } of this.store.changes()) {
+      if (streamEpoch !== this.epoch) this.#followStream(this.store, this.epoch);
+      streamEpoch = this.epoch;
+      if (lastError?.code !== "history_mismatch") continue;
+      await sleep(drawInteger(1500));
+      await this.store.recover().catch(({ code, message }) => {
+        if (!STOP_CODES.includes(code) && !this.config.hasQuota) printViolation("a recovery fails", message);
+      });
+    }
   }
 
   async #runCommitLoop() {
-    for (; this.isCommitting; await sleep(drawInteger(this.config.maxCommitIntervalMs))) {
-      if (this.store)
-        this.#startedCommits = Promise.all([this.#startedCommits, this.#commitEvents(this.store, this.epoch)]);
-    }
+    for (; this.isCommitting; await sleep(drawInteger(this.config.maxCommitIntervalMs)))
+      this.#commitEvents(this.store, this.epoch);
   }
 
   async #commitEvents(store, epoch) {
@@ -165,7 +166,7 @@ export class Tab {
     printRecord("commit", { epoch, ids: receipts.map(({ id }) => id) });
     for (const receipt of receipts) {
       receipt.wait().then(
-        (outcome) => printOutcome(epoch, "receipt", outcome),
+        (outcome) => printOutcome("receipt", outcome),
         ({ code, message }) =>
           STOP_CODES.includes(code)
             ? printRecord("rejected_receipt", { id: receipt.id })

@@ -5,24 +5,21 @@
 import { advanceCursor, areCursorsEqual, type Cursor, getHash, hashBytes } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Filter, Message, MessageBody } from "../types.js";
-import { type Drop, MAX_DROP_COUNT } from "./drops.js";
-import { GENERATED_EVENT_ID_PATTERN, IdList, isLaterId, listIds } from "./id-list.js";
+import type { Drop } from "./drops.js";
+import { IdList, listIds } from "./id-list.js";
 import { formatPosition, type Position } from "./token.js";
 
 /** A device's state at one instant. */
 export interface Device {
   readonly clientId: string;
-  /**
-   * Whether the storage has or had a random client ID. Any other has the same ID
-   * in all its copies, and may have event IDs that the app has chosen.
-   */
-  readonly hasRandomId?: boolean;
+  /** Reports whether the log may have the event under another client ID. */
+  readonly isCopyable?: ((id: string) => boolean) | undefined;
   readonly cursor: Cursor;
   /** The versions that follow cursor in the device's view. */
   readonly pending: readonly LogRecord[];
-  /** The events whose outcome is not stored yet. A crash can make any of them pending again. */
-  readonly unresolved: IdList;
-  /** The stored drops that compactDrops keeps. */
+  /** The recovered events and those whose outcome is not stored yet. Any of them can become pending again. */
+  readonly unsettled: IdList;
+  /** The latest MAX_DROP_COUNT stored drops. */
   readonly drops: readonly Drop[];
 }
 
@@ -63,8 +60,7 @@ export function* advancePosition(
     const isOpen =
       hasOpenEvents &&
       position.open.has(record.id) &&
-      (record.clientId === device?.clientId ||
-        (device?.hasRandomId === true && GENERATED_EVENT_ID_PATTERN.test(record.id)));
+      (record.clientId === device?.clientId || Boolean(device?.isCopyable?.(record.id)));
     // An event that was shown needs its final message, even if its replacement has left the filter.
     const isMatch = isOpen || matchesFilter(record, filter);
     if (hasOpenEvents && isMatch) yield* step.settleShownEvents(record, isOpen);
@@ -76,10 +72,10 @@ export function* advancePosition(
   if (step.hasSkipped) yield step.createMessage({ kind: "progress" });
 }
 
-/** Yields the final messages for drops, whose IDs must be among position.unknownIds. */
-export function* reportDrops(position: Position, drops: readonly Drop[]): Generator<Message, void> {
-  const step = new Step(position, undefined);
-  for (const drop of drops) yield step.reportDrop(drop);
+/** Ends the events of position.unknownIds. drops holds those of them that the server has a tombstone for. */
+export function* endUnknownEvents(position: Position, drops: readonly Drop[]): Generator<Message, void> {
+  const [step, dropById] = [new Step(position, undefined), new Map(drops.map((drop) => [drop.id, drop]))];
+  for (const id of position.unknownIds) yield step.endEvent(id, dropById.get(id));
 }
 
 const digestCache = new WeakMap<Uint8Array, bigint>();
@@ -165,22 +161,21 @@ class Step {
   }
 
   /** Ends the open events that the device has resolved. The consumer has already passed those that were confirmed. */
-  *#reportDrops({ unresolved, drops }: Device): Generator<Message> {
+  *#reportDrops({ unsettled, drops }: Device): Generator<Message> {
     for (const range of this.position.open.ranges) {
-      const ids = listIds(range).filter((id) => !unresolved.has(id));
+      const ids = listIds(range).filter((id) => !unsettled.has(id));
       // Unknown events stay open, so a search of all drops for each would be repeated at every step.
       const related = ids.length > 0 ? drops.filter(({ id }) => id.startsWith(range.p)) : [];
       for (const id of ids) {
         const drop = related.findLast((candidate) => candidate.id === id);
-        if (drop || (drops.length >= MAX_DROP_COUNT && related.some((later) => isLaterId(later.id, id))))
-          yield this.reportDrop(drop ?? { id, kind: "dropped", reason: "" });
+        if (drop) yield this.endEvent(id, drop);
         else this.position.unknownIds.push(id);
       }
     }
   }
 
-  reportDrop({ id, kind, reason }: Drop): Message {
+  endEvent(id: string, drop: Drop | undefined): Message {
     this.position.open.remove(id);
-    return this.createMessage({ kind, eventIds: [id], reason });
+    return this.createMessage({ kind: drop?.kind ?? "unknown", eventIds: [id], reason: drop?.reason ?? "" });
   }
 }

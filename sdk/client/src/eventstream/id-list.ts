@@ -8,20 +8,11 @@ export interface IdRange {
   readonly n: number;
 }
 
-/** Matches the event IDs that commit assigns, which no other device draws. */
-export const GENERATED_EVENT_ID_PATTERN = /^[\w-]{12}\.\d+$/;
-
-export function splitId(id: string): [prefix: string, counter: number] {
+function splitId(id: string): [prefix: string, counter: number] {
   const startIndex = id.lastIndexOf(".") + 1;
   const suffix = id.slice(startIndex);
   const isCounter = /^(0|[1-9]\d*)$/.test(suffix) && Number(suffix) < 2 ** 48;
   return isCounter ? [id.slice(0, startIndex), Number(suffix)] : [id, NO_COUNTER];
-}
-
-/** Reports whether id has the prefix of earlierId and a higher counter. */
-export function isLaterId(id: string, earlierId: string): boolean {
-  const [[prefix, counter], [earlierPrefix, earlierCounter]] = [splitId(id), splitId(earlierId)];
-  return prefix === earlierPrefix && counter > earlierCounter;
 }
 
 export function listIds({ p, f, n }: IdRange): string[] {

@@ -13,7 +13,6 @@ import type { Entry } from "./part.js";
 export const SNAPSHOT_FORMAT_VERSION = 1;
 /** Keeps a browser's six HTTP/1.1 connections to a host busy while two parts are decoded and stored. */
 export const PART_CONCURRENCY = 8;
-const MAX_ID_PREFIX_COUNT = 128;
 
 export interface PartInfo {
   readonly id: string;
@@ -64,16 +63,6 @@ export class RemoteSnapshots extends RemoteLog {
 
   readPart(id: string, signal: AbortSignal | undefined): Promise<Uint8Array> {
     return this.requestBytes({ resource: `snapshot-parts/${id}`, signal });
-  }
-
-  /** Returns the clients that have an outcome for an event ID of the form PREFIX.COUNTER, with one of idPrefixes. */
-  async listAuthors(idPrefixes: readonly string[], signal: AbortSignal): Promise<string[]> {
-    const clientIds: string[] = [];
-    for (let index = 0; index < idPrefixes.length; index += MAX_ID_PREFIX_COUNT) {
-      const resource = `authors/${idPrefixes.slice(index, index + MAX_ID_PREFIX_COUNT).join()}`;
-      clientIds.push(...(await this.requestValue({ resource, signal }, (text) => [...JSON.parse(text).client_ids])));
-    }
-    return clientIds;
   }
 
   /** Returns the logged versions of those events of clientId that are at or before cursor. */

@@ -14,6 +14,7 @@ export const LOG_NAMES = [
   "drops",
   "own",
   "recovery",
+  "recovered",
   "download",
 ] as const;
 export type LogName = (typeof LOG_NAMES)[number];

@@ -12,6 +12,8 @@ const MAX_EXCESS_ROW_COUNT = 1024;
 export interface OwnEvents {
   readonly events: readonly OwnEvent[];
   readonly discarded: EventRange;
+  /** Identifies the history that the events belong to. The default is 0. */
+  readonly recoveryCount?: number | undefined;
   /** Counts all events before a row, because a full quota deletes rows without a write. Release 0.2.0 omits it. */
   readonly preceding?: EventRange | undefined;
   /** Whether a row without preceding follows rows that were deleted unread. It is not stored. */
@@ -41,11 +43,12 @@ function splitEvents(events: readonly OwnEvent[]): OwnEvent[][] {
   return rows;
 }
 
-function encodeRow({ events, discarded, preceding }: OwnEvents): Uint8Array {
+function encodeRow({ events, discarded, preceding, recoveryCount }: OwnEvents): Uint8Array {
   const header: OwnRowHeader = {
     events: events.map(({ seq, bytes, groupId = "" }) => [seq, bytes.length, groupId]),
     discarded,
     preceding,
+    recoveryCount,
   };
   return concatenateBytes([encodeText(`${JSON.stringify(header)}\0`), ...events.map(({ bytes }) => bytes)]);
 }
@@ -69,11 +72,13 @@ export class OwnRows {
   /** The last seq of each row up to lastKey. */
   #lastSeqs: number[] = [];
   #discardedSeq = 0;
+  #recoveryCount = 0;
 
   clone(): OwnRows {
     const copy = new OwnRows();
     [copy.lastKey, copy.#firstCountingKey] = [this.lastKey, this.#firstCountingKey];
     [copy.#lastSeqs, copy.#discardedSeq] = [this.#lastSeqs.slice(), this.#discardedSeq];
+    copy.#recoveryCount = this.#recoveryCount;
     return copy;
   }
 
@@ -89,9 +94,10 @@ export class OwnRows {
 
   /** Adds to batch what the storage lacks of own, whose events have size bytes. */
   addUpdate(batch: Batch, own: OwnEvents & { readonly size: number }): void {
-    const { events, discarded, size } = own;
-    const hasNewEvents = getLastSeq(own) > (this.#lastSeqs.at(-1) ?? 0);
-    if (!hasNewEvents && discarded.lastSeq <= this.#discardedSeq) return;
+    const { events, discarded, size, recoveryCount = 0 } = own;
+    const isSameHistory = recoveryCount === this.#recoveryCount;
+    const hasNewEvents = isSameHistory && getLastSeq(own) > (this.#lastSeqs.at(-1) ?? 0);
+    if (isSameHistory && !hasNewEvents && discarded.lastSeq <= this.#discardedSeq) return;
     if (!hasNewEvents || this.#lastSeqs.length > size / OWN_ROW_SIZE + MAX_EXCESS_ROW_COUNT) this.#lastSeqs = [];
     const savedSeq = this.#lastSeqs.at(-1) ?? 0;
     this.#lastSeqs = this.#lastSeqs.filter((seq) => seq > discarded.lastSeq);
@@ -99,7 +105,7 @@ export class OwnRows {
     let index = events.findLastIndex(({ seq }) => seq <= savedSeq) + 1;
     batch.append.own = splitEvents(events.slice(index)).map((part) => {
       const kept = { firstSeq: events[0]?.seq ?? 0, lastSeq: events[index - 1]?.seq ?? 0, eventCount: index };
-      const row = { events: part, discarded, preceding: mergeRanges(discarded, kept) };
+      const row = { events: part, discarded, recoveryCount, preceding: mergeRanges(discarded, kept) };
       index += part.length;
       this.#addRow(this.lastKey + 1, row);
       return encodeRow(row);
@@ -116,10 +122,11 @@ export class OwnRows {
   }
 
   #addRow(key: number, row: OwnEvents): void {
-    // After a gap or a repeated event, the owner has deleted the earlier rows.
+    // After a gap, a repeated event or a recovery, the owner has deleted the earlier rows.
+    const { recoveryCount = 0 } = row;
     const isRewritten = (row.events[0]?.seq ?? Infinity) <= (this.#lastSeqs.at(-1) ?? 0);
-    if (key !== this.lastKey + 1 || isRewritten) this.#lastSeqs = [];
-    this.lastKey = key;
+    if (key !== this.lastKey + 1 || isRewritten || recoveryCount !== this.#recoveryCount) this.#lastSeqs = [];
+    [this.lastKey, this.#recoveryCount] = [key, recoveryCount];
     if (!row.preceding) this.#firstCountingKey = key + 1;
     this.#discardedSeq = row.discarded.lastSeq;
     this.#lastSeqs.push(getLastSeq(row));

@@ -10,7 +10,8 @@
 //   outcomes   lists of SavedOutcomes, for the tabs that wait for them
 //   drops      lists of Drops, for streams
 //   own        the confirmed events of this client (own-rows.ts)
-//   recovery   the latest Recovery, if the storage began with one
+//   recovered  the own events of lost histories that the log has not shown (recovered-rows.ts)
+//   recovery   the RecoveryState of format version 3, which the next checkpoint moves to its header
 //   download   an incomplete snapshot (download-rows.ts), which is no part of the state
 //
 // A checkpoint thus costs a few rows however many keys it changes, and another tab
@@ -21,12 +22,11 @@ import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { formatJson } from "../eventlog/json.js";
 import { createRecord, type LogRecord, type RecordFields } from "../eventlog/record.js";
-import { type Drop, findLastDrops, MAX_DROP_COUNT } from "../eventstream/drops.js";
-import type { IdRange } from "../eventstream/id-list.js";
+import { type Drop, MAX_DROP_COUNT } from "../eventstream/drops.js";
 import type { Progress } from "../store/progress.js";
 import type { Checkpoint } from "../syncstate/machine.js";
 import type { Commit, Resolution } from "../syncstate/pending.js";
-import type { Recovery } from "../syncstate/recovery.js";
+import type { RecoveryState } from "../syncstate/recovery.js";
 import type { Json, OutcomeKind } from "../types.js";
 import {
   type Batch,
@@ -50,20 +50,15 @@ export interface Identity {
   readonly clientId: string;
   /** Whether the app set clientId. Format version 2 did not record that. */
   readonly isChosen?: boolean;
-  /** The random ID that clientId has replaced. */
+  /** The random ID that clientId has replaced, in format version 3. The log may have events under either. */
   readonly formerClientId?: string | undefined;
   /** The view before the first event, which the log cannot supply again. */
   readonly initialView?: readonly (readonly [string, Json])[] | undefined;
-  /** The events that recovery snapshots have added or reported as resolved. Release 0.2.0 did not record them. */
-  readonly recoveredIds?: readonly Readonly<IdRange>[] | undefined;
-  /** Whether a recovery has replaced this storage (store/abandon.ts). */
+  /**
+   * Whether an SDK of format version 3 has copied this storage for a recovery. The copy can have
+   * reproduced the lost history, so that no node refuses the cursor any longer.
+   */
   readonly isAbandoned?: boolean;
-}
-
-/** Returns a transaction that stores fields and commits atomically. Any tab may run it, and a full quota fails it. */
-export function createIdentityBatch(fields: Partial<Identity>, commits: readonly Commit[] = []): Batch {
-  const append = { device: [JSON.stringify(fields)], pending: encodePendingRows(commits) };
-  return { append, deleteThrough: {}, readAfter: {} };
 }
 
 export interface SavedOutcome {
@@ -91,6 +86,7 @@ interface CheckpointHeader {
    * an atomic commit, so a recovery must not push them.
    */
   readonly snapshotSeq?: number | undefined;
+  readonly recovery?: RecoveryState | undefined;
 }
 
 /** Describes the view in the rebuild log. */
@@ -112,7 +108,8 @@ export interface LoadedRows {
   readonly outcomes: SavedOutcome[];
   readonly drops: Drop[];
   readonly own: OwnEvents[];
-  readonly recovery: Recovery | undefined;
+  readonly recovery: RecoveryState | undefined;
+  readonly recovered: ViewRow<undefined>[];
 }
 
 /** A checkpoint with the rest of the state at its cursor. */
@@ -127,8 +124,9 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly confirmed: RecordBatch | undefined;
   /** Is read before runTransaction first yields. */
   readonly own: OwnEvents & { readonly size: number };
-  /** Is set if it has changed. */
-  readonly recovery: Recovery | undefined;
+  readonly recovery: RecoveryState | undefined;
+  /** Is set if the recovered events have changed. */
+  readonly recovered: ViewUpdate | undefined;
   readonly isStoreDeleted: boolean;
   readonly callbackCursor: Cursor | undefined;
   readonly snapshotSeq?: number | undefined;
@@ -150,7 +148,7 @@ export function mergeCheckpoints(first: SavedCheckpoint, second: SavedCheckpoint
     ...mergeViewUpdates(first, second),
     rebuild: second.rebuild ? { ...second.rebuild, ...mergeViewUpdates(first.rebuild, second.rebuild) } : first.rebuild,
     outcomes: [...first.outcomes, ...second.outcomes],
-    recovery: second.recovery ?? first.recovery,
+    recovered: second.recovered ? mergeViewUpdates(first.recovered, second.recovered) : first.recovered,
     confirmed: undefined,
     isMinimal: true,
   };
@@ -158,7 +156,7 @@ export function mergeCheckpoints(first: SavedCheckpoint, second: SavedCheckpoint
 
 export function listDrops(outcomes: readonly Resolution[]): Drop[] {
   return outcomes.flatMap(({ kind, record, reason }) =>
-    kind === "confirmed" ? [] : [{ id: record.id, kind, reason }],
+    kind === "dropped" || kind === "refused" ? [{ id: record.id, kind, reason }] : [],
   );
 }
 
@@ -180,13 +178,12 @@ export async function encodeInitialRows(
   view: (readonly [string, Json])[],
   pending: readonly Commit[],
   reducerVersion?: number,
-  deferred: readonly SavedOutcome[] = [],
 ): Promise<Batch["append"]> {
   const progress = { headSeq: cursor.seq, startSeq: cursor.seq, hasSynced: false };
   const header: CheckpointHeader = {
     cursor: formatCursor(cursor),
     resolvedKey: 0,
-    deferred,
+    deferred: [],
     reducerVersion,
     progress,
   };
@@ -195,11 +192,6 @@ export async function encodeInitialRows(
     view: await encodeViewRows(view, true, header),
     pending: encodePendingRows(pending),
   };
-}
-
-export async function readStoredCursor(database: Database): Promise<string | undefined> {
-  const { view } = await new SavedState(database, 0).runTransaction([], undefined, false);
-  return view.at(-1)?.header?.cursor;
 }
 
 /** Tracks the rows of a log that are worth keeping: the last, and before it enough for minWeight. */
@@ -237,7 +229,7 @@ class LogIndex {
   }
 }
 
-type IndexedLogName = Exclude<LogName, "view" | "rebuild" | "own" | "download">;
+type IndexedLogName = Exclude<LogName, "view" | "rebuild" | "recovered" | "own" | "download">;
 const STATE_LOG_NAMES = LOG_NAMES.filter((name) => name !== "download");
 
 /** Reads and writes one store's state in a Database. After an error other than QuotaError it must not be used again. */
@@ -245,14 +237,13 @@ export class SavedState {
   #indexes: Record<IndexedLogName, LogIndex> & {
     view: ViewLog<CheckpointHeader>;
     rebuild: ViewLog<RebuildHeader | undefined>;
+    recovered: ViewLog<undefined>;
     own: OwnRows;
   };
   /** The bytes of the view that the last checkpoint wrote. */
   checkpointSize = 0;
   /** The sum of the device rows so far. */
   #identity: Identity | undefined;
-  /** The rows that the index of drops tracks. */
-  #dropRows: Drop[][] = [];
 
   constructor(
     readonly database: Database,
@@ -268,16 +259,9 @@ export class SavedState {
       outcomes: new LogIndex(RETAINED_OUTCOME_SIZE),
       drops: new LogIndex(MAX_DROP_COUNT),
       own: new OwnRows(),
-      recovery: new LogIndex(0),
+      recovery: new LogIndex(),
+      recovered: new ViewLog("recovered"),
     };
-  }
-
-  get isAbandoned(): boolean {
-    return this.#identity?.isAbandoned ?? false;
-  }
-
-  get identityKey(): number {
-    return this.#indexes.device.lastKey;
   }
 
   /**
@@ -316,9 +300,8 @@ export class SavedState {
 
   #backUpIndexes(): () => void {
     const entries = Object.entries(this.#indexes).map(([name, index]) => [name, index.clone()]);
-    const dropRows = this.#dropRows.slice();
     return () => {
-      [this.#indexes, this.#dropRows] = [Object.fromEntries(entries), dropRows];
+      this.#indexes = Object.fromEntries(entries);
     };
   }
 
@@ -348,14 +331,9 @@ export class SavedState {
       appendRow("outcomes", value, weighRow(value));
     }
     const drops = listDrops(outcomes);
-    if (drops.length > 0) {
-      const copies = [...findLastDrops(this.#addDropRow(drops))].map((drop) => ({ ...drop, isCopy: true }));
-      for (const copy of copies) drops.push(copy);
-      append.drops = [JSON.stringify(drops)];
-      deleteThrough.drops = this.#indexes.drops.obsoleteKey;
-    }
+    if (drops.length > 0) appendRow("drops", JSON.stringify(drops), drops.length);
     this.#indexes.own.addUpdate(batch, checkpoint.own);
-    if (checkpoint.recovery) appendRow("recovery", JSON.stringify([checkpoint.recovery]), 1);
+    deleteThrough.recovery = this.#indexes.recovery.lastKey;
     if (confirmed) {
       const value = concatenateBytes([
         encodeText(formatCursor(confirmed.start)),
@@ -373,27 +351,15 @@ export class SavedState {
       progress,
       isStoreDeleted: checkpoint.isStoreDeleted,
       snapshotSeq: checkpoint.snapshotSeq,
+      recovery: checkpoint.recovery,
       callbackCursor: checkpoint.callbackCursor && formatCursor(checkpoint.callbackCursor),
     };
     const [viewSize, rebuildSize = 0] = await Promise.all([
       this.#indexes.view.addUpdate(batch, checkpoint, header),
       rebuild && this.#indexes.rebuild.addUpdate(batch, rebuild, rebuild.header),
+      checkpoint.recovered && this.#indexes.recovered.addUpdate(batch, checkpoint.recovered, undefined),
     ]);
     this.checkpointSize = viewSize + rebuildSize;
-  }
-
-  /** Tracks row, and returns the drops of the rows that it makes obsolete. */
-  #addDropRow(row: Drop[], key?: number): Drop[] {
-    const index = this.#indexes.drops;
-    index.add(row.filter((drop) => !drop.isCopy).length, key);
-    this.#dropRows.push(row);
-    return this.#dropRows.splice(0, this.#dropRows.length - (index.lastKey - index.obsoleteKey)).flat();
-  }
-
-  #decodeDropRow({ key, value }: Row): Drop[] {
-    const drops: Drop[] = JSON.parse(value as string);
-    this.#addDropRow(drops, key);
-    return drops;
   }
 
   async #decodeRows(rows: ByLog<Row[]>): Promise<LoadedRows> {
@@ -406,17 +372,22 @@ export class SavedState {
     for (const name of ["device", "pending", "versions"] as const)
       this.#indexes[name].lastKey = rows[name]?.at(-1)?.key ?? this.#indexes[name].lastKey;
     for (const { value } of rows.device ?? []) this.#identity = { ...this.#identity, ...JSON.parse(value as string) };
+    const view = await this.#indexes.view.decodeRows(rows.view);
+    const legacy = parseLists<RecoveryState>("recovery", () => 1).at(-1);
     return {
       identity: this.#identity,
       pending: (rows.pending ?? []).flatMap(decodePendingRow),
-      view: await this.#indexes.view.decodeRows(rows.view),
+      view,
       rebuild: await this.#indexes.rebuild.decodeRows(rows.rebuild),
       claimedVersion: Number(rows.versions?.at(-1)?.value) || undefined,
       confirmed: (rows.confirmed ?? []).flatMap((row) => this.#decodeConfirmedRow(row)),
       outcomes: parseLists<SavedOutcome>("outcomes", weighRow),
-      drops: (rows.drops ?? []).flatMap((row) => this.#decodeDropRow(row)),
+      drops: parseLists<Drop>("drops", (_, list) => list.length),
       own: this.#indexes.own.decodeRows(rows.own),
-      recovery: parseLists<Recovery>("recovery", () => 1).at(-1),
+      recovery:
+        view.at(-1)?.header?.recovery ??
+        (legacy && { count: 0, discarded: legacy.discarded, hasReachedHead: legacy.hasReachedHead }),
+      recovered: await this.#indexes.recovered.decodeRows(rows.recovered),
     };
   }
 

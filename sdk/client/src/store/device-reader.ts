@@ -4,7 +4,13 @@ import { getMessage, hasCode, LinealError } from "../errors.js";
 import { advanceOverRecords, sliceBatch } from "../eventlog/batch.js";
 import { advanceCursor, type Cursor, checkCursor, formatCursor, getStartCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
-import { advancePosition, type Device, isFilterEmpty, matchesFilter, reportDrops } from "../eventstream/advance.js";
+import {
+  advancePosition,
+  type Device,
+  endUnknownEvents,
+  isFilterEmpty,
+  matchesFilter,
+} from "../eventstream/advance.js";
 import type { Drop } from "../eventstream/drops.js";
 import { createPosition, formatPosition, type Position } from "../eventstream/token.js";
 import type { RemoteLog } from "../transport/remote-log.js";
@@ -31,6 +37,8 @@ export interface ReadSource {
   /** Aborts when sync stops for good. */
   readonly stopSignal: AbortSignal;
   getStatus(): Status;
+  /** Loads what other tabs have stored. It is undefined for a storage without tabs. */
+  readonly refresh: (() => Promise<void>) | undefined;
 }
 
 /** What a read needs to know of a store at one instant. */
@@ -46,10 +54,10 @@ interface ReadSnapshot {
 export class DeviceReader implements Reader {
   readonly #source: ReadSource;
   /** The events that a page last had to get from the server. */
-  #fetched = new RetainedLog();
+  #fetched: { log: RetainedLog; recoveryCount: number } | undefined;
   #pauseEndTime = 0;
-  /** Has a key for each list of event IDs whose lookup is not due. The value is undefined while it runs. */
-  readonly #recentDropLookups = new Map<string, Drop[] | undefined>();
+  /** Has a key for each list of event IDs whose lookup is not due. */
+  readonly #recentDropLookups = new Map<string, Drop[] | "running" | "failed">();
 
   constructor(source: ReadSource) {
     this.#source = source;
@@ -59,6 +67,14 @@ export class DeviceReader implements Reader {
     const { replica, notifier } = this.#source;
     const device = includePending ? replica.getDevice() : undefined;
     return { status: this.#source.getStatus(), cursor: replica.machine.cursor, version: notifier.version, device };
+  }
+
+  /** The cursor may be that of another tab, whose commits would be unknown until this one has read them. */
+  async #refreshSnapshot({ open }: Position, snapshot: ReadSnapshot, options: StreamOptions): Promise<ReadSnapshot> {
+    const { device } = snapshot;
+    if (!this.#source.refresh || !device || open.toArray().every((id) => device.unsettled.has(id))) return snapshot;
+    await this.#source.refresh();
+    return this.#takeSnapshot(options);
   }
 
   #resolvePosition(cursor: string | undefined, snapshot: ReadSnapshot): Position {
@@ -101,6 +117,7 @@ export class DeviceReader implements Reader {
     backlog: RetainedLog,
   ): AsyncGenerator<Message | Iterable<Message>> {
     const { isLive, filter, signal } = options;
+    snapshot = await this.#refreshSnapshot(position, snapshot, options);
     for (; ; snapshot = isLive ? this.#takeSnapshot(options) : snapshot) {
       try {
         backlog.discardThrough(position.confirmed.seq);
@@ -127,7 +144,7 @@ export class DeviceReader implements Reader {
     }
   }
 
-  /** Ends the unknown events that have a tombstone. A failure leaves them open, and fails no local read. */
+  /** Ends the unknown events once the server has answered. A failure leaves them open, and fails no local read. */
   async #reportRemoteDrops(
     position: Position,
     snapshot: ReadSnapshot,
@@ -138,25 +155,26 @@ export class DeviceReader implements Reader {
     const key = position.unknownIds.join("\n");
     if (!key || !isAtHead(snapshot.status.state)) return [];
     // The IDs of a live stream may change at each step, so it starts no lookup beside another.
-    const isDeferred = isLive && [...lookups.values()].includes(undefined);
+    const isDeferred = isLive && [...lookups.values()].includes("running");
     // It rejects when the store stops.
     if (!lookups.has(key) && !isDeferred) this.#runDropLookup(key, position.unknownIds, snapshot).catch(() => {});
     // A live stream continues meanwhile, and the result wakes it.
-    while (!isLive && !lookups.get(key)) await notifier.waitForChange(notifier.version, signal);
-    return reportDrops(position, lookups.get(key) ?? []);
+    while (!isLive && lookups.get(key) === "running") await notifier.waitForChange(notifier.version, signal);
+    const drops = lookups.get(key);
+    return Array.isArray(drops) ? endUnknownEvents(position, drops) : [];
   }
 
   async #runDropLookup(key: string, ids: readonly string[], { device, status }: ReadSnapshot): Promise<void> {
     const { remoteLog, notifier, stopSignal } = this.#source;
     // The other copy may have replaced a random client ID.
-    const clientId = device?.hasRandomId ? undefined : device?.clientId;
-    this.#recentDropLookups.set(key, undefined);
+    const clientId = ids.some((id) => device?.isCopyable?.(id)) ? undefined : device?.clientId;
+    this.#recentDropLookups.set(key, "running");
     const request = this.#callServer(status.seq, undefined, (signal) => remoteLog.findDrops(clientId, ids, signal));
-    this.#recentDropLookups.set(key, await request.catch(() => []));
+    this.#recentDropLookups.set(key, await request.catch(() => "failed" as const));
     notifier.notify();
     await sleep(DROP_LOOKUP_INTERVAL_MS, stopSignal);
     this.#recentDropLookups.delete(key);
-    // A new tombstone wakes no live stream.
+    // A live stream repeats a lookup that has failed.
     notifier.notify();
   }
 
@@ -177,7 +195,9 @@ export class DeviceReader implements Reader {
     }
     if (checkEnd(after, snapshot)) return [];
     const untilSeq = Math.min(snapshot.cursor.seq, after.seq + maxCount);
-    let log = [backlog, this.#source.replica.retained, this.#fetched].find((candidate) =>
+    const { recoveryCount } = snapshot.status;
+    const fetched = this.#fetched?.recoveryCount === recoveryCount ? this.#fetched.log : undefined;
+    let log = [backlog, this.#source.replica.retained, fetched].find((candidate) =>
       candidate?.containsEvent(after.seq + 1),
     );
     if (!log) {
@@ -191,7 +211,7 @@ export class DeviceReader implements Reader {
       );
       const endTime = performance.now();
       this.#pauseEndTime = endTime + FETCH_PAUSE_FACTOR * (endTime - startTime);
-      if (maxCount < BATCH_EVENT_COUNT) this.#fetched = log;
+      if (maxCount < BATCH_EVENT_COUNT) this.#fetched = { log, recoveryCount };
     }
     const batch = log.select(after.seq, untilSeq);
     return batch ? sliceBatch(batch, after, untilSeq).records : [];
@@ -247,8 +267,9 @@ export class DeviceReader implements Reader {
 
   async readPage(options: PageOptions = {}): Promise<Page> {
     const limit = getPageLimit(options);
-    const snapshot = this.#takeSnapshot(options);
-    const position = this.#resolvePosition(options.before || options.after, snapshot);
+    const initial = this.#takeSnapshot(options);
+    const position = this.#resolvePosition(options.before || options.after, initial);
+    const snapshot = await this.#refreshSnapshot(position, initial, options);
     const scanCount = isFilterEmpty(options.filter) ? limit : Math.max(limit, BATCH_EVENT_COUNT);
     if (options.before) return this.#readBackwardPage(position.confirmed, options, limit, scanCount);
     const records = await this.#readConfirmed(position.confirmed, snapshot, scanCount, options.signal);

@@ -1,14 +1,11 @@
-// The log has no mark of an atomic commit, so the event IDs tell another storage of the same client which events
-// a recovery must keep together. From a store's first atomic commit on, its counters exceed MIN_RUN_COUNTER and a
-// skipped one ends a run. A run consists of whole commits, and is within the limits of an atomic commit.
-import { decodeRecord, type LogRecord } from "../eventlog/record.js";
+// Assigns the event IDs that syncstate/event-ids.ts describes.
+import type { LogRecord } from "../eventlog/record.js";
 import { createValidRecord, MAX_GROUP_EVENT_COUNT, MAX_GROUP_SIZE } from "../eventlog/validate.js";
-import { GENERATED_EVENT_ID_PATTERN } from "../eventstream/id-list.js";
-import type { OwnEvent } from "../syncstate/recovery.js";
+import { ID_PREFIX_LENGTH, MIN_RUN_COUNTER } from "../syncstate/event-ids.js";
 import type { NewEvent } from "../types.js";
+import { createRandomId } from "./identity.js";
 import { measureRecords } from "./retained.js";
 
-const MIN_RUN_COUNTER = 1e9;
 /**
  * Each skipped counter lengthens the cursors of pending streams. So only the commits before this many
  * pending events have a run each, and a backlog shares them.
@@ -24,6 +21,10 @@ export interface IdGenerator {
   counter: number;
   runEventCount: number;
   runSize: number;
+}
+
+export function createIdGenerator(): IdGenerator {
+  return { prefix: `${createRandomId().slice(0, ID_PREFIX_LENGTH)}.`, counter: 0, runEventCount: 0, runSize: 0 };
 }
 
 /** Returns the records of an atomic commit or of a single event, which follows pendingCount others. */
@@ -47,18 +48,4 @@ export function encodeCommit(
   ids.counter = Math.max(counter + 1, MIN_RUN_COUNTER);
   ids.runEventCount = ids.runSize = 0;
   return encodeCommit(ids, events, clientId, pendingCount);
-}
-
-/** Returns a group ID for an event of another storage that follows earlier, unless it was committed alone. */
-export function inferGroupId({ bytes, seq }: OwnEvent, earlier: readonly OwnEvent[]): string | undefined {
-  const { id } = decodeRecord(bytes, seq);
-  const [prefix, counter] = id.split(".");
-  if (!GENERATED_EVENT_ID_PATTERN.test(id) || Number(counter) <= MIN_RUN_COUNTER) return undefined;
-  for (let distance = 1, size = bytes.length; distance < MAX_GROUP_EVENT_COUNT; distance++) {
-    const member = earlier.at(-distance);
-    if (member?.seq !== seq - distance || member.groupId !== earlier.at(-1)?.groupId) break;
-    size += member.bytes.length;
-    if (size <= MAX_GROUP_SIZE && member.groupId === `${prefix}.${Number(counter) - distance}`) return member.groupId;
-  }
-  return id;
 }

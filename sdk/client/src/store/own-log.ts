@@ -1,6 +1,6 @@
 import { getLastSeq, type OwnEvents } from "../storage/own-rows.js";
+import { inferGroupId } from "../syncstate/event-ids.js";
 import { EMPTY_RANGE, type EventRange, mergeRanges, type OwnEvent } from "../syncstate/recovery.js";
-import { inferGroupId } from "./event-ids.js";
 
 export const DEFAULT_RECOVERY_SIZE = 16 << 20;
 
@@ -10,7 +10,10 @@ export class OwnLog implements OwnEvents {
   size = 0;
   discarded = EMPTY_RANGE;
 
-  constructor(readonly maxSize: number) {}
+  constructor(
+    readonly maxSize: number,
+    readonly recoveryCount = 0,
+  ) {}
 
   /** Appends the new ones of events. It discards the oldest beyond maxSize bytes, and never only a part of an atomic commit. */
   add(events: readonly OwnEvent[]): void {
@@ -36,14 +39,15 @@ export class OwnLog implements OwnEvents {
 
   /** Returns a copy with the latest events that fit into maxSize bytes. */
   createTrimmedCopy(maxSize: number): OwnLog {
-    const copy = new OwnLog(maxSize);
+    const copy = new OwnLog(maxSize, this.recoveryCount);
     copy.discarded = this.discarded;
     copy.add(this.events);
     return copy;
   }
 
   /** Follows the stored rows. */
-  applyRows(rows: readonly OwnEvents[]): void {
+  applyRows(storedRows: readonly OwnEvents[]): void {
+    const rows = storedRows.filter(({ recoveryCount = 0 }) => recoveryCount === this.recoveryCount);
     this.#discardRange(rows.at(-1)?.discarded ?? EMPTY_RANGE);
     for (const { events, preceding, followsGap } of rows) {
       if (followsGap) this.#discardThroughGap(events);

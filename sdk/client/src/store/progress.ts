@@ -22,11 +22,10 @@ export function computeCatchUpProgress({ headSeq, startSeq, hasSynced }: Progres
 }
 
 export function isAtHead(state: ConnectionState): boolean {
-  return state === "live" || state === "forbidden" || state === "recovering";
+  return state === "live" || state === "forbidden";
 }
 
 /** Returns the state of a store that receives live events and whose last error has errorCode. */
 export function getStateAtHead(errorCode: string | undefined): ConnectionState {
-  if (errorCode === "awaiting_recovery") return "recovering";
   return errorCode === "forbidden" ? "forbidden" : "live";
 }

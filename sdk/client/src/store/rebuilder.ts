@@ -28,6 +28,11 @@ export class Rebuilder {
     readonly start: RebuildStart,
   ) {}
 
+  /** Returns the view before the first event, from where a rebuild would take it. */
+  createInitialView(): StoredView {
+    return createView(this.start.cursor.seq === 0 ? this.start.view : (this.replica.config.initialView ?? []));
+  }
+
   get isNeeded(): boolean {
     return this.replica.isViewOutdated;
   }

@@ -3,9 +3,10 @@ import { areCursorsEqual, type Cursor, formatCursor, getStartCursor, parseCursor
 import { areValuesEqual } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Device } from "../eventstream/advance.js";
-import { compactDrops, type Drop } from "../eventstream/drops.js";
+import { type Drop, MAX_DROP_COUNT } from "../eventstream/drops.js";
 import { IdList } from "../eventstream/id-list.js";
 import type { PendingCommit } from "../storage/pending-rows.js";
+import { RecoveredRows } from "../storage/recovered-rows.js";
 import {
   decodeOutcome,
   type Identity,
@@ -18,10 +19,9 @@ import { applyViewRows } from "../storage/view-log.js";
 import { type Effects, Machine, type MachineConfig } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
 import { DEFAULT_REDUCER_VERSION, Rebuild } from "../syncstate/rebuild.js";
-import { createOwnEvent, type Recovery } from "../syncstate/recovery.js";
+import { createOwnEvent, Recovery } from "../syncstate/recovery.js";
 import { StoredView } from "../syncstate/stored-view.js";
 import type { Json } from "../types.js";
-import { markCopyableCommit } from "./identity.js";
 import { DEFAULT_RECOVERY_SIZE, OwnLog } from "./own-log.js";
 import { type Progress, SYNCED_AT_SAVE_INTERVAL_MS } from "./progress.js";
 import { RetainedLog } from "./retained.js";
@@ -42,12 +42,8 @@ export class Replica {
   machine: Machine;
   readonly retained = new RetainedLog();
   own: OwnLog;
-  /** Unlike that of config, it includes the snapshots that any tab has added since the open. */
-  recoveredIds: Identity["recoveredIds"];
   /** The latest answer of a node. */
   isStoreDeleted = false;
-  /** Whether the log may hold a pending event under the former client ID. */
-  hasFormerEvents = false;
   /** For each live stream, the latest events that it has not read. */
   readonly streamBacklogs = new Set<RetainedLog>();
   /** The stored commits whose outcome has not been reported, in order. */
@@ -69,7 +65,7 @@ export class Replica {
   #hasStoredRebuild = false;
   #view = new StoredView();
   /** The events that the storage holds as pending. */
-  #unresolved = new IdList();
+  #unsettled = new IdList();
   #drops: readonly Drop[] = [];
   readonly #deferred = new Map<string, Resolution>();
   /** The outcomes from the owner's messages, until their events leave pending. */
@@ -81,7 +77,8 @@ export class Replica {
   #unsaved: { cursor: Cursor; viewChanges: Map<string, Json | undefined>; outcomes: Resolution[] } | undefined;
   #savedSeq = 0;
   #snapshotSeq: number | undefined;
-  #savedRecovery: Recovery | undefined;
+  /** Is set if the server has lost a history of this storage. */
+  #recovered: RecoveredRows | undefined;
 
   constructor(
     readonly config: MachineConfig & Identity,
@@ -130,52 +127,54 @@ export class Replica {
     return this.reducedSeq + (this.reportedCursor ?? this.machine.cursor).seq + this.#resolvedKey;
   }
 
-  /** Returns the commits for which onOutcome has not completed, in order, with their outcomes as far as they are known. */
-  listUnreportedCommits(): { record: LogRecord; resolution: Resolution | undefined }[] {
-    return [
-      ...this.#unreported.map(({ resolution }) => ({ record: resolution.record, resolution })),
-      ...this.pending.map(({ record }) => {
-        const relayed = this.relayed.get(record.id);
-        return { record, resolution: this.#deferred.get(record.id) ?? (relayed && decodeOutcome(relayed, record)) };
-      }),
-    ];
+  get recoveryCount(): number {
+    return this.#recovered?.recovery.state.count ?? 0;
   }
 
-  isUnresolved(id: string): boolean {
-    return this.#unresolved.has(id);
+  isStoredAsPending(id: string): boolean {
+    return this.#unsettled.has(id);
+  }
+
+  /** Returns the events that may still be pushed. */
+  listUnsettledIds(): string[] {
+    return [
+      ...new Set([...(this.machine.recovery?.events.keys() ?? []), ...this.pending.map(({ record }) => record.id)]),
+    ];
   }
 
   getDevice(): Device {
     const { config, machine } = this;
+    const unsettled = new IdList(this.#unsettled.ranges);
+    for (const id of machine.recovery?.events.keys() ?? []) if (!this.#unsettled.has(id)) unsettled.append(id);
     return {
       clientId: config.clientId,
-      hasRandomId: !config.isChosen || !!config.formerClientId,
+      isCopyable: config.isCopyable,
       cursor: machine.cursor,
       pending: machine.getPendingRecords(),
-      unresolved: new IdList(this.#unresolved.ranges),
+      unsettled,
       drops: this.#drops,
     };
   }
 
   /** Applies rows from the storage, and reports the commits that they resolve. An outcome that is too old is undefined. */
   applyRows(rows: LoadedRows, onResolved: (id: string, resolution: Resolution | undefined) => void): void {
-    const { clientId, formerClientId } = this.config;
+    const { clientId } = this.config;
     for (let row of rows.pending) {
-      // A later recovery snapshot adds its events after the open, also in another tab.
-      if (row.metadata.baseSeq === undefined) row = markCopyableCommit(row, this.config);
-      if (formerClientId && (row.record.clientId !== clientId || row.metadata.baseSeq === undefined)) {
-        this.hasFormerEvents = true;
-        row = { ...row, record: row.record.withClientId(clientId) };
-      }
+      if (row.record.clientId !== clientId) row = { ...row, record: row.record.withClientId(clientId) };
       this.pending.push(row);
       this.pendingSize += row.record.bytes.length;
-      this.#unresolved.append(row.record.id);
+      this.#unsettled.append(row.record.id);
       this.machine.commit(row.record, row.metadata);
     }
-    this.recoveredIds = rows.identity?.recoveredIds;
     const header = rows.view.at(-1)?.header;
     if (!header) return;
 
+    if (rows.recovery) {
+      this.#recovered ??= new RecoveredRows(new Recovery(rows.recovery), true);
+      this.#recovered.recovery.state = rows.recovery;
+      this.#recovered.applyRows(rows.recovered);
+    }
+    if (this.own.recoveryCount !== this.recoveryCount) this.#forgetHistory();
     applyViewRows(this.#view, rows.view);
     this.#viewVersion = header.reducerVersion ?? DEFAULT_REDUCER_VERSION;
     if (rows.rebuild.length > 0) this.#applyRebuildRows(rows.rebuild);
@@ -187,7 +186,6 @@ export class Replica {
     this.#addDrops(rows.drops);
     this.#snapshotSeq = header.snapshotSeq;
     this.#applyOwnRows(rows);
-    this.#savedRecovery = rows.recovery ?? this.#savedRecovery;
     this.isStoreDeleted = Boolean(header.isStoreDeleted);
     this.#savedSeq = cursor.seq;
     this.callbackCursor = header.callbackCursor ? parseCursor(header.callbackCursor) : undefined;
@@ -201,22 +199,51 @@ export class Replica {
     for (const { record } of this.#takePending(keptIndex < 0 ? Infinity : keptIndex)) {
       const outcome = outcomeById.get(record.id) ?? this.relayed.get(record.id);
       const resolution = outcome && decodeOutcome(outcome, record);
-      this.#unresolved.remove(record.id);
+      this.#unsettled.remove(record.id);
       this.relayed.delete(record.id);
       onResolved(record.id, resolution);
     }
     this.#resolvedKey = header.resolvedKey;
-    const pending = this.pending.map((commit) => ({ ...commit, resolution: findResolution(commit.record) }));
     this.#deferred.clear();
-    for (const { record, resolution } of pending) if (resolution) this.#deferred.set(record.id, resolution);
-    this.machine = new Machine(this.config, { cursor, view: this.#view, pending, recovery: this.#savedRecovery });
+    for (const { record } of this.pending) {
+      const resolution = findResolution(record);
+      if (resolution) this.#deferred.set(record.id, resolution);
+    }
+    this.#replaceMachine(cursor);
+  }
+
+  #replaceMachine(cursor: Cursor): void {
+    const pending = this.pending.map((commit) => ({ ...commit, resolution: this.#deferred.get(commit.record.id) }));
+    this.machine = new Machine(this.config, { cursor, view: this.#view, pending, recovery: this.#recovered?.recovery });
     this.machine.headSeq = Math.max(this.progress.headSeq, cursor.seq);
+  }
+
+  /**
+   * Returns to the start of the log, with view as the state there. The machine must be disconnected and
+   * flushed, and no callback may complete any more. The next checkpoint stores the whole change.
+   */
+  recover(view: StoredView): void {
+    const cursor = getStartCursor(this.config.storeId);
+    this.#recovered = new RecoveredRows(this.machine.createRecovery(this.own.events, this.own.discarded), false);
+    this.#forgetHistory();
+    this.progress = { headSeq: 0, startSeq: 0, hasSynced: false };
+    this.callbackCursor = this.unreportedCursor = this.#snapshotSeq = undefined;
+    this.#savedSeq = 0;
+    this.#adoptView(view);
+    this.markUnsaved().cursor = cursor;
+    this.#replaceMachine(cursor);
+  }
+
+  #forgetHistory(): void {
+    this.own = new OwnLog(this.own.maxSize, this.recoveryCount);
+    for (const log of [this.retained, ...this.streamBacklogs]) log.clear();
   }
 
   #applyOwnRows({ own, confirmed }: LoadedRows): void {
     const { clientId, formerClientId } = this.config;
     this.own.applyRows(own);
-    // In a storage of format version 2, the retained events are the only copy.
+    // In a storage of format version 2, the retained events are the only copy. After a recovery, they may be lost ones.
+    if (this.recoveryCount > 0) return;
     const records = confirmed.flatMap((batch) => batch.records).filter(({ seq }) => seq > (this.#snapshotSeq ?? 0));
     const ownRecords = records.filter((record) => record.clientId === clientId || record.clientId === formerClientId);
     this.own.add(ownRecords.map((record) => createOwnEvent(record)));
@@ -286,10 +313,10 @@ export class Replica {
     this.pendingSize = 0;
     this.retained.clear();
     this.#view = new StoredView();
-    this.#unresolved = new IdList();
+    this.#unsettled = new IdList();
     this.#drops = [];
-    this.own = new OwnLog(this.own.maxSize);
-    this.rebuild = undefined;
+    this.own = new OwnLog(this.own.maxSize, this.own.recoveryCount);
+    this.rebuild = this.#recovered = undefined;
     this.#isViewReplaced = false;
     this.#unsaved = this.unreportedCursor = undefined;
     this.#unreported = [];
@@ -312,7 +339,7 @@ export class Replica {
 
   #addDrops(drops: readonly Drop[]): void {
     // Streams hold earlier lists, so it is replaced and not modified.
-    if (drops.length > 0) this.#drops = compactDrops(this.#drops.concat(drops));
+    if (drops.length > 0) this.#drops = this.#drops.concat(drops).slice(-MAX_DROP_COUNT);
   }
 
   /** Records the result of the owner's machine.flush. If hasOutcomeCallback, each outcome waits for completeOutcomes. */
@@ -372,9 +399,6 @@ export class Replica {
     this.#savedSeq = unsaved.cursor.seq;
     const viewChanges = this.#isViewReplaced ? undefined : unsaved.viewChanges;
     this.#isViewReplaced = false;
-    const recovery = this.machine.recovery?.state;
-    const hasRecoveryChanged = recovery !== this.#savedRecovery;
-    this.#savedRecovery = recovery;
     return {
       ...unsaved,
       view: this.#view.values,
@@ -386,7 +410,8 @@ export class Replica {
       deferred: [...this.#unreported.map(({ resolution }) => resolution), ...this.#deferred.values()],
       confirmed,
       own: this.own,
-      recovery: hasRecoveryChanged ? recovery : undefined,
+      recovery: this.#recovered?.recovery.state,
+      recovered: this.#recovered?.takeUpdate(),
       isStoreDeleted: this.isStoreDeleted,
       callbackCursor: this.reportedCursor,
       snapshotSeq: this.#snapshotSeq,
@@ -405,7 +430,7 @@ export class Replica {
 
   /** Records that the storage no longer holds these events as pending. */
   forgetOutcomes(outcomes: readonly Resolution[]): void {
-    for (const { record } of outcomes) this.#unresolved.remove(record.id);
+    for (const { record } of outcomes) this.#unsettled.remove(record.id);
     this.#addDrops(listDrops(outcomes));
   }
 }

@@ -1,5 +1,13 @@
 import type { StoreOptions } from "../api.js";
-import { awaitWithTimeout, deriveController, Notifier, yieldToEventLoop } from "../async.js";
+import {
+  awaitWithTimeout,
+  deriveController,
+  Notifier,
+  raceSignal,
+  sleep,
+  throwIfAborted,
+  yieldToEventLoop,
+} from "../async.js";
 import { LinealError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
@@ -19,10 +27,8 @@ import type { Resolution } from "../syncstate/pending.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Outcome, Status } from "../types.js";
-import { createAbandonedError } from "./abandon.js";
 import { Backfill } from "./backfill.js";
 import { CallbackQueue } from "./callbacks.js";
-import { startCopyCheck } from "./copies.js";
 import { HeadReads } from "./head-reads.js";
 import type { EventMarks } from "./marks.js";
 import { computeCatchUpProgress, getStateAtHead, isAtHead } from "./progress.js";
@@ -33,13 +39,16 @@ import { Saver } from "./saver.js";
 import { DEFAULT_MIN_SNAPSHOT_BACKLOG, SnapshotLoader } from "./snapshot-loader.js";
 import { StatusExpiry } from "./status-expiry.js";
 import { type LinkState, Syncer, type SyncerHost } from "./syncer.js";
-import { NO_SETTING_TIME, type OfflineSetting, Tabs } from "./tabs.js";
+import { NO_SETTING_TIME, type OfflineSetting, type OwnerRequest, Tabs } from "./tabs.js";
 
 /** How long the last checkpoint waits for a callback, which may itself be waiting for close. */
 const CALLBACK_GRACE_MS = 1000;
 /** Each checkpoint repeats the outcomes that wait for onOutcome. Beyond this many, it has the delay of a catch-up. */
 const MAX_PROMPT_OUTCOME_COUNT = 1024;
+/** A request is repeated after this time, because its owner may have closed. */
+const REQUEST_INTERVAL_MS = 500;
 const INITIAL_LINK: LinkState = {
+  recoveryCount: 0,
   state: "connecting",
   seq: 0,
   headSeq: 0,
@@ -75,6 +84,10 @@ export class DeviceRuntime {
   #syncer: Syncer | undefined;
   /** Ends this tab's ownership, or its wait for it. */
   #term: AbortController | undefined;
+  /** Ends the sync of the current term, whose last checkpoint is then a recovery. */
+  #recoveryRequest = new AbortController();
+  /** Resolves once the current term has ended and the storage is reloaded. */
+  #termEnd: Promise<void> | undefined;
   #isOwnerSilent = false;
   /** Whether this tab has chosen to end its latest term, because it cannot sync. */
   #hasYielded = false;
@@ -139,12 +152,12 @@ export class DeviceRuntime {
       onOutcomes: (outcomes) => this.#receiveOutcomes(outcomes),
       onHeadMessage: (message) => this.headReads.receiveMessage(message),
       onNetworkAvailable: this.#onOnline,
+      onRequest: (request) => void this.#handleRequest(request),
     });
     globalThis.addEventListener?.("online", this.#onOnline);
-    if (state.isAbandoned) this.#stopController.abort(createAbandonedError());
     this.#ownership = this.#runTerms(ownedTerm).catch((cause) => this.saver.fail(cause));
     this.#status = this.#computeStatus();
-    if (state.isAbandoned) this.#haltController.abort(this.#status.lastError);
+    if (this.#status.state === "stopped") this.#haltController.abort(this.#status.lastError);
   }
 
   /** Aborts when sync has ended for good, with the reason. */
@@ -171,8 +184,14 @@ export class DeviceRuntime {
 
   /** Whether the owner's connection delivers live events, however late. */
   get isLive(): boolean {
-    const { state, liveSeq } = this.#syncer?.getLinkState() ?? this.#ownerLink;
+    const { state, liveSeq } = this.#getLink();
     return state === "live" && this.replica.machine.cursor.seq >= liveSeq && !this.replica.isViewOutdated;
+  }
+
+  /** The link of another history says nothing about the replica. */
+  #getLink(): LinkState {
+    const link = this.#syncer?.getLinkState() ?? this.#ownerLink;
+    return link.recoveryCount === this.replica.recoveryCount ? link : INITIAL_LINK;
   }
 
   getStatus(): Status {
@@ -190,7 +209,7 @@ export class DeviceRuntime {
   /** Follows the write of records. A large one is read back in pages, between which the owner may delete rows. */
   resolveUnreadCommits(records: readonly LogRecord[]): void {
     for (const record of records) {
-      if (this.replica.isUnresolved(record.id)) continue;
+      if (this.replica.isStoredAsPending(record.id)) continue;
       const outcome = this.replica.relayed.get(record.id);
       this.replica.relayed.delete(record.id);
       this.#receipts.resolveReceipt(record.id, outcome && decodeOutcome(outcome, record));
@@ -201,17 +220,77 @@ export class DeviceRuntime {
     this.#tabs.sendHeartbeat();
   }
 
+  /** Implements Store.recover. */
+  async recover(signal: AbortSignal | undefined): Promise<void> {
+    throwIfAborted(this.stopSignal);
+    const { lastError, recoveryCount } = this.#status;
+    if (lastError?.code !== "history_mismatch") return;
+    await this.#runRequest(
+      { kind: "recover", recoveryCount },
+      () => this.replica.recoveryCount > recoveryCount,
+      signal,
+    );
+  }
+
+  /** Implements Store.discardUnresolved. */
+  async discardUnresolved(ids: readonly string[], signal: AbortSignal | undefined): Promise<void> {
+    const isUnresolved = (id: string) => Boolean(this.replica.machine.recovery?.events.get(id)?.reason);
+    const otherId = ids.find((id) => !isUnresolved(id));
+    if (otherId !== undefined) throw new LinealError("invalid", `event "${otherId}" is not unresolved`);
+    await this.#runRequest({ kind: "discard", ids: [...ids] }, () => !ids.some(isUnresolved), signal);
+  }
+
+  /** Resolves once isDone holds for the stored state. */
+  async #runRequest(request: OwnerRequest, isDone: () => boolean, signal: AbortSignal | undefined): Promise<void> {
+    for (let sendTime = 0; ;) {
+      for (const reason of [signal, this.stopSignal]) throwIfAborted(reason);
+      if (this.#syncer) await raceSignal(this.#handleRequest(request), signal);
+      else {
+        if (performance.now() >= sendTime) {
+          sendTime = performance.now() + REQUEST_INTERVAL_MS;
+          this.#tabs.send(request);
+        }
+        const wait = deriveController(signal);
+        const waits = [
+          sleep(REQUEST_INTERVAL_MS, wait.signal),
+          this.notifier.waitForChange(this.notifier.version, wait.signal),
+        ];
+        await Promise.race(waits).finally(() => wait.abort());
+      }
+      // The replica of an owner is ahead of the storage until its transactions have ended.
+      await this.saver.refresh();
+      const { error, quotaError, hasDeferredCheckpoint } = this.saver;
+      if (isDone() && !error && !hasDeferredCheckpoint) return;
+      if (error ?? quotaError) throw error ?? quotaError;
+    }
+  }
+
+  /** Does nothing unless this tab is the owner. */
+  async #handleRequest(request: OwnerRequest): Promise<void> {
+    if (!this.#syncer) return;
+    if (request.kind === "discard") {
+      this.replica.machine.recovery?.discardUnresolved(request.ids);
+      this.#syncer.flush();
+      return this.saver.saveCheckpoint(true);
+    }
+    if (request.recoveryCount === this.replica.recoveryCount) this.#recoveryRequest.abort();
+    if (this.#recoveryRequest.signal.aborted) await this.#termEnd;
+  }
+
   /** Alternates between waiting for the ownership and holding it, until sync stops. */
   async #runTerms(ownedTerm: AbortController | undefined): Promise<void> {
-    if (ownedTerm) await this.#runOwnedTerm(ownedTerm);
+    this.#termEnd = ownedTerm && this.#runOwnedTerm(ownedTerm);
+    await this.#termEnd;
     while (!this.stopSignal.aborted) {
       const [term, isOwnerSilent] = [new AbortController(), this.#isOwnerSilent];
       [this.#term, this.#isOwnerSilent] = [term, false];
+      const { tabs } = this.saver.state.database;
       this.#tabs.startPolling();
-      if (!(await this.saver.state.database.tabs?.acquire(isOwnerSilent ? "steal" : "wait", term))) continue;
+      if (tabs && !(await tabs.acquire(isOwnerSilent ? "steal" : "wait", term))) continue;
       await this.saver.refresh();
       const progress = this.replica.measureProgress();
-      await this.#runOwnedTerm(term);
+      this.#termEnd = this.#runOwnedTerm(term);
+      await this.#termEnd;
       // This tab cannot repeat the work that its takeover has interrupted, so the next owner needs more time.
       if (isOwnerSilent && this.#hasYielded) this.#tabs.recordLostTerm(term, progress + 1);
     }
@@ -220,7 +299,8 @@ export class DeviceRuntime {
   async #runOwnedTerm(term: AbortController): Promise<void> {
     [this.#term, this.#hasYielded] = [term, false];
     if (term.signal.aborted) return;
-    const { signal } = deriveController(this.stopSignal, term.signal);
+    this.#recoveryRequest = new AbortController();
+    const { signal } = deriveController(this.stopSignal, term.signal, this.#recoveryRequest.signal);
     const callbackTerm = deriveController(term.signal);
     const callbacks = new CallbackQueue(this.options, this.replica, callbackTerm.signal, () => {
       this.#requestCheckpoint(this.replica.hasUnsavedChanges);
@@ -241,11 +321,7 @@ export class DeviceRuntime {
       marks: this.marks,
       identity: { clientId: this.replica.config.clientId, reducerVersion: this.replica.reducerVersion },
       syncedAt: this.replica.progress.syncedAt ?? 0,
-      listPendingIds: () => this.replica.pending.map(({ record }) => record.id),
-      prepareConnection: (attemptSignal: AbortSignal) => {
-        startCopyCheck(this.replica, new RemoteSnapshots(this.endpoint), attemptSignal, () => syncer.flush());
-        return this.#delayFormerEvents(attemptSignal);
-      },
+      listPendingIds: () => this.replica.listUnsettledIds(),
       onEffects: (effects: Effects) => {
         if (term.signal.aborted) return;
         this.#handleEffects(effects, callbacks);
@@ -259,6 +335,8 @@ export class DeviceRuntime {
     };
     const syncer = new Syncer(this.replica.machine, this.rebuilder, this.endpoint, host, signal, this.#isSyncDisabled);
     this.#syncer = syncer;
+    if (this.replica.config.isAbandoned && this.replica.recoveryCount === 0)
+      syncer.mismatchError = new LinealError("history_mismatch", "another storage has recovered from this one");
     this.saver.checkSpace(0);
     this.headReads.repeatRequests();
     let reloaded: Promise<void> | undefined;
@@ -279,6 +357,7 @@ export class DeviceRuntime {
     }
     // The last checkpoint could not cover a later call.
     callbackTerm.abort();
+    if (this.#recoveryRequest.signal.aborted) await this.saver.runExclusively(async () => this.#startRecovery(term));
     if (!term.signal.aborted) await this.saver.saveCheckpoint(true);
     // The next tab finds the reason for a stop by itself, or has the code that overcomes it.
     term.abort();
@@ -287,6 +366,14 @@ export class DeviceRuntime {
     await reloaded;
     // A successor whose reducer fails must yield again, now that this tab is about to wait for the lock.
     if (!this.#hasYielded && !this.stopSignal.aborted) this.#tabs.send({ kind: "join" });
+  }
+
+  /** Runs between two transactions, and makes the next one store the recovery. The next term continues from there. */
+  #startRecovery(term: AbortController): void {
+    if (term.signal.aborted) return;
+    this.#syncer?.flush();
+    this.replica.recover(this.rebuilder.createInitialView());
+    this.saver.saveCheckpoint(true);
   }
 
   /** Reloads the storage, and records the work that a successor must repeat. */
@@ -306,15 +393,6 @@ export class DeviceRuntime {
     const rows = new DownloadRows((task) => this.saver.runExclusively(task));
     const minBacklog = reduce && isViewShared && canDecodeParts() ? minSnapshotBacklog : Infinity;
     return new SnapshotLoader(this.replica, this.rebuilder, new RemoteSnapshots(this.endpoint), rows, minBacklog);
-  }
-
-  /** The server would not recognize these events as duplicates, so they wait for a head that is certain to be current. */
-  async #delayFormerEvents(signal: AbortSignal): Promise<void> {
-    const { machine, hasFormerEvents } = this.replica;
-    // A restore may have removed the head that an earlier session has read.
-    const isDelayed = machine.cursor.seq < machine.minPushSeq;
-    if (isDelayed || (hasFormerEvents && machine.pendingCount > 0 && machine.minPushSeq === 0))
-      machine.minPushSeq = (await new RemoteLog(this.endpoint).readHead(signal)).seq;
   }
 
   #stop(reason: LinealError): void {
@@ -359,8 +437,15 @@ export class DeviceRuntime {
 
   /** Another tab may have a reducer that accepts the event. */
   #yieldAfterReducerError(): void {
-    const { state, seq } = this.#status;
-    if (state !== "stopped" || this.stopSignal.aborted || !this.#tabs.hasPeers || seq === this.#yieldedSeq) return;
+    const { state, seq, lastError } = this.#status;
+    if (
+      state !== "stopped" ||
+      lastError?.code !== "reducer" ||
+      this.stopSignal.aborted ||
+      !this.#tabs.hasPeers ||
+      seq === this.#yieldedSeq
+    )
+      return;
     this.#yieldedSeq = seq;
     this.#yieldOwnership();
   }
@@ -386,7 +471,7 @@ export class DeviceRuntime {
   #receiveOutcomes(outcomes: readonly SavedOutcome[]): void {
     for (const outcome of outcomes) {
       if (this.#receipts.resolveOverdue(outcome)) continue;
-      if (this.#receipts.has(outcome.id) || this.replica.isUnresolved(outcome.id))
+      if (this.#receipts.has(outcome.id) || this.replica.isStoredAsPending(outcome.id))
         this.replica.relayed.set(outcome.id, outcome);
     }
   }
@@ -395,12 +480,6 @@ export class DeviceRuntime {
     this.replica[isReload ? "reloadRows" : "applyRows"](rows, (id, resolution) =>
       this.#receipts.resolveReceipt(id, resolution),
     );
-    if (rows.identity?.isAbandoned) this.#stop(createAbandonedError());
-    // This tab has opened between another's check for tabs and its replacement of the random ID.
-    if (rows.identity && rows.identity.clientId !== this.replica.config.clientId)
-      this.#stop(
-        new LinealError("invalid", `another tab has changed clientId to "${rows.identity.clientId}"; reload the page`),
-      );
     // An older version that opens beside this one must not downgrade the view.
     if ((rows.claimedVersion ?? Infinity) < this.replica.reducerVersion && !this.stopSignal.aborted)
       this.saver.claimVersion();
@@ -425,7 +504,7 @@ export class DeviceRuntime {
   }
 
   #followOwner(link: LinkState, setting: OfflineSetting): void {
-    this.marks.addPassedEvents(link.passedEvents);
+    if (link.recoveryCount === this.replica.recoveryCount) this.marks.addPassedEvents(link.passedEvents);
     if (this.#syncer) return;
     // The owner may have written between this tab's first read and its join message.
     if (link.state !== this.#ownerLink.state || link.headSeq > this.replica.machine.cursor.seq) this.saver.refresh();
@@ -464,6 +543,10 @@ export class DeviceRuntime {
   }
 
   #updateStatus(): boolean {
+    if (this.replica.recoveryCount !== this.#status.recoveryCount) {
+      this.marks.clear();
+      this.marks.passedEvents = [];
+    }
     const status = this.#computeStatus();
     if (areValuesEqual(status, this.#status)) return false;
     this.#status = status;
@@ -473,8 +556,10 @@ export class DeviceRuntime {
   }
 
   #computeStatus(): Status {
-    const link = this.#syncer?.getLinkState() ?? this.#ownerLink;
-    const { cursor } = this.replica.machine;
+    const { recoveryCount } = this.replica;
+    const link = this.#getLink();
+    const { cursor, recovery } = this.replica.machine;
+    const unresolvedCount = recovery?.unresolvedCount ?? 0;
     const { progress, reducedSeq, isViewOutdated } = this.replica;
     const headSeq = Math.max(link.headSeq, progress.headSeq, cursor.seq);
     let { state } = link;
@@ -505,8 +590,10 @@ export class DeviceRuntime {
       isViewOutdated,
       isLoadingSnapshot: snapshotProgress !== undefined,
       callbackLag: cursor.seq - (this.replica.reportedCursor ?? cursor).seq,
-      pendingCount: this.replica.pending.length,
-      unrecoverableCount: this.replica.machine.recovery?.unrecoverableCount ?? 0,
+      pendingCount: this.replica.pending.length + (recovery?.events.size ?? 0) - unresolvedCount,
+      unresolvedCount,
+      recoveryCount,
+      unrecoverableCount: recovery?.unrecoverableCount ?? 0,
       passedEvents: this.marks.passedEvents,
       staleDecisionCount: link.staleDecisionCount,
       isOwner: this.#syncer !== undefined || !this.saver.state.database.tabs,

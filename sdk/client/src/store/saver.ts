@@ -5,7 +5,6 @@ import { type LoadedRows, mergeCheckpoints, type SavedCheckpoint, SavedState } f
 import type { Commit } from "../syncstate/pending.js";
 import { findNewerVersion } from "./newer-tabs.js";
 import type { Replica } from "./replica.js";
-import { StoredReplica } from "./stored-replica.js";
 
 /** How long changes accumulate before a checkpoint stores them. */
 const CHECKPOINT_DELAY_MS = 200;
@@ -46,8 +45,6 @@ export class Saver {
   unsavedSize = 0;
   /** Is set from a write that has exceeded the quota until commits fit again. */
   quotaError: QuotaError | undefined;
-  /** Is set from the first transaction whose rows replica ignores because of a newer tab. */
-  storedReplica: StoredReplica | undefined;
   #commits: Commit[] = [];
   #isCheckpointDue = false;
   #isReloadDue = false;
@@ -210,12 +207,6 @@ export class Saver {
       rows = await this.state.runTransaction(commits, checkpoint, isOwner, claimedVersion);
       newerVersion = await findNewerVersion(this.state.database, rows.pending, this.replica.reducerVersion);
       newerVersion = Math.max(rows.claimedVersion ?? 0, newerVersion);
-      // The app may take a recovery snapshot as soon as it learns of the newer version.
-      if (this.#isSuperseded || newerVersion > this.replica.reducerVersion) {
-        const storedReplica = this.storedReplica ?? new StoredReplica(this.state.database, this.replica);
-        await storedReplica.readRows();
-        this.storedReplica = storedReplica;
-      }
     } catch (cause) {
       if (cause instanceof QuotaError) {
         this.#recordQuotaError(cause);

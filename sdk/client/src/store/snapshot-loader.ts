@@ -7,7 +7,6 @@ import { assembleView, type Manifest, type PartInfo, type RemoteSnapshots, sumPa
 import { SnapshotTail } from "../snapshot/tail.js";
 import type { DownloadRows } from "../storage/download-rows.js";
 import type { StoredView } from "../syncstate/stored-view.js";
-import { listOtherAuthors } from "./copies.js";
 import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
 import { DEFAULT_RETAINED_SIZE } from "./retained.js";
@@ -60,7 +59,7 @@ export class SnapshotLoader {
   }
 
   get #isEnabled(): boolean {
-    return this.minBacklog < Infinity && !this.replica.machine.recovery?.needsEvents;
+    return this.minBacklog < Infinity && this.replica.machine.canSkipEvents;
   }
 
   /** Reports whether the backlog is worth a request now, and if so starts the next interval. */
@@ -272,10 +271,9 @@ export class SnapshotLoader {
     // The history may have changed since the manifest or the last connection.
     await Promise.all([machine.cursor, cursor].map((position) => this.remote.verifyCursor(position, signal)));
     if (cursor.seq <= machine.cursor.seq) return [];
-    const ids = this.replica.pending.map(({ record }) => record.id);
+    const ids = this.replica.listUnsettledIds();
     let records: LogRecord[] = [];
-    const otherAuthors = await listOtherAuthors(this.replica, this.remote, signal);
-    for (const clientId of new Set([config.clientId, config.formerClientId, ...otherAuthors]))
+    for (const clientId of [config.clientId, config.formerClientId])
       if (clientId) records = records.concat(await this.remote.readLoggedEvents(clientId, ids, cursor, signal));
     const last = records.sort((first, second) => first.seq - second.seq).at(-1);
     if (last?.seq === cursor.seq && machine.hasSuccessor(last))

@@ -12,16 +12,14 @@ import type {
   NewEvent,
   Page,
   PageOptions,
-  Snapshot,
   Status,
   StreamOptions,
+  UnresolvedEvent,
   View,
   WaitOptions,
 } from "../types.js";
-import { abandonStorage } from "./abandon.js";
 import { DeviceReader } from "./device-reader.js";
-import { encodeCommit, type IdGenerator } from "./event-ids.js";
-import { createRecoverySnapshot } from "./recovery-snapshot.js";
+import { createIdGenerator, encodeCommit } from "./event-ids.js";
 import { measureRecords } from "./retained.js";
 import type { DeviceRuntime } from "./runtime.js";
 
@@ -33,22 +31,22 @@ export class LocalStore implements Store {
   readonly clientId: string;
   readonly #runtime: DeviceRuntime;
   readonly #reader: DeviceReader;
-  #ids: IdGenerator;
+  #ids = createIdGenerator();
   /** The commits that have an ID and are not yet in the replica. */
   #unsavedCount = 0;
 
-  constructor(runtime: DeviceRuntime, idPrefix: string) {
+  constructor(runtime: DeviceRuntime) {
     const { replica, notifier, stopSignal, endpoint } = runtime;
     this.storeId = replica.config.storeId;
     this.clientId = replica.config.clientId;
     this.#runtime = runtime;
-    this.#ids = { prefix: idPrefix, counter: 0, runEventCount: 0, runSize: 0 };
     this.#reader = new DeviceReader({
       replica,
       notifier,
       stopSignal,
       remoteLog: new RemoteLog(endpoint),
       getStatus: () => runtime.getStatus(),
+      refresh: runtime.saver.state.database.tabs && (() => runtime.saver.refresh()),
     });
   }
 
@@ -86,7 +84,8 @@ export class LocalStore implements Store {
     this.#ids = ids;
     this.#unsavedCount += records.length;
     const receipts = records.map((record) => this.#createReceipt(record));
-    const origin = { baseSeq: replica.machine.cursor.seq, reducerVersion: replica.reducerVersion };
+    const { machine, reducerVersion, recoveryCount } = replica;
+    const origin = { baseSeq: machine.cursor.seq, reducerVersion, ...(recoveryCount > 0 && { recoveryCount }) };
     const metadata = isAtomic && records[0] ? { ...origin, groupId: records[0].id } : origin;
     try {
       await saver.saveCommits(records.map((record) => ({ record, metadata })));
@@ -152,9 +151,12 @@ export class LocalStore implements Store {
 
   async waitUntilSynced({ signal }: WaitOptions = {}): Promise<void> {
     const runtime = this.#runtime;
+    const { recoveryCount } = runtime.replica;
     const headSeq = await runtime.headReads.readHead(runtime.haltSignal, signal);
     for await (const { state, seq, pendingCount, lastError } of this.changes({ signal })) {
       if (state === "stopped") throw lastError;
+      // headSeq may be that of the lost history.
+      if (runtime.replica.recoveryCount !== recoveryCount) return this.waitUntilSynced({ signal });
       if (runtime.isLive && seq >= headSeq && pendingCount === 0 && runtime.saver.unsavedSize === 0) return;
     }
   }
@@ -179,11 +181,17 @@ export class LocalStore implements Store {
     this.#runtime.notifyNetworkAvailable();
   }
 
-  getRecoverySnapshot(): Snapshot {
-    abandonStorage(this.#runtime);
-    const { saver, replica, rebuilder, options } = this.#runtime;
-    const source = saver.storedReplica?.getReplica() ?? replica;
-    return createRecoverySnapshot(source, rebuilder.start, options.storage.tabGroupName);
+  recover({ signal }: WaitOptions = {}): Promise<void> {
+    return this.#runtime.recover(signal);
+  }
+
+  getUnresolvedEvents(): UnresolvedEvent[] {
+    const events = this.#runtime.replica.machine.recovery?.listUnresolved() ?? [];
+    return events.map(({ record, reason, groupId }) => ({ event: record.event, reason, groupId }));
+  }
+
+  discardUnresolved(ids: readonly string[], { signal }: WaitOptions = {}): Promise<void> {
+    return this.#runtime.discardUnresolved(ids, signal);
   }
 
   getRetainedEvents(): LogEvent[] {

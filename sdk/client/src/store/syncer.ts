@@ -39,6 +39,8 @@ const MAX_REPORTED_ERROR_LENGTH = 256;
 export interface LinkState extends Freshness {
   readonly state: ConnectionState;
   readonly url?: string | undefined;
+  /** Identifies the history that the other fields describe. */
+  readonly recoveryCount: number;
   readonly headSeq: number;
   /** The cursor of the view that syncedAt describes. */
   readonly seq: number;
@@ -59,8 +61,6 @@ export interface SyncerHost {
   /** The stored Freshness.syncedAt. */
   readonly syncedAt: number;
   listPendingIds(): string[];
-  /** Runs before each dial. A failure counts as that of the connection. */
-  prepareConnection(signal: AbortSignal): Promise<void>;
   /** Receives the result of every flush. The link state may have changed too. */
   onEffects(effects: Effects): void;
   /** Reports an error that no new connection would overcome. */
@@ -82,6 +82,8 @@ export class Syncer {
   /** Lasts until its event is known to be marked. It counts as a stop once isUnmarked, or while offline. */
   #reducerError: ReducerError | undefined;
   #isUnmarked = false;
+  /** Keeps the device disconnected until a recovery. It is not stored, because its cause may be a wrong URL. */
+  mismatchError: LinealError | undefined;
   /** What operators see. It stays after the error is overcome. */
   #reportedError = "";
   #reportedPassCount = 0;
@@ -131,7 +133,8 @@ export class Syncer {
     const { machine } = this;
     const snapshotProgress = this.host.snapshots.progress;
     let state: ConnectionState = this.#isStale ? "stale" : "catching_up";
-    if (this.#reducerError && (this.#isUnmarked || this.#isOffline)) state = "stopped";
+    if (this.mismatchError) state = "stopped";
+    else if (this.#reducerError && (this.#isUnmarked || this.#isOffline)) state = "stopped";
     else if (this.#isOffline) state = "offline";
     else if (!machine.isWelcomed && !this.rebuilder.isReading && snapshotProgress === undefined)
       state = isAuthenticationError(this.#error) ? "unauthenticated" : "connecting";
@@ -141,12 +144,13 @@ export class Syncer {
       state,
       seq: machine.cursor.seq,
       url: this.#connection?.attempt.url,
+      recoveryCount: machine.recovery?.state.count ?? 0,
       headSeq: Math.max(machine.headSeq, this.#connection?.peekedHeadSeq ?? 0),
       liveSeq: this.#liveSeq ?? 0,
       snapshotProgress,
       passedEvents: this.host.marks.passedEvents,
       staleDecisionCount: machine.staleDecisionCount,
-      error: this.#reducerError ?? this.host.callbacks.error ?? this.#error ?? machine.pushError,
+      error: this.mismatchError ?? this.#reducerError ?? this.host.callbacks.error ?? this.#error ?? machine.pushError,
     };
   }
 
@@ -181,7 +185,7 @@ export class Syncer {
   /** Takes the machine's effects. Call it after machine.commit. */
   flush(): void {
     const now = performance.now();
-    const effects = this.machine.flush(now, Date.now());
+    const effects = this.machine.flush(now);
     effects.messages.push(...this.freshness.flush(readClocks(), this.machine.cursor.seq));
     if (this.#connection) this.#session?.send(this.#connection, effects.messages);
     this.#liveSeq = this.machine.isLive ? (this.#liveSeq ?? this.machine.cursor.seq) : undefined;
@@ -240,6 +244,9 @@ export class Syncer {
       // The next connection verifies the cursor itself.
       this.host.marks.clear();
       this.#resumeAfterFailure();
+    } else if (error.code === "history_mismatch") {
+      this.mismatchError = error;
+      this.#interrupt();
     } else this.host.onFatalError(error);
   }
 
@@ -266,14 +273,14 @@ export class Syncer {
     this.flush();
     while (!this.stopSignal.aborted) {
       const version = this.#wakeup.version;
-      if (this.rebuilder.canRunOffline && !this.#reducerError) {
+      if (this.rebuilder.canRunOffline && !this.#reducerError && !this.mismatchError) {
         // Only the reducer, a cursor of another history or the end of sync can make it fail.
         await this.rebuilder
           .run(this.stopSignal, () => this.flush())
           .catch((error) => this.stopSignal.aborted || this.#handleFailure(error));
         continue;
       }
-      if (this.#isOffline) {
+      if (this.#isOffline || this.mismatchError) {
         await this.#wakeup.waitForChange(version, this.stopSignal).catch(() => {});
         continue;
       }
@@ -329,7 +336,6 @@ export class Syncer {
     }
     const { callbacks } = this.host;
     await callbacks.waitUntil(() => !callbacks.isFull, signal);
-    await this.host.prepareConnection(signal);
   }
 
   /** The connection still pushes and detects a dead link. The next session installs the snapshot, or reads the log. */

@@ -15,6 +15,7 @@ const HEARTBEAT_INTERVAL_MS = 1000;
 const EXPIRY_STEP_MS = 250;
 const ANNOUNCED_FIELDS = [
   "state",
+  "recoveryCount",
   "url",
   "error",
   "snapshotProgress",
@@ -34,6 +35,9 @@ export interface OfflineSetting {
   readonly time: number;
 }
 
+/** A change of the state that only the owner can store. A tab repeats it until the storage has the result. */
+export type OwnerRequest = { kind: "recover"; recoveryCount: number } | { kind: "discard"; ids: readonly string[] };
+
 // Losing a message loses no event: all commits pass through the storage.
 type TabMessage =
   | { kind: "join" }
@@ -49,6 +53,7 @@ type TabMessage =
     }
   | ({ kind: "offline" } & OfflineSetting)
   | { kind: "outcomes"; outcomes: SavedOutcome[] }
+  | OwnerRequest
   | { kind: "quota" }
   | HeadMessage
   | { kind: "network" };
@@ -72,6 +77,7 @@ export interface TabHost {
   onQuotaExceeded(): void;
   onHeadMessage(message: HeadMessage): void;
   onNetworkAvailable(): void;
+  onRequest(request: OwnerRequest): void;
 }
 
 /** The messages between the stores that share a storage. Without a group, it does nothing. */
@@ -178,6 +184,10 @@ export class Tabs {
         break;
       case "outcomes":
         this.host.onOutcomes(message.outcomes);
+        break;
+      case "recover":
+      case "discard":
+        this.host.onRequest(message);
         break;
       case "quota":
         this.host.onQuotaExceeded();

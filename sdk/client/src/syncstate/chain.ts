@@ -31,7 +31,7 @@ const MINIMAL_CHAIN_FAILURE_COUNT = 3;
 const STEPS_PER_MS = 64;
 // It waits 1 ms more for each REPEATS_PER_MS events of the chain that were applied again.
 // A late store has long chains, and would otherwise use up the processor time that it lacks.
-const REPEATS_PER_MS = 8;
+export const REPEATS_PER_MS = 8;
 const MAX_PUSH_INTERVAL_MS = 100;
 
 export type OutgoingMessage = NonNullable<ClientMessage["body"]>;
@@ -51,12 +51,9 @@ export interface ChainContext {
   reportError(error: LinealError): void;
   /** Reports whether the confirmed view is as recent as the one that pending was committed on. */
   hasReachedBase(pending: PendingEvent): boolean;
-  areCopiesExcluded(): boolean;
   canPush(record: LogRecord): boolean;
-  /** Reports whether version must wait for the recovery of other devices. */
-  holdVersion(now: number, pending: PendingEvent, version: Version): boolean;
-  /** Ends the connection with the last reported error. */
-  failConnection(): void;
+  markUnresolved(pending: PendingEvent, reason: string): void;
+  failConnection(error: LinealError): void;
 }
 
 /** The pushes of one connection. The sent events are a prefix of the unresolved pending events. */
@@ -178,8 +175,7 @@ export class Chain {
     this.#window.advancePeriod(now);
     const hasQueueInScratch = this.#answerOffer(now, cursorSeq);
     const isPaced = !hasQueueInScratch && this.#eventCount > 0 && now < this.#nextPushTime;
-    if (!isPaced) this.#pushUnsentEvents(now, cursorSeq, hasQueueInScratch);
-    const pushTime = isPaced ? this.#nextPushTime : Infinity;
+    const pushTime = isPaced ? this.#nextPushTime : this.#pushUnsentEvents(now, cursorSeq, hasQueueInScratch);
     if (this.#inFlightCount === 0) return now < this.#retryTime ? this.#retryTime : pushTime;
     // This requests acknowledgements for events that were pushed while the connection was in step.
     if (!this.#isLagging && !this.#context.queue.isInStep) this.#sendPush(cursorSeq, [], false);
@@ -214,10 +210,12 @@ export class Chain {
     }
     // Unless the chain has ended, the offer stays open and the chain keeps its position until the queue changes.
     if (!versions) return false;
-    if (this.#listSentEvents().some((event) => event.sent && this.#context.holdVersion(now, event, event.sent))) {
+    const withdrawn = this.#listSentEvents().filter(({ sent }) => sent?.drop?.kind === "unresolved");
+    if (withdrawn.length > 0) {
+      for (const event of withdrawn) this.#context.markUnresolved(event, event.sent?.drop?.reason as string);
       // Nothing else takes a chain out of the rebase queue without deciding its events.
       this.#fail(now, MAX_RETRY_DELAY_MS);
-      this.#context.failConnection();
+      this.#context.failConnection(new LinealError("network", "a pushed event of the lost history no longer applies"));
       return false;
     }
     if (versions.length > 0 && this.#listSentEvents().some(({ sent }) => sent && !this.#canPushVersion(sent))) {
@@ -257,8 +255,7 @@ export class Chain {
     const selected: PendingEvent[][] = [];
     if (now < this.#retryTime || cursorSeq < this.#minSeq) return selected;
     // A copy's version of the event need not conflict with it, so nothing else would make the device read that first.
-    const needsHead = ({ original: { conflictKeys }, metadata }: PendingEvent) =>
-      conflictKeys === null || (metadata.mayHaveOtherClientId && !this.#context.areCopiesExcluded());
+    const needsHead = ({ original, isCopyable }: PendingEvent) => original.conflictKeys === null || isCopyable;
     const canPush = (pending: PendingEvent) =>
       (queue.isInStep || !needsHead(pending)) &&
       this.#context.hasReachedBase(pending) &&
@@ -278,9 +275,10 @@ export class Chain {
     return selected;
   }
 
-  #pushUnsentEvents(now: number, cursorSeq: number, hasQueueInScratch: boolean): void {
+  /** Returns when to push again without further input. */
+  #pushUnsentEvents(now: number, cursorSeq: number, hasQueueInScratch: boolean): number {
     const selected = this.#selectUnsentGroups(now, cursorSeq);
-    if (selected.length === 0) return;
+    if (selected.length === 0) return Infinity;
     // Replaying on the queue before the first push makes it likely that the version
     // survives its offer, and a changed version costs everyone behind it a replay.
     let isSpeculative = selected.flat().some((pending) => this.#dependsOnQueue(pending.original.conflictKeys));
@@ -290,13 +288,17 @@ export class Chain {
     isSpeculative ||= hasFailure;
     const intervalMs = Math.floor(stepCount / STEPS_PER_MS) + Math.floor(repeatCount / REPEATS_PER_MS);
     this.#nextPushTime = now + Math.min(intervalMs, MAX_PUSH_INTERVAL_MS);
-    const versions: VersionMessage[] = [];
+    const [versions, pushed]: [VersionMessage[], PendingEvent[]] = [[], []];
     const waitMs = this.#eventCount === 0 ? this.#window.getWaitMs(now) : 0;
     for (const group of selected) {
       // Replacements can be larger than their originals.
       if (versions.length > 0 && this.#size >= this.#window.size) break;
       const steps = this.#replaySteps(group);
-      if (steps.some(({ pending, version }) => this.#context.holdVersion(now, pending, version))) break;
+      const drop = steps[0]?.version.drop;
+      if (drop?.kind === "unresolved") {
+        for (const pending of group) this.#context.markUnresolved(pending, drop.reason);
+        continue;
+      }
       if (!steps.every(({ version }) => this.#canPushVersion(version))) break;
       if (steps[0]?.version.isWidened && !this.#context.queue.isInStep) break;
       if (this.#eventCount === 0) {
@@ -314,10 +316,16 @@ export class Chain {
         if (hasQueueInScratch && !areValuesEqual(pending.original.conflictKeys, scope))
           isSpeculative ||= this.#dependsOnQueue(scope);
       }
+      pushed.push(...group);
       versions.push(...encodeGroup(group, this.#context.pending));
     }
-    if (isSpeculative && !hasFailure) this.#markIndependentVersions(selected.flat(), versions);
+    if (isSpeculative && !hasFailure) this.#markIndependentVersions(pushed, versions);
     if (versions.length > 0) this.#sendPush(cursorSeq, versions, isSpeculative, waitMs);
+    // If all have become unresolved, no response starts the next push.
+    const { pending } = this.#context;
+    return selected.every(([first]) => first?.resolution) && pending.findUnsentIndex() < pending.events.length
+      ? now
+      : Infinity;
   }
 
   /** The leader need not publish the marked versions, which keeps everyone's replays short. */
@@ -441,7 +449,8 @@ export class Chain {
     pending.sent = version;
     pending.wasSent = true;
     const { drop } = version;
-    if (drop) pending.sentDrops = [...(pending.sentDrops ?? []).filter(({ kind }) => kind !== drop.kind), drop];
+    if (drop && drop.kind !== "unresolved")
+      pending.sentDrops = [...(pending.sentDrops ?? []).filter(({ kind }) => kind !== drop.kind), drop];
   }
 
   #replaySteps(group: readonly PendingEvent[]): ReplayResult[] {
@@ -502,7 +511,7 @@ function encodeGroup(group: readonly PendingEvent[], { clientId, formerClientId 
       originalScope,
       isIndependent: false,
       isFailure: drop?.kind === "refused",
-      randomClientId: pending.metadata.mayHaveOtherClientId ? formerClientId || clientId : "",
+      randomClientId: pending.isCopyable ? formerClientId || clientId : "",
       refusal: "",
     };
   });

@@ -1,9 +1,12 @@
 // An atomic group is a run of pending events with one outcome. Any other event is a group of one.
 import { getMessage } from "../errors.js";
 import { type RecordBatch, sliceBatch } from "../eventlog/batch.js";
+import type { LogRecord } from "../eventlog/record.js";
 import { validateGroup } from "../eventlog/validate.js";
+import { countOpenRun } from "./event-ids.js";
 import type { Layer } from "./layer.js";
-import type { PendingEvent, PendingList, Version } from "./pending.js";
+import type { DropKind, PendingEvent, PendingList, Version } from "./pending.js";
+import { findObstacle } from "./recovery.js";
 import { type AppFunctions, createTombstone, replayEvent } from "./replay.js";
 
 /** Is set in the index of a version if the next version belongs to the same group. */
@@ -35,7 +38,7 @@ export function replayGroup(
 ): ReplayResult[] {
   const startWrite = target.nextWrite;
   let hasReadSeq = false;
-  const dropGroup = (kind: "dropped" | "refused", reason: string, error?: Version["error"]) => {
+  const dropGroup = (kind: DropKind, reason: string, error?: Version["error"]) => {
     target.rollBack(startWrite);
     return group.map((pending) => ({
       pending,
@@ -47,6 +50,8 @@ export function replayGroup(
   let size = 0;
   for (const pending of group) {
     const version = replayEvent(app, target, pending.original, firstSeq && firstSeq + results.length);
+    const obstacle = pending.isFromLostHistory && !version.error && findObstacle(pending.original, version);
+    if (obstacle) return dropGroup("unresolved", obstacle);
     hasReadSeq ||= version.hasReadSeq ?? false;
     if (version.drop) return dropGroup(version.drop.kind, version.drop.reason, version.error);
     results.push({ pending, version, endWrite: target.nextWrite });
@@ -60,14 +65,18 @@ export function replayGroup(
   return results;
 }
 
-/** Splits batch before a group of this device whose last event it lacks. If isPartial, all of it is incomplete. */
+/**
+ * Splits batch before an atomic commit whose last event it may lack. If isPartial, all of it is incomplete.
+ * The other blocks of a restored or imported log can end inside a commit too, which only the event IDs show.
+ */
 export function splitIncompleteGroup(
   batch: RecordBatch,
   pending: PendingList,
   isPartial: boolean,
 ): [complete: RecordBatch, incomplete: RecordBatch | undefined] {
   const { start, end, records } = batch;
-  const completeCount = isPartial ? 0 : records.findLastIndex((record) => !pending.hasSuccessor(record)) + 1;
+  let completeCount = isPartial ? 0 : records.length - countOpenRun(records);
+  while (completeCount > 0 && pending.hasSuccessor(records[completeCount - 1] as LogRecord)) completeCount--;
   if (completeCount === records.length) return [batch, undefined];
   const complete = sliceBatch(batch, start, start.seq + completeCount);
   return [complete, { start: complete.end, end, records: records.slice(completeCount) }];

@@ -13,23 +13,23 @@ import { decodeBlock, type RecordBatch, sliceBatch } from "../eventlog/batch.js"
 import { areBytesEqual } from "../eventlog/bytes.js";
 import { areCursorsEqual, type Cursor, getHash } from "../eventlog/cursor.js";
 import { decodePayloads, SHOULD_GROUP_PAYLOADS } from "../eventlog/payloads.js";
-import type { LogRecord } from "../eventlog/record.js";
+import { decodeRecord, type LogRecord } from "../eventlog/record.js";
 import type { Block, Dropped, Hello, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import { STRUCTURE_VERSION } from "../structure/format.js";
 import type { View } from "../types.js";
-import { Chain, type ChainContext, type OutgoingMessage } from "./chain.js";
-import { splitIncompleteGroup } from "./group.js";
+import { Chain, type ChainContext, type OutgoingMessage, REPEATS_PER_MS } from "./chain.js";
+import { replayGroup, splitIncompleteGroup } from "./group.js";
 import { Layer } from "./layer.js";
 import { LocalView } from "./local-view.js";
-import { type Metadata, type PendingEvent, PendingList, type Resolution, type Version } from "./pending.js";
+import { type Metadata, type PendingEvent, PendingList, type Resolution } from "./pending.js";
 import { TentativeQueue } from "./queue.js";
 import {
   createOwnEvent,
-  describeHistory,
   type EventRange,
+  mergeRanges,
   type OwnEvent,
-  type Recovery,
-  RecoveryProgress,
+  type RecoveredEvent,
+  Recovery,
 } from "./recovery.js";
 import { type AppFunctions, checkDecision, reduceForeign } from "./replay.js";
 import { ScratchView } from "./scratch.js";
@@ -43,13 +43,16 @@ const CATCH_UP_DELIVERY_TIMEOUT_MS = 120_000;
 // cut off reports so much sooner. Counting intervals keeps a suspension of the device from using up that time.
 const BASE_CHECK_INTERVAL_MS = 10_000;
 const MAX_BASE_MISS_COUNT = 6;
+/** Separates two retries of the unresolved events, plus 1 ms for each REPEATS_PER_MS events. */
+const MIN_RETRY_INTERVAL_MS = 100;
 
 export interface MachineConfig extends AppFunctions {
   readonly storeId: string;
   readonly clientId: string;
   /** Another ID under which the log may hold pending events. */
   readonly formerClientId?: string | undefined;
-  readonly recoveryTimeoutMs?: number | undefined;
+  /** Reports whether a copy of the storage may push the event under another client ID, so that its ID alone identifies it. */
+  readonly isCopyable?: ((id: string) => boolean) | undefined;
 }
 
 /** What a device stores. */
@@ -57,7 +60,7 @@ export interface MachineState {
   readonly cursor: Cursor;
   /** The reducer's state at cursor. The machine updates it in place, with each checkpoint. */
   readonly view: StoredView;
-  /** Is set if the storage began with a recovery from another history. */
+  /** Is set if the server has lost a history of this storage. The machine updates it in place. */
   readonly recovery?: Recovery | undefined;
   /** In commit order. A resolution is set if it is known but waits for that of an earlier event. */
   readonly pending: readonly {
@@ -98,11 +101,13 @@ interface ConnectionState {
   readonly chain: Chain;
   /** Stops the node's blocks; see pauseCatchUp. */
   isPaused?: boolean;
+  /** Where the unresolved events were last retried. */
+  retriedSeq?: number;
   /** When the device began to wait for announced data. */
   waitStartTime: number | undefined;
   /** Set while it waits for the base of a pending event. */
   baseWait?: { checkTime: number; missCount: number } | undefined;
-  /** The first events of an atomic group of this device, or of partial blocks, until a block completes them. */
+  /** The events that may begin an atomic commit, until a later message completes them. */
   incompleteGroup?: RecordBatch | undefined;
 }
 
@@ -119,14 +124,10 @@ export class Machine {
   staleDecisionCount = 0;
   /** When flush must be called without further input. */
   deadline = Infinity;
-  /** All pushes wait until the cursor has reached it. */
-  minPushSeq = 0;
   /** Can delay the push of record, and so of all later ones, until another flush. */
   canPush: (record: LogRecord) => boolean = () => true;
-  /** Whether a node has just reported that no other client has pushed a pending event. */
-  areCopiesExcluded = false;
-  /** A change of its state causes a checkpoint. */
-  readonly recovery: RecoveryProgress | undefined;
+  /** A change of it causes a checkpoint. */
+  readonly recovery: Recovery | undefined;
 
   readonly #config: MachineConfig;
   #checkpointCursor: Cursor;
@@ -138,15 +139,19 @@ export class Machine {
   #connection!: ConnectionState;
   #effects: Effects = { messages: [], confirmed: [], ownEvents: [] };
   #hasBeenLive = false;
-  /** The Unix time of the current flush. */
-  #unixTime = 0;
+  #recoveryRevision: number | undefined;
+  #retryTime = -Infinity;
 
   constructor(config: MachineConfig, state: MachineState) {
     this.#config = config;
     this.cursor = this.#checkpointCursor = state.cursor;
     this.headSeq = state.cursor.seq;
-    this.#pending = new PendingList(config.clientId, config.formerClientId);
-    this.recovery = state.recovery && new RecoveryProgress(state.recovery, this.#pending, config.recoveryTimeoutMs);
+    const { recovery } = state;
+    [this.recovery, this.#recoveryRevision] = [recovery, recovery?.revision];
+    this.#pending = new PendingList(config.clientId, config.formerClientId, config.isCopyable, recovery?.state.count);
+    // The stored pending events may depend on these.
+    for (const { record, groupId, reason } of recovery?.events.values() ?? [])
+      if (!reason) this.#pending.add(record, { groupId }, undefined, true);
     for (const { record, metadata = {}, resolution } of state.pending) this.#pending.add(record, metadata, resolution);
     this.replaceView(state.view);
   }
@@ -166,11 +171,7 @@ export class Machine {
 
   /** Is like replaceView for the view at a later cursor. records are the logged versions of the own events in it, in order. */
   installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[]): void {
-    for (const record of records) {
-      const own = this.#pending.findUnresolved(record.id, record.clientId);
-      if (own) this.#resolveConfirmed(own, record);
-      else if (record.seq > this.cursor.seq) this.#observeConfirmed(record);
-    }
+    for (const record of records) this.#confirmListedEvent(record);
     this.cursor = cursor;
     this.#raiseHead(cursor.seq);
     this.replaceView(view);
@@ -193,16 +194,24 @@ export class Machine {
         // A new error would announce a change of the status at every flush.
         if (this.pushError?.message !== error.message) this.pushError = error;
       },
-      areCopiesExcluded: () => this.areCopiesExcluded,
       canPush: (record) => record.isTombstone || this.canPush(record),
-      hasReachedBase: (pending) => this.cursor.seq >= this.minPushSeq && this.#hasReachedBase(pending),
-      holdVersion: (now, pending, version) => this.#holdVersion(now, pending, version),
-      failConnection: () => {
-        this.#effects.error = this.pushError;
+      hasReachedBase: (pending) => this.#hasReachedBase(pending),
+      markUnresolved: (pending, reason) =>
+        this.#resolve(pending, { kind: "unresolved", record: pending.original, isReplaced: false, reason }, 0),
+      failConnection: (error) => {
+        this.#effects.error = error;
       },
     };
     const chain = new Chain(context, previousChain);
     return { isWelcomed: false, isCurrent: false, queue, chain, waitStartTime: undefined };
+  }
+
+  /** Is false while each confirmed event must be seen, so that a snapshot must not replace any. */
+  get canSkipEvents(): boolean {
+    return (
+      (!this.recovery || !!this.recovery.state.hasReachedHead) &&
+      !this.#pending.events.some(({ isCopyable }) => isCopyable)
+    );
   }
 
   get pendingCount(): number {
@@ -279,7 +288,6 @@ export class Machine {
         break;
       case "frame":
         connection.waitStartTime = undefined;
-        // The log ends inside a group only if it was imported from a part of another.
         if (connection.incompleteGroup) this.#applyConfirmed(connection.incompleteGroup);
         connection.incompleteGroup = undefined;
         this.#applyConfirmed(connection.queue.applyFrame(body.value, this.cursor));
@@ -334,7 +342,6 @@ export class Machine {
   /** Applies a verified batch that starts at the cursor. */
   #applyConfirmed(batch: RecordBatch): void {
     this.#raiseHead(batch.end.seq);
-    this.recovery?.checkAnchor(batch);
     if (SHOULD_GROUP_PAYLOADS && this.#config.reduce) decodePayloads(batch.records);
     const firstWrite = this.#confirmed.nextWrite;
     // A failure also undoes the earlier events of an atomic group of this device.
@@ -358,10 +365,16 @@ export class Machine {
     this.#advanceCursor(batch, firstWrite);
   }
 
-  #observeConfirmed(record: LogRecord): void {
-    if (this.#pending.isOwnClient(record.clientId))
-      this.#effects.ownEvents.push({ ...createOwnEvent(record), isFromOtherStorage: true });
-    this.recovery?.observeConfirmed(record);
+  /** Reports whether record is a pending or an unresolved event, which it then ends. */
+  #confirmListedEvent(record: LogRecord): boolean {
+    const { id, clientId } = record;
+    const own = this.#pending.findUnresolved(id, clientId);
+    if (own) this.#resolveConfirmed(own, record);
+    const entry = this.recovery?.events.get(id);
+    if (!entry || !(this.#pending.isOwnClient(clientId) || this.#pending.isCopyable(id))) return own !== undefined;
+    this.recovery?.setEvent(id, undefined);
+    this.#effects.ownEvents.push(createOwnEvent(record, entry.groupId));
+    return true;
   }
 
   /** Follows the confirmed view, which has just applied batch with the writes from number firstWrite on. */
@@ -369,10 +382,10 @@ export class Machine {
     if (batch.records.length === 0) return;
     for (const record of batch.records) {
       this.#scratch.confirm(record);
-      const own = this.#pending.findUnresolved(record.id, record.clientId);
-      if (own) this.#resolveConfirmed(own, record);
-      else this.#observeConfirmed(record);
-      if (own && this.#pending.isOwnClient(record.clientId)) this.recovery?.limitDiscarded(record.seq);
+      const isListed = this.#confirmListedEvent(record);
+      if (!this.#pending.isOwnClient(record.clientId)) continue;
+      if (!isListed) this.#effects.ownEvents.push({ ...createOwnEvent(record), isFromOtherStorage: true });
+      this.recovery?.countOwnEvent(record.seq, isListed);
     }
     this.cursor = batch.end;
     this.#effects.confirmed.push(batch);
@@ -417,24 +430,25 @@ export class Machine {
 
   #resolve(pending: PendingEvent, resolution: Resolution, seq: number): void {
     this.#pending.resolve(pending, resolution, seq);
+    this.recovery?.recordResolution(pending, resolution);
     this.#connection.chain.recordResolution(pending);
     this.#local.invalidateEvent(pending);
     this.pushError = undefined;
   }
 
-  /** Does the work that the inputs since the last call require, once for all of them. Only stored deadlines use unixTime. */
-  flush(now: number, unixTime = now): Effects {
-    this.#unixTime = unixTime;
+  /** Does the work that the inputs since the last call require, once for all of them. */
+  flush(now: number): Effects {
     this.#hasBeenLive ||= this.isLive;
     const effects = this.#effects;
-    effects.checkpoint = this.#takeCheckpoint();
     this.deadline = Infinity;
     if (this.#connection.isWelcomed) {
       const { chain, queue } = this.#connection;
+      if (!queue.isOverlapping) this.#retryUnresolved(now);
       const chainDeadline = queue.isOverlapping ? Infinity : chain.advance(now, this.cursor.seq);
       this.deadline = Math.min(this.deadline, chainDeadline);
       effects.error ??= this.#checkDelivery(now) ?? this.#checkBase(now);
     }
+    effects.checkpoint = this.#takeCheckpoint();
     this.#effects = { messages: [], confirmed: [], ownEvents: [] };
     return effects;
   }
@@ -443,8 +457,10 @@ export class Machine {
     // A restore may have removed the events that preceded an earlier connection's drop.
     const isAtHead = this.isLive && this.headSeq <= this.cursor.seq;
     const { outcomes, deferredOutcomes } = this.#pending.takeOutcomes(isAtHead ? Infinity : this.cursor.seq);
-    const hasChanged =
-      this.recovery?.takeChange(this.#hasBeenLive, this.#unixTime) || outcomes.length + deferredOutcomes.length > 0;
+    const { recovery } = this;
+    if (this.#hasBeenLive && !recovery?.state.hasReachedHead) recovery?.updateState({ hasReachedHead: true });
+    const hasChanged = recovery?.revision !== this.#recoveryRevision || outcomes.length + deferredOutcomes.length > 0;
+    this.#recoveryRevision = recovery?.revision;
     if (!hasChanged && areCursorsEqual(this.cursor, this.#checkpointCursor)) return undefined;
     this.#checkpointCursor = this.cursor;
     return { cursor: this.cursor, viewChanges: this.#confirmed.mergeIntoStored(), outcomes, deferredOutcomes };
@@ -467,8 +483,8 @@ export class Machine {
   }
 
   /** The server checks a replay only within the event's scope, so it would accept a decision that an older view has caused. */
-  #hasReachedBase({ metadata: { baseSeq } }: PendingEvent): boolean {
-    return baseSeq === undefined ? this.#hasBeenLive : this.cursor.seq >= baseSeq;
+  #hasReachedBase({ metadata: { baseSeq }, isFromLostHistory }: PendingEvent): boolean {
+    return baseSeq === undefined || isFromLostHistory ? this.#hasBeenLive : this.cursor.seq >= baseSeq;
   }
 
   /** Detects a log that was restored to between the stored cursor and an event's base, which the handshake cannot notice. */
@@ -492,22 +508,47 @@ export class Machine {
     return undefined;
   }
 
-  #holdVersion(now: number, pending: PendingEvent, { record, drop, isIgnored }: Version): boolean {
-    const { recovery } = this;
-    if (!recovery || recovery.getDeadline(pending) <= this.#unixTime) return false;
-    if (!isIgnored && areBytesEqual(record.bytes, pending.original.bytes)) return false;
-    recovery.recordHold(this.#unixTime);
-    this.deadline = Math.min(this.deadline, now + (recovery.getDeadline(pending) - this.#unixTime));
-    const reason = drop?.reason ?? "it would be replaced or have no effect";
-    const message = `waiting for other devices to recover, because event "${record.id}" does not apply to the log (${reason})`;
-    // A new error would announce a change of the status at every flush.
-    if (this.pushError?.message !== message) this.pushError = new LinealError("awaiting_recovery", message);
-    return true;
+  /** Makes the unresolved events that apply pending again, once for each connection and position. */
+  #retryUnresolved(now: number): void {
+    const [{ recovery }, connection, list] = [this, this.#connection, this.#pending];
+    if (!recovery || !this.isLive || connection.retriedSeq === this.cursor.seq) return;
+    if (recovery.unresolvedCount > 0 && now < this.#retryTime) {
+      this.deadline = this.#retryTime;
+      return;
+    }
+    connection.retriedSeq = this.cursor.seq;
+    if (recovery.unresolvedCount === 0) return;
+    this.#retryTime = now + MIN_RETRY_INTERVAL_MS + Math.floor(recovery.events.size / REPEATS_PER_MS);
+    const groups: RecoveredEvent[][] = [];
+    for (const event of recovery.listUnresolved()) {
+      if (event.hasTombstone || list.findUnresolved(event.record.id)) continue;
+      if (event.groupId && event.groupId === groups.at(-1)?.[0]?.groupId) groups.at(-1)?.push(event);
+      else groups.push([event]);
+    }
+    const target = new Layer(this.#confirmed);
+    let seq = this.cursor.seq + 1;
+    for (const group of groups) {
+      const members = group.map(({ record }) => list.createEvent(record, {}));
+      if (replayGroup(this.#config, target, members, seq)[0]?.version.drop) continue;
+      seq += group.length;
+      for (const { record, groupId } of group) {
+        recovery.setEvent(record.id, { record, groupId, reason: "" });
+        list.add(record, { groupId }, undefined, true);
+      }
+    }
   }
 
-  /** Returns the Recovery for a new storage. retained ends at the cursor. */
-  describeHistory(retained: RecordBatch, lastOwnId: string, discarded: EventRange): Recovery {
-    return describeHistory(this.#pending, retained, lastOwnId, discarded, this.recovery?.state);
+  /** Returns the Recovery for a new Machine at the start of the log. own has this one's events, and discarded counts the earlier ones. */
+  createRecovery(own: readonly OwnEvent[], discarded: EventRange): Recovery {
+    const { state, events } = this.recovery ?? {};
+    const recovered = own
+      .map(({ bytes, groupId }) => ({ record: decodeRecord(bytes, 0), groupId, reason: "" }))
+      .filter(({ record }) => !this.#pending.findUnresolved(record.id));
+    const remaining = [...(events?.values() ?? [])].map((event) => ({ ...event, hasTombstone: false }));
+    return new Recovery(
+      { count: (state?.count ?? 0) + 1, discarded: state ? mergeRanges(state.discarded, discarded) : discarded },
+      [...recovered, ...remaining],
+    );
   }
 
   /** Returns the state at the cursor. It is valid until the next input. */

@@ -7,11 +7,11 @@ export interface Metadata {
   /** The cursor of the view that the event was committed on. */
   readonly baseSeq?: number;
   /** The ID of the first event of an atomic commit. */
-  readonly groupId?: string;
+  readonly groupId?: string | undefined;
+  /** The RecoveryState.count of that view. */
+  readonly recoveryCount?: number | undefined;
   /** That of the tab that committed the event. */
   readonly reducerVersion?: number;
-  /** Is not stored. A copy of the storage may push the event under another client ID, so its ID alone identifies it. */
-  readonly mayHaveOtherClientId?: boolean;
 }
 
 /** An event as the app committed it. */
@@ -29,6 +29,9 @@ export interface Resolution {
   readonly reason: string;
 }
 
+/** Why a replay leaves an event out. No tombstone is sent for an unresolved one. */
+export type DropKind = Exclude<OutcomeKind, "confirmed">;
+
 /** The result of replaying a pending event: itself, a replacement or a tombstone. */
 export interface Version {
   readonly record: LogRecord;
@@ -41,7 +44,7 @@ export interface Version {
   /** Gives the version the whole store as its scope; see scratch.ts. */
   readonly isWidened?: boolean;
   /** Is set for a tombstone. */
-  readonly drop?: { readonly kind: "dropped" | "refused"; readonly reason: string };
+  readonly drop?: { readonly kind: DropKind; readonly reason: string };
 }
 
 /** An event from its commit until its outcome is reported. */
@@ -50,6 +53,12 @@ export interface PendingEvent {
   readonly metadata: Metadata;
   /** Counts the events that were added before it. */
   readonly position: number;
+  /** See MachineConfig. */
+  readonly isCopyable: boolean;
+  /** Makes a replay keep the event as it is, or leave it unresolved. */
+  readonly isFromLostHistory: boolean;
+  /** Marks an event of Recovery, whose outcome is not reported. */
+  readonly isRecovered: boolean;
   /** Whether the next pending event belongs to the same atomic group. */
   hasSuccessor: boolean;
   /** The version that the open chain has at chainIndex. */
@@ -72,48 +81,58 @@ export interface PendingEvent {
 /** Holds the pending events in commit order. */
 export class PendingList {
   readonly events: PendingEvent[] = [];
+  /** The events without an outcome. */
   readonly #byId = new Map<string, PendingEvent>();
   #nextPosition = 0;
-  #newlyResolved: Resolution[] = [];
+  #newlyResolved: PendingEvent[] = [];
 
   constructor(
     readonly clientId: string,
     readonly formerClientId?: string,
+    readonly isCopyable: (id: string) => boolean = () => false,
+    /** Is undefined unless the server has lost a history of this storage. */
+    readonly recoveryCount?: number,
   ) {}
 
   isOwnClient(clientId: string): boolean {
     return clientId === this.clientId || clientId === this.formerClientId;
   }
 
-  /** Returns -1 for an event that is not pending. */
-  findPosition(id: string): number {
-    return this.#byId.get(id)?.position ?? -1;
+  add(original: LogRecord, metadata: Metadata, resolution?: Resolution, isRecovered = false): void {
+    if (this.#byId.has(original.id) && !resolution) return;
+    const previous = this.events.at(-1);
+    if (previous && metadata.groupId && !resolution)
+      previous.hasSuccessor = previous.metadata.groupId === metadata.groupId;
+    const pending = this.createEvent(original, metadata, resolution, isRecovered);
+    this.#nextPosition++;
+    this.events.push(pending);
+    if (!resolution) this.#byId.set(original.id, pending);
   }
 
-  add(original: LogRecord, metadata: Metadata, resolution?: Resolution): void {
-    if (this.#byId.has(original.id)) return;
-    const position = this.#nextPosition++;
-    const previous = this.events.at(-1);
-    if (previous && metadata.groupId) previous.hasSuccessor = previous.metadata.groupId === metadata.groupId;
-    const pending = {
-      original,
+  /** Returns the element that add would append. */
+  createEvent(original: LogRecord, metadata: Metadata, resolution?: Resolution, isRecovered = false): PendingEvent {
+    const { baseSeq, recoveryCount = 0 } = metadata;
+    return {
+      original: original.clientId === this.clientId ? original : original.withClientId(this.clientId),
       metadata,
-      position,
+      position: this.#nextPosition,
+      isCopyable: this.isCopyable(original.id),
+      isFromLostHistory:
+        this.recoveryCount !== undefined && (baseSeq === undefined || recoveryCount < this.recoveryCount),
+      isRecovered,
       hasSuccessor: false,
       sent: undefined,
       chainIndex: 0,
       resolution,
       resolutionSeq: 0,
     };
-    this.events.push(pending);
-    this.#byId.set(original.id, pending);
   }
 
   /** Returns the pending event with this identity, unless it has an outcome. */
   findUnresolved(id: string, clientId = this.clientId): PendingEvent | undefined {
     const found = this.#byId.get(id);
-    if (!found || found.resolution) return undefined;
-    return this.isOwnClient(clientId) || found.metadata.mayHaveOtherClientId ? found : undefined;
+    if (!found) return undefined;
+    return this.isOwnClient(clientId) || found.isCopyable ? found : undefined;
   }
 
   /** Reports whether record is an unresolved event of an atomic group, other than its last. */
@@ -130,21 +149,23 @@ export class PendingList {
   resolve(pending: PendingEvent, resolution: Resolution, seq: number): void {
     pending.resolution = resolution;
     pending.resolutionSeq = seq;
-    this.#newlyResolved.push(resolution);
+    this.#byId.delete(pending.original.id);
+    if (!pending.isRecovered) this.#newlyResolved.push(pending);
   }
 
   /** Removes the events whose outcomes can be reported in commit order, and lists the new outcomes that must wait. */
   takeOutcomes(cursorSeq: number): { outcomes: Resolution[]; deferredOutcomes: Resolution[] } {
     const outcomes: Resolution[] = [];
-    for (const { original, resolution, resolutionSeq } of this.events) {
+    let count = 0;
+    for (const { resolution, resolutionSeq, isRecovered } of this.events) {
       if (!resolution || resolutionSeq > cursorSeq) break;
-      outcomes.push(resolution);
-      this.#byId.delete(original.id);
+      if (!isRecovered) outcomes.push(resolution);
+      count++;
     }
-    this.events.splice(0, outcomes.length);
-    return {
-      outcomes,
-      deferredOutcomes: this.#newlyResolved.splice(0).filter(({ record }) => this.#byId.has(record.id)),
-    };
+    this.events.splice(0, count);
+    const deferred = this.#newlyResolved
+      .splice(0)
+      .filter(({ position }) => position >= (this.events[0]?.position ?? Infinity));
+    return { outcomes, deferredOutcomes: deferred.map(({ resolution }) => resolution as Resolution) };
   }
 }

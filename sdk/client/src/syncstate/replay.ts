@@ -5,7 +5,7 @@ import { createRecord, type LogRecord } from "../eventlog/record.js";
 import { createValidRecord } from "../eventlog/validate.js";
 import type { LogEvent, NewEvent } from "../types.js";
 import type { Layer } from "./layer.js";
-import type { PendingEvent, Version } from "./pending.js";
+import type { DropKind, PendingEvent, Version } from "./pending.js";
 
 /** The app's pure functions. */
 export type AppFunctions = Pick<StoreOptions, "reduce" | "rebase" | "skipEvent">;
@@ -58,11 +58,7 @@ function removeStalePayload(replacement: NewEvent, original: LogEvent): NewEvent
   return dataJson === original.dataJson ? { ...rest, data } : replacement;
 }
 
-export function createTombstone(
-  { clientId, id, conflictKeys }: LogRecord,
-  kind: "dropped" | "refused",
-  reason: string,
-): Version {
+export function createTombstone({ clientId, id, conflictKeys }: LogRecord, kind: DropKind, reason: string): Version {
   return { record: createRecord({ clientId, id, conflictKeys, type: "", dataJson: "" }), drop: { kind, reason } };
 }
 

@@ -54,7 +54,6 @@ const outcomes = [];
 for await (const line of createInterface(process.stdin)) {
   const { name, events, storeId, url, path, reducerVersion } = JSON.parse(line);
   if (!store || name === "open" || name === "recover") {
-    const start = name === "recover" ? store?.getRecoverySnapshot() : undefined;
     await store?.close();
     store = await openStore({
       storeId: `${storeId}-typescript`,
@@ -62,7 +61,6 @@ for await (const line of createInterface(process.stdin)) {
       storage: sqliteFileStorage(`${path}-typescript`),
       server: { urls: [url] },
       startOffline: true,
-      start,
       reducerVersion,
       reduce: createReducer(reducerVersion),
       rebase,
@@ -72,6 +70,12 @@ for await (const line of createInterface(process.stdin)) {
     // A rebuild from the retained events runs in the background.
     for await (const { isViewOutdated } of store.changes({ signal: AbortSignal.timeout(60_000) }))
       if (!isViewOutdated) break;
+  }
+  if (name === "recover") {
+    store.goOnline();
+    await store.waitUntilSynced({ signal: AbortSignal.timeout(60_000) }).catch(() => {});
+    store.goOffline();
+    await store.recover();
   }
   let errorCode = "";
   try {

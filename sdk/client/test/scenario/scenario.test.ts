@@ -11,11 +11,12 @@ import { createPosition, formatPosition, type Position, parsePosition } from "..
 import type { Hello, Version } from "../../src/generated/lineal/v1/sync_pb.js";
 import { LinealError, type Message, ReducerError, ServerError, type View } from "../../src/index.js";
 import { listDrops } from "../../src/storage/saved-state.js";
+import { OwnLog } from "../../src/store/own-log.js";
 import type { OutgoingMessage } from "../../src/syncstate/chain.js";
 import { SUCCESSOR_FLAG } from "../../src/syncstate/group.js";
 import { type Checkpoint, Machine } from "../../src/syncstate/machine.js";
 import type { Commit, Resolution } from "../../src/syncstate/pending.js";
-import { EMPTY_RANGE, mergeRanges, type Recovery } from "../../src/syncstate/recovery.js";
+import { type OwnEvent, Recovery } from "../../src/syncstate/recovery.js";
 import { StoredView } from "../../src/syncstate/stored-view.js";
 import { REPOSITORY_DIRECTORY } from "../support/server.js";
 import { abbreviateList, formatEvent, formatRecord, formatScope, parseEvents, rebase, reduce } from "./app.js";
@@ -45,6 +46,8 @@ class Scenario {
     recovery: undefined as Recovery | undefined,
   };
   #unsaved: Checkpoint[] = [];
+  #own: OwnEvent[] = [];
+  #unsavedOwn: OwnEvent[] = [];
   readonly #drops: Drop[] = [];
   readonly #consumers = new Map<string | undefined, Position>();
   #output: string[] = [];
@@ -58,6 +61,7 @@ class Scenario {
     const status = [
       `status seq=${cursor.seq} head=${headSeq} pending=${pendingCount}`,
       isLive ? "live" : isWelcomed && "welcomed",
+      recovery?.unresolvedCount && `unresolved=${recovery.unresolvedCount}`,
       recovery?.unrecoverableCount && `unrecoverable=${recovery.unrecoverableCount}`,
       deadline !== Infinity && `deadline=${deadline - this.#now}`,
       pushError && `push_error=${classifyError(pushError)}`,
@@ -88,6 +92,7 @@ class Scenario {
         const records = parseEvents(command.words);
         const metadata = {
           baseSeq: machine.cursor.seq,
+          recoveryCount: machine.recovery?.state.count,
           groupId: command.name === "commit" ? undefined : records[0]?.id,
         };
         for (const record of records) {
@@ -96,8 +101,8 @@ class Scenario {
         }
         break;
       }
-      case "commit-late":
-        for (const record of parseEvents(command.words)) this.#saved.pending.push({ record, metadata: {} });
+      case "discard":
+        machine.recovery?.discardUnresolved(command.words);
         break;
       case "connect":
         this.#hello = machine.createHello("");
@@ -124,6 +129,11 @@ class Scenario {
         this.#printList("confirmed_view", formatView(machine.getConfirmedView()));
         this.#printList("view", formatView(machine.getView()));
         this.#printList("pending", machine.getPendingRecords().map(formatRecord));
+        if (machine.recovery?.unresolvedCount)
+          this.#printList(
+            "unresolved",
+            machine.recovery.listUnresolved().map(({ record }) => formatRecord(record)),
+          );
         break;
       case "stream":
         this.#advanceStream(command);
@@ -142,52 +152,36 @@ class Scenario {
       this.#saved.cursor = this.#server.getCursor(command.getNumber("at"));
       this.#saved.view.clear();
     }
-    this.#unsaved = [];
+    [this.#unsaved, this.#unsavedOwn] = [[], []];
+    const copiedIds = command.getNumber("copied") ? this.#saved.pending.map(({ record }) => record.id) : [];
     const config = {
       storeId: STORE_ID,
       clientId: "me",
       formerClientId: command.options.get("former"),
-      recoveryTimeoutMs: (command.getNumber("hours") || 1) * 3_600_000,
+      isCopyable: (id: string) => copiedIds.includes(id),
       reduce,
       rebase,
       skipEvent: () => command.getNumber("skip") === 1,
     };
-    const mayHaveOtherClientId = command.getNumber("copied") === 1;
-    const pending = this.#saved.pending.map((row) => ({ ...row, metadata: { ...row.metadata, mayHaveOtherClientId } }));
-    return new Machine(config, { ...this.#saved, pending, view: new StoredView(new Map(this.#saved.view.values)) });
+    return new Machine(config, {
+      ...this.#saved,
+      view: new StoredView(new Map(this.#saved.view.values)),
+      recovery: copyRecovery(this.#saved.recovery),
+    });
   }
 
   #recoverDevice(command: Command): void {
     this.#saveCheckpoints();
-    this.#drops.length = 0;
-    const { cursor: end, pending } = this.#saved;
-    const log = this.#server.log.slice(0, end.seq).map((record, index) => record.withSeq(index + 1));
-    const [startSeq, ownStartSeq] = [command.getNumber("retained_after"), command.getNumber("own_after")];
-    const own = log.filter(({ clientId }) => clientId === "me");
-    const discarded = own
-      .filter(({ seq }) => seq <= ownStartSeq)
-      .reduce((range, { seq }) => mergeRanges(range, { firstSeq: seq, lastSeq: seq, eventCount: 1 }), EMPTY_RANGE);
-    const retained = { start: this.#server.getCursor(startSeq), end, records: log.slice(startSeq) };
-    const recovered = own.filter(({ seq }) => seq > ownStartSeq);
-    // An event with a deferred outcome can be both confirmed and pending.
-    const unlisted = pending.filter(({ record }) => !recovered.some(({ id }) => id === record.id));
-    Object.assign(this.#saved, {
-      cursor: this.#server.getCursor(0),
-      view: new StoredView(),
-      pending: [
-        ...recovered.map((record) => ({ record: record.withSeq(0), metadata: {} })),
-        ...unlisted.map(({ record, metadata: { groupId } }) => ({ record, metadata: { groupId } })),
-      ],
-      recovery: {
-        ...this.#machine.describeHistory(retained, recovered.at(-1)?.id ?? "", discarded),
-        startTime: this.#now,
-      },
-    });
+    const own = new OwnLog(command.getNumber("own_size") || Infinity);
+    own.add(this.#own.splice(0));
+    const recovery = this.#machine.createRecovery(own.events, own.discarded);
+    Object.assign(this.#saved, { cursor: this.#server.getCursor(0), view: new StoredView(), recovery });
     this.#machine = this.#openDevice(command);
   }
 
   #saveCheckpoints(): void {
-    this.#saved.recovery = this.#machine.recovery?.state;
+    this.#saved.recovery = copyRecovery(this.#machine.recovery);
+    this.#own.push(...this.#unsavedOwn.splice(0));
     for (const { cursor, viewChanges, outcomes, deferredOutcomes } of this.#unsaved.splice(0)) {
       this.#saved.cursor = cursor;
       this.#saved.view.applyChanges(viewChanges);
@@ -200,7 +194,8 @@ class Scenario {
   }
 
   #flushDevice(): void {
-    const { messages, confirmed, checkpoint, error } = this.#machine.flush(this.#now);
+    const { messages, confirmed, ownEvents, checkpoint, error } = this.#machine.flush(this.#now);
+    this.#unsavedOwn.push(...ownEvents);
     if (this.#unsentHello) messages.unshift({ $case: "hello", value: this.#unsentHello });
     this.#unsentHello = undefined;
     for (const message of messages) this.#printList(...formatOutgoingMessage(message));
@@ -224,10 +219,11 @@ class Scenario {
       clientId: "me",
       cursor,
       pending: this.#machine.getPendingRecords(),
-      unresolved: new IdList(),
+      unsettled: new IdList(),
       drops: this.#drops,
     };
-    for (const { record } of this.#saved.pending) device.unresolved.append(record.id);
+    for (const { record } of [...this.#saved.pending, ...(this.#machine.recovery?.events.values() ?? [])])
+      if (!device.unsettled.has(record.id)) device.unsettled.append(record.id);
     const confirmed = this.#server.log
       .map((record, index) => record.withSeq(index + 1))
       .slice(position.confirmed.seq, cursor.seq);
@@ -244,6 +240,11 @@ class Scenario {
     }
     this.#output.push(...abbreviateList(lines), `cursor ${formatPosition(position)}`);
   }
+}
+
+function copyRecovery(recovery: Recovery | undefined): Recovery | undefined {
+  const events = [...(recovery?.events.values() ?? [])].map((event) => ({ ...event, hasTombstone: false }));
+  return recovery && new Recovery(recovery.state, events);
 }
 
 /** The reason of a refusal is omitted, because its text is each SDK's own. */

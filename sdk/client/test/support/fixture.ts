@@ -1,7 +1,8 @@
-import { rmSync } from "node:fs";
+import { copyFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { afterAll, beforeAll, onTestFinished } from "vitest";
 import { createReader, memoryStorage, openStore, type StorageBackend, type StoreOptions } from "../../src/index.js";
+import { sqliteFileStorage } from "../../src/node.js";
 import { collect, type Events, jobsApp, listEvents, type Values } from "./jobs.js";
 import { createTemporaryDirectory, LinkProxy, TestNode } from "./server.js";
 
@@ -31,6 +32,13 @@ export function createTemporaryPath(name = "store.db"): string {
   const directory = createTemporaryDirectory();
   onTestFinished(() => rmSync(directory, { recursive: true, force: true }));
   return join(directory, name);
+}
+
+/** Returns a copy of the SQLite file at name in testdata. */
+export function copyStorage(name: string): StorageBackend {
+  const path = createTemporaryPath();
+  copyFileSync(new URL(`../../testdata/${name}`, import.meta.url), path);
+  return sqliteFileStorage(path);
 }
 
 /** Opens a store of the jobs app that closes with the test. */

@@ -15,6 +15,7 @@ import {
 } from "../../src/index.js";
 import { usePendingEvents, useSyncStatus, useView } from "../../src/react.js";
 import { collect, type Events, jobsApp, listEvents, type Values } from "./jobs.js";
+import { readOwnLog } from "./own-log.js";
 
 class Tab {
   store!: Store<Events, Values>;
@@ -23,6 +24,10 @@ class Tab {
   readonly messages: Message<Events>[] = [];
   jobRenderCount = 0;
   #jobsRoot: Root | undefined;
+
+  readOwnLog() {
+    return readOwnLog(indexedDbStorage(this.store.storeId));
+  }
 
   async open(
     storeId: string,
@@ -46,21 +51,6 @@ class Tab {
   async reopenStores(storeId: string, clientIds: readonly string[], name = storeId): Promise<void> {
     const options = { storeId, storage: indexedDbStorage(name), server: { urls: [] } };
     await Promise.all(clientIds.map((clientId) => openStore({ ...options, clientId }).then((store) => store.close())));
-  }
-
-  /** Replaces store with the one of its recovered storage. */
-  async recover(url: string, name = `${this.store.storeId}.recovered`, reducerVersion = 1): Promise<void> {
-    const { storeId, clientId } = this.store;
-    const [start, storage] = [this.store.getRecoverySnapshot(), indexedDbStorage(name)];
-    this.store = await openStore({
-      storeId,
-      clientId,
-      reducerVersion,
-      start,
-      storage,
-      server: { urls: [url] },
-      ...jobsApp,
-    });
   }
 
   /** Returns the IDs. Each event has its own transaction. */

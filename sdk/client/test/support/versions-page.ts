@@ -1,6 +1,7 @@
 // The page of the tests with tabs of different versions. They reach it through the global `versionedTab`.
 import { indexedDbStorage, openStore, type Store } from "../../src/index.js";
 import type { Events, Values } from "./jobs.js";
+import { readOwnLog } from "./own-log.js";
 import { createApp } from "./versioned-app.js";
 
 class VersionedTab {
@@ -8,6 +9,10 @@ class VersionedTab {
   readonly confirmedSeqs: number[] = [];
   isCallbackHanging = false;
   readonly observedViews = new Set<string>();
+
+  readOwnLog() {
+    return readOwnLog(indexedDbStorage(this.store.storeId));
+  }
 
   async open(storeId: string, url: string, reducerVersion: number, failedSeq: number): Promise<void> {
     const app = createApp(reducerVersion);

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// takeUnsavedOwnEvents returns the part of the own log that the storage lacks, or nil.
+func (s *Store) takeUnsavedOwnEvents() *syncstate.OwnLog {
+	if s.savedOwnSeq == s.own.GetLastSeq() {
+		return nil
+	}
+	index := sort.Search(len(s.own.Events), func(index int) bool { return s.own.Events[index].Seq > s.savedOwnSeq })
+	s.savedOwnSeq = s.own.GetLastSeq()
+	return &syncstate.OwnLog{Events: slices.Clone(s.own.Events[index:]), Discarded: s.own.Discarded}
+}
+
+// loadOwnEvents also takes the retained events, which in a file of schema version 2 are the only copy.
+func (s *Store) loadOwnEvents(stored syncstate.OwnLog, snapshotSeq uint64) {
+	var events []syncstate.OwnEvent
+	for _, record := range s.retained.decodeAll() {
+		if record.Seq > max(stored.GetLastSeq(), snapshotSeq) && s.machine.IsOwnClient(record.ClientID) {
+			events = append(events, syncstate.OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes)})
+		}
+	}
+	s.own, s.savedOwnSeq = stored, stored.GetLastSeq()
+	s.own.Add(events, s.options.RecoverySize)
+}
+
+func (t *sqliteTransaction) saveOwnLog(unsaved *syncstate.OwnLog) {
+	if unsaved == nil {
+		return
+	}
+	for _, event := range unsaved.Events {
+		t.execute(`INSERT INTO own_events VALUES (?, ?, ?)`, event.Seq, event.Record, event.GroupID)
+	}
+	if unsaved.Discarded.EventCount > 0 {
+		t.execute(`DELETE FROM own_events WHERE seq <= ?`, unsaved.Discarded.LastSeq)
+		t.saveProperty(discardedProperty, unsaved.Discarded)
+	}
+}
+
+func (t *sqliteTransaction) loadOwnLog() (log syncstate.OwnLog) {
+	t.loadProperty(discardedProperty, &log.Discarded)
+	var event syncstate.OwnEvent
+	t.scanRows(`SELECT seq, record, group_id FROM own_events ORDER BY seq`, []any{&event.Seq, &event.Record, &event.GroupID}, func() error {
+		log.Add([]syncstate.OwnEvent{event}, math.MaxInt)
+		_, err := eventlog.DecodeRecord(event.Record)
+		return err
+	})
+	return log
+}
+
+// deleteLostHistory precedes the checkpoint of a recovery.
+func (t *sqliteTransaction) deleteLostHistory() {
+	t.execute(`DELETE FROM own_events; DELETE FROM confirmed; DELETE FROM recovered`)
+	t.execute(`DELETE FROM properties WHERE name IN (?, ?)`, discardedProperty, abandonedProperty)
+}
+
+func (t *sqliteTransaction) saveRecovered(changes []syncstate.RecoveredChange) {
+	for _, change := range changes {
+		if change.IsRemoved {
+			t.deleteRecovered(change.Event.ID)
+			continue
+		}
+		t.execute(`INSERT INTO recovered (event_id, record, group_id, reason) VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET reason = excluded.reason`,
+			change.Event.ID, eventlog.AppendRecord(nil, &change.Event), change.GroupID, change.Reason)
+	}
+}
+
+func (t *sqliteTransaction) deleteRecovered(ids ...string) {
+	for _, id := range ids {
+		t.execute(`DELETE FROM recovered WHERE event_id = ?`, id)
+	}
+}
+
+func (t *sqliteTransaction) loadRecovered() (events []syncstate.RecoveredEvent) {
+	var (
+		data  []byte
+		event syncstate.RecoveredEvent
+	)
+	t.scanRows(`SELECT record, group_id, reason FROM recovered ORDER BY position`, []any{&data, &event.GroupID, &event.Reason}, func() error {
+		record, err := eventlog.DecodeRecord(data)
+		event.Event = record.Event
+		events = append(events, event)
+		return err
+	})
+	return events
+}

@@ -1,0 +1,64 @@
+package syncstate
+
+// OwnEvent is a confirmed event of this client.
+type OwnEvent struct {
+	Seq     uint64
+	Record  []byte
+	GroupID string
+	// IsFromOtherStorage is not stored. It reports that the event was never pending here, so GroupID is unknown.
+	IsFromOtherStorage bool
+}
+
+// EventRange counts a client's events from FirstSeq to LastSeq.
+type EventRange struct {
+	FirstSeq   uint64 `json:"first_seq"`
+	LastSeq    uint64 `json:"last_seq"`
+	EventCount int    `json:"event_count"`
+}
+
+// Merge returns a range with the events of both.
+func (r EventRange) Merge(other EventRange) EventRange {
+	switch {
+	case r.EventCount == 0:
+		return other
+	case other.EventCount == 0:
+		return r
+	}
+	return EventRange{min(r.FirstSeq, other.FirstSeq), max(r.LastSeq, other.LastSeq), r.EventCount + other.EventCount}
+}
+
+// OwnLog holds the client's latest confirmed events, in log order, for a recovery.
+// The events of other clients never displace them.
+type OwnLog struct {
+	Events []OwnEvent
+	// Discarded counts the events before them.
+	Discarded EventRange
+	size      int
+}
+
+// GetLastSeq returns the sequence number of the last event that was added, or 0.
+func (l *OwnLog) GetLastSeq() uint64 {
+	if len(l.Events) == 0 {
+		return l.Discarded.LastSeq
+	}
+	return l.Events[len(l.Events)-1].Seq
+}
+
+// Add appends the events that are new to l. It discards the oldest beyond maxSize
+// bytes, and never only a part of an atomic commit.
+func (l *OwnLog) Add(events []OwnEvent, maxSize int) {
+	for _, event := range events {
+		if event.Seq > l.GetLastSeq() {
+			if event.IsFromOtherStorage {
+				event.GroupID = inferGroupID(event, l.Events)
+			}
+			l.Events, l.size = append(l.Events, event), l.size+len(event.Record)
+		}
+	}
+	for groupID := ""; len(l.Events) > 0 && (l.size > maxSize || (groupID != "" && l.Events[0].GroupID == groupID)); {
+		first := l.Events[0]
+		l.Discarded = l.Discarded.Merge(EventRange{FirstSeq: first.Seq, LastSeq: first.Seq, EventCount: 1})
+		l.Events[0], l.Events = OwnEvent{}, l.Events[1:]
+		l.size, groupID = l.size-len(first.Record), first.GroupID
+	}
+}
