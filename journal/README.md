@@ -15,7 +15,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K9](k009-view-older-than-pending-commit.md) | fixed | After a reload, the view could be older than the one on which a pending commit was made |
 | [K10](k010-second-history-after-empty-start.md) | fixed | Initial nodes that started empty acknowledged a second history |
 | [K11](k011-old-disks-on-a-majority.md) | detected | Old disk copies on a majority, or empty disks on all nodes, went unnoticed |
-| [K12](k012-old-disk-beside-wiped-voter.md) | **partly fixed** | An old disk beside a wiped former voter revived a stale history |
+| [K12](k012-old-disk-beside-wiped-voter.md) | fixed | An old disk beside a wiped former voter revived a stale history |
 | [K13](k013-recovered-event-dropped-after-timeout.md) | fixed | An acknowledged event is dropped if its dependency returns after 1 to 24 hours |
 | [K14](k014-refusal-repeated-as-drop.md) | fixed | After a crash, a refusal is reported again as a drop |
 | [K15](k015-infinite-numbers-and-gateway-errors.md) | fixed | TypeScript stores `[1e999]` as `[null]`, and a gateway's error counts as a node's |
@@ -48,7 +48,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K42](k042-checkpoint-past-callback.md) | fixed | A Go device permanently lacks events after a kill during a snapshot download |
 | [K43](k043-backup-splits-refusal.md) | fixed | After a restore, every backup failed, the scan stopped the partition, and `accept-data-loss` erased it |
 | [K44](k044-assert-leaves-one-copy.md) | fixed | A true `assert-disk-current` and one lost disk emptied most stores |
-| [K45](k045-assert-revives-old-history.md) | **partly fixed** | After `assert-disk-current`, the missing node revived the earlier history |
+| [K45](k045-assert-revives-old-history.md) | fixed | After `assert-disk-current`, the missing node revived the earlier history |
 | [K46](k046-grown-node-old-disk.md) | fixed | A disk copy from before a single node grew overwrote the cluster's history |
 | [K47](k047-join-with-foreign-directory.md) | fixed | `--join` served the data directory of another cluster |
 | [K48](k048-second-data-loss-stale-relay.md) | fixed | After a second `accept-data-loss`, a node served the lost history |
@@ -136,7 +136,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K130](k130-nginx-hides-cut-response-from-http-1-0.md) | fixed | Through nginx, a cut response looked complete to an HTTP/1.0 client |
 | [K131](k131-independent-event-waits-after-reopen.md) | fixed | After a restart, an event without conflicts waited for the whole catch-up |
 | [K132](k132-livestore-stalls-after-restore.md) | fixed | A LiveStore event stayed pending after a restore, without an error |
-| [K133](k133-restart-waits-for-unrelated-node.md) | **partly fixed** | Two voters that restart together, one on an empty disk, wait for failed nodes |
+| [K133](k133-restart-waits-for-unrelated-node.md) | withdrawn | Two voters that restart together, one on an empty disk, wait for failed nodes |
 | [K134](k134-drain-returns-early.md) | fixed | `drain` reported a node as drained, and the advised `remove` was refused |
 | [K135](k135-push-rerun-after-other-success.md) | fixed | A rerun of `push` stored its lines twice if another push had succeeded in between |
 | [K136](k136-refusal-through-old-gateway.md) | fixed | During an upgrade, a refusal was reported as a drop |
@@ -150,7 +150,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K145](k145-second-recovery-drops-before-dependency.md) | fixed | A second recovery dropped an acknowledged event without waiting for its dependency |
 | [K146](k146-late-commit-dropped-before-dependency.md) | fixed | A late commit of the old storage was dropped without waiting for its dependency |
 | [K147](k147-recovery-repeats-events-of-copy.md) | fixed | A recovery committed again the events that a copy had pushed as another client |
-| [K148](k148-old-disk-after-data-loss.md) | **partly fixed** | After `accept-data-loss`, an old disk revived a partition that had moved or grown |
+| [K148](k148-old-disk-after-data-loss.md) | fixed | After `accept-data-loss`, an old disk revived a partition that had moved or grown |
 | [K149](k149-assertion-with-old-disks.md) | fixed | `assert-disk-current` did not end the wait of disks that are older than their peer files |
 | [K150](k150-store-rate-starves-distant-clients.md) | fixed | At a store's rate limit, the nearest clients took the whole rate |
 | [K151](k151-reset-waits-for-gone-nodes.md) | fixed | A restart during `accept-data-loss --gone` left partitions waiting for the gone nodes |
@@ -178,7 +178,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K173](k173-truncated-log-of-single-node.md) | fixed | A single node silently lost the events of a truncated write-ahead log |
 | [K174](k174-liveness-probe-aborts-repair.md) | fixed | The liveness probe aborted every long repair |
 | [K175](k175-restore-keeps-substitution-watermark.md) | fixed | After a restore of all disks, a restart waited for an excluded node |
-| [K176](k176-four-replicas-need-another-assertion.md) | **open** | With four replicas, each restart needs another `assert-disk-current` |
+| [K176](k176-four-replicas-need-another-assertion.md) | **partly fixed** | With four replicas, each restart needs another `assert-disk-current` |
 | [K177](k177-repair-fills-half-full-disk.md) | **partly fixed** | The repair of a disk that is more than half full fills it |
 | [K178](k178-large-replays-wait-in-window.md) | fixed | Large replays waited in the push window, and a contended store nearly stopped |
 | [K179](k179-slow-read-blocks-other-stores.md) | fixed | With a small budget, one slow disk read blocked the log reads of all stores |
@@ -319,7 +319,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K314](k314-stopped-device-loses-connection.md) | fixed | A stopped device loses its connection while no replica answers |
 | [K315](k315-feed-repeats-unchanged-stores.md) | fixed | The change feed repeats partitions once 131,072 stores have changed |
 | [K316](k316-drain-discards-excluded-replica.md) | fixed | A drain during an outage discards replicas of the excluded node |
-| [K317](k317-unfinished-copy-refuses-assertion.md) | **partly fixed** | `assert-disk-current` refuses while a move's destination has no copy |
+| [K317](k317-unfinished-copy-refuses-assertion.md) | fixed | `assert-disk-current` refuses while a move's destination has no copy |
 | [K318](k318-livestore-failed-repair-is-skipped.md) | fixed | A LiveStore store continues after a failed repair of its state |
 | [K319](k319-learner-follows-deposed-leader.md) | fixed | The source of a move keeps following a leader that has stepped down |
 | [K320](k320-too-few-domains-refuse-drain.md) | fixed | With fewer failure domains than replicas, drains and assertions are refused |
@@ -417,7 +417,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K412](k412-serverless-tab-livelocks-owner.md) | fixed | A tab without a server livelocks an owner with a slow callback |
 | [K413](k413-serverless-owner-ignores-offline.md) | fixed | Beside an owner without a server, an offline tab pushes |
 | [K414](k414-livestore-duplicate-reuses-session.md) | fixed | A duplicated LiveStore tab gets a closed duplicate's documents |
-| [K415](k415-exclusion-relies-on-stalled-disk.md) | **open** | A pause beside a stalled disk stops partitions that have two healthy nodes |
+| [K415](k415-exclusion-relies-on-stalled-disk.md) | fixed | A pause beside a stalled disk stops partitions that have two healthy nodes |
 | [K416](k416-eventsource-from-head-skips-events.md) | fixed | In Firefox, an `EventSource` with `from=head` skips events |
 | [K417](k417-push-rerun-discards-saved-ids.md) | fixed | The rerun of a push on a full disk stores its events twice |
 | [K418](k418-zero-padded-number-is-octal.md) | fixed | The command line reads a zero-padded number as octal |
@@ -432,7 +432,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K427](k427-old-disk-revives-moved-partition.md) | fixed | One old disk revives a moved partition with three voters |
 | [K428](k428-livestore-rebase-reads-stale-cache.md) | fixed | In a LiveStore rebase, materializers read the state from before the rollback |
 | [K429](k429-livestore-rebase-shifts-autoincrement.md) | fixed | A LiveStore rebase shifts the IDs of an `autoIncrement` column |
-| [K430](k430-blocked-bulk-connection.md) | **open** | A blocked bulk connection gets no detour |
+| [K430](k430-blocked-bulk-connection.md) | fixed | A blocked bulk connection gets no detour |
 | [K431](k431-skipped-recovery-creates-storage.md) | fixed | A tab that skips a recovery and begins the next commits a dropped event |
 | [K432](k432-cleanup-deletes-foreign-files.md) | fixed | A node deletes the operator's files in `snapshots/` |
 | [K433](k433-dev-reports-another-cluster-ready.md) | fixed | `dev` reports another cluster as its own |

@@ -1,5 +1,5 @@
 # K12: an old disk beside a wiped former voter revived a stale history
-Status: partly fixed
+Status: fixed
 
 **Found by** the simulator, during the work on [exclusion](exclusion.md). A partition with two voters moved away. One of them was wiped, and the other returned to a copy from before the move. They elected a leader. The first fix needed the wiped node to have received the map, and covered neither a sole voter nor a wiped node that starts with the initial map.
 
@@ -12,3 +12,5 @@ Status: partly fixed
 **Tests.** `TestOldDiskBesideAWipedFormerVoterRevivesNothing` and `TestOldDiskThatIsKnownToLackNodesRevivesNothing` reproduce it, and fail without the fix. There is no script.
 
 **Cost.** One of two voters that restarts while the other has neither data nor [watermarks](k133-restart-waits-for-unrelated-node.md) waits for the metadata group or for all nodes. `assert-disk-current` ends the wait.
+
+**In 0.4.0.** Closed by [the rule for lost disks](lost-disks-are-no-evidence.md): one of two disks is no majority. `TestOldDiskWithoutAPeerFileBesideAWipedFormerVoterRevivesNothing` was the expected failure.

@@ -1,5 +1,5 @@
 # K45: after `assert-disk-current`, the missing node revived the earlier history
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester of replication. Nodes 1 and 3 had continued without node 2. Then node 3 paused, node 1 lost its disk and node 2 returned. Nodes 1 and 2 acknowledged 20 pushes at used sequence numbers.
 
@@ -21,3 +21,5 @@ The assertion cannot write to node 2, and node 1's disk has forgotten it. So nod
 **Tests.** `TestSubstitutedVoterDoesNotReviveItsHistory`, `TestSubstitutedVoterAsksALearnerThatRuns` and `TestSubstitutedVoterStopsIfBothOtherDisksAreLost` fail at 0ceb210. The model fails with `IGNORE_SUBSTITUTE`, and the simulator catches the planted bug `skip_substitute`. The script holds with and without its control. `TestKnownBugSubstitutedVoterRevivesItsHistoryWhileTheLearnerIsSilent` shows the two cases without watermarks, and `TestWatermarksKeepASubstitutedVoterFromRevivingItsHistory` their fix. The simulator now also rolls back disks after an assertion, on nodes that have their watermarks. Without that condition, one of 20,000 seeds met the open case.
 
 **Cost.** With one node excluded and down, a voter that restarts while the other has an empty disk and no watermark file waits for the excluded node, or for `accept-data-loss --gone`. It used to continue. If both voters restart together on their disks, they wait 1 s for the excluded node. A missing node that runs 0.2.0 does not apply the rule.
+
+**In 0.4.0.** Substitution is gone; see [the rule for lost disks](lost-disks-are-no-evidence.md). Case 2 is closed, and the missing nodes may be running (`TestVoterThatWasOnlyCutOffRevivesNothingBesideAnEmptyDisk`, `TestAssertionsOnBothSidesOfANetworkPartitionKeepOneHistory`). Case 1 without the watermark file is two old copies of three, which is [K11](k011-old-disks-on-a-majority.md).

@@ -16,3 +16,5 @@ The map's epoch also fences the former membership. Relays ignore its leaders, an
 **Tests.** `TestEveryNodeServesAPartitionWhoseReplicasAreAllGone` fails at 0ceb210. `TestGoneReplicasThatReturnTogetherDoNotResumeTheirHistory` fails without the start's check. The script holds with and without its control.
 
 **Cost.** In a cluster with more nodes than replicas, a restarted node's replicas take part up to 1 s later while another node is down.
+
+**In 0.4.0.** Gone nodes that run out of contact with all others hold a majority of the earlier membership, so no rule can stop them. The fault model lists that as a false statement of the operator.

@@ -1,5 +1,5 @@
 # K148: after `accept-data-loss`, an old disk revived a partition that had moved or grown
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester of replication. With one replica, a node was drained after a reset, and restarted on a copy from before the drain while the others were paused. It acknowledged 8 used sequence numbers.
 
@@ -12,3 +12,5 @@ Status: partly fixed
 **Tests.** `TestOldDiskOfAResetSoleVoterRevivesNothing` and `TestOldDiskOfASoleSurvivorListensForNodesThatJoinedLater` fail without the fix. `TestSoleSurvivorRestartsWithoutTheGoneNodes` covers the exemption, and `TestKnownBugOldDiskOfASoleSurvivorWithoutAPeerFile` the open case. The script holds with and without its control.
 
 **Cost.** That 1 s. Nodes that release 0.2.0 was told are gone are not stored, so a sole voter awaits them until they are removed.
+
+**In 0.4.0.** A sole voter has watermarks too, which expose the copy. Without them it is [K11](k011-old-disks-on-a-majority.md) with one voter, but its history no longer replaces the others' events: one side stops (`TestSecondHistoryOfASoleSurvivorReplacesNoCommittedEvent`; see [the rule for lost disks](lost-disks-are-no-evidence.md)).

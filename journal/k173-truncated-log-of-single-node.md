@@ -14,3 +14,5 @@ Status: fixed
 **Test.** `TestLostEndOfSyncedRecordsIsReported` fails without the fix. `TestDamageBeforeLastRecordIsReported` now leaves the new file out of the segments that it damages. The script holds with and without its control.
 
 **Cost.** One write of 1 µs for each sync. A loop of 1 kB appends with syncs took 257 to 320 µs each, and 240 to 275 µs before, in three runs on a busy machine.
+
+**In 0.4.0.** A single node has a watermark file, which is synced every 0.5 s. A log that ends before it stops the partition. Damage within the last 0.5 s before a power loss is noticed only when a client proves the loss.

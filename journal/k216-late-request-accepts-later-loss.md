@@ -15,3 +15,5 @@ Status: fixed
 **Rerun.** The late request got 409 and the event was kept, in 2 of 2 runs. The control held.
 
 **Cost.** `accept-data-loss --yes` and `assert-disk-current ID` ask the nodes once more, which takes up to 2 s beside a silent one. That request caused [K248](k248-recovery-commands-fail-behind-nginx.md).
+
+**In 0.4.0.** The conditions are required. A confirmation also carries `loss_id`, a digest of the losses with their terms and log indexes (the terms alone stay the same if the leader is among the silent nodes), so it covers no later outage of the same processes. An assertion and its orders reach each node in one call, which is bound to that node's start ID. A late assertion for the same processes is still true, because it no longer speaks of the missing nodes.

@@ -1,6 +1,6 @@
 # K317: `assert-disk-current` refuses while a move's destination has no copy
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester of [K267](k267-moved-group-refuses-assertion.md), by reading. The substitution of [K44](k044-assert-leaves-one-copy.md) caused it: 0.2.0 resumes these partitions. It breaks R1 with E10. No event is lost.
 
@@ -19,3 +19,5 @@ Status: partly fixed
 **Tests.** `TestDestinationSubstitutesBeforeItsFirstSnapshot` fails without the first fix, and `TestSubstitutionOmitsARestartedDestinationWithoutACopy` without the second. The latter passed 400 seeds, each with a lost disk and a second assertion. `repro/replication/unfinished-copy-refuses-assertion` held in 2 of 2 runs, and with its control.
 
 **Cost.** Such a partition resumes only when the destination has its copy. If that takes over 30 s, the command fails with a timeout while the substitution continues.
+
+**In 0.4.0.** A promotion omits the newest learner for any number of replicas, because its source has every committed membership change (`TestPromotionOmitsARestartedDestinationAmongFiveReplicas`; see [the rule for lost disks](lost-disks-are-no-evidence.md)). It no longer waits for the destination's copy.

@@ -28,3 +28,5 @@ Node 1 logs that its data directory is older than the watermark file. In 3 of 3 
 **Tests.** `TestVoterBehindItsWatermarksAwaitsTheLearner`, `TestGroupStopsIfNoLogReachesTheWatermarks` and `TestLossIsFoundOnlyWhileNoVoterReachesTheWatermark` fail without the fix. The script held with and without its control.
 
 **Cost.** After a restore of all disks, one remaining watermark file can stop a partition with two voters until `accept-data-loss`. The procedure deletes all of them.
+
+**In 0.4.0.** Every group has an applied watermark, and any replica behind it is lost, so the first two uncovered cases need an intact majority; see [the rule for lost disks](lost-disks-are-no-evidence.md). The third is [K11](k011-old-disks-on-a-majority.md).

@@ -13,3 +13,5 @@ Status: partly fixed
 **Test.** `TestRebuildFinishesWhileAVoterKeepsLosingItsDisk` fails without the fix. `repro/replication/empty-voter-cancels-rebuild` held with and without its control. `TestKnownBugOneOfFourVotersKeepsLosingItsDisk` is expected to fail.
 
 **Cost.** The partition has one voter fewer until the successor has its copy.
+
+**In 0.4.0.** New clusters have 1, 3 or 5 replicas, so the remainder concerns only clusters that were created with two or four.

@@ -23,3 +23,5 @@ The two processes never run at once there. If they do, `/v1/admin/cluster` lists
 **Limits.** Peers of 0.2.0 ignore no process. The model also fails if both peers restart without the replacement's generation, which takes two crashes before one sync ends, or two lost disks.
 
 **Cost.** Each start of a node causes one synced write on every node. A start on an empty or old disk takes one more round trip if its clock is behind the node's last generation.
+
+**In 0.4.0.** A peer's answer counts only once it has stored the generation, unless its disk has stalled for 0.5 s. The model then holds for two restarts. Requiring that of one peer only was not enough: the model still failed. What remains needs a stalled disk and two crashes during one comparison, or a lost disk beside the replaced one. A restart takes one more sync and about 10 ms.

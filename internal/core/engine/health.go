@@ -55,6 +55,14 @@ func (e *Engine) ReportUnansweredCall(now time.Time, nodeID uint64) {
 	e.health.RecordUnansweredCall(now, nodeID)
 }
 
+// ReportBulkTimeout reports that a bulk connection to a node could not be opened in time.
+func (e *Engine) ReportBulkTimeout(now time.Time, nodeID uint64) {
+	if e.health.RecordBulkTimeout(now, nodeID) {
+		// The next attempt renews the detour if it fails too.
+		e.outbox.addRouted(Message{To: nodeID, IsBulk: true, Envelope: &peerwire.Envelope{}})
+	}
+}
+
 // renewTimeouts restarts the timeouts for the messages that wait behind a large one from or to a node.
 func (e *Engine) renewTimeouts(now time.Time, nodeID uint64, isInbound bool) {
 	// The readers of an evicted node must learn that they are stale.

@@ -76,3 +76,20 @@ func TestSlowLinkStaysInUseUnlessADetourIsNeededAndFaster(t *testing.T) {
 		}
 	}
 }
+
+func TestBulkTimeoutStartsADetourOnlyBesideAWorkingLiveConnection(t *testing.T) {
+	c := startCluster(1, 3, nil)
+	monitor := c.nodes[0].monitor
+	c.run(4 * time.Second)
+	require.True(t, monitor.RecordBulkTimeout(c.readClock(), 2))
+	c.run(time.Second)
+	require.EqualValues(t, 3, monitor.FindDetour(2))
+	c.run(5 * time.Second)
+	require.Empty(t, monitor.Verdict().Detours)
+
+	c.isCut = func(from, to *testNode) bool { return from.ID == 2 || to.ID == 2 }
+	c.run(2 * time.Second)
+	c.isCut = nil
+	c.run(time.Second)
+	require.False(t, monitor.RecordBulkTimeout(c.readClock(), 2))
+}

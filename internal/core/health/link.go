@@ -23,6 +23,9 @@ const (
 	reconnectTime = time.Second
 	// A silent node is unreachable once minUnansweredCount probes through third nodes have had no answer.
 	minUnansweredCount = 3
+	// bulkHandshakeTimeout is that of the transport. The detour after it outlasts the next attempt.
+	bulkHandshakeTimeout = 3 * time.Second
+	bulkHoldTime         = 5 * time.Second
 	// unusedTimeout ends the probes of a link to a node that is no neighbor, unless it has a detour.
 	unusedTimeout = 5 * time.Second
 )
@@ -35,6 +38,8 @@ type link struct {
 	// receiveTime is the arrival of the last direct message, and contactTime the last proof of contact in both directions.
 	receiveTime, contactTime time.Duration
 	hasReceived              bool
+	// receiveStartTime is the first direct message after the last silence.
+	receiveStartTime time.Duration
 
 	// While isWaiting, no direct message has arrived since the request at waitStartTime.
 	isWaiting     bool
@@ -59,6 +64,8 @@ type link struct {
 	// Until slowEndTime, a detour replaces the direct link because of slowPeriod.
 	slowEndTime time.Duration
 	slowPeriod  slowPeriod
+	// Until bulkEndTime, it does so because only the bulk connection cannot be opened.
+	bulkEndTime time.Duration
 	// A complaint before holdEndTime continues the cut from cutStartTime, even if that has ended early.
 	cutStartTime, holdEndTime time.Duration
 	// While hasComplaint, every answer since complaintTime has said so.
@@ -107,7 +114,9 @@ func (m *Monitor) isReceiving(l *link) bool {
 	return l.hasReceived && m.now-l.receiveTime < m.getSilenceTimeout(l)
 }
 
-func (m *Monitor) needsDetour(l *link) bool { return m.now < max(l.cutEndTime, l.slowEndTime) }
+func (m *Monitor) needsDetour(l *link) bool {
+	return m.now < max(l.cutEndTime, l.slowEndTime, l.bulkEndTime)
+}
 
 func (m *Monitor) hasWorkingDetour(l *link) bool {
 	return l.via != 0 && m.now-l.viaTime < m.getSilenceTimeout(l)
@@ -142,10 +151,23 @@ func (m *Monitor) RecordUnansweredCall(now time.Time, to uint64) {
 	}
 }
 
+// RecordBulkTimeout starts a detour if the live connections have worked during the whole handshake, and reports whether they have.
+func (m *Monitor) RecordBulkTimeout(now time.Time, to uint64) (isBlocked bool) {
+	m.now = m.clock.Advance(now)
+	l := m.getLink(to)
+	if isBlocked = m.isReceiving(l) && m.now-l.receiveStartTime >= bulkHandshakeTimeout; isBlocked {
+		l.bulkEndTime = m.now + bulkHoldTime
+	}
+	return isBlocked
+}
+
 // RecordReceive notes any message that has arrived over the direct link.
 func (m *Monitor) RecordReceive(now time.Time, from uint64) {
 	m.now = m.clock.Advance(now)
 	l := m.getLink(from)
+	if !m.isReceiving(l) {
+		l.receiveStartTime = m.now
+	}
 	l.receiveTime, l.hasReceived, l.isWaiting, l.unansweredCount = m.now, true, false, 0
 	l.hasUnansweredCall = false
 }

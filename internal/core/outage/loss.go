@@ -25,8 +25,8 @@ type Loss struct {
 	HasDamagedCopy bool `json:"has_damaged_copy,omitempty"`
 	// IsConflict: the groups have not stopped, but LostNodes have another history than their other replicas.
 	IsConflict bool `json:"is_conflict,omitempty"`
-	// TermSum tells this loss from a later one of the same groups and nodes.
-	TermSum uint64 `json:"term_sum"`
+	// PositionSum adds up the groups' terms and log indexes. It tells this loss from a later one of the same groups and nodes.
+	PositionSum uint64 `json:"position_sum"`
 }
 
 // String describes the loss in one sentence.
@@ -88,7 +88,7 @@ func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) 
 		lost := s.listLostNodes(g, isGone)
 		if lost == nil {
 			for _, nodeID := range filterIDs(s.nodeIDs, g.hasConflict) {
-				losses = addLoss(losses, Loss{LostNodes: []uint64{nodeID}, HasCopy: true, IsConflict: true, TermSum: g.replicas[nodeID].DamagedTerm}, g.id)
+				losses = addLoss(losses, Loss{LostNodes: []uint64{nodeID}, HasCopy: true, IsConflict: true, PositionSum: g.replicas[nodeID].DamagedIndex}, g.id)
 				order := addOrder(nodeID)
 				order.Conflicts = append(order.Conflicts, g.id)
 			}
@@ -103,7 +103,7 @@ func (s *Survey) FindLosses(goneNodes []uint64) (losses []Loss, orders []Order) 
 			HasCopy:     len(candidates) > 0 && g.replicas[candidates[0]].LastIndex > 1,
 		}
 		for _, replica := range g.replicas {
-			loss.TermSum = max(loss.TermSum, replica.Term, replica.DamagedTerm)
+			loss.PositionSum = max(loss.PositionSum, replica.Term+replica.LastIndex, replica.DamagedTerm+replica.DamagedIndex)
 		}
 		voters := s.selectVoters(g, candidates)
 		intactIndex := slices.IndexFunc(voters, func(nodeID uint64) bool { return g.replicas[nodeID].Damage == "" })
@@ -224,7 +224,7 @@ func addLoss(losses []Loss, added Loss, groupID uint64) []Loss {
 	if index < 0 {
 		index, losses = len(losses), append(losses, added)
 	} else {
-		losses[index].TermSum += added.TermSum
+		losses[index].PositionSum += added.PositionSum
 	}
 	if groupID == replication.MetadataGroup {
 		losses[index].HasMetadataGroup = true

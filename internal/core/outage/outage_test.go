@@ -73,7 +73,7 @@ func TestRestartedVoterBesideAWipedOneNeedsTheExcludedNode(t *testing.T) {
 	survey := buildSurvey(t, reports{1: missing, 2: restarted})
 	require.Equal(t, &outage.Refusal{GroupCount: 1, SilentNodes: []uint64{3}}, survey.PlanResumption().Refusal)
 	losses, _ := survey.FindLosses([]uint64{3})
-	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 3}, SilentNodes: []uint64{}, HasCopy: true, TermSum: 2}}, losses)
+	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 3}, SilentNodes: []uint64{}, HasCopy: true, PositionSum: 11}}, losses)
 }
 
 func TestLossIsFoundOnlyWhileNoVoterReachesTheWatermark(t *testing.T) {
@@ -82,7 +82,7 @@ func TestLossIsFoundOnlyWhileNoVoterReachesTheWatermark(t *testing.T) {
 	stopped.State, stopped.HasLostData, stopped.LostNodes = replication.StateStopped, true, []uint64{1, 2}
 	stopped.UnreachedWatermark = replication.Watermark{Index: 12}
 	losses, orders := buildSurvey(t, reports{1: stopped, 2: other, 3: describeLog(5, 1, 2, 3)}).FindLosses(nil)
-	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 2}, SilentNodes: []uint64{}, HasCopy: true, TermSum: 2}}, losses)
+	require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 2}, SilentNodes: []uint64{}, HasCopy: true, PositionSum: 11}}, losses)
 	require.Len(t, orders, 1)
 
 	other.LastIndex = 12
@@ -187,7 +187,7 @@ func TestLossIncludesTheEmptyDestinationOfAMove(t *testing.T) {
 	for _, replicas := range [][]replication.GroupStatus{{{State: replication.StateCatchingUp}}, nil} {
 		survey.AddReport(4, replicas)
 		losses, orders := survey.FindLosses(nil)
-		require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 4}, SilentNodes: []uint64{}, HasCopy: true, TermSum: 2}}, losses)
+		require.Equal(t, []outage.Loss{{Partitions: []uint64{0}, LostNodes: []uint64{1, 4}, SilentNodes: []uint64{}, HasCopy: true, PositionSum: 11}}, losses)
 		require.Equal(t, uint64(2), orders[0].NodeID)
 	}
 }

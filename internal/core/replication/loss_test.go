@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage"
@@ -157,14 +156,14 @@ func TestResetKeepsTheWholeLogAndSupersedesReturningDisks(t *testing.T) {
 	require.NoError(t, survivor.DB.Verify(t.Context(), 0))
 }
 
-func TestKnownBugOldDisksOnAMajorityStopTheGroup(t *testing.T) {
-	knownbug.ExpectFailure(t, "K11")
+func TestOldDisksOnAMajorityStopTheGroupIfTheirWatermarksAreCurrent(t *testing.T) {
 	c, _ := startIdleCluster(t, 1, 1)
 	leader := c.FindLeader(0)
 	follower, lagging := findFollowers(c, leader)
 	leaderDisk, followerDisk := leader.Engine.Clone(), follower.Engine.Clone()
 	c.Isolate(lagging.ID, true, true)
 	commitEvents(t, c)
+	c.StoreWatermarks()
 	follower.Crash(true)
 	restartWithDisk(leader, leaderDisk)
 	follower.Engine = followerDisk

@@ -66,11 +66,11 @@ func (b *Backend) changeHistories(ctx context.Context, kind peerwire.HistoryChan
 
 // acceptDataLoss adds the proven losses to Recovery.AcceptDataLoss.
 func (a adminAPI) acceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
-	result, err := a.recovery.AcceptDataLoss(ctx, request)
+	provenLosses := a.cluster.DescribeCluster(ctx).ProvenLosses
+	result, err := a.recovery.AcceptDataLoss(ctx, request, provenLosses...)
 	if err != nil {
 		return result, err
 	}
-	result.ProvenLosses = a.cluster.DescribeCluster(ctx).ProvenLosses
 	if !request.IsConfirmed || len(result.ProvenLosses) == 0 {
 		return result, nil
 	}

@@ -154,7 +154,7 @@ func (n *Node) startGoroutines(member startup.Member) {
 	n.transport = peer.NewTransport(peer.Config{
 		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: n.config.PeerAddress,
 		ResolveAddress: n.resolveAddress, FixedAddresses: n.config.DialAddresses, TLS: n.config.PeerTLS, Handler: handler, Logger: n.logger,
-		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor, ObservePartialMessage: handler.observePartialMessage,
+		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor, ObservePartialMessage: handler.observePartialMessage, ObserveBulkTimeout: handler.observeBulkTimeout,
 		DescribeUpgrade: n.Membership.describeUpgrade,
 		// The repair of a damaged database sets this one aside, once the other nodes can refill it.
 		ObserveOldDatabase: func(err error) { n.stop(fmt.Errorf("%w: %w", err, eventlog.ErrCorrupt)) },

@@ -44,7 +44,7 @@ type LossResult struct {
 	StartIDs StartIDs      `json:"start_ids,omitzero"`
 	// ProvenLosses lists the partitions that have a leader, but refuse pushes.
 	ProvenLosses []leader.ProvenLoss `json:"proven_losses,omitempty"`
-	// LossID is a digest of Losses.
+	// LossID is a digest of Losses, and of whether there are ProvenLosses.
 	LossID string `json:"loss_id"`
 	// HasEarlierReset: a loss was accepted before this request. IsResetPending: a restart could still undo that.
 	HasEarlierReset bool `json:"has_earlier_reset,omitempty"`
@@ -196,21 +196,21 @@ func (r *Recovery) executeOrders(ctx context.Context, orders []outage.Order) err
 }
 
 // AcceptDataLoss returns the losses that have stopped partitions. If request is confirmed,
-// each of them continues from its most complete remaining replica.
-func (r *Recovery) AcceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
+// each of them continues from its most complete remaining replica. provenLosses only joins the result and its LossID.
+func (r *Recovery) AcceptDataLoss(ctx context.Context, request LossRequest, provenLosses ...leader.ProvenLoss) (LossResult, error) {
 	if request.IsConfirmed && (request.LossID == "" || len(request.StartIDs) == 0) {
 		return LossResult{}, fmt.Errorf("is_confirmed requires start_ids and loss_id from the result of the request without it: %w", placement.ErrInvalid)
 	}
-	result, err := r.tryAcceptDataLoss(ctx, request)
+	result, err := r.tryAcceptDataLoss(ctx, request, provenLosses)
 	// The first attempt has accepted a part of the losses.
 	request.LossID = ""
 	for attemptCount := 1; errors.Is(err, errReplicaChanged) && attemptCount < maxResetAttemptCount && r.sleep(replication.DefaultPeerTimeout); attemptCount++ {
-		_, err = r.tryAcceptDataLoss(ctx, request)
+		_, err = r.tryAcceptDataLoss(ctx, request, provenLosses)
 	}
 	return result, err
 }
 
-func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
+func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest, provenLosses []leader.ProvenLoss) (LossResult, error) {
 	survey, startIDs, failures := r.surveyCluster(ctx)
 	if err := request.StartIDs.checkCluster(startIDs); err != nil && request.IsConfirmed {
 		return LossResult{}, err
@@ -228,8 +228,8 @@ func (r *Recovery) tryAcceptDataLoss(ctx context.Context, request LossRequest) (
 	}
 	losses, orders := survey.FindLosses(request.GoneNodes)
 	pendingNodeID, isPending := survey.FindPendingReset()
-	result := LossResult{Losses: losses, StartIDs: startIDs, HasEarlierReset: survey.HasEarlierReset(), IsResetPending: isPending}
-	result.LossID = fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%#v", losses)))
+	result := LossResult{Losses: losses, ProvenLosses: provenLosses, StartIDs: startIDs, HasEarlierReset: survey.HasEarlierReset(), IsResetPending: isPending}
+	result.LossID = fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%#v %v", losses, len(provenLosses) > 0)))
 	if !request.IsConfirmed {
 		return result, nil
 	}

@@ -255,3 +255,20 @@ func TestRestartedNodeDoesNotWaitForARemovedOne(t *testing.T) {
 	writes.waitForProgress(c)
 	writes.stop()
 }
+
+func TestConfirmationCoversNoLaterLossOfTheSameProcesses(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{IsInMemory: true, PartitionCount: 1})
+	c.Isolate(0)
+	request := node.LossRequest{GoneNodes: []uint64{2, 3}}
+	earlier, err := c.Node(0).Recovery.AcceptDataLoss(t.Context(), request)
+	require.NoError(t, err)
+	require.NotEmpty(t, earlier.Losses)
+	c.Heal()
+	appendEvent(c, 0, "later")
+	readAgreedLog(t, c, testStoreID, 0, 1, 2)
+	c.Isolate(0)
+	request.IsConfirmed, request.StartIDs, request.LossID = true, earlier.StartIDs, earlier.LossID
+	_, err = c.Node(0).Recovery.AcceptDataLoss(t.Context(), request)
+	require.ErrorIs(t, err, placement.ErrStateChanged)
+}

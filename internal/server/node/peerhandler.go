@@ -76,3 +76,7 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 		return startup.NewJoinResponse(result)
 	})
 }
+
+func (h *peerHandler) observeBulkTimeout(nodeID uint64) {
+	h.loop.inbox.addBlocking(func(now time.Time) { h.loop.engine.ReportBulkTimeout(now, nodeID) }, 0)
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -191,6 +192,9 @@ func (s *sender) connect() (connection net.Conn, err error) {
 		if connection, _, err = dial(transport.ctx, address, config.TLS, hello, handshakeTimeout); err == nil {
 			break
 		}
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) && s.class == ClassBulk && config.ObserveBulkTimeout != nil {
+		config.ObserveBulkTimeout(s.nodeID)
 	}
 	if errors.Is(err, ErrRefused) {
 		transport.refusals.Store(s.nodeID, err)

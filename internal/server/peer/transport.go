@@ -70,6 +70,8 @@ type Config struct {
 	// ObservePartialMessage, which is optional, is called repeatedly while one message of ClassLive is
 	// slowly arriving from a node or, if not isInbound, at that node. It may block like Handler.OnMessage.
 	ObservePartialMessage func(nodeID uint64, isInbound bool)
+	// ObserveBulkTimeout, which is optional, is called when the handshake of ClassBulk with a node has timed out. It may block too.
+	ObserveBulkTimeout func(nodeID uint64)
 	// TLS serves both directions. If it is nil, connections are plain TCP.
 	TLS     *tls.Config
 	Handler Handler
