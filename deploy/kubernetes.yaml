@@ -1,4 +1,4 @@
-# Three nodes on Kubernetes 1.31 or later. docs/deployment.md has the two secrets
+# Three nodes in three zones, on Kubernetes 1.35 or later. docs/deployment.md has the two secrets
 # that they need, and kubernetes-init.yaml creates their cluster. This manifest has not run on a real cluster.
 apiVersion: v1
 kind: Service
@@ -53,7 +53,6 @@ spec:
       securityContext: { runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch }
       affinity:
         podAntiAffinity:
-          # Each node is its own failure domain, so no two may share a machine.
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
@@ -61,7 +60,8 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: { app: lineal }
       containers:
@@ -73,6 +73,10 @@ spec:
                 fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
             - name: LINEAL_PEERS
               value: 1=lineal-1.lineal-peers:7450,2=lineal-2.lineal-peers:7450,3=lineal-3.lineal-peers:7450
+            # Kubernetes copies this label from the pod's machine. A node refuses an empty value.
+            - name: LINEAL_FAILURE_DOMAIN
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
             # The pod's own name may not resolve yet when it starts.
             - { name: LINEAL_PEER_LISTEN, value: ":7450" }
             - { name: LINEAL_PEER_TLS_CERT, value: /etc/lineal/peers/peer.pem }

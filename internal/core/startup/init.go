@@ -112,8 +112,14 @@ func (s *Starter) initialize(request InitRequest, nodes []placement.Node) error 
 	for _, node := range others {
 		addresses = append(addresses, s.getDialAddress(node))
 	}
-	if err := s.checkInitialNodes(others, s.Send(Request{Kind: KindIdentify}, addresses...)); err != nil {
+	identities := s.Send(Request{Kind: KindIdentify}, addresses...)
+	if err := s.checkInitialNodes(others, identities); err != nil {
 		return err
+	}
+	// A scheduler may choose the zones, which a common --peers cannot name.
+	nodes[0].FailureDomain = cmp.Or(s.Self.FailureDomain, nodes[0].FailureDomain)
+	for index, response := range identities {
+		others[index].FailureDomain = cmp.Or(response.Identity.FailureDomain, others[index].FailureDomain)
 	}
 	// An even count tolerates no more failures than the next lower one.
 	if !slices.Contains([]int{0, 1, 3, 5}, s.ReplicaCount) {

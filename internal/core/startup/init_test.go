@@ -215,3 +215,21 @@ func TestSingleNodeCreatesANewClusterOnEachEmptyDirectory(t *testing.T) {
 	}
 	require.Len(t, clusterIDs, 2)
 }
+
+func TestInitialReplicasAreSpreadOverTheZonesThatTheNodesState(t *testing.T) {
+	f := newFixture(t, 9)
+	for index, m := range f.machines {
+		m.settings.Self.FailureDomain, m.settings.PartitionCount = fmt.Sprint("zone-", index/3), 64
+		f.restart(m)
+	}
+	require.Nil(t, f.runInit("node5", "request").Error)
+	require.NoError(t, f.tryStart(f.machines[0]))
+	initial := f.machines[0].member.Placement
+	for partition := range uint64(initial.PartitionCount()) {
+		zones := map[uint64]bool{}
+		for _, nodeID := range initial.Replicas(partition) {
+			zones[(nodeID-1)/3] = true
+		}
+		require.Len(t, zones, 3, "partition %d", partition)
+	}
+}

@@ -57,9 +57,10 @@ type Identity struct {
 	// ClusterID is empty while the data directory is. NodeID is then the configured one, or 0.
 	ClusterID string `json:"cluster_id,omitempty"`
 	NodeID    uint64 `json:"node_id,omitempty"`
-	// FormerClusterID is the cluster in the peer file, and InitialCluster describes the Settings, while the node waits.
+	// FormerClusterID is the cluster in the peer file, and InitialCluster and FailureDomain describe the Settings, while the node waits.
 	FormerClusterID string `json:"former_cluster_id,omitempty"`
 	InitialCluster  string `json:"initial_cluster,omitempty"`
+	FailureDomain   string `json:"failure_domain,omitempty"`
 	// IsRunning: the engine runs. Only then are the remaining fields set.
 	IsRunning  bool   `json:"is_running,omitempty"`
 	MapVersion uint64 `json:"map_version,omitempty"`
@@ -117,6 +118,7 @@ func (s *Starter) Answer(request Request) Response {
 	switch stored, record := s.getState(); request.Kind {
 	case KindIdentify:
 		identity := Identity{ClusterID: stored.Identity.ClusterID, NodeID: cmp.Or(stored.Identity.NodeID, s.Self.ID), InitialCluster: s.describeInitialCluster()}
+		identity.FailureDomain = s.Self.FailureDomain
 		if record != nil {
 			identity.FormerClusterID = record.ClusterID
 		}
