@@ -28,6 +28,7 @@ var faults = []fault{
 	{"power loss on all nodes", (*world).cutAllPower},
 	{"wiped disk", func(w *world) bool { return w.loseDisk(w.drawNode(), kv.NewMemory()) }},
 	{"old disk", (*world).rollBackDisk},
+	{"other files", (*world).restartOnOtherFiles},
 	{"lost disk beside a lagging replica", (*world).loseDiskBesideLaggingReplica},
 	{"unmounted disks of a majority", (*world).unmountDisks},
 	{"voter fails before a readmission", (*world).failVoterBeforeReadmission},
@@ -124,8 +125,11 @@ type savedDevice struct {
 
 // saveCopies takes the backups that later faults restore.
 func (w *world) saveCopies() {
-	if saved := w.drawMember(); saved.backup == nil || w.drawChance(0.3) {
-		saved.backup = w.dropUnsyncedWrites(saved.engine)
+	if saved := w.drawMember(); !saved.hasForeignDisk && (saved.backup == nil || w.drawChance(0.3)) {
+		saved.backup, saved.oldWatermarks = w.dropUnsyncedWrites(saved.engine), saved.watermarks
+		if !saved.hasForeignPeerFile() {
+			saved.oldPeerRecord = saved.peerRecord
+		}
 	}
 	if saved := drawItem(&w.scheduler, w.devices...); len(w.savedDevices) < 3 && len(saved.disk.Pending) > 0 {
 		w.savedDevices = append(w.savedDevices, savedDevice{saved, saved.disk.clone()})

@@ -36,7 +36,11 @@ type node struct {
 	hasRun   bool
 	settings startup.Settings
 	// peerRecord is the peer file, or nil. It is on another volume, and so outlives engine.
-	peerRecord     *startup.PeerRecord
+	peerRecord *startup.PeerRecord
+	// oldPeerRecord and oldWatermarks are as old as backup.
+	oldPeerRecord  *startup.PeerRecord
+	oldWatermarks  replication.Watermarks
+	hasForeignDisk bool
 	engine, backup *kv.Memory
 	// watermarks is on another volume, and so outlives engine.
 	watermarks        replication.Watermarks

@@ -34,6 +34,7 @@ func TestFixedSeeds(t *testing.T) {
 		"device: atomic commit confirmed", "device: atomic commit dropped", "device: atomic commit refused",
 		"device: switch of connections", "device: connections overlap", "device: ping after a push",
 		"device: snapshot installed", "device: snapshot holds a pending event",
+		"startup: power loss during init", "startup: second init refused", "startup: foreign file refused",
 		"device: event forbidden", "device: atomic commit forbidden", "gateway: forbidden replacement",
 	} {
 		require.Contains(t, summary.PathCounts, path)

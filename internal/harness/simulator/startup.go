@@ -10,6 +10,7 @@ import (
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
@@ -25,6 +26,8 @@ type startingProcess struct {
 	// engine is the disk on which the process has started. steps is nil until its database is open.
 	engine *kv.Memory
 	steps  *startup.Starter
+	// foreignMap is set on a member of another cluster. It has no engine, because the handshake refuses all its messages.
+	foreignMap *placement.Map
 }
 
 // start does nothing while the node runs, or is starting on its current disk.
@@ -61,11 +64,16 @@ func (n *node) open() {
 				}
 				return env.RequestRebuild(storage.Identity{}, nil)
 			}))
-			n.engine, n.hasFirstDisk = kv.NewMemory(), false
+			n.engine, n.hasFirstDisk, n.hasForeignDisk = kv.NewMemory(), false, false
 			n.open()
 			return
 		}
+		if p.foreignMap != nil {
+			return
+		}
 		switch n.abortStart(); {
+		case errors.Is(err, startup.ErrForeignDirectory) && (n.hasForeignDisk || n.hasForeignPeerFile()):
+			w.cover("startup: foreign file refused")
 		case errors.Is(err, startup.ErrRemoved) || startup.HasCode(err, startup.CodeRefused):
 			w.cover("startup: removed node refused")
 			n.isMember = false
@@ -95,6 +103,13 @@ func (n *node) establishIdentity(r *routine, env *startup.Environment) error {
 		return err
 	}); err != nil {
 		return err
+	}
+	if member.Placement.ClusterID == foreignClusterID {
+		if !n.hasForeignDisk {
+			n.world.fail(checker.P2, nil, n.name, "the node has joined another cluster")
+		}
+		n.starting.foreignMap = member.Placement
+		return nil
 	}
 	if stored.Placement == nil && n.hasRun {
 		n.world.cover("startup: node joins again")
@@ -188,6 +203,10 @@ func (n *node) answerStartRequest(request startup.Request, answer func(startup.R
 		running.schedule(0, func() { running.answerAsMember(request, answer) })
 	case starting == nil || starting.steps == nil:
 		answer(startup.Response{Error: &startup.Error{Code: startup.CodeWaiting, Message: "no database"}})
+	case starting.foreignMap != nil:
+		if response, isAnswered := startup.AnswerAsMember(request, n.id, starting.foreignMap, false); isAnswered {
+			answer(response)
+		}
 	default:
 		n.world.startRoutine(&starting.process, func(*routine) { answer(starting.steps.Answer(request)) })
 	}
