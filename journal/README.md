@@ -179,7 +179,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K174](k174-liveness-probe-aborts-repair.md) | fixed | The liveness probe aborted every long repair |
 | [K175](k175-restore-keeps-substitution-watermark.md) | fixed | After a restore of all disks, a restart waited for an excluded node |
 | [K176](k176-four-replicas-need-another-assertion.md) | **partly fixed** | With four replicas, each restart needs another `assert-disk-current` |
-| [K177](k177-repair-fills-half-full-disk.md) | **partly fixed** | The repair of a disk that is more than half full fills it |
+| [K177](k177-repair-fills-half-full-disk.md) | fixed | The repair of a disk that is more than half full fills it |
 | [K178](k178-large-replays-wait-in-window.md) | fixed | Large replays waited in the push window, and a contended store nearly stopped |
 | [K179](k179-slow-read-blocks-other-stores.md) | fixed | With a small budget, one slow disk read blocked the log reads of all stores |
 | [K180](k180-livestore-commit-during-rebase.md) | fixed | LiveStore lost commits that overlapped a rebase |
@@ -390,7 +390,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K385](k385-shm-directory-breaks-file-copies.md) | fixed | A directory at `PATH-shm` breaks copies and deletions of a device's files |
 | [K386](k386-suspended-node-misleads-status.md) | fixed | The status counts on a node that has suspended replication |
 | [K387](k387-full-disk-error-names-missing-copy.md) | fixed | The error of a full disk names a damaged copy that does not exist |
-| [K388](k388-restart-waits-for-suspended-node.md) | **partly fixed** | Restarted nodes wait for a node that has suspended replication |
+| [K388](k388-restart-waits-for-suspended-node.md) | fixed | Restarted nodes wait for a node that has suspended replication |
 | [K389](k389-listed-disk-cannot-move.md) | fixed | A node's listed disk is refused at a new address |
 | [K390](k390-join-takes-id-of-moved-node.md) | fixed | A join takes the ID of a running node that has left its address |
 | [K391](k391-replaced-disk-never-gets-placement.md) | fixed | A replaced disk keeps running, because it never gets the map |

@@ -1,6 +1,6 @@
 # K177: the repair of a disk that is more than half full fills it
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester of disks. After one damaged file on a volume that was two thirds full, the node exited with `no space left on device`, also at each later start. Release 0.2.0 does the same. No event was lost.
 
@@ -21,4 +21,8 @@ Status: partly fixed
 
 **Second failed attempt.** With K302 fixed, the deletion after the peers' verification repaired databases of 154 and 969 MiB on volumes of 1.5 times their size. It was removed again, because it could delete the last copy of events ([K341](k341-accepted-loss-deletes-damaged-copy.md)).
 
-**Open.** Such a repair needs an operator. `repro/replication/repair-fills-half-full-disk` shows it. Without the room for a copy of its intact groups, a node also gives up all its replicas.
+**Third fix.** The node measures its volume once. If a second database does not fit above the reserve, it asks its peers for a stricter approval (two other intact voters in every group), and deletes the damaged database directly after that answer. This differs from the second attempt, which deleted it at any later time of the refill: at the approval, the deletion is one wiped disk, which the fault model covers. Without the approval the files stay, and the error names both remedies. The former script, with a volume of 1.5 times the database, held in 1 of 1 runs. `TestRepairOnANearlyFullVolumeDeletesTheDatabaseOnlyBesideTwoIntactReplicas` and `TestDamagedDatabaseIsDeletedOnlyBesideTwoIntactVoters` replace it.
+
+**Not built.** Moving the intact groups range by range, with Pebble's `Excise`, would keep them in little space. It does not help a database that cannot be opened, and adds a state in which each database holds a part.
+
+**Cost.** Such a node gives up all its replicas, as before, and now also the copy for a manual recovery. The peers do not read their data before they approve.

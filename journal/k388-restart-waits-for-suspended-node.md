@@ -1,6 +1,6 @@
 # K388: restarted nodes wait for a node that has suspended replication
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the fix of [K348](k348-waiting-repair-exits-under-pushes.md), which caused it. No event was lost.
 
@@ -26,3 +26,5 @@ Status: partly fixed
 **Why the fix of K348 stays.** Without it, such a node exits under pushes, and restarted peers wait for it as well.
 
 **Cost.** A repair waits until the suspended node is excluded or resumes. A restarted replica repeats its probes to a node that is down.
+
+**Last fix.** The suspended state is [removed](full-disks-and-quotas.md), with its tests and scripts. A node without space keeps voting and can send its log; `TestExhaustedClusterRestartsReadsAndDeletes` covers that.
