@@ -33,7 +33,7 @@ Three nodes on five shared cores.
 
 | Case | Result |
 |---|---|
-| 600 MB, 70 MB/s of writes | Caught up after REBUILD_TIMES, in one snapshot |
+| 600 MB, 70 MB/s of writes | Caught up after 11, 10 and 12 s |
 | 2.9 GiB, 66 MB/s; one run | After 51 s: 21 s for the snapshot, then a backlog of 1.2 GB. `/readyz` was 503 meanwhile |
 | 3,000 simulator seeds | 130 had an incremental snapshot |
 

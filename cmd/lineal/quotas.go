@@ -45,7 +45,7 @@ func (c *adminCommand) changeQuota(ctx context.Context, action placement.Action,
 			return err
 		}
 		hasExisted = hasExisted || slices.ContainsFunc(status.Quotas, func(listed placement.QuotaStatus) bool { return listed.Kind == quota.Kind && listed.Name == quota.Name })
-		return c.Client.callAdmin(ctx, http.MethodPost, string(action), node.QuotaChange{Quota: quota, BaseVersion: status.MapVersion}, new(placement.Quota))
+		return c.Client.callAdmin(ctx, http.MethodPost, string(action), node.QuotaChange{Quota: quota, NodeChange: node.NodeChange{BaseVersion: status.MapVersion}}, new(placement.Quota))
 	})
 	return hasExisted, err
 }

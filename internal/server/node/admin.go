@@ -23,7 +23,7 @@ const (
 	profilePrefix = "/debug/pprof/"
 )
 
-// NodeChange is the body of a request to drain, activate or remove a node.
+// NodeChange is the body of a request to drain, activate or remove a node, and the condition of other changes to the map.
 type NodeChange struct {
 	// BaseVersion is the version of the placement that the caller has read; see placement.Request.
 	BaseVersion uint64 `json:"base_version,omitzero"`

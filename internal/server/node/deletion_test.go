@@ -9,7 +9,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,4 +73,31 @@ func TestDeletionEndsADownloadOfCachedBlocks(t *testing.T) {
 		})
 	})
 	require.Less(t, endSeq, uint64(eventCount))
+}
+
+// The stopped replica would otherwise keep the entries in the Raft logs of the others.
+func TestDeletedStoreLeavesTheFilesWhileAReplicaIsDown(t *testing.T) {
+	t.Parallel()
+	c, payload := testcluster.Start(t, testcluster.Options{PartitionCount: 1}), buildRandomText(26)
+	c.Stop(2)
+	c.WaitUntil(func(ctx context.Context) error {
+		if response := pushOverHTTP(ctx, c, "deleted", "first", payload); !strings.HasPrefix(response, "200 ") {
+			return errors.New(response)
+		}
+		return nil
+	})
+	findPayload := func(context.Context) error {
+		for index := range 2 {
+			paths, _ := filepath.Glob(filepath.Join(c.DataDirectory(index), "db", "*"))
+			for _, path := range paths {
+				if content, _ := os.ReadFile(path); strings.Contains(string(content), payload) {
+					return fmt.Errorf("%s has the payload", path)
+				}
+			}
+		}
+		return nil
+	}
+	require.Error(t, findPayload(t.Context()))
+	c.WaitUntil(func(ctx context.Context) error { return c.Node(0).Backend.DeleteStore(ctx, "deleted") })
+	require.Eventually(t, func() bool { return findPayload(t.Context()) == nil }, 2*time.Minute, 250*time.Millisecond)
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/node"
 )
@@ -162,7 +164,10 @@ func TestDeviceKeepsItsEventUntilTheQuotaIsRaised(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
 	setQuota := func(maxBytes int) {
-		body := fmt.Sprintf(`{"kind":"store","name":"crew","max_bytes":%d}`, maxBytes)
+		_, body := sendRequest(t, http.MethodGet, c.URL(0)+node.AdminPrefix+"placement", "")
+		var status placement.ClusterStatus
+		require.NoError(t, json.Unmarshal([]byte(body), &status))
+		body = fmt.Sprintf(`{"kind":"store","name":"crew","max_bytes":%d,"base_version":%d}`, maxBytes, status.MapVersion)
 		require.Contains(t, postJSON(t.Context(), c.URL(0)+node.AdminPrefix+"set-quota", body), "200 ")
 	}
 	setQuota(1)

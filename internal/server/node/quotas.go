@@ -13,14 +13,17 @@ import (
 
 const usageInterval = 500 * time.Millisecond
 
-// QuotaChange sets or removes a quota. BaseVersion is optional; see placement.Request.
+// QuotaChange sets or removes a quota.
 type QuotaChange struct {
 	placement.Quota
-	BaseVersion uint64 `json:"base_version,omitzero"`
+	NodeChange
 }
 
 func (a adminAPI) newQuotaHandler(action placement.Action) func(*http.Request) (any, error) {
 	return acceptChange(func(request *http.Request, change QuotaChange) (any, error) {
+		if err := change.checkPresence(); err != nil {
+			return nil, err
+		}
 		if _, err := a.membership.submitRequest(request.Context(), placement.Request{Action: action, Quota: change.Quota, BaseVersion: change.BaseVersion}); err != nil {
 			return nil, err
 		}
