@@ -294,7 +294,7 @@ func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 	if m.Disk.IsExhausted {
 		report("has only %d MiB of free disk space, so its replicas store no new events. Free space on its volume, or enlarge it.", m.Disk.FreeBytes>>20)
 	} else if m.Disk.IsFull {
-		report("has %d MiB of free disk space and needs a reserve of %d MiB, so its partitions refuse pushes. Delete stores, enlarge its volume or add nodes.",
+		report("has %d MiB of free disk space, too little for its reserve of %d MiB and the writes in progress, so its partitions refuse pushes. Delete stores, enlarge its volume or add nodes.",
 			m.Disk.FreeBytes>>20, m.Disk.ReserveBytes>>20)
 	}
 	if m.Disk.DamagedCopy != "" {
