@@ -19,3 +19,7 @@ A `Hello` without `accepts_partial_blocks` gets the error `upgrade_required`, wi
 ## Cost
 
 An app with an older SDK does not sync until it is upgraded.
+
+## Checked on a running cluster
+
+The Go SDKs of 0.1.0 and 0.2.0 showed the remedy and kept three pending events, which the file of 0.2.0 uploaded after an upgrade. Both SDKs of 0.3.0 got a confirmed, a dropped and a refused outcome with their reasons.

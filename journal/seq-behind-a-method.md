@@ -16,7 +16,7 @@ A replay that decides an outcome must know whether the reducer has used a predic
 
 ## Cost
 
-An event type whose reducer calls `GetSeq` loses its conflict keys even if nothing depends on it; before, it kept them unless the number decided a failure. TypeScript builds a separate object for the reducer's event.
+An event type whose reducer calls `GetSeq` loses its conflict keys even if nothing depends on it; before, it kept them unless the number decided a failure. TypeScript builds a separate object for the reducer's event: applying events of 300 bytes took 3.20, 3.53 and 3.93 µs each, against 3.16, 3.15 and 3.65 µs before, in alternation on a busy machine.
 
 ## Tests
 

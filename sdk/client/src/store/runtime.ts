@@ -566,8 +566,10 @@ export class DeviceRuntime {
     if (this.stopSignal.aborted || state === "stopped") state = "stopped";
     else if (this.#isSyncDisabled) state = "offline";
     else if (state === "offline") state = "connecting";
-    else if (state === "live" && (cursor.seq < link.liveSeq || isViewOutdated || link.isLate)) state = "catching_up";
-    else if (state === "live" && Date.now() >= link.expiryTime) state = "stale";
+    else if (state === "live" && (cursor.seq < link.liveSeq || isViewOutdated)) state = "catching_up";
+    const hasCaughtUp = state === "live";
+    if (hasCaughtUp && link.isLate) state = "catching_up";
+    else if (hasCaughtUp && Date.now() >= link.expiryTime) state = "stale";
     this.#expiry.setExpiryTime(state === "live" ? link.expiryTime : Infinity);
     if (cursor.seq >= link.seq && link !== INITIAL_LINK) this.#syncedAt = link.syncedAt;
     // A time in the future precedes a step of the clock.
@@ -584,9 +586,10 @@ export class DeviceRuntime {
       headSeq,
       lag,
       syncedAt: Math.max(0, ...syncedTimes) || undefined,
-      catchUpProgress:
-        state === "live" ? 1 : (snapshotProgress ?? computeCatchUpProgress({ ...progress, headSeq }, reducedSeq)),
-      hasSynced: progress.hasSynced || state === "live",
+      catchUpProgress: hasCaughtUp
+        ? 1
+        : (snapshotProgress ?? computeCatchUpProgress({ ...progress, headSeq }, reducedSeq)),
+      hasSynced: progress.hasSynced || hasCaughtUp,
       isViewOutdated,
       isLoadingSnapshot: snapshotProgress !== undefined,
       callbackLag: cursor.seq - (this.replica.reportedCursor ?? cursor).seq,

@@ -1,0 +1,38 @@
+# Knowing whether a view is current
+
+## Problem
+
+`waitUntilSynced` tested the status, and the status described the last message that had been read. After a suspension, the call returned at once without 20,000 events. Behind a query of 500 ms, a view was `live` with lag 0 while 40,000 events behind.
+
+## The call
+
+| Option | Result |
+|---|---|
+| Wait for the next heartbeat | It may have been sent before the call, or by an isolated node. |
+| Read the head over HTTP | Exact, but it opens a second connection, and a tab without a server cannot. |
+| `HeadRequest` on the socket, answered by a linearizable read | Chosen. A node shares each read among a store's waiting devices, and other tabs ask through the owner. |
+
+## The status
+
+| Option | Result |
+|---|---|
+| Each device polls the head | A million idle devices would cause reads without end. |
+| Compare the node's wall clock with the device's | Devices' clocks are off by minutes. |
+| Heartbeats carry the node's monotonic clock | Chosen. They are shared by a store's connections already. The `Hello` ties that clock to the device's, and a `ClockRequest` does so again only if messages look late. |
+
+Each estimate errs towards "older". A heartbeat's head is not confirmed by the leader, so the node states how old it can be: 4 s plus its extended timeouts, or unknown after a pause of its process. `syncedAt` subtracts that.
+
+Two changes followed from the first runs:
+
+- With only the state fixed, the device reported `catching_up` with lag 0 while 36,000 events behind. Both SDKs now read ahead to the latest heartbeat.
+- TypeScript synced for 8 ms after each query of 500 ms. With a backlog, it now takes as long as the app did, up to 250 ms. The view then stayed within 1.5 s in Node.js and 1.8 s in Chromium, instead of 18 s and 13 s (one run each, 2,000 events/s).
+
+Sending a late device back to paced blocks would bound its backlog too. It was not built, because under overload it would turn every late device into a catch-up.
+
+## Cost
+
+A heartbeat has about 9 more bytes. An idle connection has no new timer, message or field on the node. A store whose rate falls gets a heartbeat a little sooner, so that a device can date each frame. The browser bundle measured 72.7 KB gzipped, so its limit rose from 71.5 to 73 KB. Subscribers are woken by each heartbeat, because `syncedAt` changes.
+
+## Tests
+
+Both SDKs run `spec/freshness.txt`; `client/freshness_test.go` and `freshness.test.ts` use real nodes. For 70 s, 36 Go devices on six stores ran while a random one of three nodes was paused for 1.5 to 9.5 s at a time. None of 47,044 calls and 1,042,326 samples of `syncedAt` missed an acknowledged event. The state was `live` with a view up to 8.5 s old: a quiet store's silence shows only after its heartbeat interval.
