@@ -1,6 +1,8 @@
 package main
 
 import (
+	"crypto/tls"
+	"errors"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -19,7 +21,7 @@ func TestGeneratorsOfSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	buildOutput, err := buildBinaries()
 	require.NoError(t, err, "%s", buildOutput)
 	directory := t.TempDir()
-	credentials, err := cluster.NewCredentials(directory)
+	credentials, err := cluster.NewCredentials(directory, "127.0.0.1")
 	require.NoError(t, err)
 	nodes, err := cluster.Start(cluster.Config{
 		Executable: filepath.Join(binaryDirectory, "lineal"), Directory: directory, NodeCount: 3, ReplicaCount: 3, Credentials: credentials,
@@ -37,7 +39,7 @@ func TestGeneratorsOfSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	for index, path := range paths {
 		generators.Go(func() {
 			output, err := runHarness(t, "run", smokePath, "--urls", strings.Join(urls, ","), "--tls-ca", credentials.CertificateFile,
-				"--jwt-secret", credentials.Secret, "--generator-count", "2", "--generator-index", strconv.Itoa(index), "--start-time", startTime,
+				"--secure", "--jwt-secret", credentials.Secret, "--generator-count", "2", "--generator-index", strconv.Itoa(index), "--start-time", startTime,
 				"--duration", "20s", "--fault", `{"at_s": 2, "for_s": 1, "action": "kill", "targets": ["leader"]}`, "--report", path)
 			assert.NoError(t, err, output)
 			assert.Regexp(t, `running time_s=\d+ live=\d+/\d+ .*_excess_p99_ms=`, output)
@@ -63,4 +65,19 @@ func TestGeneratorsOfSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	output, err = runHarness(t, "merge", paths[1], "--fault-periods", "10-20s")
 	require.Error(t, err)
 	require.Contains(t, output, `--fault-periods has "10-20s"`)
+}
+
+func TestCredentialsCoverHostsAndPeersAndAreNotReplaced(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "credentials")
+	output, err := runHarness(t, "credentials", directory, "--hosts", "node0,10.0.0.2")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "--peer-tls-ca "+filepath.Join(directory, "peer-certificate.pem"))
+	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, "certificate.pem"), filepath.Join(directory, "key.pem"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(pair.Leaf.VerifyHostname("node0"), pair.Leaf.VerifyHostname("10.0.0.2")))
+
+	output, err = runHarness(t, "credentials", directory, "--hosts", "node0")
+	require.Error(t, err)
+	require.Contains(t, output, "file exists")
 }

@@ -14,12 +14,13 @@ import (
 
 // commandLine has one field, and one file, for each subcommand.
 type commandLine struct {
-	Run       runCommand       `cmd:"" help:"Run a workload against a cluster and check the history."`
-	Check     checkCommand     `cmd:"" help:"Check recorded histories, from any number of machines."`
-	Merge     mergeCommand     `cmd:"" help:"Merge the reports of the generator processes of one run."`
-	Simulate  simulateCommand  `cmd:"" help:"Run the deterministic simulator."`
-	Download  downloadCommand  `cmd:"" help:"Read whole logs over many connections, to measure catch-up and memory."`
-	Generator generatorCommand `cmd:"" hidden:"" help:"Run one share of a workload for a parent process."`
+	Run         runCommand         `cmd:"" help:"Run a workload against a cluster and check the history."`
+	Check       checkCommand       `cmd:"" help:"Check recorded histories, from any number of machines."`
+	Merge       mergeCommand       `cmd:"" help:"Merge the reports of the generator processes of one run."`
+	Simulate    simulateCommand    `cmd:"" help:"Run the deterministic simulator."`
+	Download    downloadCommand    `cmd:"" help:"Read whole logs over many connections, to measure catch-up and memory."`
+	Credentials credentialsCommand `cmd:"" help:"Write certificates and a secret for a test cluster on several machines, and print the flags of lineal serve."`
+	Generator   generatorCommand   `cmd:"" hidden:"" help:"Run one share of a workload for a parent process."`
 }
 
 func main() {

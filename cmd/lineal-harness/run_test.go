@@ -209,6 +209,7 @@ func TestRunNamesCauseOfBadInput(t *testing.T) {
 		`names "office"`:                    {"run", smokePath, "--groups", "office"},
 		`missing key "at_s"`:                {"run", smokePath, "--fault", "{}"},
 		"--generator-index requires --urls": {"run", smokePath, "--generator-index", "0"},
+		"requires https URLs":               {"run", smokePath, "--secure", "--urls", "http://127.0.0.1:1", "--jwt-secret", "s"},
 		"exited by itself":                  {"run", smokePath, "--server-flag=--unknown-flag"},
 		"expected \"lineal-history\"":       {"check", smokePath},
 	} {

@@ -41,7 +41,7 @@ type Config struct {
 	UsesClientProxies bool
 	// InterceptsDisks routes each file read and sync through this process, which SlowDisk requires.
 	InterceptsDisks bool
-	// Credentials, if not nil, turns on TLS and tokens.
+	// Credentials, if not nil, turns on tokens, and TLS for clients and between nodes.
 	Credentials *Credentials
 }
 
@@ -105,14 +105,18 @@ func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 		}
 		if config.Credentials != nil {
 			node.URL = "https://" + address
-			node.command = append(node.command, config.Credentials.listFlags()...)
+			node.command = append(node.command, config.Credentials.ListFlags()...)
 		}
 		node.command = append(node.command, config.Flags...)
 		if err := node.start(); err != nil {
 			return nil, err
 		}
 	}
-	if _, err := server.RequestInit(ctx, peerAddresses[0], nil, startup.InitRequest{}); err != nil && !startup.HasCode(err, startup.CodeInitialized) {
+	peerConfig, err := config.Credentials.loadPeerConfig()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := server.RequestInit(ctx, peerAddresses[0], peerConfig, startup.InitRequest{}); err != nil && !startup.HasCode(err, startup.CodeInitialized) {
 		return nil, fmt.Errorf("initialize the cluster: %w", errors.Join(context.Cause(ctx), err))
 	}
 	return c, nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/harness/app"
@@ -21,6 +22,7 @@ type Config struct {
 	HeapProfilePath    string            `name:"heap-profile" placeholder:"FILE" help:"Write a heap profile of each generator process after the drain."`
 	HasPrivateDecoders bool              `name:"private-decoders" help:"Make each device decode every message itself, at several times the CPU time."`
 	HasSnapshots       bool              `name:"snapshots" help:"Run a snapshot worker, for a view with the latest event of each job and type."`
+	IsSecure           bool              `name:"secure" help:"Use TLS for clients and between nodes, and a token for each device. With --urls, refuse to run without TLS and tokens."`
 	MaxMemoryMiB       int64             `name:"max-memory-mib" placeholder:"SIZE" help:"Fail if a generator process needs more MiB. The limits of the machine and the cgroup always apply."`
 
 	Overrides    `embed:"" group:"Overrides of the workload"`
@@ -49,7 +51,6 @@ type LocalCluster struct {
 	ServerFlags      []string `name:"server-flag" sep:"none" placeholder:"FLAG" help:"Extra argument of lineal serve, as in --server-flag=--log-level=debug. Repeatable."`
 	ServerCores      string   `placeholder:"LIST" help:"Pin all nodes to these cores with taskset, such as 0-5."`
 	Directory        string   `name:"data-dir" placeholder:"DIR" help:"Keep the nodes' data and logs in this new directory. Default: a temporary one."`
-	IsSecure         bool     `name:"secure" help:"Use TLS and a token for each device."`
 }
 
 // Target says how to reach a cluster.
@@ -97,6 +98,8 @@ func (c *Config) loadWorkload() (*workload.Workload, error) {
 		return nil, fmt.Errorf("--generator-index is %d, expected 0 to %d", *index, c.GeneratorCount-1)
 	case index != nil && len(c.URLs) == 0:
 		return nil, errors.New("--generator-index requires --urls")
+	case c.IsSecure && len(c.URLs) > 0 && (c.AuthSecret == "" || slices.ContainsFunc(c.URLs, func(url string) bool { return !strings.HasPrefix(url, "https://") })):
+		return nil, errors.New("--secure with --urls requires https URLs and --jwt-secret")
 	}
 	return w, nil
 }

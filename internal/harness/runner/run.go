@@ -223,7 +223,7 @@ func (r *run) startCluster() (err error) {
 		return err
 	}
 	if r.config.IsSecure {
-		if config.Credentials, err = cluster.NewCredentials(r.directory); err != nil {
+		if config.Credentials, err = cluster.NewCredentials(r.directory, "127.0.0.1"); err != nil {
 			return err
 		}
 		r.config.AuthSecret, r.config.CertificatePath = config.Credentials.Secret, config.Credentials.CertificateFile
