@@ -87,7 +87,7 @@ describeBrowsers((fixture) => {
     await observer.evaluate(() => tab.store.close());
 
     await freeSpace();
-    await active.evaluate(() => tab.commitRandomNotes(1, 0));
+    await expect.poll(() => active.evaluate(() => tab.commitRandomNotes(1, 0))).toHaveLength(1);
     await syncStore(active);
     await active.evaluate(() => tab.store.close());
     await reopenStore(active, storeId);
@@ -259,7 +259,7 @@ describeBrowsers((fixture) => {
     test("the events that follow a refused commit are kept for a recovery", async () => {
       const page = await openStore(await (await limitQuota(fixture))(), createStoreId());
       const countKeptEvents = () => page.evaluate(async () => (await tab.readOwnLog()).events.length);
-      await page.evaluate(() => tab.commitRandomNotes(1, 0));
+      await page.evaluate(() => tab.commitRandomNotes(1, 200_000));
       await syncStore(page);
       await expect(page.evaluate(() => tab.commitRandomNotes(16, 1_000_000))).rejects.toThrow(/storage quota/);
       await expect.poll(countKeptEvents).toBe(0);

@@ -294,7 +294,7 @@ describeBrowsers(({ browserName, loadPage }) => {
   test("the own events that a full quota has deleted count as discarded after a reload", async () => {
     const storeId = createStoreId();
     const page = await openTab(storeId, false);
-    await page.evaluate(() => tab.commitRandomNotes(4, 50_000));
+    await page.evaluate(() => tab.commitRandomNotes(4, 300_000));
     await syncStore(page);
     await page.evaluate(() => tab.store.close());
     await openTab(storeId, false, page);

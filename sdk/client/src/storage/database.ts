@@ -34,7 +34,7 @@ export interface Row {
 
 export type ByLog<Value> = Partial<Record<LogName, Value>>;
 
-/** One atomic transaction, in the order of its fields. */
+/** One atomic transaction, in the order of its fields. With needsOwnership, a crash may omit the deletions. */
 export interface Batch {
   readonly append: ByLog<readonly RowValue[]>;
   /** Deletes the rows up to and including a key. */
@@ -43,7 +43,7 @@ export interface Batch {
   readonly readAfter: ByLog<number>;
   /** Makes the batch fail with OwnershipLostError if another store has become the owner. */
   readonly needsOwnership?: boolean;
-  /** Lets a checkpoint have the space that the database holds back from commits. */
+  /** Gives a checkpoint the space that the database holds back from commits. */
   readonly mayUseReserve?: boolean;
 }
 

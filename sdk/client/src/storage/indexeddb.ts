@@ -16,7 +16,9 @@ import { BrowserTabGroup } from "./tab-group.js";
 /** Firefox fails a request whose result has about 256 MiB. A row has up to about 1 MiB. */
 const PAGE_ROW_COUNT = 128;
 /** The bytes of the quota that are held back for a checkpoint. journal/full-device-storage.md gives the reasons. */
-const RESERVE_SIZE = 512 << 10;
+const RESERVE_SIZE = 1 << 20;
+/** A checkpoint deletes about as many bytes as it adds. */
+const LARGE_CHECKPOINT_SIZE = 64 << 10;
 const [RESERVE_KEY, PROBE_KEY] = [1, 2];
 /** The limit of crypto.getRandomValues. */
 const MAX_RANDOM_SIZE = 1 << 16;
@@ -63,14 +65,30 @@ function createIncompressibleBytes(size: number): Uint8Array {
   return bytes;
 }
 
-function listWrites({ append, deleteThrough }: Batch): Operation[] {
-  return LOG_NAMES.flatMap((name) => {
-    // Cloning a view would store the whole buffer behind it.
-    const rows = (append[name] ?? []).map((value) => ({ value: typeof value === "string" ? value : value.slice() }));
-    const writes = rows.map((row): Operation => [name, (store) => store.add(row)]);
-    const lastKey = deleteThrough[name];
-    return lastKey ? [...writes, [name, (store) => store.delete(IDBKeyRange.upperBound(lastKey))]] : writes;
-  });
+function listAdditions({ append }: Batch): Operation[] {
+  return LOG_NAMES.flatMap((name) =>
+    (append[name] ?? []).map((value): Operation => {
+      // Cloning a view would store the whole buffer behind it.
+      const row = { value: typeof value === "string" ? value : value.slice() };
+      return [name, (store) => store.add(row)];
+    }),
+  );
+}
+
+function listDeletions({ deleteThrough }: Batch): Operation[] {
+  return LOG_NAMES.filter((name) => deleteThrough[name]).map((name) => [
+    name,
+    (store) => store.delete(IDBKeyRange.upperBound(deleteThrough[name])),
+  ]);
+}
+
+/**
+ * When the quota aborts a transaction, Chromium's undo log takes twice the space of the rows that it has deleted,
+ * until a later compaction. A checkpoint only deletes rows that it supersedes, so that may follow in another.
+ */
+function needsSeparateDeletion({ append, deleteThrough, needsOwnership, mayUseReserve }: Batch): boolean {
+  const addedSize = LOG_NAMES.flatMap((name) => append[name] ?? []).reduce((size, { length }) => size + length, 0);
+  return Boolean(needsOwnership && (mayUseReserve || deleteThrough.view || addedSize > LARGE_CHECKPOINT_SIZE));
 }
 
 /**
@@ -120,23 +138,23 @@ class IndexedDatabase implements Database {
 
   /** Returns the results of reads, or undefined if they have not run. */
   async #writeBatch(batch: Batch, reads: readonly Operation[]): Promise<unknown[] | undefined> {
-    const writes = listWrites(batch);
-    if (writes.length === 0) return undefined;
-    if (!batch.needsOwnership && !LOG_NAMES.some((name) => batch.append[name]?.length)) return this.#freeSpace(writes);
+    const [additions, deletions] = [listAdditions(batch), listDeletions(batch)];
+    if (additions.length === 0) return this.#freeSpace(deletions);
     await this.connection.migrateDatabase();
     if (batch.append.pending?.length || batch.append.download?.length) await this.#requireReserve();
-    const write = () =>
-      batch.needsOwnership
-        ? this.tabs.runOwnerTransaction(writes, reads)
-        : this.connection.runTransaction(writes, reads);
-    try {
-      return await write();
-    } catch (error) {
-      if (!(error instanceof QuotaError && batch.mayUseReserve)) throw error;
+    if (batch.mayUseReserve) {
       this.#reserveTermSignal = undefined;
       await this.#freeSpace([[RESERVE_STORE_NAME, (store) => store.delete(RESERVE_KEY)]]);
-      return write();
     }
+    if (needsSeparateDeletion(batch)) {
+      await this.tabs.runOwnerTransaction(additions, []);
+      // The checkpoint is stored, and a later one repeats the deletions.
+      return this.#freeSpace(deletions).catch(ignoreQuotaError) as Promise<undefined>;
+    }
+    const writes = [...additions, ...deletions];
+    return batch.needsOwnership
+      ? this.tabs.runOwnerTransaction(writes, reads)
+      : this.connection.runTransaction(writes, reads);
   }
 
   async #hasReserve(): Promise<boolean> {
@@ -168,15 +186,13 @@ class IndexedDatabase implements Database {
 
   async checkSpace(size: number): Promise<void> {
     await this.connection.migrateDatabase();
+    const deleteProbe: Operation = [RESERVE_STORE_NAME, (store) => store.delete(PROBE_KEY)];
     // Chromium measures the site's usage again only after a transaction has succeeded.
-    if (size > 0) await this.#freeSpace([[RESERVE_STORE_NAME, (store) => store.delete(PROBE_KEY)]]);
+    if (size > 0) await this.#freeSpace([deleteProbe]);
     await this.#requireReserve();
     if (size === 0) return;
     const bytes = createIncompressibleBytes(size);
-    await this.connection.runTransaction([
-      [RESERVE_STORE_NAME, (store) => store.put(bytes, PROBE_KEY)],
-      [RESERVE_STORE_NAME, (store) => store.delete(PROBE_KEY)],
-    ]);
+    await this.connection.runTransaction([[RESERVE_STORE_NAME, (store) => store.put(bytes, PROBE_KEY)], deleteProbe]);
   }
 
   /**
@@ -184,6 +200,7 @@ class IndexedDatabase implements Database {
    * the first transaction after a quota error has aborted one.
    */
   async #freeSpace(deletions: readonly Operation[]): Promise<undefined> {
+    if (deletions.length === 0) return;
     const runDeletion = () => this.connection.runTransaction(deletions, [], false);
     await runDeletion().catch((error) => (error instanceof QuotaError ? runDeletion() : Promise.reject(error)));
   }

@@ -3,8 +3,8 @@ import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import { type EventRange, mergeRanges, type OwnEvent } from "../syncstate/recovery.js";
 import type { Batch, Row } from "./database.js";
 
-/** IndexedDB needs a request for each row, and a file for each row of more than 64 KiB. */
-const OWN_ROW_SIZE = 48 << 10;
+/** Chromium keeps a row of more than 64 KiB in a file. Smaller ones take space long after their deletion or a failed write. */
+const OWN_ROW_SIZE = 256 << 10;
 /** Each checkpoint may add a small row. The log is rewritten when it has this many more rows than it needs. */
 const MAX_EXCESS_ROW_COUNT = 1024;
 

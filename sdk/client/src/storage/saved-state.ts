@@ -321,7 +321,7 @@ export class SavedState {
       this.#indexes[name].add(weight);
       deleteThrough[name] = this.#indexes[name].obsoleteKey;
     };
-    if (outcomes.length > 0) deleteThrough.pending = Math.floor(resolvedKey / PENDING_ROW_RECORD_COUNT);
+    deleteThrough.pending = Math.floor(resolvedKey / PENDING_ROW_RECORD_COUNT);
     if (checkpoint.isMinimal) {
       // The retained events must lead up to the cursor.
       this.#indexes.confirmed.clear();

@@ -1,7 +1,7 @@
 import type { RecordBatch } from "../eventlog/batch.js";
 import { areCursorsEqual, type Cursor, formatCursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
-import type { LogRecord } from "../eventlog/record.js";
+import { decodeRecord, type LogRecord } from "../eventlog/record.js";
 import type { Device } from "../eventstream/advance.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/drops.js";
 import { IdList } from "../eventstream/id-list.js";
@@ -66,6 +66,8 @@ export class Replica {
   #view = new StoredView();
   /** The events that the storage holds as pending. */
   #unsettled = new IdList();
+  /** The confirmed events of this client that were never pending here, as another owner's are. */
+  #unlistedIds = new IdList();
   #drops: readonly Drop[] = [];
   readonly #deferred = new Map<string, Resolution>();
   /** The outcomes from the owner's messages, until their events leave pending. */
@@ -133,6 +135,11 @@ export class Replica {
 
   isStoredAsPending(id: string): boolean {
     return this.#unsettled.has(id);
+  }
+
+  /** Reports whether the log has shown the event before its pending row was read. */
+  isConfirmedUnread(id: string): boolean {
+    return this.#unlistedIds.has(id);
   }
 
   /** Returns the events that may still be pushed. */
@@ -313,7 +320,7 @@ export class Replica {
     this.pendingSize = 0;
     this.retained.clear();
     this.#view = new StoredView();
-    this.#unsettled = new IdList();
+    [this.#unsettled, this.#unlistedIds] = [new IdList(), new IdList()];
     this.#drops = [];
     this.own = new OwnLog(this.own.maxSize, this.own.recoveryCount);
     this.rebuild = this.#recovered = undefined;
@@ -346,6 +353,8 @@ export class Replica {
   applyEffects({ confirmed, ownEvents, checkpoint }: Effects, hasOutcomeCallback = false): void {
     if (this.machine.isWelcomed) this.setStoreDeleted(false);
     this.own.add(ownEvents);
+    for (const { bytes, isFromOtherStorage } of ownEvents)
+      if (isFromOtherStorage) this.#unlistedIds.append(decodeRecord(bytes).id);
     this.#retainBatches(confirmed);
     this.#recordProgress();
     if (!checkpoint) return;

@@ -15,8 +15,8 @@ const MAX_CATCH_UP_DELAY_MS = 10_000;
 const CATCH_UP_CHECKPOINT_BYTES_PER_MS = 2000;
 /** A browser frees the space of deleted rows some time after their transaction. */
 const QUOTA_RETRY_DELAY_MS = 1000;
-/** The minimum delay after a failed retry, as a multiple of its duration. */
-const QUOTA_RETRY_DELAY_FACTOR = 5;
+/** A full quota leaves this many bytes of own events, which fit into the reserve. */
+const MIN_OWN_SIZE = 128 << 10;
 /** quotaError ends once a commit of this many bytes would fit. */
 const QUOTA_PROBE_SIZE = 60 << 10;
 
@@ -54,10 +54,8 @@ export class Saver {
   #deferredCheckpoint: SavedCheckpoint | undefined;
   /** Whether the next transaction retries the deferred checkpoint. */
   #isRetryDue = false;
-  /** The bytes of own events that the next checkpoint keeps, in place of all. */
-  #nextOwnSize: number | undefined;
-  /** The result of the last such reduction that has not fit either. */
-  #failedOwnSize = Infinity;
+  /** The bytes of own events that the next stored checkpoint keeps. */
+  #maxOwnSize = Infinity;
   #isClosed = false;
   #checkpointTimer: Timer | undefined;
   #quotaTimer: Timer | undefined;
@@ -155,7 +153,8 @@ export class Saver {
     const commits = this.#commits.splice(0);
     // After a reload, no node might be reachable to supply the unsaved events on which commits were made.
     const isDue = this.#isCheckpointDue || (commits.length > 0 && this.replica.hasUnsavedEvents && this.host.isOwner());
-    const isRetryDue = this.#isRetryDue || commits.length > 0;
+    // A commit causes no retry: in Chromium a failed write takes space, so repeated commits would keep the quota full.
+    const isRetryDue = this.#isRetryDue;
     this.#next = undefined;
     this.#isCheckpointDue = this.#isRetryDue = false;
     if (this.#isReloadDue) this.#deferredCheckpoint = undefined;
@@ -163,7 +162,7 @@ export class Saver {
       const checkpoint = isDue && !this.#isReloadDue ? this.#takeCheckpoint() : undefined;
       if (await this.#saveChanges(commits, checkpoint)) return;
       if (!checkpoint) return this.#refuseCommits(commits);
-    } else if (!isRetryDue) return this.#refuseCommits([]);
+    } else if (!isRetryDue) return this.#refuseCommits(commits);
     // A checkpoint has not fit, or another tab has become the owner.
     if (this.#deferredCheckpoint && !this.#isReloadDue) await this.#saveChanges([], this.#takeCheckpoint());
     if (this.#isReloadDue) this.#deferredCheckpoint = undefined;
@@ -171,10 +170,10 @@ export class Saver {
   }
 
   #takeCheckpoint(): SavedCheckpoint | undefined {
-    const [deferred, ownSize] = [this.#deferredCheckpoint, this.#nextOwnSize];
-    if (deferred || ownSize !== undefined) this.replica.markUnsaved();
+    const [deferred, ownSize] = [this.#deferredCheckpoint, this.#maxOwnSize];
+    if (deferred || ownSize < Infinity) this.replica.markUnsaved();
     let checkpoint = this.replica.takeCheckpoint();
-    if (checkpoint && ownSize !== undefined)
+    if (checkpoint && ownSize < Infinity)
       checkpoint = { ...checkpoint, own: this.replica.own.createTrimmedCopy(ownSize) };
     return checkpoint && deferred ? mergeCheckpoints(deferred, checkpoint) : checkpoint;
   }
@@ -197,7 +196,7 @@ export class Saver {
     this.#isReloadDue = false;
     if (isReload) {
       this.state = new SavedState(this.state.database, this.replica.retainedSize);
-      this.#deferredCheckpoint = undefined;
+      [this.#deferredCheckpoint, this.#maxOwnSize] = [undefined, Infinity];
     }
     const claimedVersion = this.#isClaimDue && mayClaim ? this.replica.reducerVersion : undefined;
     let rows: LoadedRows;
@@ -223,7 +222,7 @@ export class Saver {
     }
     for (const { record } of commits) this.unsavedSize -= record.bytes.length;
     if (checkpoint) {
-      [this.#deferredCheckpoint, this.#failedOwnSize] = [undefined, Infinity];
+      [this.#deferredCheckpoint, this.#maxOwnSize] = [undefined, Infinity];
       this.replica.forgetOutcomes(checkpoint.outcomes);
       this.replica.own.discardThrough(checkpoint.own.discarded.lastSeq);
     }
@@ -231,6 +230,16 @@ export class Saver {
     if (claimedVersion) this.#isClaimDue = false;
     const hasWritten = Boolean(commits.length > 0 || checkpoint || claimedVersion);
     this.checkVersion(newerVersion);
+    // A successor has pushed that commit during this tab's suspension, so the view would have it twice.
+    if (
+      !isReload &&
+      this.host.isOwner() &&
+      rows.pending.some(({ record }) => this.replica.isConfirmedUnread(record.id))
+    ) {
+      this.host.onOwnershipLost();
+      this.#isReloadDue = true;
+      return this.#saveChanges([], undefined, false);
+    }
     if (this.#isSuperseded) {
       // This tab's code would misread the newer view, so it keeps its own and adds only its own commits.
       rows = { ...rows, view: [], pending: rows.pending.slice(rows.pending.length - commits.length) };
@@ -243,7 +252,7 @@ export class Saver {
 
   #recordQuotaError(error: QuotaError): void {
     this.quotaError ??= error;
-    this.#scheduleRetry(QUOTA_RETRY_DELAY_MS);
+    this.#scheduleRetry();
   }
 
   /** Ends quotaError if a commit of size bytes would fit, and else sets it. */
@@ -266,32 +275,33 @@ export class Saver {
   /** Makes the owner free space for a commit that has not fit, even if its own writes do. */
   requestSpace(): void {
     this.#isSpaceRequested = true;
-    this.#scheduleRetry(QUOTA_RETRY_DELAY_MS);
+    this.#scheduleRetry();
   }
 
-  #scheduleRetry(delayMs: number): void {
-    if (!this.#isClosed) this.#quotaTimer ??= setTimeout(() => this.#retryAtQuota(), delayMs);
+  #scheduleRetry(): void {
+    if (!this.#isClosed) this.#quotaTimer ??= setTimeout(() => this.#retryAtQuota(), QUOTA_RETRY_DELAY_MS);
   }
 
   async #retryAtQuota(): Promise<void> {
-    const [startTime, isSpaceRequested] = [performance.now(), this.#isSpaceRequested];
-    const isUploaded = this.replica.pending.length === 0;
+    const needsSpace = this.#isSpaceRequested || this.#deferredCheckpoint;
     this.#isSpaceRequested = false;
-    if (this.host.isOwner()) await this.saveCheckpoint(true);
-    if (isUploaded && (isSpaceRequested || this.#deferredCheckpoint)) await this.#discardOwnEvents();
+    if (this.host.isOwner()) {
+      // Uploads free space at no cost, so they come first.
+      const mayDiscard = this.replica.pending.length === 0 && this.replica.own.size > MIN_OWN_SIZE;
+      await (needsSpace && mayDiscard ? this.#discardOwnEvents() : this.saveCheckpoint(true));
+    }
     await this.checkSpace(QUOTA_PROBE_SIZE);
     this.#quotaTimer = undefined;
-    const delayMs = Math.max(QUOTA_RETRY_DELAY_MS, QUOTA_RETRY_DELAY_FACTOR * (performance.now() - startTime));
-    if ((this.quotaError || this.#isSpaceRequested) && !this.error) this.#scheduleRetry(delayMs);
+    if ((this.quotaError || this.#isSpaceRequested) && !this.error) this.#scheduleRetry();
   }
 
-  /** Halves the events that are kept for a recovery. The replica keeps those whose pending rows are still stored. */
+  /** Reduces the events that are kept for a recovery. The replica keeps those whose pending rows are still stored. */
   async #discardOwnEvents(): Promise<void> {
-    const maxSize = Math.floor(Math.min(this.replica.own.size, this.#failedOwnSize) / 2);
-    if (!this.host.isOwner() || this.replica.own.size === 0) return;
-    this.#nextOwnSize = this.#failedOwnSize = maxSize;
+    // Each failed attempt uses up some of the reserve.
+    const divisor = this.#deferredCheckpoint ? 4 : 2;
+    const maxSize = Math.max(Math.min(this.replica.own.size, this.#maxOwnSize) / divisor, MIN_OWN_SIZE);
+    this.#maxOwnSize = maxSize;
     await this.saveCheckpoint(true);
-    this.#nextOwnSize = undefined;
     await this.runExclusively(async () => {
       if (!this.#deferredCheckpoint || this.#isReloadDue) return;
       const { own } = this.replica;
