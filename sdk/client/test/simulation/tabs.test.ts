@@ -1,0 +1,62 @@
+// docs/sdk-tests.md describes the simulation.
+import { expect, test } from "vitest";
+import { compileSdk, type PlantedBug, type SdkLoader } from "./browser.js";
+import { runSimulation } from "./simulation.js";
+
+const FIRST_SEED = Number(process.env.FIRST_SEED ?? 1);
+const SEED_COUNT = Number(process.env.SEED_COUNT ?? 100);
+const PLANTED_BUG_SEED_COUNT = 300;
+
+const PLANTED_BUGS: Record<string, PlantedBug> = {
+  "no fence stops a former owner's checkpoint": [
+    "storage/indexeddb.ts",
+    "? this.tabs.runOwnerTransaction(writes, reads)",
+    "? this.connection.runTransaction(writes, reads)",
+  ],
+  "a former owner keeps its unsaved state": ["store/runtime.ts", "await this.saver.reload();", ""],
+  "a deferred checkpoint loses its changes of the view": [
+    "storage/saved-state.ts",
+    "...mergeViewUpdates(first, second),",
+    "",
+  ],
+  "a full quota deletes pending rows without their checkpoint": [
+    "storage/indexeddb.ts",
+    "this.#reserveTermSignal = undefined;",
+    "this.#reserveTermSignal = undefined; await this.#freeSpace(listDeletions({ deleteThrough: { pending: batch.deleteThrough.pending } }));",
+  ],
+  "a failed checkpoint advances the keys of the logs": ["storage/saved-state.ts", "restoreIndexes?.();", ";"],
+  "an older tab follows the view of a newer one": ["store/saver.ts", "this.#isSuperseded = true;", ""],
+  "a recovery forgets the confirmed events": [
+    "store/replica.ts",
+    "createRecovery(this.own.events,",
+    "createRecovery([],",
+  ],
+};
+
+/** Returns the first failure with its seed, or undefined. */
+async function findFailure(loadSdk: SdkLoader, seedCount: number): Promise<string | undefined> {
+  for (let seed = FIRST_SEED; seed < FIRST_SEED + seedCount; seed++) {
+    const error = await runSimulation(loadSdk, seed).then(() => undefined, String);
+    if (error) return `seed ${seed}: ${error}`;
+  }
+  return undefined;
+}
+
+test(
+  "simulated tabs keep their promises",
+  async () => expect(await findFailure(await compileSdk(), SEED_COUNT)).toBeUndefined(),
+  120_000 + 1000 * SEED_COUNT,
+);
+
+test("a seed determines its run", async () => {
+  const loadSdk = await compileSdk();
+  expect(await runSimulation(loadSdk, FIRST_SEED)).toBe(await runSimulation(loadSdk, FIRST_SEED));
+});
+
+test.for(Object.entries(PLANTED_BUGS))("the simulation finds that %s", async ([, bug], { annotate, skip }) => {
+  const loadSdk = await compileSdk(bug);
+  skip(!process.env.PLANTED_BUGS, "the search takes a minute; set PLANTED_BUGS=1");
+  const failure = await findFailure(loadSdk, PLANTED_BUG_SEED_COUNT);
+  expect(failure).toBeDefined();
+  await annotate(failure?.split("\n")[0] ?? "");
+});
