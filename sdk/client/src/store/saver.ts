@@ -231,12 +231,9 @@ export class Saver {
     const hasWritten = Boolean(commits.length > 0 || checkpoint || claimedVersion);
     this.checkVersion(newerVersion);
     // A successor has pushed that commit during this tab's suspension, so the view would have it twice.
-    if (
-      !isReload &&
-      this.host.isOwner() &&
-      rows.pending.some(({ record }) => this.replica.isConfirmedUnread(record.id))
-    ) {
-      this.host.onOwnershipLost();
+    const hasConfirmedRow = rows.pending.some(({ record }) => this.replica.isConfirmedUnread(record.id));
+    if (hasConfirmedRow && !isReload && !this.#isSuperseded) {
+      if (this.host.isOwner()) this.host.onOwnershipLost();
       this.#isReloadDue = true;
       return this.#saveChanges([], undefined, false);
     }
