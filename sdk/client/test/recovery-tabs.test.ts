@@ -40,11 +40,11 @@ describeBrowsers(({ loadPage }) => {
     const lateIds = await commitNote(follower);
     const callers = { owner: [owner], follower: [follower] }[caller] ?? [follower, owner];
     await Promise.all(callers.map((page) => page.evaluate(() => tab.store.recover())));
-    expect(await follower.evaluate(() => tab.receipts[0]?.wait())).toMatchObject({ kind: "confirmed" });
     for (const page of [owner, follower]) {
       await expect.poll(() => listUnresolvedIds(page)).toEqual([firstId, secondId]);
       await expect.poll(() => getState(page)).toEqual({ state: "live", code: undefined, recoveryCount: 1 });
     }
+    expect(await follower.evaluate(() => tab.receipts[0]?.wait())).toMatchObject({ kind: "confirmed" });
     // The recovery may have changed the owner, so the cases discard in both roles.
     await callers[0]?.evaluate((id) => tab.store.discardUnresolved([id]), secondId);
     for (const page of [owner, follower]) await expect.poll(() => listUnresolvedIds(page)).toEqual([firstId]);
