@@ -2,6 +2,9 @@ package client_test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,4 +88,19 @@ func TestReopenedDevicePushesEventsWithoutConflictsDuringCatchUp(t *testing.T) {
 			waitForSeq(t, f.writer, 2)
 		})
 	}
+}
+
+// The SDKs of release 0.3.0 make this request before they push the events of an earlier open.
+func TestNodeNamesTheAuthorsOfAnIDPrefix(t *testing.T) {
+	t.Parallel()
+	urls := startNode(t)
+	prefix, _, _ := strings.Cut(confirm(t, openStore(t, urls, client.Options{ClientID: "phone"}), newNotes(1)...).ID, ".")
+	request, err := http.NewRequestWithContext(newContext(t), http.MethodGet, urls[0]+"/v1/stores/"+storeID+"/authors/unused,"+prefix, nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.JSONEq(t, `{"client_ids": ["phone"]}`, string(body))
 }

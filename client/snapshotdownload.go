@@ -101,7 +101,7 @@ func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor) (
 		}
 	}
 	s.mutex.Lock()
-	ids := s.machine.ListUnresolvedIDs()
+	ids := s.machine.ListUnsettledIDs()
 	s.mutex.Unlock()
 	clientIDs := slices.DeleteFunc([]string{s.options.ClientID, s.origin.FormerClientID}, func(id string) bool { return id == "" })
 	return s.endpoint.readLoggedEvents(ctx, snapshotCursor, clientIDs, ids)

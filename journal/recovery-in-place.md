@@ -32,3 +32,16 @@ An event of a lost history is pushed only as it is. If its replay would drop, re
 - Apps need a screen for the list. An event that never has an effect, or that the rebase function always replaces, stays there until the app commits it again or discards it.
 - Recovered events may be reordered, and a new commit that needs an unresolved event is dropped.
 - A retry replays all unresolved events. Two are 100 ms apart, plus 1 ms for each 8 events.
+
+## Measurements
+
+One device recovers 50,000 events of about 250 bytes onto an empty node, with SQLite, on three cores of a busy machine. The TypeScript runs alternated.
+
+| | The call | Until synced |
+|---|---|---|
+| TypeScript, 0.3.0 | 1,445, 1,230, 1,288 ms | 5,495, 5,053, 5,125 ms |
+| TypeScript, in place | 1,176, 1,066, 1,112 ms | 5,166, 4,995, 5,155 ms |
+| Go, in place, one run | 551 ms | 4,154 ms |
+| All 50,000 unresolved, one run each | 1,111 ms in TypeScript, 442 ms in Go | 3,868 and 477 ms |
+
+In the last case, the next commit was confirmed after 1,175 and 222 ms, and all events were back 9.4 and 4.0 s after their dependency. A live pending stream raised the 3,868 ms to 16 s.

@@ -1,12 +1,18 @@
 // The built page in Chromium, on three node processes. `make test-typescript` builds both.
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { rmSync } from "node:fs";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import type { Locator, Page } from "playwright-core";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { launchChromium, shouldSkipBrowserTests } from "../../../sdk/client/test/support/browser.js";
-import { createTemporaryDirectory, findUnusedUrl, TestNode } from "../../../sdk/client/test/support/server.js";
+import {
+  createTemporaryDirectory,
+  findUnusedUrl,
+  LINEAL_PATH,
+  TestNode,
+} from "../../../sdk/client/test/support/server.js";
 import type { BoardConfig } from "../src/config.js";
 
 const SERVER_PATH = fileURLToPath(new URL("../dist/server.js", import.meta.url));
@@ -85,6 +91,25 @@ class Panel {
 }
 
 describe.skipIf(shouldSkipBrowserTests())("the dispatch board", () => {
+  test("after the server has lost its data, a device recovers and lists the claim of a lost job", async () => {
+    const { nodes, openPage } = await startBoard(1);
+    const page = await openPage();
+    const alice = new Panel(page, "Alice");
+    await alice.waitUntilLive(4);
+    await alice.clickJobButton(BOILER, "Claim");
+    await alice.waitUntilLive(5);
+    const node = nodes[0] as TestNode;
+    await node.destroy();
+    await Promise.all([node.restart(), promisify(execFile)(LINEAL_PATH, ["init", `--url=${node.url}`])]);
+
+    await alice.root.getByRole("button", { name: "Recover" }).click();
+    await expect.poll(alice.readNotices).toEqual([expect.stringContaining("Not restored yet")]);
+    await page.reload();
+    await alice.root.getByRole("button", { name: "Discard" }).click();
+    await expect.poll(alice.readNotices).toEqual([]);
+    await alice.waitUntilLive(0);
+  });
+
   test("one of two claims wins, the loser is told, and both devices agree after a reload and a node kill", async () => {
     const { nodes, openPage } = await startBoard(3);
     const page = await openPage();

@@ -36,11 +36,11 @@ const (
 var errPushTimeout = errors.New("push timed out")
 
 // chain is the sequence of pushes that the server holds for this connection. The
-// sent events are a prefix of the unresolved pending events.
+// sent events are a prefix of the pending events without an outcome.
 type chain struct {
 	number    uint64
 	nextIndex uint64
-	// eventCount counts the sent events that are unresolved. inFlightCount and size
+	// eventCount counts the sent events without an outcome. inFlightCount and size
 	// describe those from acknowledgedIndex on.
 	eventCount, inFlightCount, size int
 	acknowledgedIndex               uint64
@@ -136,7 +136,7 @@ func (m *Machine) receiveRestart(now time.Time, restart *wire.Restart) {
 	for _, duplicate := range restart.GetDuplicates() {
 		// A later event arrives with the log. An earlier one was delivered before it
 		// was pending, as when the app starts from a cursor; the view already has it.
-		if own := m.findUnresolved(m.config.ClientID, duplicate.GetEventId()); own != nil && duplicate.GetSeq() <= m.cursor.Seq {
+		if own := m.findPending(m.config.ClientID, duplicate.GetEventId()); own != nil && duplicate.GetSeq() <= m.cursor.Seq {
 			logged := own.original.Event
 			logged.Seq = duplicate.GetSeq()
 			m.resolveConfirmed(own, &logged)

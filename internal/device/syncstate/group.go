@@ -12,7 +12,7 @@ import (
 // group is a run of pending events with one outcome: an atomic commit, or any other event alone.
 type group []*pendingEvent
 
-// readGroup returns the first of events and the unresolved rest of its group.
+// readGroup returns the first of events and the rest of its group that has no outcome.
 func readGroup(events []*pendingEvent) group {
 	eventCount := 1
 	for eventCount < len(events) && events[eventCount-1].hasSuccessor && events[eventCount].outcome == nil {
@@ -21,9 +21,9 @@ func readGroup(events []*pendingEvent) group {
 	return events[:eventCount]
 }
 
-// hasSuccessor reports whether event is an unresolved event of an atomic commit, other than its last.
+// hasSuccessor reports whether event is a pending event of an atomic commit, other than its last.
 func (m *Machine) hasSuccessor(event *eventlog.Event) bool {
-	own := m.findUnresolved(event.ClientID, event.ID)
+	own := m.findPending(event.ClientID, event.ID)
 	return own != nil && own.hasSuccessor
 }
 

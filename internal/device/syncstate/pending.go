@@ -95,8 +95,8 @@ func (m *Machine) isCopyable(id string) bool {
 	return m.config.IsCopyable != nil && m.config.IsCopyable(id)
 }
 
-// findUnresolved returns the pending event with this identity, unless it has an outcome.
-func (m *Machine) findUnresolved(clientID, id string) *pendingEvent {
+// findPending returns the pending event with this identity, unless it has an outcome.
+func (m *Machine) findPending(clientID, id string) *pendingEvent {
 	if found := m.pending.byID[id]; found != nil && (m.IsOwnClient(clientID) || found.isCopyable) {
 		return found
 	}

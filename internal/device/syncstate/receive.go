@@ -45,7 +45,7 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 	case *wire.ServerMessage_Dropped:
 		m.headSeq = max(m.headSeq, body.Dropped.GetSeq())
 		for _, id := range body.Dropped.GetEventIds() {
-			if dropped := m.findUnresolved(m.config.ClientID, id); dropped != nil {
+			if dropped := m.findPending(m.config.ClientID, id); dropped != nil {
 				m.resolveDropped(dropped, body.Dropped)
 			}
 		}

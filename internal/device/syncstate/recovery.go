@@ -193,7 +193,7 @@ func (m *Machine) IsOwnClient(clientID string) bool {
 
 // confirmListedEvent reports whether logged is a pending or an unresolved event, which it then ends.
 func (m *Machine) confirmListedEvent(logged *eventlog.Event) bool {
-	if own := m.findUnresolved(logged.ClientID, logged.ID); own != nil {
+	if own := m.findPending(logged.ClientID, logged.ID); own != nil {
 		m.resolveConfirmed(own, logged)
 		return true
 	}

@@ -126,7 +126,7 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 		if m.scratch.skipStep(entry.Record, false) {
 			continue
 		}
-		if own := m.findUnresolved(entry.ClientID, entry.ID); own != nil && entry.ClientID != m.config.ClientID {
+		if own := m.findPending(entry.ClientID, entry.ID); own != nil && entry.ClientID != m.config.ClientID {
 			if !entry.IsTombstone() {
 				r.failures = append(r.failures, queueFailure{&entry.Event, errQueuedByCopy, false})
 			}
@@ -252,7 +252,7 @@ func (m *Machine) dependsOnQueue(scope eventlog.Scope) bool {
 		return false
 	}
 	for _, entry := range m.connection.queue.Entries {
-		if !entry.IsTombstone() && scope.DependsOn(entry.ConflictKeys) && (entry.ClientID != m.config.ClientID || m.findUnresolved(entry.ClientID, entry.ID) == nil) {
+		if !entry.IsTombstone() && scope.DependsOn(entry.ConflictKeys) && (entry.ClientID != m.config.ClientID || m.findPending(entry.ClientID, entry.ID) == nil) {
 			return true
 		}
 	}

@@ -26,8 +26,8 @@ func (m *Machine) CopyConfirmedEntries() []keyvalue.Entry {
 	return slices.Clone(m.confirmed.stored.Entries())
 }
 
-// ListUnresolvedIDs returns the IDs of the pending events that have no outcome, and those of the unresolved ones.
-func (m *Machine) ListUnresolvedIDs() (ids []string) {
+// ListUnsettledIDs returns the IDs of the pending events that have no outcome, and those of the unresolved ones.
+func (m *Machine) ListUnsettledIDs() (ids []string) {
 	for _, pending := range m.pending.events {
 		if pending.outcome == nil {
 			ids = append(ids, pending.original.ID)
@@ -44,7 +44,7 @@ func (m *Machine) ListUnresolvedIDs() (ids []string) {
 // InstallSnapshot skips to cursor, and takes ownership of view as the state there. The
 // Machine must be disconnected and flushed. After an error it is unchanged.
 //
-// logged holds the log's events up to cursor, in order, for the result of a call of ListUnresolvedIDs
+// logged holds the log's events up to cursor, in order, for the result of a call of ListUnsettledIDs
 // that followed the snapshot's publication. Later commits cannot precede cursor.
 //
 // The checkpoint must be stored atomically with view. The next Flush reports its deferred outcomes.

@@ -13,7 +13,7 @@ func (m *Machine) checkDecision(logged *eventlog.Event) {
 	if m.config.Rebase == nil || len(m.pending.events) == 0 || logged.ClientID != m.config.ClientID {
 		return
 	}
-	own := m.findUnresolved(logged.ClientID, logged.ID)
+	own := m.findPending(logged.ClientID, logged.ID)
 	// An earlier process may have decided with another version of the app.
 	if own == nil || !own.wasSent || own.original.ConflictKeys.IsWholeStore() {
 		return

@@ -16,7 +16,7 @@ const (
 	maxReportedWait   = time.Minute
 )
 
-// uploadWindow is the number of unresolved bytes at which a connection stops pushing.
+// uploadWindow is the number of bytes in flight at which a connection stops pushing.
 // It grows with the resolved bytes. The zero value is ready.
 type uploadWindow struct {
 	// growth is the size above minWindowSize, and is negative after a stall.

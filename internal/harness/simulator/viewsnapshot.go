@@ -59,7 +59,7 @@ func (d *device) searchSnapshot(primary *connection) {
 		return
 	}
 	d.machine.PauseCatchUp()
-	unresolvedIDs := d.machine.ListUnresolvedIDs()
+	unsettledIDs := d.machine.ListUnsettledIDs()
 	d.schedule(drawItem(&w.scheduler, 0, w.drawDuration(0, maxDownloadDuration)), func() {
 		if d.connection != primary {
 			return
@@ -68,12 +68,12 @@ func (d *device) searchSnapshot(primary *connection) {
 		d.advancePlanner()
 		if d.flush(); d.machine.Status().Cursor.Seq < snapshot.Cursor.Seq {
 			d.nextSearchTime = w.now + time.Minute
-			d.installSnapshot(snapshot, unresolvedIDs)
+			d.installSnapshot(snapshot, unsettledIDs)
 		}
 	})
 }
 
-func (d *device) installSnapshot(snapshot *viewSnapshot, unresolvedIDs []string) {
+func (d *device) installSnapshot(snapshot *viewSnapshot, unsettledIDs []string) {
 	w, view := d.world, new(keyvalue.Table)
 	for _, part := range snapshot.parts {
 		entries, err := snapshotsync.DecodePart(part)
@@ -82,7 +82,7 @@ func (d *device) installSnapshot(snapshot *viewSnapshot, unresolvedIDs []string)
 	}
 	var logged []eventlog.Event
 	for _, record := range snapshot.log {
-		if record.ClientID == d.clientID && slices.Contains(unresolvedIDs, record.ID) {
+		if record.ClientID == d.clientID && slices.Contains(unsettledIDs, record.ID) {
 			logged = append(logged, record.Event)
 		}
 	}

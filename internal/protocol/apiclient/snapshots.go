@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -93,14 +92,6 @@ func (c *Client) FindDrops(ctx context.Context, storeID string, events apiwire.O
 	return result.Drops, err
 }
 
-// ListAuthors returns the clients that have an outcome for an event ID of the form PREFIX.COUNTER, with one of idPrefixes.
-func (c *Client) ListAuthors(ctx context.Context, storeID string, idPrefixes []string) ([]string, error) {
-	var authors apiwire.Authors
-	err := c.fetchJSON(ctx, call{
-		method: http.MethodGet, path: FormatStorePath(storeID, "authors/"+strings.Join(idPrefixes, ",")), checkResult: requireMember(func() bool { return authors.ClientIDs != nil }),
-	}, &authors)
-	return authors.ClientIDs, err
-}
 
 // ListMarks returns the sequence numbers of the events that an operator has marked.
 func (c *Client) ListMarks(ctx context.Context, storeID string) ([]uint64, error) {

@@ -56,12 +56,12 @@ export interface ChainContext {
   failConnection(error: LinealError): void;
 }
 
-/** The pushes of one connection. The sent events are a prefix of the unresolved pending events. */
+/** The pushes of one connection. The sent events are a prefix of the pending events without an outcome. */
 export class Chain {
   readonly #context: ChainContext;
   #number = 0n;
   #nextIndex = 0;
-  /** Counts the sent events that are unresolved. */
+  /** Counts the sent events without an outcome. */
   #eventCount = 0;
   // The count and size of those from acknowledgedIndex on.
   #inFlightCount = 0;
@@ -414,7 +414,7 @@ export class Chain {
       // After a failure, the later entries of the last group still need their check.
       if (appliedCount === sentEvents.length && failures.length === 0 && !isComplete) break;
       if (scratch.skipStep(record, false)) continue;
-      const own = list.findUnresolved(record.id, record.clientId);
+      const own = list.findPending(record.id, record.clientId);
       if (!own) {
         applyRecord(record, false);
       } else if (record.clientId !== list.clientId) {
@@ -477,7 +477,7 @@ export class Chain {
         ({ record }) =>
           !record.isTombstone &&
           dependsOnScope(scope, record.conflictKeys) &&
-          (record.clientId !== pending.clientId || !pending.findUnresolved(record.id)),
+          (record.clientId !== pending.clientId || !pending.findPending(record.id)),
       )
     );
   }

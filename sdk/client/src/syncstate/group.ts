@@ -19,7 +19,7 @@ export interface ReplayResult {
   readonly endWrite: number;
 }
 
-/** Returns the event at startIndex and the unresolved rest of its group. */
+/** Returns the event at startIndex and the rest of its group that has no outcome. */
 export function readGroup(events: readonly PendingEvent[], startIndex: number): PendingEvent[] {
   let endIndex = startIndex + 1;
   while (events[endIndex - 1]?.hasSuccessor && !events[endIndex]?.resolution) endIndex++;

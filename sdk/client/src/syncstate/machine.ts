@@ -177,7 +177,7 @@ export class Machine {
     this.replaceView(view);
   }
 
-  /** Reports whether record is an unresolved event of an atomic group, other than its last. */
+  /** Reports whether record is a pending event of an atomic group, other than its last. */
   hasSuccessor(record: LogRecord): boolean {
     return this.#pending.hasSuccessor(record);
   }
@@ -347,7 +347,7 @@ export class Machine {
     // A failure also undoes the earlier events of an atomic group of this device.
     let [completeSeq, completeWrite] = [batch.start.seq, firstWrite];
     for (const record of batch.records) {
-      const own = this.#pending.findUnresolved(record.id, record.clientId);
+      const own = this.#pending.findPending(record.id, record.clientId);
       if (own) checkDecision(this.#config, this.#confirmed, own, record);
       try {
         reduceForeign(this.#config, this.#confirmed, record);
@@ -368,7 +368,7 @@ export class Machine {
   /** Reports whether record is a pending or an unresolved event, which it then ends. */
   #confirmListedEvent(record: LogRecord): boolean {
     const { id, clientId } = record;
-    const own = this.#pending.findUnresolved(id, clientId);
+    const own = this.#pending.findPending(id, clientId);
     if (own) this.#resolveConfirmed(own, record);
     const entry = this.recovery?.events.get(id);
     if (!entry || !(this.#pending.isOwnClient(clientId) || this.#pending.isCopyable(id))) return own !== undefined;
@@ -397,7 +397,7 @@ export class Machine {
     for (const { eventId, seq } of restart.duplicates) {
       // A later event arrives with the log. An earlier one was delivered before it
       // was pending, as when the app starts from a cursor; the view already has it.
-      const own = this.#pending.findUnresolved(eventId);
+      const own = this.#pending.findPending(eventId);
       if (own && seq <= this.cursor.seq) this.#resolveConfirmed(own, own.original.withSeq(Number(seq)));
     }
   }
@@ -409,7 +409,7 @@ export class Machine {
       ? ({ kind: "refused", reason: "an earlier replay failed on the event" } as const)
       : ({ kind: "dropped", reason: "an earlier replay dropped the event" } as const);
     for (const id of dropped.eventIds) {
-      const own = this.#pending.findUnresolved(id);
+      const own = this.#pending.findPending(id);
       if (!own) continue;
       // The kind comes from the server, and the reason from the device's replays.
       const sent = own.sentDrops?.findLast(({ kind }) => kind === general.kind);
@@ -521,7 +521,7 @@ export class Machine {
     this.#retryTime = now + MIN_RETRY_INTERVAL_MS + Math.floor(recovery.events.size / REPEATS_PER_MS);
     const groups: RecoveredEvent[][] = [];
     for (const event of recovery.listUnresolved()) {
-      if (event.hasTombstone || list.findUnresolved(event.record.id)) continue;
+      if (event.hasTombstone || list.findPending(event.record.id)) continue;
       if (event.groupId && event.groupId === groups.at(-1)?.[0]?.groupId) groups.at(-1)?.push(event);
       else groups.push([event]);
     }
@@ -543,7 +543,7 @@ export class Machine {
     const { state, events } = this.recovery ?? {};
     const recovered = own
       .map(({ bytes, groupId }) => ({ record: decodeRecord(bytes, 0), groupId, reason: "" }))
-      .filter(({ record }) => !this.#pending.findUnresolved(record.id));
+      .filter(({ record }) => !this.#pending.findPending(record.id));
     const remaining = [...(events?.values() ?? [])].map((event) => ({ ...event, hasTombstone: false }));
     return new Recovery(
       { count: (state?.count ?? 0) + 1, discarded: state ? mergeRanges(state.discarded, discarded) : discarded },

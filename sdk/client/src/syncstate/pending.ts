@@ -129,15 +129,15 @@ export class PendingList {
   }
 
   /** Returns the pending event with this identity, unless it has an outcome. */
-  findUnresolved(id: string, clientId = this.clientId): PendingEvent | undefined {
+  findPending(id: string, clientId = this.clientId): PendingEvent | undefined {
     const found = this.#byId.get(id);
     if (!found) return undefined;
     return this.isOwnClient(clientId) || found.isCopyable ? found : undefined;
   }
 
-  /** Reports whether record is an unresolved event of an atomic group, other than its last. */
+  /** Reports whether record is a pending event of an atomic group, other than its last. */
   hasSuccessor({ id, clientId }: LogRecord): boolean {
-    return this.findUnresolved(id, clientId)?.hasSuccessor ?? false;
+    return this.findPending(id, clientId)?.hasSuccessor ?? false;
   }
 
   /** Returns the index of the first event that needs a push, or the number of events. */

@@ -10,7 +10,7 @@ const STALL_MS = 3000;
 const STALLED_SIZE = 4 << 10;
 const MAX_REPORTED_WAIT_MS = 60_000;
 
-/** The number of unresolved bytes at which a connection stops pushing. It grows with the resolved bytes. */
+/** The number of bytes in flight at which a connection stops pushing. It grows with the resolved bytes. */
 export class UploadWindow {
   /** The size above MIN_SIZE. It is negative after a stall. */
   #growth = 0;
