@@ -121,7 +121,7 @@ type pushLog struct {
 }
 
 func (l *pushLog) pushEvents(events []eventlog.Event) error {
-	push := apiwire.Push{ClientID: "http", BaseSeq: l.head.Seq, Events: events}
+	push := apiwire.Push{ClientID: "http", BaseCursor: &eventlog.SignedCursor{Cursor: l.head}, Events: events}
 	results, err := l.api.Push(l.ctx, l.id, push)
 	if err == nil && len(results) != len(events) {
 		err = fmt.Errorf("push has %d results, expected %d", len(results), len(events))

@@ -43,8 +43,8 @@ func TestCompressedTailHasNoPermanentURL(t *testing.T) {
 }
 
 func TestEveryNodeServesABlockThatOneReplicaHasSealed(t *testing.T) {
-	f := startFaultFreeFixture(t, 4, func(config *node.Config) {
-		config.ReplicaCount = 4
+	f := startFaultFreeFixture(t, 5, func(config *node.Config) {
+		config.ReplicaCount = 5
 		config.Storage.CheckpointInterval, config.Storage.ActivePeriod = 100*time.Millisecond, 100*time.Millisecond
 		if config.NodeID == 1 {
 			// This replica does not seal during the test.
