@@ -92,7 +92,6 @@ func (c *Client) FindDrops(ctx context.Context, storeID string, events apiwire.O
 	return result.Drops, err
 }
 
-
 // ListMarks returns the sequence numbers of the events that an operator has marked.
 func (c *Client) ListMarks(ctx context.Context, storeID string) ([]uint64, error) {
 	var marks apiwire.Marks
