@@ -47,7 +47,8 @@ type Config struct {
 
 // Cluster is a set of node processes.
 type Cluster struct {
-	nodes []*Node
+	nodes            []*Node
+	firstPeerAddress string
 	// proxies[a][b] carries the connections that node a dials to node b.
 	proxies       [][]*proxy
 	clientProxies []*proxy
@@ -55,15 +56,30 @@ type Cluster struct {
 
 // Start starts the nodes and initializes the cluster. It does not wait until they are ready. onCrash is called
 // if a node exits by itself.
-func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
-	c := &Cluster{}
+func Start(config Config, onCrash func(error)) (*Cluster, error) {
+	peerConfig, err := config.Credentials.loadPeerConfig()
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	defer time.AfterFunc(initTimeout, func() { cancel(context.DeadlineExceeded) }).Stop()
-	reportCrash := func(err error) {
+	c, err := startProcesses(config, func(err error) {
 		cancel(err)
 		onCrash(err)
+	})
+	if err != nil {
+		return nil, err
 	}
+	if _, err := server.RequestInit(ctx, c.firstPeerAddress, peerConfig, startup.InitRequest{}); err != nil && !startup.HasCode(err, startup.CodeInitialized) {
+		c.Close()
+		return nil, fmt.Errorf("initialize the cluster: %w", errors.Join(context.Cause(ctx), err))
+	}
+	return c, nil
+}
+
+func startProcesses(config Config, onCrash func(error)) (_ *Cluster, err error) {
+	c := &Cluster{}
 	defer func() {
 		if err != nil {
 			c.Close()
@@ -75,7 +91,7 @@ func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 	}
 	clientAddresses, peerAddresses := addresses[:config.NodeCount], addresses[config.NodeCount:]
 	for index := range config.NodeCount {
-		c.nodes = append(c.nodes, &Node{dataDirectory: filepath.Join(config.Directory, fmt.Sprintf("node%d", index+1)), onCrash: reportCrash})
+		c.nodes = append(c.nodes, &Node{dataDirectory: filepath.Join(config.Directory, fmt.Sprintf("node%d", index+1)), onCrash: onCrash})
 	}
 	for index, node := range c.nodes {
 		address := clientAddresses[index]
@@ -112,13 +128,7 @@ func Start(config Config, onCrash func(error)) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	peerConfig, err := config.Credentials.loadPeerConfig()
-	if err != nil {
-		return nil, err
-	}
-	if _, err := server.RequestInit(ctx, peerAddresses[0], peerConfig, startup.InitRequest{}); err != nil && !startup.HasCode(err, startup.CodeInitialized) {
-		return nil, fmt.Errorf("initialize the cluster: %w", errors.Join(context.Cause(ctx), err))
-	}
+	c.firstPeerAddress = peerAddresses[0]
 	return c, nil
 }
 

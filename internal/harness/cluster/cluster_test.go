@@ -16,7 +16,7 @@ func startTestCluster(t *testing.T, nodeCount int) *Cluster {
 	directory := t.TempDir()
 	executable := filepath.Join(directory, "server")
 	require.NoError(t, os.WriteFile(executable, []byte("#!/bin/sh\nexec sleep 600\n"), 0o755))
-	c, err := Start(Config{Executable: executable, Directory: directory, NodeCount: nodeCount, UsesProxies: true, UsesClientProxies: true}, func(err error) { t.Error(err) })
+	c, err := startProcesses(Config{Executable: executable, Directory: directory, NodeCount: nodeCount, UsesProxies: true, UsesClientProxies: true}, func(err error) { t.Error(err) })
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
 	return c

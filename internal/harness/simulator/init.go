@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/harness/checker"
 )
@@ -17,7 +18,7 @@ func (w *world) initializeCluster() {
 	for range drawItem(&w.scheduler, 1, 1, 2) {
 		w.runInit(initialNodes, func(clusterID string) {
 			if successCount++; successCount > 1 {
-				w.fail(checker.P2, nil, "", "two runs of init have succeeded, the second with cluster %s", clusterID)
+				w.requireFirstClusterLost(clusterID)
 			}
 		})
 	}
@@ -62,9 +63,19 @@ func (w *world) runInit(nodes []*node, handleSuccess func(clusterID string)) {
 func (w *world) repeatLostInit(nodes []*node) {
 	if !slices.ContainsFunc(w.nodes, func(other *node) bool { return !other.isStopped }) && w.shouldEmptyDamagedDisk() {
 		w.cover("operator: init repeated")
-		for _, emptied := range nodes {
-			emptied.backup = nil
-		}
-		w.runInit(nodes, func(string) {})
+		w.runInit(nodes, w.requireFirstClusterLost)
 	}
+}
+
+// requireFirstClusterLost follows a second successful init. Only the coordinator may have been a member before, on a disk that is gone.
+func (w *world) requireFirstClusterLost(clusterID string) {
+	for _, other := range w.nodes {
+		isCoordinator := other.id == 1
+		if (isCoordinator && other.hasFirstDisk) || (!isCoordinator && other.hasRun && other.state.Placement().ClusterID != clusterID) {
+			w.fail(checker.P2, nil, other.name, "two runs of init have succeeded, the second with cluster %s", clusterID)
+		}
+		other.backup, other.oldPeerRecord, other.oldWatermarks = nil, nil, replication.Watermarks{}
+	}
+	// The node ignores the watermark file of another cluster.
+	w.nodes[0].watermarks = replication.Watermarks{}
 }
