@@ -6,10 +6,10 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 |---|---|---|
 | [K1](k001-late-push-under-former-client-id.md) | fixed | An event could apply twice after `clientId` replaced a random ID |
 | [K2](k002-push-ids-shared-between-clusters.md) | fixed | A resumed `push` stored duplicates after a push to another cluster |
-| [K3](k003-full-quota-discards-uncounted-events.md) | **partly fixed** | Events that a full quota discarded were missing from `unrecoverableCount` |
+| [K3](k003-full-quota-discards-uncounted-events.md) | fixed | Events that a full quota discarded were missing from `unrecoverableCount` |
 | [K4](k004-owner-without-stored-term.md) | fixed | At a full quota, a former owner tab was not fenced |
 | [K5](k005-sqlite-lock-across-network-namespaces.md) | fixed | Two Node.js processes in different network namespaces could both own a SQLite file |
-| [K6](k006-overwrite-during-transaction.md) | **partly fixed** | An overwrite of a device's SQLite file during a transaction went unnoticed |
+| [K6](k006-overwrite-during-transaction.md) | fixed | An overwrite of a device's SQLite file during a transaction went unnoticed |
 | [K7](k007-older-tab-decides-newer-commit.md) | fixed | An older reducer could decide the commit of a suspended tab with a newer one |
 | [K8](k008-upgraded-storage-reports-has-synced.md) | fixed | A storage of release 0.1.0 reported `hasSynced` during its first sync |
 | [K9](k009-view-older-than-pending-commit.md) | fixed | After a reload, the view could be older than the one on which a pending commit was made |
@@ -345,7 +345,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K340](k340-livestore-second-leader-shutdown-stalls-tabs.md) | fixed | A LiveStore tab that shuts down soon after it became the leader stalls the others |
 | [K341](k341-accepted-loss-deletes-damaged-copy.md) | fixed | A node deletes the last copy of events after `accept-data-loss` |
 | [K342](k342-empty-crash-loop-prevents-rebuild.md) | fixed | A crash loop with an empty directory prevents the rebuild |
-| [K343](k343-sqlite-reader-after-copy.md) | **partly fixed** | After an app copies its open SQLite file, a SQLite reader corrupts the file |
+| [K343](k343-sqlite-reader-after-copy.md) | fixed | After an app copies its open SQLite file, a SQLite reader corrupts the file |
 | [K344](k344-exposed-copy-revives-old-history.md) | fixed | An old disk copy that its watermarks have exposed revives an earlier history |
 | [K345](k345-partial-deletion-frees-no-space.md) | fixed | A deletion frees no space in a larger database on a nearly full disk |
 | [K346](k346-repair-creates-second-cluster.md) | fixed | A node in repair and two wiped peers create a second cluster |
@@ -404,7 +404,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K399](k399-repair-ignores-file-deleted-while-waiting.md) | fixed | A repair ignores a file that is deleted while it waits |
 | [K400](k400-accepted-loss-waits-for-suspended-node.md) | fixed | Partitions wait for a suspended node after an accepted loss |
 | [K401](k401-empty-disk-adopts-foreign-identity.md) | fixed | An empty disk adopts the identity of a predecessor |
-| [K402](k402-sqlite-reader-enters-during-open.md) | **partly fixed** | A copy during a Node.js open admits a SQLite reader |
+| [K402](k402-sqlite-reader-enters-during-open.md) | fixed | A copy during a Node.js open admits a SQLite reader |
 | [K403](k403-reopen-locked-beside-worker-threads.md) | fixed | Beside other worker threads, a closed SQLite file is briefly still locked |
 | [K404](k404-livestore-reload-changes-session-id.md) | fixed | A duplicated LiveStore tab gets the original's session at a reload |
 | [K405](k405-outdated-tab-recovery-loses-commit.md) | fixed | A recovery in an outdated tab loses another tab's commits |

@@ -1,6 +1,6 @@
 # K6: an overwrite of a device's SQLite file during a transaction went unnoticed
 
-Status: partly fixed
+Status: fixed
 
 **Found** by reading, in the work on [device storage under faults](device-storage-faults.md).
 
@@ -27,7 +27,7 @@ Of 300 further truncations in Go, one went unnoticed, and that file was intact a
 
 **A full disk.** An open must succeed there, although its marker or checkpoint can fail. After a crash, the next write then put the second marker into the WAL too. Now an open that finds the newer marker in the WAL continues that cycle. `TestOverwriteIsDetectedAfterFailedFirstCheckpoint` and "an overwrite at the start of the first checkpoint fails a commit after an open on a full disk" failed without that.
 
-**Open.** A file of an earlier release has no marker, and only a checkpoint can put one into the main file. If the disk is full at its first open, the first successful checkpoint has only the comparison of positions, and misses an overwrite that ends just as it starts. Comparing all rows instead would read the whole database twice at each attempt, and was not built. The expected failure "… after an upgrade on a full disk" shows this in TypeScript, with an injected `SQLITE_FULL`. Go has the same logic, and no such test.
+**Open in 0.3.0.** A file of an earlier release has no marker, and only a checkpoint can put one into the main file. If the disk is full at its first open, the first successful checkpoint has only the comparison of positions, and misses an overwrite that ends just as it starts. Comparing all rows instead would read the whole database twice at each attempt, and was not built. The expected failure "… after an upgrade on a full disk" shows this in TypeScript, with an injected `SQLITE_FULL`. Go has the same logic, and no such test.
 
 **Test.** `TestOverwriteDuringTransactionFailsIt`, and "a commit fails if the database is overwritten during its transaction" in `sqlite-file.test.ts`. Both failed before the fix. `TestOverwriteAtEndOfCheckpointFailsIt` and its counterpart cover the comparison. `TestOverwriteAtStartOfCheckpointFailsIt` and its counterpart failed without the markers. `TestOverwriteAtStartOfFirstCheckpointFailsIt`, `TestOverwriteOfWALFailsTransaction` and their counterparts failed before their fixes. The earlier expected failure truncated an empty WAL, which changes nothing; it now commits first. Each SDK also tests that the WAL stays small.
 
@@ -36,3 +36,5 @@ Of 300 further truncations in Go, one went unnoticed, and that file was intact a
 Reading the WAL has a measurable cost. On a busy machine, a single writer's offline commit took 1.50 ms instead of 1.08 ms in Go, and 1.25 ms instead of 1.01 ms in TypeScript (medians of 5 runs). A profile in Go attributes 0.34 ms of CPU time to it for each transaction. With 64 writers, which share transactions, the difference was within the noise. A new file gets one more checkpoint, and each open store uses one more descriptor.
 
 While checkpoints fail and the WAL can still grow, each commit reads all of it. With a file size limit of 64 MiB, a commit of 100 KB in TypeScript took 54 ms at a WAL of 60 MiB, instead of 2 to 19 ms. At the limit the store failed with `storage`, and had kept all 1,232 commits. Reading only the new frames would miss a change of earlier ones, which makes SQLite's recovery discard every later commit.
+
+**Fix in 0.4.0.** A store whose first marker or checkpoint fails is read-only. The tests are `TestDatabaseIsReadOnlyAfterFailedFirstCheckpoint` and "a file is read-only if its first checkpoint fails on a full disk".

@@ -1,6 +1,6 @@
 # K343: after an app copies its open SQLite file, a SQLite reader corrupts the file
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the fixes of K5 and K6. Release 0.2.0 has it too.
 
@@ -14,7 +14,7 @@ Status: partly fixed
 
 **Failed attempt.** An empty directory at `PATH-shm` made the file read-only for other programs. It did not stop one in exclusive locking mode, and it broke scripts that copy or delete the files ([K385](k385-shm-directory-breaks-file-copies.md)).
 
-**What remains.** Node.js without `perl`, as in Alpine images, has only SQLite's lock, and so have both SDKs on the BSDs. These options for Node.js were rejected by reasoning:
+**Open in 0.3.0.** Node.js without `perl`, as in Alpine images, has only SQLite's lock, and so have both SDKs on the BSDs. These options for Node.js were rejected by reasoning:
 
 | Option | Reason |
 |---|---|
@@ -27,3 +27,5 @@ Status: partly fixed
 **Test.** `TestSQLiteProgramsAreExcludedAfterCopyOfDirectory`, and "after a copy of the directory, another program's … changes nothing" in `sqlite-file.test.ts`, failed without the fix. The case without `perl` is an expected failure there. The script (`repro/sdk/sqlite-reader-after-copy-loses-commits` in commit 5cb4282) and its control hold. In 3 runs, a Go device copied its file in a loop beside over 2,400 runs of `sqlite3`, and kept all 4,010 commits. After a Node.js device had read its file, all 344 runs of `sqlite3` got "database is locked", in both locking modes.
 
 **Cost.** One descriptor for each open store. In Node.js, an open took 18 and 21 ms with `perl`, and 15 and 16 ms without (two medians of 41 opens, on a busy machine).
+
+**Fix in 0.4.0.** Node.js [makes the system calls itself](sqlite-lock-in-node.md), and both SDKs fail an open without the lock.

@@ -19,3 +19,4 @@ The stop alone was the first attempt. By reading, a resumed owner can push befor
 **What remains.** A suspended former owner that still runs 0.2.0 holds no such lock, so it keeps the bug: the script showed it in 2 of 2 runs. By reading, only a higher `reducerVersion` or a new version of the database stops such a tab. The latter was not tried, because a suspended tab would block the upgrade.
 
 **Fix in 0.4.0.** A stored client ID [never changes](fixed-client-id.md).
+IndexedDB version 4 [keeps the tabs of earlier releases out](full-device-storage.md#old-tabs).

@@ -1,6 +1,6 @@
 # K402: a copy during a Node.js open admits a SQLite reader
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the fixes of [K343](k343-sqlite-reader-after-copy.md) and K385. Release 0.2.0 has it too, as a case of K343.
 
@@ -10,8 +10,10 @@ Status: partly fixed
 
 **Fix.** On Linux, `perl` then tests SQLite's shared bytes. If another connection has a read lock there, the open fails with `locked`. The script also declares its variables now: with `PERL5OPT=-Mstrict` it did not compile, so the store had no record lock.
 
-**What remains.** macOS, where the test could not be run, and a program with a write lock at that instant, as in exclusive locking mode. Only the process ID distinguishes its lock from the store's. A comparison was not tried: on a file system that reports another ID, every open would fail.
+**Open in 0.3.0.** macOS, where the test could not be run, and a program with a write lock at that instant, as in exclusive locking mode. Only the process ID distinguishes its lock from the store's. A comparison was not tried: on a file system that reports another ID, every open would fail.
 
 **Test.** "an open fails if a copy admits a reader before perl runs" and "PERL5OPT=-Mstrict does not admit another SQLite program" in `sqlite-file.test.ts` failed without the fix. In `repro/sdk/sqlite-reader-enters-during-open`, normal mode holds and exclusive mode fails, in 4 of 4 runs.
 
 **Cost.** One more `fcntl` for each open.
+
+**Fix in 0.4.0.** The [new lock](sqlite-lock-in-node.md) conflicts with every reader. The test is "an open fails if a copy admits a reader", in both locking modes.

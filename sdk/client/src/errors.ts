@@ -12,9 +12,9 @@ export type ErrorCode =
   | "offline"
   /** The local storage failed. Close the store and open it again. */
   | "storage"
-  /** Another store has the SQLite file open. */
+  /** Another store has the SQLite file open, or a tab of an earlier release the IndexedDB database. */
   | "locked"
-  /** A tab with a newer reducerVersion has taken over. Reload the page. */
+  /** A tab with a newer reducerVersion or storage format has taken over. Reload the page. */
   | "newer_version"
   /** A commit would exceed maxPendingSize. */
   | "too_many_pending"
