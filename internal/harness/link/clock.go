@@ -34,6 +34,11 @@ func (c *Clock) hasOrigin() bool { return c.origin.Load() != int64(preparationTi
 // Now returns the time since time 0.
 func (c *Clock) Now() time.Duration { return time.Since(c.creation) - time.Duration(c.origin.Load()) }
 
+// ConvertTime returns the moment at which Now returns at.
+func (c *Clock) ConvertTime(at time.Duration) time.Time {
+	return c.creation.Add(time.Duration(c.origin.Load()) + at)
+}
+
 // SleepUntil waits until the time at. It returns false if ctx has ended.
 func (c *Clock) SleepUntil(ctx context.Context, at time.Duration) bool {
 	if delay := at - c.Now(); delay > 0 {

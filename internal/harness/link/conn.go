@@ -12,15 +12,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxTimerDelay keeps a timer within the poller's wheel. A longer delay takes several.
-const maxTimerDelay = slotCount / 2 * tickInterval
-
 // delayedConn is the device's end of a connection whose bytes pass through the
-// link's queues. A poller reads the socket eagerly, so that arrival times do not
+// link's queues. The link's loop reads the socket eagerly, so that arrival times do not
 // depend on when the device reads. The link's mutex guards all fields.
 type delayedConn struct {
-	link   *Link
-	poller *poller
+	link *Link
 	// descriptor is a non-blocking socket, or -1 once that is closed.
 	descriptor int
 	up, down   pipe
@@ -28,6 +24,9 @@ type delayedConn struct {
 	changed                          sync.Cond
 	isReaderWaiting, isWriterWaiting bool
 	readDeadline, writeDeadline      time.Time
+	// receiver is nil unless the device polls; see PolledConn.
+	receiver          Task
+	isReceiverWaiting bool
 	// writeSize is the number of bytes for which a Write waits.
 	writeSize int
 	readCount int
@@ -47,7 +46,7 @@ type delayedConn struct {
 // newDelayedConn closes socket and keeps a duplicate, which the runtime does not poll.
 func newDelayedConn(link *Link, socket *net.TCPConn) (*delayedConn, error) {
 	defer socket.Close()
-	c := &delayedConn{link: link, poller: selectPoller(), timerTime: Forever, localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
+	c := &delayedConn{link: link, timerTime: Forever, localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
 	c.up.queue, c.down.queue, c.changed.L = &link.queues[Up], &link.queues[Down], &link.mutex
 	raw, err := socket.SyscallConn()
 	if err != nil {
@@ -57,7 +56,7 @@ func newDelayedConn(link *Link, socket *net.TCPConn) (*delayedConn, error) {
 	if err = errors.Join(controlErr, err); err != nil {
 		return nil, err
 	}
-	if err := c.poller.addSocket(c); err != nil {
+	if err := c.link.loop.addSocket(c); err != nil {
 		return nil, errors.Join(err, unix.Close(c.descriptor))
 	}
 	return c, nil
@@ -78,16 +77,8 @@ func (c *delayedConn) Read(buffer []byte) (int, error) {
 			return 0, os.ErrDeadlineExceeded
 		}
 		now := c.link.clock.Now()
-		if size, err := c.down.peek(now, buffer); size > 0 || err != nil || len(buffer) == 0 {
-			if c.down.discard(size); c.isReadable {
-				c.updateTimer(now)
-			}
-			if size > 0 {
-				if c.readCount++; c.readCount == 1 && hasDataAfterHeaders(buffer[:size]) {
-					c.readCount++ // The first message came with the response to the upgrade.
-				}
-				c.link.trace.recordRead(now, c.down.entryTime, c.readCount)
-			}
+		if size, err := c.takeArrived(now, buffer); size > 0 || err != nil || len(buffer) == 0 {
+			c.updateTimer(now)
 			return size, err
 		}
 		c.isReaderWaiting = true
@@ -95,6 +86,18 @@ func (c *delayedConn) Read(buffer []byte) (int, error) {
 		c.changed.Wait()
 	}
 	return 0, c.err
+}
+
+func (c *delayedConn) takeArrived(now time.Duration, buffer []byte) (int, error) {
+	size, err := c.down.peek(now, buffer)
+	if size > 0 {
+		c.down.discard(size)
+		if c.readCount++; c.readCount == 1 && hasDataAfterHeaders(buffer[:size]) {
+			c.readCount++ // The first message came with the response to the upgrade.
+		}
+		c.link.trace.recordRead(now, c.down.entryTime, c.readCount)
+	}
+	return size, err
 }
 
 func (c *delayedConn) Write(data []byte) (int, error) {
@@ -110,7 +113,7 @@ func (c *delayedConn) Write(data []byte) (int, error) {
 			return len(data), nil
 		}
 		now, part := c.link.clock.Now(), data[writtenSize:min(len(data), writtenSize+maxSegmentSize)]
-		if c.up.getSendDelay(now, len(part)) > 0 {
+		if c.receiver == nil && c.up.getSendDelay(now, len(part)) > 0 {
 			c.isWriterWaiting, c.writeSize = true, len(part)
 			c.updateTimer(now)
 			c.changed.Wait()
@@ -137,14 +140,24 @@ func (c *delayedConn) getWakeDelay(now time.Duration) time.Duration {
 	return delay
 }
 
+func (c *delayedConn) getReceiverDelay(now time.Duration) time.Duration {
+	switch {
+	case !c.isReceiverWaiting:
+		return Forever
+	case c.err != nil:
+		return 0
+	}
+	return c.down.getReceiveDelay(now)
+}
+
 func (c *delayedConn) wakeCalls() {
 	c.isReaderWaiting, c.isWriterWaiting = false, false
 	c.changed.Broadcast()
 }
 
-// updateTimer must follow every change that may give the poller work sooner.
+// updateTimer must follow every change that may give the loop work sooner.
 func (c *delayedConn) updateTimer(now time.Duration) {
-	delay := min(c.getWakeDelay(now), c.up.getReceiveDelay(now))
+	delay := min(c.getWakeDelay(now), c.getReceiverDelay(now), c.up.getReceiveDelay(now))
 	if c.isReadable {
 		delay = min(delay, c.down.getSendDelay(now, maxSegmentSize))
 	}
@@ -152,42 +165,51 @@ func (c *delayedConn) updateTimer(now time.Duration) {
 		return
 	}
 	// The margin keeps the jitter between the two clock readings from adding timers.
-	if dueTime := time.Since(processStart) + min(max(delay, 0), maxTimerDelay); dueTime < c.timerTime-tickInterval/8 {
+	if dueTime := time.Since(processStart) + max(delay, 0); dueTime < c.timerTime-tickInterval/8 {
 		c.timerTime = dueTime
-		c.poller.addTimer(c, dueTime)
+		c.link.loop.addTimer(c, dueTime)
 	}
 }
 
-func (c *delayedConn) handleTimer(dueTime time.Duration, buffer []byte) {
+// Run handles a timer. It ignores one that an earlier timer has replaced.
+func (c *delayedConn) Run() {
 	c.link.mutex.Lock()
-	defer c.link.mutex.Unlock()
-	if dueTime == c.timerTime {
-		c.timerTime = Forever
-		c.advance(0, buffer)
+	if time.Since(processStart) < c.timerTime {
+		c.link.mutex.Unlock()
+		return
 	}
+	c.timerTime = Forever
+	c.advanceAndUnlock(0)
 }
 
-func (c *delayedConn) handleReadable(isEnding bool, buffer []byte) {
+func (c *delayedConn) handleReadable(isEnding bool) {
 	c.link.mutex.Lock()
-	defer c.link.mutex.Unlock()
 	// Bytes that a full queue has held up enter it now. The limit guards against a step of the wall clock.
 	maxAge := time.Second
 	if c.isReadable {
 		maxAge = 0
 	}
 	c.isReadable, c.isEnding = !c.hasEnded && c.descriptor >= 0, c.isEnding || isEnding
-	c.advance(maxAge, buffer)
+	c.advanceAndUnlock(maxAge)
 }
 
-// advance does all work that is due.
-func (c *delayedConn) advance(maxAge time.Duration, buffer []byte) {
+// advanceAndUnlock does all work that is due. The receiver runs without the mutex, because it reads and writes.
+func (c *delayedConn) advanceAndUnlock(maxAge time.Duration) {
+	buffer := c.link.loop.buffer[:]
 	c.receive(maxAge, buffer)
 	now := c.link.clock.Now()
 	c.flush(now, buffer)
 	if c.getWakeDelay(now) <= 0 {
 		c.wakeCalls()
 	}
+	var receiver Task
+	if c.getReceiverDelay(now) <= 0 {
+		receiver, c.isReceiverWaiting = c.receiver, false
+	}
 	c.updateTimer(now)
+	if c.link.mutex.Unlock(); receiver != nil {
+		receiver.Run()
+	}
 }
 
 // receive moves bytes from the socket into the down queue, as far as they fit.
@@ -244,7 +266,7 @@ func (c *delayedConn) closeSocket(isReset bool) {
 	if isReset {
 		_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // The socket is valid.
 	}
-	c.poller.removeSocket(c.descriptor)
+	c.link.loop.removeSocket(c.descriptor)
 	_ = unix.Close(c.descriptor) // Nothing could be done about a failure.
 	c.descriptor, c.isReadable = -1, false
 	c.up.clear()
@@ -259,6 +281,7 @@ func (c *delayedConn) Close() error {
 		c.up.addEnd(now, io.EOF)
 	}
 	c.fail(net.ErrClosed)
+	c.isReceiverWaiting = false
 	c.updateTimer(now)
 	return nil
 }

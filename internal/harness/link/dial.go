@@ -23,7 +23,7 @@ const (
 
 // socketDialer hides from the devices that they share processors, source ports and descriptors.
 // When a generator lags, its devices open second connections. Without a limit, their dials
-// would add to the lag and starve the pollers that close sockets, and that would never end.
+// would add to the lag and starve the loops that close sockets, and that would never end.
 type socketDialer struct {
 	dial         func(ctx context.Context, network, address string) (net.Conn, error)
 	limiter      *rate.Limiter

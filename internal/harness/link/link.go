@@ -23,6 +23,7 @@ const (
 type Link struct {
 	model     *Model
 	clock     *Clock
+	loop      *Loop
 	byteCount atomic.Int64
 
 	// mutex also guards the state of the connections.
@@ -43,9 +44,12 @@ type connection interface {
 }
 
 // New returns a link without connections.
-func New(model *Model, clock *Clock) *Link {
-	return &Link{model: model, clock: clock, queues: [2]Queue{model.NewQueue(Up), model.NewQueue(Down)}, trace: trace{entryTime: Forever}}
+func New(model *Model, clock *Clock, loop *Loop) *Link {
+	return &Link{model: model, clock: clock, loop: loop, queues: [2]Queue{model.NewQueue(Up), model.NewQueue(Down)}, trace: trace{entryTime: Forever}}
 }
+
+// Loop returns the loop that serves the connections.
+func (l *Link) Loop() *Loop { return l.loop }
 
 // Start schedules the outages. The clock's origin must be set.
 func (l *Link) Start() {
@@ -84,6 +88,10 @@ func (l *Link) ByteCount() int64 { return l.byteCount.Load() }
 
 // Dial opens a TCP connection over the link. It has the signature of net.Dialer.DialContext.
 func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return l.dial(ctx, network, address, l.isDirect())
+}
+
+func (l *Link) dial(ctx context.Context, network, address string, isDirect bool) (net.Conn, error) {
 	newDownError := func() error { return fmt.Errorf("dial %s: link is down: %w", address, syscall.ENETUNREACH) }
 	l.mutex.Lock()
 	now, outageCount := l.clock.Now(), l.outageCount
@@ -109,7 +117,7 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	case l.isClosed || l.outageCount != outageCount:
 		resetSocket(socket)
 		return nil, newDownError()
-	case l.isDirect():
+	case isDirect:
 		c := &directConn{Conn: socket, socket: socket, link: l}
 		l.connections = append(l.connections, c)
 		return c, nil

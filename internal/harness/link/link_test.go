@@ -79,7 +79,7 @@ func TestModelsFollowWorkloadAndCacheAgrees(t *testing.T) {
 func connectPair(t *testing.T, model *Model) (link *Link, device, server net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	link = New(model, NewClock())
+	link = New(model, NewClock(), new(Loop))
 	device, err = link.Dial(t.Context(), "tcp", listener.Addr().String())
 	require.NoError(t, err)
 	server, err = listener.Accept()

@@ -68,7 +68,7 @@ func writeSocket(socket int, data []byte) (int, error) {
 }
 
 // readSocket also returns how long ago the last of the bytes reached this machine, so
-// that the time until the poller reads them counts towards the link's delay.
+// that the time until the loop reads them counts towards the link's delay.
 func readSocket(socket int, buffer []byte) (size int, age time.Duration, err error) {
 	var control struct {
 		header unix.Cmsghdr

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/device/instrument"
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/history"
 	"github.com/wistera/lineal/internal/harness/link"
@@ -21,7 +21,7 @@ import (
 // have been able to reach the cluster for the writer to count as starved.
 const starvationTimeout = 5 * time.Second
 
-// device runs the SDK for one device of the workload, over its emulated link.
+// device runs one device of the workload, over its emulated link.
 type device struct {
 	workload.Device
 	store *storeRun
@@ -29,7 +29,8 @@ type device struct {
 	link  *link.Link
 	app   *app.SharedDevice
 	actor *history.ActorRecorder
-	sdk   *client.Store
+	// client is nil before open.
+	client syncClient
 
 	mutex sync.Mutex
 	// dueEvents wait for the goroutine that commits them, which runs if isCommitting.
@@ -60,10 +61,10 @@ type catchUp struct {
 	downloadEndTime, endTime time.Duration
 }
 
-func newDevice(store *storeRun, index int) *device {
+func newDevice(store *storeRun, index int, loop *link.Loop) *device {
 	d := &device{Device: store.GetDevice(index), store: store, firstWaitTime: link.Forever}
 	d.model = link.NewModel(store.Store.Store, &d.Device)
-	d.link, d.floors, d.deliveredSeq = link.New(d.model, store.clock), link.NewFloorCache(d.model), uint64(d.StartSeq)
+	d.link, d.floors, d.deliveredSeq = link.New(d.model, store.clock, loop), link.NewFloorCache(d.model), uint64(d.StartSeq)
 	d.actor = store.recorder.AddDevice("device "+strconv.Itoa(index), d.ID, d.deliveredSeq)
 	d.app = store.NewSharedDevice(d.StartSeq, d.actor)
 	for _, period := range d.OfflinePeriods {
@@ -72,21 +73,12 @@ func newDevice(store *storeRun, index int) *device {
 	return d
 }
 
-// open starts the SDK. It returns once the device is live, unless it starts offline.
-func (d *device) open(ctx context.Context, hasReader bool) (err error) {
-	options := client.Options{
-		StoreID: d.store.ID, ClientID: d.ID, Storage: client.InMemory(), Server: d.store.endpoint.newServer(d.store.ID, d.ID, d.link),
-		OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
-		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq]}, StartOffline: d.StartsOffline,
-		RecoverySize: -1, IsViewShared: true,
-	}
-	instrument.ShareEvents(&options, d.app.Reduce, d.app.Rebase, d.store.decodeCache)
-	instrument.ObserveView(&options, d.recordSnapshot)
-	if !hasReader {
-		options.RetainedSize = -1
-	}
-	if d.sdk, err = client.Open(options); err != nil {
-		return fmt.Errorf("open %v: %w", d, err)
+// open returns once the device is live, unless it starts offline.
+func (d *device) open(ctx context.Context) (err error) {
+	if !d.store.config.usesSDK(d.store.Store.Store, &d.Device) {
+		d.client = d.openLean()
+	} else if d.client, err = d.openSDK(); err != nil {
+		return err
 	}
 	for index := range d.PendingCount {
 		event := d.store.GetPendingEvent(&d.Device, index)
@@ -95,7 +87,11 @@ func (d *device) open(ctx context.Context, hasReader bool) (err error) {
 			return err
 		}
 	}
-	if !d.StartsOffline && !waitUntil(ctx, time.Now().Add(retryTimeout), func() bool { return d.sdk.Status().State == client.StateLive }) {
+	isLive := func() bool {
+		isLive, _ := d.client.getProgress()
+		return isLive
+	}
+	if !d.StartsOffline && !waitUntil(ctx, time.Now().Add(retryTimeout), isLive) {
 		return fmt.Errorf("%v is not live after %v: %s", d, retryTimeout, d.describeStatus())
 	}
 	return nil
@@ -104,23 +100,16 @@ func (d *device) open(ctx context.Context, hasReader bool) (err error) {
 func (d *device) String() string { return fmt.Sprintf("device %d of store %q", d.Index, d.store.ID) }
 
 func (d *device) describeStatus() string {
-	status := d.sdk.Status()
-	return fmt.Sprintf("network %s, state %s, node %s, seq %d, %d pending, last error: %v",
-		d.Network.Name, status.State, status.URL, status.Cursor.Seq, status.PendingCount, status.LastError)
+	return fmt.Sprintf("network %s, %s", d.Network.Name, d.client.describeStatus())
 }
 
-// endOfflinePeriod tells the client, at the end of a period, that the network is back.
-func (d *device) endOfflinePeriod(ctx context.Context, index int) {
-	if !d.store.clock.SleepUntil(ctx, d.OfflinePeriods[index].End) {
-		return
-	}
+func (d *device) endOfflinePeriod(index int) {
 	headSeq := d.store.timeline.getHeadSeq()
 	d.mutex.Lock()
 	d.catchUps[index].headSeq, d.catchUps[index].hasStarted = headSeq, true
 	d.updateCatchUps(d.store.clock.Now())
 	d.mutex.Unlock()
-	d.sdk.GoOnline()
-	d.sdk.NotifyNetworkAvailable()
+	d.client.goOnline()
 }
 
 // updateCatchUps requires the mutex.
@@ -151,11 +140,16 @@ func (d *device) endCatchUps(now time.Duration) {
 }
 
 // schedule commits event without blocking, so that a busy device delays no other.
-func (d *device) schedule(ctx context.Context, event workload.Event) {
+func (d *device) schedule(ctx context.Context, event *workload.Event) {
 	d.mutex.Lock()
+	d.unresolvedTimes = append(d.unresolvedTimes, event.Time)
+	if !d.isCommitting && !d.client.isBusy() {
+		d.mutex.Unlock()
+		d.commitLiveEvent(event)
+		return
+	}
 	defer d.mutex.Unlock()
-	d.dueEvents, d.unresolvedTimes = append(d.dueEvents, event), append(d.unresolvedTimes, event.Time)
-	if !d.isCommitting {
+	if d.dueEvents = append(d.dueEvents, *event); !d.isCommitting {
 		d.isCommitting = true
 		d.store.tasks.Go(func() { d.commitDueEvents(ctx) })
 	}
@@ -174,19 +168,22 @@ func (d *device) commitDueEvents(ctx context.Context) {
 			if ctx.Err() != nil {
 				return
 			}
-			d.store.statistics.addScheduledEvent(events[index].Time, d.store.clock.Now()-events[index].Time)
-			if err := d.commit(&events[index]); err != nil {
-				d.store.abort(err)
-				return
-			}
+			d.commitLiveEvent(&events[index])
 		}
+	}
+}
+
+func (d *device) commitLiveEvent(event *workload.Event) {
+	d.store.statistics.addScheduledEvent(event.Time, d.store.clock.Now()-event.Time)
+	if err := d.commit(event); err != nil {
+		d.store.abort(err)
 	}
 }
 
 func (d *device) commit(source *workload.Event) error {
 	var event client.LogEvent
 	if source.Type.IsConditional() {
-		d.sdk.Query(func(view client.View) { event = d.app.NewEvent(view, source) })
+		d.client.query(func(view syncstate.View) { event = d.app.NewEvent(view, source) })
 	} else {
 		event = d.app.NewEvent(nil, source)
 	}
@@ -202,11 +199,11 @@ func (d *device) commit(source *workload.Event) error {
 	d.mutex.Unlock()
 	d.store.timeline.addCommit(event.Data, timed)
 
-	receipt, err := d.sdk.Commit(client.ToEvent(event))
+	id, err := d.client.commit(event)
 	if err != nil {
 		return fmt.Errorf("commit on %v: %w", d, err)
 	}
-	event.ClientID, event.ID = d.ID, receipt.ID
+	event.ClientID, event.ID = d.ID, id
 	d.actor.RecordCommit(source.Time, &event, string(source.Type.OnConflict))
 	return nil
 }
@@ -314,7 +311,7 @@ func (d *device) getDeliveryCount() int64 {
 func (d *device) close() {
 	// Resetting the link first spares Close the round trip of a graceful shutdown.
 	d.link.Close()
-	if d.sdk != nil {
-		_ = d.sdk.Close() // In-memory storage has nothing to save.
+	if d.client != nil {
+		d.client.close()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -49,11 +50,13 @@ type generator struct {
 	// abort ends the run with an error that is not a finding about the cluster.
 	abort context.CancelCauseFunc
 
-	clock       *link.Clock
-	recorder    history.Recorder
-	statistics  []*groupStatistics
-	stores      []*storeRun
-	releaseHeap func()
+	clock         *link.Clock
+	loops         []link.Loop
+	nextLoopIndex atomic.Int64
+	recorder      history.Recorder
+	statistics    []*groupStatistics
+	stores        []*storeRun
+	releaseHeap   func()
 	phaseTracker
 	// stopWorker is nil without a snapshot worker.
 	stopWorker func()
@@ -69,6 +72,7 @@ func newGenerator(r *run, work assignment) *generator {
 		config: r.config, source: workload.NewGenerator(r.workload), endpoint: r.endpoint, logger: r.logger, abort: r.abort,
 		clock: link.NewClock(), report: r.newReport(), share: work.Share, heapSize: work.HeapSize, processCount: work.ProcessCount, releaseHeap: func() {},
 	}
+	g.loops = make([]link.Loop, work.LoopCount)
 	g.report.Run.StoreCount, g.report.Run.DeviceCount = g.share.StoreCount, g.share.DeviceCount
 	for _, index := range work.Stores {
 		g.sources = append(g.sources, g.source.NewStore(index.Group, index.Store))
@@ -107,7 +111,7 @@ func (g *generator) prepare(ctx context.Context) (err error) {
 		for _, d := range s.devices {
 			group.Go(func() error {
 				defer g.doneCounts[connecting].Add(1)
-				return d.open(groupCtx, s.hasReader(d.Index))
+				return d.open(groupCtx)
 			})
 		}
 	}
@@ -314,4 +318,7 @@ func (g *generator) stopDevices() {
 		g.stopWorker()
 	}
 	g.forEachStore(maxConnectingCount, func(_ int, s *storeRun) { s.close() })
+	for index := range g.loops {
+		g.loops[index].Close()
+	}
 }

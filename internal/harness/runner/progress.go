@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/report"
 )
@@ -100,8 +99,8 @@ func (g *generator) readProgress() *progress {
 	}
 	for _, s := range g.stores {
 		for _, d := range s.devices {
-			status := d.sdk.Status()
-			if p.PendingCount += int64(status.PendingCount); status.State == client.StateLive {
+			isLive, pendingCount := d.client.getProgress()
+			if p.PendingCount += int64(pendingCount); isLive {
 				p.LiveCount++
 			}
 		}

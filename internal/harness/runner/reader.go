@@ -75,10 +75,10 @@ func newReader(store *storeRun, index int, description workload.Reader) (_ *read
 	}
 	r.actor = store.recorder.AddReader(r.name, authorID, uint64(startSeq))
 	if rule.Network == nil {
-		r.source = store.devices[r.Device.Index].sdk
+		r.source = store.devices[r.Device.Index].client.(sdkClient)
 		return r, nil
 	}
-	r.link = link.New(link.NewModel(store.Store.Store, &r.Device), store.clock)
+	r.link = link.New(link.NewModel(store.Store.Store, &r.Device), store.clock, store.selectLoop(index))
 	if r.ownClient, err = client.NewReader(store.ID, store.endpoint.newServer(store.ID, r.Device.ID, r.link)); err != nil {
 		return nil, fmt.Errorf("open %s of store %q: %w", r.name, store.ID, err)
 	}

@@ -127,7 +127,7 @@ func newTestStore(t testing.TB, offlineRules ...workload.OfflineRule) *storeRun 
 		statistics: newGroupStatistics(w, nil), recorder: new(history.Recorder).OpenStore("store", history.Preload{}),
 	}
 	for index := range 3 {
-		s.devices = append(s.devices, newDevice(s, index))
+		s.devices = append(s.devices, newDevice(s, index, nil))
 	}
 	return s
 }

@@ -42,6 +42,7 @@ type assignment struct {
 	Stores       []storeIndex
 	HeapSize     float64
 	PreloadCount int64
+	LoopCount    int
 	// ProcessCount covers this machine.
 	ProcessCount int
 	// IsBackground makes the process yield to the others, because a catch-up takes all the time that it gets.
@@ -182,6 +183,10 @@ func (c *Config) listAssignments(w *workload.Workload, descriptorLimit int) (ass
 			}, HeapSize: sumWeights(plan.stores, c.estimateHeapSize), IsBackground: plan.isBackground}
 			if plan.isSingleThreaded {
 				added.Share.CoreCount = 1
+			}
+			added.LoopCount = 1
+			if c.SDKShare == 1 {
+				added.LoopCount = (added.Share.CoreCount + 2) / 3
 			}
 			for _, store := range plan.stores {
 				added.Stores = append(added.Stores, storeIndex{store.GroupIndex, store.Index})

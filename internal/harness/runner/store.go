@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/harness/history"
+	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
@@ -24,6 +25,8 @@ const (
 	releaseIntervalPerDevice = 8
 	// minSharingDeviceCount is the size from which a store's devices share decoded messages.
 	minSharingDeviceCount = 8
+	// devicesPerLoopTurn is the number of consecutive devices of a store that share a loop.
+	devicesPerLoopTurn = 8
 	// maxCachedBlocksSize covers a backlog of about 200,000 events.
 	maxCachedBlocksSize = 128 << 20
 	// The cached frames cover about 10 s of three nodes' streams, for the slowest links.
@@ -40,11 +43,12 @@ type storeRun struct {
 	recorder   *history.StoreRecorder
 	cursors    map[int]client.Cursor
 	// decodeCache and batchDigests are nil if each device decodes for itself.
-	decodeCache  *decoding.Cache
-	batchDigests *history.BatchDigests
-	timeline     timeline
-	devices      []*device
-	readers      []*reader
+	decodeCache    *decoding.Cache
+	batchDigests   *history.BatchDigests
+	timeline       timeline
+	firstLoopIndex int
+	devices        []*device
+	readers        []*reader
 }
 
 func (c *Config) sharesDecoding(source *workload.Store) bool {
@@ -78,6 +82,7 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 		generator: g, Store: store, statistics: g.statistics[source.GroupIndex], cursors: preload.Cursors,
 		recorder: g.recorder.OpenStore(store.ID, preload.History), timeline: timeline{preloadCount: preload.History.EventCount},
 	}
+	s.firstLoopIndex = int(g.nextLoopIndex.Add(1))
 	s.recorder.Reduce = store.ReduceFullView
 	s.timeline.splitWriterTime = s.splitWriterTime
 	if g.config.sharesDecoding(source) {
@@ -89,13 +94,18 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 		s.decodeCache = decoding.NewCache(maxCachedBlocksSize, int(min(framesSize, maxCachedFramesSize)))
 	}
 	for index := range source.Group.DeviceCount {
-		s.devices = append(s.devices, newDevice(s, index))
+		s.devices = append(s.devices, newDevice(s, index, s.selectLoop(index)))
 	}
 	return s, nil
 }
 
-func (s *storeRun) hasReader(deviceIndex int) bool {
-	return slices.ContainsFunc(s.Group.ReaderRules, func(rule workload.ReaderRule) bool {
+// selectLoop keeps a small store on one loop, so that its shared state stays in one core's cache.
+func (s *storeRun) selectLoop(deviceIndex int) *link.Loop {
+	return &s.loops[(s.firstLoopIndex+deviceIndex/devicesPerLoopTurn)%len(s.loops)]
+}
+
+func hasReader(store *workload.Store, deviceIndex int) bool {
+	return slices.ContainsFunc(store.Group.ReaderRules, func(rule workload.ReaderRule) bool {
 		return rule.Network == nil && rule.FirstDevice <= deviceIndex && deviceIndex < rule.FirstDevice+rule.ReaderCount
 	})
 }
@@ -115,9 +125,9 @@ func (s *storeRun) openReaders() error {
 func (s *storeRun) start(ctx context.Context) {
 	for _, d := range s.devices {
 		d.link.Start()
-		for index := range d.OfflinePeriods {
-			s.tasks.Go(func() { d.endOfflinePeriod(ctx, index) })
-		}
+	}
+	if len(s.Group.OfflineRules) > 0 {
+		s.tasks.Go(func() { s.endOfflinePeriods(ctx) })
 	}
 	for _, r := range s.readers {
 		if r.link != nil {
@@ -125,19 +135,7 @@ func (s *storeRun) start(ctx context.Context) {
 		}
 		s.tasks.Go(func() { r.run(ctx) })
 	}
-	s.schedulers.Go(func() { s.scheduleEvents(ctx) })
-}
-
-func (s *storeRun) scheduleEvents(ctx context.Context) {
-	for index, event := range s.LiveEvents() {
-		if !s.clock.SleepUntil(ctx, event.Time) {
-			return
-		}
-		s.devices[event.Writer].schedule(ctx, event)
-		if (index+1)%(releaseIntervalPerDevice*len(s.devices)) == 0 {
-			s.releaseEvents()
-		}
-	}
+	s.startArrivals(ctx)
 }
 
 // releaseEvents frees what the store keeps for the events that all its devices have.
