@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 
 	"github.com/wistera/lineal/internal/device/syncstate"
@@ -16,6 +17,13 @@ func (s *Store) HasOpenCheckpoint() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.checkpoint != nil
+}
+
+// LimitFileSize makes SQLite report a full disk when the file must grow. No write may be in progress.
+func (s *Store) LimitFileSize() error {
+	s.saver.Wait()
+	_, err := s.database.connection.ExecContext(context.Background(), `PRAGMA max_page_count = 1`)
+	return err
 }
 
 // ListOwnEvents returns the confirmed events that s keeps for a recovery.

@@ -174,6 +174,10 @@ func (s *Store) runSaver() {
 		if s.storageErr == nil {
 			s.saveChange(change)
 		}
+		// Uploads need no write: losing their checkpoints is the same as a crash before them.
+		if s.storageErr != nil && (len(s.pending) == 0 || !isDiskFull(s.storageErr)) {
+			s.stopSync(s.storageErr)
+		}
 		if group != nil {
 			group.err = s.storageErr
 			close(group.saved)
@@ -202,14 +206,14 @@ func (s *Store) takeChange() (*commitGroup, *storageChange) {
 }
 
 // saveChange releases the mutex during the write. A failed write may or may not
-// be on the disk, so the Store stops instead of guessing.
+// be on the disk, so it is the last.
 func (s *Store) saveChange(change *storageChange) {
 	s.mutex.Unlock()
 	err := s.database.save(change)
 	s.mutex.Lock()
 	if err != nil {
 		s.storageErr = fmt.Errorf("%w: %w", ErrStorage, err)
-		s.stopSync(s.storageErr)
+		s.notifyChange()
 		return
 	}
 	if change.checkpoint != nil {

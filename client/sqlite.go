@@ -26,12 +26,21 @@ func openSQLite(path string, initial *storedState) (*sqliteDatabase, *storedStat
 		return database, state, nil
 	}
 	_ = database.close() // The first error is the useful one.
-	if sqliteErr, ok := errors.AsType[*sqlite.Error](err); ok && sqliteErr.Code()&0xff == sqlitecodes.SQLITE_BUSY {
+	if hasSQLiteCode(err, sqlitecodes.SQLITE_BUSY) {
 		err = ErrLocked
 	} else if !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrLocked) {
 		err = fmt.Errorf("%w: %w", ErrStorage, err)
 	}
 	return nil, nil, fmt.Errorf("file %q: %w", path, err)
+}
+
+func hasSQLiteCode(err error, primaryCode int) bool {
+	sqliteErr, ok := errors.AsType[*sqlite.Error](err)
+	return ok && sqliteErr.Code()&0xff == primaryCode
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, errReadOnly) || hasSQLiteCode(err, sqlitecodes.SQLITE_FULL)
 }
 
 // sqliteDatabase is an open storage file. Calls must be sequential.

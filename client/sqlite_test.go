@@ -157,6 +157,25 @@ func TestStorageFailureIsExplicitAndLosesNoCommit(t *testing.T) {
 	require.Equal(t, len(lines)-1, openStore(t, nil, client.Options{Storage: client.SQLite(path)}).Status().PendingCount)
 }
 
+func TestFullDiskRefusesCommitsAndUploadsPendingEvents(t *testing.T) {
+	server, path := client.Server{URLs: startCluster(t).URLs()}, newPath(t)
+	store, err := client.Open(client.Options{StoreID: storeID, Storage: client.SQLite(path), Server: server, StartOffline: true})
+	require.NoError(t, err)
+	receipt := commit(t, store, newNotes(3)...)
+	require.NoError(t, store.LimitFileSize())
+	_, err = store.Commit(newEvent("note", strings.Repeat("x", 500_000)))
+	require.ErrorIs(t, err, client.ErrStorage)
+	require.ErrorContains(t, store.Status().LastError, "disk is full")
+
+	store.GoOnline()
+	require.Equal(t, client.Confirmed, waitForOutcome(t, receipt).Kind)
+	require.ErrorIs(t, waitForState(t, store, client.StateStopped).LastError, client.ErrStorage)
+	require.ErrorIs(t, store.Close(), client.ErrStorage)
+	reopened := openStore(t, server.URLs, client.Options{Storage: client.SQLite(path), Reduce: func(client.Transaction, *client.Event) error { return nil }})
+	require.NoError(t, reopened.WaitUntilSynced(newContext(t)))
+	require.Len(t, readLog(t, server), 3)
+}
+
 func TestSQLiteAllowsOneStoreAtATime(t *testing.T) {
 	path := newPath(t)
 	options := client.Options{StoreID: storeID, Storage: client.SQLite(path)}

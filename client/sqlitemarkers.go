@@ -3,8 +3,11 @@ package client
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 )
+
+var errReadOnly = errors.New("the file is read-only until it is opened with free disk space")
 
 // checkpointFirstMarker gives the next checkpoint a marker that is only in the main file, also after a crash or
 // an upgrade. If that fails, as on a full disk, an overwrite could go unnoticed, so the database becomes read-only.
@@ -16,7 +19,7 @@ func (d *sqliteDatabase) checkpointFirstMarker() error {
 	})
 	checkpointErr, err := d.runCheckpoint()
 	if cause := cmp.Or(markerErr, checkpointErr); cause != nil {
-		d.readOnlyErr = fmt.Errorf("the file is read-only until it is opened with free disk space: %w", cause)
+		d.readOnlyErr = fmt.Errorf("%w: %w", errReadOnly, cause)
 	}
 	return err
 }

@@ -42,6 +42,9 @@ An open writes a marker and copies the WAL into the main file, so that later ove
 store is now read-only until it is opened again ([K6](k006-overwrite-during-transaction.md)). That replaces the
 resumption of a marker cycle after a crash.
 
+A full disk used to stop sync at once, which stranded the pending events. Now the store makes no further write, uploads
+them, and then stops. SQLite has no reserve: a deletion frees no disk space there, so the app must free it anyway.
+
 ## Old tabs
 
 IndexedDB version 4 keeps the tabs of earlier releases out. `onblocked` cannot report one that stays open: a request that

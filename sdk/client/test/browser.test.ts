@@ -192,7 +192,7 @@ describeBrowsers(({ browserName, loadPage }) => {
         }),
       storeId,
     );
-    await expect(openTab(storeId, getNode().url, true, page)).rejects.toThrow(/lacks format version 2/);
+    await expect(openTab(storeId, getNode().url, true, page)).rejects.toThrow(/expected format version 2/);
     expect(await page.evaluate(() => indexedDB.databases())).toContainEqual({ name: storeId, version: 1 });
   });
 

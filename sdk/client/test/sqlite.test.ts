@@ -92,6 +92,25 @@ test("a failure at any transaction is an explicit error and loses or repeats no 
   }
 });
 
+test("a full disk refuses commits, and the store stops only after it has uploaded its pending events", async () => {
+  const [storeId, path] = [createStoreId(), createTemporaryPath()];
+  const driver = await openSqliteFile(path);
+  const store = await openDevice(storeId, getNode().url, { storage: sqliteStorage(() => driver), startOffline: true });
+  const receipts = await store.commitAll(createNotes(3));
+  await driver.execute("PRAGMA max_page_count = 1", []);
+  const expected = { code: "storage", message: expect.stringContaining("disk is full") };
+  const dataJson = `{"index":0,"text":"${"x".repeat(500_000)}"}`;
+  await expect(store.commit({ type: "note", dataJson })).rejects.toMatchObject(expected);
+  expect(store.getStatus()).toMatchObject({ state: "offline", lastError: expected });
+
+  store.goOnline();
+  expect(await receipts[2]?.wait()).toMatchObject({ kind: "confirmed" });
+  await expect.poll(() => store.getStatus()).toMatchObject({ state: "stopped", lastError: expected });
+  await expect(store.close()).rejects.toMatchObject(expected);
+  await (await openDevice(storeId, getNode().url, { storage: sqliteFileStorage(path) })).waitUntilSynced();
+  expect(await readServerLog(storeId, getNode().url)).toHaveLength(3);
+});
+
 test("a file that is open, foreign, newer or damaged is refused", async () => {
   const path = createTemporaryPath();
   const open = (storeId = "store", clientId?: string) =>

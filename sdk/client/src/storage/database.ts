@@ -58,6 +58,9 @@ export class QuotaError extends LinealError {
   }
 }
 
+/** No later batch may write, but the stored events may still be uploaded. */
+export class DiskFullError extends Error {}
+
 export function ignoreQuotaError(error: unknown): void {
   if (!(error instanceof QuotaError)) throw error;
 }

@@ -13,7 +13,7 @@ import { dirname, isAbsolute } from "node:path";
 import type { Database, Statement } from "better-sqlite3";
 import { LinealError } from "../errors.js";
 import { CheckpointMarkers } from "./checkpoint-markers.js";
-import type { StorageBackend } from "./database.js";
+import { DiskFullError, type StorageBackend } from "./database.js";
 import { lockFile } from "./file-lock.js";
 import { type SqliteDriver, type SqliteRow, sqliteStorage } from "./sqlite.js";
 import { loadSystemLocks, type SystemLocks } from "./system-locks.js";
@@ -98,7 +98,8 @@ function createDriver(
     // A transaction that only reads must work on a full disk, and gets no marker.
     let nonce: Buffer | undefined;
     if (readChangeCount() === initialChangeCount) runStatement("COMMIT");
-    else if (isReadOnly) throw new Error(`"${mainFile.path}" is read-only until it is opened with free disk space`);
+    else if (isReadOnly)
+      throw new DiskFullError(`"${mainFile.path}" is read-only until it is opened with free disk space`);
     else nonce = markers.commitWithMarker();
     mainFile.checkState();
     // The first transaction may change the schema, which total_changes does not count.

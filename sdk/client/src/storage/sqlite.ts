@@ -3,6 +3,7 @@ import {
   type Batch,
   type ByLog,
   type Database,
+  DiskFullError,
   FORMAT_VERSION,
   LOG_NAMES,
   OLDEST_FORMAT_VERSION,
@@ -104,7 +105,8 @@ class SqliteDatabase implements Database {
     } catch (error) {
       // SQLite has already rolled back after an I/O error.
       await this.#execute("ROLLBACK").catch(() => {});
-      throw error;
+      const message = getMessage(error);
+      throw /database or disk is full/.test(message) ? new DiskFullError(message, { cause: error }) : error;
     }
   }
 

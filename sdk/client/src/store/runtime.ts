@@ -122,6 +122,7 @@ export class DeviceRuntime {
       onSaved: (rows, hasWritten, isReload) => this.#handleSaved(rows, hasWritten, isReload),
       onOwnershipLost: () => this.#term?.abort(),
       onFailure: (error) => this.#stop(error),
+      onDiskFull: () => this.#publishStatus(false),
       onQuotaExceeded: () => this.#tabs.send({ kind: "quota" }),
     });
     this.#tabs = new Tabs(state.database.tabs, {
@@ -155,7 +156,7 @@ export class DeviceRuntime {
       onRequest: (request) => void this.#handleRequest(request),
     });
     globalThis.addEventListener?.("online", this.#onOnline);
-    this.#ownership = this.#runTerms(ownedTerm).catch((cause) => this.saver.fail(cause));
+    this.#ownership = this.#runTerms(ownedTerm).catch((cause) => void this.saver.fail(cause));
     this.#status = this.#computeStatus();
     if (this.#status.state === "stopped") this.#haltController.abort(this.#status.lastError);
   }

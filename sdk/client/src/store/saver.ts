@@ -1,6 +1,6 @@
 import type { Timer } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
-import { type Database, OwnershipLostError, QuotaError } from "../storage/database.js";
+import { type Database, DiskFullError, OwnershipLostError, QuotaError } from "../storage/database.js";
 import { type LoadedRows, mergeCheckpoints, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
 import { findNewerVersion } from "./newer-tabs.js";
@@ -28,6 +28,8 @@ export interface SaverHost {
   onOwnershipLost(): void;
   /** Must stop sync at once. */
   onFailure(error: LinealError): void;
+  /** Must publish the error. onFailure follows once the pending events are uploaded. */
+  onDiskFull(): void;
   /** Must make the owner call requestSpace, because a commit of this tab has not fit. */
   onQuotaExceeded(): void;
 }
@@ -191,7 +193,7 @@ export class Saver {
 
   /** Returns false, and stores nothing, if the quota is full or another tab has become the owner. */
   async #saveChanges(commits: Commit[], checkpoint: SavedCheckpoint | undefined, mayClaim = true): Promise<boolean> {
-    if (this.error) throw this.error;
+    if (this.error) throw this.fail(this.error);
     const isReload = this.#isReloadDue;
     this.#isReloadDue = false;
     if (isReload) {
@@ -215,8 +217,7 @@ export class Saver {
         this.host.onOwnershipLost();
         this.#isReloadDue = true;
       } else {
-        this.fail(cause);
-        throw this.error;
+        throw this.fail(cause);
       }
       return false;
     }
@@ -324,8 +325,11 @@ export class Saver {
     this.host.onFailure(new LinealError("newer_version", message));
   }
 
-  fail(cause: unknown): void {
+  fail(cause: unknown): LinealError {
     this.error ??= wrapError("storage", `local storage of store "${this.replica.config.storeId}" failed`, cause);
-    this.host.onFailure(this.error);
+    // Uploads need no write: losing their checkpoints is the same as a crash before them.
+    if (this.error.cause instanceof DiskFullError && this.replica.pending.length > 0) this.host.onDiskFull();
+    else this.host.onFailure(this.error);
+    return this.error;
   }
 }
