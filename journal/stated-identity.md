@@ -32,7 +32,8 @@ A node that exits because a seed is foreign caused K364. Now only its own flags 
 ## Checks
 - 500 seeded interleavings of two `init` runs, restarts and lost messages: one run succeeds, and every node gets its replicas.
 - `repro/replication/support/check_identity.py`, two seeds of 180 s: 152 moves, swaps, wipes and restores kept all IDs and 21,104 events.
-- The audit, from 0.3.0 with its devices and a rollback to a copy from before the upgrade: no violation in one run.
+- The audit, from 0.3.0 with its devices and a rollback to a copy from before the upgrade: no violation in two runs. On 4 cores, the longest write probe took 30 s with the default stores and 4.8 s with one; the cause of the first was not traced.
+- 25 runs on real processes, each with two concurrent `init` commands and two SIGKILLs: exactly one command succeeded each time.
 - The simulator found that a cluster is gone if the coordinator loses its disk before any node has asked it. Nothing was acknowledged, all nodes are empty, and `init` runs again.
 - With the fault "other files" added three times to 4,000 seeds, one failed: an empty node with a predecessor's peer file joined a node on that predecessor's disk. That is the rule, it loses nothing, and the node must be emptied again. The simulator now gives one node at a time a foreign file.
 
