@@ -135,6 +135,7 @@ func (s *Store) runCandidate(candidate *connection) error {
 
 func (s *Store) newHello(attempt *failover.Attempt, token string) *wire.Hello {
 	hello := s.machine.NewHello(token)
+	hello.SignedHead = s.header.SignedHead
 	if s.planner.CompleteHello(attempt, hello); s.reducerErr != nil {
 		hello.Report = s.newReport()
 		// The node then verifies that its log still has the event, which a restore may have removed.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -249,6 +250,10 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 			s.refreshTimer = time.AfterFunc(minRefreshDelay, func() { s.refreshToken(connection, 0) })
 		}
 	case *wire.ServerMessage_Heartbeat:
+		if signedHead := body.Heartbeat.GetSignedHead(); len(signedHead) > 0 && !bytes.Equal(signedHead, s.header.SignedHead) {
+			s.header.SignedHead = bytes.Clone(signedHead)
+			s.openCheckpoint()
+		}
 		if isStale := !body.Heartbeat.GetIsCurrent(); isStale != s.isNodeStale {
 			s.isNodeStale = isStale
 			s.notifyChange()

@@ -26,6 +26,8 @@ type viewHeader struct {
 	// SnapshotSeq is the position of the last installed snapshot. The retained events up to it
 	// may begin inside an atomic commit, so a recovery must not push them.
 	SnapshotSeq uint64 `json:"snapshot_seq,omitzero"`
+	// SignedHead is the latest from a heartbeat. It lets a cluster that has lost the device's cursor notice that.
+	SignedHead []byte `json:"signed_head,omitzero"`
 }
 
 // tableChange is a checkpoint's change to an incomplete view, in the order of its fields.

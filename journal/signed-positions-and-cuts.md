@@ -49,7 +49,7 @@ One AES block signs a position, under a key that HMAC-SHA-256 derives for the st
 | The key of a request or a heartbeat (`BenchmarkNewSigner`) | | 1.3 to 1.4 µs |
 | A stream of 1,000,000 events to `curl`, node on 2 cores, 5 alternating runs after a warm-up | 0.82 to 0.93 s, 235 MB | 0.88 to 0.90 s, 252 MB |
 
-Devices get the signed head in a heartbeat, only if it has changed: 33 bytes and one signature for all connections of a store. A signature in each frame would have cost bytes on every delivery, so a device's proof is up to 5 s older than its cursor. A node looks at a proof only after a mismatch.
+Devices get the signed head in a heartbeat, only if it has changed: 33 bytes and one signature for all connections of a store. A signature in each frame would have cost bytes on every delivery, so a device's proof is a few seconds older than its cursor. Storing it costs a device one more checkpoint after a burst of events. A node looks at a proof only after a mismatch.
 
 A term reads its partition's values before the first head. Cutting or lifting 1,024 partitions took 0.15 to 0.17 s on three local nodes, including the command's start.
 

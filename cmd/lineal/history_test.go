@@ -145,6 +145,30 @@ func TestProvenLossStopsPushesUntilItIsAccepted(t *testing.T) {
 	}
 }
 
+func TestDeviceProvesALossAndRecoversOnceItIsAccepted(t *testing.T) {
+	f := startRollbackFixture(t)
+	rollBack := f.copyDisk()
+	tablet := f.openDevice("tablet")
+	f.commitEvents(tablet, 2)
+	f.waitForSeq(tablet, 2)
+	require.NoError(t, tablet.Close())
+	// A new connection gets the signed head at once.
+	tablet = f.openDevice("tablet")
+	require.NoError(t, tablet.WaitUntilSynced(t.Context()))
+	require.NoError(t, tablet.Close())
+
+	rollBack()
+	tablet = f.openDevice("tablet")
+	require.ErrorIs(t, tablet.WaitUntilSynced(t.Context()), eventlog.ErrHistoryMismatch)
+	assert.Contains(t, f.mustRun("", "status"), `seq 2 of store "crew"`)
+	require.NoError(t, tablet.Recover(t.Context()))
+	waitUntil(t, func(t *assert.CollectT) { assert.ErrorContains(t, tablet.Status().LastError, "accept-data-loss") })
+	require.Zero(t, f.pushEventIDs("crew").Seq)
+	f.mustRun("", "admin", "accept-data-loss", "--yes", "--retry-timeout=1m")
+	f.waitForSeq(tablet, 2)
+	require.Empty(t, f.listProblems())
+}
+
 func TestRestoreCutsNumbersUntilTheyAreTrustedAgain(t *testing.T) {
 	t.Parallel()
 	first := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 1})

@@ -80,6 +80,7 @@ interface CheckpointHeader {
   readonly reducerVersion?: number | undefined;
   readonly progress?: Progress;
   readonly isStoreDeleted?: boolean;
+  readonly signedHead?: string;
   readonly callbackCursor?: string | undefined;
   /**
    * The position of the last installed snapshot. The retained events up to it may begin inside
@@ -128,6 +129,7 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   /** Is set if the recovered events have changed. */
   readonly recovered: ViewUpdate | undefined;
   readonly isStoreDeleted: boolean;
+  readonly signedHead: string;
   readonly callbackCursor: Cursor | undefined;
   readonly snapshotSeq?: number | undefined;
   /** Omits the rows that the server or the owner's messages can replace, and may use the reserve of the quota. */
@@ -350,6 +352,7 @@ export class SavedState {
       reducerVersion,
       progress,
       isStoreDeleted: checkpoint.isStoreDeleted,
+      signedHead: checkpoint.signedHead,
       snapshotSeq: checkpoint.snapshotSeq,
       recovery: checkpoint.recovery,
       callbackCursor: checkpoint.callbackCursor && formatCursor(checkpoint.callbackCursor),

@@ -44,6 +44,8 @@ export class Replica {
   own: OwnLog;
   /** The latest answer of a node. */
   isStoreDeleted = false;
+  /** The latest from a heartbeat, as base64. It lets a cluster that has lost the device's cursor notice that. */
+  signedHead = "";
   /** For each live stream, the latest events that it has not read. */
   readonly streamBacklogs = new Set<RetainedLog>();
   /** The stored commits whose outcome has not been reported, in order. */
@@ -194,6 +196,7 @@ export class Replica {
     this.#snapshotSeq = header.snapshotSeq;
     this.#applyOwnRows(rows);
     this.isStoreDeleted = Boolean(header.isStoreDeleted);
+    this.signedHead = header.signedHead ?? "";
     this.#savedSeq = cursor.seq;
     this.callbackCursor = header.callbackCursor ? parseCursor(header.callbackCursor) : undefined;
 
@@ -254,6 +257,11 @@ export class Replica {
     const records = confirmed.flatMap((batch) => batch.records).filter(({ seq }) => seq > (this.#snapshotSeq ?? 0));
     const ownRecords = records.filter((record) => record.clientId === clientId || record.clientId === formerClientId);
     this.own.add(ownRecords.map((record) => createOwnEvent(record)));
+  }
+
+  setSignedHead(signedHead: string): void {
+    if (signedHead !== this.signedHead) this.markUnsaved();
+    this.signedHead = signedHead;
   }
 
   /** Makes commits fail or work again, also after a restart without a connection. */
@@ -422,6 +430,7 @@ export class Replica {
       recovery: this.#recovered?.recovery.state,
       recovered: this.#recovered?.takeUpdate(),
       isStoreDeleted: this.isStoreDeleted,
+      signedHead: this.signedHead,
       callbackCursor: this.reportedCursor,
       snapshotSeq: this.#snapshotSeq,
     };

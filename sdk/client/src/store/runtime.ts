@@ -322,6 +322,7 @@ export class DeviceRuntime {
       marks: this.marks,
       identity: { clientId: this.replica.config.clientId, reducerVersion: this.replica.reducerVersion },
       syncedAt: this.replica.progress.syncedAt ?? 0,
+      replica: this.replica,
       listPendingIds: () => this.replica.listUnsettledIds(),
       onEffects: (effects: Effects) => {
         if (term.signal.aborted) return;

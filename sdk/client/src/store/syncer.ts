@@ -1,3 +1,4 @@
+import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
 import {
   awaitWithTimeout,
   deriveController,
@@ -60,6 +61,7 @@ export interface SyncerHost {
   readonly identity: { readonly clientId: string; readonly reducerVersion: number };
   /** The stored Freshness.syncedAt. */
   readonly syncedAt: number;
+  readonly replica: { readonly signedHead: string; setSignedHead(signedHead: string): void };
   listPendingIds(): string[];
   /** Receives the result of every flush. The link state may have changed too. */
   onEffects(effects: Effects): void;
@@ -265,6 +267,7 @@ export class Syncer {
         // The node then verifies that its log still has the failed event, which a restore may have removed.
         ...this.machine.createHello(token, this.#reducerError && this.machine.failedCursor),
         report: this.#reducerError && this.#createReport(),
+        signedHead: base64Decode(this.host.replica.signedHead),
       }),
       readPrimary: (connection, hello) => this.#readPrimary(connection, hello),
       onFailure: (error) => this.#recordFailure(error),
@@ -410,7 +413,9 @@ export class Syncer {
     // The next token may permit the push.
     if (body.$case === "restart" && body.value.code === "forbidden" && this.endpoint.server.getToken)
       this.#scheduleRefresh(connection, MIN_REFRESH_DELAY_MS, 0);
-    if (body.$case === "heartbeat") this.#isStale = !body.value.isCurrent;
+    if (body.$case !== "heartbeat") return;
+    this.#isStale = !body.value.isCurrent;
+    if (body.value.signedHead.length > 0) this.host.replica.setSignedHead(base64Encode(body.value.signedHead));
   }
 
   #scheduleRefresh(connection: Connection, delayMs: number, failureCount: number): void {
