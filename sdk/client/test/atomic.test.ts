@@ -4,9 +4,12 @@ import { WebSocketServer } from "ws";
 import { TIME_SLICE_MS } from "../src/async.js";
 import { advanceCursor, getHash, getStartCursor } from "../src/eventlog/cursor.js";
 import { createRecord } from "../src/eventlog/record.js";
+import { createValidRecord } from "../src/eventlog/validate.js";
 import * as encoders from "../src/generated/lineal/v1/sync_encode_pb.js";
 import { Block, type ServerMessage, Welcome } from "../src/generated/lineal/v1/sync_pb.js";
+import { memoryStorage, type StorageBackend } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
+import { encodePendingRows } from "../src/storage/pending-rows.js";
 import { describeBrowsers } from "./support/browser-fixture.js";
 import { createTemporaryPath, openDevice, readServerLog, shareNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
@@ -134,4 +137,29 @@ test("a slow device never shows a part of a commit that spans the messages of on
   }).then((store) => store.subscribe(() => seqs.push(store.getStatus().seq)));
   await expect.poll(() => seqs).toContain(3);
   expect(seqs.filter((seq) => seq % 3 !== 0)).toEqual([]);
+});
+
+test("an outdated tab shows its own commit, and no part of one that another tab stores during its read", async () => {
+  const otherCommits = createNotes(2, 7).map((note, index) => ({
+    record: createValidRecord("me", `other.${index}`, note),
+    metadata: { baseSeq: 0, groupId: "other.0" },
+  }));
+  const storage: StorageBackend = {
+    async open(initialRows) {
+      const database = await memoryStorage().open(initialRows);
+      // A long log is read in pages, so that other tabs can write after the batch and before its last read.
+      const runBatch: typeof database.runBatch = async (batch) => {
+        await database.runBatch({ ...batch, readAfter: {} });
+        const append = batch.append.pending?.length
+          ? { pending: encodePendingRows(otherCommits), versions: ["2"] }
+          : {};
+        return database.runBatch({ append, deleteThrough: {}, readAfter: batch.readAfter });
+      };
+      return { runBatch, close: () => database.close() };
+    },
+  };
+  const store = await openDevice(createStoreId(), undefined, { storage, clientId: "me" });
+  const [receipt] = await store.commitAll(createNotes(1));
+  expect(store.getStatus().lastError?.code).toBe("newer_version");
+  expect(store.getPendingEvents().map(({ id }) => id)).toEqual([receipt?.id]);
 });

@@ -240,7 +240,8 @@ export class Saver {
     }
     if (this.#isSuperseded) {
       // This tab's code would misread the newer view, so it keeps its own and adds only its own commits.
-      rows = { ...rows, view: [], pending: rows.pending.slice(rows.pending.length - commits.length) };
+      const ids = new Set(commits.map(({ record }) => record.id));
+      rows = { ...rows, view: [], pending: rows.pending.filter(({ record }) => ids.has(record.id)) };
       // The unsaved changes of a former owner are discarded.
       if (isReload) this.replica.takeCheckpoint();
     }
