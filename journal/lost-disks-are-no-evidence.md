@@ -50,7 +50,7 @@ Two histories of several voters can still share their terms. Their replicas then
 ## Cost
 
 - One node down and another's disk lost: the partition waits for the first, or for `accept-data-loss --gone`. It used to continue.
-- A partition with only two replicas needs `assert-disk-current` after a lost disk.
+- A partition with only two replicas needs `assert-disk-current` after a lost disk. A partition of three has two for a while if its excluded replica is removed before a successor is added. That met a lost disk in 4 of 500 seeds of `TestRandomFaults`, which changes its targets at random, and in 1 of 2,000 simulated ones.
 - Restoring a data directory on purpose, also a single node's, needs `accept-data-loss`.
 - A restart that coincides with a wiped voter and an unrelated node that is down needs the metadata group or an assertion (K133).
 - The model's runs with old disks are larger: the exclusion takes 8.5 million states.

@@ -79,7 +79,7 @@ func describeLoss(loss outage.Loss) string {
 	case loss.IsConflict:
 		return fmt.Sprintf("%v. They are rebuilt from the others, without those events.", loss)
 	case loss.HasCopy:
-		return fmt.Sprintf("%v. Another node has a copy, which may lack the newest events.", loss)
+		return fmt.Sprintf("%v. A copy is left, which may lack the newest events.", loss)
 	case loss.HasDamagedCopy:
 		return fmt.Sprintf("%v. Only a damaged copy is left. Its readable stores are kept, on one node until the damaged ones are deleted.", loss)
 	}

@@ -85,6 +85,8 @@ func resumeCluster(ctx context.Context, admin *adminCommand) error {
 		case status.Refusal != nil && status.ResumableGroupCount+status.ExcludingGroupCount == 0 &&
 			len(status.UnavailablePartitions) <= status.Refusal.GroupCount && time.Since(startTime) > refusalDelay:
 			return errors.New(status.Refusal.String())
+		case len(status.Losses) > 0 && !status.Losses[0].IsConflict && status.ResumableGroupCount+status.ExcludingGroupCount == 0 && time.Since(startTime) > refusalDelay:
+			return fmt.Errorf("%v. An assertion cannot resume those; see lineal status", status.Losses[0])
 		case time.Since(startTime) > resumptionTimeout:
 			return fmt.Errorf("after %v, %d partitions are unavailable and %d groups still count on a silent node; see lineal status",
 				resumptionTimeout, len(status.UnavailablePartitions), status.ExcludingGroupCount)

@@ -91,6 +91,25 @@ func getGroupStatus(n *replicationtest.Node, group uint64) replication.GroupStat
 	return replication.GroupStatus{}
 }
 
+// assertLastOfTwoDisks is the operator's step for a group that has lost a disk while it had only two replicas.
+func assertLastOfTwoDisks(c *replicationtest.Cluster) {
+	isWaiting := func(n *replicationtest.Node) bool {
+		return slices.ContainsFunc(n.Host.Status().Groups, func(group replication.GroupStatus) bool {
+			return group.HasLostData && group.State == replication.StateComparing && len(group.Voters)+len(group.Learners) == 2
+		})
+	}
+	c.Run(3 * time.Second)
+	if slices.ContainsFunc(c.Nodes, isWaiting) {
+		c.Run(time.Minute)
+	}
+	for _, n := range c.Nodes {
+		if isWaiting(n) {
+			n.Host.AssertDiskIsCurrent(true)
+			n.Wake()
+		}
+	}
+}
+
 // runRandomFaults writes, reads and moves replicas under random faults, and returns the trace hash.
 func runRandomFaults(t *testing.T, seed uint64, tuning replication.Tuning) uint64 {
 	const groupCount = 3
@@ -119,6 +138,7 @@ func runRandomFaults(t *testing.T, seed uint64, tuning replication.Tuning) uint6
 		c.InjectFaults(10*time.Second, backups)
 		c.Run(time.Second)
 		stopWrites()
+		assertLastOfTwoDisks(c)
 		waitForTargets(t, c, targets)
 	}
 	for _, group := range groups {
