@@ -5,8 +5,8 @@ quota, release 0.3.0 deleted uploaded pending rows ahead of their checkpoint. A 
 events ([K3](k003-full-quota-discards-uncounted-events.md)). The early deletion also caused K52, K165 and K182, and
 needed a marker that was written by deleting reserved rows.
 
-**Rule.** A pending row leaves only with or after its checkpoint. One row of 1 MiB reserves space for that. Commits need
-the row, and only the owner deletes it or, after the open, adds it again. A checkpoint that does not fit stays in memory
+**Rule.** A pending row leaves only with or after its checkpoint. A reserve of 960 KiB holds space for that. Commits need
+the reserve, and only the owner deletes it or, after the open, adds it again. A checkpoint that does not fit stays in memory
 and is merged into the next, so the storage engine only runs a batch or throws `QuotaError`.
 
 ## The reserve
@@ -19,7 +19,7 @@ The origin had a quota of 8 MiB, filled with other rows. The reserve was deleted
 | One row of 1,100 KiB | 9 ms | 4 ms |
 | 16 rows of 32 KiB | Not within 20 s | 4 ms |
 
-So the reserve is one row, which Chromium keeps in a file. A reserve that grows with the pending events was not built:
+So the reserve has large rows, which Chromium keeps in files. A reserve that grows with the pending events was not built:
 it halves the offline capacity, and the view's changes have no bound in the events' size.
 
 ## What failed
@@ -31,8 +31,11 @@ it halves the offline capacity, and the view's changes have no bound in the even
   collection; a probe before each retry did not help. A trace of each transaction with the usage showed that an abort
   left about 715 KB if it had deleted 330 KB of small rows, which fits an undo log, and about 45 KB otherwise.
   Now a large checkpoint deletes in a second transaction, only a timer retries, the own events shrink to a quarter at
-  each retry, their rows have 256 KiB, and the reserve has 1 MiB instead of 512 KiB. These were not measured apart. The
+  each retry, their rows have 256 KiB, and the reserve has 960 KiB instead of 512 KiB. These were not measured apart. The
   tests that fill, upload and commit again then took 4.6 to 6.9 s.
+- **One reserved row of 1 MiB, or of 960 KiB,** never fitted again in Firefox, although 7 MB of pending rows were
+  deleted: the usage stayed at 7.5 MB. The abort of that write did not start the cleanup that releases the database's free
+  pages, probably because such a value gets its own file. The reserve is now two rows of 480 KiB.
 
 A crash between the two transactions leaves superseded rows. An open skips them, as a tab that follows the logs does.
 
@@ -52,7 +55,7 @@ is queued behind a blocked one gets no event. So the open fails after 5 s if the
 
 ## Cost
 
-1 MiB for each IndexedDB database, and one more read before a commit of a tab that is not the owner. Commits fail until
+960 KiB for each IndexedDB database, and one more read before a commit of a tab that is not the owner. Commits fail until
 the site frees space if the view's changes exceed the reserve and the kept own events, or if an earlier release has left
 the storage full. The marker of 0.3.0 is ignored, so the events that it counted are uncounted if a restore precedes the
 first sync after the upgrade.

@@ -285,7 +285,7 @@ describeBrowsers(({ browserName, loadPage }) => {
     const [owner, author] = [await openTab(storeId, false), await openTab(storeId, false)];
     await owner.evaluate(() => tab.commitRandomNotes(4, 50_000));
     await syncStore(owner);
-    expect(await countOwnEvents(owner)).toEqual({ keptCount: 4, discardedCount: 0 });
+    await expect.poll(() => countOwnEvents(owner)).toEqual({ keptCount: 4, discardedCount: 0 });
     await refuseAdditions(author);
     await expect(author.evaluate(() => tab.commitRandomNotes(1, 0))).rejects.toThrow(/storage quota/);
     await expect.poll(async () => (await countOwnEvents(owner)).discardedCount).toBeGreaterThan(0);

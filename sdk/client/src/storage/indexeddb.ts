@@ -15,11 +15,15 @@ import { BrowserTabGroup } from "./tab-group.js";
 
 /** Firefox fails a request whose result has about 256 MiB. A row has up to about 1 MiB. */
 const PAGE_ROW_COUNT = 128;
-/** The bytes of the quota that are held back for a checkpoint. journal/full-device-storage.md gives the reasons. */
-const RESERVE_SIZE = 1 << 20;
+/**
+ * The rows that hold back space for a checkpoint. Chromium frees the space of a small row only much later, and in
+ * Firefox one of 960 KiB cannot reuse the space of deleted rows. journal/full-device-storage.md has the measurements.
+ */
+const RESERVE_ROW_SIZE = 480 << 10;
+const RESERVE_KEYS = [1, 2];
 /** A checkpoint deletes about as many bytes as it adds. */
 const LARGE_CHECKPOINT_SIZE = 64 << 10;
-const [RESERVE_KEY, PROBE_KEY] = [1, 2];
+const PROBE_KEY = 3;
 /** The limit of crypto.getRandomValues. */
 const MAX_RANDOM_SIZE = 1 << 16;
 
@@ -93,7 +97,7 @@ function needsSeparateDeletion({ append, deleteThrough, needsOwnership, mayUseRe
 
 /**
  * Only a checkpoint deletes pending rows, and a browser counts its additions but not its deletions against the
- * quota. So one row reserves space for it. Commits require that row, and the owner deletes it for a checkpoint that
+ * quota. So a reserve holds space for it. Commits require the reserve, and the owner deletes it for a checkpoint that
  * does not fit otherwise.
  */
 class IndexedDatabase implements Database {
@@ -144,7 +148,7 @@ class IndexedDatabase implements Database {
     if (batch.append.pending?.length || batch.append.download?.length) await this.#requireReserve();
     if (batch.mayUseReserve) {
       this.#reserveTermSignal = undefined;
-      await this.#freeSpace([[RESERVE_STORE_NAME, (store) => store.delete(RESERVE_KEY)]]);
+      await this.#freeSpace(RESERVE_KEYS.map((key) => [RESERVE_STORE_NAME, (store) => store.delete(key)]));
     }
     if (needsSeparateDeletion(batch)) {
       await this.tabs.runOwnerTransaction(additions, []);
@@ -163,8 +167,10 @@ class IndexedDatabase implements Database {
   }
 
   async #addReserve(): Promise<void> {
-    const bytes = createIncompressibleBytes(RESERVE_SIZE);
-    await this.connection.runTransaction([[RESERVE_STORE_NAME, (store) => store.put(bytes, RESERVE_KEY)]]);
+    const bytes = createIncompressibleBytes(RESERVE_ROW_SIZE);
+    await this.connection.runTransaction(
+      RESERVE_KEYS.map((key) => [RESERVE_STORE_NAME, (store) => store.put(bytes, key)]),
+    );
   }
 
   /** Lets a new tab commit without waiting for an owner. */
