@@ -23,6 +23,7 @@ seed showed the case in which it no longer was. Seeds 1 to 700 then passed.
 | A deferred checkpoint loses its changes of the view | 1 |
 | Pending rows are deleted without their checkpoint (K3) | 63 |
 | A failed checkpoint advances the keys of the logs | 3 |
+| An older tab follows a newer one's view | 3, once a check for it was added; the first checks missed it |
 | A recovery forgets the confirmed events | 2 |
 
 **Not simulated:** snapshots, streams, slow callbacks, Firefox's transactions, and Chromium's charge for aborted

@@ -38,6 +38,8 @@ interface Tab {
   readonly version: number;
   store?: Store;
   isClosed?: boolean;
+  /** The version of the reducer that had built the view at the open. */
+  firstViewVersion?: number;
 }
 
 interface Commit {
@@ -219,10 +221,13 @@ class Simulation {
   #checkView(tab: Tab, store: Store): void {
     const { isViewOutdated, lastError } = store.getStatus();
     if (lastError?.code === "storage") assert.match(lastError.message, /storage quota/);
+    const viewVersion = isViewOutdated ? 3 - tab.version : tab.version;
+    tab.firstViewVersion ??= viewVersion;
+    assert(viewVersion <= Math.max(tab.version, tab.firstViewVersion), "a tab has switched to a newer reducer's view");
     store.queryConfirmed((view, cursor) => {
       const log = this.#server.logsByCursor.get(cursor);
       assert(log, `the server never had the cursor ${cursor}`);
-      const expected = replayLog(isViewOutdated ? 3 - tab.version : tab.version, log);
+      const expected = replayLog(viewVersion, log);
       assert.equal(JSON.stringify(view.scan("")), expected, `the confirmed view at seq ${log.length} is wrong`);
     });
     store.query((view) => {
