@@ -109,6 +109,9 @@ func (w *world) restartUnremovedNode(destroyed *node) {
 		w.cover("operator: destroyed node restarted with an empty disk")
 		destroyed.isMember = true
 		destroyed.start()
+		for delay := 2 * commandInterval; delay < interventionDelay/2; delay += commandInterval {
+			w.schedule(nil, delay, w.assertLastOfTwoDisks)
+		}
 	}
 }
 
