@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -28,7 +29,10 @@ func TestStoppingNodeServesUntilItsBalancerHasNoticed(t *testing.T) {
 		return response.Close
 	}
 	require.False(t, pushEvent())
+	// Requests are sparse: the last one precedes the signal by more than the quiet period, and the next one follows it late.
+	time.Sleep(1600 * time.Millisecond)
 	require.NoError(t, syscall.Kill(nodes[0].PID, syscall.SIGTERM))
+	time.Sleep(500 * time.Millisecond)
 	for closedCount := 0; closedCount < 50; {
 		if pushEvent() {
 			closedCount++

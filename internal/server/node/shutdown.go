@@ -67,6 +67,10 @@ func (t *requestTracker) waitForBalancer(ctx context.Context, timeout time.Durat
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	t.isDraining.Store(true)
+	// A pause between requests before the signal says nothing of the balancer.
+	if t.lastRequestTime.Load() != nil {
+		t.lastRequestTime.Store(new(time.Now()))
+	}
 	for last := t.lastRequestTime.Load(); last != nil && time.Since(*last) < balancerQuietPeriod; last = t.lastRequestTime.Load() {
 		select {
 		case <-time.After(time.Until(last.Add(balancerQuietPeriod))):
