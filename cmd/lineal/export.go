@@ -15,7 +15,7 @@ import (
 
 type exportCommand struct {
 	Store     string      `arg:"" help:"ID of the store."`
-	Output    string      `short:"o" env:"-" placeholder:"FILE" help:"Write to this file instead of the standard output. Running the command again resumes it, with the help of FILE.checkpoint."`
+	Output    string      `short:"o" env:"-" type:"path" placeholder:"FILE" help:"Write to this file instead of the standard output. Running the command again resumes it, with the help of FILE.checkpoint."`
 	Overwrite bool        `env:"-" help:"Replace the output file instead of resuming it."`
 	UntilSeq  *uint64     `xor:"end" env:"-" placeholder:"SEQ" help:"End with this event instead of the current head."`
 	Follow    bool        `xor:"end" short:"f" env:"-" help:"Keep exporting new events until interrupted."`

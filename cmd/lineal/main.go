@@ -22,7 +22,7 @@ type commandLine struct {
 	Export  exportCommand  `cmd:"" help:"Write the events of a store as JSON Lines."`
 	Import  importCommand  `cmd:"" help:"Load JSON Lines into a store in bulk. Running it again resumes it."`
 	Backup  backupCommand  `cmd:"" help:"Copy all stores of a running cluster into a directory."`
-	Restore restoreCommand `cmd:"" help:"Load a backup into a new cluster. Running it again resumes it."`
+	Restore restoreCommand `cmd:"" help:"Add a backup to a running cluster. Running it again resumes it."`
 	Token   tokenCommand   `cmd:"" help:"Mint a token for development."`
 	Status  statusCommand  `cmd:"" help:"Show the state of the cluster or of one store."`
 	Admin   adminCommand   `cmd:"" help:"Change the cluster."`

@@ -8,8 +8,8 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// urlPattern needs two letters, because C:/backups is a path.
-var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+://`)
+// urlPattern needs two letters, because C:/backups is a path. One slash is enough, because functions that join paths remove the other.
+var urlPattern = regexp.MustCompile(`^\s*[A-Za-z][A-Za-z0-9+.-]+:/`)
 
 // decodeLocalPath replaces Kong's decoder of type:"path", with which s3://bucket/x is the local directory "s3:".
 func decodeLocalPath(ctx *kong.DecodeContext, target reflect.Value) error {

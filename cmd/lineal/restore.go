@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/textfile"
@@ -14,6 +15,8 @@ import (
 	"github.com/wistera/lineal/internal/server/backup"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
+
+const maxUnmatchedExampleCount = 5
 
 type restoreCommand struct {
 	Directory string       `arg:"" type:"path" help:"Directory that lineal backup wrote."`
@@ -34,12 +37,15 @@ type restoreJob struct {
 	directory       string
 	manifest        *backup.Manifest
 	deletedStoreIDs []string
-	startTime       time.Time
+	// unmatchedStoreIDs holds those of deletedStoreIDs that the backup lacks.
+	unmatchedStoreIDs []string
+	startTime         time.Time
 }
 
 type restoreResult struct {
 	transferResult
 	*backup.Report
+	UnmatchedStoreIDs []string `json:"unmatched_store_ids,omitempty"`
 }
 
 // Help extends the output of --help.
@@ -79,7 +85,19 @@ func (f *restoreFlags) newJob(directory string) (job *restoreJob, err error) {
 
 func (j *restoreJob) verifyBackup(ctx context.Context) error {
 	return j.runPhase("Verifying", j.manifest.EventCount, func(options backup.Options) error {
-		return backup.Verify(ctx, j.directory, j.manifest, options)
+		isMatched := make([]atomic.Bool, len(j.deletedStoreIDs))
+		options.ObserveStore = func(storeID string) {
+			if index, isListed := slices.BinarySearch(j.deletedStoreIDs, storeID); isListed {
+				isMatched[index].Store(true)
+			}
+		}
+		err := backup.Verify(ctx, j.directory, j.manifest, options)
+		for index, storeID := range j.deletedStoreIDs {
+			if !isMatched[index].Load() {
+				j.unmatchedStoreIDs = append(j.unmatchedStoreIDs, storeID)
+			}
+		}
+		return err
 	})
 }
 
@@ -104,13 +122,17 @@ func (j *restoreJob) restoreBackup(ctx context.Context, client *apiclient.Client
 // printReport takes nil for a dry run.
 func (j *restoreJob) printReport(report *backup.Report) error {
 	text := fmt.Sprintf("The backup of %s is intact: %s.\n", j.manifest.StartTime.Format(time.RFC3339), formatTotals(j.manifest.Totals))
+	if count := len(j.unmatchedStoreIDs); count > 0 {
+		text += fmt.Sprintf("The backup lacks %d of the %d stores in --deleted-stores, such as %q. Unless they were created after it, those lines are wrong and exclude no store.\n",
+			count, len(j.deletedStoreIDs), j.unmatchedStoreIDs[:min(count, maxUnmatchedExampleCount)])
+	}
 	if report != nil {
 		text += formatReport(*report, j.manifest.Totals, time.Since(j.startTime))
 	}
-	return j.printResult(restoreResult{transferResult{j.directory, report == nil, j.manifest.Summary}, report}, text)
+	return j.printResult(restoreResult{transferResult{j.directory, report == nil, j.manifest.Summary}, report, j.unmatchedStoreIDs}, text)
 }
 
-// readStoreIDs returns the lines of the file at path, which may be empty.
+// readStoreIDs returns the sorted lines of the file at path, which may be empty.
 func readStoreIDs(path string) (storeIDs []string, _ error) {
 	if path == "" {
 		return nil, nil

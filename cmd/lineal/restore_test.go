@@ -14,7 +14,10 @@ import (
 
 func TestURLIsNotTakenForADirectory(t *testing.T) {
 	f := startClientFixture(t, nil)
-	for _, arguments := range [][]string{{"backup", "s3://bucket/x"}, {"restore", "file:///backup"}, {"serve", "--data-dir=gs://bucket"}} {
+	for _, arguments := range [][]string{
+		{"backup", "s3://bucket/x"}, {"backup", "s3:/bucket/x"}, {"backup", " s3://bucket/x"}, {"restore", "file:///backup"},
+		{"serve", "--data-dir=gs://bucket"}, {"export", "crew", "-o", "s3://bucket/x"},
+	} {
 		f.requireFailure("is a URL, expected a local path", "", arguments...)
 	}
 	entries, err := os.ReadDir(f.directory)
@@ -62,7 +65,12 @@ func TestRestoreLeavesOutLaterDeletions(t *testing.T) {
 	f.requireFailure("missing.txt", "", "restore", "nightly", "--deleted-stores=missing.txt")
 
 	f.writeFile("deleted.txt", "\uFEFFformer crew\r\n\r\ncreated later\r\nformer crew")
-	assert.Contains(t, f.mustRun("", "restore", "nightly", "--deleted-stores=deleted.txt"), "Restored 1 of 2 stores")
+	const unmatchedText = `The backup lacks 1 of the 2 stores in --deleted-stores, such as ["created later"]`
+	assert.Contains(t, f.mustRun("", "restore", "nightly", "--deleted-stores=deleted.txt", "--dry-run"), unmatchedText)
+	assert.Contains(t, f.mustRun("", "restore", "nightly", "--deleted-stores=deleted.txt", "--dry-run", "--json"), `"unmatched_store_ids":["created later"]`)
+	output := f.mustRun("", "restore", "nightly", "--deleted-stores=deleted.txt")
+	assert.Contains(t, output, "Restored 1 of 2 stores")
+	assert.Contains(t, output, unmatchedText)
 	for _, storeID := range []string{"former crew", "created later"} {
 		f.requireFailure("store_deleted", "", "export", storeID)
 	}

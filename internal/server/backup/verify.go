@@ -32,6 +32,8 @@ type Options struct {
 	Parallelism int
 	// EventCounter is increased as events are handled. It is required.
 	EventCounter *atomic.Uint64
+	// ObserveStore, if set, is called by Verify at least once for each store, concurrently.
+	ObserveStore func(storeID string)
 }
 
 // runTasks calls run with the indexes below taskCount, and stops at the first error.
@@ -51,7 +53,12 @@ func (o Options) runTasks(ctx context.Context, taskCount int, run func(ctx conte
 func Verify(ctx context.Context, directory string, manifest *Manifest, options Options) error {
 	return options.runTasks(ctx, len(manifest.Files), func(ctx context.Context, index int) error {
 		file := manifest.Files[index]
-		totals, err := verifyPages(ctx, readPages(directory, file), chainChecker{}, options, func(*backupwire.Page) error { return nil })
+		totals, err := verifyPages(ctx, readPages(directory, file), chainChecker{}, options, func(page *backupwire.Page) error {
+			for index := 0; options.ObserveStore != nil && index < len(page.Fragments); index++ {
+				options.ObserveStore(page.Fragments[index].GetStoreId())
+			}
+			return nil
+		})
 		if totals.SizeBytes = file.SizeBytes; err == nil && totals != file.Totals {
 			err = fmt.Errorf("content is %+v, expected %+v: %w", totals, file.Totals, eventlog.ErrCorrupt)
 		}
