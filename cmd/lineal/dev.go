@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,12 +12,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/internal/base/filelock"
@@ -27,8 +30,12 @@ const (
 	maxDevNodeCount = 50
 	devStartTimeout = 2 * time.Minute
 	devStopTimeout  = 10 * time.Second
-	devPollInterval = 20 * time.Millisecond
+	// devWaitReportInterval is the time between two messages about a node that is not ready.
+	devWaitReportInterval = 5 * time.Second
+	devPollInterval       = 20 * time.Millisecond
 )
+
+var uninheritedFlagPattern = regexp.MustCompile(`^(data-dir|listen|advertise-url|node-id|cluster-id|failure-domain|join|peers|(peer|jwt|jwks|tls)-.*)$`)
 
 type devCommand struct {
 	Nodes          int         `default:"3" help:"Number of node processes, at most 50."`
@@ -45,9 +52,11 @@ type devNode struct {
 	DataDirectory string   `json:"data_dir"`
 	Command       []string `json:"command"`
 
-	logPath string
-	process *os.Process
-	exited  chan struct{}
+	// startCommand is what dev itself runs.
+	startCommand []string
+	logPath      string
+	process      *os.Process
+	exited       chan struct{}
 	// exitState is set before exited closes. A signal leaves no trace in the node's log.
 	exitState *os.ProcessState
 }
@@ -172,21 +181,39 @@ func (c *devCommand) planNodes() ([]*devNode, error) {
 		return nil, err
 	}
 	var nodes []*devNode
+	serveFlags, peers := append(listInheritedFlags(), c.ServeArguments...), formatDevPeers(c.Port, c.Nodes)
+	// The stored placement has the addresses of the previous run, which may have had any port.
+	peerFlags := []string{"--peers", peers, "--peer-dial", peers}
 	for index := range c.Nodes {
 		address, directory := formatDevAddress(c.Port+index), filepath.Join(c.DataDirectory, fmt.Sprintf("node%d", index+1))
 		command := []string{
 			executable, "serve", "--node-id", strconv.Itoa(index + 1), "--data-dir", directory, "--listen", address,
 			"--peer-address", formatDevAddress(c.Port + maxDevNodeCount + index),
 		}
-		if peers := formatDevPeers(c.Port, c.Nodes); c.Nodes > 1 || c.Source.From != nil {
-			// The stored placement has the addresses of the previous run, which may have had any port.
-			command = append(command, "--peers", peers, "--peer-dial", peers)
+		planned := &devNode{URL: "http://" + address, DataDirectory: directory, Command: slices.Concat(command, peerFlags, serveFlags), logPath: directory + ".log"}
+		if planned.startCommand = planned.Command; c.Nodes == 1 {
+			// With --peers, a single node waits for init on an empty directory. Only the restore needs that.
+			if planned.Command = slices.Concat(command, serveFlags); c.Source.From == nil {
+				planned.startCommand = planned.Command
+			}
 		}
-		nodes = append(nodes, &devNode{
-			URL: "http://" + address, DataDirectory: directory, Command: append(command, c.ServeArguments...), logPath: directory + ".log",
-		})
+		nodes = append(nodes, planned)
 	}
 	return nodes, nil
+}
+
+// listInheritedFlags turns the LINEAL_ variables of serve into flags, so that a node's command restarts it from any shell.
+// It omits those that identify one node or cluster, and those of authentication and TLS.
+func listInheritedFlags() (flags []string) {
+	for _, flag := range kong.Must(&serveCommand{}, kong.DefaultEnvars("LINEAL")).Model.Flags {
+		if len(flag.Envs) == 0 || uninheritedFlagPattern.MatchString(flag.Name) {
+			continue
+		}
+		if value, isSet := os.LookupEnv(flag.Envs[0]); isSet {
+			flags = append(flags, "--"+flag.Name+"="+value)
+		}
+	}
+	return flags
 }
 
 func (n *devNode) start() error {
@@ -195,9 +222,9 @@ func (n *devNode) start() error {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(n.Command[0], n.Command[1:]...)
+	command := exec.Command(n.startCommand[0], n.startCommand[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
-	// The command alone describes the node, so that it restarts the same one from any shell.
+	// The command has the inherited variables as flags.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "LINEAL_") })
 	if err := command.Start(); err != nil {
 		return err
@@ -211,19 +238,24 @@ func (n *devNode) start() error {
 	return nil
 }
 
-func (n *devNode) isReady(ctx context.Context) bool {
+func (n *devNode) checkReadiness(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/readyz", nil)
 	if err != nil {
-		return false
+		return err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return false
+		return err
 	}
-	response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	var body struct{ Error struct{ Message string } }
+	_ = json.NewDecoder(response.Body).Decode(&body) // The status is a reason too.
+	return errors.New(cmp.Or(body.Error.Message, response.Status))
 }
 
 func (n *devNode) readLastLogLine() string {
@@ -234,11 +266,13 @@ func (n *devNode) readLastLogLine() string {
 
 // waitForDevNodes returns nil once all nodes are ready or ctx has ended.
 func waitForDevNodes(ctx context.Context, nodes []*devNode, hasTimeout bool) error {
-	for start, readyCount := time.Now(), 0; readyCount < len(nodes) && ctx.Err() == nil; {
-		if nodes[readyCount].isReady(ctx) {
+	start, reportTime := time.Now(), time.Now()
+	for readyCount := 0; readyCount < len(nodes) && ctx.Err() == nil; {
+		if err := nodes[readyCount].checkReadiness(ctx); err == nil {
 			readyCount++
-		} else {
-			time.Sleep(devPollInterval)
+		} else if time.Sleep(devPollInterval); hasTimeout && time.Since(reportTime) > devWaitReportInterval {
+			fmt.Printf("node %d is not ready (%v); see lineal status --url %s\n", readyCount+1, err, nodes[readyCount].URL)
+			reportTime = time.Now()
 		}
 		for index, started := range nodes {
 			select {

@@ -19,7 +19,7 @@ const devTokenLifetime = 24 * time.Hour
 // because the flags for the nodes may require tokens.
 func initializeDevCluster(ctx context.Context, nodes []*devNode, request startup.InitRequest, job *restoreJob) error {
 	var serve serveCommand
-	if _, err := kong.Must(&serve, kong.OptionFunc(useDecimalIntegers)).Parse(nodes[0].Command[2:]); err != nil {
+	if _, err := kong.Must(&serve, kong.OptionFunc(useDecimalIntegers)).Parse(nodes[0].startCommand[2:]); err != nil {
 		return err
 	}
 	config, err := serve.buildConfig()

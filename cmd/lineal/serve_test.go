@@ -137,8 +137,7 @@ const testDescriptorLimit = 200
 
 // startDev returns the nodes of cluster.json and a function that stops the cluster.
 func startDev(f *clientFixture, port int) (nodes []devNode, stop func()) {
-	descriptionPath := filepath.Join(f.directory, "dev", "cluster.json")
-	require.NoError(f.t, os.RemoveAll(descriptionPath))
+	require.NoError(f.t, os.RemoveAll(filepath.Join(f.directory, "dev", "cluster.json")))
 	dev := f.newCommand("dev", "--nodes", "3", "--data-dir", "dev", "--port", strconv.Itoa(port), "--", "--partition-count", "16")
 	dev.Path, dev.Args = "/bin/sh", append([]string{"sh", "-c", `ulimit -n "$0" && exec "$@"`, strconv.Itoa(testDescriptorLimit)}, dev.Args...)
 	dev.Stderr, dev.Cancel = os.Stderr, func() error { return dev.Process.Signal(syscall.SIGTERM) }
@@ -152,12 +151,7 @@ func startDev(f *clientFixture, port int) (nodes []devNode, stop func()) {
 		assert.True(f.t, dev.ProcessState.Success(), "dev ended with %v", dev.ProcessState)
 	})
 	f.t.Cleanup(stop)
-	var description struct{ Nodes []devNode }
-	waitUntil(f.t, func(t *assert.CollectT) {
-		data, _ := os.ReadFile(descriptionPath)
-		assert.NoError(t, json.Unmarshal(data, &description))
-	})
-	return description.Nodes, stop
+	return waitForDevDescription(f), stop
 }
 
 func TestDevClusterSurvivesAWipedNodeAndARestart(t *testing.T) {
