@@ -11,13 +11,14 @@ A replay that decides an outcome must know whether the reducer has used a predic
 | Question | Options | Choice |
 |---|---|---|
 | Which Go type loses `Seq`? | A new parameter type for reducers breaks every app. Taking `Seq` out of `Event` breaks only code that reads it there, or that stores an outcome's or a message's event as an `Event`. | `Event` has no `Seq`, and `LogEvent` has. Of the five Go examples, only `undo` needed a change. The SDK's own tests needed many. |
-| What does `event.seq` do in JavaScript? | `undefined` corrupts views silently. A getter that acts like `getSeq()` is exact, but a spread or a log statement would then silently cost the conflict keys. | It throws. The property is enumerable, so a copy of the event throws too, instead of lacking `seq`. |
-| What does that error do to the event? | As an ordinary failure of the reducer, it would refuse the pending events of a device whose app was upgraded unchanged, and `skipEvent` could pass every confirmed event. | `SeqReadError` keeps a pending event unsent, and stops sync before a confirmed one. |
+| What does `event.seq` do in JavaScript? | `undefined` corrupts views silently. A getter that throws makes the cost visible. One that acts like `getSeq()` is exact too, but a spread or a log statement of the whole event then costs its conflict keys. | It acts like `getSeq()`. |
+
+The throwing getter was built first. An independent test withdrew it: the manual of 0.3.0 invited reducers to store `event.seq`, and after an upgrade such an app, or one with `{...event}` or `JSON.stringify(event)` in its reducer, stopped syncing. The types caught only the first of these. Users gained no exactness for that, and the SDK needed an error class and a kind of version that is never pushed.
 
 ## Cost
 
-An event type whose reducer calls `GetSeq` loses its conflict keys even if nothing depends on it; before, it kept them unless the number decided a failure. TypeScript builds a separate object for the reducer's event: applying events of 300 bytes took 3.20, 3.53 and 3.93 µs each, against 3.16, 3.15 and 3.65 µs before, in alternation on a busy machine.
+An event type whose reducer calls `GetSeq` loses its conflict keys even if nothing depends on it; before, it kept them unless the number decided a failure.
 
 ## Tests
 
-`TestReducerRunsOnceForEachReplayAndGetSeqWidens`, the `predicted_seq*` scenarios, the last three tests of `view.test.ts`, and `TestDecisionsSeeEveryFieldAsTheLogHasIt`, whose reducer now reads the number of half of the events.
+`TestReducerRunsOnceForEachReplayAndGetSeqWidens`, the `predicted_seq*` scenarios, the tests of `seq` in `view.test.ts`, and `TestDecisionsSeeEveryFieldAsTheLogHasIt`, whose reducer now reads the number of half of the events.

@@ -2,16 +2,7 @@
 //
 // A job has at most one owner, and only the owner changes its status. The log is never rewritten:
 // an undo is a new event with the opposite effect, which names the event that it compensates.
-import {
-  drop,
-  keep,
-  type LogEvent,
-  type NewEvent,
-  type ReducerEvent,
-  type Store,
-  type Transaction,
-  type View,
-} from "@lineal/client";
+import { drop, keep, type LogEvent, type NewEvent, type Store, type Transaction, type View } from "@lineal/client";
 
 export const MAX_TITLE_LENGTH = 80;
 const MAX_UNDO_DEPTH = 20;
@@ -70,7 +61,7 @@ export function listJobs(view: View<Values>): Job[] {
 }
 
 /** Checks the type and payload, which the SDK does not: any HTTP client can append to the store. */
-export function isWellFormed(event: ReducerEvent<Events>): boolean {
+export function isWellFormed(event: BoardEvent): boolean {
   if (typeof event.data?.jobId !== "string" || typeof event.data.by !== "string") return false;
   if (event.data.undoes !== undefined && typeof event.data.undoes !== "string") return false;
   switch (event.type) {
@@ -104,7 +95,7 @@ export function rebase(view: View<Values>, event: BoardEvent) {
   return conflict ? drop(conflict) : keep();
 }
 
-export function reduce(transaction: Transaction<Values>, event: ReducerEvent<Events>): void {
+export function reduce(transaction: Transaction<Values>, event: BoardEvent): void {
   if (!isWellFormed(event)) return;
   const { jobId, undoes } = event.data;
   const job = getJob(transaction, jobId);

@@ -70,16 +70,6 @@ export class ReducerError extends LinealError {
   }
 }
 
-/** Reports a reducer's read of `event.seq`. That is a fault of the app and not of the event, which is neither refused nor skipped. */
-export class SeqReadError extends LinealError {
-  constructor() {
-    super(
-      "reducer",
-      "a reducer must call transaction.getSeq() instead of reading event.seq or copying the whole event",
-    );
-  }
-}
-
 export function getMessage(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }

@@ -25,11 +25,6 @@ export type LogEvent<Events = Untyped> = {
   };
 }[keyof Events & string];
 
-/** An event as a reducer sees it. The sequence number comes from `transaction.getSeq()`, and a read of `seq` throws. */
-export type ReducerEvent<Events = Untyped> = {
-  [Type in keyof Events & string]: Omit<LogEvent<Pick<Events, Type>>, "seq">;
-}[keyof Events & string];
-
 /** An event to commit. Its payload is a value or JSON text; if both are given, they must be equal. */
 export type NewEvent<Events = Untyped> = {
   [Type in keyof Events & string]: {
@@ -62,6 +57,7 @@ export interface Transaction<Values = Untyped> extends View<Values> {
   /**
    * Returns the event's sequence number: 0 for a pending event in the app's view, and the one that it is to get in a
    * replay that decides an outcome. To make that exact, the call gives the event the whole store as its conflict scope.
+   * So does a reducer's read of `event.seq`, as in a copy of the whole event.
    */
   getSeq(): number;
 }
@@ -72,7 +68,7 @@ export interface Transaction<Values = Untyped> extends View<Values> {
  */
 export type Reducer<Events = Untyped, Values = Untyped> = (
   transaction: Transaction<Values>,
-  event: ReducerEvent<Events>,
+  event: LogEvent<Events>,
 ) => void;
 
 /**

@@ -2,7 +2,17 @@ import { inspect } from "node:util";
 import { runInNewContext } from "node:vm";
 import { expect, onTestFinished, test } from "vitest";
 import { parseJson } from "../src/eventlog/json.js";
-import { drop, type Json, keep, memoryStorage, openStore, type StoreOptions, type Transaction } from "../src/index.js";
+import {
+  drop,
+  type Json,
+  keep,
+  type LogEvent,
+  memoryStorage,
+  openStore,
+  replace,
+  type StoreOptions,
+  type Transaction,
+} from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { normalizeValue } from "../src/syncstate/values.js";
 import { createTemporaryPath, readServerLog, shareNode, startProxy } from "./support/fixture.js";
@@ -123,8 +133,7 @@ test("in-place changes have no effect", async () => {
   const store = await openUntyped({
     server: { urls: [getNode().url] },
     reduce(transaction, event) {
-      overwriteMembers([event.data, event.conflictKeys]);
-      Reflect.set(event, "type", "overwritten");
+      overwriteMembers(event);
       const value = Object.freeze({ list: [event.data, event.conflictKeys] });
       transaction.set(event.type, value);
       overwriteMembers([value, transaction.get(event.type), transaction.scan("")]);
@@ -164,24 +173,31 @@ test("a reducer gets only the sequence numbers that an event can have", async ()
   expect(() => store.query((view) => (view as Transaction).getSeq())).toThrow("only during a call of reduce");
 });
 
-test.each<[string, (event: object) => unknown]>([
-  ["reads event.seq", (event) => (event as { seq: number }).seq],
-  ["copies the event", (event) => ({ ...event })],
-])("a reducer that %s delays sync, and no event is refused or skipped", async (_, readEvent) => {
-  const options = { storeId: createStoreId(), server: { urls: [getNode().url] }, skipEvent: () => true };
-  const reduce: StoreOptions["reduce"] = (_, event) => void readEvent(event);
-  const expected = { lastError: { code: "reducer", message: expect.stringContaining("transaction.getSeq()") } };
-  const storage = sqliteFileStorage(createTemporaryPath());
-  const writer = await openUntyped({ ...options, storage, reduce });
-  await writer.commit({ type: "note", data: 1 });
-  await expect.poll(() => writer.getStatus()).toMatchObject({ ...expected, pendingCount: 1 });
-  await writer.close();
-
-  const upgraded = await openUntyped({ ...options, storage });
-  await upgraded.waitUntilSynced();
-  expect(upgraded.getStatus().seq).toBe(1);
-  const reader = await openUntyped({ ...options, reduce });
-  await expect.poll(() => reader.getStatus()).toMatchObject({ ...expected, state: "stopped", seq: 0 });
+test.each<[string, (event: LogEvent) => LogEvent]>([
+  ["reads", (event) => event],
+  ["spreads", (event) => ({ ...event })],
+  ["serializes", (event) => JSON.parse(JSON.stringify(event))],
+  ["clones", structuredClone],
+])("a reducer that %s its event gets the log's seq, whatever the conflict keys", async (_, copyEvent) => {
+  const [storeId, proxy] = [createStoreId(), await startProxy(getNode().url)];
+  const store = await openUntyped({
+    storeId,
+    server: { urls: [proxy.url] },
+    reduce(transaction, event) {
+      if (event.type === "claim") transaction.set("claimSeq", copyEvent(event).seq);
+    },
+    rebase: (view, { type }) =>
+      type === "claim" ? keep() : replace({ type, data: view.get("claimSeq") ?? null, conflictKeys: ["job"] }),
+  });
+  await store.waitUntilSynced();
+  // The device predicts seq 1 for its claim, because it does not hear of this event.
+  proxy.discardsDownstream = true;
+  await getNode().seed(storeId, 1);
+  await store.commitAll(["claim", "edit"].map((type) => ({ type, data: null, conflictKeys: ["job"] })));
+  expect(await readServerLog(storeId, getNode().url)).toHaveLength(1);
+  proxy.heal();
+  await store.waitUntilSynced();
+  expect((await readServerLog(storeId, getNode().url)).slice(1)).toMatchObject([{ type: "claim" }, { data: 2 }]);
 });
 
 test("conflict keys that miss a read are reported", async () => {

@@ -1,6 +1,6 @@
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
-import { LinealError, SeqReadError } from "../errors.js";
-import type { Json, LogEvent, ReducerEvent } from "../types.js";
+import { LinealError } from "../errors.js";
+import type { Json, LogEvent } from "../types.js";
 import { decodeText } from "./bytes.js";
 import { parseJson } from "./json.js";
 import type { Scope } from "./scope.js";
@@ -8,19 +8,10 @@ import type { Scope } from "./scope.js";
 /** The content of a record. A tombstone has an empty type and empty dataJson. */
 export type RecordFields = Pick<LogEvent, "clientId" | "id" | "type" | "conflictKeys" | "dataJson">;
 
-/** Is enumerable, because a copy of the event would otherwise give undefined for seq. */
-const THROWING_SEQ: PropertyDescriptor = {
-  enumerable: true,
-  get() {
-    throw new SeqReadError();
-  },
-};
-
 /** An event with its canonical encoding. It is immutable, and parses its payload on first use. */
 export class LogRecord {
   #event: LogEvent | undefined;
   #dataJson: string | undefined;
-  #data: Json | undefined;
 
   constructor(
     readonly seq: number,
@@ -38,7 +29,7 @@ export class LogRecord {
   }
 
   get isDecoded(): boolean {
-    return this.#data !== undefined;
+    return this.#event !== undefined;
   }
 
   /** Supplies the text of the payload, so that event need not decode it. */
@@ -49,24 +40,16 @@ export class LogRecord {
   /** The form that the app sees. A tombstone has none. */
   get event(): LogEvent {
     if (!this.#event) {
-      const { seq, clientId, id, type, conflictKeys } = this;
-      const data = this.#decodeData();
-      this.#event = Object.freeze({ seq, clientId, id, type, data, dataJson: this.#dataJson as string, conflictKeys });
+      const dataJson = this.#dataJson ?? decodeText(this.bytes, this.bytes.length - this.dataSize);
+      this.#event = this.#createEvent(dataJson, parseJson(dataJson));
     }
     return this.#event;
-  }
-
-  createReducerEvent(): ReducerEvent {
-    const { clientId, id, type, conflictKeys } = this;
-    const event = { clientId, id, type, data: this.#decodeData(), dataJson: this.#dataJson as string, conflictKeys };
-    return Object.freeze(Object.defineProperty(event, "seq", THROWING_SEQ));
   }
 
   /** Returns this record as event seq of the log. */
   withSeq(seq: number): LogRecord {
     const record = new LogRecord(seq, this.clientId, this.id, this.type, this.conflictKeys, this.bytes, this.dataSize);
-    record.#dataJson = this.#dataJson;
-    record.#data = this.#data;
+    record.#event = this.#event && record.#createEvent(this.#event.dataJson, this.#event.data);
     return record;
   }
 
@@ -75,10 +58,9 @@ export class LogRecord {
     return clientId === this.clientId ? this : createRecord({ ...this.event, clientId }, this.seq);
   }
 
-  #decodeData(): Json {
-    this.#dataJson ??= decodeText(this.bytes, this.bytes.length - this.dataSize);
-    this.#data ??= parseJson(this.#dataJson);
-    return this.#data;
+  #createEvent(dataJson: string, data: Json): LogEvent {
+    const { seq, clientId, id, type, conflictKeys } = this;
+    return Object.freeze({ seq, clientId, id, type, data, dataJson, conflictKeys });
   }
 }
 

@@ -218,7 +218,7 @@ export class Chain {
       this.#context.failConnection(new LinealError("network", "a pushed event of the lost history no longer applies"));
       return false;
     }
-    if (versions.length > 0 && this.#listSentEvents().some(({ sent }) => sent && !this.#canPushVersion(sent))) {
+    if (versions.length > 0 && this.#listSentEvents().some(({ sent }) => sent && !this.#context.canPush(sent.record))) {
       // A replay covers the whole chain, whereas a new chain can stop before that version.
       this.end();
       return false;
@@ -242,11 +242,6 @@ export class Chain {
       },
     });
     return hasUnsent && !isLogOffer;
-  }
-
-  #canPushVersion({ record, error }: Version): boolean {
-    if (error) this.#context.reportError(error);
-    return !error && this.#context.canPush(record);
   }
 
   /** Returns the groups that may be pushed now. During catch-up, only the leading ones with lists of keys. */
@@ -299,7 +294,7 @@ export class Chain {
         for (const pending of group) this.#context.markUnresolved(pending, drop.reason);
         continue;
       }
-      if (!steps.every(({ version }) => this.#canPushVersion(version))) break;
+      if (!steps.every(({ version }) => this.#context.canPush(version.record))) break;
       if (steps[0]?.version.isWidened && !this.#context.queue.isInStep) break;
       if (this.#eventCount === 0) {
         // With nothing in flight, a new chain lets the server forget idle devices.

@@ -38,11 +38,11 @@ export function replayGroup(
 ): ReplayResult[] {
   const startWrite = target.nextWrite;
   let hasReadSeq = false;
-  const dropGroup = (kind: DropKind, reason: string, error?: Version["error"]) => {
+  const dropGroup = (kind: DropKind, reason: string) => {
     target.rollBack(startWrite);
     return group.map((pending) => ({
       pending,
-      version: { ...createTombstone(pending.original, kind, reason), hasReadSeq, ...(error && { error }) },
+      version: { ...createTombstone(pending.original, kind, reason), hasReadSeq },
       endWrite: startWrite,
     }));
   };
@@ -50,10 +50,10 @@ export function replayGroup(
   let size = 0;
   for (const pending of group) {
     const version = replayEvent(app, target, pending.original, firstSeq && firstSeq + results.length);
-    const obstacle = pending.isFromLostHistory && !version.error && findObstacle(pending.original, version);
+    const obstacle = pending.isFromLostHistory && findObstacle(pending.original, version);
     if (obstacle) return dropGroup("unresolved", obstacle);
     hasReadSeq ||= version.hasReadSeq ?? false;
-    if (version.drop) return dropGroup(version.drop.kind, version.drop.reason, version.error);
+    if (version.drop) return dropGroup(version.drop.kind, version.drop.reason);
     results.push({ pending, version, endWrite: target.nextWrite });
     size += version.record.bytes.length;
   }

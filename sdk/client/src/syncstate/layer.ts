@@ -1,5 +1,5 @@
 import type { LogRecord } from "../eventlog/record.js";
-import type { Json, Reducer, Transaction } from "../types.js";
+import type { Json, LogEvent, Reducer, Transaction } from "../types.js";
 import { checkKey, hasPrefix, sortKeys } from "./keys.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
 import { normalizeValue } from "./values.js";
@@ -29,7 +29,7 @@ export class Layer implements Transaction {
   firstWrite = 0;
   /** Whether there was a get or scan since the last call of reduce began. */
   hasRead = false;
-  /** The same for getSeq. */
+  /** The same for getSeq and the seq of an event with a predicted one. */
   hasReadSeq = false;
   #seq = 0;
   #isReducing = false;
@@ -94,15 +94,16 @@ export class Layer implements Transaction {
     this.#writes = [];
   }
 
-  /** Applies record as number seq of the log, or leaves the layer unchanged and throws what the reducer threw. */
-  reduce(reducer: Reducer | undefined, record: LogRecord, seq = record.seq): void {
+  /** Applies record, or leaves the layer unchanged and throws what the reducer threw. */
+  reduce(reducer: Reducer | undefined, record: LogRecord, predictedSeq = 0): void {
     this.hasRead = this.hasReadSeq = false;
-    this.#seq = seq;
+    this.#seq = predictedSeq || record.seq;
     if (!reducer || record.isTombstone) return;
     const startWrite = this.nextWrite;
     this.#isReducing = true;
     try {
-      if ((reducer(this, record.createReducerEvent()) as unknown) instanceof Promise) {
+      const event = predictedSeq ? this.#createPredictedEvent(record.event, predictedSeq) : record.event;
+      if ((reducer(this, event) as unknown) instanceof Promise) {
         throw new TypeError("reduce returned a promise, but must be synchronous");
       }
     } catch (error) {
@@ -111,6 +112,23 @@ export class Layer implements Transaction {
     } finally {
       this.#isReducing = false;
     }
+  }
+
+  /** Returns event with a seq whose read counts as a call of getSeq. It stays readable after the call of reduce. */
+  #createPredictedEvent({ clientId, id, type, data, dataJson, conflictKeys }: LogEvent, seq: number): LogEvent {
+    const layer = this;
+    return Object.freeze({
+      get seq() {
+        layer.hasReadSeq = true;
+        return seq;
+      },
+      clientId,
+      id,
+      type,
+      data,
+      dataJson,
+      conflictKeys,
+    });
   }
 
   /** Undoes the writes from number startWrite on. */

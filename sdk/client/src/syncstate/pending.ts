@@ -1,4 +1,3 @@
-import type { LinealError } from "../errors.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { OutcomeKind } from "../types.js";
 
@@ -37,10 +36,8 @@ export interface Version {
   readonly record: LogRecord;
   /** Whether the reducer read the view and then changed nothing. */
   readonly isIgnored?: boolean;
-  /** Whether the reducer called getSeq. */
+  /** Whether the reducer read the predicted seq. */
   readonly hasReadSeq?: boolean;
-  /** Keeps the version from being pushed. */
-  readonly error?: LinealError;
   /** Gives the version the whole store as its scope; see scratch.ts. */
   readonly isWidened?: boolean;
   /** Is set for a tombstone. */

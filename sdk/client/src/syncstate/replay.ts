@@ -1,5 +1,5 @@
 import type { StoreOptions } from "../api.js";
-import { getMessage, SeqReadError } from "../errors.js";
+import { getMessage } from "../errors.js";
 import { areBytesEqual } from "../eventlog/bytes.js";
 import { createRecord, type LogRecord } from "../eventlog/record.js";
 import { createValidRecord } from "../eventlog/validate.js";
@@ -31,8 +31,7 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
     target.reduce(app.reduce, record, seq);
     return { record, isIgnored: target.hasRead && target.nextWrite === startWrite, hasReadSeq: target.hasReadSeq };
   } catch (error) {
-    const tombstone = createTombstone(original, "refused", getMessage(error));
-    return { ...tombstone, hasReadSeq: target.hasReadSeq, ...(error instanceof SeqReadError && { error }) };
+    return { ...createTombstone(original, "refused", getMessage(error)), hasReadSeq: target.hasReadSeq };
   }
 }
 
@@ -63,11 +62,11 @@ export function createTombstone({ clientId, id, conflictKeys }: LogRecord, kind:
 }
 
 /** Applies an event that this device can no longer change. It throws unless skipEvent accepts the failure. */
-export function reduceForeign(app: AppFunctions, target: Layer, record: LogRecord, seq = record.seq): void {
+export function reduceForeign(app: AppFunctions, target: Layer, record: LogRecord, predictedSeq = 0): void {
   try {
-    target.reduce(app.reduce, record, seq);
+    target.reduce(app.reduce, record, predictedSeq);
   } catch (error) {
     // A mark must not match a predicted seq.
-    if (error instanceof SeqReadError || !app.skipEvent?.(record.event, error)) throw error;
+    if (!app.skipEvent?.(record.event, error)) throw error;
   }
 }
