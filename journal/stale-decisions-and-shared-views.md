@@ -14,7 +14,7 @@ The event is in the log by then, so the check can only report: in the outcome's 
 
 **Cost.** One more call of `rebase` for each own event with keys. In Go, with a `rebase` that reads one key and payloads of 300 bytes, the check took 163 to 175 ns for an own event and 7 to 8 ns for another client's, in three runs. TypeScript was not measured; it reuses a lookup that each event already had.
 
-The harness and the simulator do not count that call as a replay. The apps of `internal/harness/interop` cannot tell it from one, so their check of P6 now misses a skipped replay whose result would have been the same.
+The harness and the simulator do not count that call as a replay. The apps of `internal/harness/interop` at first did, so their check of P6 missed a skipped replay with an equal result. They now recognize the call by its view, which is that of `queryConfirmed`, and also require that no decision is reported as stale.
 
 ## A snapshot for a reducer that depends on the user
 

@@ -64,6 +64,9 @@ type goDevice struct {
 	*client.Store
 	actor   *history.ActorRecorder
 	witness history.Witness
+	// checkCount counts the calls of rebaseEvent on confirmedView. They follow the server's decision, so they are no evidence for P6.
+	confirmedView client.View
+	checkCount    int
 }
 
 func openGoDevice(storeID, clientID string, urls []string, store *history.StoreRecorder) (d *goDevice, err error) {
@@ -77,6 +80,9 @@ func openGoDevice(storeID, clientID string, urls []string, store *history.StoreR
 			}
 		},
 	})
+	if err == nil {
+		d.QueryConfirmed(func(view client.View, _ client.Cursor) { d.confirmedView = view })
+	}
 	return d, err
 }
 
@@ -93,14 +99,22 @@ func getRevision(view client.View, job string) *string {
 	return new(string(revision))
 }
 
+func (d *goDevice) recordReplay(view client.View, original, result *client.LogEvent) {
+	if view == d.confirmedView {
+		d.checkCount++
+	} else {
+		d.actor.RecordReplay(view, original, result)
+	}
+}
+
 func (d *goDevice) rebaseEvent(view client.View, event *client.Event) client.Decision {
 	condition, original := history.ParseCondition(event.Data), new(event.ToLogEvent())
 	if condition == nil || condition.ExpectedRevision == *getRevision(view, condition.Job) {
-		d.actor.RecordReplay(view, original, original)
+		d.recordReplay(view, original, original)
 		return client.Keep()
 	}
 	if event.Type == history.OnConflictDrop {
-		d.actor.RecordReplay(view, original, nil)
+		d.recordReplay(view, original, nil)
 		return client.Drop("conflict")
 	}
 	replacement, data := *event, payload{ID: condition.Revision, Job: condition.Job}
@@ -108,7 +122,7 @@ func (d *goDevice) rebaseEvent(view client.View, event *client.Event) client.Dec
 		data.ExpectedRevision = getRevision(view, condition.Job)
 	}
 	replacement.Data, _ = json.Marshal(data) // Strings always encode.
-	d.actor.RecordReplay(view, original, new(replacement.ToLogEvent()))
+	d.recordReplay(view, original, new(replacement.ToLogEvent()))
 	return client.Replace(replacement)
 }
 

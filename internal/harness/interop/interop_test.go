@@ -82,8 +82,10 @@ func runMixedDevices(t *testing.T, isKeyed bool) {
 	for index, process := range typeScriptDevices {
 		process.MinSeq = head.Seq
 		require.NoError(t, process.runProcess(ctx))
-		process.recordReport(t, store)
+		require.Equal(t, isKeyed, process.recordReport(t, store) > 0, "rebase ran on the confirmed view")
 		require.NoError(t, goDevices[index].finish(ctx, head.Seq))
+		require.Equal(t, isKeyed, goDevices[index].checkCount > 0, "rebase ran on the confirmed view")
+		require.Zero(t, goDevices[index].Status().StaleDecisionCount)
 	}
 	for _, url := range cluster.URLs() {
 		log := store.BeginLog(url, false)

@@ -59,10 +59,10 @@ func (e *reportedEvent) convert() *eventlog.Event {
 }
 
 type reportLine struct {
-	Kind, State, Parent, Outcome string
-	Seq                          uint64
-	Event, Result                *reportedEvent
-	EventIDs                     []string
+	Kind, State, Parent, Outcome, Reason string
+	Seq                                  uint64
+	Event, Result                        *reportedEvent
+	EventIDs                             []string
 }
 
 // witnessView is the witness's part of a view.
@@ -75,8 +75,8 @@ func (v witnessView) Get(key string) ([]byte, bool) {
 
 func (v witnessView) Set(key string, value []byte) { v[key] = value }
 
-// recordReport adds the device and its stream to the history.
-func (d typeScriptDevice) recordReport(t *testing.T, store *history.StoreRecorder) {
+// recordReport adds the device and its stream to the history. Its result is like goDevice.checkCount.
+func (d typeScriptDevice) recordReport(t *testing.T, store *history.StoreRecorder) (checkCount int) {
 	report, err := os.ReadFile(filepath.Join(d.Directory, "report.jsonl"))
 	require.NoError(t, err)
 	device, stream := store.AddDevice(d.ClientID, d.ClientID, 0), store.AddReader("stream of "+d.ClientID, d.ClientID, 0)
@@ -97,11 +97,14 @@ func (d typeScriptDevice) recordReport(t *testing.T, store *history.StoreRecorde
 			store.Witness().Reduce(views[line.State], event)
 		case "replay":
 			device.RecordReplay(views[line.State], event, line.Result.convert())
+		case "check":
+			checkCount++
 		case "commit":
 			device.RecordCommit(0, event, getConflictPolicy(event.Type))
 		case "delivery":
 			device.RecordDelivery(0, event)
 		case "outcome":
+			require.NotContains(t, line.Reason, "stale decision")
 			previous, current := outcomes[event.ID], reportedOutcome{line.Outcome, history.DigestEvent(event.Seq, event), restartCount}
 			if outcomes[event.ID] = current; previous.kind != current.kind || previous.digest != current.digest || previous.restartCount == restartCount {
 				device.RecordOutcome(0, line.Outcome, event)
@@ -119,4 +122,5 @@ func (d typeScriptDevice) recordReport(t *testing.T, store *history.StoreRecorde
 	}
 	device.RecordEnd(0)
 	stream.RecordEnd(0)
+	return checkCount
 }

@@ -17,6 +17,8 @@ const reportPath = join(directory, "report.jsonl");
 /** @param {object} line */
 const report = (line) => appendFileSync(reportPath, `${JSON.stringify(line)}\n`);
 const reportedStates = new Set();
+/** @type {unknown} A call of rebase on this view follows the server's decision, so it is no evidence for P6. */
+let confirmedView;
 
 // The key "#" names the sequence of events in the view. Each new sequence is reported
 // with its last event, so that the Go side can compute the checker's witness for it.
@@ -40,7 +42,7 @@ function rebase(view, event) {
   const hasConflict = event.type !== "note" && event.data.expected_revision !== revision;
   const dataJson = JSON.stringify({ ...event.data, expected_revision: event.type === "retry" ? revision : undefined });
   const result = !hasConflict ? event : event.type === "drop" ? undefined : { ...event, dataJson };
-  report({ kind: "replay", state: view.get("#"), event, result });
+  report({ kind: view === confirmedView ? "check" : "replay", state: view.get("#"), event, result });
   return hasConflict ? (result ? replace(result) : drop("conflict")) : keep();
 }
 
@@ -58,8 +60,9 @@ const store = await openStore({
   onConfirmed: (events) => {
     for (const event of events) report({ kind: "delivery", event });
   },
-  onOutcome: ({ kind, event }) => report({ kind: "outcome", outcome: kind, event }),
+  onOutcome: ({ kind, event, reason }) => report({ kind: "outcome", outcome: kind, event, reason }),
 });
+confirmedView = store.queryConfirmed((view) => view);
 report({ kind: "restart", seq: store.getStatus().seq });
 
 /** @param {boolean} isLive */
