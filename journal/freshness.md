@@ -36,3 +36,8 @@ A heartbeat has about 9 more bytes. An idle connection has no new timer, message
 ## Tests
 
 Both SDKs run `spec/freshness.txt`; `client/freshness_test.go` and `freshness.test.ts` use real nodes. For 70 s, 36 Go devices on six stores ran while a random one of three nodes was paused for 1.5 to 9.5 s at a time. None of 47,044 calls and 1,042,326 samples of `syncedAt` missed an acknowledged event. The state was `live` with a view up to 8.5 s old: a quiet store's silence shows only after its heartbeat interval.
+
+## Independent test
+
+- TypeScript kept the last `syncedAt` apart from its cursor, so the empty view after `recover()` showed the old time until the next connection state. By reading, so did a former owner that had reloaded an older checkpoint. The time now counts only while the view has its history and its cursor.
+- A node accepts any batch from a leader as a sign of life, so a congested link between nodes was expected to make `syncedAt` wrong. It did not: with the link to the device's node at 50 to 75% of the load, the view was at most 4.2 s old in the state `live`, and always newer than `syncedAt`. The nodes then routed around the link, and the device became `stale`.

@@ -4,7 +4,7 @@ import type { ServerMessage } from "../src/generated/lineal/v1/sync_pb.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { FreshnessTracker } from "../src/transport/freshness.js";
 import { describeBrowsers } from "./support/browser-fixture.js";
-import { createTemporaryPath, openDevice, shareNode, startProxy } from "./support/fixture.js";
+import { createTemporaryPath, openDevice, shareNode, startOwnNode, startProxy } from "./support/fixture.js";
 import { createStoreId } from "./support/server.js";
 
 const getNode = shareNode("--allowed-origins=*");
@@ -110,6 +110,21 @@ test("syncedAt survives a restart", async () => {
   await store.close();
   expect(syncedAt).toBeDefined();
   expect((await openDevice(storeId, undefined, { storage })).getStatus().syncedAt).toBe(syncedAt);
+});
+
+test("a recovery discards syncedAt together with the view", async () => {
+  const [storeId, proxy] = [createStoreId(), await startProxy(getNode().url)];
+  await getNode().seed(storeId, 1);
+  const store = await openDevice(storeId, proxy.url, { storage: sqliteFileStorage(createTemporaryPath()) });
+  await store.waitUntilSynced();
+  proxy.targetUrl = (await startOwnNode()).url;
+  proxy.heal();
+  await expect(store.waitUntilSynced()).rejects.toMatchObject({ code: "history_mismatch" });
+  store.goOffline();
+  const syncedTimes = new Set<number | undefined>();
+  store.subscribe(() => store.getStatus().recoveryCount > 0 && syncedTimes.add(store.getStatus().syncedAt));
+  await store.recover();
+  expect([...syncedTimes]).toEqual([undefined]);
 });
 
 describeBrowsers((fixture) => {

@@ -100,8 +100,8 @@ export class DeviceRuntime {
   #settingTime = 0;
   /** The owner's state, for a tab that is not the owner. */
   #ownerLink = INITIAL_LINK;
-  /** The syncedAt of the latest link state whose cursor this tab has reached. */
-  #syncedAt = 0;
+  /** The latest link state whose cursor this tab has reached. A recovery or a reload can take the view behind it again. */
+  #reachedLink = INITIAL_LINK;
   #status: Status;
   readonly #onOnline = () => this.#syncer?.notifyNetworkAvailable();
 
@@ -573,11 +573,11 @@ export class DeviceRuntime {
     if (hasCaughtUp && link.isLate) state = "catching_up";
     else if (hasCaughtUp && Date.now() >= link.expiryTime) state = "stale";
     this.#expiry.setExpiryTime(state === "live" ? link.expiryTime : Infinity);
-    if (cursor.seq >= link.seq && link !== INITIAL_LINK) this.#syncedAt = link.syncedAt;
+    if (cursor.seq >= link.seq && link !== INITIAL_LINK) this.#reachedLink = link;
+    const reached = this.#reachedLink;
+    const linkSyncedAt = reached.recoveryCount === recoveryCount && cursor.seq >= reached.seq ? reached.syncedAt : 0;
     // A time in the future precedes a step of the clock.
-    const syncedTimes = [this.#syncedAt, (!this.#syncer && progress.syncedAt) || 0].filter(
-      (time) => time <= Date.now(),
-    );
+    const syncedTimes = [linkSyncedAt, (!this.#syncer && progress.syncedAt) || 0].filter((time) => time <= Date.now());
     const snapshotProgress = state === "catching_up" ? link.snapshotProgress : undefined;
     const lag = headSeq - cursor.seq;
     return {
