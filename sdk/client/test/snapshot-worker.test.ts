@@ -37,7 +37,7 @@ function startWorker(url: string, options: Partial<SnapshotWorkerOptions>) {
   return observed;
 }
 
-test("a worker outlasts a node without the feed", async () => {
+test("a worker outlasts a proxy's 404 for the feed", async () => {
   const storeId = createStoreId();
   await getNode().seed(storeId, 10);
   let requestCount = 0;

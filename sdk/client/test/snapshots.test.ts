@@ -33,10 +33,10 @@ const getNode = shareNode();
 const EVENT_COUNT = 900;
 const scanView = (store: Store<Events, Values>) => store.query((view) => view.scan(""));
 const listSeqs = (count: number) => Array.from({ length: count }, (_, index) => index + 1);
-const createNotFound = (headers = {}) =>
+const createNotFound = () =>
   Response.json(
-    { error: { code: "not_found", message: "no such path" } },
-    { status: 404, headers: { "Cache-Control": "no-store", ...headers } },
+    { error: { code: "not_found", message: "no such part" } },
+    { status: 404, headers: { "Lineal-Node": "1" } },
   );
 const waitForever = () => new Promise<never>(() => {});
 
@@ -428,7 +428,7 @@ describe("a device", () => {
     store.goOffline();
     await seed(250, 1).then(() => publish());
     link.resources = [];
-    link.intercept = () => (link.resources.length === 1 ? createNotFound({ "Lineal-Node": "1" }) : undefined);
+    link.intercept = () => (link.resources.length === 1 ? createNotFound() : undefined);
     store.goOnline();
     await expectReplayedView(store);
     expect([countParts(), (await receipt.wait()).kind]).toEqual([2, "confirmed"]);
@@ -470,7 +470,6 @@ describe("a device", () => {
 
 describe("a device reads the log", () => {
   test.each<[string, string, () => Response]>([
-    ["from a node of the first release", "snapshots", createNotFound],
     ["if a part has vanished", "snapshot-parts", createNotFound],
     ["if a part is damaged", "snapshot-parts", () => new Response(gzipSync("\x01k\x011"))],
     ["if a proxy answers for a part", "snapshot-parts", () => new Response("<html>")],

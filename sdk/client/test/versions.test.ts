@@ -162,7 +162,7 @@ describe("a new reducerVersion", () => {
         isForbidden
           ? Response.json(
               { error: { code: "forbidden", message: "" } },
-              { status: 403, headers: { "Cache-Control": "no-store" } },
+              { status: 403, headers: { "Lineal-Node": "1" } },
             )
           : fetch(url, init),
     };
