@@ -40,7 +40,7 @@ func TestGeneratorsOfSeparateMachinesMergeIntoOneReport(t *testing.T) {
 		generators.Go(func() {
 			output, err := runHarness(t, "run", smokePath, "--urls", strings.Join(urls, ","), "--tls-ca", credentials.CertificateFile,
 				"--secure", "--jwt-secret", credentials.Secret, "--generator-count", "2", "--generator-index", strconv.Itoa(index), "--start-time", startTime,
-				"--duration", "20s", "--fault", `{"at_s": 2, "for_s": 1, "action": "kill", "targets": ["leader"]}`, "--report", path)
+				"--sdk-share", strconv.Itoa(1-index), "--duration", "20s", "--fault", `{"at_s": 2, "for_s": 1, "action": "kill", "targets": ["leader"]}`, "--report", path)
 			assert.NoError(t, err, output)
 			assert.Regexp(t, `running time_s=\d+ live=\d+/\d+ .*_excess_p99_ms=`, output)
 		})

@@ -151,6 +151,23 @@ func TestShortChaosPasses(t *testing.T) {
 	}
 }
 
+func TestLeanDevicesPassFaultsBesideSDKDevices(t *testing.T) {
+	t.Parallel()
+	for scope, arguments := range map[string][]string{"store": {"--sdk-share", "0.3"}, "keys": {"--sdk-share", "0", "--secure"}} {
+		t.Run(scope, func(t *testing.T) {
+			t.Parallel()
+			// With four nodes, one of them redirects a store's devices.
+			result := runExpectingPass(t, append([]string{
+				"run", smokePath, "--conflict-scope", scope, "--drain-timeout", "60s", "--server-count", "4",
+				"--fault", `{"at_s": 2, "for_s": 1, "action": "kill", "targets": ["leader"]}`,
+				"--fault", `{"at_s": 6, "for_s": 3, "action": "pause", "targets": ["most_connected"]}`,
+			}, arguments...)...)
+			requireSmokeResults(t, result)
+			require.Len(t, result.Faults, 2)
+		})
+	}
+}
+
 func TestDegradedNodesDelayDevices(t *testing.T) {
 	// Each fault hits all nodes, so that the cluster cannot avoid it.
 	faults := []string{`"isolate"`, `"delay", "delay_ms": 600`, `"limit_bandwidth", "mbit_s": 0.02`, `"limit_cpu", "cpu_share": 0`}
@@ -210,6 +227,7 @@ func TestRunNamesCauseOfBadInput(t *testing.T) {
 		`missing key "at_s"`:                {"run", smokePath, "--fault", "{}"},
 		"--generator-index requires --urls": {"run", smokePath, "--generator-index", "0"},
 		"requires https URLs":               {"run", smokePath, "--secure", "--urls", "http://127.0.0.1:1", "--jwt-secret", "s"},
+		"--sdk-share is 1.5":                {"run", smokePath, "--sdk-share", "1.5"},
 		"exited by itself":                  {"run", smokePath, "--server-flag=--unknown-flag"},
 		"expected \"lineal-history\"":       {"check", smokePath},
 	} {

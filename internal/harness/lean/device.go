@@ -99,10 +99,10 @@ func Open(config Config) *Device {
 	}
 	d := &Device{config: config, isOffline: config.StartsOffline, idPrefix: base64.RawURLEncoding.EncodeToString(random[:])[:syncstate.IDPrefixLength] + "."}
 	d.machine = syncstate.New(syncstate.Config{
-		StoreID: config.StoreID, ClientID: config.ClientID, Reduce: config.Reduce, Rebase: config.Rebase, DecodeCache: config.DecodeCache, GetTime: time.Now,
+		StoreID: config.StoreID, ClientID: config.ClientID, Reduce: config.Reduce, Rebase: config.Rebase, DecodeCache: config.DecodeCache, GetTime: readClock,
 	}, syncstate.State{Cursor: config.Start})
 	d.planner = failover.New(failover.Config{URLs: urls, Random: mathrand.Float64, CheckRedirect: checkRedirect})
-	d.freshness = freshness.New(convertTime(time.Now()), 0, config.Start.Seq)
+	d.freshness = freshness.New(convertTime(readClock()), 0, config.Start.Seq)
 	d.beginStep()
 	d.endStep()
 	return d
@@ -115,6 +115,9 @@ func checkRedirect(from, to string) string {
 	}
 	return strings.TrimRight(to, "/")
 }
+
+// readClock is time.Now with one reading of a clock in place of two.
+func readClock() time.Time { return processStart.Add(time.Since(processStart)) }
 
 func convertTime(now time.Time) freshness.Time {
 	return freshness.Time{Unix: now.UnixMilli(), Monotonic: now.Sub(processStart).Milliseconds()}
@@ -187,7 +190,7 @@ func (d *Device) Status() Status {
 // beginStep locks the device for one input.
 func (d *Device) beginStep() {
 	d.mutex.Lock()
-	d.now = time.Now()
+	d.now = readClock()
 }
 
 // endStep carries out the planner's actions, sets the timer and unlocks the device.

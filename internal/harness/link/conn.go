@@ -164,8 +164,7 @@ func (c *delayedConn) updateTimer(now time.Duration) {
 	if delay == Forever {
 		return
 	}
-	// The margin keeps the jitter between the two clock readings from adding timers.
-	if dueTime := time.Since(processStart) + max(delay, 0); dueTime < c.timerTime-tickInterval/8 {
+	if dueTime := c.link.clock.getOrigin() + now + max(delay, 0); dueTime < c.timerTime {
 		c.timerTime = dueTime
 		c.link.loop.addTimer(c, dueTime)
 	}
@@ -174,12 +173,13 @@ func (c *delayedConn) updateTimer(now time.Duration) {
 // Run handles a timer. It ignores one that an earlier timer has replaced.
 func (c *delayedConn) Run() {
 	c.link.mutex.Lock()
-	if time.Since(processStart) < c.timerTime {
+	elapsed := time.Since(processStart)
+	if elapsed < c.timerTime {
 		c.link.mutex.Unlock()
 		return
 	}
 	c.timerTime = Forever
-	c.advanceAndUnlock(0)
+	c.advanceAndUnlock(elapsed-c.link.clock.getOrigin(), 0)
 }
 
 func (c *delayedConn) handleReadable(isEnding bool) {
@@ -190,14 +190,13 @@ func (c *delayedConn) handleReadable(isEnding bool) {
 		maxAge = 0
 	}
 	c.isReadable, c.isEnding = !c.hasEnded && c.descriptor >= 0, c.isEnding || isEnding
-	c.advanceAndUnlock(maxAge)
+	c.advanceAndUnlock(c.link.clock.Now(), maxAge)
 }
 
 // advanceAndUnlock does all work that is due. The receiver runs without the mutex, because it reads and writes.
-func (c *delayedConn) advanceAndUnlock(maxAge time.Duration) {
+func (c *delayedConn) advanceAndUnlock(now, maxAge time.Duration) {
 	buffer := c.link.loop.buffer[:]
-	c.receive(maxAge, buffer)
-	now := c.link.clock.Now()
+	now = c.receive(now, maxAge, buffer)
 	c.flush(now, buffer)
 	if c.getWakeDelay(now) <= 0 {
 		c.wakeCalls()
@@ -212,20 +211,26 @@ func (c *delayedConn) advanceAndUnlock(maxAge time.Duration) {
 	}
 }
 
-// receive moves bytes from the socket into the down queue, as far as they fit.
-func (c *delayedConn) receive(maxAge time.Duration, buffer []byte) {
-	for c.isReadable && c.down.getSendDelay(c.link.clock.Now(), len(buffer)) <= 0 {
-		size, age, err := readSocket(c.descriptor, buffer)
+// receive moves bytes from the socket into the down queue, as far as they fit. It returns the time afterwards.
+func (c *delayedConn) receive(now, maxAge time.Duration, buffer []byte) time.Duration {
+	for c.isReadable && c.down.getSendDelay(now, len(buffer)) <= 0 {
+		size, receiveTime, err := readSocket(c.descriptor, buffer)
 		if errors.Is(err, syscall.EAGAIN) {
 			c.isReadable = false
-			return
+			break
+		}
+		readTime := time.Now()
+		now = readTime.Sub(processStart) - c.link.clock.getOrigin()
+		var age time.Duration
+		if !receiveTime.IsZero() {
+			age = min(max(readTime.Sub(receiveTime), 0), maxAge)
 		}
 		if size == 0 && err == nil {
 			err = io.EOF
 		}
 		c.hasEnded = err != nil
 		c.isReadable = !c.hasEnded && (size == len(buffer) || c.isEnding)
-		switch sendTime := c.link.clock.Now() - min(age, maxAge); {
+		switch sendTime := now - age; {
 		case c.hasEnded && c.isSilenced:
 			c.closeSocket(true)
 		case c.err != nil || c.isSilenced:
@@ -236,6 +241,7 @@ func (c *delayedConn) receive(maxAge time.Duration, buffer []byte) {
 			c.down.add(sendTime, buffer[:size])
 		}
 	}
+	return now
 }
 
 // flush writes the segments that have arrived at the server's end to the socket.

@@ -1,8 +1,11 @@
 package link
 
 import (
+	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -11,7 +14,7 @@ const (
 	slotCount    = 2048
 )
 
-var processStart = time.Now()
+var processStart, hasSeveralThreads = time.Now(), runtime.GOMAXPROCS(0) > 1
 
 // Task is work for a Loop. Run delays all other work of the loop until it returns.
 type Task interface{ Run() }
@@ -122,9 +125,18 @@ func (l *Loop) run() {
 		}
 		clear(l.dueTasks)
 		clear(l.events)
-		// Even a loop that is behind must let the readers that it has woken run.
-		time.Sleep(max(tickInterval-time.Since(start), 1))
+		sleep(tickInterval - time.Since(start))
 	}
+}
+
+// sleep blocks the thread if other threads can run the goroutines. A timer of the runtime would wake a second thread in each tick.
+func sleep(duration time.Duration) {
+	if duration > 0 && hasSeveralThreads {
+		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(duration)))) // A signal only shortens a tick.
+		return
+	}
+	// Even a loop that is behind must let the readers that it has woken run.
+	time.Sleep(max(duration, 1))
 }
 
 // collectWork returns false if the goroutine must end.

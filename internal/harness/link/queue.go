@@ -22,6 +22,10 @@ type Queue struct {
 	nanosecondsPerByte float64
 	// idleTime is when the last byte leaves the queue.
 	idleTime, lastArrival time.Duration
+	// The rest spares most calls the cache misses of the model. No stall lies between these times.
+	clearStart, clearEnd time.Duration
+	// delay is that of the second before secondEnd.
+	delay, secondEnd time.Duration
 }
 
 // NewQueue returns an empty queue for one direction of the link.
@@ -42,8 +46,15 @@ func (q *Queue) Clear() { q.idleTime, q.lastArrival = -Forever, -Forever }
 // It accepts them even if the queue is full; see GetUnblockTime.
 func (q *Queue) Send(now time.Duration, size int) (arrival time.Duration) {
 	q.idleTime = q.addTransmissionTime(max(now, q.idleTime), q.getTransmissionTime(size))
-	q.lastArrival = max(q.lastArrival, q.idleTime+q.model.GetRoundTrip(q.idleTime)/2)
+	q.lastArrival = max(q.lastArrival, q.idleTime+q.getDelay(q.idleTime))
 	return q.lastArrival
+}
+
+func (q *Queue) getDelay(at time.Duration) time.Duration {
+	if end := max(at, 0).Truncate(time.Second) + time.Second; end != q.secondEnd {
+		q.delay, q.secondEnd = q.model.GetRoundTrip(at)/2, end
+	}
+	return q.delay
 }
 
 // GetUnblockTime returns the first time, from now on, at which size more bytes fit
@@ -74,11 +85,12 @@ func (q *Queue) getTransmissionTime(size int) time.Duration {
 
 // addTransmissionTime returns when a transmission ends that pauses during stalls.
 func (q *Queue) addTransmissionTime(start, remaining time.Duration) time.Duration {
-	for {
-		stall := q.model.stalls.findNext(start)
-		if stall.Start > start+remaining {
-			return start + remaining
+	for start < q.clearStart || start+remaining >= q.clearEnd {
+		if stall := q.model.stalls.findNext(start); stall.Start > start+remaining {
+			q.clearStart, q.clearEnd = start, stall.Start
+		} else {
+			start, remaining = stall.End, remaining-max(0, stall.Start-start)
 		}
-		start, remaining = stall.End, remaining-max(0, stall.Start-start)
 	}
+	return start + remaining
 }

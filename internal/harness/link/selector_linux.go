@@ -67,9 +67,9 @@ func writeSocket(socket int, data []byte) (int, error) {
 	return int(result), nil
 }
 
-// readSocket also returns how long ago the last of the bytes reached this machine, so
+// readSocket also returns when the last of the bytes reached this machine, so
 // that the time until the loop reads them counts towards the link's delay.
-func readSocket(socket int, buffer []byte) (size int, age time.Duration, err error) {
+func readSocket(socket int, buffer []byte) (size int, receiveTime time.Time, err error) {
 	var control struct {
 		header unix.Cmsghdr
 		time   unix.Timespec
@@ -81,10 +81,10 @@ func readSocket(socket int, buffer []byte) (size int, age time.Duration, err err
 	// unix.Recvmsg allocates, and tells the scheduler about a call that cannot block.
 	result, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(socket), uintptr(unsafe.Pointer(&message)), 0)
 	if errno != 0 {
-		return 0, 0, errno
+		return 0, time.Time{}, errno
 	}
 	if control.header.Level == unix.SOL_SOCKET && control.header.Type == unix.SCM_TIMESTAMPNS {
-		age = max(0, time.Since(time.Unix(control.time.Unix())))
+		receiveTime = time.Unix(control.time.Unix())
 	}
-	return int(result), age, nil
+	return int(result), receiveTime, nil
 }

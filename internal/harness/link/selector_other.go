@@ -43,9 +43,9 @@ func (s *selector) listReadable(events []socketEvent) []socketEvent {
 	return events
 }
 
-func readSocket(socket int, buffer []byte) (size int, age time.Duration, err error) {
+func readSocket(socket int, buffer []byte) (size int, receiveTime time.Time, err error) {
 	size, err = unix.Read(socket, buffer)
-	return max(0, size), 0, err
+	return max(0, size), time.Time{}, err
 }
 
 func writeSocket(socket int, data []byte) (int, error) { return unix.Write(socket, data) }

@@ -41,8 +41,10 @@ type Run struct {
 	Scale          float64  `json:"scale"`
 	ConflictScope  string   `json:"conflict_scope"`
 	ReportNetworks []string `json:"report_networks,omitempty"`
-	DurationS      float64  `json:"duration_s"`
-	WarmupS        float64  `json:"warmup_s"`
+	// SDKShare is the value of --sdk-share.
+	SDKShare  float64 `json:"sdk_share"`
+	DurationS float64 `json:"duration_s"`
+	WarmupS   float64 `json:"warmup_s"`
 	// StartTime is time 0 on the generator's wall clock.
 	StartTime time.Time `json:"start_time,omitzero"`
 	// PreloadS is the time that generating and importing the preloaded events took.

@@ -22,7 +22,7 @@ type Config struct {
 	HeapProfilePath    string            `name:"heap-profile" placeholder:"FILE" help:"Write a heap profile of each generator process after the drain."`
 	HasPrivateDecoders bool              `name:"private-decoders" help:"Make each device decode every message itself, at several times the CPU time."`
 	HasSnapshots       bool              `name:"snapshots" help:"Run a snapshot worker, for a view with the latest event of each job and type."`
-	SDKShare           float64           `name:"sdk-share" hidden:"" default:"1" help:"Share of the devices that are SDK instances. The others are lean: the same state machines on a few event loops."`
+	SDKShare           float64           `name:"sdk-share" default:"1" help:"Share of the devices that are SDK instances. The others are lean: the same state machines on a few event loops."`
 	IsSecure           bool              `name:"secure" help:"Use TLS for clients and between nodes, and a token for each device. With --urls, refuse to run without TLS and tokens."`
 	MaxMemoryMiB       int64             `name:"max-memory-mib" placeholder:"SIZE" help:"Fail if a generator process needs more MiB. The limits of the machine and the cgroup always apply."`
 

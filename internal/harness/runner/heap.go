@@ -20,6 +20,8 @@ const (
 	// store's longest backlog, and for a delivery without shared decoding. A device holds a fifth
 	// of its size; the rest makes collections rare, since each takes 50 µs for it.
 	eventHeapSize, deviceHeapSize, backlogEventHeapSize, deliveryHeapSize = 16 << 10, 160 << 10, 5 << 10, 512
+	// A lean device holds 10 KiB, and TLS adds to that. Without stacks to scan, its collections may be more frequent.
+	leanDeviceHeapSize, leanTLSHeapSize, leanHeapDuration = 24 << 10, 16 << 10, 15 * time.Second
 	// pendingEventHeapSize leaves a busy store room for the backlog of a fault, on a machine that has no nodes.
 	pendingEventHeapSize = 24 << 10
 	// replayHeapSize is added for a delivery in store scope.
@@ -52,11 +54,15 @@ func (c *Config) estimateHeapSize(s costedStore) float64 {
 	if !c.sharesDecoding(s.Store) {
 		eventSize += deviceCount * deliveryHeapSize
 	}
-	eventCount := s.EventRate * min(heapDuration, s.Workload.Duration).Seconds()
+	eventCount := s.EventRate * min(c.interpolate(heapDuration.Seconds(), leanHeapDuration.Seconds()), s.Workload.Duration.Seconds())
 	if c.GeneratorIndex != nil && s.load >= busyStoreLoad {
 		eventSize += pendingEventHeapSize
 	}
-	return eventCount*float64(eventSize) + float64(deviceCount*deviceHeapSize+backlogCount*backlogEventHeapSize+viewsSize)
+	leanSize := float64(leanDeviceHeapSize)
+	if c.IsSecure || c.CertificatePath != "" {
+		leanSize += leanTLSHeapSize
+	}
+	return eventCount*float64(eventSize) + float64(deviceCount)*c.interpolate(deviceHeapSize, leanSize) + float64(backlogCount*backlogEventHeapSize+viewsSize)
 }
 
 // limitHeapSizes takes all processes of this machine.

@@ -18,7 +18,7 @@ import (
 
 // minReplicaTimeout is the least time that replicas get to reach the head after the
 // drain. One that was rebuilt late in the run may still be copying.
-const minReplicaTimeout = time.Minute
+var minReplicaTimeout = time.Minute
 
 // replicaReader reads the final logs from the nodes' own replicas.
 type replicaReader struct {

@@ -178,6 +178,7 @@ func (r *run) newReport() *report.Report {
 	}
 	return &report.Report{Run: report.Run{
 		Workload: w.Name, Seed: w.Seed, Scale: config.Scale, ConflictScope: string(config.ConflictScope), ReportNetworks: config.ReportNetworks,
+		SDKShare:  config.SDKShare,
 		DurationS: w.Duration.Seconds(), WarmupS: w.Warmup.Seconds(), ServerCount: len(config.URLs), WorkloadStoreCount: storeCount,
 	}}
 }

@@ -46,7 +46,7 @@ func TestSharesCoverEveryStoreOnceAndAreBalanced(t *testing.T) {
 	for _, scope := range []app.ConflictScope{app.StoreScope, app.KeyScope} {
 		isAssigned, loads := map[storeIndex]bool{}, make([]float64, generatorCount)
 		for index := range generatorCount {
-			config := Config{ConflictScope: scope, Share: Share{GeneratorCount: generatorCount, GeneratorIndex: &index}}
+			config := Config{ConflictScope: scope, SDKShare: 1, Share: Share{GeneratorCount: generatorCount, GeneratorIndex: &index}}
 			assignments, err := config.listAssignments(w, descriptorLimit)
 			require.NoError(t, err)
 			for _, work := range assignments {

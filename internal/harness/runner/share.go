@@ -31,6 +31,11 @@ const (
 	// singleThreadLoad leaves a thread mostly idle. During a collection, each goroutine that wakes up
 	// must scan at least 64 KiB, which multiplies the cost of a small store's frame.
 	singleThreadLoad = 170_000
+	// leanLoadShare is the CPU time of a lean device, relative to an SDK instance.
+	leanLoadShare = 0.6
+	// A frame costs the SDK several times what it costs a loop, so one for coresPerLoop is mostly idle.
+	// Lean devices run on the loops, and get one for each loopLoad, which leaves it half idle.
+	coresPerLoop, loopLoad = 3, 1_600_000
 	// reservedDescriptorCount covers requests and files, and descriptorsPerDevice the second
 	// connections and those that are closing.
 	reservedDescriptorCount, descriptorsPerDevice = 8 * requestCount, 1.15
@@ -86,6 +91,21 @@ func estimateLoad(store *workload.Store, scope app.ConflictScope) float64 {
 		load += (float64(float64(store.PreloadCount-device.StartSeq)*backlogCost) + float64(device.PendingCount*commitCost)) / catchUpSeconds
 	}
 	return load
+}
+
+// interpolate returns the mean over both kinds of devices.
+func (c *Config) interpolate(sdkValue, leanValue float64) float64 {
+	return c.SDKShare*sdkValue + (1-c.SDKShare)*leanValue
+}
+
+// scaleLoad takes a result of estimateLoad, which assumes SDK instances.
+func (c *Config) scaleLoad(load float64) float64 { return c.interpolate(load, load*leanLoadShare) }
+
+func (c *Config) countLoops(load float64, coreCount int) int {
+	if c.SDKShare == 1 {
+		return (coreCount + coresPerLoop - 1) / coresPerLoop
+	}
+	return min(int(load/loopLoad)+1, coreCount)
 }
 
 func countConnections(store costedStore) float64 {
@@ -148,7 +168,7 @@ func (c *Config) divideAmongProcesses(stores []costedStore, maxConnectionCount f
 		// A device of a small store is in no core's cache, and a single thread spares it the moves between cores.
 		isSingleThreaded, partCount, getWeight := minLoad == 0 && c.GeneratorIndex != nil, 1, countConnections
 		if isSingleThreaded {
-			partCount, getWeight = int(sumWeights(class, getLoad)/singleThreadLoad)+1, getLoad
+			partCount, getWeight = int(c.scaleLoad(sumWeights(class, getLoad))/singleThreadLoad)+1, getLoad
 		}
 		parts := divideStores(class, partCount, getWeight)
 		for slices.ContainsFunc(parts, isTooLarge) {
@@ -179,15 +199,12 @@ func (c *Config) listAssignments(w *workload.Workload, descriptorLimit int) (ass
 		for processIndex, plan := range c.divideAmongProcesses(share, maxConnectionCount) {
 			added := assignment{Share: report.Share{
 				Groups: c.listGroups(w), Index: index, Count: c.GeneratorCount, ProcessIndex: processIndex, StoreCount: len(plan.stores),
-				EstimatedCores: sumWeights(plan.stores, getLoad) / 1e6, CoreCount: runtime.GOMAXPROCS(0),
+				EstimatedCores: c.scaleLoad(sumWeights(plan.stores, getLoad)) / 1e6, CoreCount: runtime.GOMAXPROCS(0),
 			}, HeapSize: sumWeights(plan.stores, c.estimateHeapSize), IsBackground: plan.isBackground}
 			if plan.isSingleThreaded {
 				added.Share.CoreCount = 1
 			}
-			added.LoopCount = 1
-			if c.SDKShare == 1 {
-				added.LoopCount = (added.Share.CoreCount + 2) / 3
-			}
+			added.LoopCount = c.countLoops(sumWeights(plan.stores, getLoad), added.Share.CoreCount)
 			for _, store := range plan.stores {
 				added.Stores = append(added.Stores, storeIndex{store.GroupIndex, store.Index})
 				added.PreloadCount += int64(store.PreloadCount)
