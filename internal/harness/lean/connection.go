@@ -101,6 +101,7 @@ func (d *Device) startCandidate(attempt *failover.Attempt) {
 func (c *connection) createHello(token string) {
 	d := c.device
 	c.hello, c.helloTime = d.machine.NewHello(token), d.now
+	c.hello.SignedHead = d.signedHead
 	d.planner.CompleteHello(c.attempt, c.hello)
 }
 
@@ -156,6 +157,9 @@ func (c *connection) handleMessage(data []byte) error {
 	}
 	d.planner.RecordEnvelope(d.now, messages)
 	for index := 0; index < len(messages) && err == nil; index++ {
+		if signedHead := messages[index].GetHeartbeat().GetSignedHead(); len(signedHead) > 0 {
+			d.signedHead = signedHead
+		}
 		d.freshness.Receive(convertTime(d.now), messages[index])
 		err = d.machine.Receive(d.now, messages[index])
 	}

@@ -81,6 +81,7 @@ type Device struct {
 	connections []*connection
 	config      Config
 
+	signedHead  []byte
 	idPrefix    string
 	commitCount uint64
 	lastError   error

@@ -227,7 +227,7 @@ func TestCheckerCatchesBugsPlantedInConnectionsOfLeanDevices(t *testing.T) {
 		case "none":
 			require.Empty(t, checked.Violations)
 		case "lost":
-			require.Contains(t, rules, checker.P1)
+			require.Contains(t, rules, checker.P5)
 		default:
 			require.Contains(t, rules, checker.P2, bug)
 		}

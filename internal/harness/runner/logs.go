@@ -17,7 +17,7 @@ import (
 )
 
 // minReplicaTimeout is the least time that replicas get to reach the head after the
-// drain. One that was rebuilt late in the run may still be copying.
+// drain. One that was rebuilt late in the run may still be copying. Tests lower it.
 var minReplicaTimeout = time.Minute
 
 // replicaReader reads the final logs from the nodes' own replicas.
