@@ -41,3 +41,13 @@ A node that exits because a seed is foreign caused K364. Now only its own flags 
 - One command for each cluster. A wiped node serves only 503 until a node of its cluster runs. If all directories are lost, `accept-data-loss` no longer applies.
 - `lineal dev` with three nodes is ready after 341 to 392 ms instead of 1,169 to 1,216 ms (three alternating runs each, 4 cores), because the second of silence is gone.
 - The server's source shrank by only about 200 lines, against an estimate of 850, although that includes the code for old peers. The commit protocol, the reasons for each wait and the upgrade ID took the rest. The wait of a single node for its `--join` seeds also stays: without it, a copy from before its growth would elect itself.
+
+## Independent test
+On real processes, about 170 upgrades from 0.1.0, 0.2.0 and 0.3.0 lost no acknowledged event: 1 to 7 replicas; joined, removed, moved, dead, refilled and draining nodes; substitutions; kills under load; wipes and kills in the first seconds. The waits were the documented ones. If two of three disks return to copies from before the upgrade, both nodes refuse to run until their directories are moved aside.
+
+| Find | Cause | Fix |
+|---|---|---|
+| A node was moved by copying its directory, and the original started again. Neither process served, for as long as both ran, and the status blamed the network. In 0.3.0 the original exited. | A copy has the same `DiskEpoch`, and the original's own map lists its own address. | When a newer map lists another address, the search asks that address. The answer has the process's own address, so a node under two host names does not stop itself. |
+| The `command` of `dev --nodes 1 --from` waited for ever on an empty directory. | It had `--peers`. | Only the restoring start has the flag. |
+| `dev` printed nothing for 2 minutes if most directories were empty. | It discarded the answer of `/readyz`. | It prints the reason every 5 s. |
+| With one of two disks wiped, the status named a wait "for first contact". | No node is awaited then. | It names the lost data. |

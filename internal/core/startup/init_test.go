@@ -77,7 +77,7 @@ func (f *fixture) send(request startup.Request, address string) (response startu
 	m := f.machines[slices.IndexFunc(f.machines, func(m *machine) bool { return m.settings.Self.PeerAddress == address })]
 	process := m.starter
 	if m.member.Placement != nil {
-		response, _ = startup.AnswerAsMember(request, m.member.Self.ID, m.member.Placement, false)
+		response, _ = startup.AnswerAsMember(request, m.member.Self, m.member.Placement, false)
 	} else {
 		response = process.Answer(request)
 	}

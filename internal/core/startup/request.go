@@ -64,6 +64,8 @@ type Identity struct {
 	// IsRunning: the engine runs. Only then are the remaining fields set.
 	IsRunning  bool   `json:"is_running,omitempty"`
 	MapVersion uint64 `json:"map_version,omitempty"`
+	// PeerAddress is the process's own setting. It tells a process from itself under another host name.
+	PeerAddress string `json:"peer_address,omitempty"`
 	// HasController: the cluster's metadata group has a majority.
 	HasController bool `json:"has_controller,omitempty"`
 	// Sender is the entry for the ID of Request.Node in the map.
@@ -133,15 +135,16 @@ func (s *Starter) Answer(request Request) Response {
 
 // AnswerAsMember serves a request to a running node. If isAnswered is false, the caller continues: it
 // passes a KindJoin to placement.Manager.Submit, and a KindRebuild to outage.Survey.CheckRebuild.
-func AnswerAsMember(request Request, nodeID uint64, current *placement.Map, hasController bool) (_ Response, isAnswered bool) {
+func AnswerAsMember(request Request, self placement.Node, current *placement.Map, hasController bool) (_ Response, isAnswered bool) {
 	sender, isListed := current.FindNode(request.Node.ID)
 	switch {
 	case request.Kind == KindIdentify:
 		return Response{Identity: Identity{
-			ClusterID: current.ClusterID, NodeID: nodeID, IsRunning: true, MapVersion: current.Version, HasController: hasController, Sender: sender,
+			ClusterID: current.ClusterID, NodeID: self.ID, IsRunning: true, MapVersion: current.Version, PeerAddress: self.PeerAddress,
+			HasController: hasController, Sender: sender,
 		}}, true
 	case request.Kind == KindInit || request.Kind == KindPrepare:
-		return answerRepeatedInit(request.Init, nodeID, current), true
+		return answerRepeatedInit(request.Init, self.ID, current), true
 	case request.ClusterID != "" && request.ClusterID != current.ClusterID:
 		return Response{Error: newError(CodeWaiting, "node %d belongs to cluster %s, the node that it asked to cluster %s", request.Node.ID, request.ClusterID, current.ClusterID)}, true
 	case sender.State == placement.NodeRemoved:

@@ -1,6 +1,7 @@
 package startup
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wistera/lineal/internal/core/placement"
@@ -37,7 +38,11 @@ func (e *Environment) SearchCluster(member Member, current *placement.Map, attem
 			result.hasNewSeed = result.hasNewSeed || identity.FormerClusterID != current.ClusterID
 		case identity.ClusterID == current.ClusterID && identity.NodeID != self.ID:
 			result.Members = append(result.Members, placement.Node{ID: identity.NodeID, PeerAddress: addresses[index]})
-			if err := self.CheckReplacement(identity.Sender); err != nil && identity.MapVersion > current.Version {
+			if identity.MapVersion <= current.Version {
+				continue
+			}
+			// A copy of this directory has the same disk epoch, so only its process reveals it.
+			if err := cmp.Or(self.CheckReplacement(identity.Sender), e.checkOtherProcess(current.ClusterID, identity.Sender)); err != nil {
 				return result, err
 			}
 		}

@@ -240,14 +240,19 @@ func (s *Starter) TryStart() (Member, error) {
 	return member, nil
 }
 
-// checkListedAddress fails if nodeID runs at the address that current lists, and that is not this node's.
-func (s *Starter) checkListedAddress(current *placement.Map, nodeID uint64) error {
+// checkListedAddress fails if another process runs as nodeID at the address that current lists.
+func (e *Environment) checkListedAddress(current *placement.Map, nodeID uint64) error {
 	listed, _ := current.FindNode(nodeID)
-	if listed.PeerAddress == "" || listed.PeerAddress == s.Self.PeerAddress {
+	return e.checkOtherProcess(current.ClusterID, listed)
+}
+
+func (e *Environment) checkOtherProcess(clusterID string, listed placement.Node) error {
+	if listed.PeerAddress == "" || listed.PeerAddress == e.Self.PeerAddress {
 		return nil
 	}
-	if answer := s.Send(Request{Kind: KindIdentify}, listed.PeerAddress)[0].Identity; answer.IsRunning && answer.ClusterID == current.ClusterID && answer.NodeID == nodeID {
-		return fmt.Errorf("%w: node %d runs on it at %s", placement.ErrReplaced, nodeID, listed.PeerAddress)
+	answer := e.Send(Request{Kind: KindIdentify}, listed.PeerAddress)[0].Identity
+	if answer.IsRunning && answer.ClusterID == clusterID && answer.NodeID == listed.ID && answer.PeerAddress != e.Self.PeerAddress {
+		return fmt.Errorf("%w: node %d runs on it at %s", placement.ErrReplaced, listed.ID, listed.PeerAddress)
 	}
 	return nil
 }

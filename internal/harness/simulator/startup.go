@@ -204,7 +204,7 @@ func (n *node) answerStartRequest(request startup.Request, answer func(startup.R
 	case starting == nil || starting.steps == nil:
 		answer(startup.Response{Error: &startup.Error{Code: startup.CodeWaiting, Message: "no database"}})
 	case starting.foreignMap != nil:
-		if response, isAnswered := startup.AnswerAsMember(request, n.id, starting.foreignMap, false); isAnswered {
+		if response, isAnswered := startup.AnswerAsMember(request, n.settings.Self, starting.foreignMap, false); isAnswered {
 			answer(response)
 		}
 	default:
@@ -213,7 +213,7 @@ func (n *node) answerStartRequest(request startup.Request, answer func(startup.R
 }
 
 func (n *nodeProcess) answerAsMember(request startup.Request, answer func(startup.Response)) {
-	switch response, isAnswered := startup.AnswerAsMember(request, n.node.id, n.state.Placement(), n.state.Manager.HasControllerContact()); {
+	switch response, isAnswered := startup.AnswerAsMember(request, n.node.settings.Self, n.state.Placement(), n.state.Manager.HasControllerContact()); {
 	case isAnswered:
 		answer(response)
 	case request.Kind == startup.KindRebuild:

@@ -139,6 +139,27 @@ func TestReplacementMovesFreelyAndStopsTheEarlierDirectory(t *testing.T) {
 	requireNodeID(t, c, 5, 4)
 }
 
+func TestOriginalDirectoryStopsWhileItsCopyRunsAtANewAddress(t *testing.T) {
+	t.Parallel()
+	c, settings := startWithMovableNode(t)
+	c.Stop(3)
+	original := *settings
+	settings.DataDirectory, settings.PeerFile = t.TempDir(), ""
+	require.NoError(t, os.CopyFS(settings.DataDirectory, os.DirFS(original.DataDirectory)))
+	c.Restart(4)
+	waitForListedNode(t, c, 4, func(listed placement.Node) bool { return listed.URL == c.URL(4) })
+
+	*settings = original
+	c.Restart(3)
+	require.ErrorIs(t, waitForFailure(c, 3), placement.ErrReplaced)
+	requireNodeID(t, c, 4, 4)
+
+	// Once the copy has stopped, the node may move back.
+	c.Stop(4)
+	c.Restart(3)
+	waitForListedNode(t, c, 4, func(listed placement.Node) bool { return listed.URL == c.URL(3) })
+}
+
 func TestDamagedNodeWithOnlyAPeerFileStartsAtANewAddress(t *testing.T) {
 	t.Parallel()
 	c, settings := startWithMovableNode(t)

@@ -272,3 +272,11 @@ func TestConfirmationCoversNoLaterLossOfTheSameProcesses(t *testing.T) {
 	_, err = c.Node(0).Recovery.AcceptDataLoss(t.Context(), request)
 	require.ErrorIs(t, err, placement.ErrStateChanged)
 }
+
+func TestStatusExplainsTheWaitOfAWipedNodeOfTwo(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 2, PartitionCount: 1})
+	unmountDisks(t, c, 0)
+	waitForProblem(c, 1, "Node 1 has lost its data, and 2 of its replicas wait because their only other replica")
+	waitForProblem(c, 1, "lineal admin assert-disk-current")
+}

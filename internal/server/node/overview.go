@@ -341,6 +341,8 @@ func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 	} else if m.awaitsMap() {
 		report("has restarted, and %d of its replicas wait for nodes that only --join names, so its disk may be an old copy. Start one of those nodes. "+
 			"One that has yet to join must not have the peer file of an earlier cluster.", count)
+	} else if count > 0 && len(awaited) == 0 && slices.ContainsFunc(m.TroubledReplicas, isLostVoterOfTwo) {
+		report("has lost its data, and %d of its replicas wait because their only other replica could be an older copy too.", count)
 	} else if count > 0 && len(awaited) == 0 {
 		report("has restarted, and %d of its replicas wait for first contact with their peers.", count)
 	} else if count > 0 && len(silentIDs) == 0 {
@@ -359,4 +361,8 @@ func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 		report("has %d replicas that are catching up.", count)
 	}
 	return problems
+}
+
+func isLostVoterOfTwo(replica replication.GroupStatus) bool {
+	return replica.HasLostData && replica.CanAssert && len(replica.Voters) == 2
 }

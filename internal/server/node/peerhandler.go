@@ -65,7 +65,7 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 		if err != nil {
 			return startup.NewErrorResponse(err)
 		}
-		if response, isAnswered := startup.AnswerAsMember(request, h.config.NodeID, h.placement.Load(), hasController); isAnswered {
+		if response, isAnswered := startup.AnswerAsMember(request, h.config.describeSelf(), h.placement.Load(), hasController); isAnswered {
 			return response
 		}
 		if senderID := request.Node.ID; request.Kind == startup.KindRebuild {
