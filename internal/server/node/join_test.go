@@ -64,7 +64,8 @@ func TestLateJoinDoesNotRegisterARemovedNodeAgain(t *testing.T) {
 }
 
 // waitForListedNode waits until every one of the first three nodes lists nodeID as isExpected requires.
-func waitForListedNode(t *testing.T, c *testcluster.Cluster, nodeID uint64, isExpected func(placement.Node) bool) {
+// waitForListedNode waits until the initial nodes list node 4 as expected.
+func waitForListedNode(t *testing.T, c *testcluster.Cluster, isExpected func(placement.Node) bool) {
 	for index := range 3 {
 		c.WaitUntil(func(context.Context) error {
 			_, body := sendRequest(t, http.MethodGet, c.URL(index)+"/v1/admin/placement", "")
@@ -72,7 +73,7 @@ func waitForListedNode(t *testing.T, c *testcluster.Cluster, nodeID uint64, isEx
 			if err := json.Unmarshal([]byte(body), &decoded); err != nil {
 				return err
 			}
-			if !slices.ContainsFunc(decoded.Nodes, func(listed placement.Node) bool { return listed.ID == nodeID && isExpected(listed) }) {
+			if !slices.ContainsFunc(decoded.Nodes, func(listed placement.Node) bool { return listed.ID == 4 && isExpected(listed) }) {
 				return fmt.Errorf("the placement has the nodes %+v", decoded.Nodes)
 			}
 			return nil
@@ -98,7 +99,7 @@ func startWithMovableNode(t *testing.T) (c *testcluster.Cluster, settings *node.
 		}
 	}})
 	c.Restart(3)
-	waitForListedNode(t, c, 4, func(placement.Node) bool { return true })
+	waitForListedNode(t, c, func(placement.Node) bool { return true })
 	return c, settings
 }
 
@@ -131,7 +132,7 @@ func TestReplacementMovesFreelyAndStopsTheEarlierDirectory(t *testing.T) {
 	c.Restart(4)
 	c.Stop(4)
 	c.Restart(5)
-	waitForListedNode(t, c, 4, func(listed placement.Node) bool { return listed.URL == c.URL(5) })
+	waitForListedNode(t, c, func(listed placement.Node) bool { return listed.URL == c.URL(5) })
 
 	settings.DataDirectory = firstDirectory
 	c.Restart(3)
@@ -147,7 +148,7 @@ func TestOriginalDirectoryStopsWhileItsCopyRunsAtANewAddress(t *testing.T) {
 	settings.DataDirectory, settings.PeerFile = t.TempDir(), ""
 	require.NoError(t, os.CopyFS(settings.DataDirectory, os.DirFS(original.DataDirectory)))
 	c.Restart(4)
-	waitForListedNode(t, c, 4, func(listed placement.Node) bool { return listed.URL == c.URL(4) })
+	waitForListedNode(t, c, func(listed placement.Node) bool { return listed.URL == c.URL(4) })
 
 	*settings = original
 	c.Restart(3)
@@ -157,7 +158,7 @@ func TestOriginalDirectoryStopsWhileItsCopyRunsAtANewAddress(t *testing.T) {
 	// Once the copy has stopped, the node may move back.
 	c.Stop(4)
 	c.Restart(3)
-	waitForListedNode(t, c, 4, func(listed placement.Node) bool { return listed.URL == c.URL(3) })
+	waitForListedNode(t, c, func(listed placement.Node) bool { return listed.URL == c.URL(3) })
 }
 
 func TestDamagedNodeWithOnlyAPeerFileStartsAtANewAddress(t *testing.T) {
