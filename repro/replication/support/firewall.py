@@ -21,10 +21,6 @@ class Firewall:
             raise SetupError(f"peer_port={node.peer_port} is in use")
         threading.Thread(target=self.accept_connections, args=(listener,), daemon=True).start()
 
-    def block_connections(self) -> None:
-        self.is_blocking = True
-        shut_down_sockets(*self.connections)
-
     def accept_connections(self, listener: socket.socket) -> None:
         while True:
             incoming, outgoing = listener.accept()[0], socket.socket()
@@ -71,11 +67,3 @@ class SenderFirewall(Firewall):
         for source, target in (incoming, outgoing), (outgoing, incoming):
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             threading.Thread(target=forward_bytes, args=(source, target, 0), daemon=True).start()
-
-
-def partition_network(firewalls: dict[Node, SenderFirewall], minority: list[Node]) -> None:
-    """Separates minority from the other nodes, and resets all connections."""
-    for node, firewall in firewalls.items():
-        firewall.blocked_addresses = [sender.peer_address for sender in firewalls if (sender in minority) != (node in minority)]
-    for firewall in firewalls.values():
-        shut_down_sockets(*firewall.connections)
