@@ -162,6 +162,9 @@ func (e *Environment) RequestRebuild(known storage.Identity, salvage *outage.Sal
 		return newError(CodeRefused, "no other node is configured")
 	case identity.NodeID == 0:
 		return newError(CodeRefused, "its node ID is unreadable; set --node-id")
+	case identity.ClusterID == "" && salvage != nil && salvage.DeletesDatabase:
+		// The peers may have formed a new cluster, and then this database has the only copy of the old one.
+		return newError(CodeRefused, "its cluster ID is unreadable, and its volume cannot hold a second database; set --cluster-id to delete it, or enlarge the volume")
 	}
 	contacts, seedCount := e.identifyContacts(identity.NodeID, e.PeerRecord)
 	identity.ClusterID = cmp.Or(identity.ClusterID, chooseCluster(contacts, seedCount))

@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/harness/testcluster"
@@ -39,6 +42,60 @@ func TestRepairOnANearlyFullVolumeDeletesTheDatabaseOnlyBesideTwoIntactReplicas(
 	for _, name := range []string{"db/label", "db.damaged", "db.salvage", "DAMAGED"} {
 		_, err := os.Stat(filepath.Join(c.DataDirectory(2), name))
 		require.ErrorIs(t, err, os.ErrNotExist)
+	}
+}
+
+// salvageFS has room for a second database only without the partial copy of an interrupted repair.
+type salvageFS struct{ vfs.FS }
+
+func (f salvageFS) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
+	if _, err := f.Stat(filepath.Join(directory, "db.salvage", "partial")); err == nil {
+		return vfs.DiskUsage{AvailBytes: lowFreeSize, TotalBytes: 10 << 30}, nil
+	}
+	return vfs.DiskUsage{AvailBytes: ampleFreeSize, TotalBytes: 10 << 30}, nil
+}
+
+func TestInterruptedRepairDoesNotDeleteTheDatabase(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) { config.FileSystem = salvageFS{vfs.Default} }})
+	appendToReplicas(t, c, "store", "first", 0, 1, 2)
+	c.Stop(2)
+	require.NoError(t, os.MkdirAll(filepath.Join(c.DataDirectory(2), "db.salvage", "partial"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(c.DataDirectory(2), "DAMAGED"), []byte("the repair keeps the intact replicas"), 0o600))
+	c.Restart(2)
+	require.DirExists(t, filepath.Join(c.DataDirectory(2), "db.damaged"))
+}
+
+// The damaged database has the only copy of the old cluster's events, and nothing else names that cluster.
+func TestNewClusterCannotApproveTheDeletionOfADamagedDatabase(t *testing.T) {
+	t.Parallel()
+	var isIdentityOmitted atomic.Bool
+	c, freeSizes := startMeasuredCluster(t, func(config *node.Config) {
+		if config.RebuildTimeout = time.Second; isIdentityOmitted.Load() {
+			config.ClusterID = ""
+		}
+	})
+	appendToReplicas(t, c, "store", "first", 0, 1, 2)
+	directory, keptDirectory := c.DataDirectory(2), filepath.Join(t.TempDir(), "kept")
+	c.Stop(2)
+	require.NoError(t, os.Rename(directory, keptDirectory))
+	for index := range 3 {
+		c.Stop(index)
+		paths, _ := filepath.Glob(c.DataDirectory(index) + "*")
+		for _, path := range paths {
+			require.NoError(t, os.RemoveAll(path))
+		}
+	}
+	c.Initialize()
+	c.WaitUntilReady()
+	c.Stop(2)
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.RemoveAll(directory+".peers"), os.Rename(keptDirectory, directory)))
+	isIdentityOmitted.Store(true)
+	freeSizes[2].Store(1 << 30)
+	for marker, expected := range map[string]string{"the repair keeps the intact replicas": "no running node of its cluster", "the database does not open": "set --cluster-id"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "DAMAGED"), []byte(marker), 0o600))
+		require.ErrorContains(t, c.TryRestart(2), expected)
+		require.DirExists(t, filepath.Join(directory, "db"))
 	}
 }
 

@@ -147,8 +147,9 @@ type disk struct {
 // or else by an empty one, if requestRebuild confirms that the other nodes can refill that.
 func (d *disk) open(ctx context.Context, requestRebuild func(storage.Identity, *outage.Salvage) error) (startup.Stored, error) {
 	var (
-		salvage *outage.Salvage
-		err     error
+		salvage          *outage.Salvage
+		isSalvagePlanned bool
+		err              error
 	)
 	if err := d.directory.installRepairedDatabase(); err != nil {
 		return startup.Stored{}, fmt.Errorf("data directory %s: %w", d.config.DataDirectory, err)
@@ -162,13 +163,24 @@ func (d *disk) open(ctx context.Context, requestRebuild func(storage.Identity, *
 			return stored, err
 		}
 		damage = err
+	} else if isSalvagePlanned = d.directory.isSalvagePlanned(damage); isSalvagePlanned {
+		// Without room for the copy too, because the database names the cluster that may approve its deletion.
+		d.beforeCopy()
+		if _, err = d.openDatabase(); errors.Is(err, syscall.EAGAIN) {
+			return startup.Stored{}, err
+		}
+	}
+	// The partial copy of an interrupted repair must not count as used space.
+	if removeErr := d.directory.removeSalvage(); removeErr != nil {
+		return startup.Stored{}, fmt.Errorf("data directory %s: %w", d.config.DataDirectory, removeErr)
 	}
 	if !d.directory.hasRoomForCopy() {
 		salvage = &outage.Salvage{DeletesDatabase: true}
-	} else if err == nil && d.directory.isSalvagePlanned(damage) {
-		if salvage, err = d.copyIntactGroups(ctx); err != nil {
-			d.logger.Error("cannot keep the intact replicas", "directory", d.config.DataDirectory, "error", err)
-		}
+	} else if isSalvagePlanned && err == nil {
+		salvage, err = d.copyIntactGroups(ctx)
+	}
+	if isSalvagePlanned && err != nil {
+		d.logger.Error("cannot keep the intact replicas", "directory", d.config.DataDirectory, "error", err)
 	}
 	closeErr := d.close()
 	if d.pebble, d.db = nil, nil; errors.Is(err, kv.ErrFailed) || errors.Is(closeErr, kv.ErrFailed) {

@@ -92,15 +92,8 @@ func (d *disk) findSalvage() *outage.Salvage {
 	return &outage.Salvage{LostGroups: lostGroups}
 }
 
-// copyIntactGroups opens the database, which the caller must close, and creates salvageName.
+// copyIntactGroups creates salvageName from the open database.
 func (d *disk) copyIntactGroups(ctx context.Context) (*outage.Salvage, error) {
-	d.beforeCopy()
-	if _, err := d.openDatabase(); err != nil {
-		return nil, err
-	}
-	if err := d.directory.removeSalvage(); err != nil {
-		return nil, err
-	}
 	target, err := d.openEngine(salvageName)
 	if err != nil {
 		return nil, err

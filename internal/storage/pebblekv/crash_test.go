@@ -83,7 +83,7 @@ type crashImage struct {
 }
 
 // The model test loses power only between calls. This one does so before any operation on a
-// file: within a recovery, a flush, a release, a rotation or a compaction. Each round starts from such a disk.
+// file: within a recovery, a flush, a release, a rotation, an erasure or a compaction. Each round starts from such a disk.
 func TestPowerLossBeforeAnyFileOperation(t *testing.T) {
 	random, start := rand.New(rand.NewPCG(4, 0)), crashImage{files: vfs.NewCrashableMem()}
 	for range 4 {
@@ -137,6 +137,10 @@ func collectCrashImages(t *testing.T, random *rand.Rand, start crashImage) (imag
 				}
 				if step%150 == 0 && err == nil {
 					err = engine.releaseLog(time.Now().Add(time.Hour))
+				}
+				// The second erasure of a pair may seal an empty segment.
+				if index == 0 && step%250 < 2 && err == nil {
+					err = engine.Erase(t.Context(), []kv.Range{{Start: []byte("k"), End: []byte("l")}})
 				}
 				if err != nil {
 					t.Errorf("step %d of writer %d: %v", step, index, err)
