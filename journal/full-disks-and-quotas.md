@@ -29,3 +29,18 @@ With a quota of 50 MB and 36 MB/s offered, a store got 50.0 MB in three runs, an
 ## Placement
 
 Size is a third goal beside count and load, as a share of each node's capacity, so disks may differ. Moves for count or load may not take a node beyond its share, or they would undo the moves for size. No move helps a store that is too large for any disk, so from 75% on the other partitions leave its nodes. In one run with six nodes of 800 MiB and 64 partitions, one store grew at 10 MB/s. The other partitions left its three nodes within 12 s. Once it was refused, at about 700 MB, so was 1 of 100 other stores; the others were served, and no node exited.
+
+## Found by an independent test
+
+**A deletion freed nothing.** Three volumes of 500 MiB were filled at 40 MB/s, one store of 16 was deleted, and that was repeated. After the third deletion, no node had regained space 80 s later. Each had about 300 MB in level 0 and 35 to 66 MiB free. A compaction of level 0 rewrites it with the base level, so it was abandoned each time, and the tombstones stayed above their data. One node on 1 GiB did the same. The levels were sized for the largest reserve.
+
+| Change | Result, in one or two runs of four such cycles |
+|---|---|
+| A smaller base level, and pushes leave room for level 0 | 1 GiB: resumed after up to 76 s. 500 MiB: too little was freed in 80 s. The base level exceeded its nominal size, and single compactions of lower levels were too large. |
+| Also smaller tables, and room for the actual base level | Chosen. Resumed within 8 s in all eight cycles. 1 GiB took 808 MB at first, where it had taken 715. |
+
+Volumes from 8 GiB keep their levels.
+
+**A returning node filled its volume and exited.** The manual says to stop a node whose disk alone is full. With 400 MiB, and 120 MB written meanwhile, it exited with `no space left on device` 0.7 s after its restart: the log catch-up took up to four times its size, faster than the measurements every 100 ms. Within the reserve, a follower now stores an eighth of it in events that are already committed. Events in flight have no such limit, since a majority needs them. The space that remains lets the snapshot after a deletion in: the node was intact 21 s after the deletions.
+
+**Open.** A snapshot that does not fit carries the deletions that would make room. Applying them ahead of the snapshot would leave a state that matches no log position, so the manual names the remedy instead.

@@ -26,3 +26,10 @@ Status: fixed
 **Not built.** Moving the intact groups range by range, with Pebble's `Excise`, would keep them in little space. It does not help a database that cannot be opened, and adds a state in which each database holds a part.
 
 **Cost.** Such a node gives up all its replicas, as before, and now also the copy for a manual recovery. The peers do not read their data before they approve.
+
+**Found by an independent test.** The third fix deleted a database in two cases where it must not.
+
+| Case | Cause | Fix and test |
+|---|---|---|
+| A repair with enough room is interrupted during its copy | The partial copy counted as used space | It is removed before the measurement. `TestInterruptedRepairDoesNotDeleteTheDatabase` |
+| The peers have formed a new cluster, and the node has no peer file: K341 again | Without room, the node did not open its database, so any cluster could approve | It reads its identity, and deletes nothing without a cluster ID. `TestNewClusterCannotApproveTheDeletionOfADamagedDatabase` |

@@ -17,7 +17,7 @@ const (
 	DiskSpaceAvailable DiskSpace = iota
 	// DiskSpaceLow is within the reserve, which is for the entries in flight, deletions and compactions.
 	DiskSpaceLow
-	// DiskSpaceExhausted is at the end of the reserve, which only another program or a long catch-up
+	// DiskSpaceExhausted is at the end of the reserve, which only another program or a compaction
 	// reaches. The node's followers then store no events, and lag like those of a slow node.
 	DiskSpaceExhausted
 )
@@ -26,12 +26,15 @@ const (
 // reach a majority, or no later entry could commit: neither a deletion, nor the one that a new leader needs for reads.
 const exhaustedAllowance = 4 << 20
 
-// SetDiskSpace reports the free space of this node.
-func (h *Host) SetDiskSpace(space DiskSpace) {
+// SetDiskSpace reports the free space of this node. While that is low, its followers store at most catchUpSize
+// bytes of events that are already committed. The others are in flight, which the leaders' refusal bounds.
+func (h *Host) SetDiskSpace(space DiskSpace, catchUpSize int) {
 	if h.diskSpace == space {
 		return
 	}
-	h.diskSpace, h.usedAllowance = space, 0
+	if h.diskSpace, h.eventAllowance = space, catchUpSize; space == DiskSpaceExhausted {
+		h.eventAllowance = exhaustedAllowance
+	}
 	for _, p := range h.peers.values {
 		if p.isLive {
 			h.peers.reserveOutbox(p, 0)
@@ -69,13 +72,14 @@ func (h *Host) FindFullNode(group uint64) uint64 {
 }
 
 // canStoreEntries reports whether a follower has the memory and the disk space for an append. Its leader repeats one that it discards.
-func (r *replica) canStoreEntries(entries []*replicationpb.Entry) bool {
-	h := r.host
-	if h.diskSpace == DiskSpaceExhausted && r.group != MetadataGroup && slices.ContainsFunc(entries, hasCommits) {
-		if h.usedAllowance >= exhaustedAllowance {
+func (r *replica) canStoreEntries(m *replicationpb.RaftMessage) bool {
+	h, entries := r.host, m.Entries
+	isLimited := h.diskSpace == DiskSpaceExhausted || h.diskSpace == DiskSpaceLow && m.Index < m.Commit
+	if isLimited && r.group != MetadataGroup && slices.ContainsFunc(entries, hasCommits) {
+		if h.eventAllowance <= 0 {
 			return false
 		}
-		h.usedAllowance += measureEntries(entries)
+		h.eventAllowance -= measureEntries(entries)
 	}
 	return len(entries) == 0 || h.cacheSize < h.tuning.MaxBacklogSize || !h.taskQueues.isWriting()
 }

@@ -128,7 +128,7 @@ type Host struct {
 	taskQueues       taskQueues
 	disk             diskHealth
 	diskSpace        DiskSpace
-	usedAllowance    int
+	eventAllowance   int
 	snapshotSender   snapshotSender
 	snapshotReceiver snapshotReceiver
 	// cacheSize is the size of the entries in memory, for all groups.

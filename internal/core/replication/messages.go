@@ -151,7 +151,7 @@ func (r *replica) checkLeaderMessage(m *replicationpb.RaftMessage) bool {
 	r.replicatedIndex, r.leaderCommit = m.ReplicatedIndex, max(m.Commit, m.LeaderCommit)
 	r.lag.update(r.host.now, r.log.last.Index, r.leaderCommit)
 	if raftpb.MessageType(m.Type) == raftpb.MsgApp {
-		return r.canStoreEntries(m.Entries)
+		return r.canStoreEntries(m)
 	}
 	// Raft trusts that a follower has what it acknowledged. After a rollback it does
 	// not, and would commit a missing or a different entry.

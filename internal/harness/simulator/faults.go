@@ -275,7 +275,7 @@ func (w *world) fillDisk() bool {
 	setSpace := func(space replication.DiskSpace) {
 		if !target.isStopped {
 			w.log("%s has disk space %d", target.name, space)
-			target.state.Host.SetDiskSpace(space)
+			target.state.Host.SetDiskSpace(space, 4<<10)
 			target.requestFlush()
 		}
 	}

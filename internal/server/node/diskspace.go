@@ -11,6 +11,8 @@ const (
 	diskSpaceInterval = 100 * time.Millisecond
 	// The space is exhausted below the reserve divided by exhaustionDivisor.
 	exhaustionDivisor = 8
+	// A catch-up may store a share of the reserve. Its events take up to four times their size until they are flushed.
+	catchUpDivisor = 8
 	// A state improves only with a margin of its threshold divided by hysteresisDivisor.
 	hysteresisDivisor = 8
 )
@@ -25,10 +27,13 @@ func (m *Maintenance) monitorDiskSpace() {
 			continue
 		}
 		state = next
-		m.logger.Warn("free disk space crossed a threshold", "free_bytes", space.FreeSize, "reserve_bytes", space.ReserveSize,
+		m.logger.Warn("free disk space crossed a threshold", "free_bytes", space.FreeSize, "required_bytes", space.RequiredSize,
 			"is_full", next != replication.DiskSpaceAvailable, "stores_events", next != replication.DiskSpaceExhausted)
 		m.leadership.diskSpace.Store(uint32(next))
-		m.loop.inbox.add(m.leadership.updateLeadershipPolicy)
+		m.loop.inbox.add(func(now time.Time) {
+			m.loop.engine.Host.SetDiskSpace(next, int(space.ReserveSize/catchUpDivisor))
+			m.leadership.updateLeadershipPolicy(now)
+		})
 	}
 }
 
@@ -39,7 +44,7 @@ func classifyDiskSpace(space pebblekv.Space, previous replication.DiskSpace) rep
 	switch {
 	case isBelow(space.ReserveSize/exhaustionDivisor, replication.DiskSpaceExhausted):
 		return replication.DiskSpaceExhausted
-	case isBelow(space.ReserveSize, replication.DiskSpaceLow):
+	case isBelow(space.RequiredSize, replication.DiskSpaceLow):
 		return replication.DiskSpaceLow
 	}
 	return replication.DiskSpaceAvailable

@@ -35,7 +35,6 @@ func (l *Leadership) TransferLeadership(ctx context.Context, storeID string, nod
 
 func (l *Leadership) updateLeadershipPolicy(time.Time) {
 	space := replication.DiskSpace(l.diskSpace.Load())
-	l.loop.engine.Host.SetDiskSpace(space)
 	l.loop.engine.SetAvoidLeadership(l.isStopping.Load() || space == replication.DiskSpaceExhausted)
 }
 

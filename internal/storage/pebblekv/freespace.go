@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -22,6 +24,10 @@ const (
 	compactionReserveFactor = 2
 	// The reserve is a share of the volume, up to a size.
 	reserveDivisor, maxReserve = 8, 1 << 30
+	// New data leaves a share of the reserve beyond the input of a compaction of level 0.
+	compactionMarginDivisor = 2
+	// maxBaseLevelSize is for the largest reserve. A smaller one divides it by up to maxLevelDivisor.
+	maxBaseLevelSize, maxLevelDivisor = 256 << 20, 16
 	// A bulk write restores redundancy, so it may use a part of the reserve. For bulkPriorityPeriod after one, compactions leave a share of the volume.
 	compactionReserveDivisor, maxCompactionReserve = 4, 128 << 20
 	bulkReserveDivisor                             = 2
@@ -196,6 +202,9 @@ func (p *Pebble) getLogSize() uint64 {
 type Space struct {
 	// FreeSize excludes what a flush may need. ReserveSize is the result of ComputeReserve.
 	FreeSize, ReserveSize uint64
+	// RequiredSize is the FreeSize below which new data must wait. It exceeds ReserveSize if a
+	// compaction of level 0 would not fit into that, because no deletion frees space before it has run.
+	RequiredSize uint64
 }
 
 // ComputeReserve returns the bytes of a volume that new data should leave to flushes and compactions.
@@ -205,7 +214,33 @@ func ComputeReserve(volumeSize uint64) uint64 { return min(volumeSize/reserveDiv
 func (p *Pebble) MeasureSpace() Space {
 	logSize := p.getLogSize()
 	freeSize, volumeSize := p.space.measureSpace()
-	return Space{freeSize - min(freeSize, logSize), ComputeReserve(volumeSize)}
+	reserveSize := ComputeReserve(volumeSize)
+	return Space{freeSize - min(freeSize, logSize), reserveSize, max(reserveSize, p.estimateLevelZeroCompaction()+reserveSize/compactionMarginDivisor)}
+}
+
+// estimateLevelZeroCompaction returns the bytes of level 0 and of the base level, or 0 for a failed engine.
+func (p *Pebble) estimateLevelZeroCompaction() uint64 {
+	var size atomic.Int64
+	_ = p.runUntilFailure(func() error {
+		levels := p.db.Metrics().Levels
+		// The base level is the first one with tables, or an empty one above it. A bottom level that is the base is within the margin.
+		var baseSize int64
+		for _, level := range levels[1 : len(levels)-1] {
+			baseSize = cmp.Or(baseSize, level.TablesSize)
+		}
+		size.Store(levels[0].TablesSize + min(baseSize, 2*maxBaseLevelSize))
+		return nil
+	})
+	return uint64(size.Load())
+}
+
+// scaleLevels shrinks the levels and the tables with the reserve, so that their compactions fit into it.
+func scaleLevels(options *pebble.Options, volumeSize uint64) {
+	if reserveSize := ComputeReserve(volumeSize); reserveSize > 0 {
+		divisor := int64(min(maxReserve/reserveSize, maxLevelDivisor))
+		options.LBaseMaxBytes /= divisor
+		options.TargetFileSizes[0] /= divisor
+	}
 }
 
 func (p *Pebble) checkBulkSpace() error {

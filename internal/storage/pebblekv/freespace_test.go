@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -192,4 +193,22 @@ func TestFreedSpaceEndsTheBackoffOfCompactions(t *testing.T) {
 		volume.size.Add(minRetrySpaceGain)
 		return hasReturned.Load()
 	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestCompactionsFitIntoTheRequiredSpaceOfASmallVolume(t *testing.T) {
+	t.Parallel()
+	engine, volume := openOnVolume(t, 1<<30)
+	engine.space.isCompactionRefused.Store(true) // That keeps the tables in level 0 for minCompactionRetryDelay.
+	require.NoError(t, writeChunks(engine, 12))
+	require.NoError(t, engine.db.Flush())
+	require.Equal(t, ComputeReserve(1<<30), engine.MeasureSpace().RequiredSize)
+	volume.size.Store(80 << 20)
+	requiredSize, levelZeroSize := engine.MeasureSpace().RequiredSize, engine.db.Metrics().Levels[0].TablesSize
+	require.Greater(t, requiredSize, uint64(levelZeroSize))
+
+	levels, err := engine.db.SSTables()
+	require.NoError(t, err)
+	for _, table := range slices.Concat(levels...) {
+		require.Less(t, table.Size, uint64(4<<20))
+	}
 }

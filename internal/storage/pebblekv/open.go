@@ -92,6 +92,8 @@ func (p *Pebble) recoverDirectory(directory string, options Options) error {
 	p.scheduler = scheduler
 	scheduler.isStopped = func() bool { return p.compactionDamage.Load() != nil || p.space.isCompactionRefused.Load() }
 	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, pacedFS{guardedFS{pebbleOptions.FS, p}, &p.isPacing, options.PauseCompaction}
+	_, volumeSize := p.space.measureSpace()
+	scaleLevels(pebbleOptions, volumeSize)
 	p.blockCache = pebble.NewCache(pebbleOptions.CacheSize)
 	defer p.blockCache.Unref() // The open database has its own reference.
 	pebbleOptions.Cache, pebbleOptions.Experimental.SpanPolicyFunc = p.blockCache, p.findTableEnd
@@ -180,7 +182,7 @@ func buildPebbleOptions(options Options, monitor *failureMonitor, beforeTable fu
 		L0CompactionThreshold: 8,
 		// A write stall would stop Raft, so prefer slower reads during an import.
 		L0StopWritesThreshold:      200,
-		LBaseMaxBytes:              256 << 20,
+		LBaseMaxBytes:              maxBaseLevelSize,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
