@@ -160,6 +160,9 @@ func (c *connection) handleMessage(data []byte) error {
 		if signedHead := messages[index].GetHeartbeat().GetSignedHead(); len(signedHead) > 0 {
 			d.signedHead = signedHead
 		}
+		if messages[index].GetBlock() != nil {
+			d.markBusy()
+		}
 		d.freshness.Receive(convertTime(d.now), messages[index])
 		err = d.machine.Receive(d.now, messages[index])
 	}

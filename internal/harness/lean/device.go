@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	// After a step of slowStepDuration or more, such as a block or a long replay, a device leaves the loop for busyPeriod.
+	// After a block, or a step of slowStepDuration such as a long replay, a device leaves the loop for busyPeriod.
 	slowStepDuration, busyPeriod = 500 * time.Microsecond, 500 * time.Millisecond
 	// activeSilence is the silence up to which a connection survives GoOnline.
 	activeSilence  = 2 * time.Second
@@ -124,8 +124,8 @@ func convertTime(now time.Time) freshness.Time {
 	return freshness.Time{Unix: now.UnixMilli(), Monotonic: now.Sub(processStart).Milliseconds()}
 }
 
-// IsBusy reports that a call may take long, so that a loop should leave it to a goroutine.
-func (d *Device) IsBusy() bool { return d.isBusy.Load() }
+// IsBusy reports that the loop should leave a call to a goroutine, because the call may take long or the loop is behind.
+func (d *Device) IsBusy() bool { return d.isBusy.Load() || d.config.Loop.IsBehind() }
 
 // Query calls query with the view of the confirmed and the pending events.
 func (d *Device) Query(query func(syncstate.View)) {
@@ -203,12 +203,16 @@ func (d *Device) endStep() {
 		d.config.Loop.Schedule((*deviceTimer)(d), dueTime)
 	}
 	if time.Since(d.now) >= slowStepDuration {
-		d.busyEndTime = d.now.Add(busyPeriod)
-		d.isBusy.Store(true)
+		d.markBusy()
 	} else if d.isBusy.Load() && d.now.After(d.busyEndTime) {
 		d.isBusy.Store(false)
 	}
 	d.mutex.Unlock()
+}
+
+func (d *Device) markBusy() {
+	d.busyEndTime = d.now.Add(busyPeriod)
+	d.isBusy.Store(true)
 }
 
 // deviceTimer is the link.Task for a device's deadlines.

@@ -3,6 +3,7 @@ package link
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +13,8 @@ const (
 	// tickInterval is the resolution of the emulation, and of the runtime's own timers.
 	tickInterval = time.Millisecond
 	slotCount    = 2048
+	// A loop is behind once a tick has taken maxTickDuration. It checks that after each tasksPerCheck tasks.
+	maxTickDuration, tasksPerCheck = 3 * time.Millisecond, 16
 )
 
 var processStart, hasSeveralThreads = time.Now(), runtime.GOMAXPROCS(0) > 1
@@ -34,6 +37,7 @@ type Loop struct {
 	slots      [slotCount][]timer
 	nextTick   int64
 	timerCount int
+	isBehind   atomic.Bool
 
 	// Only the goroutine uses the rest.
 	events   []socketEvent
@@ -115,19 +119,31 @@ func (l *Loop) run() {
 		if !l.collectWork() {
 			return
 		}
-		for _, task := range l.dueTasks {
+		for index, task := range l.dueTasks {
+			l.checkDelay(start, index)
 			task.Run()
 		}
-		for _, event := range l.events {
-			if event.connection != nil {
+		for index, event := range l.events {
+			if l.checkDelay(start, index); event.connection != nil {
 				event.connection.handleReadable(event.isEnding)
 			}
 		}
 		clear(l.dueTasks)
 		clear(l.events)
-		sleep(tickInterval - time.Since(start))
+		duration := time.Since(start)
+		l.isBehind.Store(duration > maxTickDuration && hasSeveralThreads)
+		sleep(tickInterval - duration)
 	}
 }
+
+func (l *Loop) checkDelay(start time.Time, taskIndex int) {
+	if (taskIndex+1)%tasksPerCheck == 0 && hasSeveralThreads && time.Since(start) > maxTickDuration {
+		l.isBehind.Store(true)
+	}
+}
+
+// IsBehind reports that the current or the previous tick has taken too long, and that a task should leave its work to another thread.
+func (l *Loop) IsBehind() bool { return l.isBehind.Load() }
 
 // sleep blocks the thread if other threads can run the goroutines. A timer of the runtime would wake a second thread in each tick.
 func sleep(duration time.Duration) {
