@@ -66,6 +66,41 @@ func TestSharesCoverEveryStoreOnceAndAreBalanced(t *testing.T) {
 	require.ErrorContains(t, err, `store "depot-0" needs 315 connections`)
 }
 
+func TestLeanSharesOfWholeFleetFitDescriptorsAndNeedLessMemory(t *testing.T) {
+	w := loadWorkload(t, "fleet.json", Overrides{})
+	var heapSizes [2]float64
+	for share := range heapSizes {
+		config := Config{ConflictScope: app.KeyScope, SDKShare: float64(share), Share: Share{GeneratorCount: 50, GeneratorIndex: new(7)}}
+		assignments, err := config.listAssignments(w, 20_000)
+		require.NoError(t, err)
+		deviceCount := 0
+		for _, work := range assignments {
+			require.Less(t, work.Share.DeviceCount, 17_000)
+			require.True(t, work.LoopCount >= 1 && work.LoopCount <= work.Share.CoreCount)
+			deviceCount += work.Share.DeviceCount
+		}
+		require.InEpsilon(t, 30_000, deviceCount, 0.05)
+		heapSizes[share] = sumWeights(config.listStores(w), config.estimateHeapSize)
+	}
+	require.Less(t, heapSizes[0], heapSizes[1]/2)
+}
+
+func TestShareSelectsSDKDevices(t *testing.T) {
+	store := workload.NewGenerator(loadWorkload(t, "fleet.json", Overrides{})).NewStore(1, 0)
+	countSDKDevices := func(config Config) (deviceCount int) {
+		for index := range store.Group.DeviceCount {
+			if config.usesSDK(store, new(store.GetDevice(index))) {
+				deviceCount++
+			}
+		}
+		return deviceCount
+	}
+	require.Equal(t, 300, countSDKDevices(Config{SDKShare: 1}))
+	require.InDelta(t, 90, countSDKDevices(Config{SDKShare: 0.3}), 25)
+	require.Equal(t, 2, countSDKDevices(Config{}), "two devices have readers")
+	require.Equal(t, 250, countSDKDevices(Config{HasSnapshots: true}), "250 devices have offline periods")
+}
+
 func TestEachNodeIsMeasuredByOneGenerator(t *testing.T) {
 	w := loadWorkload(t, "fleet.json", Overrides{})
 	for nodeIndex := range 10 {
