@@ -41,3 +41,5 @@ Both SDKs run `spec/freshness.txt`; `client/freshness_test.go` and `freshness.te
 
 - TypeScript kept the last `syncedAt` apart from its cursor, so the empty view after `recover()` showed the old time until the next connection state. By reading, so did a former owner that had reloaded an older checkpoint. The time now counts only while the view has its history and its cursor.
 - A node accepts any batch from a leader as a sign of life, so a congested link between nodes was expected to make `syncedAt` wrong. It did not: with the link to the device's node at 50 to 75% of the load, the view was at most 4.2 s old in the state `live`, and always newer than `syncedAt`. The nodes then routed around the link, and the device became `stale`.
+- For 170 s, Go and TypeScript devices on every node of a cluster of three, and of one of five, ran while links between nodes were cut or delayed, and nodes and devices were paused or killed. None of 42,702 calls and 54,971 samples of `syncedAt` missed an acknowledged event. But a node that resumed behind a cut link made its devices `live` with lag 0 on a view that was 10.9 s old, the length of its pause, although its heartbeats said that the age was unknown. After a silence and on a new connection, such a heartbeat now causes a head request, and the state stays `stale` until the answer. Marking those heartbeats as not current would have made all devices leave a node after each stall of 1 s. With pauses of 12 s, a `live` view was then at most 2.4 s old in a busy store and 5.1 s in a quiet one (one run of 70 s).
+- With a delay between nodes that grew to 10 s, the nodes extended their timeouts and the state stayed `live`. `syncedAt` included the delay. That stays: any limit would leave the devices of a distant node `stale` for good.

@@ -86,7 +86,7 @@ func (t *Tracker) convertTime(now Time) int64 {
 
 // Attach replaces the connection with one whose Hello was created at helloTime, a wall clock time.
 func (t *Tracker) Attach(helloTime int64) {
-	t.connection = &connection{origin: helloTime + t.totalStep, minDelay: maxLinkDelay, expiryTime: math.MaxInt64}
+	t.connection = &connection{origin: helloTime + t.totalStep, minDelay: maxLinkDelay}
 }
 
 // Disconnect forgets the connection. The next one repeats an unanswered head request.
@@ -106,12 +106,17 @@ func (t *Tracker) GetHead(requestNumber int) (seq uint64, isAnswered bool) {
 // Receive takes each message of the connection.
 func (t *Tracker) Receive(now Time, message *wire.ServerMessage) {
 	c, receiveTime := t.connection, t.convertTime(now)
+	// A silent node may have been paused, and have missed events. Only a head of a known age ends the expiry.
+	isTrusted := receiveTime < c.expiryTime
 	switch body := message.GetBody().(type) {
 	case *wire.ServerMessage_Heartbeat:
 		heartbeat := body.Heartbeat
 		c.heartbeatInterval = int64(heartbeat.GetHeartbeatIntervalMs())
 		sendTime := c.recordNodeTime(receiveTime, int64(heartbeat.GetNodeTimeMs()))
-		if age := heartbeat.GetHeadAgeMs(); age > 0 && heartbeat.GetIsCurrent() {
+		age := heartbeat.GetHeadAgeMs()
+		if isTrusted = isTrusted || age > 0; !isTrusted {
+			t.RequestHead()
+		} else if age > 0 && heartbeat.GetIsCurrent() {
 			t.addMark(mark{sendTime - int64(age), heartbeat.GetHeadSeq()})
 		}
 	case *wire.ServerMessage_Frame:
@@ -125,10 +130,10 @@ func (t *Tracker) Receive(now Time, message *wire.ServerMessage) {
 		if c.headRequestTime != 0 {
 			t.answeredCount, t.answeredSeq = c.sentCount, body.Head.GetSeq()
 			t.addMark(mark{c.headRequestTime, t.answeredSeq})
-			c.headRequestTime = 0
+			c.headRequestTime, isTrusted = 0, true
 		}
 	}
-	if c.hasOrigin {
+	if c.hasOrigin && isTrusted {
 		c.expiryTime = min(receiveTime, c.getLatestFrameTime()) + c.heartbeatInterval + maxLateness
 	}
 }

@@ -54,7 +54,7 @@ class ConnectionClock {
   /** When the latest reading of the node's clock would have arrived after minDelayMs. */
   #heartbeatTime = 0;
   heartbeatIntervalMs = 0;
-  expiryTime = Infinity;
+  expiryTime = 0;
   isLate = false;
   // Each request time is 0 unless an answer is outstanding.
   clockRequestTime = 0;
@@ -138,10 +138,14 @@ export class FreshnessTracker {
   /** Takes each message of the connection. */
   receive(now: Time, { body }: ServerMessage): void {
     const [connection, receiveTime] = [this.#connection as ConnectionClock, this.#convertTime(now)];
+    // A silent node may have been paused, and have missed events. Only a head of a known age ends the expiry.
+    let isTrusted = receiveTime < connection.expiryTime;
     if (body?.$case === "heartbeat") {
       const { heartbeatIntervalMs, nodeTimeMs, headAgeMs, headSeq, isCurrent } = body.value;
       connection.heartbeatIntervalMs = heartbeatIntervalMs;
       const sendTime = connection.recordNodeTime(receiveTime, Number(nodeTimeMs));
+      isTrusted ||= headAgeMs > 0;
+      if (!isTrusted) this.requestHead();
       if (headAgeMs > 0 && isCurrent) this.#addMark({ time: sendTime - headAgeMs, seq: Number(headSeq) });
     } else if (body?.$case === "frame") {
       connection.isLate ||= connection.hasOrigin && receiveTime > connection.latestFrameTime + MAX_LATENESS_MS;
@@ -155,8 +159,9 @@ export class FreshnessTracker {
       this.#answeredSeq = Number(body.value.seq);
       this.#addMark({ time: connection.headRequestTime, seq: this.#answeredSeq });
       connection.headRequestTime = 0;
+      isTrusted = true;
     }
-    if (!connection.hasOrigin) return;
+    if (!connection.hasOrigin || !isTrusted) return;
     connection.expiryTime =
       Math.min(receiveTime, connection.latestFrameTime) + connection.heartbeatIntervalMs + MAX_LATENESS_MS;
   }
@@ -199,7 +204,7 @@ export class FreshnessTracker {
     return {
       syncedAt: Math.max(this.#synced.time - this.#totalStepMs, 0),
       isLate: this.#connection?.isLate ?? false,
-      expiryTime: (this.#connection?.expiryTime ?? Infinity) - this.#totalStepMs,
+      expiryTime: this.#connection?.hasOrigin ? this.#connection.expiryTime - this.#totalStepMs : Infinity,
     };
   }
 }
