@@ -63,7 +63,6 @@ func TestLateJoinDoesNotRegisterARemovedNodeAgain(t *testing.T) {
 	})
 }
 
-// waitForListedNode waits until every one of the first three nodes lists nodeID as isExpected requires.
 // waitForListedNode waits until the initial nodes list node 4 as expected.
 func waitForListedNode(t *testing.T, c *testcluster.Cluster, isExpected func(placement.Node) bool) {
 	for index := range 3 {
