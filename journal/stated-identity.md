@@ -48,6 +48,7 @@ On real processes, about 170 upgrades from 0.1.0, 0.2.0 and 0.3.0 lost no acknow
 | Find | Cause | Fix |
 |---|---|---|
 | A node was moved by copying its directory, and the original started again. Neither process served, for as long as both ran, and the status blamed the network. In 0.3.0 the original exited. | A copy has the same `DiskEpoch`, and the original's own map lists its own address. | When a newer map lists another address, the search asks that address. The answer has the process's own address, so a node under two host names does not stop itself. |
+| A removed node, emptied and started with `--join` for another cluster, joined its former one (K365 again; its test had been deleted). | The peer file gave up its node ID, but not its cluster ID. | A file whose node is removed counts as missing. |
 | The `command` of `dev --nodes 1 --from` waited for ever on an empty directory. | It had `--peers`. | Only the restoring start has the flag. |
 | `dev` printed nothing for 2 minutes if most directories were empty. | It discarded the answer of `/readyz`. | It prints the reason every 5 s. |
 | With one of two disks wiped, the status named a wait "for first contact". | No node is awaited then. | It names the lost data. |

@@ -115,6 +115,11 @@ func (s Settings) describeWait(clusterID string, contacts []contact) error {
 func (s *Starter) joinCluster(known storage.Identity, record *PeerRecord) error {
 	identity := s.resolveIdentity(known, record)
 	contacts, seedCount := s.identifyContacts(identity.NodeID, record)
+	// The peer file of a removed node names no node and no cluster any more.
+	if record != nil && record.NodeID == identity.NodeID &&
+		slices.ContainsFunc(listMembers(contacts, record.ClusterID), func(c contact) bool { return c.Identity.Sender.State == placement.NodeRemoved }) {
+		return s.joinCluster(known, nil)
+	}
 	for _, c := range append([]contact{{Response: Response{Identity: Identity{ClusterID: known.ClusterID}}}}, contacts...) {
 		if isPrepared, err := s.adoptInitialMap(c.Identity.ClusterID); isPrepared || err != nil {
 			return err
@@ -127,10 +132,7 @@ func (s *Starter) joinCluster(known storage.Identity, record *PeerRecord) error 
 	}
 	stored, _ := s.getState()
 	member, self := members[0], s.Self
-	// The peer file of a removed node names no node any more.
-	if self.JoinID = stored.directory.JoinID; member.Identity.Sender.State != placement.NodeRemoved {
-		self.ID = identity.NodeID
-	}
+	self.ID, self.JoinID = identity.NodeID, stored.directory.JoinID
 	response := s.Send(Request{Kind: KindJoin, ClusterID: clusterID, Node: self, BaseVersion: member.Identity.MapVersion}, member.address)[0]
 	if response.Error != nil {
 		code := CodeWaiting

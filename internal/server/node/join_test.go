@@ -193,3 +193,41 @@ func TestSeedAddressOfAnotherClusterDisturbsNoMember(t *testing.T) {
 	seq, _ := appendEvent(c, 3, "replaced")
 	require.EqualValues(t, 2, seq)
 }
+
+func TestPeerFileOfARemovedNodeNamesNoCluster(t *testing.T) {
+	t.Parallel()
+	for _, isSameCluster := range []bool{true, false} {
+		var nextSeeds []string
+		next := testcluster.Start(t, testcluster.Options{NodeCount: 2, PartitionCount: 1, Configure: func(config *node.Config) {
+			nextSeeds = []string{config.DialAddresses[3-config.NodeID]}
+		}})
+		peerFile, isRetired := filepath.Join(t.TempDir(), "peers"), false
+		c := testcluster.Start(t, testcluster.Options{SpareNodeCount: 1, PartitionCount: 1, Configure: func(config *node.Config) {
+			if config.NodeID == 4 {
+				config.NodeID, config.ClusterID, config.PeerFile = 0, "", peerFile
+			}
+			if isRetired && !isSameCluster {
+				config.SeedAddresses, config.DialAddresses = nextSeeds, nil
+			}
+		}})
+		c.Restart(3)
+		changeNode(c, 0, placement.ActionDrain, 3)
+		waitUntilHeldBy(c, 0, 1, 2)
+		changeNode(c, 0, placement.ActionRemove, 3)
+		wipeDisks(t, c, 3)
+		require.FileExists(t, peerFile)
+		for index := range 3 {
+			// The response brings the current map.
+			changeNode(c, index, placement.ActionRemove, 3)
+		}
+
+		isRetired = true
+		c.Restart(3)
+		expected, expectedID := next, uint64(3)
+		if isSameCluster {
+			expected, expectedID = c, 5
+		}
+		requireNodeID(t, c, 3, expectedID)
+		require.Equal(t, expected.Node(0).Cluster.DescribeCluster(t.Context()).ClusterID, c.Node(3).Cluster.DescribeCluster(t.Context()).ClusterID)
+	}
+}
