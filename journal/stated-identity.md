@@ -43,7 +43,7 @@ A node that exits because a seed is foreign caused K364. Now only its own flags 
 - The server's source shrank by only about 200 lines, against an estimate of 850, although that includes the code for old peers. The commit protocol, the reasons for each wait and the upgrade ID took the rest. The wait of a single node for its `--join` seeds also stays: without it, a copy from before its growth would elect itself.
 
 ## Independent test
-On real processes, about 170 upgrades from 0.1.0, 0.2.0 and 0.3.0 lost no acknowledged event: 1 to 7 replicas; joined, removed, moved, dead, refilled and draining nodes; substitutions; kills under load; wipes and kills in the first seconds. The waits were the documented ones. If two of three disks return to copies from before the upgrade, both nodes refuse to run until their directories are moved aside.
+On real processes, 164 upgrades from 0.1.0, 0.2.0 and 0.3.0 ran to their end, and lost no acknowledged event: 1 to 7 replicas; joined, removed, moved, dead, refilled and draining nodes; substitutions; kills under load; wipes and kills in the first seconds. Twelve more ended in a documented wait or refusal, mostly two replicas with one lost disk, or a dead node of 0.1.0. If two of three disks return to copies from before the upgrade, both nodes refuse to run until their directories are moved aside.
 
 | Find | Cause | Fix |
 |---|---|---|
