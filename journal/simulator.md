@@ -79,6 +79,11 @@ fast third clone. Each push started from the fast clone's measurements, timed ou
 the loser's retry delay grew by only 2 s each time. My first guess, that the count of demotions was lost, was wrong: there were
 none. The delay now includes the event's wait so far, so it doubles.
 
+Seed 1392 at 9d8c8958 showed the cost of that rule. Two clones met at a new leader after an outage of 51 s. The wait that devices
+report counted, so the loser's first delay was 30 s. The winner dropped the event, so the log never told the loser its outcome.
+Only the wait at the current leader counts now. Two guesses were wrong: a slow writer on a contended store, and a drain that
+shrinks a group. The group had two voters because a destroyed node was removed while only two nodes were active.
+
 Seed 50073512 was the only failure of the next 102,000. A link of 1.2 s answered over 80 offers in 60 s without an outcome. I first
 blamed its reducer, which had failed on a queued event. But after three timeouts, the link entered the queue only while a common
 delay raised the threshold. Its timeout fell with the threshold, to less than its round trip, and each miss restarted its wait.

@@ -290,14 +290,14 @@ func (t *chainTable) supersedeItem(now time.Time, key eventlog.EventKey) {
 }
 
 // supersedeChain ends c, because a later push has the event of repeated too. The retry delay includes
-// that event's wait so far, so each attempt has twice the time of the last.
+// that event's wait at this leader, so each attempt has twice the time of the last. An earlier outage does not count.
 func (t *chainTable) supersedeChain(now time.Time, c *chain, repeated *item) {
 	if c.isClosed {
 		t.endChain(c)
 		return
 	}
 	t.config.Counters.SupersededCount++
-	delay := min(supersededDelay+now.Sub(repeated.pushTime), idleTimeout)
+	delay := min(supersededDelay+min(now.Sub(repeated.pushTime), now.Sub(t.firstPushTime)), idleTimeout)
 	t.restartChain(c, &wire.Restart{
 		Code: wire.CodeSuperseded, Message: fmt.Sprintf("a later push has event %q too", repeated.record.ID), RetryAfterMs: uint32(delay.Milliseconds()),
 	})
