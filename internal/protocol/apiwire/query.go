@@ -25,13 +25,13 @@ const (
 
 // The query parameters of each endpoint.
 var (
-	rangeParameters  = []string{"cursor", "after_seq", "from", "until_seq", "until", "trust_seq"}
+	rangeParameters  = []string{"cursor", "after_seq", "from", "until_seq", "until", "trust_seq", "signed"}
 	filterParameters = []string{"type", "client_id", "conflict_key"}
 
 	PageParameters   = slices.Concat(rangeParameters, filterParameters, []string{"limit", "direction", "wait_ms", "event_cursors", "local"})
 	StreamParameters = slices.Concat(rangeParameters, filterParameters, []string{"signals"})
 	BlockParameters  = slices.Concat(rangeParameters, []string{"local"})
-	HeadParameters   = []string{"cursor", "after_seq", "local", "trust_seq"}
+	HeadParameters   = []string{"cursor", "after_seq", "local", "trust_seq", "signed"}
 	PushParameters   = []string{"wait_for_turn", "trust_seq"}
 )
 
@@ -66,6 +66,8 @@ type Query struct {
 	IsFromHead bool
 	// Signature is that of Cursor's token, if it has one.
 	Signature eventlog.Signature
+	// IsSigned asks for signed cursors in the response.
+	IsSigned bool
 	// TrustsSeq accepts AfterSeq beyond a store's cut: the caller has it from the current history, or checks the hashes.
 	TrustsSeq bool
 	// UntilSeq is the position at which the read ends. IsUntilHead sets it to the
@@ -111,6 +113,7 @@ func (q Query) Encode() url.Values {
 		values.Set("until_seq", strconv.FormatUint(*q.UntilSeq, 10))
 	}
 	setIf(q.IsFromHead, "from", "head")
+	setIf(q.IsSigned, "signed", "true")
 	setIf(q.TrustsSeq, "trust_seq", "true")
 	setIf(q.IsUntilHead, "until", "head")
 	setIf(q.IsBackward, "direction", "backward")
@@ -137,6 +140,7 @@ func ParseQuery(rawQuery string, parameterNames []string) (Query, error) {
 		UntilSeq:        parser.parseNumber("until_seq"),
 		IsUntilHead:     parser.parseChoice("until", "never", "head"),
 		IsBackward:      parser.parseChoice("direction", "forward", "backward"),
+		IsSigned:        parser.parseFlag("signed"),
 		TrustsSeq:       parser.parseFlag("trust_seq"),
 		IsLocal:         parser.parseFlag("local"),
 		HasEventCursors: parser.parseFlag("event_cursors"),

@@ -95,7 +95,7 @@ func (f *fixture) send(method, path, body string, headers ...string) reply {
 func (f *fixture) readSignedHead() eventlog.SignedCursor {
 	f.t.Helper()
 	var head apiwire.SignedPosition
-	require.NoError(f.t, json.Unmarshal([]byte(f.send(http.MethodGet, "/v1/stores/crew/head", "", "Accept", "application/json").body), &head))
+	require.NoError(f.t, json.Unmarshal([]byte(f.send(http.MethodGet, "/v1/stores/crew/head?signed=true", "").body), &head))
 	require.True(f.t, head.Cursor.IsSigned())
 	return head.Cursor
 }

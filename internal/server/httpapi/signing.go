@@ -3,7 +3,8 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
-	"strings"
+	"path"
+	"regexp"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -19,17 +20,22 @@ func newCursorSigner(key eventlog.EpochKey, storeID string) cursorSigner {
 	return cursorSigner{eventlog.NewSigner(key, storeID), key}
 }
 
-// acceptsSignedCursors is false for every request that an SDK of 0.3.0 may have sent. Those fail on a
-// token with a signature, and do not identify themselves. Any other client only gets a cursor that proves no loss.
+// toolUserAgent matches HTTP clients on which no SDK runs.
+var toolUserAgent = regexp.MustCompile(`^(?i:curl|wget|httpie|python-urllib)/`)
+
+// acceptsSignedCursors is false for every URL that an SDK of 0.3.0 requests, because those fail on a token
+// with a signature. A read of the head has no parameter to tell them by, so there the client must name itself.
 func (e *exchange) acceptsSignedCursors() bool {
-	header, query := e.request.Header, &e.query
-	// The SDKs use fetch or net/http with their default headers.
-	isSDKTransport := strings.Contains(header.Get("Accept-Encoding"), "gzip") || header.Get("Sec-Fetch-Mode") != "" ||
-		strings.HasPrefix(header.Get("User-Agent"), "Go-http-client/")
-	isPageOrStream := strings.HasSuffix(e.request.URL.Path, "/events") || strings.HasSuffix(e.request.URL.Path, "/stream")
-	isSDKQuery := !isPageOrStream || query.HasEventCursors || query.HasSignals || query.UntilSeq != nil
-	accept := header.Get("Accept")
-	return !isSDKTransport || !isSDKQuery || accept != "" && accept != "*/*" || query.Signature != eventlog.Signature{}
+	switch query, resource := &e.query, path.Base(e.request.URL.Path); {
+	case query.IsSigned || query.Signature != eventlog.Signature{}:
+		return true
+	case resource == "events":
+		return !query.HasEventCursors && query.UntilSeq == nil
+	case resource == "stream":
+		return !query.HasSignals
+	default:
+		return resource == "head" && toolUserAgent.MatchString(e.request.UserAgent())
+	}
 }
 
 // newCutError refuses a sequence number that a client may have read from a lost history.
