@@ -35,7 +35,8 @@ They parse exactly 23 characters, need the true seq and hash, and send `GET …/
 |---|---|
 | Always sign | Their readers and the LiveStore provider fail. |
 | A second field, or a parameter | Plain HTTP clients prove nothing unless they opt in. |
-| **Sign unless the request could be such an SDK's** | Chosen, although it infers. A false positive only withholds a signature. A false negative needs a transport or proxy that removes `Accept-Encoding: gzip`, `Sec-Fetch-Mode` and Go's `User-Agent`, or adds an `Accept`. |
+| Sign unless the headers look like such an SDK's | The first choice. A proxy that adds an `Accept`, or removes `Accept-Encoding` and replaces `User-Agent`, made every HTTP read of those SDKs fail. |
+| **Sign unless the URL is one that such an SDK requests; `signed=true` always signs** | Chosen. Those URLs are a closed set, so no header matters for pages, streams and blocks. Only `…/head` has the same URL for everyone. It signs if the `User-Agent` names a tool on which no SDK runs, so an added or missing header only withholds a signature. |
 
 `acceptsSignedCursors` can go with the support for 0.3.0. The TypeScript tests of 0.3.0 for streams, snapshots, recovery and the provider ran against the new node: 161 passed, and one failed, which hands the SDK a cursor from a plain page. After a restore, such a device gets `cursor_required` for the events before a snapshot and reads the log instead (30,101 events, 0.3 s).
 
@@ -52,6 +53,19 @@ One AES block signs a position, under a key that HMAC-SHA-256 derives for the st
 Devices get the signed head in a heartbeat, only if it has changed: 33 bytes and one signature for all connections of a store. A signature in each frame would have cost bytes on every delivery, so a device's proof is a few seconds older than its cursor. Storing it costs a device one more checkpoint after a burst of events. A node looks at a proof only after a mismatch.
 
 A term reads its partition's values before the first head. Cutting or lifting 1,024 partitions took 0.15 to 0.17 s on three local nodes, including the command's start.
+
+## Finds of the independent check
+
+Both need old disks on a majority, while a third node keeps the lost events. They were shown on real processes.
+
+| Find | Cause | Fix |
+|---|---|---|
+| On the third node, a valid cursor got `history_mismatch`, and was reported as a proven loss. | Its replica had stopped for the conflict, but still answered reads of blocks. | It answers none until it is rebuilt. |
+| `accept-data-loss` for that conflict changed no epoch and cut no number. | Only a reset or a proof did. | It treats those partitions like ones with a proof, and first empties the nodes' caches. |
+
+If both histories have the same terms, the conflict shows only at the comparison of hashes, after up to five minutes. Until then the third node answers from its own history.
+
+No false proof came from 52,000 signed cursors that were presented to four nodes in 130 s, during 26 kills, pauses, wiped disks, deletions and restores of the cluster's own backup.
 
 ## Checks
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,7 +27,6 @@ func (f *clientFixture) callStore(path, body string, headers ...string) (code, t
 	method := map[bool]string{false: http.MethodPost, true: http.MethodGet}[body == ""]
 	request, err := http.NewRequestWithContext(f.t.Context(), method, f.URL(0)+path, strings.NewReader(body))
 	require.NoError(f.t, err)
-	request.Header.Set("Accept", "application/json")
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}
@@ -62,7 +62,7 @@ func (f *clientFixture) pushEventIDs(storeID string, eventIDs ...string) eventlo
 		f.requireCode("ok", "/v1/stores/"+storeID+"/events", formatPush(eventID, `"base_seq":0`))
 	}
 	var head apiwire.SignedPosition
-	require.NoError(f.t, json.Unmarshal([]byte(f.requireCode("ok", "/v1/stores/"+storeID+"/head", "")), &head))
+	require.NoError(f.t, json.Unmarshal([]byte(f.requireCode("ok", "/v1/stores/"+storeID+"/head?signed=true", "")), &head))
 	return head.Cursor
 }
 
@@ -240,19 +240,106 @@ func TestResetCutsNumbersAndProvesNothing(t *testing.T) {
 	require.Empty(t, f.Node(0).Cluster.DescribeCluster(t.Context()).ProvenLosses)
 }
 
-// The requests are those of the Go and TypeScript SDKs of 0.3.0, which parse only tokens of 23 characters.
+// Nodes 0 and 1 return to old disks and acknowledge other events, before node 2 returns with the lost ones.
+func TestConflictingReplicaServesNoReadAndItsLossStartsAnEpoch(t *testing.T) {
+	f := startAdminFixture(t, 3)
+	root, copyDirectory := filepath.Dir(f.DataDirectory(0)), t.TempDir()
+	stopNodes := func(headSeq uint64) {
+		for index := range 3 {
+			f.WaitUntil(func(ctx context.Context) error {
+				head, err := f.Node(index).Backend.ReadLocalHead(ctx, "crew")
+				if err == nil && head.Seq < headSeq {
+					err = io.EOF
+				}
+				return err
+			})
+		}
+		for index := range 3 {
+			f.Stop(index)
+		}
+	}
+	f.pushEventIDs("crew", "kept")
+	stopNodes(1)
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(root)))
+	// Each start raises the term. With equal terms, only the periodic comparison of hashes would find the conflict.
+	var lost eventlog.SignedCursor
+	for seq := 2; seq <= 4; seq++ {
+		for index := range 3 {
+			f.Restart(index)
+		}
+		f.WaitUntilReady()
+		lost = f.pushEventIDs("crew", fmt.Sprint("lost-", seq))
+		stopNodes(lost.Seq)
+	}
+	paths, err := filepath.Glob(filepath.Join(root, "node[12]*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, os.Rename(filepath.Join(copyDirectory, filepath.Base(path)), path))
+	}
+	f.Restart(0)
+	f.Restart(1)
+	f.WaitUntil(func(context.Context) error {
+		_, err := f.run("", "admin", "assert-disk-current", "--url", f.URL(0))
+		if code, text := f.callStore("/v1/stores/crew/head", ""); err == nil && code != "ok" {
+			err = errors.New(text)
+		}
+		return err
+	})
+	current := f.pushEventIDs("crew", "new-2")
+	f.pushEventIDs("crew", "new-3")
+	f.Restart(2)
+	f.WaitUntil(f.checkLossIsReported)
+	checkReads := func() {
+		for _, query := range []string{"cursor=" + current.String(), "from=start"} {
+			waitUntil(t, func(t *assert.CollectT) {
+				response, err := http.Get(f.URL(2) + "/v1/stores/crew/events?" + query) //nolint:noctx // waitUntil has a timeout.
+				require.NoError(t, err)
+				defer response.Body.Close()
+				body, _ := io.ReadAll(response.Body)
+				assert.Contains(t, string(body), "new-3")
+			})
+		}
+		require.Empty(t, f.Node(0).Cluster.DescribeCluster(t.Context()).ProvenLosses)
+	}
+	checkReads()
+	f.Restart(2)
+	checkReads()
+
+	f.mustRun("", "admin", "accept-data-loss", "--yes", "--retry-timeout=1m")
+	f.requireCode(wire.CodeHistoryMismatch, "/v1/stores/crew/events?cursor="+lost.String(), "")
+	f.requireCut("crew", 0)
+	checkReads()
+	f.WaitUntil(func(ctx context.Context) error {
+		_, err := f.Node(2).Backend.ReadLocalBlocks(ctx, "crew", 0, 1)
+		return err
+	})
+}
+
+// The SDKs of 0.3.0 parse only tokens of 23 characters. A proxy may add, replace or remove any header of their requests.
 func TestReleasedSDKsGetUnsignedCursors(t *testing.T) {
 	f := startClientFixture(t, nil)
 	head := f.pushEventIDs("crew", "event")
 	start := "cursor=" + eventlog.StartCursor("crew").String()
-	for resource, isSigned := range map[string]bool{
-		"head": false, "events?event_cursors=true&" + start: false, "events?after_seq=1&until_seq=1": false, "stream?signals=true&until=head&" + start: false,
-		"events?" + start: true, "head?cursor=" + head.String(): true,
+	checkCursor := func(isSigned bool, resource string, headers ...string) {
+		text := f.requireCode("ok", "/v1/stores/crew/"+resource, "", headers...)
+		assert.Contains(t, text, head.Cursor.String())
+		assert.Equal(t, isSigned, strings.Contains(text, head.String()), "%s with %q", resource, headers)
+	}
+	for _, headers := range [][]string{
+		nil,
+		{"Accept", "*/*", "User-Agent", "node"},
+		{"Accept", "application/json"},
+		{"Accept-Encoding", "identity", "User-Agent", "Amazon CloudFront"},
+		{"Accept-Encoding", "identity", "User-Agent", ""},
 	} {
-		for _, headers := range [][]string{{"Accept", ""}, {"Accept", "*/*", "User-Agent", "node"}} {
-			text := f.requireCode("ok", "/v1/stores/crew/"+resource, "", headers...)
-			assert.Contains(t, text, head.Cursor.String())
-			assert.Equal(t, isSigned, strings.Contains(text, head.String()), resource)
+		for _, resource := range []string{"head?", "events?event_cursors=true&" + start, "events?after_seq=1&until_seq=1", "stream?signals=true&until=head&" + start} {
+			checkCursor(false, resource, headers...)
+			checkCursor(true, resource+"&signed=true", headers...)
+		}
+		for _, resource := range []string{"events?" + start, "stream?until=head&" + start, "head?cursor=" + head.String()} {
+			checkCursor(true, resource, headers...)
 		}
 	}
+	checkCursor(true, "head", "User-Agent", "curl/8.5.0")
 }

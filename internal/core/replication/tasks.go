@@ -54,6 +54,7 @@ type writeItem struct {
 	replica    *replica
 	update     storage.RaftUpdate
 	shouldSync bool
+	isDiverged bool
 	responses  []*raftpb.Message
 	// Set by Disk.Run: the values of an installed metadata snapshot, and damage that prevented the write.
 	values []storage.Value

@@ -168,7 +168,7 @@ func (r *Reader) Evict(storeID string) {
 	r.recent.removeStore(storeID)
 }
 
-// EvictAll empties the cache. It must follow the reset of a partition, the only change to confirmed events.
+// EvictAll empties the cache. It must follow an accepted loss, the only change to confirmed events.
 func (r *Reader) EvictAll() {
 	r.cache.removeAll()
 	r.recent.removeAll()

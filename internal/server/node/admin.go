@@ -64,6 +64,7 @@ type adminAPI struct {
 	membership *Membership
 	recovery   *Recovery
 	evictStore procedure[string, struct{}]
+	evictAll   procedure[struct{}, struct{}]
 }
 
 func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {

@@ -25,7 +25,7 @@ const (
 )
 
 // ReadBlocks implements backend.Backend. Any replica may answer, also one that is
-// recovering, because whatever a replica has applied is committed, unless a reset has replaced it.
+// recovering, because whatever a replica has applied is committed, unless checkEpoch refuses it.
 func (b *Backend) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	start := time.Now()
 	readLocal := func() ([]eventlog.Block, error) { return b.replicas.readBlocks(storeID, afterSeq, maxSize) }

@@ -3,7 +3,9 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -64,27 +66,38 @@ func (b *Backend) changeHistories(ctx context.Context, kind peerwire.HistoryChan
 	return changes.Wait()
 }
 
-// acceptDataLoss adds the proven losses to Recovery.AcceptDataLoss.
+// acceptDataLoss also starts an epoch in the partitions that Recovery.AcceptDataLoss does not reset, because they have a leader.
 func (a adminAPI) acceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
-	provenLosses := a.cluster.DescribeCluster(ctx).ProvenLosses
-	result, err := a.recovery.AcceptDataLoss(ctx, request, provenLosses...)
-	if err != nil {
-		return result, err
+	result, err := a.recovery.AcceptDataLoss(ctx, request, a.cluster.DescribeCluster(ctx).ProvenLosses...)
+	isAffected := map[uint64]bool{}
+	for _, loss := range result.ProvenLosses {
+		isAffected[loss.Partition] = true
 	}
-	if !request.IsConfirmed || len(result.ProvenLosses) == 0 {
-		return result, nil
-	}
-	// Old disks hold many partitions, and the others would stop one by one as their devices return.
-	// Those with a proof are last, so that a repetition completes an interrupted command.
-	for _, hasProof := range []bool{false, true} {
-		if err := a.backend.changeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool {
-			return hasProof == slices.ContainsFunc(result.ProvenLosses, func(loss leader.ProvenLoss) bool { return loss.Partition == partition })
-		}); err != nil {
-			return result, err
+	for _, loss := range result.Losses {
+		for _, partition := range loss.Partitions {
+			if loss.IsConflict {
+				isAffected[partition] = true
+			}
 		}
 	}
-	a.logger.Warn("an operator accepted a proven loss of acknowledged events", "partition_count", len(result.ProvenLosses))
-	return result, nil
+	if err != nil || !request.IsConfirmed || len(isAffected) == 0 {
+		return result, err
+	}
+	// A node that kept running would sign its cached blocks of the lost history with the new key.
+	err = errors.Join(mapConcurrently(slices.Collect(maps.Keys(result.StartIDs)), func(nodeID uint64) error {
+		_, err := a.evictAll(ctx, nodeID, struct{}{})
+		return err
+	})...)
+	// Old disks hold many partitions, and the others would stop one by one as their devices return.
+	// Those with a proof are last, so that a repetition completes an interrupted command.
+	if err == nil && len(result.ProvenLosses) > 0 {
+		err = a.backend.changeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return !isAffected[partition] })
+	}
+	if err == nil {
+		a.logger.Warn("an operator accepts a loss of acknowledged events", "proven_loss_count", len(result.ProvenLosses))
+		err = a.backend.changeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return isAffected[partition] })
+	}
+	return result, err
 }
 
 // serveRestoreStart also cuts the partitions for which the backup has no store. A cluster's own backup

@@ -93,6 +93,7 @@ func (n *Node) createComponents() (err error) {
 	n.disk.directory = dataDirectory{files: n.config.FileSystem, path: n.config.DataDirectory}
 	n.loop = &loop{environment: env, metrics: metrics, disk: n.disk, inbox: newInbox(int(n.config.MemoryBudget / inboxDivisor))}
 	replicas := &replicaReader{environment: env, disk: n.disk, reportDamage: n.loop.reportDamage}
+	replicas.isDiverged = func(group uint64) bool { return n.loop.engine.Disk.IsDiverged(group) }
 	n.calls = newPeerCalls(env, replicas, n.memory)
 	n.Backend = &Backend{environment: env, loop: n.loop, calls: n.calls, replicas: replicas}
 	marks := newEventMarks(n.Backend)
@@ -117,7 +118,7 @@ func (n *Node) createComponents() (err error) {
 	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, n.health, memoryCollector{n.memory})
 	n.clients.addOperatorRoutes(n.starter.serveInit, adminAPI{
 		environment: env, backend: n.Backend, disk: n.disk, marks: marks, status: n.Status, cluster: n.Cluster, membership: n.Membership, recovery: n.Recovery,
-		evictStore: registerProcedure(n.calls, "evict_store", n.clients.evictStore),
+		evictStore: registerProcedure(n.calls, "evict_store", n.clients.evictStore), evictAll: registerProcedure(n.calls, "evict_all", n.clients.evictAll),
 	})
 	return nil
 }

@@ -25,7 +25,7 @@ func TestReplicaOfAnotherHistoryReportsNoOutcomes(t *testing.T) {
 	require.NoError(t, err)
 	initial, err := placement.NewInitialMap([]placement.Node{{ID: 1, PeerAddress: "127.0.0.1:1"}}, 1, 1)
 	require.NoError(t, err)
-	replicas := &replicaReader{environment: &environment{}, disk: &disk{db: db}}
+	replicas := &replicaReader{environment: &environment{}, disk: &disk{db: db}, isDiverged: func(uint64) bool { return false }}
 	replicas.placement.Store(initial)
 
 	call := snapshotCall{StoreID: "crew", MaxSeq: 1, Cursor: buildBlock("lost").End, Events: apiwire.OutcomeRequest{ClientID: "c", IDs: []string{"lost"}}}
@@ -45,7 +45,7 @@ func TestReplicaBeforeATombstoneListsNoAuthors(t *testing.T) {
 	env := &environment{config: Config{NodeID: 1, DataDirectory: t.TempDir()}}
 	env.placement.Store(initial)
 	calls := &peerCalls{environment: env, procedures: map[string]func(context.Context, []byte) ([]byte, error){}}
-	snapshots := newViewSnapshots(&Backend{environment: env, calls: calls, replicas: &replicaReader{environment: env, disk: &disk{db: db}}}, nil)
+	snapshots := newViewSnapshots(&Backend{environment: env, calls: calls, replicas: &replicaReader{environment: env, disk: &disk{db: db}, isDiverged: func(uint64) bool { return false }}}, nil)
 
 	// The replica has the store's head, seq 0, with and without the tombstone.
 	call := snapshotCall{StoreID: "crew", IDPrefixes: []string{"prefix"}, Barrier: storage.EntryID{Index: 1, Term: 1}}

@@ -23,12 +23,16 @@ type replicaReader struct {
 	*environment
 	disk         *disk
 	reportDamage func(group uint64, err error)
+	isDiverged   func(group uint64) bool
 	// appliedTerms caches a term that each partition has applied, because reading it waits for the apply worker.
 	appliedTerms sync.Map
 }
 
-// checkEpoch refuses a replica from before a reset that this node or its caller, with minAppliedTerm, knows of.
+// checkEpoch refuses a replica with a conflicting history, or from before a reset that this node or its caller, with minAppliedTerm, knows of.
 func (r *replicaReader) checkEpoch(partition, minAppliedTerm uint64) error {
+	if r.isDiverged(partition) {
+		return fmt.Errorf("partition %d on node %d has a conflicting history: %w", partition, r.config.NodeID, backend.ErrUnavailable)
+	}
 	if minAppliedTerm = max(minAppliedTerm, r.getEpochStart(partition)); minAppliedTerm <= loadTerm(&r.appliedTerms, partition) {
 		return nil
 	}
