@@ -40,6 +40,8 @@ They parse exactly 23 characters, need the true seq and hash, and send `GET …/
 
 `acceptsSignedCursors` can go with the support for 0.3.0. The TypeScript tests of 0.3.0 for streams, snapshots, recovery and the provider ran against the new node: 161 passed, and one failed, which hands the SDK a cursor from a plain page. After a restore, such a device gets `cursor_required` for the events before a snapshot and reads the log instead (30,101 events, 0.3 s).
 
+The independent check ran the reader of 0.3.0, in Node.js and Chromium, and its command line through `deploy/nginx.conf`: unchanged, with an added `Accept`, and with `Accept-Encoding` and `Sec-Fetch-Mode` removed and `User-Agent` replaced. The last two failed with the first choice, and all pass now.
+
 ## Cost
 
 One AES block signs a position, under a key that HMAC-SHA-256 derives for the store. Measured on a shared 32-core Xeon:

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/jsonlines"
 )
@@ -40,24 +39,24 @@ func (c *exportCommand) Run(ctx context.Context) (err error) {
 			return err
 		}
 		if cursor, isResumed := file.GetResumeCursor(); isResumed {
-			query = query.ResumeAt(cursor)
+			query = query.ResumeAtSigned(cursor)
 		}
 		job.writeLines = file.WriteLines
 	}
-	start, err := resolveStart(ctx, client, c.Store, query)
-	if err == nil {
-		err = c.checkResumeSeq(start.Cursor.Seq)
+	if err = job.resolveStart(ctx, query); err == nil {
+		err = c.checkResumeSeq(job.cursor.Seq)
 	}
 	if err == nil && file != nil {
-		err = file.Start(start.Cursor)
+		err = file.Start(job.cursor)
 	}
-	if err == nil {
-		err = c.copyEvents(ctx, job, start)
+	hasStarted := err == nil
+	if hasStarted {
+		err = c.copyEvents(ctx, job)
 	}
 	if file != nil {
 		err = errors.Join(err, file.Close())
 	}
-	if job.cursor != (eventlog.Cursor{}) {
+	if hasStarted {
 		fmt.Fprintf(os.Stderr, "Exported %d events of store %q, up to seq %d (cursor %s).\n", job.exportedCount, c.Store, job.cursor.Seq, job.cursor)
 	}
 	return err
@@ -71,20 +70,19 @@ func (c *exportCommand) checkResumeSeq(resumeSeq uint64) error {
 	return fmt.Errorf("%s is already at seq %d, after --until-seq %d; choose another file or pass --overwrite", c.Output, resumeSeq, *c.UntilSeq)
 }
 
-func writeStandardOutput(text []byte, _ eventlog.Cursor) error {
+func writeStandardOutput(text []byte, _ eventlog.SignedCursor) error {
 	_, err := os.Stdout.Write(text)
 	return err
 }
 
-func (c *exportCommand) copyEvents(ctx context.Context, job *lineCopy, start apiwire.PageEnd) error {
-	job.cursor = start.Cursor
-	endSeq := start.HeadSeq
+func (c *exportCommand) copyEvents(ctx context.Context, job *lineCopy) error {
+	endSeq := job.head.Seq
 	if c.UntilSeq != nil {
-		endSeq = max(*c.UntilSeq, start.Cursor.Seq)
+		endSeq = max(*c.UntilSeq, job.cursor.Seq)
 	}
 	// A progress line would be mixed with events that are printed to the terminal.
 	if c.Output != "" || !term.IsTerminal(int(os.Stdout.Fd())) {
-		defer showProgress("Exporting", endSeq-start.Cursor.Seq, job.scannedCount.Load)()
+		defer showProgress("Exporting", endSeq-job.cursor.Seq, job.scannedCount.Load)()
 	}
 	err := job.copyBlocks(ctx, endSeq)
 	if err == nil && c.Follow {

@@ -169,6 +169,22 @@ func TestDeviceProvesALossAndRecoversOnceItIsAccepted(t *testing.T) {
 	require.Empty(t, f.listProblems())
 }
 
+func TestTailAndExportProveALoss(t *testing.T) {
+	f := startRollbackFixture(t)
+	f.pushEventIDs("crew", "kept")
+	rollBack := f.copyDisk()
+	lost := f.pushEventIDs("crew", "lost-2", "lost-3").String()
+	assert.Contains(t, f.mustRun("", "tail", "crew", "--no-follow"), lost)
+	assert.Contains(t, f.mustRun("", "tail", "crew", "--no-follow", "--type=t"), lost)
+	f.mustRun("", "export", "crew", "-o", "crew.jsonl")
+	for _, arguments := range [][]string{{"tail", "crew", "--no-follow", "--cursor", lost}, {"export", "crew", "-o", "crew.jsonl"}} {
+		rollBack()
+		require.Empty(t, f.listProblems())
+		f.requireFailure(wire.CodeHistoryMismatch, "", arguments...)
+		assert.Contains(t, f.mustRun("", "status"), `seq 3 of store "crew"`)
+	}
+}
+
 func TestRestoreCutsNumbersUntilTheyAreTrustedAgain(t *testing.T) {
 	t.Parallel()
 	first := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 1})

@@ -32,8 +32,9 @@ type lineCopy struct {
 	filter  apiwire.Filter
 	// hasCursors adds its cursor to each line of copyBlocks.
 	hasCursors bool
-	writeLines func(text []byte, cursor eventlog.Cursor) error
-	cursor     eventlog.Cursor
+	writeLines func(text []byte, cursor eventlog.SignedCursor) error
+	// head is from the start of the copy. Blocks have no signatures, so no earlier cursor is signed.
+	cursor, head eventlog.SignedCursor
 	// scannedCount includes the events that the filter skipped.
 	scannedCount  atomic.Uint64
 	exportedCount uint64
@@ -46,13 +47,33 @@ type encodedBlock struct {
 	end        eventlog.Cursor
 }
 
+// resolveStart verifies the start position of query and reads no event.
+func (c *lineCopy) resolveStart(ctx context.Context, query apiwire.Query) error {
+	query.UntilSeq, query.IsUntilHead = new(uint64), false
+	page, err := c.client.ReadPage(ctx, c.storeID, query)
+	if err == nil {
+		c.head, err = c.client.ReadSignedHead(ctx, c.storeID)
+	}
+	if err == nil {
+		c.cursor = c.addSignature(page.Cursor)
+	}
+	return err
+}
+
+func (c *lineCopy) addSignature(cursor eventlog.Cursor) eventlog.SignedCursor {
+	if cursor == c.head.Cursor {
+		return c.head
+	}
+	return eventlog.SignedCursor{Cursor: cursor}
+}
+
 func (c *lineCopy) copyBlocks(ctx context.Context, endSeq uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	blocks := c.client.ReadBlocks(ctx, c.storeID, apiwire.Query{UntilSeq: &endSeq}.ResumeAt(c.cursor))
+	blocks := c.client.ReadBlocks(ctx, c.storeID, apiwire.Query{UntilSeq: &endSeq}.ResumeAtSigned(c.cursor))
 	for encoded, err := range parallel.Map(ctx, blocks, copyLookahead, c.encodeBlock) {
 		if err == nil {
-			err = c.writeEvents(encoded.text, encoded.eventCount, encoded.end)
+			err = c.writeEvents(encoded.text, encoded.eventCount, c.addSignature(encoded.end))
 		}
 		if err != nil {
 			return err
@@ -63,14 +84,14 @@ func (c *lineCopy) copyBlocks(ctx context.Context, endSeq uint64) error {
 
 func (c *lineCopy) encodeBlock(block eventlog.Block) (encodedBlock, error) {
 	encoded := encodedBlock{text: make([]byte, 0, apiwire.EstimateTextSize(block)), end: block.End}
-	var cursor *eventlog.Cursor
+	var cursor *eventlog.SignedCursor
 	if c.hasCursors {
-		cursor = new(block.Start)
+		cursor = &eventlog.SignedCursor{Cursor: block.Start}
 	}
 	reader := eventlog.NewReader(block.Data)
 	for seq := block.Start.Seq + 1; reader.Next(); seq++ {
 		if cursor != nil {
-			*cursor = cursor.Advance(reader.Record.Bytes, 1)
+			*cursor = c.addSignature(cursor.Advance(reader.Record.Bytes, 1))
 		}
 		if event := &reader.Record.Event; c.filter.Matches(event) {
 			event.Seq = seq
@@ -81,11 +102,11 @@ func (c *lineCopy) encodeBlock(block eventlog.Block) (encodedBlock, error) {
 }
 
 func (c *lineCopy) copyLiveEvents(ctx context.Context) error {
-	for message, err := range c.client.Stream(ctx, c.storeID, apiwire.Query{Filter: c.filter}.ResumeAt(c.cursor)) {
+	for message, err := range c.client.Stream(ctx, c.storeID, apiwire.Query{Filter: c.filter}.ResumeAtSigned(c.cursor)) {
 		if err == nil && message.Kind == apiwire.KindEvent {
-			err = c.writeEvents(jsonlines.AppendLine(nil, &message.Event, nil), 1, message.Cursor)
+			err = c.writeEvents(jsonlines.AppendLine(nil, &message.Event, nil), 1, message.GetSignedCursor())
 		} else if err == nil {
-			err = c.writeEvents(nil, 0, message.Cursor)
+			err = c.writeEvents(nil, 0, message.GetSignedCursor())
 		}
 		if err != nil {
 			return err
@@ -94,7 +115,7 @@ func (c *lineCopy) copyLiveEvents(ctx context.Context) error {
 	return nil
 }
 
-func (c *lineCopy) writeEvents(text []byte, eventCount int, cursor eventlog.Cursor) error {
+func (c *lineCopy) writeEvents(text []byte, eventCount int, cursor eventlog.SignedCursor) error {
 	if err := c.writeLines(text, cursor); err != nil {
 		return err
 	}

@@ -1,9 +1,6 @@
 package main
 
 import (
-	"context"
-
-	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -20,7 +17,7 @@ type readFlags struct {
 func (f *readFlags) getQuery() apiwire.Query {
 	query := apiwire.Query{AfterSeq: f.AfterSeq, Filter: apiwire.Filter{Types: f.Type, ClientIDs: f.ClientID, ConflictKeys: f.ConflictKey}}
 	if f.Cursor != nil {
-		query.Cursor, query.Signature = new(f.Cursor.Cursor), f.Cursor.Signature
+		return query.ResumeAtSigned(*f.Cursor)
 	}
 	return query
 }
@@ -33,11 +30,4 @@ func (f *readFlags) getStartSeq() uint64 {
 		return *f.AfterSeq
 	}
 	return 0
-}
-
-// resolveStart verifies the start position of query and reads no event.
-func resolveStart(ctx context.Context, client *apiclient.Client, storeID string, query apiwire.Query) (apiwire.PageEnd, error) {
-	query.UntilSeq, query.IsUntilHead = new(uint64), false
-	page, err := client.ReadPage(ctx, storeID, query)
-	return page.PageEnd, err
 }

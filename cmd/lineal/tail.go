@@ -44,15 +44,14 @@ func (c *tailCommand) printEvents(ctx context.Context) error {
 	}
 	// The stored blocks are the fastest way to the head, but only the stream can filter on the server.
 	if query.Filter.IsEmpty() {
-		start, err := resolveStart(ctx, client, c.Store, query)
-		if err != nil {
+		history := &lineCopy{client: client, storeID: c.Store, hasCursors: true, writeLines: writeStandardOutput}
+		if err := history.resolveStart(ctx, query); err != nil {
 			return err
 		}
-		history := &lineCopy{client: client, storeID: c.Store, hasCursors: true, writeLines: writeStandardOutput, cursor: start.Cursor}
-		if err := history.copyBlocks(ctx, start.HeadSeq); err != nil || !c.Follow {
+		if err := history.copyBlocks(ctx, history.head.Seq); err != nil || !c.Follow {
 			return err
 		}
-		query = query.ResumeAt(history.cursor)
+		query = query.ResumeAtSigned(history.cursor)
 	}
 	query.IsUntilHead = !c.Follow
 	isStale := false
@@ -60,7 +59,7 @@ func (c *tailCommand) printEvents(ctx context.Context) error {
 		switch {
 		case err != nil:
 		case message.Kind == apiwire.KindEvent:
-			_, err = os.Stdout.Write(jsonlines.AppendLine(nil, &message.Event, &message.Cursor))
+			_, err = os.Stdout.Write(jsonlines.AppendLine(nil, &message.Event, new(message.GetSignedCursor())))
 		case message.Kind == apiwire.KindStale:
 			isStale = true
 			fmt.Fprintf(os.Stderr, "Lost contact with the store at seq %d; reconnecting.\n", message.Cursor.Seq)

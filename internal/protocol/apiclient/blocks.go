@@ -49,7 +49,7 @@ func (c *Client) readBlocks(ctx context.Context, storeID string, query apiwire.Q
 				if err != nil {
 					return fmt.Errorf("read block after seq %d from %s: %w", read.query.Cursor.Seq, current.baseURL, err)
 				}
-				*read.query.Cursor, current.hasProgressed, trimsStart = block.End, true, true
+				read.query, current.hasProgressed, trimsStart = read.query.ResumeAt(block.End), true, true
 				if !yield(block, nil) {
 					return nil
 				}

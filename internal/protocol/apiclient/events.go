@@ -69,6 +69,18 @@ func (c *Client) ReadHead(ctx context.Context, storeID string) (head eventlog.Cu
 	return head, nil
 }
 
+// ReadSignedHead is ReadHead with a signature.
+func (c *Client) ReadSignedHead(ctx context.Context, storeID string) (eventlog.SignedCursor, error) {
+	var position apiwire.SignedPosition
+	request := call{
+		method: http.MethodGet, path: FormatStorePath(storeID, "head"), parameters: apiwire.Query{IsSigned: true}.Encode(), checkResult: requireCursor(&position.Cursor.Cursor),
+	}
+	if err := c.fetchJSON(ctx, request, &position); err != nil {
+		return eventlog.SignedCursor{}, fmt.Errorf("read head of store %q: %w", storeID, err)
+	}
+	return position.Cursor, nil
+}
+
 func (a *attempt) readHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
 	var position apiwire.Position
 	request := call{method: http.MethodGet, path: FormatStorePath(storeID, "head"), checkResult: requireCursor(&position.Cursor)}
@@ -101,17 +113,17 @@ func (r *resumableRead) open(ctx context.Context, current *attempt, path string)
 	if err != nil {
 		return nil, err
 	}
-	start, cursorError := eventlog.ParseCursor(response.Header.Get(apiwire.StartCursorHeader))
+	start, cursorError := eventlog.ParseSignedCursor(response.Header.Get(apiwire.StartCursorHeader))
 	headSeq, headError := strconv.ParseUint(response.Header.Get(apiwire.HeadSeqHeader), 10, 64)
 	if cursorError != nil || headError != nil {
 		response.Body.Close()
 		return nil, fmt.Errorf("response to GET %s%s lacks a node's headers %s and %s", current.baseURL, path, apiwire.StartCursorHeader, apiwire.HeadSeqHeader)
 	}
-	if startSeq, isKnown := getStartSeq(r.query); isKnown && start.Seq != startSeq || r.query.Cursor != nil && start != *r.query.Cursor {
+	if startSeq, isKnown := getStartSeq(r.query); isKnown && start.Seq != startSeq || r.query.Cursor != nil && start.Cursor != *r.query.Cursor {
 		response.Body.Close()
 		return nil, fmt.Errorf("response to GET %s%s starts at cursor %s (seq %d), not at the requested position after seq %d", current.baseURL, path, start, start.Seq, startSeq)
 	}
-	r.query, r.headSeq, r.isOpen = r.query.ResumeAt(start), max(r.headSeq, headSeq), true
+	r.query, r.headSeq, r.isOpen = r.query.ResumeAtSigned(start), max(r.headSeq, headSeq), true
 	if r.query.IsUntilHead {
 		r.query.UntilSeq, r.query.IsUntilHead = &headSeq, false
 	}
@@ -126,13 +138,13 @@ func (r *resumableRead) isComplete() bool {
 // query's end or else for ever. The first message is a KindProgress with the start
 // position. A lost connection yields a KindStale. An error is the last item.
 func (c *Client) Stream(ctx context.Context, storeID string, query apiwire.Query) iter.Seq2[apiwire.Message, error] {
-	query.HasSignals = true
+	query.HasSignals, query.IsSigned = true, true
 	return func(yield func(apiwire.Message, error) bool) {
 		stream := &eventStream{resumableRead: resumableRead{query: query}, yield: yield}
 		err := c.retry(ctx, func(current *attempt) error {
 			err := stream.follow(ctx, current, FormatStorePath(storeID, "stream"))
 			if err != nil && ctx.Err() == nil && stream.isOpen && !stream.isStale {
-				if !stream.deliver(apiwire.Message{Kind: apiwire.KindStale, Cursor: *stream.query.Cursor}) {
+				if !stream.deliver(apiwire.Message{Kind: apiwire.KindStale, Cursor: *stream.query.Cursor, Signature: stream.query.Signature}) {
 					return nil
 				}
 			}
@@ -158,7 +170,7 @@ func (s *eventStream) follow(ctx context.Context, current *attempt, path string)
 		return err
 	}
 	defer response.Body.Close()
-	if !wasOpen && !s.deliver(apiwire.Message{Kind: apiwire.KindProgress, Cursor: *s.query.Cursor}) {
+	if !wasOpen && !s.deliver(apiwire.Message{Kind: apiwire.KindProgress, Cursor: *s.query.Cursor, Signature: s.query.Signature}) {
 		return nil
 	}
 	for reader := apiwire.NewStreamReader(response.Body); !s.isComplete(); {
@@ -184,7 +196,7 @@ func (s *eventStream) follow(ctx context.Context, current *attempt, path string)
 }
 
 func (s *eventStream) deliver(message apiwire.Message) bool {
-	*s.query.Cursor, s.headSeq = message.Cursor, max(s.headSeq, message.HeadSeq, message.Cursor.Seq)
+	*s.query.Cursor, s.query.Signature, s.headSeq = message.Cursor, message.Signature, max(s.headSeq, message.HeadSeq, message.Cursor.Seq)
 	if message.Kind == apiwire.KindStale || message.Kind == apiwire.KindCaughtUp {
 		s.isStale = message.Kind == apiwire.KindStale
 	}

@@ -47,7 +47,7 @@ func FuzzEventRoundTrip(f *testing.F) {
 		cursor := eventlog.NewSigner(eventlog.EpochKey{1}, "store").Sign(eventlog.Cursor{Seq: 7, Hash: 9})
 		message, err := NewStreamReader(iotest.OneByteReader(bytes.NewReader(AppendStreamEvent(nil, &event, cursor)))).ReadMessage()
 		require.NoError(t, err)
-		require.Equal(t, Message{Kind: KindEvent, Event: event, Cursor: cursor.Cursor}, message)
+		require.Equal(t, Message{Kind: KindEvent, Event: event, Cursor: cursor.Cursor, Signature: cursor.Signature}, message)
 
 		event.Seq = 0
 		expected := Push{ClientID: name, BaseSeq: 7, BaseCursor: &cursor, Turn: "1.2", Events: []eventlog.Event{event}}

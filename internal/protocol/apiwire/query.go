@@ -91,7 +91,12 @@ type Query struct {
 
 // ResumeAt returns q with cursor as its start position.
 func (q Query) ResumeAt(cursor eventlog.Cursor) Query {
-	q.Cursor, q.Signature, q.AfterSeq, q.IsFromHead = &cursor, eventlog.Signature{}, nil, false
+	return q.ResumeAtSigned(eventlog.SignedCursor{Cursor: cursor})
+}
+
+// ResumeAtSigned is ResumeAt for a cursor that may prove a loss.
+func (q Query) ResumeAtSigned(signed eventlog.SignedCursor) Query {
+	q.Cursor, q.Signature, q.AfterSeq, q.IsFromHead = &signed.Cursor, signed.Signature, nil, false
 	return q
 }
 

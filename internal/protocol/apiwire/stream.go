@@ -43,8 +43,15 @@ type Message struct {
 	Event eventlog.Event
 	// Cursor resumes the stream after this message.
 	Cursor eventlog.Cursor
+	// Signature is that of Cursor, if the node has sent one.
+	Signature eventlog.Signature
 	// HeadSeq is the latest head that the reader has heard of.
 	HeadSeq uint64
+}
+
+// GetSignedCursor joins Cursor and Signature.
+func (m *Message) GetSignedCursor() eventlog.SignedCursor {
+	return eventlog.SignedCursor{Cursor: m.Cursor, Signature: m.Signature}
 }
 
 // AppendStreamEvent appends the message for event, which ends at cursor.
@@ -125,7 +132,7 @@ func (r *StreamReader) ReadMessage() (Message, error) {
 }
 
 func decodeMessage(kind Kind, id string, data []byte) (Message, error) {
-	cursor, err := eventlog.ParseCursor(id)
+	cursor, err := eventlog.ParseSignedCursor(id)
 	if err != nil {
 		return Message{}, err
 	}
@@ -139,5 +146,5 @@ func decodeMessage(kind Kind, id string, data []byte) (Message, error) {
 	if err != nil {
 		return Message{}, fmt.Errorf("stream message at seq %d: %w", cursor.Seq, err)
 	}
-	return Message{Kind: kind, Event: event.Event, Cursor: cursor, HeadSeq: position.HeadSeq}, nil
+	return Message{Kind: kind, Event: event.Event, Cursor: cursor.Cursor, Signature: cursor.Signature, HeadSeq: position.HeadSeq}, nil
 }

@@ -34,10 +34,10 @@ var ErrNotResumable = errors.New("file cannot be resumed")
 // checkpoint states that the first Size bytes of the file are durable and hold the
 // selected events up to Cursor.
 type checkpoint struct {
-	Version   int             `json:"version"`
-	Selection string          `json:"selection"`
-	Cursor    eventlog.Cursor `json:"cursor"`
-	Size      int64           `json:"size"`
+	Version   int                   `json:"version"`
+	Selection string                `json:"selection"`
+	Cursor    eventlog.SignedCursor `json:"cursor"`
+	Size      int64                 `json:"size"`
 	// Checksum covers the last checksumSize of those bytes, and FileChecksum all. Release 0.2.0 wrote only the first.
 	Checksum     uint32  `json:"checksum"`
 	FileChecksum *uint32 `json:"file_checksum"`
@@ -150,13 +150,13 @@ func (f *ExportFile) computeChecksum(endOffset, maxSize int64) (uint32, error) {
 
 // GetResumeCursor returns the position at which the export continues, if it does.
 // It must be called before Start.
-func (f *ExportFile) GetResumeCursor() (cursor eventlog.Cursor, isResumed bool) {
+func (f *ExportFile) GetResumeCursor() (cursor eventlog.SignedCursor, isResumed bool) {
 	return f.saved.Cursor, f.isResumed
 }
 
 // Start discards the bytes beyond the checkpoint. The caller has verified cursor,
 // which is the resume cursor if there is one.
-func (f *ExportFile) Start(cursor eventlog.Cursor) error {
+func (f *ExportFile) Start(cursor eventlog.SignedCursor) error {
 	if !f.isResumed {
 		// An existing file has kept its mode. That of another owner, or on a file system without modes, cannot change.
 		if err := filemode.RestrictToOwner(f.file.Name()); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) {
@@ -176,7 +176,7 @@ func (f *ExportFile) Start(cursor eventlog.Cursor) error {
 }
 
 // WriteLines appends text, which holds the selected events up to cursor.
-func (f *ExportFile) WriteLines(text []byte, cursor eventlog.Cursor) error {
+func (f *ExportFile) WriteLines(text []byte, cursor eventlog.SignedCursor) error {
 	if f.written.Size == 0 && len(text) > 0 {
 		if err := f.saveFirstBytes(text); err != nil {
 			return err

@@ -20,7 +20,7 @@ func appendToExport(t *testing.T, path, text string) error {
 	}
 	cursor, _ := file.GetResumeCursor()
 	require.NoError(t, file.Start(cursor))
-	require.NoError(t, file.WriteLines([]byte(text), eventlog.Cursor{Seq: cursor.Seq + 1}))
+	require.NoError(t, file.WriteLines([]byte(text), eventlog.SignedCursor{Cursor: eventlog.Cursor{Seq: cursor.Seq + 1}}))
 	return file.Close()
 }
 
@@ -36,9 +36,9 @@ func TestExportResumesBeforeItsFirstCheckpoint(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "export.jsonl")
 		file, err := OpenExportFile(path, "store", false)
 		require.NoError(t, err)
-		require.NoError(t, file.Start(eventlog.Cursor{}))
+		require.NoError(t, file.Start(eventlog.SignedCursor{}))
 		// An unchanged cursor gets no checkpoint, as after a kill.
-		require.NoError(t, file.WriteLines([]byte("1\n2\n"), eventlog.Cursor{}))
+		require.NoError(t, file.WriteLines([]byte("1\n2\n"), eventlog.SignedCursor{}))
 		require.NoError(t, file.Close())
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		require.Equal(t, isOwn, appendToExport(t, path, "") == nil, "%q", content)

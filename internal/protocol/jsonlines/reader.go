@@ -138,10 +138,6 @@ func (d Defaults) validateEvent(event eventlog.Event) error {
 }
 
 // AppendLine appends event and a line break. cursor may be nil.
-func AppendLine(text []byte, event *eventlog.Event, cursor *eventlog.Cursor) []byte {
-	var token *eventlog.SignedCursor
-	if cursor != nil {
-		token = &eventlog.SignedCursor{Cursor: *cursor}
-	}
-	return append(apiwire.AppendEvent(text, event, token, apiwire.FramingLine), '\n')
+func AppendLine(text []byte, event *eventlog.Event, cursor *eventlog.SignedCursor) []byte {
+	return append(apiwire.AppendEvent(text, event, cursor, apiwire.FramingLine), '\n')
 }

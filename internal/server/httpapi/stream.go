@@ -46,8 +46,7 @@ func (s *Server) serveStream(ctx context.Context, current *exchange) error {
 		if err != nil {
 			return fmt.Errorf("header Last-Event-ID: %w", err)
 		}
-		current.query = current.query.ResumeAt(signed.Cursor)
-		current.query.Signature = signed.Signature
+		current.query = current.query.ResumeAtSigned(signed)
 	}
 	read, err := s.startRead(ctx, current)
 	if err != nil {
