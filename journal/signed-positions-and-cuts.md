@@ -62,7 +62,7 @@ Both need old disks on a majority, while a third node keeps the lost events. The
 
 | Find | Cause | Fix |
 |---|---|---|
-| On the third node, a valid cursor got `history_mismatch`, and was reported as a proven loss. | Its replica had stopped for the conflict, but still answered reads of blocks. | It answers none until it is rebuilt. |
+| On the third node, a valid cursor got `history_mismatch`, and was reported as a proven loss. | Its replica had stopped for the conflict, but still answered reads of blocks. | It answers none until it is rebuilt. A first fix waited for the write that records the conflict, which left 2 of 24 runs with the false report. |
 | `accept-data-loss` for that conflict changed no epoch and cut no number. | Only a reset or a proof did. | It treats those partitions like ones with a proof, and first empties the nodes' caches. |
 
 If both histories have the same terms, the conflict shows only at the comparison of hashes, after up to five minutes. Until then the third node answers from its own history.

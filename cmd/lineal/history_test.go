@@ -277,31 +277,32 @@ func TestConflictingReplicaServesNoReadAndItsLossStartsAnEpoch(t *testing.T) {
 	f.pushEventIDs("crew", "kept")
 	stopNodes(1)
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(root)))
-	// Each start raises the term. With equal terms, only the periodic comparison of hashes would find the conflict.
-	var lost eventlog.SignedCursor
-	for seq := 2; seq <= 4; seq++ {
-		for index := range 3 {
-			f.Restart(index)
-		}
-		f.WaitUntilReady()
-		lost = f.pushEventIDs("crew", fmt.Sprint("lost-", seq))
-		stopNodes(lost.Seq)
+	for index := range 3 {
+		f.Restart(index)
 	}
+	f.WaitUntilReady()
+	lost := f.pushEventIDs("crew", strings.Fields("2 3 4 5 6 7 8 9 10 11 12")...)
+	stopNodes(lost.Seq)
 	paths, err := filepath.Glob(filepath.Join(root, "node[12]*"))
 	require.NoError(t, err)
 	for _, path := range paths {
 		require.NoError(t, os.RemoveAll(path))
 		require.NoError(t, os.Rename(filepath.Join(copyDirectory, filepath.Base(path)), path))
 	}
-	f.Restart(0)
-	f.Restart(1)
-	f.WaitUntil(func(context.Context) error {
-		_, err := f.run("", "admin", "assert-disk-current", "--url", f.URL(0))
-		if code, text := f.callStore("/v1/stores/crew/head", ""); err == nil && code != "ok" {
-			err = errors.New(text)
-		}
-		return err
-	})
+	// The second start exceeds the lost history's term, so that the conflict shows at once,
+	// and its generations, so that only node 2 compares its state and stops.
+	for range 2 {
+		f.Stop(1)
+		f.Restart(0)
+		f.Restart(1)
+		f.WaitUntil(func(context.Context) error {
+			_, err := f.run("", "admin", "assert-disk-current", "--url", f.URL(0))
+			if code, text := f.callStore("/v1/stores/crew/head", ""); err == nil && code != "ok" {
+				err = errors.New(text)
+			}
+			return err
+		})
+	}
 	current := f.pushEventIDs("crew", "new-2")
 	f.pushEventIDs("crew", "new-3")
 	f.Restart(2)

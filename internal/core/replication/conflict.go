@@ -48,13 +48,14 @@ func (r *replica) stopIfAppendConflicts(m *replicationpb.RaftMessage) bool {
 
 func (r *replica) stopDiverged(cause error) {
 	record := &replicationpb.ReplicaRecord{Version: formatVersion, ReplicaId: uint64(r.id), IsDiverged: true}
-	r.host.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, isDiverged: true, update: storage.RaftUpdate{Group: r.group, Metadata: mustMarshal(record)}})
+	r.host.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: mustMarshal(record)}})
 	r.discard(cause)
 }
 
-// IsDiverged reports whether the stored events of group are from a conflicting history, until a rebuild has replaced them.
-func (d *Disk) IsDiverged(group uint64) bool {
-	_, isDiverged := d.divergedGroups.Load(group)
+// IsDiverged reports whether the stored events of group are from a conflicting history,
+// until a rebuild has replaced them. Any goroutine may call it.
+func (h *Host) IsDiverged(group uint64) bool {
+	_, isDiverged := h.taskQueues.divergedGroups.Load(group)
 	return isDiverged
 }
 

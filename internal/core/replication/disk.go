@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -17,11 +16,7 @@ import (
 )
 
 // Disk executes a Host's tasks. Tasks of different workers may run concurrently.
-type Disk struct {
-	db *storage.DB
-	// divergedGroups holds the groups whose stored events conflict with those of the other replicas.
-	divergedGroups sync.Map
-}
+type Disk struct{ db *storage.DB }
 
 // NewDisk returns a Disk that uses db.
 func NewDisk(db *storage.DB) *Disk { return &Disk{db: db} }
@@ -95,13 +90,7 @@ func (d *Disk) writeLogs(task *Task) error {
 		}
 	}
 	for index := range task.writes {
-		write := &task.writes[index]
-		if write.isDiverged {
-			d.divergedGroups.Store(write.update.Group, true)
-		} else if write.isBarrier() && write.damage == nil {
-			d.divergedGroups.Delete(write.update.Group)
-		}
-		if write.update.Group == MetadataGroup && write.update.Install != nil && write.damage == nil {
+		if write := &task.writes[index]; write.update.Group == MetadataGroup && write.update.Install != nil && write.damage == nil {
 			write.values, write.damage = d.db.ReadValues(MetadataGroup)
 		}
 	}

@@ -185,6 +185,7 @@ func (h *Host) recordDamage(group uint64, id replicaID, known remnant) {
 	if known.isDiverged() {
 		h.logger.Error("replica has stopped and keeps its data, because its history conflicts with that of its peers; see lineal status", "group", group, "error", known.damage)
 		h.counters.ConflictCount++
+		h.taskQueues.divergedGroups.Store(group, true)
 		// Its peers would stop at that membership too.
 		known.members, id = membership{}, 0
 	} else {

@@ -92,7 +92,6 @@ func (d *Disk) loadGroup(state storage.GroupState, group *storedGroup) (err erro
 	case err != nil || state.Err != nil:
 		return errors.Join(err, state.Err)
 	case record.GetIsDiverged():
-		d.divergedGroups.Store(state.Group, true)
 		return errDiverged
 	case record == nil && state.Applied.Index == 0:
 		return nil

@@ -193,6 +193,7 @@ func TestDivergedReplicaStopsUntilTheOperatorGivesItUp(t *testing.T) {
 			commitEvents(t, c)
 			for _, n := range c.Nodes {
 				require.Equal(t, n == diverged, n.Host.Counters().ConflictCount == 1, "node %d", n.ID)
+				require.Equal(t, n == diverged, n.Host.IsDiverged(0), "node %d", n.ID)
 				values, err := n.DB.ReadValues(0)
 				require.NoError(t, err)
 				require.Equal(t, n == diverged, len(values) == 1, "node %d", n.ID)
@@ -209,6 +210,7 @@ func TestDivergedReplicaStopsUntilTheOperatorGivesItUp(t *testing.T) {
 			values, err := n.DB.ReadValues(0)
 			require.NoError(t, err)
 			require.Empty(t, values)
+			require.False(t, n.Host.IsDiverged(0), "node %d", n.ID)
 		}
 	}
 }

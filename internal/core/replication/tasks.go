@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -54,7 +55,6 @@ type writeItem struct {
 	replica    *replica
 	update     storage.RaftUpdate
 	shouldSync bool
-	isDiverged bool
 	responses  []*raftpb.Message
 	// Set by Disk.Run: the values of an installed metadata snapshot, and damage that prevented the write.
 	values []storage.Value
@@ -117,6 +117,8 @@ type taskQueues struct {
 	snapshots        []snapshotOperation
 	// barrierCounts counts the unfinished barrier writes of each group.
 	barrierCounts map[uint64]int
+	// divergedGroups holds the groups with a conflicting history that no barrier has replaced. Other goroutines read it.
+	divergedGroups sync.Map
 }
 
 func (q *taskQueues) isWriting() bool {
@@ -299,7 +301,10 @@ func (q *taskQueues) completeWrite(write *writeItem) {
 	if r.isClosed {
 		return
 	}
-	r.hasData = r.hasData || write.isBarrier()
+	if write.isBarrier() {
+		r.hasData = true
+		q.divergedGroups.Delete(r.group)
+	}
 	if write.update.Install != nil {
 		r.completeSnapshotWrite(write)
 	}

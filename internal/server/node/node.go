@@ -93,7 +93,7 @@ func (n *Node) createComponents() (err error) {
 	n.disk.directory = dataDirectory{files: n.config.FileSystem, path: n.config.DataDirectory}
 	n.loop = &loop{environment: env, metrics: metrics, disk: n.disk, inbox: newInbox(int(n.config.MemoryBudget / inboxDivisor))}
 	replicas := &replicaReader{environment: env, disk: n.disk, reportDamage: n.loop.reportDamage}
-	replicas.isDiverged = func(group uint64) bool { return n.loop.engine.Disk.IsDiverged(group) }
+	replicas.isDiverged = func(group uint64) bool { return n.loop.engine.Host.IsDiverged(group) }
 	n.calls = newPeerCalls(env, replicas, n.memory)
 	n.Backend = &Backend{environment: env, loop: n.loop, calls: n.calls, replicas: replicas}
 	marks := newEventMarks(n.Backend)
