@@ -41,6 +41,6 @@ Size is a third goal beside count and load, as a share of each node's capacity, 
 
 Volumes from 8 GiB keep their levels.
 
-**A returning node filled its volume and exited.** The manual says to stop a node whose disk alone is full. With 400 MiB, and 120 MB written meanwhile, it exited with `no space left on device` 0.7 s after its restart: the log catch-up took up to four times its size, faster than the measurements every 100 ms. Within the reserve, a follower now stores an eighth of it in events that are already committed. Events in flight have no such limit, since a majority needs them. The space that remains lets the snapshot after a deletion in: the node was intact 21 s after the deletions.
+**A returning node filled its volume and exited.** The manual says to stop a node whose disk alone is full. With 400 MiB, and 120 MB written meanwhile, it exited with `no space left on device` 0.7 s after its restart: the log catch-up took up to four times its size, faster than the measurements every 100 ms. Within the reserve, a follower now stores an eighth of it in events that are already committed. That alone failed in one of two runs: a node that started just above its reserve had accepted too much into memory before its disk showed it. So in the last 2 GiB, each measurement allows a sixteenth of the headroom, less the entries that await their application; without that deduction, one of three runs failed. Events in flight have no such limit, since a majority needs them. The space that remains lets the snapshot after a deletion in: in four of four runs the node kept running, and was intact within 20 s of the deletions. A catch-up of 130 MB on an empty volume of 600 MiB took 2.5 s, and 1.2 s without the limit (one run each).
 
 **Open.** A snapshot that does not fit carries the deletions that would make room. Applying them ahead of the snapshot would leave a state that matches no log position, so the manual names the remedy instead.

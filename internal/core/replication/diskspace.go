@@ -26,15 +26,23 @@ const (
 // reach a majority, or no later entry could commit: neither a deletion, nor the one that a new leader needs for reads.
 const exhaustedAllowance = 4 << 20
 
-// SetDiskSpace reports the free space of this node. While that is low, its followers store at most catchUpSize
-// bytes of events that are already committed. The others are in flight, which the leaders' refusal bounds.
+// SetDiskSpace reports the free space of this node. Until the next call, its followers store at most catchUpSize bytes
+// of events that are already committed, or any amount for 0. The others are in flight, which the leaders' refusal bounds.
 func (h *Host) SetDiskSpace(space DiskSpace, catchUpSize int) {
+	if h.isCatchUpLimited, h.eventAllowance = catchUpSize > 0, catchUpSize; space == DiskSpaceExhausted {
+		h.eventAllowance = exhaustedAllowance
+	} else if h.isCatchUpLimited {
+		// The measurement lacks the committed entries that are not applied yet.
+		for _, r := range h.replicas.values {
+			if r.leader == nil && r.applied.Index < min(r.leaderCommit, r.log.last.Index) {
+				h.eventAllowance -= r.log.cacheSize
+			}
+		}
+	}
 	if h.diskSpace == space {
 		return
 	}
-	if h.diskSpace, h.eventAllowance = space, catchUpSize; space == DiskSpaceExhausted {
-		h.eventAllowance = exhaustedAllowance
-	}
+	h.diskSpace = space
 	for _, p := range h.peers.values {
 		if p.isLive {
 			h.peers.reserveOutbox(p, 0)
@@ -74,7 +82,7 @@ func (h *Host) FindFullNode(group uint64) uint64 {
 // canStoreEntries reports whether a follower has the memory and the disk space for an append. Its leader repeats one that it discards.
 func (r *replica) canStoreEntries(m *replicationpb.RaftMessage) bool {
 	h, entries := r.host, m.Entries
-	isLimited := h.diskSpace == DiskSpaceExhausted || h.diskSpace == DiskSpaceLow && m.Index < m.Commit
+	isLimited := h.diskSpace == DiskSpaceExhausted || h.isCatchUpLimited && m.Index < m.Commit
 	if isLimited && r.group != MetadataGroup && slices.ContainsFunc(entries, hasCommits) {
 		if h.eventAllowance <= 0 {
 			return false

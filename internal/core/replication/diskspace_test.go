@@ -42,6 +42,10 @@ func TestCatchUpTakesOnlyItsShareOfTheReserve(t *testing.T) {
 	require.Greater(t, follower.ReadHead(0).Seq, inFlightSeq)
 	require.Less(t, follower.ReadHead(0).Seq, inFlightSeq+10)
 
+	follower.Host.SetDiskSpace(replication.DiskSpaceAvailable, 1<<20)
+	c.Run(10 * time.Second)
+	require.Less(t, follower.ReadHead(0).Seq, inFlightSeq+20, "just above the reserve")
+
 	follower.Host.SetDiskSpace(replication.DiskSpaceAvailable, 0)
 	waitForConvergence(t, c, groups...)
 }

@@ -128,6 +128,7 @@ type Host struct {
 	taskQueues       taskQueues
 	disk             diskHealth
 	diskSpace        DiskSpace
+	isCatchUpLimited bool
 	eventAllowance   int
 	snapshotSender   snapshotSender
 	snapshotReceiver snapshotReceiver

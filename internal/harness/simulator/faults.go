@@ -275,7 +275,11 @@ func (w *world) fillDisk() bool {
 	setSpace := func(space replication.DiskSpace) {
 		if !target.isStopped {
 			w.log("%s has disk space %d", target.name, space)
-			target.state.Host.SetDiskSpace(space, 4<<10)
+			catchUpSize := 0
+			if space == replication.DiskSpaceLow {
+				catchUpSize = 4 << 10
+			}
+			target.state.Host.SetDiskSpace(space, catchUpSize)
 			target.requestFlush()
 		}
 	}

@@ -13,28 +13,43 @@ const (
 	exhaustionDivisor = 8
 	// A catch-up may store a share of the reserve. Its events take up to four times their size until they are flushed.
 	catchUpDivisor = 8
+	// Near the reserve, it may store a share of the headroom in each interval, because a measurement misses the entries in memory.
+	minUnlimitedHeadroom, headroomDivisor = 2 << 30, 16
 	// A state improves only with a margin of its threshold divided by hysteresisDivisor.
 	hysteresisDivisor = 8
 )
 
 // monitorDiskSpace tells the leaders when to refuse pushes for the sake of this node's disk.
 func (m *Maintenance) monitorDiskSpace() {
-	state := replication.DiskSpaceAvailable
+	state, catchUpSize := replication.DiskSpaceAvailable, 0
 	for isRunning := true; isRunning; isRunning = m.sleep(diskSpaceInterval) {
-		space := m.disk.pebble.MeasureSpace()
-		next := classifyDiskSpace(space, state)
-		if next == state {
+		space, previous, previousSize := m.disk.pebble.MeasureSpace(), state, catchUpSize
+		state = classifyDiskSpace(space, previous)
+		catchUpSize = computeCatchUpSize(space, state)
+		if state != previous {
+			m.logger.Warn("free disk space crossed a threshold", "free_bytes", space.FreeSize, "required_bytes", space.RequiredSize,
+				"is_full", state != replication.DiskSpaceAvailable, "stores_events", state != replication.DiskSpaceExhausted)
+			m.leadership.diskSpace.Store(uint32(state))
+		} else if state != replication.DiskSpaceAvailable || max(catchUpSize, previousSize) == 0 {
 			continue
 		}
-		state = next
-		m.logger.Warn("free disk space crossed a threshold", "free_bytes", space.FreeSize, "required_bytes", space.RequiredSize,
-			"is_full", next != replication.DiskSpaceAvailable, "stores_events", next != replication.DiskSpaceExhausted)
-		m.leadership.diskSpace.Store(uint32(next))
+		next, nextSize := state, catchUpSize
 		m.loop.inbox.add(func(now time.Time) {
-			m.loop.engine.Host.SetDiskSpace(next, int(space.ReserveSize/catchUpDivisor))
+			m.loop.engine.Host.SetDiskSpace(next, nextSize)
 			m.leadership.updateLeadershipPolicy(now)
 		})
 	}
+}
+
+// computeCatchUpSize returns the argument of Host.SetDiskSpace. It holds for one interval above the reserve, and otherwise until the state changes.
+func computeCatchUpSize(space pebblekv.Space, state replication.DiskSpace) int {
+	if state != replication.DiskSpaceAvailable {
+		return int(space.ReserveSize / catchUpDivisor)
+	}
+	if headroom := space.FreeSize - space.RequiredSize; headroom < minUnlimitedHeadroom {
+		return int(headroom/headroomDivisor) + 1
+	}
+	return 0
 }
 
 func classifyDiskSpace(space pebblekv.Space, previous replication.DiskSpace) replication.DiskSpace {

@@ -180,3 +180,21 @@ func TestDeviceKeepsItsEventUntilTheQuotaIsRaised(t *testing.T) {
 	_, metrics = sendRequest(t, http.MethodGet, c.URL(c.FindLeader("crew"))+"/metrics", "")
 	require.Regexp(t, `lineal_stored_bytes [1-9]`, metrics)
 }
+
+func TestReplicaCatchesUpJustAboveItsReserve(t *testing.T) {
+	t.Parallel()
+	c, freeSizes := startMeasuredCluster(t)
+	appendToReplicas(t, c, "store", "first", 0, 1, 2)
+	c.Stop(2)
+	freeSizes[2].Store(1<<30 + 30<<20)
+	for index := range 6 {
+		c.WaitUntil(func(ctx context.Context) error {
+			if response := pushOverHTTP(ctx, c, "store", fmt.Sprint("large-", index), strings.Repeat("x", 1_000_000)); !strings.HasPrefix(response, "200 ") {
+				return errors.New(response)
+			}
+			return nil
+		})
+	}
+	c.Restart(2)
+	require.Len(t, readAgreedLog(t, c, "store", 0, 1, 2), 7)
+}
