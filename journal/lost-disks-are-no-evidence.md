@@ -36,6 +36,8 @@ A participant must be intact. The newest learner may be left out whether it answ
 
 Four indexes with four rules became the last applied entry and the promotion's term. The entry is now kept for every group, single nodes included, and sent with each answer. So one surviving file stops a partition whose disks are all old. The comment that only one of two voters has its applied entries synced was wrong: with asynchronous writes, Raft applies only stable entries.
 
+An independent test restored one copy of all disks twice, each time with `accept-data-loss`. The second reset reused the epoch of the first, which no restored disk knew. Its log stayed below the watermarks, so the next ordinary restart stopped the partition as lost, with one node and with three. A reset now also exceeds the epochs in the watermark file and in the peer file.
+
 ## Conflicts
 
 A diverged replica was rebuilt, which deleted the only copy of its events. It now stops (`conflict.go`). Comparing terms was not enough: in 3 of 12 variants of K148 both histories had the same term, and two of those deleted the majority's replicas. Four changes closed that:

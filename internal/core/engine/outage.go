@@ -31,7 +31,8 @@ func (e *Engine) DescribeReplicas() replication.Status {
 
 // FindHighestTerm returns the highest term of any group that this node has seen. A reset must start above it.
 func (e *Engine) FindHighestTerm() uint64 {
-	return max(e.Host.FindHighestTerm(), e.Relay.FindHighestTerm(), e.Placement().GetEpochStart(replication.MetadataGroup))
+	return max(e.Host.FindHighestTerm(), e.Relay.FindHighestTerm(), e.Placement().GetEpochStart(replication.MetadataGroup),
+		replication.GetEpochStart(e.config.MinMapVersion))
 }
 
 // fenceEarlierEpochs passes the resets in the map on to the Relay.

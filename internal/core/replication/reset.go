@@ -129,6 +129,10 @@ func (h *Host) FindHighestTerm() (term uint64) {
 	for _, known := range h.remnants {
 		term = max(term, known.term, known.members.entry.Term)
 	}
+	// Restored disks may all be from before the last reset.
+	for _, mark := range h.watermarks.Groups {
+		term = max(term, mark.Term, mark.PromotionTerm)
+	}
 	return term
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -98,4 +99,66 @@ func TestWatermarkFilesStopAMajorityOfOldDisks(t *testing.T) {
 	require.NoError(t, err)
 	appendEvent(c, 0, "accepted")
 	require.Equal(t, []string{"copied", "accepted"}, readAgreedLog(t, c, testStoreID, 0, 1, 2))
+}
+
+// The restored disk does not know the epoch of the first acceptance. Only the watermark file does.
+func TestSecondRestoreOfOneCopyStartsALaterEpoch(t *testing.T) {
+	t.Parallel()
+	const lostEventCount = 20
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 1, Configure: usePeerFile})
+	appendEvent(c, 0, "copied")
+	c.Stop(0)
+	copyPath := t.TempDir()
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(c.DataDirectory(0))))
+	c.Restart(0)
+	for epoch := range uint64(2) {
+		for index := range lostEventCount {
+			appendEvent(c, 0, fmt.Sprint("lost-", index))
+		}
+		c.WaitUntil(func(context.Context) error {
+			var stored replication.Watermarks
+			data, readErr := os.ReadFile(getWatermarkPath(c, 0))
+			err := errors.Join(readErr, json.Unmarshal(data, &stored))
+			if minIndex := epoch*replication.ResetGap + lostEventCount; err == nil && stored.Groups[0].Index < minIndex {
+				return fmt.Errorf("the watermark is %+v, expected index %d", stored.Groups[0], minIndex)
+			}
+			return err
+		})
+		restoreDisk(t, c, 0, copyPath)
+		c.Restart(0)
+		waitForProblem(c, 0, "The nodes [1] have lost their data")
+		acceptDataLoss(c, 0)
+	}
+	c.Stop(0)
+	c.Restart(0)
+	appendEvent(c, 0, "restarted")
+	require.Equal(t, []string{"copied", "restarted"}, readAgreedLog(t, c, testStoreID, 0))
+}
+
+// The peer file has a map version of a later epoch if the cluster's nodes have changed since an acceptance.
+func TestAcceptedLossExceedsTheEpochOfThePeerFile(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Configure: usePeerFile})
+	appendEvent(c, 0, "copied")
+	waitForPeerFiles(c, 0, 1, 2)
+	for index := range 3 {
+		c.Stop(index)
+		path := c.DataDirectory(index) + node.PeerFileExtension
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		data = regexp.MustCompile(`"map_version": *\d+`).ReplaceAll(data, fmt.Append(nil, `"map_version":`, replication.ResetGap+1000))
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+	}
+	for index := range 3 {
+		c.Restart(index)
+	}
+	waitForProblem(c, 0, "have lost their data")
+	acceptDataLoss(c, 0)
+	c.WaitUntil(func(ctx context.Context) error {
+		status, err := c.Node(0).Status.DescribeNode(ctx)
+		if err == nil && status.HasOutdatedMap {
+			return errors.New("HasOutdatedMap is true, so the next start would count the disk as lost")
+		}
+		return err
+	})
 }
