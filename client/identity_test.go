@@ -63,6 +63,19 @@ func TestEventThatACopyHasDroppedStaysDropped(t *testing.T) {
 	}
 }
 
+func TestRecoveryFindsTheEventsThatACopyHasPushed(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][2]string{{"random.db", "replaced.db"}, {"replaced.db", "random.db"}} {
+		server := client.Server{URLs: startNode(t)}
+		checkConvergence(t, server, openStore(t, server.URLs, client.Options{Storage: copyStorage(t, "02d9d12f-recovery/"+names[0])}))
+		options := client.Options{Storage: copyStorage(t, "02d9d12f-recovery/"+names[1])}
+		lost := openStore(t, startNode(t), options)
+		confirm(t, lost, newNotes(1)...)
+		require.NoError(t, lost.Close())
+		require.Len(t, checkConvergence(t, server, recoverStore(t, server.URLs, options)), 4)
+	}
+}
+
 func TestSnapshotSkipsNoEventThatACopyHasPushed(t *testing.T) {
 	f := newSnapshotFixture(t)
 	require.NoError(t, openStore(t, f.server.URLs, client.Options{Storage: copyStorage(t, "02d9d12f-recovery/replaced.db")}).WaitUntilSynced(newContext(t)))

@@ -175,7 +175,7 @@ func (s *Store) runSaver() {
 			s.saveChange(change)
 		}
 		// Uploads need no write: losing their checkpoints is the same as a crash before them.
-		if s.storageErr != nil && (len(s.pending) == 0 || !isDiskFull(s.storageErr)) {
+		if s.storageErr != nil && (len(s.pending)+s.machineStatus.RecoveringCount == 0 || !isDiskFull(s.storageErr)) {
 			s.stopSync(s.storageErr)
 		}
 		if group != nil {

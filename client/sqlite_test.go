@@ -176,6 +176,26 @@ func TestFullDiskRefusesCommitsAndUploadsPendingEvents(t *testing.T) {
 	require.Len(t, readLog(t, server), 3)
 }
 
+func TestFullDiskUploadsRecoveredEvents(t *testing.T) {
+	server, storage := client.Server{URLs: startNode(t)}, client.SQLite(newPath(t))
+	original := openStore(t, startNode(t), client.Options{Storage: storage})
+	confirm(t, original, newNotes(3)...)
+	require.NoError(t, original.Close())
+	store, err := client.Open(client.Options{StoreID: storeID, Storage: storage, Server: server})
+	require.NoError(t, err)
+	require.ErrorIs(t, store.WaitUntilSynced(newContext(t)), client.ErrHistoryMismatch)
+	store.GoOffline()
+	require.NoError(t, store.Recover(newContext(t)))
+	require.NoError(t, store.LimitFileSize())
+	_, err = store.Commit(newEvent("note", strings.Repeat("x", 500_000)))
+	require.ErrorIs(t, err, client.ErrStorage)
+
+	store.GoOnline()
+	require.Zero(t, waitForState(t, store, client.StateStopped).PendingCount)
+	require.ErrorIs(t, store.Close(), client.ErrStorage)
+	require.Len(t, readLog(t, server), 3)
+}
+
 func TestSQLiteAllowsOneStoreAtATime(t *testing.T) {
 	path := newPath(t)
 	options := client.Options{StoreID: storeID, Storage: client.SQLite(path)}

@@ -33,6 +33,20 @@ test.each(ORDERS)("the copies %s and %s apply their events once", async (firstNa
   }
 });
 
+test.each(ORDERS)("the events that %s has pushed end the recovery of %s", async (firstName, secondName) => {
+  const [{ url }, lostNode] = [await startOwnNode(), await startOwnNode()];
+  await (await openCopy(firstName, url, { startOffline: false })).waitUntilSynced();
+  const options = { storage: copyStorage(`02d9d12f-recovery/${secondName}`) };
+  const lost = await openDevice("legacy", lostNode.url, options);
+  await lost.waitUntilSynced();
+  await lost.close();
+  const store = await openDevice("legacy", url, options);
+  await expect(store.waitUntilSynced()).rejects.toMatchObject({ code: "history_mismatch" });
+  await store.recover();
+  await store.waitUntilSynced();
+  expect(await readServerLog("legacy", url)).toHaveLength(3);
+});
+
 test.each(ORDERS)("an event that %s has dropped stays dropped for %s", async (firstName, secondName) => {
   const { url } = await startOwnNode();
   for (const store of [

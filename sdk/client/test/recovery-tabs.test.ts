@@ -64,4 +64,25 @@ describeBrowsers(({ loadPage }) => {
     await syncStore(owner);
     expect([...(await readIds(storeId)), ...(await listUnresolvedIds(owner))]).toEqual(ids);
   });
+
+  test("a full quota discards no own event between a mismatch and its recovery", async () => {
+    const [storeId, page] = [createStoreId(), await loadPage()];
+    await page.evaluate((parameters) => tab.open(...parameters), [storeId, getOldNode().url] as const);
+    const ids = await page.evaluate(() => tab.commitRandomNotes(3, 300_000));
+    await page.evaluate(() => tab.store.waitUntilSynced().then(() => tab.store.close()));
+    await page.evaluate((parameters) => tab.open(...parameters), [storeId, getNewNode().url] as const);
+    await expect.poll(() => getState(page)).toEqual(MISMATCH);
+    // After the failed recovery, no node repeats the mismatch.
+    await page.evaluate(() => tab.store.goOffline());
+    const freeSpace = await refuseAdditions(page);
+    await expect(page.evaluate(() => tab.store.recover())).rejects.toThrow("quota");
+    await expect(commitNote(page)).rejects.toThrow("quota");
+    await freeSpace();
+    await expect.poll(async () => (await getState(page)).code).toBeUndefined();
+    await page.evaluate(() => tab.store.goOnline());
+    await expect.poll(() => getState(page)).toEqual(MISMATCH);
+    await page.evaluate(() => tab.store.recover());
+    await syncStore(page);
+    expect(await readIds(storeId)).toEqual(ids);
+  });
 });

@@ -3,7 +3,7 @@ import { expect, test } from "vitest";
 import { type Outcome, sqliteStorage } from "../src/index.js";
 import { openSqliteFile, sqliteFileStorage } from "../src/node.js";
 import { openAsyncDriver } from "./support/async-driver.js";
-import { createTemporaryPath, openDevice, readServerLog, shareNode } from "./support/fixture.js";
+import { createTemporaryPath, openDevice, readServerLog, shareNode, startOwnNode } from "./support/fixture.js";
 import { createNotes, type Events } from "./support/jobs.js";
 import { createStoreId } from "./support/server.js";
 
@@ -109,6 +109,27 @@ test("a full disk refuses commits, and the store stops only after it has uploade
   await expect(store.close()).rejects.toMatchObject(expected);
   await (await openDevice(storeId, getNode().url, { storage: sqliteFileStorage(path) })).waitUntilSynced();
   expect(await readServerLog(storeId, getNode().url)).toHaveLength(3);
+});
+
+test("a full disk stops the store only after it has uploaded its recovered events", async () => {
+  const [storeId, path, { url }] = [createStoreId(), createTemporaryPath(), await startOwnNode()];
+  const original = await openDevice(storeId, getNode().url, { storage: sqliteFileStorage(path) });
+  await original.commitAll(createNotes(3));
+  await original.waitUntilSynced();
+  await original.close();
+  const driver = await openSqliteFile(path);
+  const store = await openDevice(storeId, url, { storage: sqliteStorage(() => driver) });
+  await expect(store.waitUntilSynced()).rejects.toMatchObject({ code: "history_mismatch" });
+  store.goOffline();
+  await store.recover();
+  await driver.execute("PRAGMA max_page_count = 1", []);
+  const dataJson = `{"index":0,"text":"${"x".repeat(500_000)}"}`;
+  await expect(store.commit({ type: "note", dataJson })).rejects.toMatchObject({ code: "storage" });
+
+  store.goOnline();
+  await expect.poll(() => store.getStatus()).toMatchObject({ state: "stopped", pendingCount: 0 });
+  await expect(store.close()).rejects.toMatchObject({ code: "storage" });
+  expect(await readServerLog(storeId, url)).toHaveLength(3);
 });
 
 test("a file that is open, foreign, newer or damaged is refused", async () => {

@@ -112,6 +112,12 @@ export class Replica {
     return (this.#unsaved?.cursor.seq ?? 0) > this.#savedSeq;
   }
 
+  /** The commits without an outcome, and the recovered events that wait for their push. */
+  get pendingCount(): number {
+    const { recovery } = this.machine;
+    return this.pending.length + (recovery ? recovery.events.size - recovery.unresolvedCount : 0);
+  }
+
   get unreportedOutcomeCount(): number {
     return this.#unreported.length;
   }

@@ -89,6 +89,8 @@ export class DeviceRuntime {
   /** Resolves once the current term has ended and the storage is reloaded. */
   #termEnd: Promise<void> | undefined;
   #isOwnerSilent = false;
+  /** Is set from a history mismatch until a node accepts the cursor. Unlike the error, it outlasts the term. */
+  #isHistoryLost = false;
   /** Whether this tab has chosen to end its latest term, because it cannot sync. */
   #hasYielded = false;
   /** Resolves when sync has stopped and the ownership is given up. */
@@ -119,6 +121,7 @@ export class DeviceRuntime {
     const isOwner = () => this.#syncer !== undefined;
     this.saver = new Saver(state, replica, {
       isOwner,
+      isHistoryLost: () => this.#isHistoryLost,
       onSaved: (rows, hasWritten, isReload) => this.#handleSaved(rows, hasWritten, isReload),
       onOwnershipLost: () => this.#term?.abort(),
       onFailure: (error) => this.#stop(error),
@@ -552,6 +555,8 @@ export class DeviceRuntime {
     const status = this.#computeStatus();
     if (areValuesEqual(status, this.#status)) return false;
     this.#status = status;
+    if (status.lastError?.code === "history_mismatch") this.#isHistoryLost = true;
+    else if (status.state === "catching_up" || isAtHead(status.state)) this.#isHistoryLost = false;
     if (status.state === "stopped") this.#haltController.abort(status.lastError);
     else if (this.haltSignal.aborted) this.#haltController = new AbortController();
     return true;
@@ -561,7 +566,6 @@ export class DeviceRuntime {
     const { recoveryCount } = this.replica;
     const link = this.#getLink();
     const { cursor, recovery } = this.replica.machine;
-    const unresolvedCount = recovery?.unresolvedCount ?? 0;
     const { progress, reducedSeq, isViewOutdated } = this.replica;
     const headSeq = Math.max(link.headSeq, progress.headSeq, cursor.seq);
     let { state } = link;
@@ -595,8 +599,8 @@ export class DeviceRuntime {
       isViewOutdated,
       isLoadingSnapshot: snapshotProgress !== undefined,
       callbackLag: cursor.seq - (this.replica.reportedCursor ?? cursor).seq,
-      pendingCount: this.replica.pending.length + (recovery?.events.size ?? 0) - unresolvedCount,
-      unresolvedCount,
+      pendingCount: this.replica.pendingCount,
+      unresolvedCount: recovery?.unresolvedCount ?? 0,
       recoveryCount,
       unrecoverableCount: recovery?.unrecoverableCount ?? 0,
       passedEvents: this.marks.passedEvents,

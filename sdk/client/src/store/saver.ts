@@ -22,6 +22,8 @@ const QUOTA_PROBE_SIZE = 60 << 10;
 
 export interface SaverHost {
   isOwner(): boolean;
+  /** Whether the server has lost the replica's history. The own events may then be the only copy, so none is discarded. */
+  isHistoryLost(): boolean;
   /** Receives the result of each transaction. With isReload, that is all rows. */
   onSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void;
   /** Must end the ownership at once. */
@@ -172,6 +174,7 @@ export class Saver {
   }
 
   #takeCheckpoint(): SavedCheckpoint | undefined {
+    if (this.host.isHistoryLost()) this.#maxOwnSize = Infinity;
     const [deferred, ownSize] = [this.#deferredCheckpoint, this.#maxOwnSize];
     if (deferred || ownSize < Infinity) this.replica.markUnsaved();
     let checkpoint = this.replica.takeCheckpoint();
@@ -302,7 +305,7 @@ export class Saver {
     this.#maxOwnSize = maxSize;
     await this.saveCheckpoint(true);
     await this.runExclusively(async () => {
-      if (!this.#deferredCheckpoint || this.#isReloadDue) return;
+      if (!this.#deferredCheckpoint || this.#isReloadDue || this.host.isHistoryLost()) return;
       const { own } = this.replica;
       own.discardThrough(await this.state.deleteOwnRows(own.createTrimmedCopy(maxSize).discarded.lastSeq));
     });
@@ -329,7 +332,7 @@ export class Saver {
   fail(cause: unknown): LinealError {
     this.error ??= wrapError("storage", `local storage of store "${this.replica.config.storeId}" failed`, cause);
     // Uploads need no write: losing their checkpoints is the same as a crash before them.
-    if (this.error.cause instanceof DiskFullError && this.replica.pending.length > 0) this.host.onDiskFull();
+    if (this.error.cause instanceof DiskFullError && this.replica.pendingCount > 0) this.host.onDiskFull();
     else this.host.onFailure(this.error);
     return this.error;
   }
