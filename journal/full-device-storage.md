@@ -39,6 +39,22 @@ it halves the offline capacity, and the view's changes have no bound in the even
 
 A crash between the two transactions leaves superseded rows. An open skips them, as a tab that follows the logs does.
 
+## Found by an independent test
+
+- **Small rows stalled Chromium.** The tests had filled the quota with rows of 500 KB, which are files. With commits of 50
+  events of about 130 bytes, the usage ended up to 11 MB above a quota of 16 MiB, because of undo logs and LevelDB's
+  log. The reserve then freed nothing usable, or the first part of the upload took it. Everything was uploaded, but commits
+  failed for the whole 40 to 50 s of two runs (4 and 16 MiB), and until a reload in a third. Release 0.3.0 took 15 and 20 s, probably because its
+  early deletions wrote enough for a compaction. `clear()` of an object store started none, nor did the deletion of a missing
+  database. Creating and deleting one does, so each retry now does that in Chromium. With quotas of 4, 8, 12 and 16 MiB, commits
+  worked again 9, 11, 14 and 19 s after the start of the upload (one run each, polled every 3 s). Without that, the new test failed in one of two runs.
+- **A refused commit discarded own events after a mismatch,** when they were the only copy: 4 of 7 acknowledged events were
+  lost. A mismatch used to end the ownership, and with it all discards. The tab now remembers the mismatch until a node
+  accepts its cursor. It is not stored, so a reload without a connection can still discard, and counts that.
+- **A full SQLite disk stopped the store before its recovered events were pushed,** because only pending rows were counted.
+- Not fixed, and safe: a recovery copies the own events before it deletes them, so 2.8 MB of them could not be recovered in a quota of 8 MiB
+  that also held the retained events. A file of 0.3.0 that was closed cleanly does not open on a full tmpfs, because of its migration.
+
 ## SQLite
 
 An open writes a marker and copies the WAL into the main file, so that later overwrites are noticed. If either fails, the

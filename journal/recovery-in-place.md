@@ -33,6 +33,13 @@ An event of a lost history is pushed only as it is. If its replay would drop, re
 - Recovered events may be reordered, and a new commit that needs an unresolved event is dropped.
 - A retry replays all unresolved events. Two are 100 ms apart, plus 1 ms for each 8 events.
 
+## Independent test
+
+Two Go and two TypeScript processes began on 0.3.0, were upgraded, and were killed at random, also right after `recover`, while
+`lineal dev --from` restored one of the last four backups 6 or 7 times. Some runs had dependencies between devices, and cloned files. Three
+runs with 29,360 events lost, repeated or split no commit. Only dependencies changed a device's order. The faults at a full
+storage are in [full-device-storage.md](full-device-storage.md).
+
 ## Measurements
 
 One device recovers 50,000 events of about 250 bytes onto an empty node, with SQLite, on three cores of a busy machine. The TypeScript runs alternated.

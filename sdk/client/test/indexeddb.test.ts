@@ -311,6 +311,23 @@ describeBrowsers((fixture) => {
       expect(await getState(page)).toMatchObject({ seq: 4, eventCount: 4, pendingCount: 0 });
     });
 
+    test.runIf(browserName === "chromium")("a store that small rows have filled commits after its upload", async () => {
+      const storeId = createStoreId();
+      const page = await openStore(await (await limitQuota(fixture, undefined, 4 << 20))(), storeId);
+      const fillWithSmallRows = async (length: number) => {
+        const createNote = () => {
+          const dataJson = `{"index":0,"text":"${crypto.randomUUID()}${crypto.randomUUID()}"}`;
+          return { type: "note", dataJson } as const;
+        };
+        for (;;) await tab.store.commitAll(Array.from({ length }, createNote));
+      };
+      for (const length of [50, 1])
+        await expect(page.evaluate(fillWithSmallRows, length)).rejects.toThrow(/storage quota/);
+      await syncStore(page);
+      await expect.poll(() => page.evaluate(countRows, [storeId, "pending"] as const)).toBe(0);
+      await expect.poll(() => page.evaluate(() => tab.commitRandomNotes(1, 0))).toHaveLength(1);
+    });
+
     test.each(["stays open", "is opened again", "has two tabs"])(
       "a full store that %s uploads its events",
       async (mode) => {

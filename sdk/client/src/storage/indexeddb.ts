@@ -10,7 +10,7 @@ import {
   type StorageBackend,
 } from "./database.js";
 import { IndexedDbConnection, type Operation } from "./indexeddb-connection.js";
-import { RESERVE_STORE_NAME } from "./indexeddb-open.js";
+import { RESERVE_STORE_NAME, waitForResult } from "./indexeddb-open.js";
 import { BrowserTabGroup } from "./tab-group.js";
 
 /** Firefox fails a request whose result has about 256 MiB. A row has up to about 1 MiB. */
@@ -67,6 +67,18 @@ function createIncompressibleBytes(size: number): Uint8Array {
   for (let offset = 0; offset < size; offset += MAX_RANDOM_SIZE)
     crypto.getRandomValues(bytes.subarray(offset, offset + MAX_RANDOM_SIZE));
   return bytes;
+}
+
+/**
+ * Chromium counts deleted rows and undo logs against the quota until a compaction, which a full site cannot
+ * cause by writing. The deletion of any database starts one. The name is unique, so that no other tab can block it.
+ */
+async function compactStorage(): Promise<void> {
+  if (!navigator.userAgent?.includes("Chrome")) return;
+  const name = `lineal-compaction-${crypto.randomUUID()}`;
+  const request = indexedDB.open(name);
+  request.onsuccess = () => request.result.close();
+  await waitForResult(indexedDB.deleteDatabase(name)).catch(() => {});
 }
 
 function listAdditions({ append }: Batch): Operation[] {
@@ -149,6 +161,7 @@ class IndexedDatabase implements Database {
     if (batch.mayUseReserve) {
       this.#reserveTermSignal = undefined;
       await this.#freeSpace(RESERVE_KEYS.map((key) => [RESERVE_STORE_NAME, (store) => store.delete(key)]));
+      await compactStorage();
     }
     if (needsSeparateDeletion(batch)) {
       await this.tabs.runOwnerTransaction(additions, []);
@@ -194,7 +207,7 @@ class IndexedDatabase implements Database {
     await this.connection.migrateDatabase();
     const deleteProbe: Operation = [RESERVE_STORE_NAME, (store) => store.delete(PROBE_KEY)];
     // Chromium measures the site's usage again only after a transaction has succeeded.
-    if (size > 0) await this.#freeSpace([deleteProbe]);
+    if (size > 0) await this.#freeSpace([deleteProbe]).then(compactStorage);
     await this.#requireReserve();
     if (size === 0) return;
     const bytes = createIncompressibleBytes(size);
