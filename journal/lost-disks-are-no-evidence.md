@@ -30,6 +30,8 @@ The missing voter keeps its replica and catches up. Emptying it when it returns 
 
 The model found that a participant's old copy forgets the order's term, and can elect the missing voter in that same term while the learner is silent. The applied watermark lags by 0.5 s and does not cover that. So the term is stored in the watermark file before the order starts. Without that file the case remains (the model fails without `WITH_WATERMARKS`); it is two old copies of three.
 
+The simulator missed the planted bug `forget_promotion` in 3,000 seeds: its periodic watermarks exposed the old copy anyway, or the promoted node returned too early. An old copy after an assertion now has the watermarks of that assertion, and restarts at once while that node is isolated. 3 of the first 1,333 seeds catch the bug.
+
 A participant must be intact. The newest learner may be left out whether it answers or not, which closes K317 for five replicas too.
 
 ## Watermarks
@@ -56,3 +58,7 @@ Two histories of several voters can still share their terms. Their replicas then
 - Restoring a data directory on purpose, also a single node's, needs `accept-data-loss`.
 - A restart that coincides with a wiped voter and an unrelated node that is down needs the metadata group or an assertion (K133).
 - The model's runs with old disks are larger: the exclusion takes 8.5 million states.
+
+## Slow probes of the audit
+
+HTTP probes of `audit -faults outage` had exceeded 30 s on three busy cores. On five shared cores, seed 3 had no violation, and the longest took 26.7 s. Every probe above 10 s was on a store under load, where it read up to 6,900 events of backlog and waited up to 15 s for one push. The probes of idle stores and those of devices took at most 9.1 s, so no partition was stalled.

@@ -38,10 +38,12 @@ type node struct {
 	// peerRecord is the peer file, or nil. It is on another volume, and so outlives engine.
 	peerRecord *startup.PeerRecord
 	// oldPeerRecord and oldWatermarks are as old as backup.
-	oldPeerRecord  *startup.PeerRecord
-	oldWatermarks  replication.Watermarks
-	hasForeignDisk bool
-	engine, backup *kv.Memory
+	oldPeerRecord *startup.PeerRecord
+	oldWatermarks replication.Watermarks
+	// assertionWatermarks is the content of the watermark file at the last assertion.
+	assertionWatermarks replication.Watermarks
+	hasForeignDisk      bool
+	engine, backup      *kv.Memory
 	// watermarks is on another volume, and so outlives engine.
 	watermarks        replication.Watermarks
 	hasLostWatermarks bool

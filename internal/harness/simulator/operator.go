@@ -69,6 +69,7 @@ func (w *world) runAssertion(via *node) {
 		}
 		running.state.Host.PreparePromotions(plan.Promotions[running.id]...)
 		running.storeWatermarks()
+		running.assertionWatermarks = running.watermarks
 		running.state.Manager.AssertDiskIsCurrent(true)
 		if outage.StartPromotions(running.state.Host, plan.Promotions[running.id]) > 0 {
 			w.cover("operator: learner promoted")

@@ -65,10 +65,10 @@ func (w *world) failVotersAndAssert(failing []*node, remaining, excluded *node) 
 			w.scheduleRepair(outageTime, voter.start)
 		}
 	}
-	if w.drawChance(0.5) && !remaining.isStopped {
+	if w.drawChance(0.8) && !remaining.isStopped {
 		remaining.backup = remaining.engine.Crash(0)
 	}
-	if excluded.start(); w.drawChance(0.5) {
+	if excluded.start(); w.drawChance(0.8) {
 		w.schedule(nil, outageTime-time.Millisecond, func() { w.loseDiskAfterAssertion(remaining, excluded) })
 	}
 	for delay := commandInterval / 2; delay < outageTime; delay += commandInterval {
@@ -80,7 +80,11 @@ func (w *world) assertAndDisturb(remaining, excluded *node) {
 	if w.isCalm || !w.isEveryDiskCurrent() {
 		return
 	}
-	if w.runAssertion(remaining); !w.hasBypassedVoter() || w.drawChance(0.85) {
+	if w.runAssertion(remaining); !w.hasBypassedVoter() {
+		return
+	}
+	// The bypassed voter lacks these events.
+	if drawItem(&w.scheduler, w.writers...).commit(); w.drawChance(0.85) {
 		return
 	}
 	w.schedule(nil, w.drawDuration(0, commandInterval), func() {
@@ -106,6 +110,12 @@ func (w *world) loseDiskAfterAssertion(target, isolated *node) {
 	if w.loseDisk(target, replacement) {
 		if w.cover("operator: disk lost after an assertion"); isEmpty && w.drawChance(0.8) {
 			target.watermarks, target.hasLostWatermarks = replication.Watermarks{}, true
+		} else if !isEmpty && target.assertionWatermarks.Groups != nil {
+			// The periodic writes may lag or fail. Only the one before the promotion is awaited.
+			target.watermarks = target.assertionWatermarks
+			// It must meet the returning voters while the promoted node is away.
+			w.isolateNode(isolated, 4*time.Second)
+			target.start()
 		}
 		w.isolateNode(isolated, w.drawDuration(0, 8*time.Second))
 	}

@@ -3,6 +3,7 @@
 package simulator
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
@@ -51,13 +52,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(string(bug), func(t *testing.T) {
 			planted.Activate(bug)
 			defer planted.Activate("")
-			for seed := range uint64(maxPlantedSeedCount) {
-				violations := Run(seed, nil).Violations
-				if index := slices.IndexFunc(violations, func(violation checker.Violation) bool { return slices.Contains(rules, violation.Rule) }); index >= 0 {
-					t.Logf("seed %d: %v", seed, violations[index])
-					planted.Activate("")
-					require.Empty(t, Run(seed, nil).Violations)
-					return
+			batchSize := 4 * runtime.GOMAXPROCS(0)
+			for firstSeed := 0; firstSeed < maxPlantedSeedCount; firstSeed += batchSize {
+				for _, result := range RunSeeds(t.Context(), uint64(firstSeed), min(batchSize, maxPlantedSeedCount-firstSeed), batchSize).Failures {
+					if index := slices.IndexFunc(result.Violations, func(violation checker.Violation) bool { return slices.Contains(rules, violation.Rule) }); index >= 0 {
+						t.Logf("seed %d: %v", result.Seed, result.Violations[index])
+						planted.Activate("")
+						require.Empty(t, Run(result.Seed, nil).Violations)
+						return
+					}
 				}
 			}
 			t.Fatalf("none of %d seeds broke one of %v", maxPlantedSeedCount, rules)
