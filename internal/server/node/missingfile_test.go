@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,7 +45,9 @@ func TestRepairNoticesAFileThatIsDeletedWhileItWaits(t *testing.T) {
 	var shouldFailOpen atomic.Bool
 	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1, Configure: func(config *node.Config) {
 		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpOpen && filepath.Ext(operation.Path) == ".sst" && shouldFailOpen.Swap(false) {
+			isTableOpen := operation.Kind == errorfs.OpOpen && filepath.Ext(operation.Path) == ".sst"
+			// The latency probe opens tables too, and would use up the one failure.
+			if isTableOpen && !bytes.Contains(debug.Stack(), []byte("readProbe")) && shouldFailOpen.Swap(false) {
 				return os.ErrNotExist
 			}
 			return nil
