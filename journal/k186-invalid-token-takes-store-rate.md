@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** Such a push reaches the leader before its refusal, and counts in the metric of refusals even if it commits.
 
-**During an upgrade.** A leader of 0.2.0 ignored the flag and committed the push. Through an upgraded node, the other writers made no commit in 3 of 3 runs of [the script](../repro/serving/invalid-token-during-upgrade/README.md). The events of such a push now travel in a new field, so that leader sees none and refuses it, and the node answers 429. The other writers made 15 to 20 commits each, and 14 to 19 in the control. `TestLeaderThatIgnoresRequiresTurnSeesNoRecords` failed before that. Until its leader is upgraded, a push with a valid token gets 429 beyond the rate too, as in 0.2.0.
+**During an upgrade.** A leader of 0.2.0 ignored the flag and committed the push. Through an upgraded node, the other writers made no commit in 3 of 3 runs of the script `repro/serving/invalid-token-during-upgrade` of 02d9d12f. The events of such a push now travel in a new field, so that leader sees none and refuses it, and the node answers 429. The other writers made 15 to 20 commits each, and 14 to 19 in the control. `TestLeaderThatIgnoresRequiresTurnSeesNoRecords` failed before that. Until its leader is upgraded, a push with a valid token gets 429 beyond the rate too, as in 0.2.0.

@@ -162,10 +162,12 @@ describeBrowsers(({ browserName, loadPage }) => {
     const stale = await loadPage();
     await stale.evaluate(() => {
       const request = navigator.locks.request.bind(navigator.locks);
+      let requestCount = 0;
       navigator.locks.request = ((name: string, options: LockOptions, hold: (lock: object | null) => unknown) => {
         if (!name.startsWith("lineal:")) return request(name, options, hold);
-        Reflect.deleteProperty(navigator.locks, "request");
-        return Promise.resolve(hold({}));
+        if (++requestCount === 1) return Promise.resolve(hold({}));
+        Reflect.set(globalThis, "hasEndedFirstTerm", true);
+        return request(name, options, hold);
       }) as LockManager["request"];
     });
     await openTab(storeId, getNode().url, false, stale);
@@ -175,7 +177,9 @@ describeBrowsers(({ browserName, loadPage }) => {
     expect(await listOwnership()).toEqual([true, true]);
     const ids = await Promise.all(pages.map((page, index) => commitEach(page, createNotes(20, 20 * index))));
     for (const page of pages) await page.evaluate(() => Promise.all(tab.receipts.map((receipt) => receipt.wait())));
-    await expect.poll(listOwnership).toEqual([false, true]);
+    await expect.poll(() => stale.evaluate(() => Reflect.get(globalThis, "hasEndedFirstTerm"))).toBe(true);
+    // The successor reloads if it finds a row that the stale owner has pushed, so either tab may hold the lock now.
+    await expect.poll(async () => (await listOwnership()).toSorted()).toEqual([false, true]);
     expect((await listServerIds(storeId)).toSorted()).toEqual(ids.flat().toSorted());
     const expected = await replayFromStart(storeId);
     for (const page of [...pages, await openTab(storeId, getNode().url, true)])
