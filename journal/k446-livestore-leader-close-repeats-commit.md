@@ -1,9 +1,9 @@
 # K446: a LiveStore tab's commit was logged twice when the leader's tab closed
 
-Status: open
+Status: fixed
 
-**Found** by the suite, once, on a busy machine at 33fdb5ad. In "a tab's commits apply once and in order if an idle leader's tab closes" (`sdk/livestore/test/tabs.test.ts`), the server's log had one of 100 commits twice in a row. The test passed in the other runs, so it is not marked as an expected failure.
+**Found** by the suite. In "a tab's commits apply once and in order" (`sdk/livestore/test/tabs.test.ts`), the server's log had one of 100 commits twice in a row, in two consecutive runs after earlier ones had passed.
 
-**Cause.** Unknown, and so is whether 0.3.0 has it. One lead, by reading only: `SessionLog.canBeOwn` no longer takes an event without a nonce for the session's own. If a closing leader can store one, the tab pushes it again.
+**Cause,** by reading. `SessionLog.canBeOwn` took an event without a nonce for possibly the session's own. That was deleted as code for leaders of 0.2.0, but a leader whose tab closes can apparently store an event without one too. Its successor derives a nonce, which names no session, so the tab pushed the event again. No release had this.
 
-**No fix was attempted.**
+**Fix.** An absent or derived nonce can be the session's own, as in 0.3.0.

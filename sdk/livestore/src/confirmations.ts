@@ -18,7 +18,7 @@ const PLACEHOLDER_CONTENT = { name: "lineal/confirmed", args: null };
 /** Reports whether an event of the leader can be the confirmation of a session's commit. */
 export type OriginCheck = (event: LocalEvent) => boolean;
 
-const DERIVED_NONCE_PREFIX = "derived/";
+export const DERIVED_NONCE_PREFIX = "derived/";
 
 /** Has the payloads that prepareSessionMerge has returned. */
 let preparationByPayload: WeakMap<object, (syncState: SyncState.SyncState) => void> | undefined;

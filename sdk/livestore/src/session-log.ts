@@ -1,6 +1,6 @@
 // A new leader lacks the updates that the old one stored but did not deliver. The session derives them from the log.
 import { EventSequenceNumber } from "@livestore/common/schema";
-import { createSessionToken, getNonce } from "./confirmations.js";
+import { createSessionToken, DERIVED_NONCE_PREFIX, getNonce } from "./confirmations.js";
 import { createAdvance, type LeaderStatus, type LocalEvent, type SeqNum, type Update } from "./handshake.js";
 import { hasRemoteMetadata, hasSameContent, isSameEvent } from "./local-log.js";
 
@@ -39,9 +39,11 @@ export class SessionLog {
     return this.#head;
   }
 
-  /** A closed tab can have pushed an equal event with this sessionId. */
+  /** A closed tab can have pushed an equal event with this sessionId. An absent or derived nonce names no session. */
   canBeOwn(event: LocalEvent): boolean {
-    return this.#hasPushed && (this.#hasPushedWithoutPrefix || !!getNonce(event)?.startsWith(this.noncePrefix));
+    const nonce = getNonce(event) ?? DERIVED_NONCE_PREFIX;
+    const canMatch = nonce.startsWith(this.noncePrefix) || nonce.startsWith(DERIVED_NONCE_PREFIX);
+    return this.#hasPushed && (this.#hasPushedWithoutPrefix || canMatch);
   }
 
   /** Call it as the session sends batch. */
