@@ -447,5 +447,5 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K442](k442-livestore-triggers-leave-stale-results.md) | fixed | SQL triggers leave stale LiveStore results |
 | [K443](k443-livestore-registry-opens-twice.md) | upstream | LiveStore's registry opens a store twice |
 | [K444](k444-reassigned-node-exits-after-restart.md) | fixed | A node with a reassigned ID exits after an immediate restart |
-| [K445](k445-livestore-conflict-rollback-strands-commits.md) | **open** | A conflict with the resolution `ROLLBACK` strands a LiveStore device's commits |
+| [K445](k445-livestore-conflict-rollback-strands-commits.md) | fixed | A conflict with the resolution `ROLLBACK` strands a LiveStore device's commits |
 | [K446](k446-livestore-leader-close-repeats-commit.md) | fixed | A LiveStore tab's commit was logged twice when the leader's tab closed |

@@ -3,6 +3,7 @@
 import { LinealError } from "@lineal/client";
 import { SystemTables } from "@livestore/common/schema";
 import type { Leader } from "./local-log.js";
+import { maskQuotedText } from "./sql-text.js";
 
 const COLLATION_PROBLEM = "has a primary key with a collation; remove COLLATE";
 
@@ -49,8 +50,9 @@ const KEYWORD_RULES: readonly (readonly [pattern: RegExp, problem: string])[] = 
   [/\bAUTOINCREMENT\b/i, "has an autoIncrement column; remove autoIncrement, and put IDs in the events"],
   [/\bPRIMARY\s+KEY\s*\([^)]*\bCOLLATE\b/i, COLLATION_PROBLEM],
   [/(?<!\bNOT\s+)\bDEFERRABLE\s+INITIALLY\s+DEFERRED\b/i, "has a deferred foreign key; make it immediate"],
+  // Such a conflict also rolls back the savepoints of a rebase.
+  [/\bON\s+CONFLICT\s+ROLLBACK\b/i, "has a constraint with ON CONFLICT ROLLBACK; remove that clause"],
 ];
-const QUOTED_OR_COMMENT_PATTERN = /'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--.*|\/\*[\s\S]*?\*\//g;
 
 const OBJECTS = `(SELECT *, FALSE AS is_temporary FROM sqlite_master UNION ALL SELECT *, TRUE FROM sqlite_temp_master)`;
 
@@ -62,7 +64,7 @@ export function checkSchema({ dbState, schema }: Leader): void {
      WHERE type = 'table' AND name NOT GLOB 'sqlite_*' AND name != '${SystemTables.SESSION_CHANGESET_META_TABLE}'`,
   );
   const problems = tables.flatMap(({ name, sql, ruleIndex }) => {
-    const keywords = sql.replace(QUOTED_OR_COMMENT_PATTERN, " ");
+    const keywords = maskQuotedText(sql);
     const rule = TABLE_RULES[ruleIndex ?? -1] ?? KEYWORD_RULES.find(([pattern]) => pattern.test(keywords));
     return rule ? [`table "${name}" ${rule[1]}`] : [];
   });

@@ -5,6 +5,7 @@ import { getExecStatementsFromMaterializer, type SqliteDb } from "@livestore/com
 import type { LiveStoreEvent, LiveStoreSchema } from "@livestore/common/schema";
 import { Schema } from "@livestore/utils/effect";
 import { FAILED_PREFIX, removePrefix } from "./event-names.js";
+import { replaceRollbackWithAbort } from "./sql-text.js";
 
 type Event = LiveStoreEvent.Client.Encoded;
 
@@ -105,7 +106,9 @@ export function runMaterializer(database: SqliteDb, schema: LiveStoreSchema, eve
       dbState: { ...database, select },
       event: { decoded: undefined, encoded: event },
     });
-    for (const { statementSql, bindValues } of statements) runSql(() => database.execute(statementSql, bindValues));
+    for (const { statementSql, bindValues } of statements) {
+      runSql(() => database.execute(replaceRollbackWithAbort(statementSql), bindValues));
+    }
     return undefined;
   } catch (cause) {
     if (storageError) throw storageError;

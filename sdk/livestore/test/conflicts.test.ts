@@ -65,6 +65,7 @@ test.each([
   ["CREATE TABLE t (a INTEGER PRIMARY KEY, b REFERENCES stops ON UPDATE SET NULL)", "a foreign key with an action"],
   ["CREATE TABLE t (a INTEGER PRIMARY KEY, b REFERENCES stops (position))", "a foreign key to a unique index"],
   ["CREATE TABLE t (a INTEGER PRIMARY KEY, b REFERENCES t DEFERRABLE INITIALLY DEFERRED)", "a deferred foreign key"],
+  ["CREATE TABLE t (a INTEGER PRIMARY KEY ON CONFLICT ROLLBACK)", "a constraint with ON CONFLICT ROLLBACK"],
   ["CREATE TEMPORARY TABLE t (a INTEGER PRIMARY KEY)", "temporary"],
   ["CREATE VIRTUAL TABLE t USING bytecode", "a virtual table"],
   ["CREATE TRIGGER r AFTER DELETE ON stops BEGIN SELECT 1; END", 'the trigger "r"'],
@@ -165,6 +166,34 @@ test.each([false, true])(
     }
   },
 );
+
+test.each([
+  "INSERT OR ROLLBACK INTO stops VALUES ($id, $first)",
+  "insert or /* ' */ rollback into stops values ($id, $first)",
+  "INSERT INTO stops VALUES ('new', $first); UPDATE OR ROLLBACK stops SET id = $id WHERE id = 'new'",
+])("a conflict in %s blocks no later event", async (template) => {
+  const [storeId, directory, { url }] = [createStoreId(), createDirectory(), node];
+  const [schema, rebuiltSchema] = [createSchema(), createSchema({ extraTables })];
+  for (const { state } of [schema, rebuiltSchema]) {
+    state.materializers.set("stopAdded", ({ id, first }: Args) => {
+      const statements = template.replace("$id", `'${id}'`).replace("$first", `${first}`).split("; ");
+      return statements.map((sql) => ({ sql, bindValues: {}, writeTables: new Set(["stops"]) }));
+    });
+  }
+  const [duplicate, later] = [createArgs("duplicate", "p", 2), createArgs("later", "INSERT OR ROLLBACK", 3)];
+  await commitOffline(storeId, { directory, schema }, ["stopAdded", duplicate], ["stopAdded", later]);
+  await pushRemoteEvent(storeId, "stopAdded", createArgs("remote", "p", 1));
+  const device = await openRouteDevice(storeId, { directory, url, schema });
+  await device.waitForHead(3);
+  const expectedLog = ["stopAdded remote", "lineal/failed/stopAdded duplicate", "stopAdded later"];
+  expect(await describeLog(storeId, url)).toEqual(expectedLog);
+  expect(device.readRows("stops")).toEqual(["INSERT OR ROLLBACK:3", "p:1"]);
+  await device.close();
+
+  // A rebuild runs each confirmed event with the replaced keyword, and must not change the literal.
+  const rebuilt = await openRouteDevice(storeId, { directory, url, schema: rebuiltSchema });
+  expect(rebuilt.readRows("stops")).toEqual(["INSERT OR ROLLBACK:3", "p:1"]);
+});
 
 test("a commit that fails in the session's rebase blocks no other, also during boot", async () => {
   const [storeId, { url }] = [createStoreId(), node];
