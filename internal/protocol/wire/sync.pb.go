@@ -267,6 +267,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Ping
 	//	*ClientMessage_ClockRequest
 	//	*ClientMessage_HeadRequest
+	//	*ClientMessage_ContactInterval
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -408,6 +409,15 @@ func (x *ClientMessage) GetHeadRequest() *HeadRequest {
 	return nil
 }
 
+func (x *ClientMessage) GetContactInterval() *ContactInterval {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_ContactInterval); ok {
+			return x.ContactInterval
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -456,6 +466,10 @@ type ClientMessage_HeadRequest struct {
 	HeadRequest *HeadRequest `protobuf:"bytes,31,opt,name=head_request,json=headRequest,proto3,oneof"`
 }
 
+type ClientMessage_ContactInterval struct {
+	ContactInterval *ContactInterval `protobuf:"bytes,110,opt,name=contact_interval,json=contactInterval,proto3,oneof"`
+}
+
 func (*ClientMessage_Hello) isClientMessage_Body() {}
 
 func (*ClientMessage_Push) isClientMessage_Body() {}
@@ -478,6 +492,8 @@ func (*ClientMessage_ClockRequest) isClientMessage_Body() {}
 
 func (*ClientMessage_HeadRequest) isClientMessage_Body() {}
 
+func (*ClientMessage_ContactInterval) isClientMessage_Body() {}
+
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -496,6 +512,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Move
 	//	*ServerMessage_Clock
 	//	*ServerMessage_Head
+	//	*ServerMessage_ContactInterval
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -664,6 +681,15 @@ func (x *ServerMessage) GetHead() *Head {
 	return nil
 }
 
+func (x *ServerMessage) GetContactInterval() *ContactInterval {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_ContactInterval); ok {
+			return x.ContactInterval
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -724,6 +750,10 @@ type ServerMessage_Head struct {
 	Head *Head `protobuf:"bytes,31,opt,name=head,proto3,oneof"`
 }
 
+type ServerMessage_ContactInterval struct {
+	ContactInterval *ContactInterval `protobuf:"bytes,110,opt,name=contact_interval,json=contactInterval,proto3,oneof"`
+}
+
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Frame) isServerMessage_Body() {}
@@ -751,6 +781,8 @@ func (*ServerMessage_Move) isServerMessage_Body() {}
 func (*ServerMessage_Clock) isServerMessage_Body() {}
 
 func (*ServerMessage_Head) isServerMessage_Body() {}
+
+func (*ServerMessage_ContactInterval) isServerMessage_Body() {}
 
 // A ClientMessage with a Push or a Replay, in the structured encoding from its initial state.
 type Structured struct {
@@ -826,9 +858,18 @@ type Hello struct {
 	// Must be true. A node refuses a device that does not know Block.is_partial with "upgrade_required".
 	AcceptsPartialBlocks bool `protobuf:"varint,21,opt,name=accepts_partial_blocks,json=acceptsPartialBlocks,proto3" json:"accepts_partial_blocks,omitempty"`
 	// The latest Heartbeat.signed_head that the device has stored.
-	SignedHead    []byte `protobuf:"bytes,40,opt,name=signed_head,json=signedHead,proto3" json:"signed_head,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SignedHead []byte `protobuf:"bytes,40,opt,name=signed_head,json=signedHead,proto3" json:"signed_head,omitempty"`
+	// The 32-bit FNV-1a hashes of the URLs that the app has configured. A node may name these
+	// to the device, and others only if its operator has declared them reachable.
+	UrlHashes []uint32 `protobuf:"fixed32,110,rep,packed,name=url_hashes,json=urlHashes,proto3" json:"url_hashes,omitempty"`
+	// Forbids the node to name those others.
+	AcceptsOnlyListedUrls bool `protobuf:"varint,111,opt,name=accepts_only_listed_urls,json=acceptsOnlyListedUrls,proto3" json:"accepts_only_listed_urls,omitempty"`
+	// The device knows Move.is_optional, and accepts such a Move whatever accepts_redirect is.
+	AcceptsOptionalMove bool `protobuf:"varint,112,opt,name=accepts_optional_move,json=acceptsOptionalMove,proto3" json:"accepts_optional_move,omitempty"`
+	// If not 0, the same as a ContactInterval after Hello.
+	ContactIntervalMs uint32 `protobuf:"varint,113,opt,name=contact_interval_ms,json=contactIntervalMs,proto3" json:"contact_interval_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -945,6 +986,81 @@ func (x *Hello) GetSignedHead() []byte {
 	return nil
 }
 
+func (x *Hello) GetUrlHashes() []uint32 {
+	if x != nil {
+		return x.UrlHashes
+	}
+	return nil
+}
+
+func (x *Hello) GetAcceptsOnlyListedUrls() bool {
+	if x != nil {
+		return x.AcceptsOnlyListedUrls
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsOptionalMove() bool {
+	if x != nil {
+		return x.AcceptsOptionalMove
+	}
+	return false
+}
+
+func (x *Hello) GetContactIntervalMs() uint32 {
+	if x != nil {
+		return x.ContactIntervalMs
+	}
+	return 0
+}
+
+// From a device, asks how often the node writes to it. From a node, names the interval that holds from now on.
+// Below 5 s, the node adds empty envelopes, so that it is never silent for longer. From 5 s, it sends events and
+// heartbeats only once in each interval, unless the device has just sent a request. 0 restores the default.
+type ContactInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IntervalMs    uint32                 `protobuf:"varint,1,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContactInterval) Reset() {
+	*x = ContactInterval{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContactInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContactInterval) ProtoMessage() {}
+
+func (x *ContactInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContactInterval.ProtoReflect.Descriptor instead.
+func (*ContactInterval) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ContactInterval) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
 // Orders the connections of a running device, so that a delayed push of an earlier
 // connection cannot end the chain of a later one.
 type ConnectionOrder struct {
@@ -959,7 +1075,7 @@ type ConnectionOrder struct {
 
 func (x *ConnectionOrder) Reset() {
 	*x = ConnectionOrder{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1087,7 @@ func (x *ConnectionOrder) String() string {
 func (*ConnectionOrder) ProtoMessage() {}
 
 func (x *ConnectionOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1100,7 @@ func (x *ConnectionOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionOrder.ProtoReflect.Descriptor instead.
 func (*ConnectionOrder) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConnectionOrder) GetInstanceId() uint32 {
@@ -1014,13 +1130,15 @@ type Welcome struct {
 	AcceptsPing    bool `protobuf:"varint,13,opt,name=accepts_ping,json=acceptsPing,proto3" json:"accepts_ping,omitempty"`
 	// The version of the structured encoding that both sides may send, or 0.
 	StructureVersion uint32 `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The nodes that hold the store. If the device has reached one under its URL, it tries the others first after a failure.
+	ReplicaUrls   []string `protobuf:"bytes,110,rep,name=replica_urls,json=replicaUrls,proto3" json:"replica_urls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1150,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1163,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Welcome) GetHeadSeq() uint64 {
@@ -1090,6 +1208,13 @@ func (x *Welcome) GetStructureVersion() uint32 {
 	return 0
 }
 
+func (x *Welcome) GetReplicaUrls() []string {
+	if x != nil {
+		return x.ReplicaUrls
+	}
+	return nil
+}
+
 // Describes the device to operators. Each Report replaces the previous one.
 type Report struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1105,7 +1230,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1242,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1255,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetReducerVersion() uint64 {
@@ -1164,7 +1289,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1301,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1314,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Marks) GetSeqs() []uint64 {
@@ -1208,7 +1333,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1345,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1358,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -1252,7 +1377,7 @@ type TokenAccepted struct {
 
 func (x *TokenAccepted) Reset() {
 	*x = TokenAccepted{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1389,7 @@ func (x *TokenAccepted) String() string {
 func (*TokenAccepted) ProtoMessage() {}
 
 func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1402,7 @@ func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenAccepted.ProtoReflect.Descriptor instead.
 func (*TokenAccepted) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TokenAccepted) GetTokenLifetimeMs() uint64 {
@@ -1311,7 +1436,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1448,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1461,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Heartbeat) GetHeadSeq() uint64 {
@@ -1404,7 +1529,7 @@ type ClockRequest struct {
 
 func (x *ClockRequest) Reset() {
 	*x = ClockRequest{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1541,7 @@ func (x *ClockRequest) String() string {
 func (*ClockRequest) ProtoMessage() {}
 
 func (x *ClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1554,7 @@ func (x *ClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
 func (*ClockRequest) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
 }
 
 type Clock struct {
@@ -1442,7 +1567,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1579,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1592,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Clock) GetNodeTimeMs() uint64 {
@@ -1486,7 +1611,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1623,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1636,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
 }
 
 type Head struct {
@@ -1524,7 +1649,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1661,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1674,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Head) GetSeq() uint64 {
@@ -1568,7 +1693,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1705,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1718,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
 }
 
 type Pong struct {
@@ -1605,7 +1730,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1742,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1755,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Pong) GetPingId() uint64 {
@@ -1650,7 +1775,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1787,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1800,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Progress) GetSeq() uint64 {
@@ -1691,14 +1816,16 @@ func (x *Progress) GetSeq() uint64 {
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the URL of the node to try first.
-	RedirectUrl   string `protobuf:"bytes,1,opt,name=redirect_url,json=redirectUrl,proto3" json:"redirect_url,omitempty"`
+	RedirectUrl string `protobuf:"bytes,1,opt,name=redirect_url,json=redirectUrl,proto3" json:"redirect_url,omitempty"`
+	// This node is healthy. The device tries only redirect_url, once.
+	IsOptional    bool `protobuf:"varint,110,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1837,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1850,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Move) GetRedirectUrl() string {
@@ -1731,6 +1858,13 @@ func (x *Move) GetRedirectUrl() string {
 		return x.RedirectUrl
 	}
 	return ""
+}
+
+func (x *Move) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
+	}
+	return false
 }
 
 // Ends the connection. Pending events stay pending.
@@ -1747,7 +1881,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1893,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1906,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Error) GetCode() string {
@@ -1824,7 +1958,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1970,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1983,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Block) GetStartSeq() uint64 {
@@ -1930,7 +2064,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2076,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2089,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Frame) GetEncoding() Encoding {
@@ -2003,7 +2137,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2149,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2162,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Update) GetResetTerm() uint64 {
@@ -2079,7 +2213,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2225,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2238,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -2152,7 +2286,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2298,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2311,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Scope) GetIsKeyed() bool {
@@ -2220,7 +2354,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2366,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2379,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Version) GetIndex() uint64 {
@@ -2322,7 +2456,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2468,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2481,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Push) GetChain() uint64 {
@@ -2411,7 +2545,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[29]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2557,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[29]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2570,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Acknowledgement) GetChain() uint64 {
@@ -2470,7 +2604,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[30]
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2616,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[30]
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2629,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -2560,7 +2694,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2706,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2719,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -2655,7 +2789,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[32]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2801,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[32]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2814,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -2735,7 +2869,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[33]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2881,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[33]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2894,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -2792,7 +2926,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[34]
+	mi := &file_lineal_v1_sync_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2938,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[34]
+	mi := &file_lineal_v1_sync_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2951,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -2856,7 +2990,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0eClientEnvelope\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ClientMessageR\bmessages\"F\n" +
 	"\x0eServerEnvelope\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\xb9\x04\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\x82\x05\n" +
 	"\rClientMessage\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.lineal.v1.HelloH\x00R\x05hello\x12%\n" +
 	"\x04push\x18\x02 \x01(\v2\x0f.lineal.v1.PushH\x00R\x04push\x12+\n" +
@@ -2871,8 +3005,9 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x06report\x18\f \x01(\v2\x11.lineal.v1.ReportH\x00R\x06report\x12%\n" +
 	"\x04ping\x18\r \x01(\v2\x0f.lineal.v1.PingH\x00R\x04ping\x12>\n" +
 	"\rclock_request\x18\x1e \x01(\v2\x17.lineal.v1.ClockRequestH\x00R\fclockRequest\x12;\n" +
-	"\fhead_request\x18\x1f \x01(\v2\x16.lineal.v1.HeadRequestH\x00R\vheadRequestB\x06\n" +
-	"\x04body\"\xb2\x05\n" +
+	"\fhead_request\x18\x1f \x01(\v2\x16.lineal.v1.HeadRequestH\x00R\vheadRequest\x12G\n" +
+	"\x10contact_interval\x18n \x01(\v2\x1a.lineal.v1.ContactIntervalH\x00R\x0fcontactIntervalB\x06\n" +
+	"\x04body\"\xfb\x05\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
 	"\x05frame\x18\x02 \x01(\v2\x10.lineal.v1.FrameH\x00R\x05frame\x12(\n" +
@@ -2887,13 +3022,14 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x05marks\x18\x0e \x01(\v2\x10.lineal.v1.MarksH\x00R\x05marks\x12%\n" +
 	"\x04move\x18\x14 \x01(\v2\x0f.lineal.v1.MoveH\x00R\x04move\x12(\n" +
 	"\x05clock\x18\x1e \x01(\v2\x10.lineal.v1.ClockH\x00R\x05clock\x12%\n" +
-	"\x04head\x18\x1f \x01(\v2\x0f.lineal.v1.HeadH\x00R\x04headB\x06\n" +
+	"\x04head\x18\x1f \x01(\v2\x0f.lineal.v1.HeadH\x00R\x04head\x12G\n" +
+	"\x10contact_interval\x18n \x01(\v2\x1a.lineal.v1.ContactIntervalH\x00R\x0fcontactIntervalB\x06\n" +
 	"\x04body\"?\n" +
 	"\n" +
 	"Structured\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\x01 \x01(\rR\tplainSize\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xdd\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x99\x05\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -2910,11 +3046,19 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x05order\x18\r \x01(\v2\x1a.lineal.v1.ConnectionOrderR\x05order\x124\n" +
 	"\x16accepts_partial_blocks\x18\x15 \x01(\bR\x14acceptsPartialBlocks\x12\x1f\n" +
 	"\vsigned_head\x18( \x01(\fR\n" +
-	"signedHead\"J\n" +
+	"signedHead\x12\x1d\n" +
+	"\n" +
+	"url_hashes\x18n \x03(\aR\turlHashes\x127\n" +
+	"\x18accepts_only_listed_urls\x18o \x01(\bR\x15acceptsOnlyListedUrls\x122\n" +
+	"\x15accepts_optional_move\x18p \x01(\bR\x13acceptsOptionalMove\x12.\n" +
+	"\x13contact_interval_ms\x18q \x01(\rR\x11contactIntervalMs\"2\n" +
+	"\x0fContactInterval\x12\x1f\n" +
+	"\vinterval_ms\x18\x01 \x01(\rR\n" +
+	"intervalMs\"J\n" +
 	"\x0fConnectionOrder\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\aR\n" +
 	"instanceId\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\xfd\x01\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\xa0\x02\n" +
 	"\aWelcome\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
@@ -2922,7 +3066,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0faccepts_reports\x18\f \x01(\bR\x0eacceptsReports\x12!\n" +
 	"\faccepts_ping\x18\r \x01(\bR\vacceptsPing\x12+\n" +
 	"\x11structure_version\x18\n" +
-	" \x01(\rR\x10structureVersion\"o\n" +
+	" \x01(\rR\x10structureVersion\x12!\n" +
+	"\freplica_urls\x18n \x03(\tR\vreplicaUrls\"o\n" +
 	"\x06Report\x12'\n" +
 	"\x0freducer_version\x18\x01 \x01(\x04R\x0ereducerVersion\x12\x1d\n" +
 	"\n" +
@@ -2958,9 +3103,11 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x04Pong\x12\x17\n" +
 	"\aping_id\x18\x01 \x01(\x04R\x06pingId\"\x1c\n" +
 	"\bProgress\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\")\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\"J\n" +
 	"\x04Move\x12!\n" +
-	"\fredirect_url\x18\x01 \x01(\tR\vredirectUrl\"~\n" +
+	"\fredirect_url\x18\x01 \x01(\tR\vredirectUrl\x12\x1f\n" +
+	"\vis_optional\x18n \x01(\bR\n" +
+	"isOptional\"~\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3091,7 +3238,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),           // 0: lineal.v1.Encoding
 	(ChangeKind)(0),         // 1: lineal.v1.ChangeKind
@@ -3101,80 +3248,83 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*ServerMessage)(nil),   // 5: lineal.v1.ServerMessage
 	(*Structured)(nil),      // 6: lineal.v1.Structured
 	(*Hello)(nil),           // 7: lineal.v1.Hello
-	(*ConnectionOrder)(nil), // 8: lineal.v1.ConnectionOrder
-	(*Welcome)(nil),         // 9: lineal.v1.Welcome
-	(*Report)(nil),          // 10: lineal.v1.Report
-	(*Marks)(nil),           // 11: lineal.v1.Marks
-	(*RefreshToken)(nil),    // 12: lineal.v1.RefreshToken
-	(*TokenAccepted)(nil),   // 13: lineal.v1.TokenAccepted
-	(*Heartbeat)(nil),       // 14: lineal.v1.Heartbeat
-	(*ClockRequest)(nil),    // 15: lineal.v1.ClockRequest
-	(*Clock)(nil),           // 16: lineal.v1.Clock
-	(*HeadRequest)(nil),     // 17: lineal.v1.HeadRequest
-	(*Head)(nil),            // 18: lineal.v1.Head
-	(*Ping)(nil),            // 19: lineal.v1.Ping
-	(*Pong)(nil),            // 20: lineal.v1.Pong
-	(*Progress)(nil),        // 21: lineal.v1.Progress
-	(*Move)(nil),            // 22: lineal.v1.Move
-	(*Error)(nil),           // 23: lineal.v1.Error
-	(*Block)(nil),           // 24: lineal.v1.Block
-	(*Frame)(nil),           // 25: lineal.v1.Frame
-	(*Update)(nil),          // 26: lineal.v1.Update
-	(*Change)(nil),          // 27: lineal.v1.Change
-	(*Scope)(nil),           // 28: lineal.v1.Scope
-	(*Version)(nil),         // 29: lineal.v1.Version
-	(*Push)(nil),            // 30: lineal.v1.Push
-	(*Acknowledgement)(nil), // 31: lineal.v1.Acknowledgement
-	(*Offer)(nil),           // 32: lineal.v1.Offer
-	(*Replay)(nil),          // 33: lineal.v1.Replay
-	(*Restart)(nil),         // 34: lineal.v1.Restart
-	(*Duplicate)(nil),       // 35: lineal.v1.Duplicate
-	(*Dropped)(nil),         // 36: lineal.v1.Dropped
+	(*ContactInterval)(nil), // 8: lineal.v1.ContactInterval
+	(*ConnectionOrder)(nil), // 9: lineal.v1.ConnectionOrder
+	(*Welcome)(nil),         // 10: lineal.v1.Welcome
+	(*Report)(nil),          // 11: lineal.v1.Report
+	(*Marks)(nil),           // 12: lineal.v1.Marks
+	(*RefreshToken)(nil),    // 13: lineal.v1.RefreshToken
+	(*TokenAccepted)(nil),   // 14: lineal.v1.TokenAccepted
+	(*Heartbeat)(nil),       // 15: lineal.v1.Heartbeat
+	(*ClockRequest)(nil),    // 16: lineal.v1.ClockRequest
+	(*Clock)(nil),           // 17: lineal.v1.Clock
+	(*HeadRequest)(nil),     // 18: lineal.v1.HeadRequest
+	(*Head)(nil),            // 19: lineal.v1.Head
+	(*Ping)(nil),            // 20: lineal.v1.Ping
+	(*Pong)(nil),            // 21: lineal.v1.Pong
+	(*Progress)(nil),        // 22: lineal.v1.Progress
+	(*Move)(nil),            // 23: lineal.v1.Move
+	(*Error)(nil),           // 24: lineal.v1.Error
+	(*Block)(nil),           // 25: lineal.v1.Block
+	(*Frame)(nil),           // 26: lineal.v1.Frame
+	(*Update)(nil),          // 27: lineal.v1.Update
+	(*Change)(nil),          // 28: lineal.v1.Change
+	(*Scope)(nil),           // 29: lineal.v1.Scope
+	(*Version)(nil),         // 30: lineal.v1.Version
+	(*Push)(nil),            // 31: lineal.v1.Push
+	(*Acknowledgement)(nil), // 32: lineal.v1.Acknowledgement
+	(*Offer)(nil),           // 33: lineal.v1.Offer
+	(*Replay)(nil),          // 34: lineal.v1.Replay
+	(*Restart)(nil),         // 35: lineal.v1.Restart
+	(*Duplicate)(nil),       // 36: lineal.v1.Duplicate
+	(*Dropped)(nil),         // 37: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
 	7,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
-	30, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	33, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
-	20, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
-	12, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
-	21, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
+	31, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
+	34, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	21, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
+	13, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
+	22, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
 	6,  // 8: lineal.v1.ClientMessage.structured:type_name -> lineal.v1.Structured
-	10, // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
-	19, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
-	15, // 11: lineal.v1.ClientMessage.clock_request:type_name -> lineal.v1.ClockRequest
-	17, // 12: lineal.v1.ClientMessage.head_request:type_name -> lineal.v1.HeadRequest
-	9,  // 13: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
-	25, // 14: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
-	24, // 15: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	32, // 16: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	34, // 17: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	36, // 18: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
-	14, // 19: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
-	23, // 20: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
-	13, // 21: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
-	31, // 22: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
-	11, // 23: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
-	22, // 24: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
-	16, // 25: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
-	18, // 26: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
-	10, // 27: lineal.v1.Hello.report:type_name -> lineal.v1.Report
-	8,  // 28: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
-	0,  // 29: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 30: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	27, // 31: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	1,  // 32: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	28, // 33: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	29, // 34: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	8,  // 35: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
-	29, // 36: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	35, // 37: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	11, // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
+	20, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
+	16, // 11: lineal.v1.ClientMessage.clock_request:type_name -> lineal.v1.ClockRequest
+	18, // 12: lineal.v1.ClientMessage.head_request:type_name -> lineal.v1.HeadRequest
+	8,  // 13: lineal.v1.ClientMessage.contact_interval:type_name -> lineal.v1.ContactInterval
+	10, // 14: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
+	26, // 15: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
+	25, // 16: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
+	33, // 17: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	35, // 18: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	37, // 19: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	15, // 20: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
+	24, // 21: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
+	14, // 22: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
+	32, // 23: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
+	12, // 24: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
+	23, // 25: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
+	17, // 26: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
+	19, // 27: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
+	8,  // 28: lineal.v1.ServerMessage.contact_interval:type_name -> lineal.v1.ContactInterval
+	11, // 29: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	9,  // 30: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
+	0,  // 31: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 32: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	28, // 33: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	1,  // 34: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	29, // 35: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	30, // 36: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	9,  // 37: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
+	30, // 38: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	36, // 39: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -3194,6 +3344,7 @@ func file_lineal_v1_sync_proto_init() {
 		(*ClientMessage_Ping)(nil),
 		(*ClientMessage_ClockRequest)(nil),
 		(*ClientMessage_HeadRequest)(nil),
+		(*ClientMessage_ContactInterval)(nil),
 	}
 	file_lineal_v1_sync_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Welcome)(nil),
@@ -3210,15 +3361,16 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Move)(nil),
 		(*ServerMessage_Clock)(nil),
 		(*ServerMessage_Head)(nil),
+		(*ServerMessage_ContactInterval)(nil),
 	}
-	file_lineal_v1_sync_proto_msgTypes[34].OneofWrappers = []any{}
+	file_lineal_v1_sync_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

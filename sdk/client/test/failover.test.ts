@@ -120,7 +120,7 @@ class ControlledSocket implements Socket {
 
   receiveMove() {
     const data = encoders.ServerEnvelope.encode({
-      messages: [{ body: { $case: "move", value: { redirectUrl: "" } } }],
+      messages: [{ body: { $case: "move", value: { redirectUrl: "", isOptional: false } } }],
     }).finish();
     this.#onMessage?.({ data });
   }

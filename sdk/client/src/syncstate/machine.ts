@@ -249,6 +249,10 @@ export class Machine {
       signedHead: new Uint8Array(),
       structureVersion: STRUCTURE_VERSION,
       order: undefined,
+      urlHashes: [],
+      acceptsOnlyListedUrls: false,
+      acceptsOptionalMove: false,
+      contactIntervalMs: 0,
     };
   }
 

@@ -99,6 +99,7 @@ export class ScriptedServer {
             tokenLifetimeMs: 0n,
             acceptsReports: false,
             acceptsPing: false,
+            replicaUrls: [],
             structureVersion: 0,
           },
         };

@@ -106,6 +106,7 @@ export interface ClientMessage {
     | { $case: "ping"; value: Ping }
     | { $case: "clockRequest"; value: ClockRequest }
     | { $case: "headRequest"; value: HeadRequest }
+    | { $case: "contactInterval"; value: ContactInterval }
     | undefined;
 }
 
@@ -125,6 +126,7 @@ export interface ServerMessage {
     | { $case: "move"; value: Move }
     | { $case: "clock"; value: Clock }
     | { $case: "head"; value: Head }
+    | { $case: "contactInterval"; value: ContactInterval }
     | undefined;
 }
 
@@ -161,6 +163,26 @@ export interface Hello {
   acceptsPartialBlocks: boolean;
   /** The latest Heartbeat.signed_head that the device has stored. */
   signedHead: Uint8Array;
+  /**
+   * The 32-bit FNV-1a hashes of the URLs that the app has configured. A node may name these
+   * to the device, and others only if its operator has declared them reachable.
+   */
+  urlHashes: number[];
+  /** Forbids the node to name those others. */
+  acceptsOnlyListedUrls: boolean;
+  /** The device knows Move.is_optional, and accepts such a Move whatever accepts_redirect is. */
+  acceptsOptionalMove: boolean;
+  /** If not 0, the same as a ContactInterval after Hello. */
+  contactIntervalMs: number;
+}
+
+/**
+ * From a device, asks how often the node writes to it. From a node, names the interval that holds from now on.
+ * Below 5 s, the node adds empty envelopes, so that it is never silent for longer. From 5 s, it sends events and
+ * heartbeats only once in each interval, unless the device has just sent a request. 0 restores the default.
+ */
+export interface ContactInterval {
+  intervalMs: number;
 }
 
 /**
@@ -186,6 +208,8 @@ export interface Welcome {
   acceptsPing: boolean;
   /** The version of the structured encoding that both sides may send, or 0. */
   structureVersion: number;
+  /** The nodes that hold the store. If the device has reached one under its URL, it tries the others first after a failure. */
+  replicaUrls: string[];
 }
 
 /** Describes the device to operators. Each Report replaces the previous one. */
@@ -273,6 +297,8 @@ export interface Progress {
 export interface Move {
   /** If set, the URL of the node to try first. */
   redirectUrl: string;
+  /** This node is healthy. The device tries only redirect_url, once. */
+  isOptional: boolean;
 }
 
 /** Ends the connection. Pending events stay pending. */
@@ -522,6 +548,9 @@ export const ClientMessage: MessageFns<ClientMessage> = {
       case "headRequest":
         HeadRequest.encode(message.body.value, writer.uint32(250).fork()).join();
         break;
+      case "contactInterval":
+        ContactInterval.encode(message.body.value, writer.uint32(882).fork()).join();
+        break;
     }
     return writer;
   },
@@ -571,6 +600,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
         break;
       case "head":
         Head.encode(message.body.value, writer.uint32(250).fork()).join();
+        break;
+      case "contactInterval":
+        ContactInterval.encode(message.body.value, writer.uint32(882).fork()).join();
         break;
     }
     return writer;
@@ -633,6 +665,31 @@ export const Hello: MessageFns<Hello> = {
     if (message.signedHead.length !== 0) {
       writer.uint32(322).bytes(message.signedHead);
     }
+    if (message.urlHashes.length !== 0) {
+      writer.uint32(882).fork();
+      for (const v of message.urlHashes) {
+        writer.fixed32(v);
+      }
+      writer.join();
+    }
+    if (message.acceptsOnlyListedUrls !== false) {
+      writer.uint32(888).bool(message.acceptsOnlyListedUrls);
+    }
+    if (message.acceptsOptionalMove !== false) {
+      writer.uint32(896).bool(message.acceptsOptionalMove);
+    }
+    if (message.contactIntervalMs !== 0) {
+      writer.uint32(904).uint32(message.contactIntervalMs);
+    }
+    return writer;
+  },
+};
+
+export const ContactInterval: MessageFns<ContactInterval> = {
+  encode(message: ContactInterval, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.intervalMs !== 0) {
+      writer.uint32(8).uint32(message.intervalMs);
+    }
     return writer;
   },
 };
@@ -674,6 +731,9 @@ export const Welcome: MessageFns<Welcome> = {
     }
     if (message.structureVersion !== 0) {
       writer.uint32(80).uint32(message.structureVersion);
+    }
+    for (const v of message.replicaUrls) {
+      writer.uint32(882).string(v!);
     }
     return writer;
   },
@@ -846,6 +906,9 @@ export const Move: MessageFns<Move> = {
   encode(message: Move, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     if (message.redirectUrl !== "") {
       writer.uint32(10).string(message.redirectUrl);
+    }
+    if (message.isOptional !== false) {
+      writer.uint32(880).bool(message.isOptional);
     }
     return writer;
   },

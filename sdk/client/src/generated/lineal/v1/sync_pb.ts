@@ -106,6 +106,7 @@ export interface ClientMessage {
     | { $case: "ping"; value: Ping }
     | { $case: "clockRequest"; value: ClockRequest }
     | { $case: "headRequest"; value: HeadRequest }
+    | { $case: "contactInterval"; value: ContactInterval }
     | undefined;
 }
 
@@ -125,6 +126,7 @@ export interface ServerMessage {
     | { $case: "move"; value: Move }
     | { $case: "clock"; value: Clock }
     | { $case: "head"; value: Head }
+    | { $case: "contactInterval"; value: ContactInterval }
     | undefined;
 }
 
@@ -161,6 +163,26 @@ export interface Hello {
   acceptsPartialBlocks: boolean;
   /** The latest Heartbeat.signed_head that the device has stored. */
   signedHead: Uint8Array;
+  /**
+   * The 32-bit FNV-1a hashes of the URLs that the app has configured. A node may name these
+   * to the device, and others only if its operator has declared them reachable.
+   */
+  urlHashes: number[];
+  /** Forbids the node to name those others. */
+  acceptsOnlyListedUrls: boolean;
+  /** The device knows Move.is_optional, and accepts such a Move whatever accepts_redirect is. */
+  acceptsOptionalMove: boolean;
+  /** If not 0, the same as a ContactInterval after Hello. */
+  contactIntervalMs: number;
+}
+
+/**
+ * From a device, asks how often the node writes to it. From a node, names the interval that holds from now on.
+ * Below 5 s, the node adds empty envelopes, so that it is never silent for longer. From 5 s, it sends events and
+ * heartbeats only once in each interval, unless the device has just sent a request. 0 restores the default.
+ */
+export interface ContactInterval {
+  intervalMs: number;
 }
 
 /**
@@ -186,6 +208,8 @@ export interface Welcome {
   acceptsPing: boolean;
   /** The version of the structured encoding that both sides may send, or 0. */
   structureVersion: number;
+  /** The nodes that hold the store. If the device has reached one under its URL, it tries the others first after a failure. */
+  replicaUrls: string[];
 }
 
 /** Describes the device to operators. Each Report replaces the previous one. */
@@ -273,6 +297,8 @@ export interface Progress {
 export interface Move {
   /** If set, the URL of the node to try first. */
   redirectUrl: string;
+  /** This node is healthy. The device tries only redirect_url, once. */
+  isOptional: boolean;
 }
 
 /** Ends the connection. Pending events stay pending. */
@@ -652,6 +678,14 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             message.body = { $case: "headRequest", value: HeadRequest.decode(reader, reader.uint32()) };
             continue;
           }
+          case 110: {
+            if (tag !== 882) {
+              break;
+            }
+
+            message.body = { $case: "contactInterval", value: ContactInterval.decode(reader, reader.uint32()) };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -795,6 +829,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             message.body = { $case: "head", value: Head.decode(reader, reader.uint32()) };
             continue;
           }
+          case 110: {
+            if (tag !== 882) {
+              break;
+            }
+
+            message.body = { $case: "contactInterval", value: ContactInterval.decode(reader, reader.uint32()) };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -869,6 +911,10 @@ function createBaseHello(): Hello {
     order: undefined,
     acceptsPartialBlocks: false,
     signedHead: new Uint8Array(0),
+    urlHashes: [],
+    acceptsOnlyListedUrls: false,
+    acceptsOptionalMove: false,
+    contactIntervalMs: 0,
   };
 }
 
@@ -982,6 +1028,87 @@ export const Hello: MessageFns<Hello> = {
             message.signedHead = reader.bytes();
             continue;
           }
+          case 110: {
+            if (tag === 885) {
+              message.urlHashes.push(reader.fixed32());
+
+              continue;
+            }
+
+            if (tag === 882) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.urlHashes.push(reader.fixed32());
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 111: {
+            if (tag !== 888) {
+              break;
+            }
+
+            message.acceptsOnlyListedUrls = reader.bool();
+            continue;
+          }
+          case 112: {
+            if (tag !== 896) {
+              break;
+            }
+
+            message.acceptsOptionalMove = reader.bool();
+            continue;
+          }
+          case 113: {
+            if (tag !== 904) {
+              break;
+            }
+
+            message.contactIntervalMs = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseContactInterval(): ContactInterval {
+  return { intervalMs: 0 };
+}
+
+export const ContactInterval: MessageFns<ContactInterval> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): ContactInterval {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseContactInterval();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.intervalMs = reader.uint32();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1050,6 +1177,7 @@ function createBaseWelcome(): Welcome {
     acceptsReports: false,
     acceptsPing: false,
     structureVersion: 0,
+    replicaUrls: [],
   };
 }
 
@@ -1113,6 +1241,14 @@ export const Welcome: MessageFns<Welcome> = {
             }
 
             message.structureVersion = reader.uint32();
+            continue;
+          }
+          case 110: {
+            if (tag !== 882) {
+              break;
+            }
+
+            message.replicaUrls.push(reader.string());
             continue;
           }
         }
@@ -1664,7 +1800,7 @@ export const Progress: MessageFns<Progress> = {
 };
 
 function createBaseMove(): Move {
-  return { redirectUrl: "" };
+  return { redirectUrl: "", isOptional: false };
 }
 
 export const Move: MessageFns<Move> = {
@@ -1687,6 +1823,14 @@ export const Move: MessageFns<Move> = {
             }
 
             message.redirectUrl = reader.string();
+            continue;
+          }
+          case 110: {
+            if (tag !== 880) {
+              break;
+            }
+
+            message.isOptional = reader.bool();
             continue;
           }
         }
