@@ -58,6 +58,8 @@ func (p *pendingEvent) getSentScope() eventlog.Scope {
 type pendingList struct {
 	// hasHadGroup is false until an event gets a successor, which saves a lookup for each confirmed event.
 	hasHadGroup bool
+	// copyableCount is the number of events in byID with isCopyable. At 0, another client's event needs no lookup.
+	copyableCount int
 
 	events []*pendingEvent
 	// byID holds the events without an outcome.
@@ -86,7 +88,9 @@ func (m *Machine) addPending(pending Pending) *pendingEvent {
 		list.hasHadGroup = list.hasHadGroup || list.events[count-1].hasSuccessor
 	}
 	if list.events = append(list.events, added); added.outcome == nil {
-		list.byID[added.original.ID] = added
+		if list.byID[added.original.ID] = added; added.isCopyable {
+			list.copyableCount++
+		}
 	}
 	return added
 }
@@ -97,7 +101,11 @@ func (m *Machine) isCopyable(id string) bool {
 
 // findPending returns the pending event with this identity, unless it has an outcome.
 func (m *Machine) findPending(clientID, id string) *pendingEvent {
-	if found := m.pending.byID[id]; found != nil && (m.IsOwnClient(clientID) || found.isCopyable) {
+	isOwn := m.IsOwnClient(clientID)
+	if !isOwn && m.pending.copyableCount == 0 {
+		return nil
+	}
+	if found := m.pending.byID[id]; found != nil && (isOwn || found.isCopyable) {
 		return found
 	}
 	return nil
@@ -137,7 +145,9 @@ func (m *Machine) resolveDropped(resolved *pendingEvent, dropped *wire.Dropped) 
 
 func (m *Machine) resolve(resolved *pendingEvent, outcome Outcome, seq uint64) {
 	resolved.outcome, resolved.outcomeSeq = &outcome, seq
-	delete(m.pending.byID, resolved.original.ID)
+	if delete(m.pending.byID, resolved.original.ID); resolved.isCopyable {
+		m.pending.copyableCount--
+	}
 	if !resolved.isRecovered {
 		m.pending.newlyResolved = append(m.pending.newlyResolved, resolved)
 	}

@@ -139,7 +139,7 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 	for index := firstIndex; index < len(records); index++ {
 		record := &records[index]
 		m.scratch.confirm(record)
-		if m.recovery != nil || m.IsOwnClient(record.ClientID) || len(m.pending.events) > 0 {
+		if m.recovery != nil || m.IsOwnClient(record.ClientID) || m.pending.copyableCount > 0 {
 			m.observeConfirmed(record)
 		}
 	}

@@ -80,6 +80,8 @@ export class PendingList {
   readonly events: PendingEvent[] = [];
   /** The events without an outcome. */
   readonly #byId = new Map<string, PendingEvent>();
+  /** The number of events in #byId with isCopyable. At 0, another client's event needs no lookup. */
+  #copyableCount = 0;
   #nextPosition = 0;
   #newlyResolved: PendingEvent[] = [];
 
@@ -103,7 +105,9 @@ export class PendingList {
     const pending = this.createEvent(original, metadata, resolution, isRecovered);
     this.#nextPosition++;
     this.events.push(pending);
-    if (!resolution) this.#byId.set(original.id, pending);
+    if (resolution) return;
+    this.#byId.set(original.id, pending);
+    if (pending.isCopyable) this.#copyableCount++;
   }
 
   /** Returns the element that add would append. */
@@ -127,9 +131,9 @@ export class PendingList {
 
   /** Returns the pending event with this identity, unless it has an outcome. */
   findPending(id: string, clientId = this.clientId): PendingEvent | undefined {
-    const found = this.#byId.get(id);
-    if (!found) return undefined;
-    return this.isOwnClient(clientId) || found.isCopyable ? found : undefined;
+    if (this.isOwnClient(clientId)) return this.#byId.get(id);
+    const found = this.#copyableCount > 0 ? this.#byId.get(id) : undefined;
+    return found?.isCopyable ? found : undefined;
   }
 
   /** Reports whether record is a pending event of an atomic group, other than its last. */
@@ -146,7 +150,7 @@ export class PendingList {
   resolve(pending: PendingEvent, resolution: Resolution, seq: number): void {
     pending.resolution = resolution;
     pending.resolutionSeq = seq;
-    this.#byId.delete(pending.original.id);
+    if (this.#byId.delete(pending.original.id) && pending.isCopyable) this.#copyableCount--;
     if (!pending.isRecovered) this.#newlyResolved.push(pending);
   }
 
