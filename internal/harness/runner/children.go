@@ -205,11 +205,6 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 	if r.endpoint, err = newEndpoint(&r.config.Target); err != nil {
 		return err
 	}
-	stopProfile, err := startCPUProfile(r.config.CPUProfilePath)
-	if err != nil {
-		return err
-	}
-	defer stopProfile()
 	g := newGenerator(r, work.Assignment)
 	result, err := r.runWithinMemory(ctx, func() (*report.Report, error) { return g.runForParent(ctx, decoder, output) })
 	if err != nil || result == nil {

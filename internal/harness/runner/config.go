@@ -18,7 +18,7 @@ type Config struct {
 	ConflictScope      app.ConflictScope `default:"store" enum:"store,keys" help:"With keys, a conditional event names its job and the others an empty list."`
 	ReportNetworks     []string          `placeholder:"NAME" help:"Limit the summary latencies to pairs with both ends on these networks."`
 	HistoryPath        string            `name:"history" placeholder:"FILE" help:"Write the history and the measurements, for check."`
-	CPUProfilePath     string            `name:"cpu-profile" placeholder:"FILE" help:"Write a CPU profile of each generator process."`
+	CPUProfilePath     string            `name:"cpu-profile" placeholder:"FILE" help:"Write a CPU profile of each generator process, for the measured interval."`
 	HeapProfilePath    string            `name:"heap-profile" placeholder:"FILE" help:"Write a heap profile of each generator process after the drain."`
 	HasPrivateDecoders bool              `name:"private-decoders" help:"Make each device decode every message itself, at several times the CPU time."`
 	HasSnapshots       bool              `name:"snapshots" help:"Run a snapshot worker, for a view with the latest event of each job and type."`

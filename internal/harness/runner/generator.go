@@ -228,7 +228,9 @@ func (g *generator) measureInterval(ctx context.Context) {
 	w := g.source.Workload
 	var cpuTime time.Duration
 	for index, at := range []time.Duration{w.Warmup, w.Duration} {
-		g.clock.SleepUntil(ctx, at)
+		if g.clock.SleepUntil(ctx, at); index == 0 {
+			defer g.startCPUProfile()()
+		}
 		// The counters at the start are subtracted from those at the end.
 		sign := int64(2*index - 1)
 		cpuTime += time.Duration(sign) * ReadProcessCPUTime()

@@ -7,16 +7,19 @@ import (
 	"runtime/pprof"
 )
 
-// startCPUProfile does nothing if path is empty.
-func startCPUProfile(path string) (stop func(), err error) {
-	if path == "" {
-		return func() {}, nil
+// startCPUProfile does nothing without a CPUProfilePath.
+func (g *generator) startCPUProfile() (stop func()) {
+	if g.config.CPUProfilePath == "" {
+		return func() {}
 	}
-	file, err := os.Create(path)
+	file, err := os.Create(g.config.CPUProfilePath)
+	if err == nil {
+		err = pprof.StartCPUProfile(file)
+	}
 	if err != nil {
-		return nil, err
+		g.logger.Warn("cannot write --cpu-profile", "error", err)
 	}
-	return func() { pprof.StopCPUProfile(); file.Close() }, pprof.StartCPUProfile(file)
+	return func() { pprof.StopCPUProfile(); file.Close() }
 }
 
 // writeHeapProfile does nothing if path is empty.

@@ -96,11 +96,6 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 		if len(r.assignments) > 1 {
 			return r.runLoad(ctx, newChildGroup(r))
 		}
-		stopProfile, err := startCPUProfile(config.CPUProfilePath)
-		if err != nil {
-			return nil, err
-		}
-		defer stopProfile()
 		return r.runLoad(ctx, newGenerator(r, r.assignments[0]))
 	})
 }
