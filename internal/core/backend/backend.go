@@ -52,6 +52,10 @@ type Connection struct {
 	FlushInterval time.Duration
 }
 
+// ReceiptFunc is called at most once for a push, when it no longer waits for a loop, a disk or replication. It must not
+// block. isProcessed is false if the push had no leader, or has lost it.
+type ReceiptFunc = func(isProcessed bool)
+
 // History is a fresh head of a store, with the state of its partition at that time.
 type History struct {
 	Head eventlog.Cursor
@@ -70,7 +74,9 @@ type Backend interface {
 	// Send forwards a Push or Replay that passed wire.ValidateMessage
 	// to the leader of a subscribed store. It does not wait for the network, but may
 	// call a Listener. Messages keep their order; a loss is followed by an update with ResetTerm.
-	Send(storeID string, connection Connection, message *wire.ClientMessage)
+	Send(storeID string, connection Connection, message *wire.ClientMessage, onReceipt ReceiptFunc)
+	// FindLeaderID returns the last known leader of a store, or 0. It does not block.
+	FindLeaderID(storeID string) uint64
 	// Disconnect releases the leader's state for a connection that called Send.
 	Disconnect(storeID string, connectionID uint64)
 	// StartAppend submits request and returns a function that waits for its result.

@@ -75,6 +75,7 @@ type entry struct {
 	precedingID uint64
 	// requests are answered once the entry is applied.
 	requests []*request
+	receipts []receipt
 }
 
 // StartTerm begins to serve a partition. Every entry of earlier terms must be applied.
@@ -260,6 +261,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		owner.proposedCount--
 		owner.finishedIndex = result.Entry.Index
 		l.unappliedSize -= oldest.size
+		l.sendReceipts(oldest.receipts)
 		if l.config.ObserveCommit != nil && result.Status != storage.StatusValuesStored {
 			l.config.ObserveCommit(now.Sub(oldest.startTime))
 		}

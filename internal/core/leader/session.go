@@ -19,6 +19,7 @@ type session struct {
 	sentNumber, receivedNumber uint64
 	receiveTime                time.Time
 	outbox                     []*peerwire.LeaderMessage
+	receiptIDs                 []uint64
 	isDirty                    bool
 
 	// The keys are the relay's IDs.
@@ -64,7 +65,9 @@ func (l *Leader) Receive(now time.Time, from uint64, batch *peerwire.RelayBatch)
 		l.markSessionDirty(source)
 	}
 	for _, message := range batch.GetMessages() {
-		l.receiveMessage(now, source, message)
+		if l.receiveMessage(now, source, message); message.GetReceiptId() != 0 {
+			l.queueReceipt(source, message)
+		}
 	}
 }
 
@@ -205,6 +208,7 @@ func (l *Leader) flushSession(target *session) {
 		target.sentNumber++
 		batch := &peerwire.LeaderBatch{LinkId: target.linkID, SessionId: target.id, Number: target.sentNumber}
 		batch.Messages, target.outbox = peerwire.SplitBatch(target.outbox)
+		batch.ReceiptIds, target.receiptIDs = target.receiptIDs, nil
 		target.isDirty = len(target.outbox) > 0
 		l.config.Cluster.SendToRelay(target.nodeID, batch)
 	}

@@ -21,6 +21,7 @@ type store struct {
 	subscriptions []*subscription    // at most one for each node
 	reservation   memory.Reservation // of the queued and proposed events
 	stateUsage    stateUsage
+	receipts      []receipt // of the input since the last flush
 	isDirty       bool
 	deadline      time.Time
 	timerIndex    int
@@ -183,6 +184,7 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 		l.dispatchEffects(now, target, target.sequencer.Flush(now))
 	}
 	target.flushTime = time.Time{}
+	l.flushReceipts(target)
 	l.sendResets(target)
 	if target.sequencer != nil && target.sequencer.IsIdle() {
 		l.discardSequencer(target)

@@ -168,8 +168,10 @@ type LeaderBatch struct {
 	// 0 means that the leader does not know the link.
 	SessionId uint64 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// Consecutive from 1.
-	Number        uint64           `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Messages      []*LeaderMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
+	Number   uint64           `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Messages []*LeaderMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The RelayMessage.receipt_id of each message that the leader has processed.
+	ReceiptIds    []uint64 `protobuf:"varint,130,rep,packed,name=receipt_ids,json=receiptIds,proto3" json:"receipt_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,13 @@ func (x *LeaderBatch) GetMessages() []*LeaderMessage {
 	return nil
 }
 
+func (x *LeaderBatch) GetReceiptIds() []uint64 {
+	if x != nil {
+		return x.ReceiptIds
+	}
+	return nil
+}
+
 type RelayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The attachment, subscription or request that the body refers to.
@@ -246,7 +255,10 @@ type RelayMessage struct {
 	//	*RelayMessage_DisconnectedId
 	//	*RelayMessage_Request
 	//	*RelayMessage_Withdraw
-	Body          isRelayMessage_Body `protobuf_oneof:"body"`
+	Body isRelayMessage_Body `protobuf_oneof:"body"`
+	// If not 0, asks for a receipt once this input or request is sequenced, and the
+	// entries that its partition has until then are applied.
+	ReceiptId     uint64 `protobuf:"varint,130,opt,name=receipt_id,json=receiptId,proto3" json:"receipt_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +377,13 @@ func (x *RelayMessage) GetWithdraw() *Empty {
 		}
 	}
 	return nil
+}
+
+func (x *RelayMessage) GetReceiptId() uint64 {
+	if x != nil {
+		return x.ReceiptId
+	}
+	return 0
 }
 
 type isRelayMessage_Body interface {
@@ -1571,13 +1590,15 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x128\n" +
-	"\bmessages\x18\x04 \x03(\v2\x1c.lineal.peer.v1.RelayMessageR\bmessages\"\x98\x01\n" +
+	"\bmessages\x18\x04 \x03(\v2\x1c.lineal.peer.v1.RelayMessageR\bmessages\"\xba\x01\n" +
 	"\vLeaderBatch\x12\x17\n" +
 	"\alink_id\x18\x01 \x01(\x04R\x06linkId\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x129\n" +
-	"\bmessages\x18\x04 \x03(\v2\x1d.lineal.peer.v1.LeaderMessageR\bmessages\"\xd6\x03\n" +
+	"\bmessages\x18\x04 \x03(\v2\x1d.lineal.peer.v1.LeaderMessageR\bmessages\x12 \n" +
+	"\vreceipt_ids\x18\x82\x01 \x03(\x04R\n" +
+	"receiptIds\"\xf6\x03\n" +
 	"\fRelayMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x06attach\x18\x02 \x01(\v2\x16.lineal.peer.v1.AttachH\x00R\x06attach\x12/\n" +
@@ -1587,7 +1608,9 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\fdevice_input\x18\x06 \x01(\v2\x1b.lineal.peer.v1.DeviceInputH\x00R\vdeviceInput\x12)\n" +
 	"\x0fdisconnected_id\x18\a \x01(\x04H\x00R\x0edisconnectedId\x123\n" +
 	"\arequest\x18\b \x01(\v2\x17.lineal.peer.v1.RequestH\x00R\arequest\x123\n" +
-	"\bwithdraw\x18\t \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\bwithdrawB\x06\n" +
+	"\bwithdraw\x18\t \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\bwithdraw\x12\x1e\n" +
+	"\n" +
+	"receipt_id\x18\x82\x01 \x01(\x04R\treceiptIdB\x06\n" +
 	"\x04body\"\xa9\x03\n" +
 	"\rLeaderMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +

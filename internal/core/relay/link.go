@@ -33,6 +33,7 @@ type link struct {
 
 	routes        map[uint64]*route        // by attachment ID
 	subscriptions map[uint64]*subscription // by subscription ID
+	receipts      map[uint64]pendingReceipt
 
 	sendTime, receiveTime, useTime time.Time
 	// waitStartTime is the time of the first batch sent since receiveTime, or zero.
@@ -54,7 +55,7 @@ func (r *Relay) getLink(now time.Time, nodeID uint64) *link {
 	if r.links[nodeID] == nil {
 		r.links[nodeID] = &link{
 			nodeID: nodeID, id: r.newID(), needsPing: true, receiveTime: now, useTime: now,
-			routes: map[uint64]*route{}, subscriptions: map[uint64]*subscription{},
+			routes: map[uint64]*route{}, subscriptions: map[uint64]*subscription{}, receipts: map[uint64]pendingReceipt{},
 		}
 		if r.linkCheckTime.IsZero() {
 			r.linkCheckTime = now.Add(linkCheckInterval)
@@ -122,6 +123,7 @@ func (r *Relay) Receive(now time.Time, from uint64, batch *peerwire.LeaderBatch)
 		return
 	}
 	source.receivedNumber, source.receiveTime, source.waitStartTime = batch.GetNumber(), now, time.Time{}
+	source.receiveReceipts(batch.GetReceiptIds())
 	for _, message := range batch.GetMessages() {
 		r.receiveMessage(now, source, message)
 	}

@@ -215,14 +215,16 @@ type answer struct {
 	isDone   bool
 	response *peerwire.Response
 	err      error
+	// receipts holds the argument of each call of the request's ReceiptFunc.
+	receipts []bool
 }
 
 func (n *network) submit(request *peerwire.Request) *answer {
 	result := &answer{}
 	n.relay.Submit(n.now, request, func(response *peerwire.Response, err error) {
 		require.False(n.t, result.isDone, "second answer to a request")
-		*result = answer{true, response, err}
-	})
+		result.isDone, result.response, result.err = true, response, err
+	}, func(isProcessed bool) { result.receipts = append(result.receipts, isProcessed) })
 	return result
 }
 

@@ -49,6 +49,8 @@ type Relay struct {
 	// ObserveReset, if set, is called before the first use of a partition in the epoch that starts with term epochStart.
 	// Events that were read from it earlier may no longer be part of its history.
 	ObserveReset func(partition, epochStart uint64)
+	// ObserveLeader, if set, is called when the known leader of a partition changes.
+	ObserveLeader func(partition, nodeID uint64)
 	// TimeoutExtension prolongs the timeouts of the links. It may change at any time.
 	TimeoutExtension time.Duration
 
@@ -188,13 +190,15 @@ func (s *subscription) forgetLeader() {
 }
 
 // Send forwards a device's message. Without an established subscription it discards
-// the message, because a reset will follow.
-func (r *Relay) Send(storeID string, connection backend.Connection, message *wire.ClientMessage) {
+// the message, because a reset will follow. onReceipt may be nil.
+func (r *Relay) Send(storeID string, connection backend.Connection, message *wire.ClientMessage, onReceipt backend.ReceiptFunc) {
 	if current := r.subscriptions[storeID]; current != nil && current.isEstablished {
-		r.send(current.route.link, &peerwire.RelayMessage{Id: current.id, Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
+		r.send(current.route.link, &peerwire.RelayMessage{Id: current.id, ReceiptId: r.requestReceipt(current.route, onReceipt), Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
 			ConnectionId: connection.ID, ClientId: connection.ClientID, Message: message,
 			RoundTripNs: int64(connection.RoundTrip), FlushIntervalNs: int64(connection.FlushInterval),
 		}}})
+	} else if onReceipt != nil {
+		onReceipt(false)
 	}
 }
 
@@ -220,10 +224,13 @@ type request struct {
 
 // Submit sends a request from one of peerwire's constructors, in order with the
 // earlier ones, and returns an ID for Withdraw. A request is repeated only if it is
-// not an append, or is certain not to have been executed.
-func (r *Relay) Submit(now time.Time, message *peerwire.Request, callback Callback) (requestID uint64) {
+// not an append, or is certain not to have been executed. onReceipt may be nil.
+func (r *Relay) Submit(now time.Time, message *peerwire.Request, callback Callback, onReceipt backend.ReceiptFunc) (requestID uint64) {
 	now = r.clock.AdvanceTime(now)
 	if len(r.requests) >= maxRequestCount {
+		if onReceipt != nil {
+			onReceipt(false)
+		}
 		callback(nil, fmt.Errorf("%d requests wait for their leaders: %w", len(r.requests), backend.ErrUnavailable))
 		return 0
 	}
@@ -234,7 +241,9 @@ func (r *Relay) Submit(now time.Time, message *peerwire.Request, callback Callba
 	added := &request{id: r.newID(), message: message, callback: callback, route: r.useRoute(now, partition)}
 	r.requests[added.id], added.route.requests[added.id] = added, added
 	if added.route.isAttached {
-		r.sendRequest(added)
+		r.sendRequest(added, onReceipt)
+	} else if onReceipt != nil {
+		onReceipt(false)
 	}
 	return added.id
 }
@@ -249,11 +258,11 @@ func (r *Relay) Withdraw(requestID uint64) {
 	}
 }
 
-func (r *Relay) sendRequest(sent *request) {
+func (r *Relay) sendRequest(sent *request, onReceipt backend.ReceiptFunc) {
 	route := sent.route
 	route.requestCount++
 	sent.number = route.requestCount
-	r.send(route.link, &peerwire.RelayMessage{Id: sent.id, Body: &peerwire.RelayMessage_Request{Request: &peerwire.Request{
+	r.send(route.link, &peerwire.RelayMessage{Id: sent.id, ReceiptId: r.requestReceipt(route, onReceipt), Body: &peerwire.RelayMessage_Request{Request: &peerwire.Request{
 		AttachmentId: route.attachmentID, StoreId: sent.message.GetStoreId(), Body: sent.message.GetBody(),
 	}}})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -42,6 +43,7 @@ func TestFaultyNetworkCausesNoGapAndNoRepeatedAppend(t *testing.T) {
 		var lastSeq uint64
 		for index, result := range appends {
 			require.True(t, result.isDone && reads[index].isDone, "seed %d, request %d", seed, index)
+			require.Len(t, result.receipts, 1, "seed %d, append %d", seed, index)
 			if reads[index].err == nil {
 				require.GreaterOrEqual(t, reads[index].response.Head().Seq, readFloors[index])
 			}
@@ -223,9 +225,9 @@ func TestOverloadedLeaderRefusesPushesWithARetryDelay(t *testing.T) {
 	follower := n.subscribe(testStoreID)
 	n.run(settleDuration)
 	n.isLogStalled = true
-	n.relay.Send(testStoreID, backend.Connection{ID: 1, ClientID: "device"}, newPush(1, "large", 8<<10))
+	n.relay.Send(testStoreID, backend.Connection{ID: 1, ClientID: "device"}, newPush(1, "large", 8<<10), nil)
 	n.run(settleDuration)
-	n.relay.Send(testStoreID, backend.Connection{ID: 2, ClientID: "device"}, newPush(7, "refused", 1))
+	n.relay.Send(testStoreID, backend.Connection{ID: 2, ClientID: "device"}, newPush(7, "refused", 1), nil)
 	refused := n.submitAppend(testStoreID, "refused")
 	n.run(settleDuration)
 	n.isLogStalled = false
@@ -240,12 +242,41 @@ func TestOverloadedLeaderRefusesPushesWithARetryDelay(t *testing.T) {
 	require.EqualValues(t, 1, follower.queue.Head.Seq)
 }
 
+func TestReceiptWaitsForTheLogButNotForTheRebaseQueue(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.subscribe(testStoreID)
+	n.run(settleDuration)
+	var receipts []bool
+	send := func(connectionID uint64, push *wire.ClientMessage) {
+		n.relay.Send(testStoreID, backend.Connection{ID: connectionID, ClientID: "device"}, push, func(isProcessed bool) { receipts = append(receipts, isProcessed) })
+		n.run(settleDuration)
+	}
+	n.isLogStalled = true
+	send(1, newPush(1, "first", 1))
+	require.Empty(t, receipts)
+	n.isLogStalled = false
+	n.run(settleDuration)
+	require.Equal(t, []bool{true}, receipts)
+
+	conflicting := newPush(1, "", 1)
+	conflicting.GetPush().Versions[0].Record = eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: "conflicting", Type: "noted", Data: []byte("1")})
+	send(2, conflicting)
+	require.Equal(t, []bool{true, true}, receipts)
+	require.EqualValues(t, 1, n.readHead().Seq)
+
+	n.isLogStalled = true
+	send(3, newPush(1, "lost", 1))
+	n.relay.ReportUnreachable(n.now, 1)
+	send(3, newPush(2, "discarded", 1))
+	require.Equal(t, []bool{true, true, false, false}, receipts)
+}
+
 func TestMessagesAfterALossAreDiscardedUntilTheReset(t *testing.T) {
 	n := newNetwork(t, 1)
 	follower := n.subscribe(testStoreID)
 	n.run(settleDuration)
 	n.relay.Resubscribe(testStoreID)
-	n.relay.Send(testStoreID, backend.Connection{ID: 1, ClientID: "device"}, newPush(1, "event", 1))
+	n.relay.Send(testStoreID, backend.Connection{ID: 1, ClientID: "device"}, newPush(1, "event", 1), nil)
 	n.run(settleDuration)
 	require.Equal(t, 2, follower.resetCount)
 	require.Zero(t, n.readHead().Seq)

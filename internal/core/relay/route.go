@@ -141,6 +141,9 @@ func (r *Relay) setLeader(target *route, leaderID, term uint64) {
 			}
 		}
 	}
+	if r.ObserveLeader != nil && leaderID != target.leaderID {
+		r.ObserveLeader(target.partition, leaderID)
+	}
 	target.leaderID, target.term = leaderID, term
 }
 
@@ -158,7 +161,7 @@ func (r *Relay) completeAttachment(target *route, term uint64) {
 		r.setLeader(target, target.link.nodeID, term)
 	}
 	for _, waiting := range ordered.ListValues(target.requests) {
-		r.sendRequest(waiting)
+		r.sendRequest(waiting, nil)
 	}
 	for _, waiting := range ordered.ListValues(target.subscriptions) {
 		if !waiting.isDeleted() {
@@ -182,6 +185,7 @@ func (r *Relay) endAttachment(now, contactTime time.Time, target *route, execute
 			sent.number = 0
 		}
 	}
+	target.link.abandonReceipts(target)
 	delete(target.link.routes, target.attachmentID)
 	target.link, target.isAttached = nil, false
 	r.startSearch(now, target)

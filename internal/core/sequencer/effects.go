@@ -40,6 +40,8 @@ type AppendRequest struct {
 	// ChecksCut refuses a BaseSeq beyond the store's cut. IsRestore exempts the request from recording that cut.
 	// The leader handles both before a Sequencer gets the request.
 	ChecksCut, IsRestore bool
+	// OnReceipt is an optional backend.ReceiptFunc. It stays on the node that submits the request.
+	OnReceipt func(isProcessed bool)
 }
 
 // Refusal says why a store accepts no new events for now. The zero value accepts them.

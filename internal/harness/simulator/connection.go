@@ -156,7 +156,7 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 		if push := message.GetPush(); push != nil {
 			push.Order = c.hello.GetOrder()
 		}
-		c.node.relay.Send(c.feed.store.id, backend.Connection{ID: c.id, ClientID: c.device.clientID, RoundTrip: c.roundTrip}, message)
+		c.node.relay.Send(c.feed.store.id, backend.Connection{ID: c.id, ClientID: c.device.clientID, RoundTrip: c.roundTrip}, message, nil)
 		c.node.requestFlush()
 	}
 }

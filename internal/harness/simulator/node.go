@@ -257,7 +257,7 @@ func (n *nodeProcess) submit(request *peerwire.Request, callback relay.Callback)
 	// A callback must not call the relay, so it runs as an action of its own.
 	return n.relay.Submit(n.readClock(), request, func(response *peerwire.Response, err error) {
 		n.schedule(0, func() { callback(response, err) })
-	})
+	}, nil)
 }
 
 // readHead requires the head to include everything that a client saw before the call.

@@ -508,6 +508,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Error
 	//	*ServerMessage_TokenAccepted
 	//	*ServerMessage_Acknowledgement
+	//	*ServerMessage_Deferral
 	//	*ServerMessage_Marks
 	//	*ServerMessage_Move
 	//	*ServerMessage_Clock
@@ -645,6 +646,15 @@ func (x *ServerMessage) GetAcknowledgement() *Acknowledgement {
 	return nil
 }
 
+func (x *ServerMessage) GetDeferral() *Deferral {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Deferral); ok {
+			return x.Deferral
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetMarks() *Marks {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_Marks); ok {
@@ -734,6 +744,10 @@ type ServerMessage_Acknowledgement struct {
 	Acknowledgement *Acknowledgement `protobuf:"bytes,11,opt,name=acknowledgement,proto3,oneof"`
 }
 
+type ServerMessage_Deferral struct {
+	Deferral *Deferral `protobuf:"bytes,130,opt,name=deferral,proto3,oneof"`
+}
+
 type ServerMessage_Marks struct {
 	Marks *Marks `protobuf:"bytes,14,opt,name=marks,proto3,oneof"`
 }
@@ -773,6 +787,8 @@ func (*ServerMessage_Error) isServerMessage_Body() {}
 func (*ServerMessage_TokenAccepted) isServerMessage_Body() {}
 
 func (*ServerMessage_Acknowledgement) isServerMessage_Body() {}
+
+func (*ServerMessage_Deferral) isServerMessage_Body() {}
 
 func (*ServerMessage_Marks) isServerMessage_Body() {}
 
@@ -2587,6 +2603,61 @@ func (x *Acknowledgement) GetEndIndex() uint64 {
 	return 0
 }
 
+// Reports that the node holds back the latest pushes of a chain, and forwards them later. It is
+// repeated while they wait. The device should send one small push at a time until one passes without it.
+type Deferral struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// "overloaded" or "rate_limited".
+	Code          string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deferral) Reset() {
+	*x = Deferral{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deferral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deferral) ProtoMessage() {}
+
+func (x *Deferral) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deferral.ProtoReflect.Descriptor instead.
+func (*Deferral) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Deferral) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Deferral) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
 // Asks the device to replay its chain from first_index, once it has reached
 // min_seq in the log and min_revision in the queue of this term.
 type Offer struct {
@@ -2604,7 +2675,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2687,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2700,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -2694,7 +2765,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[32]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2777,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[32]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2790,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -2789,7 +2860,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[33]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2872,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[33]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2885,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -2869,7 +2940,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[34]
+	mi := &file_lineal_v1_sync_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2952,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[34]
+	mi := &file_lineal_v1_sync_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2965,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -2926,7 +2997,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[35]
+	mi := &file_lineal_v1_sync_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3009,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[35]
+	mi := &file_lineal_v1_sync_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3022,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{35}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -3007,7 +3078,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\rclock_request\x18\x1e \x01(\v2\x17.lineal.v1.ClockRequestH\x00R\fclockRequest\x12;\n" +
 	"\fhead_request\x18\x1f \x01(\v2\x16.lineal.v1.HeadRequestH\x00R\vheadRequest\x12G\n" +
 	"\x10contact_interval\x18n \x01(\v2\x1a.lineal.v1.ContactIntervalH\x00R\x0fcontactIntervalB\x06\n" +
-	"\x04body\"\xfb\x05\n" +
+	"\x04body\"\xaf\x06\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
 	"\x05frame\x18\x02 \x01(\v2\x10.lineal.v1.FrameH\x00R\x05frame\x12(\n" +
@@ -3018,7 +3089,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\theartbeat\x18\a \x01(\v2\x14.lineal.v1.HeartbeatH\x00R\theartbeat\x12(\n" +
 	"\x05error\x18\b \x01(\v2\x10.lineal.v1.ErrorH\x00R\x05error\x12A\n" +
 	"\x0etoken_accepted\x18\t \x01(\v2\x18.lineal.v1.TokenAcceptedH\x00R\rtokenAccepted\x12F\n" +
-	"\x0facknowledgement\x18\v \x01(\v2\x1a.lineal.v1.AcknowledgementH\x00R\x0facknowledgement\x12(\n" +
+	"\x0facknowledgement\x18\v \x01(\v2\x1a.lineal.v1.AcknowledgementH\x00R\x0facknowledgement\x122\n" +
+	"\bdeferral\x18\x82\x01 \x01(\v2\x13.lineal.v1.DeferralH\x00R\bdeferral\x12(\n" +
 	"\x05marks\x18\x0e \x01(\v2\x10.lineal.v1.MarksH\x00R\x05marks\x12%\n" +
 	"\x04move\x18\x14 \x01(\v2\x0f.lineal.v1.MoveH\x00R\x04move\x12(\n" +
 	"\x05clock\x18\x1e \x01(\v2\x10.lineal.v1.ClockH\x00R\x05clock\x12%\n" +
@@ -3170,7 +3242,10 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x05order\x18\r \x01(\v2\x1a.lineal.v1.ConnectionOrderR\x05order\"D\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"\xa6\x01\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"4\n" +
+	"\bDeferral\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x12\n" +
+	"\x04code\x18\x02 \x01(\tR\x04code\"\xa6\x01\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -3238,7 +3313,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),           // 0: lineal.v1.Encoding
 	(ChangeKind)(0),         // 1: lineal.v1.ChangeKind
@@ -3273,18 +3348,19 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*Version)(nil),         // 30: lineal.v1.Version
 	(*Push)(nil),            // 31: lineal.v1.Push
 	(*Acknowledgement)(nil), // 32: lineal.v1.Acknowledgement
-	(*Offer)(nil),           // 33: lineal.v1.Offer
-	(*Replay)(nil),          // 34: lineal.v1.Replay
-	(*Restart)(nil),         // 35: lineal.v1.Restart
-	(*Duplicate)(nil),       // 36: lineal.v1.Duplicate
-	(*Dropped)(nil),         // 37: lineal.v1.Dropped
+	(*Deferral)(nil),        // 33: lineal.v1.Deferral
+	(*Offer)(nil),           // 34: lineal.v1.Offer
+	(*Replay)(nil),          // 35: lineal.v1.Replay
+	(*Restart)(nil),         // 36: lineal.v1.Restart
+	(*Duplicate)(nil),       // 37: lineal.v1.Duplicate
+	(*Dropped)(nil),         // 38: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
 	7,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
 	31, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	34, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	35, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
 	21, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
 	13, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
 	22, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
@@ -3297,34 +3373,35 @@ var file_lineal_v1_sync_proto_depIdxs = []int32{
 	10, // 14: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
 	26, // 15: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
 	25, // 16: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	33, // 17: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	35, // 18: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	37, // 19: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	34, // 17: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	36, // 18: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	38, // 19: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
 	15, // 20: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
 	24, // 21: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
 	14, // 22: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
 	32, // 23: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
-	12, // 24: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
-	23, // 25: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
-	17, // 26: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
-	19, // 27: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
-	8,  // 28: lineal.v1.ServerMessage.contact_interval:type_name -> lineal.v1.ContactInterval
-	11, // 29: lineal.v1.Hello.report:type_name -> lineal.v1.Report
-	9,  // 30: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
-	0,  // 31: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 32: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	28, // 33: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	1,  // 34: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	29, // 35: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	30, // 36: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	9,  // 37: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
-	30, // 38: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	36, // 39: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	33, // 24: lineal.v1.ServerMessage.deferral:type_name -> lineal.v1.Deferral
+	12, // 25: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
+	23, // 26: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
+	17, // 27: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
+	19, // 28: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
+	8,  // 29: lineal.v1.ServerMessage.contact_interval:type_name -> lineal.v1.ContactInterval
+	11, // 30: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	9,  // 31: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
+	0,  // 32: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 33: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	28, // 34: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	1,  // 35: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	29, // 36: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	30, // 37: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	9,  // 38: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
+	30, // 39: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	37, // 40: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -3357,20 +3434,21 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Error)(nil),
 		(*ServerMessage_TokenAccepted)(nil),
 		(*ServerMessage_Acknowledgement)(nil),
+		(*ServerMessage_Deferral)(nil),
 		(*ServerMessage_Marks)(nil),
 		(*ServerMessage_Move)(nil),
 		(*ServerMessage_Clock)(nil),
 		(*ServerMessage_Head)(nil),
 		(*ServerMessage_ContactInterval)(nil),
 	}
-	file_lineal_v1_sync_proto_msgTypes[35].OneofWrappers = []any{}
+	file_lineal_v1_sync_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

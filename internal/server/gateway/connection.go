@@ -265,7 +265,7 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 	c.hasForwarded, c.lastChain = true, max(c.lastChain, chain)
 	c.gateway.backend.Send(c.feed.storeID, backend.Connection{
 		ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip, FlushInterval: time.Duration(c.feed.interval.Load()),
-	}, message)
+	}, message, nil)
 	return nil
 }
 

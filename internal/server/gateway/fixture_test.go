@@ -109,7 +109,7 @@ func (b *testBackend) Subscribe(_ string, listener backend.Listener) func() {
 func (b *testBackend) NewConnectionID() uint64   { return b.lastID.Add(1) }
 func (b *testBackend) Disconnect(string, uint64) { b.disconnectCount.Add(1) }
 
-func (b *testBackend) Send(_ string, _ backend.Connection, message *wire.ClientMessage) {
+func (b *testBackend) Send(_ string, _ backend.Connection, message *wire.ClientMessage, _ backend.ReceiptFunc) {
 	b.lastReplay.Store(message.GetReplay())
 	for _, version := range message.GetPush().GetVersions() {
 		b.commit(false, version.GetRecord())

@@ -32,6 +32,8 @@ type Backend struct {
 	calls     *peerCalls
 	replicas  *replicaReader
 	pageReads singleflight.Group
+	// leaderIDs holds the relay's leader of each partition.
+	leaderIDs sync.Map
 }
 
 // Subscribe implements backend.Backend.
@@ -46,10 +48,15 @@ func (b *Backend) Subscribe(storeID string, listener backend.Listener) (cancel f
 func (b *Backend) NewConnectionID() uint64 { return b.lastID.Add(1) }
 
 // Send implements backend.Backend.
-func (b *Backend) Send(storeID string, connection backend.Connection, message *wire.ClientMessage) {
-	b.loop.inbox.addOrMarkLoss(storeID, func(time.Time) { b.loop.engine.Relay.Send(storeID, connection, message) }, message.SizeVT(), func() input {
+func (b *Backend) Send(storeID string, connection backend.Connection, message *wire.ClientMessage, onReceipt backend.ReceiptFunc) {
+	b.loop.inbox.addOrMarkLoss(storeID, func(time.Time) { b.loop.engine.Relay.Send(storeID, connection, message, onReceipt) }, message.SizeVT(), func() input {
 		return func(time.Time) { b.loop.engine.Relay.Resubscribe(storeID) }
 	})
+}
+
+// FindLeaderID implements backend.Backend.
+func (b *Backend) FindLeaderID(storeID string) uint64 {
+	return loadTerm(&b.leaderIDs, b.placement.Load().FindPartition(storeID))
 }
 
 // Disconnect implements backend.Backend.
@@ -59,7 +66,7 @@ func (b *Backend) Disconnect(storeID string, connectionID uint64) {
 
 // StartAppend implements backend.Backend.
 func (b *Backend) StartAppend(ctx context.Context, storeID string, request sequencer.AppendRequest) (wait func() (sequencer.AppendResult, error)) {
-	waitForResponse := b.startRequest(ctx, peerwire.NewAppendRequest(storeID, request))
+	waitForResponse := b.startRequestWithReceipt(ctx, peerwire.NewAppendRequest(storeID, request), request.OnReceipt)
 	return func() (sequencer.AppendResult, error) {
 		response, err := waitForResponse()
 		if err != nil {
@@ -82,6 +89,11 @@ func (b *Backend) DeleteStore(ctx context.Context, storeID string) error {
 }
 
 func (b *Backend) startRequest(ctx context.Context, request *peerwire.Request) (wait func() (*peerwire.Response, error)) {
+	return b.startRequestWithReceipt(ctx, request, nil)
+}
+
+// startRequestWithReceipt does not call onReceipt for a request that it refuses itself.
+func (b *Backend) startRequestWithReceipt(ctx context.Context, request *peerwire.Request, onReceipt backend.ReceiptFunc) (wait func() (*peerwire.Response, error)) {
 	// A withdrawal would come too late for a request whose token has already expired. The timer of ctx can be late.
 	if deadline, hasDeadline := ctx.Deadline(); ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline) {
 		return func() (*peerwire.Response, error) {
@@ -101,7 +113,7 @@ func (b *Backend) startRequest(ctx context.Context, request *peerwire.Request) (
 	answers, timeout := make(chan answer, 1), backend.ExtendTimeout(requestTimeout, request.SizeVT())
 	var requestID uint64 // used on the loop only
 	b.loop.inbox.add(func(now time.Time) {
-		requestID = b.loop.engine.Relay.Submit(now, request, func(response *peerwire.Response, err error) { answers <- answer{response, err} })
+		requestID = b.loop.engine.Relay.Submit(now, request, func(response *peerwire.Response, err error) { answers <- answer{response, err} }, onReceipt)
 	})
 	return func() (*peerwire.Response, error) {
 		ctx := ctx

@@ -139,6 +139,7 @@ func (n *Node) openEngine(member startup.Member) (err error) {
 	if err != nil {
 		return fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
+	n.loop.engine.Relay.ObserveLeader = func(partition, nodeID uint64) { n.Backend.leaderIDs.Store(partition, nodeID) }
 	n.publishPlacement(n.loop.engine.Placement())
 	n.Membership.recordPeers(n.placement.Load())
 	return nil

@@ -122,6 +122,7 @@ export interface ServerMessage {
     | { $case: "error"; value: Error }
     | { $case: "tokenAccepted"; value: TokenAccepted }
     | { $case: "acknowledgement"; value: Acknowledgement }
+    | { $case: "deferral"; value: Deferral }
     | { $case: "marks"; value: Marks }
     | { $case: "move"; value: Move }
     | { $case: "clock"; value: Clock }
@@ -432,6 +433,16 @@ export interface Acknowledgement {
 }
 
 /**
+ * Reports that the node holds back the latest pushes of a chain, and forwards them later. It is
+ * repeated while they wait. The device should send one small push at a time until one passes without it.
+ */
+export interface Deferral {
+  chain: bigint;
+  /** "overloaded" or "rate_limited". */
+  code: string;
+}
+
+/**
  * Asks the device to replay its chain from first_index, once it has reached
  * min_seq in the log and min_revision in the queue of this term.
  */
@@ -588,6 +599,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
         break;
       case "acknowledgement":
         Acknowledgement.encode(message.body.value, writer.uint32(90).fork()).join();
+        break;
+      case "deferral":
+        Deferral.encode(message.body.value, writer.uint32(1042).fork()).join();
         break;
       case "marks":
         Marks.encode(message.body.value, writer.uint32(114).fork()).join();
@@ -1143,6 +1157,21 @@ export const Acknowledgement: MessageFns<Acknowledgement> = {
         throw new globalThis.Error("value provided for field message.endIndex of type uint64 too large");
       }
       writer.uint32(16).uint64(message.endIndex);
+    }
+    return writer;
+  },
+};
+
+export const Deferral: MessageFns<Deferral> = {
+  encode(message: Deferral, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.chain !== 0n) {
+      if (BigInt.asUintN(64, message.chain) !== message.chain) {
+        throw new globalThis.Error("value provided for field message.chain of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.chain);
+    }
+    if (message.code !== "") {
+      writer.uint32(18).string(message.code);
     }
     return writer;
   },

@@ -122,6 +122,7 @@ export interface ServerMessage {
     | { $case: "error"; value: Error }
     | { $case: "tokenAccepted"; value: TokenAccepted }
     | { $case: "acknowledgement"; value: Acknowledgement }
+    | { $case: "deferral"; value: Deferral }
     | { $case: "marks"; value: Marks }
     | { $case: "move"; value: Move }
     | { $case: "clock"; value: Clock }
@@ -429,6 +430,16 @@ export interface Push {
 export interface Acknowledgement {
   chain: bigint;
   endIndex: bigint;
+}
+
+/**
+ * Reports that the node holds back the latest pushes of a chain, and forwards them later. It is
+ * repeated while they wait. The device should send one small push at a time until one passes without it.
+ */
+export interface Deferral {
+  chain: bigint;
+  /** "overloaded" or "rate_limited". */
+  code: string;
 }
 
 /**
@@ -795,6 +806,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             }
 
             message.body = { $case: "acknowledgement", value: Acknowledgement.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 130: {
+            if (tag !== 1042) {
+              break;
+            }
+
+            message.body = { $case: "deferral", value: Deferral.decode(reader, reader.uint32()) };
             continue;
           }
           case 14: {
@@ -2488,6 +2507,53 @@ export const Acknowledgement: MessageFns<Acknowledgement> = {
             }
 
             message.endIndex = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseDeferral(): Deferral {
+  return { chain: 0n, code: "" };
+}
+
+export const Deferral: MessageFns<Deferral> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): Deferral {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseDeferral();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.chain = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.code = reader.string();
             continue;
           }
         }

@@ -1,0 +1,45 @@
+package leader
+
+import "github.com/wistera/lineal/internal/core/peerwire"
+
+// receipt tells a relay that one of its messages has passed the queues of the loop, the disks and
+// replication. It does not wait for the rebase queue, whose delay is that of other devices.
+type receipt struct {
+	session *session
+	id      uint64
+}
+
+// queueReceipt follows the handling of message.
+func (l *Leader) queueReceipt(source *session, message *peerwire.RelayMessage) {
+	var target *store
+	if current := source.subscriptions[message.GetId()]; current != nil {
+		target = current.store
+	} else if pending := source.requests[message.GetId()]; pending != nil {
+		target = pending.attachment.partition.stores[pending.storeID]
+	}
+	queued := receipt{source, message.GetReceiptId()}
+	// Without a sequencer, no flush of the store need follow.
+	if target == nil || (target.hasHead && target.sequencer == nil) {
+		l.sendReceipts([]receipt{queued})
+	} else {
+		target.receipts = append(target.receipts, queued)
+	}
+}
+
+// flushReceipts follows a flush of the sequencer of target. Its receipts then wait for the partition's latest entry.
+func (l *Leader) flushReceipts(target *store) {
+	if entries := target.partition.entries; len(entries) > 0 {
+		latest := entries[len(entries)-1]
+		latest.receipts = append(latest.receipts, target.receipts...)
+	} else {
+		l.sendReceipts(target.receipts)
+	}
+	target.receipts = nil
+}
+
+func (l *Leader) sendReceipts(receipts []receipt) {
+	for _, sent := range receipts {
+		sent.session.receiptIDs = append(sent.session.receiptIDs, sent.id)
+		l.markSessionDirty(sent.session)
+	}
+}
