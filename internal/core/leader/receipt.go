@@ -26,15 +26,31 @@ func (l *Leader) queueReceipt(source *session, message *peerwire.RelayMessage) {
 	}
 }
 
-// flushReceipts follows a flush of the sequencer of target. Its receipts then wait for the partition's latest entry.
-func (l *Leader) flushReceipts(target *store) {
-	if entries := target.partition.entries; len(entries) > 0 {
-		latest := entries[len(entries)-1]
-		latest.receipts = append(latest.receipts, target.receipts...)
-	} else {
-		l.sendReceipts(target.receipts)
+// flushReceipts follows a flush of the sequencer of target. A store has one lookup at a time, and
+// the next one covers all input that arrived meanwhile.
+func (l *Leader) flushReceipts(target *store, hasStartedLookup bool) {
+	switch {
+	case hasStartedLookup:
+		l.sendReceiptsAfterEntries(target.partition, target.lookupReceipts)
+		target.lookupReceipts, target.receipts = target.receipts, nil
+	case !target.isReading:
+		l.releaseReceipts(target)
 	}
-	target.receipts = nil
+}
+
+func (l *Leader) releaseReceipts(target *store) {
+	l.sendReceiptsAfterEntries(target.partition, target.lookupReceipts)
+	l.sendReceiptsAfterEntries(target.partition, target.receipts)
+	target.lookupReceipts, target.receipts = nil, nil
+}
+
+func (l *Leader) sendReceiptsAfterEntries(owner *partition, receipts []receipt) {
+	if len(owner.entries) == 0 {
+		l.sendReceipts(receipts)
+		return
+	}
+	latest := owner.entries[len(owner.entries)-1]
+	latest.receipts = append(latest.receipts, receipts...)
 }
 
 func (l *Leader) sendReceipts(receipts []receipt) {

@@ -21,7 +21,6 @@ type store struct {
 	subscriptions []*subscription    // at most one for each node
 	reservation   memory.Reservation // of the queued and proposed events
 	stateUsage    stateUsage
-	receipts      []receipt // of the input since the last flush
 	isDirty       bool
 	deadline      time.Time
 	timerIndex    int
@@ -34,6 +33,8 @@ type store struct {
 	hasHead, isReading bool
 	headWaiters        []headWaiter
 	headRetryTime      time.Time
+	// lookupReceipts are those of the input that the running lookup covers, and receipts those of later input.
+	receipts, lookupReceipts []receipt
 	// size is the storage.Head.QuotaSize at head.
 	size uint64
 }
@@ -179,12 +180,13 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 		target.isDirty = false
 		return
 	}
+	wasReading := target.isReading
 	if target.sequencer != nil {
 		target.sequencer.SetSlowLinks(now.Before(l.slowLinksEndTime))
 		l.dispatchEffects(now, target, target.sequencer.Flush(now))
 	}
 	target.flushTime = time.Time{}
-	l.flushReceipts(target)
+	l.flushReceipts(target, target.isReading && !wasReading)
 	l.sendResets(target)
 	if target.sequencer != nil && target.sequencer.IsIdle() {
 		l.discardSequencer(target)

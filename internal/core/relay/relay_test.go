@@ -245,14 +245,15 @@ func TestOverloadedLeaderRefusesPushesWithARetryDelay(t *testing.T) {
 func TestReceiptWaitsForTheLogButNotForTheRebaseQueue(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.subscribe(testStoreID)
+	n.subscribe("other")
 	n.run(settleDuration)
 	var receipts []bool
-	send := func(connectionID uint64, push *wire.ClientMessage) {
-		n.relay.Send(testStoreID, backend.Connection{ID: connectionID, ClientID: "device"}, push, func(isProcessed bool) { receipts = append(receipts, isProcessed) })
+	send := func(storeID string, connectionID uint64, push *wire.ClientMessage) {
+		n.relay.Send(storeID, backend.Connection{ID: connectionID, ClientID: "device"}, push, func(isProcessed bool) { receipts = append(receipts, isProcessed) })
 		n.run(settleDuration)
 	}
 	n.isLogStalled = true
-	send(1, newPush(1, "first", 1))
+	send(testStoreID, 1, newPush(1, "first", 1))
 	require.Empty(t, receipts)
 	n.isLogStalled = false
 	n.run(settleDuration)
@@ -260,14 +261,14 @@ func TestReceiptWaitsForTheLogButNotForTheRebaseQueue(t *testing.T) {
 
 	conflicting := newPush(1, "", 1)
 	conflicting.GetPush().Versions[0].Record = eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: "conflicting", Type: "noted", Data: []byte("1")})
-	send(2, conflicting)
+	send(testStoreID, 2, conflicting)
 	require.Equal(t, []bool{true, true}, receipts)
 	require.EqualValues(t, 1, n.readHead().Seq)
 
 	n.isLogStalled = true
-	send(3, newPush(1, "lost", 1))
+	send("other", 3, newPush(1, "lost", 1))
 	n.relay.ReportUnreachable(n.now, 1)
-	send(3, newPush(2, "discarded", 1))
+	send("other", 3, newPush(2, "discarded", 1))
 	require.Equal(t, []bool{true, true, false, false}, receipts)
 }
 
