@@ -88,8 +88,8 @@ func TestDevicesAheadOfARestoredLogGetAMismatchAndRecover(t *testing.T) {
 	f.waitForSeq(tablet, 153)
 	require.NoError(t, phone.Recover(t.Context()))
 	f.waitForSeq(phone, 163)
-	newLog := f.mustRun("", "export", "crew")
-	for line := range strings.Lines(lostLog) {
+	newLog := removeCommitTimes(f.mustRun("", "export", "crew"))
+	for line := range strings.Lines(removeCommitTimes(lostLog)) {
 		_, event, _ := strings.Cut(line, ",")
 		assert.Equal(t, 1, strings.Count(newLog, event), event)
 	}

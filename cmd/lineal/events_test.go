@@ -103,7 +103,7 @@ func TestPushAndTail(t *testing.T) {
 
 	assert.Regexp(t, `^\{"seq":1025,.*\n\{"seq":1026,.*\n$`, f.mustRun("", "tail", "crew", "-n2", "--no-follow"))
 	first := f.mustRun("", "tail", "crew", "--type=a", "--no-follow")
-	before, cursor, _ := strings.Cut(strings.TrimSuffix(first, "\"}\n"), `,"cursor":"`)
+	before, cursor, _ := strings.Cut(strings.TrimSuffix(removeCommitTimes(first), "\"}\n"), `,"cursor":"`)
 	assert.Equal(t, `{"seq":1,"client_id":"cli","id":"first","type":"a","data":{"n": 1},"conflict_keys":["job/1,2"]`, before)
 	assert.Equal(t, 1025, strings.Count(f.mustRun("", "tail", "crew", "--cursor", cursor, "--no-follow"), "\n"))
 	f.requireFailure("history_mismatch", "", "tail", "other", "--cursor", cursor)
@@ -132,7 +132,7 @@ func TestImportContinuesAStore(t *testing.T) {
 	const unnumbered = `{"id":"a","type":"new","data":1}`
 	f.requireFailure("--after-seq", unnumbered, "import", "crew", "--client-id=d")
 	f.mustRun(unnumbered, "import", "crew", "--client-id=d", "--after-seq=2000")
-	assert.Equal(t, `{"seq":2001,"client_id":"d","id":"a","type":"new","data":1}`+"\n", f.mustRun("", "export", "crew", "--type=new"))
+	assert.Equal(t, `{"seq":2001,"client_id":"d","id":"a","type":"new","data":1}`+"\n", removeCommitTimes(f.mustRun("", "export", "crew", "--type=new")))
 	assert.Equal(t, formatLines(11, 20), f.mustRun("", "export", "crew", "--after-seq=10", "--until-seq=20"))
 }
 
@@ -178,10 +178,10 @@ func TestExportResumesAfterKill(t *testing.T) {
 	added := formatLines(roundCount*roundEventCount+1, roundCount*roundEventCount+5)
 	f.mustRun(added, "push", "crew")
 	expected += added
-	waitForSize(len(expected))
+	waitForSize(len(expected) + 5*len(`,"committed_at":"2027-01-10T08:00:00.000Z"`))
 	require.NoError(t, exporter.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, exporter.Wait())
-	require.True(t, expected == f.readFile("out.jsonl"), "the export differs from the input")
+	require.True(t, expected == removeCommitTimes(f.readFile("out.jsonl")), "the export differs from the input")
 
 	f.requireFailure("--overwrite", "", "export", "other", "--output=out.jsonl")
 	replacement := testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 1, IsInMemory: true})
@@ -232,7 +232,7 @@ func TestEventsAtEveryLimitReadBackEverywhere(t *testing.T) {
 		StoreID: storeID, ClientID: clientID, Storage: client.InMemory(), Server: client.Server{URLs: f.URLs()},
 		OnConfirmed: func(records []client.Record) {
 			for index := range records {
-				received <- jsonlines.AppendLine(nil, &records[index].Event, nil)
+				received <- jsonlines.AppendLine(nil, &records[index].Event, 0, nil)
 			}
 		},
 	})
@@ -246,7 +246,7 @@ func TestEventsAtEveryLimitReadBackEverywhere(t *testing.T) {
 		event.ID, event.Seq = fmt.Sprintf("%d%s", index, strings.Repeat("x", eventlog.MaxNameSize-1)), eventCount+1
 		_, err := api.Push(ctx, storeID, apiwire.Push{ClientID: clientID, BaseSeq: eventCount, Events: []eventlog.Event{event}})
 		require.NoError(t, err)
-		expected = jsonlines.AppendLine(expected, &event, nil)
+		expected = jsonlines.AppendLine(expected, &event, 0, nil)
 
 		receipt, err := device.Commit(client.Event{Type: event.Type, Data: event.Data, ConflictKeys: event.ConflictKeys})
 		require.NoError(t, err)
@@ -254,7 +254,7 @@ func TestEventsAtEveryLimitReadBackEverywhere(t *testing.T) {
 		require.NoError(t, err)
 		eventCount += 2
 		event.ID, event.Seq = receipt.ID, eventCount
-		expected = jsonlines.AppendLine(expected, &event, nil)
+		expected = jsonlines.AppendLine(expected, &event, 0, nil)
 	}
 
 	actual := map[string][]byte{"export": []byte(f.mustRun("", "export", storeID))}
@@ -265,13 +265,13 @@ func TestEventsAtEveryLimitReadBackEverywhere(t *testing.T) {
 		page, err := api.ReadPage(ctx, storeID, query)
 		require.NoError(t, err)
 		for _, event := range page.Events {
-			actual["pages"] = jsonlines.AppendLine(actual["pages"], &event.Event, nil)
+			actual["pages"] = jsonlines.AppendLine(actual["pages"], &event.Event, 0, nil)
 		}
 		query = query.ResumeAt(page.Cursor)
 	}
 	for line, err := range jsonlines.Read(ctx, strings.NewReader(f.mustRun("", "tail", storeID, "--no-follow")), jsonlines.Defaults{}) {
 		require.NoError(t, err)
-		actual["SSE and tail"] = jsonlines.AppendLine(actual["SSE and tail"], &line.Event, nil)
+		actual["SSE and tail"] = jsonlines.AppendLine(actual["SSE and tail"], &line.Event, 0, nil)
 	}
 	// These store IDs have a meaning in URL paths.
 	for command, copyID := range map[string]string{"import": "/", "push": ".."} {
@@ -280,7 +280,7 @@ func TestEventsAtEveryLimitReadBackEverywhere(t *testing.T) {
 	}
 	require.Len(t, actual, 6)
 	for name, lines := range actual {
-		assert.True(t, bytes.Equal(expected, lines), "%s returned other events", name)
+		assert.True(t, string(expected) == removeCommitTimes(string(lines)), "%s returned other events", name)
 	}
 }
 

@@ -43,7 +43,7 @@ func (c *exportCommand) Run(ctx context.Context) (err error) {
 		}
 		job.writeLines = file.WriteLines
 	}
-	if err = job.resolveStart(ctx, query); err == nil {
+	if err = job.resolveStart(ctx, query); err == nil && query.Since == nil {
 		err = c.checkResumeSeq(job.cursor.Seq)
 	}
 	if err == nil && file != nil {

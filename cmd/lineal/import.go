@@ -57,6 +57,10 @@ func (c *importCommand) readLines(ctx context.Context, source io.Reader) iter.Se
 	return func(yield func(*jsonlines.Line, error) bool) {
 		var nextSeq uint64
 		for line, err := range jsonlines.Read(ctx, source, jsonlines.Defaults{ClientID: c.ClientID}) {
+			// An exported event without a time was committed at an unknown one.
+			if err == nil && line.Seq == 0 {
+				line.CommitTimeMs = cmp.Or(line.CommitTimeMs, apiclient.ImportTime)
+			}
 			switch {
 			case err != nil:
 			case c.AfterSeq != nil:
@@ -114,7 +118,7 @@ func (c *importCommand) importLines(ctx context.Context, client *apiclient.Clien
 		if unconfirmedCount := lastSeq - max(importer.ConfirmedSeq(), min(importer.SkippedSeq(), lastSeq)); unconfirmedCount < uint64(len(lineNumbers)) {
 			lineNumbers = lineNumbers[uint64(len(lineNumbers))-unconfirmedCount:]
 		}
-		if importer.Add(&line.Event) != nil {
+		if importer.AddWithTime(&line.Event, line.CommitTimeMs) != nil {
 			break
 		}
 	}

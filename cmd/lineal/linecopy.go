@@ -88,14 +88,15 @@ func (c *lineCopy) encodeBlock(block eventlog.Block) (encodedBlock, error) {
 	if c.hasCursors {
 		cursor = &eventlog.SignedCursor{Cursor: block.Start}
 	}
-	reader := eventlog.NewReader(block.Data)
+	reader, times := eventlog.NewReader(block.Data), block.Metadata.ReadTimes()
 	for seq := block.Start.Seq + 1; reader.Next(); seq++ {
+		commitTimeMs := times.Next()
 		if cursor != nil {
 			*cursor = c.addSignature(cursor.Advance(reader.Record.Bytes, 1))
 		}
 		if event := &reader.Record.Event; c.filter.Matches(event) {
 			event.Seq = seq
-			encoded.text, encoded.eventCount = jsonlines.AppendLine(encoded.text, event, cursor), encoded.eventCount+1
+			encoded.text, encoded.eventCount = jsonlines.AppendLine(encoded.text, event, commitTimeMs, cursor), encoded.eventCount+1
 		}
 	}
 	return encoded, reader.Err()
@@ -104,7 +105,7 @@ func (c *lineCopy) encodeBlock(block eventlog.Block) (encodedBlock, error) {
 func (c *lineCopy) copyLiveEvents(ctx context.Context) error {
 	for message, err := range c.client.Stream(ctx, c.storeID, apiwire.Query{Filter: c.filter}.ResumeAtSigned(c.cursor)) {
 		if err == nil && message.Kind == apiwire.KindEvent {
-			err = c.writeEvents(jsonlines.AppendLine(nil, &message.Event, nil), 1, message.GetSignedCursor())
+			err = c.writeEvents(jsonlines.AppendLine(nil, &message.Event, message.CommitTimeMs, nil), 1, message.GetSignedCursor())
 		} else if err == nil {
 			err = c.writeEvents(nil, 0, message.GetSignedCursor())
 		}

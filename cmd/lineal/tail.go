@@ -14,7 +14,7 @@ import (
 
 type tailCommand struct {
 	Store  string      `arg:"" help:"ID of the store."`
-	Last   uint32      `short:"n" default:"10" env:"-" help:"Start with this many of the latest matching events, unless --cursor or --after-seq is given."`
+	Last   uint32      `short:"n" default:"10" env:"-" help:"Start with this many of the latest matching events, unless --cursor, --after-seq or --since is given."`
 	Follow bool        `short:"f" default:"true" negatable:"" env:"-" help:"Wait for new events until interrupted (the default), or end at the current head."`
 	Read   readFlags   `embed:""`
 	Client clientFlags `embed:""`
@@ -35,7 +35,7 @@ func (c *tailCommand) printEvents(ctx context.Context) error {
 		return err
 	}
 	query := c.Read.getQuery()
-	if query.Cursor == nil && query.AfterSeq == nil {
+	if query.Cursor == nil && query.AfterSeq == nil && query.Since == nil {
 		start, err := c.findStart(ctx, client, query.Filter)
 		if err != nil {
 			return err
@@ -59,7 +59,7 @@ func (c *tailCommand) printEvents(ctx context.Context) error {
 		switch {
 		case err != nil:
 		case message.Kind == apiwire.KindEvent:
-			_, err = os.Stdout.Write(jsonlines.AppendLine(nil, &message.Event, new(message.GetSignedCursor())))
+			_, err = os.Stdout.Write(jsonlines.AppendLine(nil, &message.Event, message.CommitTimeMs, new(message.GetSignedCursor())))
 		case message.Kind == apiwire.KindStale:
 			isStale = true
 			fmt.Fprintf(os.Stderr, "Lost contact with the store at seq %d; reconnecting.\n", message.Cursor.Seq)

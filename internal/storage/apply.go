@@ -64,9 +64,10 @@ type ApplyResult struct {
 	Entry   EntryID
 	StoreID string
 	Status  Status
-	// Head and QuotaSize are those of the store's head afterwards.
-	Head      eventlog.Cursor
-	QuotaSize uint64
+	// Head, QuotaSize and CommitTimeMs are those of the store's head afterwards.
+	Head         eventlog.Cursor
+	QuotaSize    uint64
+	CommitTimeMs int64
 }
 
 // Apply applies requests in order. It returns one result for each commit and deletion,
@@ -289,7 +290,7 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 	case current.eventStart < current.eventEnd:
 		a.applyCommit(store, current.commit, a.events[current.eventStart:current.eventEnd])
 	}
-	result.Head, result.QuotaSize = store.head.Cursor, store.head.QuotaSize()
+	result.Head, result.QuotaSize, result.CommitTimeMs = store.head.Cursor, store.head.QuotaSize(), store.head.CommitTimeMs
 	if result.QuotaSize != previousSize {
 		a.db.usages[result.Group].addSize(store.id, result.QuotaSize-previousSize)
 	}

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -60,11 +59,14 @@ func (db *DB) writeBuffered(batch *batch, store *activeStore) {
 	for rest := store.buffered[store.rewrittenCount:]; len(rest) > 0; {
 		joined := rest[0].segment
 		if rest = rest[1:]; len(rest) > 0 && rest[0].continuesBlock {
+			var metadata eventlog.MetadataBuilder
+			metadata.Add(joined.Metadata, joined.EventCount())
 			db.joinedData = append(db.joinedData[:0], joined.Data...)
 			for ; len(rest) > 0 && rest[0].continuesBlock; rest = rest[1:] {
 				db.joinedData, joined.End = append(db.joinedData, rest[0].Data...), rest[0].End
+				metadata.Add(rest[0].Metadata, rest[0].EventCount())
 			}
-			joined.Data, joined.PlainSize = db.joinedData, len(db.joinedData)
+			joined.Data, joined.PlainSize, joined.Metadata = db.joinedData, len(db.joinedData), metadata.Build()
 		}
 		writeSegment(batch, store.space, store.id, &joined)
 	}
@@ -78,8 +80,8 @@ func (s *activeStore) appendBlock(block *eventlog.Block, blockSize uint64) {
 	if block.IsCompressed || head.openSize+size > 2*blockSize {
 		head.openSize = 0
 	}
-	s.buffered = append(s.buffered, bufferedCommit{segment{Block: *block, isSealed: block.IsCompressed}, head.openSize > 0})
-	s.buffered[len(s.buffered)-1].Data, s.bufferedSize = bytes.Clone(block.Data), s.bufferedSize+size
+	added := segment{Block: *block, isSealed: block.IsCompressed}
+	s.buffered, s.bufferedSize = append(s.buffered, bufferedCommit{added.clone(), head.openSize > 0}), s.bufferedSize+size
 	if head.openSize += size; block.IsCompressed || head.openSize >= blockSize {
 		head.openSize = 0
 	}
@@ -88,7 +90,7 @@ func (s *activeStore) appendBlock(block *eventlog.Block, blockSize uint64) {
 	} else {
 		head.tailSize += size
 	}
-	head.Cursor, head.LogSize = block.End, head.LogSize+size
+	head.Advance(block)
 }
 
 // writeCheckpoints adds the buffers of groups to batch and writes it. It requires stateMutex.

@@ -41,7 +41,8 @@ type Command struct {
 func EncodeCommand(command Command) []byte {
 	size := maxCommitHeaderSize
 	for index := range command.Commits {
-		size += maxCommitHeaderSize + len(command.Commits[index].StoreID) + len(command.Commits[index].Commit.Block.Data)
+		block := &command.Commits[index].Commit.Block
+		size += maxCommitHeaderSize + len(command.Commits[index].StoreID) + len(block.Data) + len(block.Metadata)
 	}
 	data := appendUints(make([]byte, 0, size), commandVersion, command.Term,
 		uint64(len(command.Commits)+len(command.DeletedStores)+len(command.Values))+encodeFlags(command.ClearsValues))
@@ -100,12 +101,20 @@ func DecodeCommand(data []byte) (Command, error) {
 }
 
 func appendBlockHeader(data []byte, block *eventlog.Block) []byte {
-	return appendUints(appendCursor(appendCursor(data, block.Start), block.End), encodeFlags(block.IsCompressed), uint64(block.PlainSize))
+	hasMetadata := len(block.Metadata) > 0
+	data = appendUints(appendCursor(appendCursor(data, block.Start), block.End), encodeFlags(block.IsCompressed, hasMetadata), uint64(block.PlainSize))
+	if hasMetadata {
+		data = appendBytes(data, []byte(block.Metadata))
+	}
+	return data
 }
 
 func (d *decoder) readBlockHeader() eventlog.Block {
 	block := eventlog.Block{Start: d.readCursor(), End: d.readCursor()}
-	d.readFlags(&block.IsCompressed)
-	block.PlainSize = int(d.readUint())
+	hasMetadata := false
+	d.readFlags(&block.IsCompressed, &hasMetadata)
+	if block.PlainSize = int(d.readUint()); hasMetadata {
+		block.Metadata = d.readBytes()
+	}
 	return block
 }

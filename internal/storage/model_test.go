@@ -23,6 +23,7 @@ type modelStore struct {
 	head     Head
 	records  []byte
 	offsets  []int // offsets[seq] is the size of the first seq records
+	timesMs  []int64
 	outcomes map[eventlog.EventKey]uint64
 	keys     []eventlog.EventKey
 }
@@ -89,6 +90,12 @@ func (m *model) buildCommit(storeID string) (eventlog.Commit, Status) {
 	}
 	commit := eventlog.Commit{Block: buildBlock(store.head.Cursor, keys...)}
 	store.head.Cursor, store.head.LogSize = commit.Block.End, uint64(len(store.records))
+	// The first events have no times, like those of an earlier release.
+	if len(keys) > 0 && len(m.entries) > 40 {
+		store.head.CommitTimeMs += 1 + int64(len(m.entries)%3)*999 - min(store.head.CommitTimeMs, 1)
+		commit.Block.Metadata = eventlog.NewMetadata(len(keys), store.head.CommitTimeMs)
+	}
+	store.timesMs = append(store.timesMs, slices.Repeat([]int64{store.head.CommitTimeMs}, len(keys))...)
 	if m.random.IntN(12) == 0 {
 		commit.Block = commit.Block.Compress()
 	}
@@ -108,12 +115,12 @@ func (m *model) applyEntries() {
 			storeID := modelStoreIDs[m.random.IntN(len(modelStoreIDs))]
 			commit, status := m.buildCommit(storeID)
 			command.Commits = append(command.Commits, StoreCommit{storeID, commit})
-			expected = append(expected, ApplyResult{testGroup, id, storeID, status, m.stores[storeID].head.Cursor, m.stores[storeID].head.QuotaSize()})
+			expected = append(expected, ApplyResult{testGroup, id, storeID, status, m.stores[storeID].head.Cursor, m.stores[storeID].head.QuotaSize(), m.stores[storeID].head.CommitTimeMs})
 		}
 		if storeID := modelStoreIDs[0]; m.random.IntN(300) == 0 {
 			command.DeletedStores, m.stores[storeID] = []string{storeID}, newModelStore(storeID)
 			m.stores[storeID].head.IsDeleted = true
-			expected = append(expected, ApplyResult{testGroup, id, storeID, StatusDeleted, eventlog.StartCursor(storeID), 0})
+			expected = append(expected, ApplyResult{testGroup, id, storeID, StatusDeleted, eventlog.StartCursor(storeID), 0, 0})
 		}
 		m.entries = append(m.entries, newEntry(id.Index, id.Term, EncodeCommand(command)))
 	}
@@ -147,6 +154,12 @@ func (m *model) checkStore(storeID string) {
 		plain, err := block.Decompress()
 		require.NoError(m.t, err)
 		require.Equal(m.t, store.records[store.offsets[block.Start.Seq]:store.offsets[block.End.Seq]], plain.Data)
+		times := plain.Metadata.ReadTimes()
+		for _, expected := range store.timesMs[block.Start.Seq:block.End.Seq] {
+			if actual := times.Next(); actual != expected {
+				m.t.Fatalf("commit time after seq %d is %d, expected %d", block.Start.Seq, actual, expected)
+			}
+		}
 	}
 }
 

@@ -1,10 +1,6 @@
 package storage
 
-import (
-	"bytes"
-
-	"github.com/wistera/lineal/internal/protocol/eventlog"
-)
+import "github.com/wistera/lineal/internal/protocol/eventlog"
 
 // ReadSealedBlock returns the sealed block that holds event afterSeq+1, or the zero Block if the end of
 // that block is not known yet. It builds a block that maintenance has yet to seal, and stores nothing.
@@ -35,7 +31,7 @@ func (db *DB) findRun(reader stateReader, storeID string, afterSeq uint64) (foun
 	visit := func(current *segment) (shouldContinue bool, _ error) {
 		for endSeq < current.End.Seq && !found.isComplete {
 			if found.addSegment(current, db.options.BlockSize) {
-				found.segments[len(found.segments)-1].Data, endSeq = bytes.Clone(current.Data), current.End.Seq
+				found.segments[len(found.segments)-1], endSeq = current.clone(), current.End.Seq
 			}
 			if found.isComplete && endSeq <= afterSeq {
 				found = run{}

@@ -15,6 +15,13 @@ type segment struct {
 	isSealed bool
 }
 
+// clone returns a copy of s that shares no memory with it.
+func (s *segment) clone() segment {
+	result := *s
+	result.Data, result.Metadata = bytes.Clone(s.Data), bytes.Clone(s.Metadata)
+	return result
+}
+
 func writeSegment(batch *batch, space space, storeID string, segment *segment) {
 	header := appendUints(appendBlockHeader(batch.header[:0], &segment.Block), encodeFlags(segment.isSealed))
 	batch.setWithHeader(space.buildSegmentKey(storeID, segment.End.Seq), header, segment.Data)
@@ -86,7 +93,7 @@ func (db *DB) ReadBlocks(group uint64, storeID string, afterSeq uint64, maxSize 
 				_, _ = list.add(&buffered[index].segment)
 			}
 		}
-		return list.blocks, nil
+		return list.finish(), nil
 	})
 }
 
@@ -95,7 +102,7 @@ func (r stateReader) readBlocks(storeID string, afterSeq uint64, maxSize int) ([
 	if err := r.scanSegments(storeID, afterSeq, list.add); err != nil {
 		return nil, err
 	}
-	return list.blocks, nil
+	return list.finish(), nil
 }
 
 // blockList collects copies of consecutive segments, up to a size.
@@ -103,6 +110,9 @@ type blockList struct {
 	blocks        []eventlog.Block
 	remainingSize int
 	isFull        bool
+	// metadata belongs to the last block, if isJoined.
+	metadata eventlog.MetadataBuilder
+	isJoined bool
 }
 
 // add is a visitor for scanSegments. It never fails.
@@ -115,14 +125,27 @@ func (l *blockList) add(current *segment) (shouldContinue bool, err error) {
 		}
 		// Joining the segments of the tail saves the reader a message for each.
 		if last := &l.blocks[len(l.blocks)-1]; !current.IsCompressed && !last.IsCompressed && last.PlainSize+current.PlainSize <= eventlog.TargetBlockSize {
+			if !l.isJoined {
+				l.metadata.Add(last.Metadata, last.EventCount())
+				l.isJoined = true
+			}
+			l.metadata.Add(current.Metadata, current.EventCount())
 			last.End, last.Data, last.PlainSize = current.End, append(last.Data, current.Data...), last.PlainSize+current.PlainSize
 			return !l.isFull, nil
 		}
 	}
-	block := current.Block
-	block.Data, block.IsSealed = bytes.Clone(block.Data), current.isSealed
-	l.blocks = append(l.blocks, block)
+	block := current.clone().Block
+	block.IsSealed = current.isSealed
+	l.blocks = append(l.finish(), block)
 	return !l.isFull, nil
+}
+
+// finish completes the last block, and returns all.
+func (l *blockList) finish() []eventlog.Block {
+	if l.isJoined {
+		l.blocks[len(l.blocks)-1].Metadata, l.isJoined = l.metadata.Build(), false
+	}
+	return l.blocks
 }
 
 // visitRecords decompresses and verifies block, and passes each record, with its Seq, to visit.

@@ -27,6 +27,13 @@ type Head struct {
 	TombstoneCount uint64
 	// LogSize is the uncompressed size of all records in bytes.
 	LogSize uint64
+	// CommitTimeMs is the commit time of the last event in Unix milliseconds, or 0.
+	CommitTimeMs int64
+}
+
+// Advance moves h to the end of block, which starts at h.
+func (h *Head) Advance(block *eventlog.Block) {
+	h.Cursor, h.LogSize, h.CommitTimeMs = block.End, h.LogSize+uint64(block.PlainSize), block.Metadata.GetLastTimeMs()
 }
 
 // tombstoneQuotaSize is what a tombstone counts in Head.QuotaSize, in bytes.
@@ -59,7 +66,7 @@ func (h *Head) appendEncoding(data []byte) []byte {
 }
 
 func (h *headRecord) encode() []byte {
-	return appendUints(h.appendEncoding(make([]byte, 0, 48)), encodeFlags(h.isDirty), h.sealedSeq, h.tailSize, h.openSize, h.indexedSeq)
+	return appendUints(h.appendEncoding(make([]byte, 0, 48)), encodeFlags(h.isDirty), h.sealedSeq, h.tailSize, h.openSize, h.indexedSeq, uint64(h.CommitTimeMs))
 }
 
 func decodeHead(value []byte) (head headRecord, err error) {
@@ -69,6 +76,9 @@ func decodeHead(value []byte) (head headRecord, err error) {
 	head.TombstoneCount, head.LogSize = decoder.readUint(), decoder.readUint()
 	decoder.readFlags(&head.isDirty)
 	head.sealedSeq, head.tailSize, head.openSize, head.indexedSeq = decoder.readUint(), decoder.readUint(), decoder.readUint(), decoder.readUint()
+	if len(decoder.data) > 0 { // Formats before 5 end here.
+		head.CommitTimeMs = int64(decoder.readUint())
+	}
 	return head, decoder.finish("store head")
 }
 

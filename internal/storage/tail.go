@@ -67,7 +67,7 @@ func (r *run) getEnd() eventlog.Cursor { return r.segments[len(r.segments)-1].En
 func (db *DB) readRun(store *activeStore, afterSeq uint64) (result run, err error) {
 	err = stateReader{db.engine, store.space}.scanSegments(store.id, afterSeq, func(current *segment) (bool, error) {
 		if result.addSegment(current, db.options.BlockSize) {
-			result.segments[len(result.segments)-1].Data = bytes.Clone(current.Data)
+			result.segments[len(result.segments)-1] = current.clone()
 		}
 		return !result.isComplete, nil
 	})
@@ -161,14 +161,16 @@ func (db *DB) mergeSegments(segments []segment, isSealed bool) (merged segment, 
 // joinSegments returns one uncompressed block, in the memory of buffer if that is large enough.
 func joinSegments(buffer []byte, segments []segment) (eventlog.Block, error) {
 	records := buffer[:0]
+	var metadata eventlog.MetadataBuilder
 	for index := range segments {
 		plain, err := segments[index].DecompressInto(records[len(records):])
 		if err != nil {
 			return eventlog.Block{}, err
 		}
 		records = append(records, plain.Data...)
+		metadata.Add(plain.Metadata, plain.EventCount())
 	}
-	return eventlog.Block{Start: segments[0].Start, End: segments[len(segments)-1].End, Data: records, PlainSize: len(records)}, nil
+	return eventlog.Block{Start: segments[0].Start, End: segments[len(segments)-1].End, Data: records, PlainSize: len(records), Metadata: metadata.Build()}, nil
 }
 
 // replaceSegments writes merged, and deletes the segments of the engine that it covers. It requires s.mutex.

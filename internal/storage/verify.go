@@ -148,7 +148,7 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 			if err := verifyIndex(&index, block, head.indexedSeq, &ids); err != nil {
 				return err
 			}
-			actual.Cursor, actual.LogSize = block.End, actual.LogSize+uint64(block.PlainSize)
+			actual.Advance(&block)
 		}
 		if err := v.finishStep(ctx, pause); err != nil {
 			return err

@@ -278,6 +278,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		if target := owner.stores[result.StoreID]; target != nil && target.sequencer != nil && !owner.isFailed {
 			target.sequencer.Confirm()
 			target.eventRate.add(now, result.Head.Seq-target.head.Seq)
+			target.confirmedMetadata.AddRun(int(result.Head.Seq-target.head.Seq), result.CommitTimeMs)
 			target.head, target.size = result.Head, result.QuotaSize
 			l.markStoreDirty(target)
 		}

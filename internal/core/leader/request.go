@@ -68,6 +68,7 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 			added.origin.ID = l.newID()
 			target.partition.appends[added.origin.ID] = added
 			request := message.Decode()
+			l.setImportTimes(now, &request)
 			if request.StoreRefusal = l.findRefusal(target); request.StoreRefusal.Code == "" {
 				l.prepareWrite(now, target, message)
 			}

@@ -37,6 +37,10 @@ type store struct {
 	receipts, lookupReceipts []receipt
 	// size is the storage.Head.QuotaSize at head.
 	size uint64
+	// proposedTimeMs is the commit time of the last proposed event.
+	proposedTimeMs int64
+	// confirmedMetadata belongs to the events that the sequencer's next update confirms.
+	confirmedMetadata eventlog.MetadataBuilder
 }
 
 type subscription struct {
@@ -203,12 +207,14 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 
 func (l *Leader) dispatchEffects(now time.Time, target *store, effects sequencer.Effects) {
 	for _, commit := range effects.Commits {
+		l.setCommitTimes(now, target, &commit.Block)
 		l.queueCommit(now, target, commit)
 	}
 	if effects.Lookup != nil {
 		l.queueStoreRead(target, effects.Lookup)
 	}
-	if effects.Update != nil {
+	if metadata := target.confirmedMetadata.Build(); effects.Update != nil {
+		effects.Update.Metadata = metadata
 		for _, subscriber := range target.subscriptions {
 			if subscriber.hasReset {
 				l.sendUpdate(subscriber, effects.Update)

@@ -16,7 +16,7 @@ func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request 
 		ChecksCut: request.ChecksCut, IsRestore: request.IsRestore,
 	}
 	if request.Import != nil {
-		message.Import = wire.EncodeBlock(*request.Import)
+		message.Import = wire.EncodeBlockWithMetadata(*request.Import)
 	}
 	return &Request{StoreId: storeID, Body: &Request_Append{message}}
 }

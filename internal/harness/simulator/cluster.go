@@ -241,6 +241,7 @@ func (w *world) findUnsettledReplica() string {
 }
 
 func (w *world) recordLogs(store *store) {
+	var commitTimes commitTimeCheck
 	for _, replica := range w.listReplicas(store) {
 		if replica.isStopped {
 			continue
@@ -252,6 +253,7 @@ func (w *world) recordLogs(store *store) {
 				break
 			}
 			for _, block := range blocks {
+				w.require(commitTimes.addBlock(store.id, block))
 				records, err := block.AppendRecords(nil, log.AfterSeq())
 				w.require(err)
 				for index := range records {

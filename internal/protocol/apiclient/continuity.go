@@ -9,7 +9,7 @@ import (
 // A response that skips or repeats events fails its attempt, and the next attempt starts at the
 // last position that was delivered. A filter may skip events, so only their order can be checked.
 
-// getStartSeq returns the position at which query starts, unless that is the head.
+// getStartSeq returns the position at which query starts, unless the node determines it.
 func getStartSeq(query apiwire.Query) (seq uint64, isKnown bool) {
 	switch {
 	case query.Cursor != nil:
@@ -17,7 +17,7 @@ func getStartSeq(query apiwire.Query) (seq uint64, isKnown bool) {
 	case query.AfterSeq != nil:
 		return *query.AfterSeq, true
 	}
-	return 0, !query.IsFromHead && !query.IsBackward
+	return 0, query.Since == nil && !query.IsFromHead && !query.IsBackward
 }
 
 // checkStep returns an error unless a read of query that passes eventCount events can lead from fromSeq to toSeq.

@@ -26,7 +26,7 @@ func TestStreamReconnectsAtAGap(t *testing.T) {
 			response.Header().Set(apiwire.HeadSeqHeader, "5")
 			var text []byte
 			for _, seq := range seqs {
-				text = apiwire.AppendStreamEvent(text, newTestEvent(seq), eventlog.SignedCursor{Cursor: newTestCursor(seq)})
+				text = apiwire.AppendStreamEvent(text, newTestEvent(seq), 0, eventlog.SignedCursor{Cursor: newTestCursor(seq)})
 			}
 			_, _ = response.Write(apiwire.AppendStreamSignal(text, apiwire.KindProgress, apiwire.SignedPosition{Cursor: eventlog.SignedCursor{Cursor: newTestCursor(progressSeq)}}, true))
 		}
@@ -47,7 +47,7 @@ func TestPageWithAGapIsRequestedAgain(t *testing.T) {
 	serve := func(endSeq uint64, seqs ...uint64) http.HandlerFunc {
 		var events []json.RawMessage
 		for _, seq := range seqs {
-			events = append(events, apiwire.AppendEvent(nil, newTestEvent(seq), nil, apiwire.FramingDocument))
+			events = append(events, apiwire.AppendEvent(nil, newTestEvent(seq), 0, nil, apiwire.FramingDocument))
 		}
 		body, err := json.Marshal(map[string]any{"events": events, "cursor": newTestCursor(endSeq)})
 		require.NoError(t, err)

@@ -31,6 +31,7 @@ type Importer struct {
 	cursor      eventlog.Cursor
 	records     []byte
 	recordCount int
+	metadata    eventlog.MetadataBuilder
 	batch       []eventlog.Block
 	batchSize   int
 
@@ -65,11 +66,17 @@ func (c *Client) NewImporter(ctx context.Context, storeID string, afterSeq uint6
 	return importer, nil
 }
 
+// ImportTime stands for the time of the import, because a node lowers any later commit time to that.
+const ImportTime = eventlog.MaxCommitTimeMs
+
 // Add queues event, which the node validates.
-func (i *Importer) Add(event *eventlog.Event) error {
+func (i *Importer) Add(event *eventlog.Event) error { return i.AddWithTime(event, ImportTime) }
+
+// AddWithTime is Add for an event that was committed before. commitTimeMs is 0 if it is unknown.
+func (i *Importer) AddWithTime(event *eventlog.Event, commitTimeMs int64) error {
 	if i.err == nil {
 		i.records = eventlog.AppendRecord(i.records, event)
-		i.countRecord()
+		i.countRecord(commitTimeMs)
 	}
 	return i.err
 }
@@ -83,7 +90,7 @@ func (i *Importer) AddRecords(records []byte, eventCount int) error {
 			break
 		}
 		i.records = append(i.records, reader.Record.Bytes...)
-		i.countRecord()
+		i.countRecord(ImportTime)
 	}
 	return i.err
 }
@@ -113,7 +120,8 @@ func (i *Importer) Close() (eventlog.Cursor, error) {
 	return i.cursor, i.err
 }
 
-func (i *Importer) countRecord() {
+func (i *Importer) countRecord(commitTimeMs int64) {
+	i.metadata.AddRun(1, commitTimeMs)
 	i.recordCount++
 	if len(i.records) >= eventlog.TargetBlockSize || i.cursor.Seq+uint64(i.recordCount) == i.existingHead.Seq {
 		i.sealBlock()
@@ -122,6 +130,7 @@ func (i *Importer) countRecord() {
 
 func (i *Importer) sealBlock() {
 	block := eventlog.NewBlock(i.cursor, i.records, i.recordCount)
+	block.Metadata = i.metadata.Build()
 	i.cursor, i.records, i.recordCount = block.End, make([]byte, 0, eventlog.TargetBlockSize+eventlog.TargetBlockSize/16), 0
 	switch {
 	case block.End.Seq > i.existingHead.Seq:

@@ -38,14 +38,14 @@ func FuzzEventRoundTrip(f *testing.F) {
 		}
 		require.True(t, json.Valid(data))
 		for _, framing := range []Framing{FramingDocument, FramingLine} {
-			text := AppendEvent(nil, &event, nil, framing)
+			text := AppendEvent(nil, &event, 0, nil, framing)
 			require.False(t, bytes.ContainsAny(text, string(framing)))
 			parsed, err := ParseEvent(text)
 			require.NoError(t, err)
-			require.Equal(t, event, parsed)
+			require.Equal(t, event, parsed.Event)
 		}
 		cursor := eventlog.NewSigner(eventlog.EpochKey{1}, "store").Sign(eventlog.Cursor{Seq: 7, Hash: 9})
-		message, err := NewStreamReader(iotest.OneByteReader(bytes.NewReader(AppendStreamEvent(nil, &event, cursor)))).ReadMessage()
+		message, err := NewStreamReader(iotest.OneByteReader(bytes.NewReader(AppendStreamEvent(nil, &event, 0, cursor)))).ReadMessage()
 		require.NoError(t, err)
 		require.Equal(t, Message{Kind: KindEvent, Event: event, Cursor: cursor.Cursor, Signature: cursor.Signature}, message)
 
@@ -93,7 +93,7 @@ func TestParsePushRefusals(t *testing.T) {
 func TestParseEventKeepsSurrogatePairs(t *testing.T) {
 	event, err := ParseEvent([]byte(`{"id":"\uD83D\ude00\ufffd\\ud800","data":null,"conflict_keys":null}`))
 	require.NoError(t, err)
-	assert.Equal(t, eventlog.Event{ID: "😀\uFFFD\\ud800", Data: []byte("null")}, event)
+	assert.Equal(t, eventlog.Event{ID: "😀\uFFFD\\ud800", Data: []byte("null")}, event.Event)
 }
 
 func FuzzParsePush(f *testing.F) {
@@ -149,7 +149,7 @@ func FuzzParseQuery(f *testing.F) {
 func TestStreamReaderSkipsUnknownAndIncompleteMessages(t *testing.T) {
 	position := SignedPosition{Cursor: eventlog.SignedCursor{Cursor: eventlog.Cursor{Seq: 3}}, HeadSeq: 5}
 	text := AppendStreamSignal([]byte(": comment\n\nevent: future\ndata: x\n\n"), KindStale, position, true)
-	text = AppendStreamEvent(text, &eventlog.Event{ID: "a", Data: []byte("1")}, position.Cursor)
+	text = AppendStreamEvent(text, &eventlog.Event{ID: "a", Data: []byte("1")}, 0, position.Cursor)
 	reader := NewStreamReader(bytes.NewReader(text[:len(text)-1]))
 	message, err := reader.ReadMessage()
 	require.NoError(t, err)
@@ -159,7 +159,7 @@ func TestStreamReaderSkipsUnknownAndIncompleteMessages(t *testing.T) {
 }
 
 func FuzzStreamReader(f *testing.F) {
-	f.Add(AppendStreamEvent(AppendStreamSignal(nil, KindCaughtUp, SignedPosition{}, true), &eventlog.Event{ID: "a", Data: []byte("[\n]")}, eventlog.SignedCursor{}))
+	f.Add(AppendStreamEvent(AppendStreamSignal(nil, KindCaughtUp, SignedPosition{}, true), &eventlog.Event{ID: "a", Data: []byte("[\n]")}, 0, eventlog.SignedCursor{}))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		for reader := NewStreamReader(bytes.NewReader(text)); ; {
 			message, err := reader.ReadMessage()

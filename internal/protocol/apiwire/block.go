@@ -31,7 +31,7 @@ func AppendBlock(data []byte, block eventlog.Block) []byte {
 // AppendBlockHeader appends what precedes block.Data in a sequence of blocks.
 func AppendBlockHeader(data []byte, block eventlog.Block) []byte {
 	const dataField = 7
-	message := wire.EncodeBlock(block)
+	message := wire.EncodeBlockWithMetadata(block)
 	message.Data = nil
 	header, _ := proto.Marshal(message) // Only a string field could fail.
 	header = protowire.AppendVarint(protowire.AppendTag(header, dataField, protowire.BytesType), uint64(len(block.Data)))

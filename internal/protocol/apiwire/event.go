@@ -30,11 +30,13 @@ const (
 type Event struct {
 	eventlog.Event
 	Cursor eventlog.Cursor
+	// CommitTimeMs is in Unix milliseconds, or 0 if it is unknown.
+	CommitTimeMs int64
 }
 
-// AppendEvent appends event as a JSON object. It omits a Seq of 0, an empty
+// AppendEvent appends event as a JSON object. It omits a Seq or commitTimeMs of 0, an empty
 // ClientID and a nil cursor.
-func AppendEvent(text []byte, event *eventlog.Event, cursor *eventlog.SignedCursor, framing Framing) []byte {
+func AppendEvent(text []byte, event *eventlog.Event, commitTimeMs int64, cursor *eventlog.SignedCursor, framing Framing) []byte {
 	text = append(text, '{')
 	if event.Seq != 0 {
 		text = append(strconv.AppendUint(append(text, `"seq":`...), event.Seq, 10), ',')
@@ -55,6 +57,9 @@ func AppendEvent(text []byte, event *eventlog.Event, cursor *eventlog.SignedCurs
 		}
 		text = append(text, ']')
 	}
+	if commitTimeMs != 0 {
+		text = append(appendTime(append(text, `,"committed_at":"`...), commitTimeMs), '"')
+	}
 	if cursor != nil {
 		text = append(appendCursor(append(text, `,"cursor":"`...), *cursor), '"')
 	}
@@ -63,7 +68,7 @@ func AppendEvent(text []byte, event *eventlog.Event, cursor *eventlog.SignedCurs
 
 // EstimateTextSize returns a size that the events of block, with their cursors, rarely exceed as text.
 func EstimateTextSize(block eventlog.Block) int {
-	const syntaxSize = 129
+	const syntaxSize = 171
 	return block.PlainSize + syntaxSize*block.EventCount()
 }
 
@@ -108,6 +113,8 @@ func decodeEvent(data []byte, isStrict bool) (event Event, err error) {
 			dataText, err = decodeString(value)
 		case "conflict_keys":
 			event.ConflictKeys, err = decodeList(value, eventlog.MaxKeyCount, decodeString)
+		case "committed_at":
+			event.CommitTimeMs, err = decodeCommitTime(value)
 		case "cursor":
 			var cursor *eventlog.SignedCursor
 			if cursor, err = decodeCursor(value); cursor != nil {
@@ -146,7 +153,4 @@ func (e *Event) UnmarshalJSON(data []byte) (err error) {
 // ParseEvent decodes an event that a user wrote, and refuses unknown fields, which
 // are usually misspelled ones. The result shares memory with data, and the caller
 // must validate it.
-func ParseEvent(data []byte) (eventlog.Event, error) {
-	event, err := decodeEvent(data, true)
-	return event.Event, err
-}
+func ParseEvent(data []byte) (Event, error) { return decodeEvent(data, true) }

@@ -58,7 +58,7 @@ func (p *Push) EncodeBody() []byte {
 			body = append(body, ',')
 		}
 		event.Seq, event.ClientID = 0, ""
-		body = AppendEvent(body, &event, nil, FramingDocument)
+		body = AppendEvent(body, &event, 0, nil, FramingDocument)
 	}
 	return append(body, "]}"...)
 }
@@ -80,7 +80,7 @@ func ParsePush(body []byte) (Push, error) {
 		case "turn":
 			push.Turn, err = decodeString(value)
 		case "events":
-			push.Events, err = decodeList(value, eventlog.MaxPushEventCount, ParseEvent)
+			push.Events, err = decodeList(value, eventlog.MaxPushEventCount, parsePushedEvent)
 		default:
 			err = errUnknownField
 		}
@@ -130,4 +130,10 @@ func (p *Push) validate() error {
 		indexByID[event.ID] = index
 	}
 	return nil
+}
+
+// parsePushedEvent ignores the fields that the server assigns, so that an event from a read can be pushed.
+func parsePushedEvent(data []byte) (eventlog.Event, error) {
+	event, err := ParseEvent(data)
+	return event.Event, err
 }

@@ -25,7 +25,7 @@ const (
 
 // The query parameters of each endpoint.
 var (
-	rangeParameters  = []string{"cursor", "after_seq", "from", "until_seq", "until", "trust_seq", "signed"}
+	rangeParameters  = []string{"cursor", "after_seq", "since", "from", "until_seq", "until", "trust_seq", "signed"}
 	filterParameters = []string{"type", "client_id", "conflict_key"}
 
 	PageParameters   = slices.Concat(rangeParameters, filterParameters, []string{"limit", "direction", "wait_ms", "event_cursors", "local"})
@@ -59,11 +59,13 @@ func (f *Filter) getListsByParameter() map[string]*[]string {
 
 // Query holds the parameters of a read.
 type Query struct {
-	// At most one of Cursor, AfterSeq and IsFromHead sets the start position. The
+	// At most one of Cursor, AfterSeq, Since and IsFromHead sets the start position. The
 	// default is the start of the log, or its head for a backward read.
 	Cursor     *eventlog.Cursor
 	AfterSeq   *uint64
 	IsFromHead bool
+	// Since selects the position before the first event that was committed at or after it.
+	Since *time.Time
 	// Signature is that of Cursor's token, if it has one.
 	Signature eventlog.Signature
 	// IsSigned asks for signed cursors in the response.
@@ -96,7 +98,7 @@ func (q Query) ResumeAt(cursor eventlog.Cursor) Query {
 
 // ResumeAtSigned is ResumeAt for a cursor that may prove a loss.
 func (q Query) ResumeAtSigned(signed eventlog.SignedCursor) Query {
-	q.Cursor, q.Signature, q.AfterSeq, q.IsFromHead = &signed.Cursor, signed.Signature, nil, false
+	q.Cursor, q.Signature, q.AfterSeq, q.Since, q.IsFromHead = &signed.Cursor, signed.Signature, nil, nil, false
 	return q
 }
 
@@ -113,6 +115,9 @@ func (q Query) Encode() url.Values {
 	}
 	if q.AfterSeq != nil {
 		values.Set("after_seq", strconv.FormatUint(*q.AfterSeq, 10))
+	}
+	if q.Since != nil {
+		values.Set("since", q.Since.Format(time.RFC3339Nano))
 	}
 	if q.UntilSeq != nil {
 		values.Set("until_seq", strconv.FormatUint(*q.UntilSeq, 10))
@@ -141,6 +146,7 @@ func ParseQuery(rawQuery string, parameterNames []string) (Query, error) {
 	parser.refuseUnknown(parameterNames)
 	query := Query{
 		AfterSeq:        parser.parseNumber("after_seq"),
+		Since:           parser.parseTime("since"),
 		IsFromHead:      parser.parseChoice("from", "start", "head"),
 		UntilSeq:        parser.parseNumber("until_seq"),
 		IsUntilHead:     parser.parseChoice("until", "never", "head"),
@@ -160,7 +166,7 @@ func ParseQuery(rawQuery string, parameterNames []string) (Query, error) {
 	for name, list := range query.Filter.getListsByParameter() {
 		*list = parser.parseNames(name)
 	}
-	parser.refuseCombination("cursor", "after_seq", "from")
+	parser.refuseCombination("cursor", "after_seq", "since", "from")
 	parser.refuseCombination("until_seq", "until")
 	if query.Wait > 0 && (query.IsBackward || query.IsLocal) {
 		parser.recordError(newInvalidError("wait_ms applies neither to direction=backward nor to local=true"))
@@ -212,6 +218,17 @@ func (p *parameterParser) parseNumber(name string) *uint64 {
 		p.recordError(newInvalidError("%s is %.64q, expected a non-negative integer", name, value))
 	}
 	return &number
+}
+
+func (p *parameterParser) parseTime(name string) *time.Time {
+	value, isPresent := p.getValue(name)
+	if !isPresent {
+		return nil
+	}
+	// An unescaped plus sign of an offset arrives as a space.
+	parsed, err := parseTime(name, strings.ReplaceAll(value, " ", "+"))
+	p.recordError(err)
+	return &parsed
 }
 
 func (p *parameterParser) parseChoice(name, falseValue, trueValue string) bool {

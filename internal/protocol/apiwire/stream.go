@@ -39,8 +39,9 @@ const (
 // Message is one item of an event stream.
 type Message struct {
 	Kind Kind
-	// Event is set for KindEvent.
-	Event eventlog.Event
+	// Event and CommitTimeMs are set for KindEvent.
+	Event        eventlog.Event
+	CommitTimeMs int64
 	// Cursor resumes the stream after this message.
 	Cursor eventlog.Cursor
 	// Signature is that of Cursor, if the node has sent one.
@@ -55,10 +56,10 @@ func (m *Message) GetSignedCursor() eventlog.SignedCursor {
 }
 
 // AppendStreamEvent appends the message for event, which ends at cursor.
-func AppendStreamEvent(text []byte, event *eventlog.Event, cursor eventlog.SignedCursor) []byte {
+func AppendStreamEvent(text []byte, event *eventlog.Event, commitTimeMs int64, cursor eventlog.SignedCursor) []byte {
 	text = append(appendCursor(append(text, "id: "...), cursor), "\ndata: "...)
 	startIndex := len(text)
-	text = AppendEvent(text, event, nil, FramingStream)
+	text = AppendEvent(text, event, commitTimeMs, nil, FramingStream)
 	if object := text[startIndex:]; bytes.IndexByte(object, '\n') >= 0 {
 		text = append(text[:startIndex], bytes.ReplaceAll(object, []byte("\n"), []byte("\ndata: "))...)
 	}
@@ -146,5 +147,5 @@ func decodeMessage(kind Kind, id string, data []byte) (Message, error) {
 	if err != nil {
 		return Message{}, fmt.Errorf("stream message at seq %d: %w", cursor.Seq, err)
 	}
-	return Message{Kind: kind, Event: event.Event, Cursor: cursor.Cursor, Signature: cursor.Signature, HeadSeq: position.HeadSeq}, nil
+	return Message{Kind: kind, Event: event.Event, CommitTimeMs: event.CommitTimeMs, Cursor: cursor.Cursor, Signature: cursor.Signature, HeadSeq: position.HeadSeq}, nil
 }

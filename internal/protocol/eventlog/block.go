@@ -72,6 +72,7 @@ type Block struct {
 	// replica. Parts of a log's tail can be compressed too, but are merged later.
 	IsSealed  bool
 	PlainSize int
+	Metadata  Metadata
 }
 
 // NewBlock returns an uncompressed block of eventCount records that follow start.
@@ -90,7 +91,7 @@ func (b Block) Compress() Block {
 	return b
 }
 
-// Decompress returns b in uncompressed form, verified against its end hash.
+// Decompress returns b in uncompressed form, verified against its end hash and the checksum of its Metadata.
 func (b Block) Decompress() (Block, error) { return b.DecompressInto(nil) }
 
 // DecompressInto is Decompress that uses the memory of buffer if it is large enough.
@@ -104,6 +105,9 @@ func (b Block) DecompressInto(buffer []byte) (Block, error) {
 	}
 	if end := b.Start.Advance(b.Data, b.EventCount()); end != b.End {
 		return Block{}, fmt.Errorf("block after seq %d has hash %016x, expected %016x: %w", b.Start.Seq, end.Hash, b.End.Hash, ErrCorrupt)
+	}
+	if err := b.Metadata.Verify(b.EventCount()); err != nil {
+		return Block{}, fmt.Errorf("block after seq %d: %w", b.Start.Seq, err)
 	}
 	return b, nil
 }
@@ -123,6 +127,9 @@ func (b Block) SliceAfter(seq uint64) (Block, error) {
 		if !reader.Next() {
 			return Block{}, fmt.Errorf("block after seq %d has %d records, expected %d: %w", b.Start.Seq, index, b.EventCount(), ErrCorrupt)
 		}
+	}
+	if skipCount > 0 {
+		b.Metadata = b.Metadata.Slice(skipCount, b.EventCount())
 	}
 	b.Start = b.Start.Advance(b.Data[:len(b.Data)-len(reader.Rest())], skipCount)
 	b.Data, b.PlainSize = reader.Rest(), len(reader.Rest())
@@ -158,14 +165,15 @@ func (b Block) SliceUntil(seq uint64) (Block, error) {
 		return Block{}, err
 	}
 	size := len(b.Data) - len(rest.Data)
-	return Block{Start: b.Start, End: rest.Start, Data: b.Data[:size:size], PlainSize: size}, nil
+	return Block{Start: b.Start, End: rest.Start, Data: b.Data[:size:size], PlainSize: size, Metadata: b.Metadata.Slice(0, int(seq-b.Start.Seq))}, nil
 }
 
 // Split yields b, which must be uncompressed, as consecutive parts of at most maxSize
-// bytes or one record. Damaged records stay in the last part.
+// bytes or one record. Damaged records stay in the last part. The parts have no Metadata.
 func (b Block) Split(maxSize int) iter.Seq[Block] {
 	return func(yield func(Block) bool) {
 		rest, size, eventCount := b, 0, 0
+		rest.Metadata = nil
 		for reader := NewReader(b.Data); rest.PlainSize > maxSize && reader.Next(); eventCount++ {
 			if eventCount > 0 && size+len(reader.Record.Bytes) > maxSize {
 				part := NewBlock(rest.Start, rest.Data[:size:size], eventCount)

@@ -36,7 +36,7 @@ func generateFile() (events []eventlog.Event, text string) {
 	for index := range 4000 {
 		data := fmt.Appendf(nil, "{\"é😀\":\r\n %q}", strings.Repeat("x", index%200))
 		events = append(events, eventlog.Event{Seq: uint64(index + 1), ClientID: "c", ID: fmt.Sprint(index), Type: "t", Data: data})
-		lines = AppendLine(lines, &events[index], nil)
+		lines = AppendLine(lines, &events[index], 0, nil)
 	}
 	return events, string(lines)
 }
@@ -106,7 +106,7 @@ func FuzzRead(f *testing.F) {
 		events, _ := readEvents(t.Context(), bytes.NewReader(text))
 		var written []byte
 		for index := range events {
-			written = AppendLine(written, &events[index], nil)
+			written = AppendLine(written, &events[index], 0, nil)
 		}
 		reread, err := readEvents(t.Context(), bytes.NewReader(written))
 		require.NoError(t, err)

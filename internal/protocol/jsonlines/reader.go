@@ -36,6 +36,8 @@ const (
 type Line struct {
 	eventlog.Event
 	Number int
+	// CommitTimeMs is 0 if the line has no committed_at.
+	CommitTimeMs int64
 }
 
 // Defaults supplies the fields that a line may omit.
@@ -109,12 +111,12 @@ func (d Defaults) parseChunk(c chunk) (chunk, error) {
 			c.err = cmp.Or(c.err, fmt.Errorf("line %d: %w", number, err))
 			break
 		}
-		c.lines = append(c.lines, Line{event, number})
+		c.lines = append(c.lines, Line{event.Event, number, event.CommitTimeMs})
 	}
 	return c, nil
 }
 
-func parseLine(content []byte, defaults Defaults) (eventlog.Event, error) {
+func parseLine(content []byte, defaults Defaults) (apiwire.Event, error) {
 	event, err := apiwire.ParseEvent(content)
 	if err != nil {
 		if content = bytes.TrimSpace(content); bytes.Contains(content, []byte("}\r{")) {
@@ -126,7 +128,7 @@ func parseLine(content []byte, defaults Defaults) (eventlog.Event, error) {
 		return event, err
 	}
 	event.ClientID = cmp.Or(event.ClientID, defaults.ClientID)
-	return event, defaults.validateEvent(event)
+	return event, defaults.validateEvent(event.Event)
 }
 
 // validateEvent is like event.Validate, but honors IsIDOptional.
@@ -138,6 +140,6 @@ func (d Defaults) validateEvent(event eventlog.Event) error {
 }
 
 // AppendLine appends event and a line break. cursor may be nil.
-func AppendLine(text []byte, event *eventlog.Event, cursor *eventlog.SignedCursor) []byte {
-	return append(apiwire.AppendEvent(text, event, cursor, apiwire.FramingLine), '\n')
+func AppendLine(text []byte, event *eventlog.Event, commitTimeMs int64, cursor *eventlog.SignedCursor) []byte {
+	return append(apiwire.AppendEvent(text, event, commitTimeMs, cursor, apiwire.FramingLine), '\n')
 }

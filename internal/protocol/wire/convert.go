@@ -42,7 +42,7 @@ const (
 	CodeRedirect        = "redirect"
 )
 
-// EncodeBlock converts block without copying its data.
+// EncodeBlock converts block for a device, without copying its data.
 func EncodeBlock(block eventlog.Block) *Block {
 	message := &Block{
 		StartSeq: block.Start.Seq, StartHash: block.Start.Hash, EndSeq: block.End.Seq, EndHash: block.End.Hash,
@@ -54,12 +54,20 @@ func EncodeBlock(block eventlog.Block) *Block {
 	return message
 }
 
-// Decode is the inverse of EncodeBlock.
+// EncodeBlockWithMetadata is EncodeBlock for all other readers.
+func EncodeBlockWithMetadata(block eventlog.Block) *Block {
+	message := EncodeBlock(block)
+	message.Metadata = block.Metadata
+	return message
+}
+
+// Decode is the inverse of EncodeBlockWithMetadata.
 func (b *Block) Decode() eventlog.Block {
 	return eventlog.Block{
 		Start: eventlog.Cursor{Seq: b.GetStartSeq(), Hash: b.GetStartHash()},
 		End:   eventlog.Cursor{Seq: b.GetEndSeq(), Hash: b.GetEndHash()},
 		Data:  b.GetData(), IsCompressed: b.GetEncoding() == Encoding_ENCODING_ZSTD, PlainSize: int(b.GetPlainSize()),
+		Metadata: b.GetMetadata(),
 	}
 }
 

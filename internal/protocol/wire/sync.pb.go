@@ -1967,7 +1967,9 @@ type Block struct {
 	// As in Frame.
 	StructuredSize uint32 `protobuf:"varint,10,opt,name=structured_size,json=structuredSize,proto3" json:"structured_size,omitempty"`
 	// It may end inside an atomic commit, so its events apply only with the next block that lacks the flag, or frame.
-	IsPartial     bool `protobuf:"varint,11,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	IsPartial bool `protobuf:"varint,11,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// The commit times, as docs/storage-format.md specifies. Devices do not receive them.
+	Metadata      []byte `protobuf:"bytes,180,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2065,6 +2067,13 @@ func (x *Block) GetIsPartial() bool {
 	return false
 }
 
+func (x *Block) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 // An encoded Update.
 type Frame struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2144,9 +2153,11 @@ type Update struct {
 	ResetTerm uint64    `protobuf:"varint,1,opt,name=reset_term,json=resetTerm,proto3" json:"reset_term,omitempty"`
 	Changes   []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The state after the changes.
-	HeadSeq       uint64 `protobuf:"varint,3,opt,name=head_seq,json=headSeq,proto3" json:"head_seq,omitempty"`
-	HeadHash      uint64 `protobuf:"fixed64,4,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	HeadSeq  uint64 `protobuf:"varint,3,opt,name=head_seq,json=headSeq,proto3" json:"head_seq,omitempty"`
+	HeadHash uint64 `protobuf:"fixed64,4,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in Block, for the events that the changes confirm. It stays between nodes.
+	Metadata      []byte `protobuf:"bytes,180,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2214,6 +2225,13 @@ func (x *Update) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Update) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 type Change struct {
@@ -3184,7 +3202,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12!\n" +
-	"\fredirect_url\x18\x04 \x01(\tR\vredirectUrl\"\xa3\x02\n" +
+	"\fredirect_url\x18\x04 \x01(\tR\vredirectUrl\"\xc0\x02\n" +
 	"\x05Block\x12\x1b\n" +
 	"\tstart_seq\x18\x01 \x01(\x04R\bstartSeq\x12\x1d\n" +
 	"\n" +
@@ -3198,21 +3216,23 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0fstructured_size\x18\n" +
 	" \x01(\rR\x0estructuredSize\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\v \x01(\bR\tisPartial\"\x94\x01\n" +
+	"is_partial\x18\v \x01(\bR\tisPartial\x12\x1b\n" +
+	"\bmetadata\x18\xb4\x01 \x01(\fR\bmetadata\"\x94\x01\n" +
 	"\x05Frame\x12/\n" +
 	"\bencoding\x18\x01 \x01(\x0e2\x13.lineal.v1.EncodingR\bencoding\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\x02 \x01(\rR\tplainSize\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
 	"\x0fstructured_size\x18\n" +
-	" \x01(\rR\x0estructuredSize\"\xa8\x01\n" +
+	" \x01(\rR\x0estructuredSize\"\xc5\x01\n" +
 	"\x06Update\x12\x1d\n" +
 	"\n" +
 	"reset_term\x18\x01 \x01(\x04R\tresetTerm\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.lineal.v1.ChangeR\achanges\x12\x19\n" +
 	"\bhead_seq\x18\x03 \x01(\x04R\aheadSeq\x12\x1b\n" +
 	"\thead_hash\x18\x04 \x01(\x06R\bheadHash\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\x98\x01\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1b\n" +
+	"\bmetadata\x18\xb4\x01 \x01(\fR\bmetadata\"\x98\x01\n" +
 	"\x06Change\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.lineal.v1.ChangeKindR\x04kind\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\x04R\x03ref\x12\x14\n" +

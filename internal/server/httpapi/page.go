@@ -91,7 +91,7 @@ func (p *pageBuilder) isWaiting() bool {
 }
 
 // addEvent scans event. getCursor returns the position after it.
-func (p *pageBuilder) addEvent(event *eventlog.Event, getCursor func() eventlog.Cursor) {
+func (p *pageBuilder) addEvent(event *eventlog.Event, commitTimeMs int64, getCursor func() eventlog.Cursor) {
 	if !p.Filter.Matches(event) {
 		return
 	}
@@ -102,7 +102,7 @@ func (p *pageBuilder) addEvent(event *eventlog.Event, getCursor func() eventlog.
 	if p.HasEventCursors {
 		cursor = new(p.signer.Sign(getCursor()))
 	}
-	p.body = apiwire.AppendEvent(p.body, event, cursor, apiwire.FramingDocument)
+	p.body = apiwire.AppendEvent(p.body, event, commitTimeMs, cursor, apiwire.FramingDocument)
 }
 
 // admitBlock reserves the memory for scanning block. It estimates a whole unfiltered page
@@ -146,7 +146,7 @@ func (p *pageBuilder) addNextBlock(ctx context.Context) error {
 // addBlock scans an uncompressed block that starts at the cursor.
 func (p *pageBuilder) addBlock(block eventlog.Block) (err error) {
 	p.cursor, err = p.scanForward(block, func(scan *blockScan) bool {
-		p.addEvent(&scan.Record.Event, scan.getCursor)
+		p.addEvent(&scan.Record.Event, scan.commitTimeMs, scan.getCursor)
 		return !p.isFull() && scan.Record.Seq < p.getEndSeq()
 	})
 	p.scanSize += block.PlainSize
@@ -169,15 +169,16 @@ func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
 		return err
 	}
 	// A prefix hash can only be computed forward.
-	starts := make([]eventlog.Cursor, len(records))
+	starts, commitTimesMs, times := make([]eventlog.Cursor, len(records)), make([]int64, len(records)), block.Metadata.ReadTimes()
 	for index, cursor := 0, block.Start; index < len(records); index++ {
 		starts[index], cursor = cursor, cursor.Advance(records[index].Bytes, 1)
+		commitTimesMs[index] = times.Next()
 	}
 	for index, start := range slices.Backward(starts) {
 		if p.isFull() || !p.hasMore() {
 			break
 		}
-		p.addEvent(&records[index].Event, func() eventlog.Cursor { return p.cursor })
+		p.addEvent(&records[index].Event, commitTimesMs[index], func() eventlog.Cursor { return p.cursor })
 		p.cursor = start
 	}
 	p.scanSize += block.PlainSize

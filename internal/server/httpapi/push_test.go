@@ -37,7 +37,7 @@ func TestPushAndReadFormats(t *testing.T) {
 	assert.JSONEq(t, `{"results":[{"id":"a1","seq":1,"duplicate":false}]}`, pushed.body)
 	head := f.readSignedHead()
 	expected := fmt.Sprintf(`{"events":[{"seq":1,"client_id":"tablet-7",%s}],"cursor":%q,"head_seq":1,"has_more":false}`+"\n", event, head)
-	assert.Equal(t, expected, f.send(http.MethodGet, eventsPath+"?after_seq=0&limit=5", "").body)
+	assert.Equal(t, expected, removeCommitTimes(f.send(http.MethodGet, eventsPath+"?after_seq=0&limit=5", "").body))
 
 	assert.Equal(t, new(uint64(1)), f.requireError(f.push("other", 0, "b1"), http.StatusConflict, wire.CodeServerAhead).HeadSeq)
 	independent := f.send(http.MethodPost, eventsPath, `{"client_id":"other","base_seq":0,"events":[{"id":"b1","type":"t","data":null,"conflict_keys":["job/7"]}]}`)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -96,7 +97,9 @@ func TestPageWaitsForMatchingEvent(t *testing.T) {
 	page, err = f.client.ReadPage(f.ctx, storeID, query.ResumeAt(page.Cursor))
 	require.NoError(t, err)
 	require.NoError(t, writer.Wait())
-	assert.Equal(t, []apiwire.Event{{Event: events[4], Cursor: page.Cursor}}, page.Events)
+	require.Len(t, page.Events, 1)
+	assert.Positive(t, page.Events[0].CommitTimeMs)
+	assert.Equal(t, apiwire.Event{Event: events[4], Cursor: page.Cursor, CommitTimeMs: page.Events[0].CommitTimeMs}, page.Events[0])
 }
 
 func TestPositionsOfAnotherHistory(t *testing.T) {
@@ -147,7 +150,7 @@ func TestPlainStreamHasOnlyEvents(t *testing.T) {
 	rest, err := io.ReadAll(body)
 	require.NoError(t, err)
 	expected := fmt.Sprintf("\nid: %s\ndata: {\"seq\":2,\"client_id\":\"c\",\"id\":\"b\",\"type\":\"t\",\"data\":[\ndata:  1]}\n\n", second)
-	assert.Equal(t, expected, strings.ReplaceAll(string(rest), ": keep-alive\n\n", ""))
+	assert.Equal(t, expected, strings.ReplaceAll(removeCommitTimes(string(rest)), ": keep-alive\n\n", ""))
 	assert.Equal(t, http.StatusNoContent, f.send(http.MethodGet, "/v1/stores/crew/stream?until_seq=2", "", "Last-Event-ID", second.String()).status)
 
 	refusal := f.requireError(f.send(http.MethodGet, "/v1/stores/crew/stream?from=head", "", "Accept", apiwire.StreamContentType), http.StatusBadRequest, wire.CodeInvalidRequest)
@@ -284,3 +287,7 @@ func TestLocalReadsUseOnlyTheOwnReplica(t *testing.T) {
 	}
 	assert.Equal(t, 3, replicaCount)
 }
+
+var commitTimePattern = regexp.MustCompile(`,"committed_at":"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z"`)
+
+func removeCommitTimes(text string) string { return commitTimePattern.ReplaceAllString(text, "") }

@@ -90,6 +90,8 @@ func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRea
 		if err == nil && history.CutSeq != nil && *query.AfterSeq > *history.CutSeq && !query.TrustsSeq {
 			err = newCutError(storeID, "after_seq", "cursor", *query.AfterSeq, *history.CutSeq)
 		}
+	case query.Since != nil:
+		read.start, err = read.log.ResolveTime(ctx, storeID, *query.Since, read.head)
 	case query.IsFromHead || query.IsBackward:
 		read.start = read.head
 	default:
@@ -123,6 +125,8 @@ type blockScan struct {
 	// unhashed starts with the records after cursor.
 	cursor   eventlog.Cursor
 	unhashed []byte
+	// commitTimeMs is that of the current record.
+	commitTimeMs int64
 }
 
 // getCursor returns the position after the current record.
@@ -135,8 +139,9 @@ func (s *blockScan) getCursor() eventlog.Cursor {
 // scanForward calls visit at each event of block, which is uncompressed, and returns the
 // position after the last. It stops at the bound of r or when visit returns false.
 func (r *logRead) scanForward(block eventlog.Block, visit func(*blockScan) bool) (eventlog.Cursor, error) {
-	scan := &blockScan{eventlog.NewReader(block.Data), block.Start, block.Data}
+	scan, times := &blockScan{Reader: eventlog.NewReader(block.Data), cursor: block.Start, unhashed: block.Data}, block.Metadata.ReadTimes()
 	for scan.Record.Seq = block.Start.Seq; !r.isComplete(scan.Record.Seq) && scan.Next(); {
+		scan.commitTimeMs = times.Next()
 		if scan.Record.Seq++; !visit(scan) {
 			break
 		}

@@ -207,7 +207,7 @@ func (s *eventStream) encodeEvents(block eventlog.Block) (encoded encodedEvents,
 	encoded.cursor, err = s.scanForward(block, func(scan *blockScan) bool {
 		if event := &scan.Record.Event; s.Filter.Matches(event) {
 			encoded.sentCursor = scan.getCursor()
-			encoded.text = apiwire.AppendStreamEvent(encoded.text, event, s.signer.Sign(encoded.sentCursor))
+			encoded.text = apiwire.AppendStreamEvent(encoded.text, event, scan.commitTimeMs, s.signer.Sign(encoded.sentCursor))
 		}
 		return true
 	})

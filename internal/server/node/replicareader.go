@@ -91,7 +91,7 @@ func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.R
 		blocks, err = r.readBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), maxForwardedReadSize)))
 	}
 	for _, block := range blocks {
-		reply.Blocks, reply.IsSealed = append(reply.Blocks, wire.EncodeBlock(block)), append(reply.IsSealed, block.IsSealed)
+		reply.Blocks, reply.IsSealed = append(reply.Blocks, wire.EncodeBlockWithMetadata(block)), append(reply.IsSealed, block.IsSealed)
 	}
 	return err
 }

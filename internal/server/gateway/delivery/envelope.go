@@ -63,9 +63,11 @@ func appendHeartbeat(envelope []byte, heartbeat *wire.Heartbeat) []byte {
 
 // marshalUpdate uses the memory of buffer if it is large enough.
 func marshalUpdate(buffer []byte, update *wire.Update) []byte {
-	size := update.SizeVT()
+	// Devices get no metadata. Other goroutines may be reading update.
+	sent := wire.Update{ResetTerm: update.GetResetTerm(), Changes: update.GetChanges(), HeadSeq: update.GetHeadSeq(), HeadHash: update.GetHeadHash(), Revision: update.GetRevision()}
+	size := sent.SizeVT()
 	buffer = slices.Grow(buffer[:0], size)[:size]
-	_, _ = update.MarshalToSizedBufferVT(buffer) // The generated encoder has no failure.
+	_, _ = sent.MarshalToSizedBufferVT(buffer) // The generated encoder has no failure.
 	return buffer
 }
 

@@ -300,7 +300,7 @@ func (f *Feed) apply(now time.Time, update *wire.Update) error {
 	case update.GetResetTerm() != 0 && f.queue.Head != start, f.followerCount == 0 && f.LiveCount() == len(f.sessions):
 		f.tail = tail{}
 	case len(confirmed) > 0:
-		f.tail.add(now, start, f.queue.Head, confirmed)
+		f.tail.add(now, start, f.queue.Head, confirmed, update.GetMetadata())
 	}
 	return nil
 }
@@ -340,9 +340,11 @@ func mergeUpdates(updates []*wire.Update) (merged *wire.Update, rest []*wire.Upd
 	}
 	const confirmRecords = wire.ChangeKind_CHANGE_KIND_CONFIRM_RECORDS
 	merged = &wire.Update{}
+	var metadata eventlog.MetadataBuilder
 	var run *wire.Change // the last change, if it confirms records
 	for size := 0; len(updates) > 0 && updates[0].GetResetTerm() == 0 && size < maxMergedSize; updates = updates[1:] {
 		update := updates[0]
+		metadata.Add(update.GetMetadata(), 0)
 		for _, change := range update.GetChanges() {
 			size += len(change.GetRecords())
 			if change.GetKind() != confirmRecords {
@@ -357,5 +359,6 @@ func mergeUpdates(updates []*wire.Update) (merged *wire.Update, rest []*wire.Upd
 		}
 		merged.HeadSeq, merged.HeadHash, merged.Revision = update.GetHeadSeq(), update.GetHeadHash(), update.GetRevision()
 	}
+	merged.Metadata = metadata.Build()
 	return merged, updates
 }

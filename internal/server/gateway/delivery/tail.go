@@ -23,6 +23,7 @@ type segment struct {
 	// The offsets count the bytes that were added since the tail was last empty.
 	startOffset, endOffset int
 	addedAt                time.Time
+	metadata               eventlog.Metadata
 }
 
 // tail holds the latest confirmed events. It is empty or ends at the feed's head.
@@ -42,7 +43,7 @@ func (t *tail) getDataOffset() int {
 	return t.segments[0].startOffset
 }
 
-func (t *tail) add(now time.Time, start, end eventlog.Cursor, records []eventlog.Record) {
+func (t *tail) add(now time.Time, start, end eventlog.Cursor, records []eventlog.Record, metadata eventlog.Metadata) {
 	dataOffset := t.getDataOffset()
 	startOffset := dataOffset + len(t.data)
 	for index := range records {
@@ -52,7 +53,7 @@ func (t *tail) add(now time.Time, start, end eventlog.Cursor, records []eventlog
 		}
 		t.data = append(t.data, records[index].Bytes...)
 	}
-	t.segments = append(t.segments, segment{start, end, startOffset, dataOffset + len(t.data), now})
+	t.segments = append(t.segments, segment{start, end, startOffset, dataOffset + len(t.data), now, slices.Clone(metadata)})
 }
 
 func (t *tail) trim(now time.Time) {
@@ -72,9 +73,21 @@ func (t *tail) readAfter(seq uint64) (block eventlog.Block, isFound bool) {
 		return eventlog.Block{}, false
 	}
 	first := segments[0]
-	last := segments[sort.Search(len(segments)-1, func(index int) bool {
+	segments = segments[:1+sort.Search(len(segments)-1, func(index int) bool {
 		return segments[index].endOffset-first.startOffset >= eventlog.TargetBlockSize
 	})]
+	last := segments[len(segments)-1]
 	startIndex, endIndex := first.startOffset-t.getDataOffset(), last.endOffset-t.getDataOffset()
-	return eventlog.Block{Start: first.start, End: last.end, Data: t.data[startIndex:endIndex:endIndex], PlainSize: endIndex - startIndex}, true
+	return eventlog.Block{Start: first.start, End: last.end, Data: t.data[startIndex:endIndex:endIndex], PlainSize: endIndex - startIndex, Metadata: joinMetadata(segments)}, true
+}
+
+func joinMetadata(segments []segment) eventlog.Metadata {
+	if len(segments) == 1 {
+		return segments[0].metadata
+	}
+	var metadata eventlog.MetadataBuilder
+	for index := range segments {
+		metadata.Add(segments[index].metadata, int(segments[index].end.Seq-segments[index].start.Seq))
+	}
+	return metadata.Build()
 }

@@ -21,7 +21,7 @@ func TestTailBlocksStayValidWhileItChanges(t *testing.T) {
 			records[index].Bytes = leader.newRecord()
 			leader.confirm(records[index].Bytes)
 		}
-		recent.add(now, start, leader.getHead(), records)
+		recent.add(now, start, leader.getHead(), records, nil)
 		if now = now.Add(time.Millisecond); step%700 == 0 {
 			now = now.Add(maxTailAge)
 		}

@@ -327,6 +327,8 @@ export interface Block {
   structuredSize: number;
   /** It may end inside an atomic commit, so its events apply only with the next block that lacks the flag, or frame. */
   isPartial: boolean;
+  /** The commit times, as docs/storage-format.md specifies. Devices do not receive them. */
+  metadata: Uint8Array;
 }
 
 /** An encoded Update. */
@@ -353,6 +355,8 @@ export interface Update {
   headSeq: bigint;
   headHash: bigint;
   revision: bigint;
+  /** As in Block, for the events that the changes confirm. It stays between nodes. */
+  metadata: Uint8Array;
 }
 
 export interface Change {
@@ -987,6 +991,9 @@ export const Block: MessageFns<Block> = {
     if (message.isPartial !== false) {
       writer.uint32(88).bool(message.isPartial);
     }
+    if (message.metadata.length !== 0) {
+      writer.uint32(1442).bytes(message.metadata);
+    }
     return writer;
   },
 };
@@ -1037,6 +1044,9 @@ export const Update: MessageFns<Update> = {
         throw new globalThis.Error("value provided for field message.revision of type uint64 too large");
       }
       writer.uint32(40).uint64(message.revision);
+    }
+    if (message.metadata.length !== 0) {
+      writer.uint32(1442).bytes(message.metadata);
     }
     return writer;
   },

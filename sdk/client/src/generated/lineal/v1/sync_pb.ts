@@ -327,6 +327,8 @@ export interface Block {
   structuredSize: number;
   /** It may end inside an atomic commit, so its events apply only with the next block that lacks the flag, or frame. */
   isPartial: boolean;
+  /** The commit times, as docs/storage-format.md specifies. Devices do not receive them. */
+  metadata: Uint8Array;
 }
 
 /** An encoded Update. */
@@ -353,6 +355,8 @@ export interface Update {
   headSeq: bigint;
   headHash: bigint;
   revision: bigint;
+  /** As in Block, for the events that the changes confirm. It stays between nodes. */
+  metadata: Uint8Array;
 }
 
 export interface Change {
@@ -1939,6 +1943,7 @@ function createBaseBlock(): Block {
     data: new Uint8Array(0),
     structuredSize: 0,
     isPartial: false,
+    metadata: new Uint8Array(0),
   };
 }
 
@@ -2028,6 +2033,14 @@ export const Block: MessageFns<Block> = {
             message.isPartial = reader.bool();
             continue;
           }
+          case 180: {
+            if (tag !== 1442) {
+              break;
+            }
+
+            message.metadata = reader.bytes();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2105,7 +2118,7 @@ export const Frame: MessageFns<Frame> = {
 };
 
 function createBaseUpdate(): Update {
-  return { resetTerm: 0n, changes: [], headSeq: 0n, headHash: 0n, revision: 0n };
+  return { resetTerm: 0n, changes: [], headSeq: 0n, headHash: 0n, revision: 0n, metadata: new Uint8Array(0) };
 }
 
 export const Update: MessageFns<Update> = {
@@ -2160,6 +2173,14 @@ export const Update: MessageFns<Update> = {
             }
 
             message.revision = reader.uint64() as bigint;
+            continue;
+          }
+          case 180: {
+            if (tag !== 1442) {
+              break;
+            }
+
+            message.metadata = reader.bytes();
             continue;
           }
         }
