@@ -88,7 +88,7 @@ func TestDocumentedInterface(t *testing.T) {
 		{"events?after_seq=1", "", 200, `"head_seq":1`}, // no part of a refused push has committed
 		{"events", formatPush(0, `{"id": "b1", "type": "t", "data": 1, "conflict_keys": []}`), 200, `"seq":2`},
 		{"events?wait_for_turn=true", formatPush(0, second), 409, `"turn":"`},
-		{"events?after_seq=0&limit=1", "", 200, `{"events":[{"seq":1,"client_id":"tablet-7","id":"a1","type":"t","data":{"job": 42}}],"cursor":"`},
+		{"events?after_seq=0&limit=1", "", 200, `{"events":[{"seq":1,"client_id":"tablet-7","id":"a1","type":"t","data":{"job": 42},"committed_at":"`},
 		{"events?after_seq=3", "", 409, `"code":"history_mismatch"`},
 		{"stream?after_seq=3", "", 409, `"code":"history_mismatch"`},
 		{"events?cursor=" + otherStore.Cursor, "", 409, `"code":"history_mismatch"`},

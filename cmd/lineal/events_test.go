@@ -186,7 +186,7 @@ func TestExportResumesAfterKill(t *testing.T) {
 	f.requireFailure("--overwrite", "", "export", "other", "--output=out.jsonl")
 	replacement := testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 1, IsInMemory: true})
 	f.requireFailure("history_mismatch", "", "export", "crew", "--output=out.jsonl", "--url", replacement.URL(0))
-	require.True(t, expected == f.readFile("out.jsonl"), "a refused export has changed the file")
+	require.True(t, expected == removeCommitTimes(f.readFile("out.jsonl")), "a refused export has changed the file")
 }
 
 func TestTokenCommand(t *testing.T) {

@@ -27,7 +27,7 @@ func formatAnonymousLines(firstNumber, lastNumber int) string {
 }
 
 func listPayloads(lines string) []string {
-	return regexp.MustCompile(`"data":.*`).FindAllString(lines, -1)
+	return regexp.MustCompile(`"data":.*`).FindAllString(removeCommitTimes(lines), -1)
 }
 
 // requireStored ignores the order of the events.

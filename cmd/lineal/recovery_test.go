@@ -98,7 +98,7 @@ func TestDependentEventsSurviveEveryOrderOfRecovery(t *testing.T) {
 				f.waitForSeq(device, 12)
 				assert.Zero(t, device.Status().UnrecoverableCount+device.Status().UnresolvedCount)
 			}
-			assert.Equal(t, expectedLog, f.mustRun("", "export", "crew"))
+			assert.Equal(t, removeCommitTimes(expectedLog), removeCommitTimes(f.mustRun("", "export", "crew")))
 		})
 	}
 }

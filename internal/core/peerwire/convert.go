@@ -40,7 +40,7 @@ func NewDeleteStoreRequest(storeID string) *Request {
 func (a *Append) Decode() sequencer.AppendRequest {
 	request := sequencer.AppendRequest{
 		Records: a.GetRecords(), BaseSeq: a.GetBaseSeq(), Refusal: a.GetRefusal(),
-		WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn(), RequiresTurn: a.GetRequiresTurn(),
+		WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn(), RequiresTurn: a.GetRequiresTurn(), IsRestore: a.GetIsRestore(),
 	}
 	if a.GetImport() != nil {
 		request.Import = new(a.GetImport().Decode())
