@@ -77,7 +77,12 @@ export class ScriptedServer {
         };
         return {
           $case: "frame",
-          value: { encoding: 0, structuredSize: 0, plainSize: 0, data: encoders.Update.encode(update).finish() },
+          value: {
+            encoding: 0,
+            structuredSize: 0,
+            plainSize: 0,
+            data: encoders.Update.encode({ ...update, metadata: new Uint8Array() }).finish(),
+          },
         };
       }
       case "block": {
@@ -87,7 +92,16 @@ export class ScriptedServer {
         const isPartial = get("partial") !== 0n;
         return {
           $case: "block",
-          value: { ...start, ...end, encoding: 0, structuredSize: 0, plainSize: data.length, data, isPartial },
+          value: {
+            ...start,
+            ...end,
+            encoding: 0,
+            structuredSize: 0,
+            plainSize: data.length,
+            data,
+            metadata: new Uint8Array(),
+            isPartial,
+          },
         };
       }
       case "welcome":

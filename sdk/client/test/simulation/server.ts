@@ -94,14 +94,16 @@ export class SimulatedServer {
       headSeq: BigInt(this.log.length),
       headHash: getHash(this.#head),
     };
-    return createBody("frame", wire.Frame, { data: encoders.Update.encode(update).finish() });
+    return createBody("frame", wire.Frame, {
+      data: encoders.Update.encode({ ...update, metadata: new Uint8Array() }).finish(),
+    });
   }
 
   #createBlock(startSeq: number): wire.Block {
     const data = concatenateBytes(this.log.slice(startSeq).map(({ bytes }) => bytes));
     const start = { startSeq: BigInt(startSeq), startHash: getHash(this.#cursors[startSeq] as Cursor) };
     const end = { endSeq: BigInt(this.log.length), endHash: getHash(this.#head) };
-    return { ...start, ...end, ...PLAIN, plainSize: data.length, data, isPartial: false };
+    return { ...start, ...end, ...PLAIN, plainSize: data.length, data, metadata: new Uint8Array(), isPartial: false };
   }
 
   #createSocket(tab: Process): Socket {
