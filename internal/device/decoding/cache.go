@@ -28,15 +28,17 @@ type Cache struct {
 	envelopes table[[]*wire.ServerMessage]
 	blocks    table[[]eventlog.Record]
 	frames    table[decodedFrame]
-	parts     table[[]keyvalue.Entry]
+	// streamBlocks holds the blocks of streams, and blocks the others.
+	streamBlocks table[decodedFrame]
+	parts        table[[]keyvalue.Entry]
 }
 
 // NewCache returns a Cache that keeps about the given numbers of bytes, a quarter
-// as many in envelopes, and as many in snapshot parts as in blocks.
+// as many in envelopes, and as many in snapshot parts and in the blocks of streams as in other blocks.
 func NewCache(maxBlocksSize, maxFramesSize int) *Cache {
 	c := &Cache{}
 	c.blocks.maxSize, c.frames.maxSize, c.envelopes.maxSize = maxBlocksSize, maxFramesSize, (maxBlocksSize+maxFramesSize)/4
-	c.parts.maxSize = maxBlocksSize
+	c.parts.maxSize, c.streamBlocks.maxSize = maxBlocksSize, maxBlocksSize
 	return c
 }
 
@@ -103,17 +105,38 @@ func (c *Cache) DecodePart(id viewsnapshot.PartID, data []byte) ([]keyvalue.Entr
 	return c.parts.getOrCompute(computeKey(data, xxh3.Hash(id[:])), entryOverhead+typicalCompressionRatio*len(data), decode)
 }
 
+// decodedFrame holds an Update or a block.
 type decodedFrame struct {
 	Update
+	// block is a pointer, so that a frame is cheap to copy.
+	block *decodedBlock
 	// position is nil if the frame is not part of a stream.
 	position *streamPosition
 }
 
-// streamPosition is the state of a zstd stream after frame.
+// decodedBlock is an uncompressed block, and the result of decodeBlock for it.
+type decodedBlock struct {
+	block   eventlog.Block
+	records []eventlog.Record
+	err     error
+}
+
+func (d *decodedBlock) isOf(block eventlog.Block) bool {
+	if d == nil {
+		return false
+	}
+	own := &d.block
+	return len(own.Data) > 0 && len(block.Data) == len(own.Data) && &block.Data[0] == &own.Data[0] && block.Start == own.Start && block.End == own.End
+}
+
+// decodeFunc decodes one frame or block.
+type decodeFunc func(*wire.FrameDecoder) (decodedFrame, error)
+
+// streamPosition is the state of a zstd stream after a frame or block.
 type streamPosition struct {
-	// key covers all frames of the stream.
+	// key covers the whole stream.
 	key      xxh3.Uint128
-	frame    *wire.Frame
+	decode   decodeFunc
 	previous *streamPosition
 	// decoder is in that state. The first device that continues the stream takes it.
 	decoder atomic.Pointer[wire.FrameDecoder]
@@ -128,20 +151,54 @@ func (p *streamPosition) takeDecoder() *wire.FrameDecoder {
 	if decoder := p.decoder.Swap(nil); decoder != nil {
 		return decoder
 	}
-	var frames []*wire.Frame
+	var steps []decodeFunc
 	for ; p != nil; p = p.previous {
-		frames = append(frames, p.frame)
+		steps = append(steps, p.decode)
 	}
 	decoder := &wire.FrameDecoder{}
-	for _, frame := range slices.Backward(frames) {
-		_, _ = decoder.Decode(frame) // The frame was decoded before.
+	for _, decode := range slices.Backward(steps) {
+		_, _ = decode(decoder) // It has succeeded before.
 	}
 	return decoder
 }
 
 // decodeFrame advances position if frame is part of a stream.
 func (c *Cache) decodeFrame(position **streamPosition, frame *wire.Frame) (Update, error) {
-	encoding, size := frame.GetEncoding(), estimateSize(max(int(frame.GetPlainSize()), len(frame.GetData())))
+	decoded, err := decodeShared(&c.frames, position, frame, 0, func() decodeFunc {
+		return func(decoder *wire.FrameDecoder) (decodedFrame, error) {
+			update, err := decoder.Decode(frame)
+			return decodedFrame{Update: Update{update, &transition{}}}, err
+		}
+	})
+	return decoded.Update, err
+}
+
+// decodeStreamBlock advances position.
+func (c *Cache) decodeStreamBlock(position **streamPosition, message *wire.Block) (decodedFrame, error) {
+	rangeKey := computeKey(nil, message.GetStartSeq(), message.GetStartHash(), message.GetEndSeq(), message.GetEndHash())
+	return decodeShared(&c.streamBlocks, position, message, rangeKey.Lo, func() decodeFunc {
+		return func(decoder *wire.FrameDecoder) (_ decodedFrame, err error) {
+			decoded := &decodedBlock{}
+			if decoded.block, err = decoder.DecodeBlock(message); err == nil {
+				decoded.records, decoded.err = decodeBlock(decoded.block)
+				internClientIDs(decoded.records)
+			}
+			return decodedFrame{block: decoded}, err
+		}
+	})
+}
+
+// encodedData is a *wire.Frame or a *wire.Block.
+type encodedData interface {
+	GetEncoding() wire.Encoding
+	GetPlainSize() uint32
+	GetStructuredSize() uint32
+	GetData() []byte
+}
+
+// decodeShared takes in extraKey the other fields that the decoding reads. It calls newDecode only after a miss, so a hit allocates nothing.
+func decodeShared(results *table[decodedFrame], position **streamPosition, input encodedData, extraKey uint64, newDecode func() decodeFunc) (decodedFrame, error) {
+	encoding, size := input.GetEncoding(), estimateSize(max(int(input.GetPlainSize()), len(input.GetData())))
 	isStart, isNext := encoding == wire.Encoding_ENCODING_ZSTD_STREAM_START, encoding == wire.Encoding_ENCODING_ZSTD_STREAM_NEXT
 	var previous *streamPosition
 	var previousKey xxh3.Uint128
@@ -150,8 +207,8 @@ func (c *Cache) decodeFrame(position **streamPosition, frame *wire.Frame) (Updat
 	} else if isStart {
 		size += wire.MaxStreamWindowSize
 	}
-	key := computeKey(frame.GetData(), previousKey.Hi, previousKey.Lo, uint64(encoding), uint64(frame.GetPlainSize()), uint64(frame.GetStructuredSize()))
-	decoded, err := c.frames.getOrCompute(key, size, func() (decodedFrame, error) {
+	key := computeKey(input.GetData(), previousKey.Hi, previousKey.Lo, uint64(encoding), uint64(input.GetPlainSize()), uint64(input.GetStructuredSize()), extraKey)
+	decoded, err := results.getOrCompute(key, size, func() (decodedFrame, error) {
 		var decoder *wire.FrameDecoder
 		if isStart && *position != nil {
 			// The previous stream has ended, and its decoder has megabytes of buffers.
@@ -160,10 +217,10 @@ func (c *Cache) decodeFrame(position **streamPosition, frame *wire.Frame) (Updat
 		if decoder == nil {
 			decoder = previous.takeDecoder()
 		}
-		update, err := decoder.Decode(frame)
-		decoded := decodedFrame{Update: Update{update, &transition{}}}
+		decode := newDecode()
+		decoded, err := decode(decoder)
 		if err == nil && (isStart || isNext) {
-			decoded.position = &streamPosition{key: key, frame: frame, previous: previous}
+			decoded.position = &streamPosition{key: key, decode: decode, previous: previous}
 			decoded.position.decoder.Store(decoder)
 		}
 		return decoded, err
@@ -171,5 +228,5 @@ func (c *Cache) decodeFrame(position **streamPosition, frame *wire.Frame) (Updat
 	if decoded.position != nil {
 		*position = decoded.position
 	}
-	return decoded.Update, err
+	return decoded, err
 }

@@ -20,17 +20,28 @@ type Decoder struct {
 	// Cache may be nil.
 	Cache  *Cache
 	frames wire.FrameDecoder
-	// position replaces frames, except for blocks, if there is a Cache. It is nil until a stream starts.
+	// position replaces frames if there is a Cache. It is nil until a stream starts.
 	position *streamPosition
+	// converted is the latest block that Cache has decoded from a stream.
+	converted *decodedBlock
 }
 
 // ConvertBlock must be called for every block, because the next may continue its stream.
 func (d *Decoder) ConvertBlock(message *wire.Block) (eventlog.Block, error) {
-	return d.frames.DecodeBlock(message)
+	if d.Cache == nil || !message.GetEncoding().IsStream() {
+		return d.frames.DecodeBlock(message)
+	}
+	decoded, err := d.Cache.decodeStreamBlock(&d.position, message)
+	d.converted = decoded.block
+	return decoded.block.block, err
 }
 
 // DecodeBlock returns the records of block, verified against its end hash.
 func (d *Decoder) DecodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
+	if converted := d.converted; converted.isOf(block) {
+		d.converted = nil
+		return converted.records, converted.err
+	}
 	if d.Cache != nil {
 		return d.Cache.decodeBlock(block)
 	}
@@ -46,7 +57,7 @@ func decodeBlock(block eventlog.Block) ([]eventlog.Record, error) {
 // DecodeFrame returns the update in frame.
 func (d *Decoder) DecodeFrame(frame *wire.Frame) (Update, error) {
 	if d.Cache != nil {
-		d.frames = wire.FrameDecoder{} // A stream of blocks has ended.
+		d.converted = nil
 		return d.Cache.decodeFrame(&d.position, frame)
 	}
 	update, err := d.frames.Decode(frame)

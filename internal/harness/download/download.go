@@ -1,7 +1,7 @@
 // Package download opens many device connections that read whole logs without
 // applying them. It loads a server's catch-up path far beyond what simulated
 // devices on the same machine can, because it decodes each distinct block once
-// and compares only the checksums of its copies.
+// and compares only the hashes of its copies.
 package download
 
 import (
@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"net/http"
 	"slices"
 	"strconv"
@@ -21,7 +20,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -41,15 +42,13 @@ type Result struct {
 	Durations []time.Duration
 }
 
-type blockKey struct {
-	start, end eventlog.Cursor
-	checksum   uint32
-}
+// maxCachedSize bounds the decoded blocks, in bytes.
+const maxCachedSize = 1 << 30
 
 type run struct {
-	config        Config
-	result        Result
-	verifications sync.Map // from blockKey to func() error
+	config Config
+	result Result
+	cache  *decoding.Cache
 }
 
 // Run returns when every connection has reached the head that it saw when it connected.
@@ -57,7 +56,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if config.ConnectionCount < 1 {
 		return nil, fmt.Errorf("connection count is %d, minimum 1", config.ConnectionCount)
 	}
-	r := &run{config: config, result: Result{Durations: make([]time.Duration, config.ConnectionCount)}}
+	r := &run{config: config, cache: decoding.NewCache(maxCachedSize, 0), result: Result{Durations: make([]time.Duration, config.ConnectionCount)}}
 	holdCtx, endHold := context.WithCancel(ctx)
 	defer endHold()
 	group, groupCtx := errgroup.WithContext(holdCtx)
@@ -90,6 +89,7 @@ type reader struct {
 	storeID string
 	cursor  eventlog.Cursor
 	headSeq uint64
+	decoder decoding.Decoder
 	finish  func()
 }
 
@@ -121,8 +121,9 @@ func (r *reader) readConnection(ctx context.Context, url string) error {
 		return err
 	}
 	defer conn.CloseNow() //nolint:errcheck // nothing remains to be sent
+	r.decoder = decoding.Decoder{Cache: r.cache}
 	conn.SetReadLimit(2 * eventlog.MaxPlainSize)
-	hello := &wire.Hello{StoreId: r.storeID, ClientId: "download", CursorSeq: r.cursor.Seq, CursorHash: r.cursor.Hash, AcceptsPartialBlocks: true}
+	hello := &wire.Hello{StoreId: r.storeID, ClientId: "download", CursorSeq: r.cursor.Seq, CursorHash: r.cursor.Hash, AcceptsPartialBlocks: true, StructureVersion: structure.Version}
 	for replies := []*wire.ClientMessage{{Body: &wire.ClientMessage_Hello{Hello: hello}}}; ; {
 		if len(replies) > 0 {
 			data, err := proto.Marshal(&wire.ClientEnvelope{Messages: replies})
@@ -171,7 +172,7 @@ func (r *reader) readEnvelope(ctx context.Context, conn *websocket.Conn) (replie
 				replies = append(replies, &wire.ClientMessage{Body: &wire.ClientMessage_Pong{Pong: &wire.Pong{PingId: pingID}}})
 			}
 		case *wire.ServerMessage_Block:
-			if err := r.verifyBlock(body.Block.Decode()); err != nil {
+			if err := r.verifyBlock(body.Block); err != nil {
 				return nil, fmt.Errorf("store %q at seq %d: %w", r.storeID, r.cursor.Seq, err)
 			}
 			replies = append(replies, &wire.ClientMessage{Body: &wire.ClientMessage_Progress{Progress: &wire.Progress{Seq: body.Block.GetEndSeq()}}})
@@ -186,19 +187,18 @@ func (r *reader) readEnvelope(ctx context.Context, conn *websocket.Conn) (replie
 }
 
 // verifyBlock ignores the blocks after the head, because the reader skips frames.
-func (r *reader) verifyBlock(block eventlog.Block) error {
+func (r *reader) verifyBlock(message *wire.Block) error {
 	if r.cursor.Seq >= r.headSeq {
 		return nil
 	}
-	key := blockKey{r.cursor, block.End, crc32.ChecksumIEEE(block.Data)}
-	verify, _ := r.verifications.LoadOrStore(key, sync.OnceValue(func() error {
-		rest, err := block.SliceAfter(key.start.Seq)
-		if err == nil && rest.Start != key.start {
-			return fmt.Errorf("block does not continue the log: %w", eventlog.ErrCorrupt)
-		}
+	block, err := r.decoder.ConvertBlock(message)
+	if err != nil || block.End.Seq <= r.cursor.Seq {
 		return err
-	}))
-	if err := verify.(func() error)(); err != nil {
+	}
+	if _, err = r.decoder.DecodeBlock(block); err == nil && block.Start != r.cursor {
+		_, err = block.ResumeAt(r.cursor)
+	}
+	if err != nil {
 		return err
 	}
 	r.result.EventCount.Add(block.End.Seq - r.cursor.Seq)

@@ -6,6 +6,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
+	"github.com/wistera/lineal/internal/server/logread/blockstream"
 )
 
 // A block of more than minSplitSize bytes is sent in parts if it may take longer than maxBlockDuration.
@@ -27,32 +28,12 @@ func (u *catchUp) limitBlock(block eventlog.Block, cursor eventlog.Cursor) (_ ev
 	if err != nil {
 		return block, false, false // The device reports a damaged block.
 	}
-	part, isPartial := cutBlock(rest, max(eventlog.TargetBlockSize, linkSize))
+	part, isPartial := blockstream.CutBlock(rest, max(eventlog.TargetBlockSize, linkSize))
 	return part, true, isPartial
 }
 
-// cutBlock returns the start of an uncompressed block, of at most maxSize bytes if possible. The log does not
-// mark atomic commits, so the part ends between two clients' events, or else is partial.
-func cutBlock(block eventlog.Block, maxSize int) (part eventlog.Block, isPartial bool) {
-	size, eventCount, completeSize, completeCount, clientID := 0, 0, 0, 0, ""
-	for reader := eventlog.NewReader(block.Data); reader.Next(); eventCount++ {
-		if reader.Record.ClientID != clientID {
-			completeSize, completeCount, clientID = size, eventCount, reader.Record.ClientID
-		}
-		if size+len(reader.Record.Bytes) > maxSize {
-			if completeCount > 0 {
-				return eventlog.NewBlock(block.Start, block.Data[:completeSize], completeCount), false
-			}
-			if eventCount > 0 {
-				return eventlog.NewBlock(block.Start, block.Data[:size], eventCount), true
-			}
-		}
-		size += len(reader.Record.Bytes)
-	}
-	return block, false
-}
-
-func appendBlock(envelope []byte, block *wire.Block, isPartial bool) []byte {
+func encodePart(part eventlog.Block, isPartial bool) []byte {
+	block := wire.EncodeBlock(part.Compress())
 	block.IsPartial = isPartial
-	return delivery.AppendMessage(envelope, &wire.ServerMessage{Body: &wire.ServerMessage_Block{Block: block}})
+	return delivery.AppendMessage(nil, &wire.ServerMessage{Body: &wire.ServerMessage_Block{Block: block}})
 }

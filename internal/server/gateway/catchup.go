@@ -13,6 +13,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
+	"github.com/wistera/lineal/internal/server/logread/blockstream"
 )
 
 const (
@@ -37,8 +38,7 @@ type catchUp struct {
 	// wakeUp signals that the window may have opened or the socket's queue has emptied.
 	wakeUp    chan struct{}
 	allowance *rate.Limiter
-	// stream is nil until a block is transcoded.
-	stream *wire.FrameStream
+	streams   *blockstream.Reader
 
 	mutex  sync.Mutex
 	window delivery.Window
@@ -74,76 +74,94 @@ func (c *connection) wakeCatchUp() {
 }
 
 func (c *connection) recordProgress(now time.Time, seq uint64) {
-	c.device.appliedSeq.Store(seq)
+	// A stream may start before the device's cursor.
+	c.device.appliedSeq.Store(max(seq, c.device.appliedSeq.Load()))
 	if current := c.catchUp.Load(); current != nil {
 		current.mutex.Lock()
-		current.window.RecordProgress(now, seq)
+		isDelivered := current.window.RecordProgress(now, seq)
 		current.mutex.Unlock()
-		c.wakeCatchUp()
+		if isDelivered {
+			c.wakeCatchUp()
+		}
 	}
 }
 
-func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) error {
-	c, f := u.connection, u.connection.feed
-	defer u.releaseStream()
-	for {
-		if err := u.waitForCapacity(ctx); err != nil {
-			return err
-		}
-		f.mutex.Lock()
-		action, block := f.state.Resume(c.id, cursor)
-		headSeq := f.state.Head().Seq
-		var flushed <-chan struct{}
-		if action == delivery.ActionWait {
-			flushed = f.getFlushSignal()
-		}
-		f.mutex.Unlock()
-
-		switch action {
-		case delivery.ActionLive:
-			return nil
-		case delivery.ActionWait:
-			select {
-			case <-flushed:
-				continue
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		case delivery.ActionReadLog:
-			err := u.checkMove(cursor.Seq, headSeq)
-			if err != nil {
-				return err
-			}
-			if block, err = u.readBlock(ctx, cursor.Seq); err != nil {
-				return err
-			}
-			// Any number of other catch-ups may have sent blocks during the wait in the lane.
-			if !c.canQueueData() {
-				continue
-			}
-		}
-		var prefix []byte
-		block, isPart, isPartial := u.limitBlock(block, cursor)
-		data := u.transcodeBlock(block, cursor.Seq, headSeq, isPartial)
-		switch {
-		case data != nil:
-		case isPart:
-			data = appendBlock(nil, wire.EncodeBlock(block.Compress()), isPartial)
+func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) (err error) {
+	// A feed ends with its store's history, so it names an immutable log.
+	u.streams = u.connection.gateway.log.Streams.NewReader(u.connection.feed)
+	defer u.streams.Close()
+	for isLive := false; !isLive && err == nil; {
+		switch err = u.waitForCapacity(ctx); {
+		case err != nil:
+		case u.streams.IsInStream():
+			cursor, err = u.sendFromStream(ctx, cursor)
 		default:
-			// A shared block can have another end.
-			block = c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block)
-			prefix, data = delivery.EncodeBlock(block)
+			cursor, isLive, err = u.resume(ctx, cursor)
 		}
-		u.mutex.Lock()
-		u.window.RecordSend(time.Now(), block.End.Seq, len(data))
-		u.mutex.Unlock()
-		c.Send(prefix, data)
-		c.gateway.metrics.catchUpBytes.Add(float64(len(data)))
-		cursor = block.End
 	}
+	return err
 }
 
-// waitForCapacity keeps at most one block of a connection in this process.
+// resume makes the connection live, enters a stream, sends one block or waits for a flush.
+func (u *catchUp) resume(ctx context.Context, cursor eventlog.Cursor) (_ eventlog.Cursor, isLive bool, err error) {
+	c, f := u.connection, u.connection.feed
+	f.mutex.Lock()
+	action, block := f.state.Resume(c.id, cursor)
+	headSeq := f.state.Head().Seq
+	var flushed <-chan struct{}
+	if action == delivery.ActionWait {
+		flushed = f.getFlushSignal()
+	}
+	f.mutex.Unlock()
+
+	switch action {
+	case delivery.ActionLive:
+		return cursor, true, nil
+	case delivery.ActionWait:
+		select {
+		case <-flushed:
+		case <-ctx.Done():
+		}
+		return cursor, false, ctx.Err()
+	}
+	if err := u.checkMove(cursor.Seq, headSeq); err != nil || u.seekStream(ctx, cursor.Seq, headSeq) {
+		return cursor, false, err
+	}
+	if action == delivery.ActionReadLog {
+		// Any number of other catch-ups may have sent blocks during the wait in the lane.
+		if block, err = u.readBlock(ctx, cursor.Seq); err != nil || !c.canQueueData() {
+			return cursor, false, err
+		}
+	}
+	if part, isPart, isPartial := u.limitBlock(block, cursor); isPart {
+		u.send(nil, encodePart(part, isPartial), part.End.Seq)
+		return part.End, false, nil
+	}
+	// A shared block can have another end.
+	block = c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block)
+	prefix, data := delivery.EncodeBlock(block)
+	u.send(prefix, data, block.End.Seq)
+	return block.End, false, nil
+}
+
+func (u *catchUp) send(prefix, data []byte, endSeq uint64) {
+	u.mutex.Lock()
+	u.window.RecordSend(time.Now(), endSeq, len(data))
+	u.mutex.Unlock()
+	u.connection.Send(prefix, data)
+	u.connection.gateway.metrics.catchUpBytes.Add(float64(len(data)))
+}
+
+// isUrgent reports whether the events after afterSeq bypass the lane. chargeAllowance must then follow.
+func (u *catchUp) isUrgent(afterSeq uint64) bool {
+	return afterSeq >= u.connection.backlogEndSeq && u.allowance.Tokens() > 0
+}
+
+func (u *catchUp) chargeAllowance(size int) {
+	u.allowance.ReserveN(time.Now(), min(size, urgentBurstSize))
+}
+
+// waitForCapacity keeps at most one envelope of a connection in this process.
 func (u *catchUp) waitForCapacity(ctx context.Context) error {
 	c := u.connection
 	for {
@@ -183,7 +201,7 @@ func (u *catchUp) checkMove(afterSeq, headSeq uint64) error {
 // readBlock retries, so that a connection survives the loss of a replica.
 func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Block, error) {
 	g, storeID := u.connection.gateway, u.connection.feed.storeID
-	read, isUrgent := g.log.ReadAfter, afterSeq >= u.connection.backlogEndSeq && u.allowance.Tokens() > 0
+	read, isUrgent := g.log.ReadAfter, u.isUrgent(afterSeq)
 	if isUrgent {
 		read = g.log.ReadUrgently
 	}
@@ -191,7 +209,7 @@ func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Bloc
 	for {
 		block, err := read(ctx, storeID, afterSeq)
 		if isUrgent {
-			u.allowance.ReserveN(time.Now(), min(len(block.Data), urgentBurstSize))
+			u.chargeAllowance(len(block.Data))
 		}
 		switch {
 		case err == nil || ctx.Err() != nil || errors.Is(err, backend.ErrStoreDeleted):

@@ -247,10 +247,13 @@ func (d *testDevice) receive() *wire.ServerMessage {
 	if message.GetBlock() != nil {
 		block, err := d.decoder.DecodeBlock(message.GetBlock())
 		require.NoError(d.t, err)
-		block, err = block.SliceAfter(d.cursor.Seq)
-		require.NoError(d.t, err)
-		require.Equal(d.t, d.cursor, block.Start)
-		d.cursor, d.queue = block.End, tentative.Queue{}
+		// A stream may start before the cursor.
+		if d.queue = (tentative.Queue{}); block.End.Seq >= d.cursor.Seq || !message.GetBlock().GetEncoding().IsStream() {
+			block, err = block.SliceAfter(d.cursor.Seq)
+			require.NoError(d.t, err)
+			require.Equal(d.t, d.cursor, block.Start)
+			d.cursor = block.End
+		}
 	} else if message.GetFrame() != nil {
 		update, err := d.decoder.Decode(message.GetFrame())
 		require.NoError(d.t, err)

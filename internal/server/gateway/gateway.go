@@ -66,7 +66,6 @@ type Gateway struct {
 	flushes    flushQueue
 	memory     memoryUses
 	shedding   shedding
-	transcoder *transcoder
 	pushWindow admission.PushWindow
 	// anonymous holds the connections before their Hello, and unusedSockets the sockets before their first request.
 	anonymous, unusedSockets anonymousSockets
@@ -102,7 +101,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	g.flushes.maxWorkerCount = coreCount
 	g.log = logread.New(cluster, g.scheduler, config.Memory, 0)
 	g.lendMemoryToCache()
-	g.streams, g.transcoder = &streamPool{use: g.memory.streams}, newTranscoder(config.Memory)
+	g.streams = &streamPool{use: g.memory.streams}
 	g.metrics = newMetrics(g)
 	g.scheduleIdleSweep()
 	return g

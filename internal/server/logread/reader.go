@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -19,6 +20,7 @@ import (
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/logread/blockstream"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 	// readTimeout bounds a shared read, which outlives the caller that started it. A source
 	// gives up much sooner unless a large block is arriving over a slow link.
 	readTimeout = time.Minute
+	// minBlockCacheDivisor sets the share of the cache that streams leave to the stored blocks.
+	minBlockCacheDivisor = 4
 )
 
 // Source is the part of backend.Backend that a Reader uses.
@@ -45,6 +49,11 @@ type Lane interface {
 
 // Reader reads blocks through a shared cache.
 type Reader struct {
+	// Streams shares the cache's size with the stored blocks. Encoders limits the streams of backlogs that are encoded at once.
+	Streams   *blockstream.Cache
+	Encoders  *semaphore.Weighted
+	cacheSize atomic.Int64
+
 	source      Source
 	lane        Lane
 	cache       cache
@@ -63,15 +72,17 @@ func New(source Source, lane Lane, account *memory.Account, cacheSize int) *Read
 		source: source, lane: lane, cache: cache{stores: map[string][]*cacheEntry{}}, recent: cache{stores: map[string][]*cacheEntry{}},
 		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 		loadMemory: account.AddUse("log_reads", 0.25), excessMemory: account.AddUse("large_block_reads", 0.25),
-		checkMemory: account.AddUse("cursor_checks", 0.25),
+		checkMemory: account.AddUse("cursor_checks", 0.25), Encoders: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 	}
+	r.Streams = blockstream.NewCache(func(size int) { r.cache.resize(max(int(r.cacheSize.Load())-size, 0)) })
 	r.ResizeCache(cacheSize)
 	return r
 }
 
 // ResizeCache replaces the cacheSize of New, and evicts the blocks beyond it.
 func (r *Reader) ResizeCache(cacheSize int) {
-	r.cache.resize(cacheSize)
+	r.cacheSize.Store(int64(cacheSize))
+	r.Streams.Resize(cacheSize - cacheSize/minBlockCacheDivisor)
 	r.recent.resize(cacheSize / recentCacheDivisor)
 }
 

@@ -10,6 +10,11 @@ const (
 	maxWindowBlockCount = 256
 	// rateDecay lets the estimate follow a link that slows down, within some blocks.
 	rateDecay = 0.9
+	// An envelope of several blocks takes up to twice envelopeDuration on the link.
+	envelopeDuration = 100 * time.Millisecond
+	maxEnvelopeSize  = 256 << 10
+	// maxArrivedSize, about one stored block, is the part of the oldest envelope that counts as arrived.
+	maxArrivedSize = 80 << 10
 )
 
 type sentBlock struct {
@@ -35,9 +40,15 @@ func (w *Window) IsOpen(minRoundTrip time.Duration) bool {
 		return true
 	}
 	// The factor 2 lets the window grow until the link, not the window, limits the
-	// rate. The oldest block is not counted, because part of it has already arrived.
+	// rate.
 	limit := min(w.bytesPerS*(2*minRoundTrip+windowSlack).Seconds(), maxWindowSize)
-	return float64(w.inFlightSize-w.blocks[0].size) < limit && len(w.blocks) < maxWindowBlockCount
+	return float64(w.inFlightSize-min(w.blocks[0].size, maxArrivedSize)) < limit && len(w.blocks) < maxWindowBlockCount
+}
+
+// GetEnvelopeSize returns the size up to which blocks should be sent together. It grows with minRoundTrip,
+// because an envelope that is alone on the link shows a rate that includes the round trip.
+func (w *Window) GetEnvelopeSize(minRoundTrip time.Duration) int {
+	return int(min(w.bytesPerS*(envelopeDuration+min(minRoundTrip, envelopeDuration)).Seconds(), maxEnvelopeSize))
 }
 
 // GetRate returns the estimated rate of the link in bytes per second, or 0 before the first Progress.
@@ -49,14 +60,15 @@ func (w *Window) RecordSend(now time.Time, endSeq uint64, size int) {
 	w.inFlightSize += size
 }
 
-// RecordProgress records that the device has applied the log up to seq.
-func (w *Window) RecordProgress(now time.Time, seq uint64) {
+// RecordProgress records that the device has applied the log up to seq, and reports whether that completes a send.
+func (w *Window) RecordProgress(now time.Time, seq uint64) (isDelivered bool) {
 	for len(w.blocks) > 0 && w.blocks[0].endSeq <= seq {
 		block := w.blocks[0]
-		w.blocks = w.blocks[1:]
+		w.blocks, isDelivered = w.blocks[1:], true
 		w.inFlightSize -= block.size
 		w.deliveredSize += block.size
 		elapsed := max(now.Sub(block.sentAt), time.Microsecond)
 		w.bytesPerS = max(w.bytesPerS*rateDecay, float64(w.deliveredSize-block.deliveredSize)/elapsed.Seconds())
 	}
+	return isDelivered
 }

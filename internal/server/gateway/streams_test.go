@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/structure"
@@ -45,12 +44,33 @@ func TestDevicesWithAndWithoutStructureShareStore(t *testing.T) {
 	}
 }
 
-func TestCatchUpUsesStoredBlocksWithoutBudget(t *testing.T) {
+func TestCatchUpUsesStoredBlocksWithoutCache(t *testing.T) {
 	f := startFixture(t, Config{})
-	f.gateway.transcoder.budget = rate.NewLimiter(0, 0)
+	f.gateway.Memory().SetCache(func(int) { f.gateway.log.ResizeCache(1 << 20) })
 	f.backend.commit(false, f.backend.newRecords(200, 5000)...)
 	blockCount, _ := f.connectStructured(startCursor).countStructuredMessages()
 	require.Zero(t, blockCount)
+}
+
+func TestReturningDevicesShareEncodings(t *testing.T) {
+	const deviceCount, eventCount = 24, 50_000
+	f := startFixture(t, Config{})
+	f.backend.commit(true, f.backend.newRecords(eventCount, 8)...)
+	// Without Progress, each gets two envelopes and remains a reader.
+	var devices []*testDevice
+	for index := range deviceCount {
+		devices = append(devices, f.connectStructured(f.backend.cursors[index*401]))
+	}
+	startSeqs := map[uint64]int{}
+	for _, device := range devices {
+		device.receiveUntil(func(message *wire.ServerMessage) bool {
+			if block := message.GetBlock(); block.GetEncoding() == wire.Encoding_ENCODING_ZSTD_STREAM_START {
+				startSeqs[block.GetStartSeq()]++
+			}
+			return device.queue.Head == f.backend.getHead()
+		})
+	}
+	require.Equal(t, deviceCount, startSeqs[32_768], "devices by start of stream: %v", startSeqs)
 }
 
 func TestStructuredUploadKeepsTheBytes(t *testing.T) {
@@ -86,14 +106,4 @@ func TestInvalidStructuredUploadIsRefused(t *testing.T) {
 		device.expectError(expectedCode)
 	}
 	require.Zero(t, f.backend.getHead().Seq)
-}
-
-func TestDeviceWithoutPartialBlocksGetsStructuredBlocks(t *testing.T) {
-	f := startFixture(t, Config{})
-	f.backend.commit(false, f.backend.newRecords(40, 5000)...)
-	device, hello := f.dial(), newHello(startCursor, "")
-	device.cursor, hello.GetHello().StructureVersion = startCursor, structure.Version
-	device.send(hello)
-	blockCount, _ := device.countStructuredMessages()
-	require.Positive(t, blockCount)
 }

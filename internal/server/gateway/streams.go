@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
+	"github.com/wistera/lineal/internal/server/logread/blockstream"
+)
+
+// A stream costs 4 µs for each event, and a stored block almost nothing. So a reader that shares
+// it with few others gets one only on a slow link after an outage, from a node that is not busy.
+const (
+	// maxLoneBacklogCount covers what a busy store adds while a slow link downloads a snapshot.
+	maxLoneBacklogCount = 1 << 18
+	maxLoneLinkRate     = 4 << 20 // in bytes per second
+	maxLoneLaneDelay    = 20 * time.Millisecond
+)
+
+const (
+	// encodingReadTimeout keeps an unavailable store from holding an encoder.
+	encodingReadTimeout = time.Second
+	// maxUrgentEncodingDelay bounds the wait of recent events for a stream that is encoded in the lane.
+	maxUrgentEncodingDelay = 100 * time.Millisecond
+	// encodingCostFactor is the cost of encoding a plain byte, in bytes sent.
+	encodingCostFactor = 4
+)
+
+// seekStream reports whether the events after afterSeq come from a shared stream. It may encode that, or wait for it.
+func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool {
+	c := u.connection
+	if !c.acceptsStructure {
+		return false
+	}
+	u.mutex.Lock()
+	linkRate := u.window.GetRate()
+	u.mutex.Unlock()
+	// Behind a busy lane every link seems slow.
+	isThrottled := afterSeq < c.backlogEndSeq && c.gateway.scheduler.GetLaneDelay() > maxLoneLaneDelay
+	isWorthEncoding := linkRate <= maxLoneLinkRate && headSeq-afterSeq <= maxLoneBacklogCount && !isThrottled
+	step := u.streams.Plan(time.Now(), afterSeq, headSeq, isWorthEncoding)
+	switch {
+	case step.Target != nil:
+		u.streams.FinishEncoding(u.encodeStream(ctx, *step.Target, u.isUrgent(afterSeq)))
+	case step.Encoded != nil:
+		var timeout <-chan time.Time
+		if u.isUrgent(afterSeq) {
+			timeout = time.After(maxUrgentEncodingDelay)
+		}
+		select {
+		case <-step.Encoded:
+		case <-timeout:
+		case <-ctx.Done():
+		}
+	}
+	return u.streams.Join(afterSeq)
+}
+
+// encodeStream ends the stream at a block that it cannot read, and leaves the retries to readBlock. The result may be nil.
+func (u *catchUp) encodeStream(ctx context.Context, target blockstream.Range, isUrgent bool) *blockstream.Stream {
+	g, storeID := u.connection.gateway, u.connection.feed.storeID
+	if !isUrgent {
+		// Encodings that run one after another need less memory, and the first readers start sooner.
+		if g.log.Encoders.Acquire(ctx, 1) != nil {
+			return nil
+		}
+		defer g.log.Encoders.Release(1)
+	}
+	encoder := g.streams.Acquire()
+	if encoder == nil {
+		return nil
+	}
+	defer g.streams.Release(encoder)
+	encoder.Reset(true)
+	builder := blockstream.NewBuilder(target, encoder)
+	var buffer []byte
+	addBlock := func() (cost int, err error) {
+		block, err := u.readForEncoding(ctx, builder.GetSeq())
+		if err == nil && block.IsCompressed {
+			block, err = block.DecompressInto(buffer)
+			buffer = block.Data
+		}
+		if err != nil {
+			return 0, err
+		}
+		return encodingCostFactor * block.PlainSize, builder.AddBlock(block)
+	}
+	for err := error(nil); err == nil && !builder.IsComplete() && g.streams.ReserveTables(encoder); runtime.Gosched() {
+		if isUrgent {
+			_, err = addBlock()
+		} else {
+			// Under the store's own ID, each block would wait behind all its readers.
+			err = g.log.RunInLane(ctx, storeID+"\x00encoding", addBlock)
+		}
+	}
+	return builder.Finish()
+}
+
+func (u *catchUp) readForEncoding(ctx context.Context, afterSeq uint64) (eventlog.Block, error) {
+	f := u.connection.feed
+	f.mutex.Lock()
+	action, block := f.state.Read(eventlog.Cursor{Seq: afterSeq})
+	f.mutex.Unlock()
+	if action == delivery.ActionSendBlock {
+		return block, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, encodingReadTimeout)
+	defer cancel()
+	return f.gateway.log.ReadUrgently(ctx, f.storeID, afterSeq)
+}
+
+// sendFromStream returns the cursor after what it has sent, which may be nothing.
+func (u *catchUp) sendFromStream(ctx context.Context, cursor eventlog.Cursor) (eventlog.Cursor, error) {
+	c, maxSize := u.connection, 0
+	if u.streams.IsCrowded() {
+		// An envelope costs a write and a Progress whatever its size, but a device applies it in one step.
+		u.mutex.Lock()
+		maxSize = u.window.GetEnvelopeSize(time.Duration(c.minRoundTrip.Load()))
+		u.mutex.Unlock()
+	}
+	send := func() (size int, _ error) {
+		// Any number of other catch-ups may have sent blocks during the wait in the lane.
+		if !c.canQueueData() {
+			return 0, nil
+		}
+		envelope, end := u.streams.Next(cursor.Seq, maxSize)
+		if envelope != nil {
+			u.send(nil, envelope, end.Seq)
+			cursor = end
+		}
+		return len(envelope), nil
+	}
+	if u.isUrgent(cursor.Seq) {
+		size, _ := send()
+		u.chargeAllowance(size)
+		return cursor, nil
+	}
+	err := c.gateway.log.RunInLane(ctx, c.feed.storeID, send)
+	return cursor, err
+}
