@@ -15,8 +15,10 @@ import (
 const (
 	// streamWindowSize is also what each device allocates for its decoder.
 	streamWindowSize = 256 << 10
-	// MaxStreamInputSize bounds the buffers of a stream. It exceeds the size of most blocks.
+	// MaxStreamInputSize and MaxStreamBlockSize bound the buffers of a stream, for an update and for a
+	// block. The latter covers a sealed block unless one of its commits exceeds eventlog.TargetBlockSize.
 	MaxStreamInputSize = eventlog.TargetBlockSize * 3 / 2
+	MaxStreamBlockSize = eventlog.TargetBlockSize * 2
 	// minStreamStartSize keeps the first chunk longer than a maximal zstd frame
 	// header, which the decoder reads at once.
 	minStreamStartSize = 64
@@ -126,11 +128,13 @@ func (s *FrameStream) Restart() { s.isStarted = false }
 
 // EncodeUpdate returns the frame for the encoded Update plain, or nil if plain is too small
 // or too large for the stream. The frame's data is valid until the next call.
-func (s *FrameStream) EncodeUpdate(plain []byte) *Frame { return s.encode(plain, updateRecordsPath) }
+func (s *FrameStream) EncodeUpdate(plain []byte) *Frame {
+	return s.encode(plain, MaxStreamInputSize, updateRecordsPath)
+}
 
 // EncodeBlock is like EncodeUpdate, for an uncompressed block.
 func (s *FrameStream) EncodeBlock(block eventlog.Block) *Block {
-	frame := s.encode(block.Data, nil)
+	frame := s.encode(block.Data, MaxStreamBlockSize, nil)
 	if frame == nil {
 		return nil
 	}
@@ -139,8 +143,8 @@ func (s *FrameStream) EncodeBlock(block eventlog.Block) *Block {
 	return message
 }
 
-func (s *FrameStream) encode(plain []byte, recordsPath []protowire.Number) *Frame {
-	if len(plain) < minStreamStartSize || len(plain) > MaxStreamInputSize {
+func (s *FrameStream) encode(plain []byte, maxSize int, recordsPath []protowire.Number) *Frame {
+	if len(plain) < minStreamStartSize || len(plain) > maxSize {
 		return nil
 	}
 	frame := &Frame{Encoding: Encoding_ENCODING_ZSTD_STREAM_NEXT, PlainSize: uint32(len(plain))}

@@ -32,7 +32,7 @@ var getTestLog = sync.OnceValue(func() *testLog {
 		if blockIndex == 30 {
 			paddingSize = 1000
 		} else if blockIndex == 50 {
-			paddingSize, eventCount = wire.MaxStreamInputSize, commitEventCount
+			paddingSize, eventCount = wire.MaxStreamBlockSize, commitEventCount
 		}
 		var records []byte
 		for range eventCount {

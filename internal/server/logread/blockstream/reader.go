@@ -12,8 +12,8 @@ const (
 	alignment = 1 << 14
 	// minEventCount excludes the ranges that end before a stream has learned much.
 	minEventCount = 100
-	// maxSkippedSize bounds the bytes before a reader's cursor, which it gets in one envelope.
-	maxSkippedSize = 448 << 10
+	// maxOversize bounds the bytes before a reader's cursor, and the parts of a block, that it gets in one envelope.
+	maxOversize = 448 << 10
 	// minCrowdSize is the number of readers of a log from which all of them get streams.
 	minCrowdSize = 8
 	// unalignedInterval bounds the encodings of a log that serve one cursor best.
@@ -122,7 +122,7 @@ func (r Range) isWorthJoining(seq uint64) bool {
 }
 
 func (e *entry) isWorthJoining(seq uint64) bool {
-	return e.Range.isWorthJoining(seq) && (e.stream == nil || e.stream.getStartOffset(e.stream.findMessage(seq)) <= maxSkippedSize)
+	return e.Range.isWorthJoining(seq) && (e.stream == nil || e.stream.getStartOffset(e.stream.findMessage(seq)) <= maxOversize)
 }
 
 // chooseTarget returns the range to encode for a reader that lacks missing, and would otherwise join best, which may be nil.
@@ -170,8 +170,11 @@ func (r *Reader) Next(seq uint64, maxSize int) (envelope []byte, end eventlog.Cu
 	}
 	r.cache.recency.MoveToFront(r.current.element)
 	startOffset, lastIndex := s.getStartOffset(r.index), s.findMessage(seq)
-	for lastIndex+1 < len(s.messages) && s.messages[lastIndex+1].endOffset-startOffset <= maxSize {
-		lastIndex++
+	for ; lastIndex+1 < len(s.messages); lastIndex++ {
+		// A device that disconnects after a partial block has gained nothing by it.
+		if size := s.messages[lastIndex+1].endOffset - startOffset; size > maxSize && (!s.messages[lastIndex].isPartial || size > maxOversize) {
+			break
+		}
 	}
 	last := s.messages[lastIndex]
 	if r.index = lastIndex + 1; r.index == len(s.messages) {

@@ -31,6 +31,7 @@ type Stream struct {
 type message struct {
 	end       eventlog.Cursor
 	endOffset int
+	isPartial bool
 }
 
 // findMessage returns the index of the message that holds event seq+1, or the number of messages.
@@ -80,7 +81,7 @@ func (b *Builder) AddBlock(block eventlog.Block) (err error) {
 	if err != nil {
 		return fmt.Errorf("encode the events after seq %d: %w", b.seq, err)
 	}
-	for block.PlainSize > wire.MaxStreamInputSize {
+	for block.PlainSize > wire.MaxStreamBlockSize {
 		part, isPartial := CutBlock(block, eventlog.TargetBlockSize)
 		if part.End == block.End {
 			break
@@ -107,7 +108,7 @@ func (b *Builder) addMessage(block eventlog.Block, isPartial bool) {
 	}
 	s.envelope = slices.Grow(s.envelope, size)[:len(s.envelope)+size]
 	_, _ = envelope.MarshalToSizedBufferVT(s.envelope) // The generated encoder has no failure.
-	s.messages = append(s.messages, message{block.End, len(s.envelope)})
+	s.messages = append(s.messages, message{block.End, len(s.envelope), isPartial})
 	b.seq, b.plainSize = block.End.Seq, b.plainSize+block.PlainSize
 }
 
