@@ -24,8 +24,8 @@ const (
 	encodingReadTimeout = time.Second
 	// maxUrgentEncodingDelay bounds the wait of recent events for a stream that is encoded in the lane.
 	maxUrgentEncodingDelay = 100 * time.Millisecond
-	// encodingCostFactor is the cost of encoding a plain byte, in bytes sent.
-	encodingCostFactor = 4
+	// The lane charges 3 ns for a byte. Encoding a plain one takes 12, and sending one with TLS takes 1.
+	encodingCostFactor, sendCostDivisor = 4, 3
 )
 
 // seekStream reports whether the events after afterSeq come from a shared stream. It may encode that, or wait for it.
@@ -120,23 +120,22 @@ func (u *catchUp) sendFromStream(ctx context.Context, cursor eventlog.Cursor) (e
 		maxSize = u.window.GetEnvelopeSize(time.Duration(c.minRoundTrip.Load()))
 		u.mutex.Unlock()
 	}
-	send := func() (size int, _ error) {
+	send := func() (size int) {
 		// Any number of other catch-ups may have sent blocks during the wait in the lane.
 		if !c.canQueueData() {
-			return 0, nil
+			return 0
 		}
 		envelope, end := u.streams.Next(cursor.Seq, maxSize)
 		if envelope != nil {
 			u.send(nil, envelope, end.Seq)
 			cursor = end
 		}
-		return len(envelope), nil
+		return len(envelope)
 	}
 	if u.isUrgent(cursor.Seq) {
-		size, _ := send()
-		u.chargeAllowance(size)
+		u.chargeAllowance(send())
 		return cursor, nil
 	}
-	err := c.gateway.log.RunInLane(ctx, c.feed.storeID, send)
+	err := c.gateway.log.RunInLane(ctx, c.feed.storeID, func() (int, error) { return send() / sendCostDivisor, nil })
 	return cursor, err
 }

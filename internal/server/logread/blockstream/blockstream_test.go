@@ -29,9 +29,10 @@ var getTestLog = sync.OnceValue(func() *testLog {
 	for blockIndex := range 75 {
 		start, paddingSize, eventCount := log.cursors[len(log.cursors)-1], 0, 100*commitEventCount
 		// One block exceeds the input of a stream, and in another each event does.
-		if blockIndex == 30 {
+		switch blockIndex {
+		case 30:
 			paddingSize = 1000
-		} else if blockIndex == 50 {
+		case 50:
 			paddingSize, eventCount = wire.MaxStreamBlockSize, commitEventCount
 		}
 		var records []byte
