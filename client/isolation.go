@@ -17,6 +17,7 @@ import (
 // an event before it is pushed. See journal/sdk-parity.md.
 
 func init() {
+	instrument.SetLastURL = func(options any, url string) { options.(*Options).lastURL = url }
 	instrument.ObserveView = func(options any, observeSnapshot func(Cursor, []keyvalue.Entry)) {
 		options.(*Options).observeSnapshot = observeSnapshot
 	}

@@ -20,8 +20,11 @@ const (
 type Server struct {
 	// URLs lists nodes or load balancers, such as "https://sync.example.com". The
 	// first is chosen at random and the others follow after failures. A Store
-	// without URLs stays offline.
+	// moves to its store's leader if that is listed, or if the cluster advertises
+	// its nodes, and returns there after a restart. Without URLs it stays offline.
 	URLs []string
+	// RestrictToURLs ignores the nodes that the cluster advertises, unless URLs lists them.
+	RestrictToURLs bool
 	// Token, if not nil, returns an access token. It is called for the first
 	// request, before the token expires, before the push of an event type that the
 	// token forbids, and after a node rejects it. Errors are
@@ -96,6 +99,7 @@ type Options struct {
 	rebase    syncstate.RebaseFunc
 	skipEvent func(event *LogEvent, err error) bool
 	// Only package instrument sets these.
+	lastURL         string
 	observeSnapshot func(at Cursor, view []keyvalue.Entry)
 	sharesEvents    bool
 	decodeCache     *decoding.Cache

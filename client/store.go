@@ -151,7 +151,10 @@ func openStore(options Options) (*Store, error) {
 	s.loadOwnEvents(state.own, state.header.SnapshotSeq)
 	s.isOffline = options.StartOffline || len(endpoint.urls) == 0
 	s.wakeup, s.promoted = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.planner = failover.New(failover.Config{URLs: endpoint.urls, Random: mathrand.Float64, CheckRedirect: checkRedirect})
+	s.planner = failover.New(failover.Config{
+		URLs: endpoint.urls, LastURL: cmp.Or(options.lastURL, failover.DecodeSavedNode(endpoint.urls, state.header.SavedNode)),
+		IsRestricted: options.Server.RestrictToURLs, Random: mathrand.Float64, CheckRedirect: checkRedirect,
+	})
 	s.flushTimer = deadlineTimer{mutex: &s.mutex, fire: s.flushIfConnected}
 	s.plannerTimer = deadlineTimer{mutex: &s.mutex, fire: func() { s.advancePlanner(time.Now()) }}
 	s.mutex.Lock() // A rebuild starts the timer of a checkpoint.

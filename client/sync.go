@@ -237,6 +237,10 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 		s.connectionErr = nil
 		s.setStoreDeleted(false)
 		connection.rights.types, connection.rights.typePrefixes = parseWritableTypes(connection.hello.GetToken(), s.options.StoreID)
+		if savedNode := failover.EncodeSavedNode(s.endpoint.urls, connection.attempt.URL); savedNode != s.header.SavedNode {
+			s.header.SavedNode = savedNode
+			s.openCheckpoint()
+		}
 		s.startReports(connection)
 		s.scheduleRefresh(connection, body.Welcome.GetTokenLifetimeMs())
 	case *wire.ServerMessage_TokenAccepted:

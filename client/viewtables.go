@@ -28,6 +28,8 @@ type viewHeader struct {
 	SnapshotSeq uint64 `json:"snapshot_seq,omitzero"`
 	// SignedHead is the latest from a heartbeat. It lets a cluster that has lost the device's cursor notice that.
 	SignedHead []byte `json:"signed_head,omitzero"`
+	// SavedNode is the result of failover.EncodeSavedNode for the latest connection.
+	SavedNode string `json:"saved_node,omitzero"`
 }
 
 // tableChange is a checkpoint's change to an incomplete view, in the order of its fields.

@@ -27,7 +27,7 @@ type clusterFlags struct {
 	ReplicaCount   int               `default:"3" help:"Copies of each partition, at most one on each node: 1, 3 or 5. It is fixed when the cluster is created."`
 	RebuildDelay   time.Duration     `default:"5m" help:"Silence after which a node's replicas are rebuilt on other nodes."`
 	SlowNodeDelay  time.Duration     `default:"50ms" help:"Delay of processors, disk or network below which a node never counts as slow. Above it, a node that is four times slower than its peers gives up its work."`
-	SteerDevices   *bool             `negatable:"" help:"Redirect SDK devices to a node that holds their store, and during a long catch-up to a less busy one. Devices must be able to reach every node's URL (default: on if --advertise-url is set)."`
+	SteerDevices   *bool             `negatable:"" help:"Send SDK devices to their store's leader, or to another of its replicas. Devices must be able to reach every node's URL (default: on if --advertise-url is set, and otherwise only to URLs that the device's app lists)."`
 }
 
 func (f *clusterFlags) applyTo(config *node.Config) error {
@@ -37,6 +37,7 @@ func (f *clusterFlags) applyTo(config *node.Config) error {
 	config.SeedAddresses, config.DialAddresses, config.RebuildDelay = f.Join, f.PeerDial, f.RebuildDelay
 	// An advertised URL is the operator's statement that devices can reach this node directly.
 	config.SteersDevices = *cmp.Or(f.SteerDevices, new(config.URL != ""))
+	config.DisablesSteering = f.SteerDevices != nil && !*f.SteerDevices
 	config.ClusterID, config.PeerFile = f.ClusterID, cmp.Or(f.PeerFile, filepath.Clean(config.DataDirectory)+node.PeerFileExtension)
 	if len(f.Join) == 0 {
 		config.NodeID = cmp.Or(f.NodeID, 1)

@@ -24,6 +24,7 @@ type response struct {
 	dialDuration, welcomeDuration time.Duration
 	err                           error
 	isStale                       bool
+	replicaURLs                   []string
 }
 
 var healthy = response{dialDuration: 180 * time.Millisecond, welcomeDuration: 60 * time.Millisecond}
@@ -161,7 +162,7 @@ func (m *model) dial(attempt *failover.Attempt) {
 		m.record("open", attempt.Number)
 		m.planner.RecordOpen(m.readClock(), attempt)
 		scheduleStep(result.welcomeDuration, result.err != nil, func() {
-			welcome := &wire.Welcome{HeartbeatIntervalMs: 500}
+			welcome := &wire.Welcome{HeartbeatIntervalMs: 500, ReplicaUrls: result.replicaURLs}
 			envelope := []*wire.ServerMessage{{Body: &wire.ServerMessage_Welcome{Welcome: welcome}}, newHeartbeat(!result.isStale, 0)}
 			silence := m.now - m.receiveTime
 			isPromoted := m.planner.RecordWelcome(m.readClock(), attempt, envelope, silence)
@@ -225,6 +226,10 @@ func newMove(url string) *wire.ServerMessage {
 	return &wire.ServerMessage{Body: &wire.ServerMessage_Move{Move: &wire.Move{RedirectUrl: url}}}
 }
 
+func newOptionalMove(url string) *wire.ServerMessage {
+	return &wire.ServerMessage{Body: &wire.ServerMessage_Move{Move: &wire.Move{RedirectUrl: url, IsOptional: true}}}
+}
+
 func drawItem[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
 
 // runRandomFaults returns a model after stepCount random inputs.
@@ -234,6 +239,7 @@ func runRandomFaults(seed uint64, stepCount int) *model {
 		result := healthy
 		result.dialDuration = drawItem(random, 180*time.Millisecond, 180*time.Millisecond, 700*time.Millisecond, 3500*time.Millisecond, never)
 		result.isStale = random.IntN(4) == 0
+		result.replicaURLs = drawItem(random, nil, []string{"http://d", "http://a", "http://e"})
 		switch random.IntN(12) {
 		case 0, 1, 2:
 			result.dialDuration, result.err = drawItem(random, 0, 0, 60*time.Millisecond), errRefused
@@ -255,7 +261,7 @@ func runRandomFaults(seed uint64, stepCount int) *model {
 			m.fail(m.primary, errRefused)
 		default:
 			m.deliver(drawItem(random, frame, frame, frame, block, newHeartbeat(true, 20_000), newLoadedHeartbeat(900),
-				newHeartbeat(false, 5000), newMove(drawItem(random, "", "http://d"))))
+				newHeartbeat(false, 5000), newMove(drawItem(random, "", "http://d")), newOptionalMove(drawItem(random, "http://a", "http://e"))))
 		}
 	}
 	return m

@@ -6,6 +6,9 @@
 // primary recovers before that. So a stall costs no reconnect, and a dead connection
 // costs no timeout.
 //
+// A device returns to the node that it used last, which steering has made its store's leader. If that
+// fails, it tries the store's other replicas, and then the configured URLs.
+//
 // The package does no I/O and reads no clock. A Planner is not safe for concurrent use.
 // sdk/client/src/transport/failover.ts has the same logic.
 package failover
@@ -40,6 +43,10 @@ var (
 type Config struct {
 	// URLs are tried in turn.
 	URLs []string
+	// LastURL, if not "", is tried first.
+	LastURL string
+	// IsRestricted declines every node that is not in URLs.
+	IsRestricted bool
 	// Random returns a number in [0, 1).
 	Random func() float64
 	// CheckRedirect returns the URL to dial if the node at from names to, or "" to decline.
@@ -53,7 +60,9 @@ type Attempt struct {
 	URL    string
 
 	acceptsRedirect, acceptsRepeatedRedirect, isRedirect bool
-	dialTimeout                                          time.Duration
+	// isOptional marks the attempt for an optional Move. Its failure has no consequence.
+	isOptional  bool
+	dialTimeout time.Duration
 	// Each time is zero until that step.
 	dialTime, openTime, welcomeTime time.Time
 }
@@ -93,7 +102,11 @@ type Planner struct {
 
 // New returns a Planner without connections.
 func New(config Config) *Planner {
-	return &Planner{config: config, instanceID: uint32(config.Random() * (1 << 32))}
+	p := &Planner{config: config, instanceID: uint32(config.Random() * (1 << 32))}
+	if p.isAllowed(config.LastURL) {
+		p.lastURL = config.LastURL
+	}
+	return p
 }
 
 // IsIdle reports that no attempt is left. The caller then waits for GetRetryDelays and calls Begin.
@@ -125,6 +138,10 @@ func (p *Planner) RecordOpen(now time.Time, attempt *Attempt) {
 // CompleteHello sets the fields of hello that describe attempt.
 func (p *Planner) CompleteHello(attempt *Attempt, hello *wire.Hello) {
 	hello.AcceptsRedirect, hello.AcceptsRepeatedRedirect = attempt.acceptsRedirect, attempt.acceptsRepeatedRedirect
+	hello.AcceptsOptionalMove, hello.AcceptsOnlyListedUrls, hello.UrlHashes = true, p.config.IsRestricted, nil
+	for _, url := range p.config.URLs[:min(len(p.config.URLs), wire.MaxURLHashCount)] {
+		hello.UrlHashes = append(hello.UrlHashes, wire.HashURL(url))
+	}
 	hello.Order = &wire.ConnectionOrder{InstanceId: p.instanceID, Number: attempt.Number}
 }
 
@@ -149,6 +166,7 @@ func (p *Planner) RecordWelcome(now time.Time, attempt *Attempt, envelope []*wir
 	p.CloseAll()
 	p.primary, attempt.welcomeTime = attempt, now
 	p.hasRedirectFailed, p.redirectURL, p.offlineTime, p.unopenedRedirectCount = false, "", time.Time{}, 0
+	p.recordNodes(attempt, envelope[0].GetWelcome().GetReplicaUrls())
 	p.RecordEnvelope(now, envelope)
 	return true
 }
@@ -221,13 +239,15 @@ func (p *Planner) Advance(now time.Time, silence time.Duration) Actions {
 			return actions
 		}
 	}
+	// A primary that works needs no second candidate beside the optional one.
+	isSatisfied := p.optionalURL != "" && len(p.candidates) > 0 && !isSilent
 	for _, candidate := range slices.Clone(p.candidates) {
 		if !candidate.dialTime.IsZero() && isDue(candidate.getDeadline()) {
 			elapsed := now.Sub(candidate.dialTime).Round(time.Millisecond)
 			p.failAttempt(now, candidate, fmt.Errorf("no answer to a connection attempt for %v: %w", elapsed, os.ErrDeadlineExceeded))
 		}
 	}
-	if dialTime, canDial := p.getDialTime(); canDial && isDue(dialTime) {
+	if dialTime, canDial := p.getDialTime(); canDial && !isSatisfied && isDue(dialTime) {
 		if p.primary != nil && !p.isSearching {
 			p.beginSearch(now, isSilent)
 		}

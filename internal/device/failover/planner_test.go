@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -120,6 +121,72 @@ func TestMove(t *testing.T) {
 		m.deliverFor(300*time.Millisecond, 10*time.Millisecond)
 		require.Equal(t, "http://d", m.primary.URL)
 	}
+}
+
+func TestOptionalMoveCostsOneAttempt(t *testing.T) {
+	overloaded := &syncstate.ServerError{Code: wire.CodeOverloaded, RetryAfterMs: 100_000}
+	for _, next := range []response{{dialDuration: never}, {err: errRefused}, {dialDuration: healthy.dialDuration, err: overloaded}} {
+		m := connectModel(t, next)
+		m.deliver(newOptionalMove("http://d"))
+		m.deliverFor(20*time.Second, 100*time.Millisecond)
+		require.EqualValues(t, 1, m.primary.Number)
+		require.Equal(t, 1, m.dialCount)
+
+		m.setResponse(healthy)
+		m.deliver(newOptionalMove("http://d"))
+		m.deliverFor(300*time.Millisecond, 10*time.Millisecond)
+		require.Equal(t, "http://d", m.primary.URL, "the failure delays no later attempt")
+	}
+}
+
+func TestHungOptionalMoveDelaysNoFailover(t *testing.T) {
+	m := connectModel(t, healthy)
+	m.respond = func(url string) response {
+		return map[string]response{"http://d": {dialDuration: never}, "http://b": healthy}[url]
+	}
+	m.deliver(newOptionalMove("http://d"))
+	m.runFor(1300 * time.Millisecond)
+	require.Equal(t, "http://b", m.primary.URL)
+}
+
+func TestDeviceTriesTheOtherReplicasOnlyIfItHasReachedOne(t *testing.T) {
+	for expectedURL, replicaURLs := range map[string][]string{"http://d": {"http://a", "http://d"}, "http://b": {"http://d", "http://e"}} {
+		replica := healthy
+		replica.replicaURLs = replicaURLs
+		m := newModel(func(string) response { return replica })
+		m.deliverFor(5*time.Second, 100*time.Millisecond)
+		m.fail(m.primary, errRefused)
+		m.runFor(300 * time.Millisecond)
+		require.Equal(t, expectedURL, m.primary.URL)
+	}
+}
+
+func TestDeviceUsuallyReturnsToItsNodeAfterAnOutage(t *testing.T) {
+	returnCount := 0
+	for index := range 40 {
+		m := connectModel(t, response{err: errRefused})
+		m.fail(m.primary, errRefused)
+		m.runFor(time.Second + time.Duration(index)*130*time.Millisecond)
+		m.setResponse(healthy)
+		if m.runFor(600 * time.Millisecond); m.primary.URL == "http://a" {
+			returnCount++
+		}
+	}
+	require.GreaterOrEqual(t, returnCount, 28)
+}
+
+func TestSavedNodeNeedsItsCluster(t *testing.T) {
+	urls := []string{"https://b", "https://a"}
+	advertised, listed := failover.EncodeSavedNode(urls, "https://node"), failover.EncodeSavedNode(urls, "https://b")
+	require.Equal(t, "3826002220 a", failover.EncodeSavedNode([]string{"a"}, "a"))
+	require.Equal(t, "https://node", failover.DecodeSavedNode(urls, advertised))
+	require.Equal(t, "https://b", failover.DecodeSavedNode(urls, listed))
+	require.Empty(t, failover.DecodeSavedNode([]string{"https://other"}, advertised))
+	require.Empty(t, failover.DecodeSavedNode([]string{"https://a"}, listed), "the app has removed the URL")
+	require.Empty(t, failover.EncodeSavedNode([]string{"https://user:password@a"}, "https://user:password@a"))
+
+	planner := failover.New(failover.Config{URLs: urls, LastURL: "https://node", IsRestricted: true, Random: func() float64 { return 0 }})
+	require.Contains(t, urls, planner.Begin().URL)
 }
 
 func TestUniformlySlowClusterGetsFewAttempts(t *testing.T) {

@@ -27,6 +27,8 @@ const (
 	stableDuration = 3 * time.Second
 	// A busy node repeats its redirects while a device accepts that. After this many that opened no socket, it accepts none.
 	maxUnopenedRedirectCount = 3
+	// Without a network, one attempt in offlineRotationPeriod leaves the last node, in case it is the node that refuses.
+	offlineRotationPeriod = 4
 )
 
 // redialState decides where and when to connect next.
@@ -35,6 +37,9 @@ type redialState struct {
 	failureCount int
 	failedURL    string
 	redirectURL  string
+	// lastURL is the node of the latest Welcome, or "". replicaURLs holds the other replicas that are untried since then.
+	lastURL     string
+	replicaURLs []string
 	// hasRedirectFailed reports that the last redirect led to another one, or to an
 	// address that this device cannot reach.
 	hasRedirectFailed     bool
@@ -70,7 +75,7 @@ func (p *Planner) GetRetryDelays(now time.Time) (retryAfter, backoff time.Durati
 
 // ResetBackoff forgets the failures so far.
 func (p *Planner) ResetBackoff() {
-	p.failureCount, p.offlineTime, p.retryTime = 0, time.Time{}, p.permittedTime
+	p.failureCount, p.failedURL, p.offlineTime, p.retryTime = 0, "", time.Time{}, p.permittedTime
 }
 
 // ResetBackoffIfStable calls ResetBackoff if a node has served the device for long enough.
@@ -82,6 +87,10 @@ func (p *Planner) ResetBackoffIfStable(uptime time.Duration) {
 
 func (p *Planner) chooseTarget(attempt *Attempt) {
 	attempt.dialTimeout = min(minDialTimeout<<min(max(p.failureCount-1, 0), 8), MaxDialTimeout)
+	if p.optionalURL != "" && len(p.candidates) == 0 {
+		attempt.URL, attempt.isOptional, attempt.acceptsRedirect = p.optionalURL, true, true
+		return
+	}
 	if p.redirectURL != "" {
 		p.unopenedRedirectCount++
 	}
@@ -95,6 +104,9 @@ func (p *Planner) chooseTarget(attempt *Attempt) {
 		attempt.URL, attempt.isRedirect, p.redirectURL = p.redirectURL, true, ""
 		return
 	}
+	if attempt.URL = p.takeKnownURL(attempt.Number); attempt.URL != "" {
+		return
+	}
 	// One step beyond a full cycle keeps the rotation going if no URL is preferable.
 	for range len(p.config.URLs) + 1 {
 		p.urlIndex = (p.urlIndex + 1) % len(p.config.URLs)
@@ -104,6 +116,47 @@ func (p *Planner) chooseTarget(attempt *Attempt) {
 	}
 }
 
+// takeKnownURL returns the last node, else an untried replica, else "".
+func (p *Planner) takeKnownURL(attemptNumber uint32) string {
+	isOffline := !p.offlineTime.IsZero() && attemptNumber%offlineRotationPeriod != 0
+	if p.lastURL != "" && !p.isInUse(p.lastURL) && (p.lastURL != p.failedURL || isOffline) {
+		return p.lastURL
+	}
+	for len(p.replicaURLs) > 0 {
+		url := p.replicaURLs[0]
+		if p.replicaURLs = p.replicaURLs[1:]; url != p.failedURL && !p.isInUse(url) {
+			return url
+		}
+	}
+	return ""
+}
+
+// recordNodes takes a new primary and its Welcome.replica_urls.
+func (p *Planner) recordNodes(primary *Attempt, replicaURLs []string) {
+	p.lastURL, p.replicaURLs = primary.URL, nil
+	// A device that has come through a load balancer may be unable to reach the nodes.
+	if !slices.Contains(replicaURLs, primary.URL) {
+		return
+	}
+	for _, url := range replicaURLs {
+		if url = p.checkURL(primary, url); url != "" && url != primary.URL {
+			p.replicaURLs = append(p.replicaURLs, url)
+		}
+	}
+}
+
+func (p *Planner) isAllowed(url string) bool {
+	return !p.config.IsRestricted || slices.Contains(p.config.URLs, url)
+}
+
+// checkURL returns the URL to dial if the node of from names url, or "" to decline.
+func (p *Planner) checkURL(from *Attempt, url string) string {
+	if url = p.config.CheckRedirect(from.URL, url); !p.isAllowed(url) {
+		return ""
+	}
+	return url
+}
+
 func (p *Planner) isInUse(url string) bool {
 	hasURL := func(attempt *Attempt) bool { return attempt != nil && attempt.URL == url }
 	return hasURL(p.primary) || slices.ContainsFunc(p.candidates, hasURL)
@@ -111,7 +164,7 @@ func (p *Planner) isInUse(url string) bool {
 
 func (p *Planner) setRedirect(from *Attempt, url string) {
 	if url != "" {
-		p.redirectURL = p.config.CheckRedirect(from.URL, url)
+		p.redirectURL = p.checkURL(from, url)
 		p.hasRedirectFailed = p.hasRedirectFailed || p.redirectURL == ""
 	}
 }
@@ -120,6 +173,10 @@ func (p *Planner) setRedirect(from *Attempt, url string) {
 func (p *Planner) RecordFailure(now time.Time, attempt *Attempt, err error) (wasOpen bool) {
 	if !p.removeAttempt(attempt) {
 		return false
+	}
+	if attempt.isOptional && attempt.welcomeTime.IsZero() {
+		p.optionalURL = ""
+		return true
 	}
 	serverErr, isServerErr := errors.AsType[*syncstate.ServerError](err)
 	// A node that sheds an attempt is reachable.
@@ -135,6 +192,8 @@ func (p *Planner) RecordFailure(now time.Time, attempt *Attempt, err error) (was
 		retryAfter := time.Duration(serverErr.RetryAfterMs) * time.Millisecond
 		p.permittedTime = getLatest(p.permittedTime, now.Add(drawDuration(p.config.Random, retryAfter, retryAfter*5/4)))
 		p.setRedirect(attempt, serverErr.RedirectURL)
+		// The network works, so the last node has failed or does not serve the device.
+		p.lastURL = ""
 	}
 	isLocal := !isServerErr && !attempt.dialTime.IsZero() && attempt.openTime.IsZero() &&
 		localFailureFactor*now.Sub(attempt.dialTime) < p.minDialDuration

@@ -55,6 +55,8 @@ type primaryState struct {
 	staleDeadline time.Time
 	// remainingMoveCount is the number of candidates that the latest Move has left.
 	remainingMoveCount int
+	// optionalURL is the target of an optional Move until its candidate has failed, or "".
+	optionalURL string
 }
 
 func (p *Planner) observeMessage(now time.Time, message *wire.ServerMessage) {
@@ -74,8 +76,16 @@ func (p *Planner) observeMessage(now time.Time, message *wire.ServerMessage) {
 	case *wire.ServerMessage_Block:
 		p.isLive = false
 	case *wire.ServerMessage_Move:
-		p.remainingMoveCount = moveAttemptCount
-		p.setRedirect(p.primary, body.Move.GetRedirectUrl())
+		p.observeMove(body.Move)
+	}
+}
+
+func (p *Planner) observeMove(move *wire.Move) {
+	if !move.GetIsOptional() {
+		p.remainingMoveCount, p.optionalURL = moveAttemptCount, ""
+		p.setRedirect(p.primary, move.GetRedirectUrl())
+	} else if url := p.checkURL(p.primary, move.GetRedirectUrl()); !p.IsMoving() && len(p.candidates) == 0 && url != p.primary.URL {
+		p.optionalURL = url
 	}
 }
 
@@ -115,7 +125,7 @@ func (p *Planner) RecordSent(now time.Time, messages []*wire.ClientMessage) (has
 }
 
 // IsMoving reports whether the primary has asked for its replacement, and so still delivers.
-func (p *Planner) IsMoving() bool { return p.remainingMoveCount > 0 }
+func (p *Planner) IsMoving() bool { return p.remainingMoveCount > 0 || p.optionalURL != "" }
 
 func (p *Planner) setHeartbeatInterval(intervalMs uint32) {
 	p.heartbeatInterval = cmp.Or(time.Duration(intervalMs)*time.Millisecond, p.heartbeatInterval, defaultHeartbeatInterval)
@@ -142,7 +152,7 @@ func (p *Planner) getSilenceDeadline(silenceStart time.Time) time.Time {
 
 // getSearchTime returns the time from which the primary needs a replacement.
 func (p *Planner) getSearchTime(now, silenceStart time.Time) time.Time {
-	if p.remainingMoveCount > 0 {
+	if p.IsMoving() {
 		return now
 	}
 	return deadline.Earliest(p.getSilenceDeadline(silenceStart), p.staleDeadline)

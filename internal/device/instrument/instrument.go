@@ -17,3 +17,6 @@ var ShareEvents func(options any, reduce syncstate.Reducer, rebase syncstate.Reb
 // the view applies, and observeSnapshot each snapshot that it installs. The store then downloads
 // what it would without OnConfirmed. observeSnapshot runs while the store is locked.
 var ObserveView func(options any, observeSnapshot func(at eventlog.Cursor, view []keyvalue.Entry))
+
+// SetLastURL makes the store of options, a *client.Options, start as if an earlier run had used the node at url last.
+var SetLastURL func(options any, url string)

@@ -45,6 +45,8 @@ type Config struct {
 	StoreID, ClientID string
 	// URLs must be valid.
 	URLs []string
+	// LastURL, if not "", is the node that the device remembers from an earlier run.
+	LastURL string
 	// GetToken and TLSConfig may be nil.
 	GetToken  func(context.Context) (string, error)
 	TLSConfig *tls.Config
@@ -102,7 +104,7 @@ func Open(config Config) *Device {
 	d.machine = syncstate.New(syncstate.Config{
 		StoreID: config.StoreID, ClientID: config.ClientID, Reduce: config.Reduce, Rebase: config.Rebase, DecodeCache: config.DecodeCache, GetTime: readClock,
 	}, syncstate.State{Cursor: config.Start})
-	d.planner = failover.New(failover.Config{URLs: urls, Random: mathrand.Float64, CheckRedirect: checkRedirect})
+	d.planner = failover.New(failover.Config{URLs: urls, LastURL: config.LastURL, Random: mathrand.Float64, CheckRedirect: checkRedirect})
 	d.freshness = freshness.New(convertTime(readClock()), 0, config.Start.Seq)
 	d.beginStep()
 	d.endStep()

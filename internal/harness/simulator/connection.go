@@ -183,7 +183,7 @@ func (c *connection) verifyCursor() {
 	join := func() {
 		c.isJoined, state.isReading = true, false
 		c.paceCatchUp()
-		c.feed.state.Add(c.node.readClock(), c.id, c, state.cursor, 0)
+		c.feed.state.Add(c.node.readClock(), c.id, c, state.cursor, &wire.Welcome{})
 		c.advanceCatchUp()
 	}
 	if state.cursor.Seq <= c.feed.state.Head().Seq {

@@ -189,10 +189,10 @@ func (u *catchUp) checkMove(afterSeq, headSeq uint64) error {
 	c, g := u.connection, u.connection.gateway
 	// On the next node, the events since this connection began would wait in the lane too.
 	isWorthwhile := afterSeq+max(maxShortBacklogCount, headSeq-c.backlogEndSeq) < c.backlogEndSeq
-	if !c.isSteerable || !isWorthwhile {
+	if !c.steering.acceptsRedirect || !isWorthwhile {
 		return nil
 	}
-	if url := g.config.Steering.FindCatchUpURL(c.feed.storeID, g.scheduler.GetLaneDelay()); url != "" {
+	if url := g.config.Steering.FindCatchUpURL(c.feed.storeID, g.scheduler.GetLaneDelay(), c.allowsURL); url != "" {
 		return &refusal{code: wire.CodeRedirect, reason: "another replica has more capacity for catch-up", redirectURL: url}
 	}
 	return nil

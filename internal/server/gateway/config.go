@@ -19,24 +19,14 @@ const (
 	DefaultStoreEventRate  = 200_000
 )
 
-// Steering chooses nodes for the devices that accept a redirect. Its methods return
-// "" for this node, and must not block.
-type Steering interface {
-	// FindReplicaURL returns the node that should serve a connecting device.
-	FindReplicaURL(storeID string) string
-	// FindOtherURL returns the node for a device that is to leave this one.
-	FindOtherURL(storeID string) string
-	// FindCatchUpURL returns the node from which a device should read the rest of its
-	// backlog, if its next block would wait for laneDelay here.
-	FindCatchUpURL(storeID string, laneDelay time.Duration) string
-}
-
 // Config configures a Gateway. The zero value of each field selects its default.
 type Config struct {
 	// Authenticator checks the tokens of devices. By default none is needed.
 	Authenticator *auth.Authenticator
 	// Steering redirects devices. By default none is redirected.
 	Steering Steering
+	// HasReachableURLs lets Steering name any node to a device, and not only those that its app lists.
+	HasReachableURLs bool
 	// ReadMarks serves the devices whose reducer has failed. By default no event is marked.
 	ReadMarks MarkReader
 	// WaitForStorage returns when the storage has memory for a push of size bytes, or ctx ends. By default no push waits.

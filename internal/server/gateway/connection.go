@@ -58,9 +58,8 @@ type connection struct {
 	// backlogEndSeq is the last event that the connection must read through the lane.
 	backlogEndSeq uint64
 	// moveTime is the earliest time of the next Move, or zero before the Welcome. Gateway.mutex guards it.
-	moveTime time.Time
-	// isSteerable means that the device may be redirected.
-	isSteerable      bool
+	moveTime         time.Time
+	steering         deviceSteering
 	device           deviceState
 	acceptsStructure bool
 

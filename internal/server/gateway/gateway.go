@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"github.com/lxzan/gws"
+	"golang.org/x/time/rate"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
@@ -66,6 +67,7 @@ type Gateway struct {
 	flushes    flushQueue
 	memory     memoryUses
 	shedding   shedding
+	moveGrants *rate.Limiter
 	pushWindow admission.PushWindow
 	// anonymous holds the connections before their Hello, and unusedSockets the sockets before their first request.
 	anonymous, unusedSockets anonymousSockets
@@ -99,6 +101,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	}
 	g.config.MaxConnectionCount = config.getMaxConnectionCount(g.memory.connections.GetMaxSize())
 	g.flushes.maxWorkerCount = coreCount
+	g.moveGrants = rate.NewLimiter(rate.Limit(moveRatePerCore*coreCount), moveRatePerCore*coreCount)
 	g.log = logread.New(cluster, g.scheduler, config.Memory, 0)
 	g.lendMemoryToCache()
 	g.streams = &streamPool{use: g.memory.streams}

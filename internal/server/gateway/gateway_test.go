@@ -283,11 +283,14 @@ func TestSheddingPrecedesSubscription(t *testing.T) {
 	require.Zero(t, f.backend.lastID.Load())
 }
 
-type fixedSteering struct{ replicaURL, catchUpURL string }
+type fixedSteering struct {
+	Steering
+	replicaURL, catchUpURL string
+}
 
-func (s fixedSteering) FindReplicaURL(string) string                { return s.replicaURL }
-func (s fixedSteering) FindOtherURL(string) string                  { return "" }
-func (s fixedSteering) FindCatchUpURL(string, time.Duration) string { return s.catchUpURL }
+func (s fixedSteering) FindReplicaURL(string, URLFilter) string                { return s.replicaURL }
+func (s fixedSteering) FindOtherURL(string, URLFilter) string                  { return "" }
+func (s fixedSteering) FindCatchUpURL(string, time.Duration, URLFilter) string { return s.catchUpURL }
 
 func TestOnlyLongBacklogsMoveWithConsent(t *testing.T) {
 	f := startFixture(t, Config{Steering: fixedSteering{catchUpURL: "http://idle.test"}})

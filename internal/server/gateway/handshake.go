@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"time"
 
@@ -23,8 +22,7 @@ const (
 	// maxHelloSize bounds the first envelope, which nothing has authenticated yet.
 	maxHelloSize = auth.MaxTokenSize + smallEnvelopeSize
 	// verifyTimeout bounds the check of a cursor. It covers an election.
-	verifyTimeout  = 8 * time.Second
-	unsteeredShare = 0.1
+	verifyTimeout = 8 * time.Second
 )
 
 var (
@@ -99,10 +97,8 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err != nil {
 		return err
 	}
-	if c.isSteerable = hello.GetAcceptsRedirect() && g.config.Steering != nil; c.isSteerable || g.shouldRepeatRedirect(hello) {
-		if url := g.config.Steering.FindReplicaURL(storeID); url != "" {
-			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
-		}
+	if err := c.checkSteering(hello); err != nil {
+		return err
 	}
 	moveTime, err := c.checkShedding(hello)
 	if err != nil {
@@ -146,13 +142,6 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	return nil
 }
 
-// shouldRepeatRedirect reports whether to steer a device that declines redirects, usually because
-// one has failed. Relaying its store costs a large cluster many times what a replica pays. A share is
-// admitted, for devices that cannot reach the replicas.
-func (g *Gateway) shouldRepeatRedirect(hello *wire.Hello) bool {
-	return g.config.Steering != nil && hello.GetAcceptsRepeatedRedirect() && g.scheduler.GetInterval() >= pacing.BusyInterval && rand.Float64() >= unsteeredShare
-}
-
 // joinFeed sends no events to a device that isStopped by its reducer.
 func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duration, isStopped bool) error {
 	f := c.feed
@@ -163,7 +152,7 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 	}
 	now := time.Now()
 	f.state.SetHeadAge(c.gateway.getHeadAge(now))
-	f.state.Add(now, c.id, c, cursor, tokenLifetime)
+	f.state.Add(now, c.id, c, cursor, &wire.Welcome{TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), ReplicaUrls: c.listReplicaURLs()})
 	if headSeq := f.state.Head().Seq; headSeq > cursor.Seq+maxShortBacklogCount {
 		c.backlogEndSeq = headSeq
 	}

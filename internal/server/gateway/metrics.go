@@ -13,6 +13,7 @@ type metrics struct {
 	sentBytes        prometheus.Counter
 	sentEnvelopes    prometheus.Counter
 	lags             prometheus.Counter
+	steeredDevices   prometheus.Counter
 	catchUps         prometheus.Gauge
 	catchUpBytes     prometheus.Counter
 	catchUpDuration  prometheus.Histogram
@@ -52,6 +53,7 @@ func newMetrics(g *Gateway) *metrics {
 		sentBytes:        newCounter("sent_bytes_total", "Data sent to devices."),
 		sentEnvelopes:    newCounter("sent_envelopes_total", "WebSocket messages sent to devices."),
 		lags:             newCounter("lags_total", "Times that a live connection fell back to its cursor."),
+		steeredDevices:   newCounter("steered_devices_total", "Requests to live devices to move to their store's leader or to a replica."),
 		catchUps:         factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "catch_ups", Help: "Connections that are catching up."}),
 		catchUpBytes:     newCounter("catch_up_bytes_total", "Blocks sent to devices."),
 		catchUpDuration:  newHistogram("catch_up_seconds", "Time from the start of a catch-up to live delivery.", 0.05),

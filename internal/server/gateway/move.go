@@ -81,30 +81,50 @@ func (c *connection) allowMoves(moveTime time.Time) {
 }
 
 func (c *connection) findOtherURL(storeID string) string {
-	if !c.isSteerable {
+	if !c.steering.acceptsRedirect {
 		return ""
 	}
-	return c.gateway.config.Steering.FindOtherURL(storeID)
+	return c.gateway.config.Steering.FindOtherURL(storeID, c.allowsURL)
 }
 
 // MoveDevices asks at most maxCount devices to use another node, and returns their number.
 func (g *Gateway) MoveDevices(maxCount int) int {
-	moved := g.selectMovableConnections(time.Now(), maxCount)
+	return g.moveDevices(maxCount, func(*connection) bool { return true })
+}
+
+// BalanceDevices is like MoveDevices, but counts and skips the devices that follow their store's leader.
+func (g *Gateway) BalanceDevices(maxCount int) int {
+	return g.moveDevices(maxCount, func(c *connection) bool { return !c.followsLeader() })
+}
+
+func (g *Gateway) moveDevices(maxCount int, shouldMove func(*connection) bool) int {
+	moved := g.selectMovableConnections(time.Now(), maxCount, shouldMove)
 	for _, c := range moved {
-		c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Move{Move: &wire.Move{RedirectUrl: c.findOtherURL(c.feed.storeID)}}})
+		c.sendMove(&wire.Move{RedirectUrl: c.findOtherURL(c.feed.storeID)})
 	}
 	return len(moved)
 }
 
-func (g *Gateway) selectMovableConnections(now time.Time, maxCount int) (selected []*connection) {
+func (c *connection) sendMove(move *wire.Move) {
+	c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Move{Move: move}})
+}
+
+// canMove requires Gateway.mutex.
+func (c *connection) canMove(now time.Time) bool {
+	return !c.moveTime.IsZero() && !now.Before(c.moveTime) && !c.isFailed.Load()
+}
+
+func (g *Gateway) selectMovableConnections(now time.Time, maxCount int, shouldMove func(*connection) bool) (selected []*connection) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for c := range g.connections {
-		if len(selected) >= maxCount {
+		if maxCount <= 0 {
 			break
 		}
-		if !c.moveTime.IsZero() && !now.Before(c.moveTime) && !c.isFailed.Load() {
-			c.moveTime, selected = now.Add(moveRepeatInterval), append(selected, c)
+		if c.canMove(now) {
+			if maxCount--; shouldMove(c) {
+				c.moveTime, selected = now.Add(moveRepeatInterval), append(selected, c)
+			}
 		}
 	}
 	return selected

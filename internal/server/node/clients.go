@@ -37,6 +37,7 @@ type clientServer struct {
 	authenticator *auth.Authenticator
 	mux           *http.ServeMux
 	gateway       *gateway.Gateway
+	steering      *steering
 	stores        *httpapi.Server
 	http          *http.Server
 	snapshots     *viewSnapshots
@@ -64,8 +65,8 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	s := &clientServer{environment: b.environment, authenticator: authenticator, mux: http.NewServeMux()}
 	s.compactions.maxBlocksSize, config.Gateway.WaitForStorage = int(config.MemoryBudget/sublevelBlocksDivisor), s.compactions.waitForCompactions
 	// A node answers its peers' steering whether or not it steers itself.
-	if deviceSteering := newSteering(b.environment, b.calls, func() time.Duration { return s.gateway.Scheduler().GetLaneDelay() }); config.SteersDevices {
-		config.Gateway.Steering = deviceSteering
+	if s.steering = newSteering(b, func() *gateway.Gateway { return s.gateway }); !config.DisablesSteering {
+		config.Gateway.Steering, config.Gateway.HasReachableURLs = s.steering, config.SteersDevices
 	}
 	config.Gateway.GetTimeoutExtension = func() time.Duration { return b.health.verdict.Load().TimeoutExtension }
 	s.gateway, s.snapshots = gateway.New(b, config.Gateway), newViewSnapshots(b, marks)
@@ -145,6 +146,7 @@ func (s *clientServer) guardStart(next http.Handler) http.Handler {
 
 func (s *clientServer) serve() {
 	s.goroutines.Go(s.snapshots.runCleanups)
+	s.goroutines.Go(s.steering.steerPeriodically)
 	s.waitReason.Store(nil)
 	s.acceptOnce.Do(s.acceptConnections)
 }

@@ -50,10 +50,12 @@ type Config struct {
 	MinOutlierDelay time.Duration
 	// MinTimeoutExtension is added to the timeouts between nodes, as under overload. Only tests set it.
 	MinTimeoutExtension time.Duration
-	// SteersDevices redirects each SDK device to a node that holds its store, which halves
-	// the bytes between 32 nodes (journal/relaying.md). It bypasses a load balancer, so
-	// turn it on only if devices can reach every node's URL.
+	// SteersDevices lets the node send SDK devices to any node's URL. It bypasses a load balancer, so turn it
+	// on only if devices can reach them all. Without it, a device is sent only to URLs that its app lists.
 	SteersDevices bool
+	// DisablesSteering leaves every device on the node that it has reached. It saves a handshake for most
+	// new devices, and costs processor time for every event of a small store: journal/steering-to-leaders.md.
+	DisablesSteering bool
 	// DialAddresses overrides the peer addresses of other nodes, by node ID.
 	DialAddresses map[uint64]string
 

@@ -2,9 +2,7 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/harness/testcluster"
-	"github.com/wistera/lineal/internal/server/node"
 )
 
 func openDevice(t *testing.T, storeID string, urls ...string) *client.Store {
@@ -72,44 +69,4 @@ func TestRollingRestartFailsNoCommit(t *testing.T) {
 		require.Len(t, eventIDs, len(seqs))
 		requireAcknowledged(t, storeID, seqs, eventIDs)
 	}
-}
-
-func TestSteeredDevicesMeetOnReplicasAndOutliveOne(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 5, Configure: func(config *node.Config) { config.SteersDevices = true }})
-	var devices []*client.Store
-	c.WaitUntil(func(ctx context.Context) error {
-		// Until the nodes have published their URLs, devices stay where they arrive.
-		for _, device := range devices {
-			require.NoError(t, device.Close())
-		}
-		devices = nil
-		for _, url := range c.URLs() {
-			devices = append(devices, openDevice(t, testStoreID, url))
-			if _, err := commitEvent(ctx, devices[len(devices)-1]); err != nil {
-				return err
-			}
-		}
-		var connectionCount int
-		for _, nodeID := range c.Node(0).Cluster.DescribeStore(ctx, testStoreID).Replicas {
-			status, err := c.Node(int(nodeID - 1)).Status.DescribeNode(ctx)
-			if err != nil || status.ConnectionCount == 0 {
-				return errors.Join(err, fmt.Errorf("replica on node %d has no device", nodeID))
-			}
-			connectionCount += status.ConnectionCount
-		}
-		if connectionCount != len(devices) {
-			return fmt.Errorf("the replicas have %d of %d devices", connectionCount, len(devices))
-		}
-		return nil
-	})
-	for index, device := range devices {
-		if hostIndex := slices.Index(c.URLs(), device.Status().URL); hostIndex != index {
-			c.Stop(hostIndex)
-			_, err := commitEvent(t.Context(), device)
-			require.NoError(t, err)
-			return
-		}
-	}
-	t.Fatal("no device was redirected")
 }

@@ -4,40 +4,89 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/gateway/admission"
 )
 
-// laneDelayRefreshInterval is the age at which a peer is asked for its lane delay
-// again. At twice that age, its answer no longer counts.
-const laneDelayRefreshInterval = 500 * time.Millisecond
+const (
+	// laneDelayRefreshInterval is the age at which a peer is asked for its lane delay
+	// again. At twice that age, its answer no longer counts.
+	laneDelayRefreshInterval = 500 * time.Millisecond
+	// leaderSettleDuration is how long a node must have led before devices follow it. It outlasts the
+	// reconnects after a failure, and the controller's next plan for the leaders.
+	leaderSettleDuration = 5 * time.Second
+)
 
 type peerLane struct {
 	delay                   time.Duration
 	requestTime, answerTime time.Time
 }
 
-// steering implements gateway.Steering. It spreads a store's devices over its replicas.
+// observedLeader is the leader of a partition since startTime, as far as this node knows.
+type observedLeader struct {
+	nodeID    uint64
+	startTime time.Time
+}
+
+// steering implements gateway.Steering.
 type steering struct {
 	*environment
+	loop         *loop
+	getGateway   func() *gateway.Gateway
 	getLaneDelay procedure[struct{}, time.Duration]
+	grantMoves   procedure[[]gateway.MoveRequest, []int]
+	// leaders is indexed by partition.
+	leaders atomic.Pointer[map[uint64]observedLeader]
 
 	mutex sync.Mutex
 	lanes map[uint64]*peerLane
 }
 
-func newSteering(env *environment, calls *peerCalls, getOwnLaneDelay func() time.Duration) *steering {
-	getLaneDelay := registerProcedure(calls, "get_lane_delay", func(context.Context, struct{}) (time.Duration, error) {
-		if env.health.verdict.Load().State.ShedsDevices() {
+func newSteering(b *Backend, getGateway func() *gateway.Gateway) *steering {
+	s := &steering{environment: b.environment, loop: b.loop, getGateway: getGateway, lanes: map[uint64]*peerLane{}}
+	s.leaders.Store(&map[uint64]observedLeader{})
+	s.getLaneDelay = registerProcedure(b.calls, "get_lane_delay", func(context.Context, struct{}) (time.Duration, error) {
+		if s.health.verdict.Load().State.ShedsDevices() {
 			// Its idle lane would attract devices.
 			return 0, callError("the node sheds its devices")
 		}
-		return getOwnLaneDelay(), nil
+		return getGateway().Scheduler().GetLaneDelay(), nil
 	})
-	return &steering{environment: env, getLaneDelay: getLaneDelay, lanes: map[uint64]*peerLane{}}
+	s.grantMoves = registerProcedure(b.calls, "grant_moves", func(_ context.Context, requests []gateway.MoveRequest) ([]int, error) {
+		if verdict := s.health.verdict.Load(); verdict.State != health.Healthy || verdict.AvoidsLeadership {
+			return nil, nil
+		}
+		return getGateway().GrantMoves(requests), nil
+	})
+	return s
+}
+
+// steerPeriodically runs until the node stops.
+func (s *steering) steerPeriodically() {
+	for !s.config.DisablesSteering && s.sleep(gateway.SteeringPeriod) {
+		leaderIDs, err := runOnLoop(s.ctx, s.loop, func(time.Time) map[uint64]uint64 { return s.loop.engine.Relay.ListLeaders() })
+		if err == nil {
+			s.recordLeaders(time.Now(), leaderIDs)
+			s.getGateway().SteerDevices(s.ctx)
+		}
+	}
+}
+
+func (s *steering) recordLeaders(now time.Time, leaderIDs map[uint64]uint64) {
+	previous, leaders := *s.leaders.Load(), make(map[uint64]observedLeader, len(leaderIDs))
+	for partition, nodeID := range leaderIDs {
+		if leaders[partition] = previous[partition]; previous[partition].nodeID != nodeID {
+			leaders[partition] = observedLeader{nodeID, now}
+		}
+	}
+	s.leaders.Store(&leaders)
 }
 
 // listTargets returns the active replicas of a store, this node included.
@@ -46,28 +95,48 @@ func (s *steering) listTargets(storeID string) []placement.Node {
 	var targets []placement.Node
 	for _, nodeID := range current.Replicas(current.FindPartition(storeID)) {
 		if member, _ := current.FindNode(nodeID); member.State == placement.NodeActive {
+			member.URL = strings.TrimRight(member.URL, "/")
 			targets = append(targets, member)
 		}
 	}
 	return targets
 }
 
-// isOwnURL also holds for the nodes that share a load balancer with this one.
-func (s *steering) isOwnURL(member placement.Node) bool {
-	return member.ID == s.config.NodeID || member.URL == s.config.URL
+// listOtherTargets returns those of listTargets to which a device may be sent from here.
+func (s *steering) listOtherTargets(storeID string, isAllowed gateway.URLFilter) []placement.Node {
+	return slices.DeleteFunc(s.listTargets(storeID), func(member placement.Node) bool { return s.isOwnURL(member) || !isAllowed(member.URL) })
 }
 
-func (s *steering) FindReplicaURL(storeID string) string {
+// isOwnURL also holds for the nodes that share a load balancer with this one.
+func (s *steering) isOwnURL(member placement.Node) bool {
+	return member.ID == s.config.NodeID || member.URL == strings.TrimRight(s.config.URL, "/")
+}
+
+func (s *steering) ListReplicaURLs(storeID string, isAllowed gateway.URLFilter) (urls []string) {
+	for _, member := range s.listTargets(storeID) {
+		if isAllowed(member.URL) && !slices.Contains(urls, member.URL) {
+			urls = append(urls, member.URL)
+		}
+	}
+	rand.Shuffle(len(urls), func(first, second int) { urls[first], urls[second] = urls[second], urls[first] })
+	return urls
+}
+
+func (s *steering) FindReplicaURL(storeID string, isAllowed gateway.URLFilter) string {
 	if slices.ContainsFunc(s.listTargets(storeID), s.isOwnURL) {
 		return ""
 	}
-	return s.FindOtherURL(storeID)
+	return s.FindOtherURL(storeID, isAllowed)
 }
 
-func (s *steering) FindOtherURL(storeID string) string {
-	targets := slices.DeleteFunc(s.listTargets(storeID), s.isOwnURL)
+func (s *steering) FindOtherURL(storeID string, isAllowed gateway.URLFilter) string {
+	return s.drawLiveTarget(s.listOtherTargets(storeID, isAllowed)).URL
+}
+
+// drawLiveTarget returns the zero Node if targets is empty.
+func (s *steering) drawLiveTarget(targets []placement.Node) placement.Node {
 	if len(targets) == 0 {
-		return ""
+		return placement.Node{}
 	}
 	// A node that is cut off itself finds all its peers silent, and still names one.
 	silentPeers := s.health.verdict.Load().SilentPeers
@@ -75,14 +144,40 @@ func (s *steering) FindOtherURL(storeID string) string {
 	if liveTargets := slices.DeleteFunc(slices.Clone(targets), isSilent); len(liveTargets) > 0 {
 		targets = liveTargets
 	}
-	return targets[rand.IntN(len(targets))].URL
+	return targets[rand.IntN(len(targets))]
 }
 
-func (s *steering) FindCatchUpURL(storeID string, laneDelay time.Duration) string {
+func (s *steering) FindLeaderURL(storeID string) string {
+	current := s.placement.Load()
+	leader, _ := current.FindNode((*s.leaders.Load())[current.FindPartition(storeID)].nodeID)
+	return strings.TrimRight(leader.URL, "/")
+}
+
+func (s *steering) FindMoveTarget(now time.Time, storeID string, isSmall bool) (target gateway.MoveTarget) {
+	current := s.placement.Load()
+	partition := current.FindPartition(storeID)
+	leader, isReplica := (*s.leaders.Load())[partition], current.IsSettledOn(partition, s.config.NodeID)
+	if leader.nodeID == 0 || leader.nodeID == s.config.NodeID || now.Sub(leader.startTime) < leaderSettleDuration || (isReplica && !isSmall) {
+		return target
+	}
+	targets := s.listOtherTargets(storeID, func(string) bool { return true })
+	if isSmall {
+		targets = slices.DeleteFunc(targets, func(member placement.Node) bool { return member.ID != leader.nodeID })
+	}
+	chosen := s.drawLiveTarget(targets)
+	return gateway.MoveTarget{NodeID: chosen.ID, URL: chosen.URL, IsFromReplica: isReplica}
+}
+
+func (s *steering) RequestMoves(ctx context.Context, nodeID uint64, requests []gateway.MoveRequest) []int {
+	counts, _ := s.grantMoves(ctx, nodeID, requests) // After an error the devices stay.
+	return counts
+}
+
+func (s *steering) FindCatchUpURL(storeID string, laneDelay time.Duration, isAllowed gateway.URLFilter) string {
 	if admission.GetMoveProbability(laneDelay, 0) == 0 {
 		return ""
 	}
-	targets := slices.DeleteFunc(s.listTargets(storeID), s.isOwnURL)
+	targets := s.listOtherTargets(storeID, isAllowed)
 	if len(targets) == 0 {
 		return ""
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/wistera/lineal/internal/core/placement"
 )
 
+func allowAll(string) bool { return true }
+
 func TestSteeringAvoidsSilentNodes(t *testing.T) {
 	replicas, err := placement.NewInitialMap([]placement.Node{
 		{ID: 1, PeerAddress: "a:1", URL: "http://a"}, {ID: 2, PeerAddress: "b:1", URL: "http://b"}, {ID: 3, PeerAddress: "c:1", URL: "http://c"},
@@ -19,8 +21,8 @@ func TestSteeringAvoidsSilentNodes(t *testing.T) {
 
 	s.health.publishVerdict(&health.Verdict{SilentPeers: []uint64{1, 3}})
 	for range 50 {
-		require.Equal(t, "http://b", s.FindReplicaURL("store"))
+		require.Equal(t, "http://b", s.FindReplicaURL("store", allowAll))
 	}
 	s.health.publishVerdict(&health.Verdict{State: health.CutOff, SilentPeers: []uint64{1, 2, 3}})
-	require.NotEmpty(t, s.FindOtherURL("store"))
+	require.NotEmpty(t, s.FindOtherURL("store", allowAll))
 }

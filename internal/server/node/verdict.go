@@ -44,7 +44,11 @@ func (f *verdictFollower) followVerdicts(ctx context.Context) {
 		credit += f.computeMoveRate(verdict) * min(now.Sub(previousTime), maxMoveInterval).Seconds()
 		if count := int(credit); count > 0 {
 			credit -= float64(count)
-			f.health.movedCount.Add(uint64(f.gateway.MoveDevices(count)))
+			moveDevices := f.gateway.BalanceDevices
+			if verdict.State == health.CutOff || verdict.State == health.Evicted {
+				moveDevices = f.gateway.MoveDevices
+			}
+			f.health.movedCount.Add(uint64(moveDevices(count)))
 		}
 		previous, previousTime = verdict, now
 	}

@@ -38,8 +38,13 @@ export function drop(reason: string): { readonly kind: "drop"; readonly reason: 
 
 /** Says how to reach a cluster. */
 export interface Server {
-  /** Nodes or load balancers, such as "https://sync.example.com". They are tried in random order. */
+  /**
+   * Nodes or load balancers, such as "https://sync.example.com". They are tried in random order. A device
+   * moves to its store's leader if that is listed, or if the cluster advertises its nodes, and returns there after a restart.
+   */
   readonly urls: readonly string[];
+  /** Ignores the nodes that the cluster advertises, unless urls lists them. */
+  readonly restrictToUrls?: boolean | undefined;
   /**
    * Returns an access token. It is called for the first request, before the token expires and
    * after a node rejects it. Failures are retried with backoff.

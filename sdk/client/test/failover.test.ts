@@ -5,6 +5,7 @@ import { ServerEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
 import { ServerError, type Socket } from "../src/index.js";
 import { Planner } from "../src/transport/failover.js";
 import type { Attempt } from "../src/transport/redial.js";
+import { decodeSavedNode, encodeSavedNode } from "../src/transport/saved-node.js";
 import { createSocket } from "../src/transport/socket-node.js";
 import { openDevice, shareNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
@@ -26,6 +27,15 @@ test("three redirects that open no socket end the acceptance of moves", () => {
     return planner.redialer.createAttempt([]).acceptsRepeatedRedirect;
   };
   expect([false, false, true, false, false, false].map(followRedirect)).toEqual([true, true, true, true, true, false]);
+});
+
+test("a saved node is used only with its cluster", () => {
+  const urls = ["https://b", "https://a"];
+  expect(encodeSavedNode(["a"], "a")).toBe("3826002220 a");
+  expect(decodeSavedNode(urls, encodeSavedNode(urls, "https://node"))).toBe("https://node");
+  expect(decodeSavedNode(["https://other"], encodeSavedNode(urls, "https://node"))).toBeUndefined();
+  expect(decodeSavedNode(["https://a"], encodeSavedNode(urls, "https://b"))).toBeUndefined();
+  expect(urls).toContain(new Planner(urls, Math.random, { lastUrl: "https://node", isRestricted: true }).begin().url);
 });
 
 test("the planner makes the decisions of the Go SDK", () => {

@@ -139,8 +139,8 @@ func (f *Feed) Close() []Sink {
 }
 
 // Add sends Welcome to a connection whose cursor has been verified, and makes it
-// a lagging session. The feed must be ready.
-func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlog.Cursor, tokenLifetime time.Duration) {
+// a lagging session. The feed must be ready. welcome holds the fields that the feed does not know.
+func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlog.Cursor, welcome *wire.Welcome) {
 	added := &session{sink: sink, index: len(f.sessions), encoder: &f.encoders[0]}
 	if sink.AcceptsStructure() {
 		added.encoder = &f.encoders[1]
@@ -150,10 +150,8 @@ func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlo
 
 	heartbeat := f.heartbeat.describe(now, max(f.queue.Head.Seq, cursor.Seq), !f.isStale)
 	heartbeat.PingId, heartbeat.SignedHead = encodePingID(now), f.signer.signHead(f.queue.Head)
-	welcome := &wire.Welcome{
-		HeadSeq: heartbeat.GetHeadSeq(), HeartbeatIntervalMs: heartbeat.GetHeartbeatIntervalMs(),
-		TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), AcceptsReports: true, AcceptsPing: true,
-	}
+	welcome.HeadSeq, welcome.HeartbeatIntervalMs = heartbeat.GetHeadSeq(), heartbeat.GetHeartbeatIntervalMs()
+	welcome.AcceptsReports, welcome.AcceptsPing = true, true
 	if sink.AcceptsStructure() {
 		welcome.StructureVersion = structure.Version
 	}

@@ -136,7 +136,7 @@ func (d *testDevice) Send(prefix, suffix []byte) {
 
 func addDevice(t *testing.T, feed *Feed, id uint64, cursor eventlog.Cursor) *testDevice {
 	device := &testDevice{t: t, id: id, cursor: cursor, lagCursor: &cursor}
-	feed.Add(startTime, id, device, cursor, 0)
+	feed.Add(startTime, id, device, cursor, &wire.Welcome{})
 	return device
 }
 

@@ -28,7 +28,7 @@ func TestQuietStoreGetsHeartbeatsOnlyAfterSilence(t *testing.T) {
 		now, leader := startTime, newTestLeader(1)
 		feed, sink := NewFeed(now, "store", nil), &timingSink{now: &now}
 		require.NoError(t, feed.Flush(now, Input{Updates: []*wire.Update{leader.reset(t, 0)}}))
-		feed.Add(now, 1, sink, leader.getHead(), 0)
+		feed.Add(now, 1, sink, leader.getHead(), &wire.Welcome{})
 		if isLive {
 			feed.Resume(1, leader.getHead())
 		}

@@ -81,6 +81,7 @@ interface CheckpointHeader {
   readonly progress?: Progress;
   readonly isStoreDeleted?: boolean;
   readonly signedHead?: string;
+  readonly savedNode?: string | undefined;
   readonly callbackCursor?: string | undefined;
   /**
    * The position of the last installed snapshot. The retained events up to it may begin inside
@@ -130,6 +131,8 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly recovered: ViewUpdate | undefined;
   readonly isStoreDeleted: boolean;
   readonly signedHead: string;
+  /** The result of encodeSavedNode for the latest connection. */
+  readonly savedNode?: string;
   readonly callbackCursor: Cursor | undefined;
   readonly snapshotSeq?: number | undefined;
   /** Omits the rows that the server or the owner's messages can replace, and may use the reserve of the quota. */
@@ -353,6 +356,7 @@ export class SavedState {
       progress,
       isStoreDeleted: checkpoint.isStoreDeleted,
       signedHead: checkpoint.signedHead,
+      savedNode: checkpoint.savedNode,
       snapshotSeq: checkpoint.snapshotSeq,
       recovery: checkpoint.recovery,
       callbackCursor: checkpoint.callbackCursor && formatCursor(checkpoint.callbackCursor),

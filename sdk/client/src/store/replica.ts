@@ -46,6 +46,7 @@ export class Replica {
   isStoreDeleted = false;
   /** The latest from a heartbeat, as base64. It lets a cluster that has lost the device's cursor notice that. */
   signedHead = "";
+  savedNode = "";
   /** For each live stream, the latest events that it has not read. */
   readonly streamBacklogs = new Set<RetainedLog>();
   /** The stored commits whose outcome has not been reported, in order. */
@@ -203,6 +204,7 @@ export class Replica {
     this.#applyOwnRows(rows);
     this.isStoreDeleted = Boolean(header.isStoreDeleted);
     this.signedHead = header.signedHead ?? "";
+    this.savedNode = header.savedNode ?? "";
     this.#savedSeq = cursor.seq;
     this.callbackCursor = header.callbackCursor ? parseCursor(header.callbackCursor) : undefined;
 
@@ -268,6 +270,11 @@ export class Replica {
   setSignedHead(signedHead: string): void {
     if (signedHead !== this.signedHead) this.markUnsaved();
     this.signedHead = signedHead;
+  }
+
+  setSavedNode(savedNode: string): void {
+    if (savedNode !== this.savedNode) this.markUnsaved();
+    this.savedNode = savedNode;
   }
 
   /** Makes commits fail or work again, also after a restart without a connection. */
@@ -437,6 +444,7 @@ export class Replica {
       recovered: this.#recovered?.takeUpdate(),
       isStoreDeleted: this.isStoreDeleted,
       signedHead: this.signedHead,
+      savedNode: this.savedNode,
       callbackCursor: this.reportedCursor,
       snapshotSeq: this.#snapshotSeq,
     };

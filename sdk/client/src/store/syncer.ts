@@ -19,6 +19,7 @@ import { type Endpoint, isAuthenticationError } from "../transport/endpoint.js";
 import { Planner } from "../transport/failover.js";
 import { type Freshness, FreshnessTracker, readClocks } from "../transport/freshness.js";
 import { getBackoffMs } from "../transport/redial.js";
+import { decodeSavedNode, encodeSavedNode } from "../transport/saved-node.js";
 import { Session, type SessionHost } from "../transport/session.js";
 import { parseWritableTypes } from "../transport/token-rights.js";
 import type { ConnectionState, PassedEvent } from "../types.js";
@@ -61,7 +62,12 @@ export interface SyncerHost {
   readonly identity: { readonly clientId: string; readonly reducerVersion: number };
   /** The stored Freshness.syncedAt. */
   readonly syncedAt: number;
-  readonly replica: { readonly signedHead: string; setSignedHead(signedHead: string): void };
+  readonly replica: {
+    readonly signedHead: string;
+    readonly savedNode: string;
+    setSignedHead(signedHead: string): void;
+    setSavedNode(savedNode: string): void;
+  };
   listPendingIds(): string[];
   /** Receives the result of every flush. The link state may have changed too. */
   onEffects(effects: Effects): void;
@@ -111,7 +117,10 @@ export class Syncer {
   ) {
     this.#isOffline = isOffline;
     this.freshness = new FreshnessTracker(readClocks(), host.syncedAt, machine.cursor.seq);
-    this.#planner = new Planner(endpoint.urls);
+    this.#planner = new Planner(endpoint.urls, Math.random, {
+      lastUrl: decodeSavedNode(endpoint.urls, host.replica.savedNode),
+      isRestricted: endpoint.server.restrictToUrls,
+    });
     machine.canPush = (record) => this.#canPush(record);
   }
 
@@ -402,7 +411,10 @@ export class Syncer {
   /** Maintains the timers that the machine leaves to its caller. */
   #observeMessage(connection: Connection, { body }: ServerMessage): void {
     if (!body) return;
-    if (body.$case === "welcome") this.#sendReport();
+    if (body.$case === "welcome") {
+      this.#sendReport();
+      this.host.replica.setSavedNode(encodeSavedNode(this.endpoint.urls, connection.attempt.url));
+    }
     if (body.$case === "welcome" || body.$case === "tokenAccepted") {
       this.#error = undefined;
       this.#isRefreshing = false;

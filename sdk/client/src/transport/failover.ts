@@ -8,10 +8,12 @@
 // This file, redial.ts and watch.ts do no I/O and read no clock. Times are in milliseconds.
 import { LinealError } from "../errors.js";
 import type { Hello, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
-import { type Attempt, type Random, Redialer } from "./redial.js";
+import { type Attempt, type Random, Redialer, type RedialOptions } from "./redial.js";
+import { hashUrl } from "./saved-node.js";
 import { PrimaryWatch } from "./watch.js";
 
 const MAX_CANDIDATE_COUNT = 2;
+const MAX_URL_HASH_COUNT = 128;
 /** Runs from the opening of the socket. It exceeds a node's wait for a leader. */
 const WELCOME_TIMEOUT_MS = 10_000;
 // A message may be late by a margin: the duration of a dial, within these bounds.
@@ -55,8 +57,8 @@ export class Planner {
   #alarmCount = 0;
   #alarmTime = 0;
 
-  constructor(urls: readonly string[], random: Random = Math.random) {
-    this.redialer = new Redialer(urls, random);
+  constructor(urls: readonly string[], random: Random = Math.random, options?: RedialOptions) {
+    this.redialer = new Redialer(urls, random, options);
     this.#instanceId = Math.floor(random() * 2 ** 32);
   }
 
@@ -67,7 +69,8 @@ export class Planner {
 
   /** Adds a candidate. It has no timeout until the caller has a token and sets dialTime. */
   begin(): Attempt {
-    const attempt = this.redialer.createAttempt([this.primary?.attempt, ...this.#candidates].map((used) => used?.url));
+    const usedUrls = [this.primary?.attempt, ...this.#candidates].map((used) => used?.url);
+    const attempt = this.redialer.createAttempt(usedUrls, this.#candidates[0] ? undefined : this.primary?.optionalUrl);
     this.#candidates = [...this.#candidates, attempt];
     return attempt;
   }
@@ -81,7 +84,15 @@ export class Planner {
 
   /** Adds the fields that describe attempt. */
   completeHello({ acceptsRedirect, acceptsRepeatedRedirect, number }: Attempt, hello: Hello): Hello {
-    return { ...hello, acceptsRedirect, acceptsRepeatedRedirect, order: { instanceId: this.#instanceId, number } };
+    return {
+      ...hello,
+      acceptsRedirect,
+      acceptsRepeatedRedirect,
+      acceptsOptionalMove: true,
+      acceptsOnlyListedUrls: this.redialer.isRestricted,
+      urlHashes: this.redialer.urls.slice(0, MAX_URL_HASH_COUNT).map(hashUrl),
+      order: { instanceId: this.#instanceId, number },
+    };
   }
 
   /** Takes the envelope with a candidate's Welcome, and reports whether that is now the primary. */
@@ -98,7 +109,8 @@ export class Planner {
     this.closeAll();
     attempt.welcomeTime = now;
     this.primary = new PrimaryWatch(attempt);
-    this.redialer.recordSuccess();
+    const body = envelope[0]?.body;
+    this.redialer.recordSuccess(attempt, body?.$case === "welcome" ? body.value.replicaUrls : []);
     this.recordEnvelope(now, envelope);
     return true;
   }
@@ -106,7 +118,7 @@ export class Planner {
   /** Takes each further envelope of the primary, also an empty one. */
   recordEnvelope(now: number, envelope: readonly ServerMessage[]): void {
     const primary = this.primary as PrimaryWatch;
-    primary.recordEnvelope(now, envelope, this.redialer);
+    primary.recordEnvelope(now, envelope, this.redialer, this.#candidates.length > 0);
     while (primary.isLive && this.#alarmCount > 0 && now - this.#alarmTime >= ALARM_DECAY_INTERVAL_MS) {
       this.#alarmCount--;
       this.#alarmTime += ALARM_DECAY_INTERVAL_MS;
@@ -118,6 +130,10 @@ export class Planner {
   /** Ends attempt. It returns false if that had ended before. */
   recordFailure(now: number, attempt: Attempt, error: unknown): boolean {
     if (!this.#removeAttempt(attempt)) return false;
+    if (attempt.isOptional && attempt.welcomeTime === undefined) {
+      if (this.primary) this.primary.optionalUrl = undefined;
+      return true;
+    }
     if (!this.#isSearching) this.redialer.resetBackoffIfStable(now - (attempt.welcomeTime ?? now));
     if (this.primary?.remainingMoveCount) this.primary.remainingMoveCount--;
     this.redialer.recordFailure(now, attempt, error);
@@ -177,12 +193,14 @@ export class Planner {
         return { ...actions, close: this.#closures.splice(0) };
       }
     }
+    // A primary that works needs no second candidate beside the optional one.
+    const isSatisfied = this.primary?.optionalUrl !== undefined && this.#candidates.length > 0 && !isSilent;
     for (const candidate of this.#candidates) {
       const { dialTime = Infinity, openTime, dialTimeoutMs } = candidate;
       if (isDue(openTime === undefined ? dialTime + dialTimeoutMs : openTime + WELCOME_TIMEOUT_MS))
         this.#failAttempt(now, candidate, `has not answered for ${Math.round(now - dialTime)} ms`);
     }
-    if (isDue(Math.max(redialer.retryTime, this.#getDialTime()))) {
+    if (!isSatisfied && isDue(Math.max(redialer.retryTime, this.#getDialTime()))) {
       if (this.primary && !this.#isSearching) this.#beginSearch(now, this.primary.attempt, isSilent);
       actions.dial = this.begin();
     }

@@ -17,6 +17,8 @@ const MAX_DIAL_TIMEOUT_MS = 20_000;
 const STABLE_DURATION_MS = 3000;
 /** A busy node repeats its redirects while a device accepts that. After this many that opened no socket, it accepts none. */
 const MAX_UNOPENED_REDIRECT_COUNT = 3;
+/** Without a network, one attempt in this many leaves the last node, in case it is the node that refuses. */
+const OFFLINE_ROTATION_PERIOD = 4;
 
 /** Returns a number in [0, 1). */
 export type Random = () => number;
@@ -45,11 +47,19 @@ export interface Attempt {
   readonly url: string;
   readonly dialTimeoutMs: number;
   readonly isRedirect: boolean;
+  /** Marks the attempt for an optional Move. Its failure has no consequence. */
+  readonly isOptional?: boolean;
   readonly acceptsRedirect: boolean;
   readonly acceptsRepeatedRedirect: boolean;
   dialTime?: number;
   openTime?: number;
   welcomeTime?: number;
+}
+
+export interface RedialOptions {
+  /** Is tried first. */
+  readonly lastUrl?: string | undefined;
+  readonly isRestricted?: boolean | undefined;
 }
 
 /** Decides where and when to connect next. */
@@ -68,13 +78,29 @@ export class Redialer {
   /** Whether the last redirect led to another one, or to an address that this device cannot reach. */
   #hasRedirectFailed = false;
   unopenedRedirectCount = 0;
+  /** The node of the latest Welcome. */
+  #lastUrl: string | undefined;
+  /** The other replicas that are untried since then. */
+  #replicaUrls: string[] = [];
+  /** Declines every node that is not in urls. */
+  readonly isRestricted: boolean;
 
   constructor(
     readonly urls: readonly string[],
     readonly random: Random,
-  ) {}
+    { lastUrl, isRestricted = false }: RedialOptions = {},
+  ) {
+    this.isRestricted = isRestricted;
+    if (lastUrl !== undefined && this.#isAllowed(lastUrl)) this.#lastUrl = lastUrl;
+  }
 
-  createAttempt(usedUrls: readonly (string | undefined)[]): Attempt {
+  createAttempt(usedUrls: readonly (string | undefined)[], optionalUrl?: string): Attempt {
+    const number = ++this.#lastNumber;
+    const dialTimeoutMs = Math.min(MIN_DIAL_TIMEOUT_MS * 2 ** Math.max(this.#failureCount - 1, 0), MAX_DIAL_TIMEOUT_MS);
+    if (optionalUrl !== undefined) {
+      const consent = { acceptsRedirect: true, acceptsRepeatedRedirect: false };
+      return { number, url: optionalUrl, dialTimeoutMs, isRedirect: false, isOptional: true, ...consent };
+    }
     if (this.#redirectUrl !== undefined) this.unopenedRedirectCount++;
     // An attempt is only added beside one that is silent or leaving, so the same node would not help.
     if (this.#redirectUrl !== undefined && usedUrls.includes(this.#redirectUrl)) {
@@ -82,12 +108,22 @@ export class Redialer {
       this.#hasRedirectFailed = true;
     }
     const isRedirect = this.#redirectUrl !== undefined;
-    const url = this.#redirectUrl ?? this.#takeUrl([this.#failedUrl, ...usedUrls]);
-    const dialTimeoutMs = Math.min(MIN_DIAL_TIMEOUT_MS * 2 ** Math.max(this.#failureCount - 1, 0), MAX_DIAL_TIMEOUT_MS);
+    const url = this.#redirectUrl ?? this.#takeKnownUrl(usedUrls) ?? this.#takeUrl([this.#failedUrl, ...usedUrls]);
     this.#redirectUrl = undefined;
     const acceptsRedirect = !this.#hasRedirectFailed;
     const acceptsRepeatedRedirect = isRedirect || this.unopenedRedirectCount < MAX_UNOPENED_REDIRECT_COUNT;
-    return { number: ++this.#lastNumber, url, dialTimeoutMs, isRedirect, acceptsRedirect, acceptsRepeatedRedirect };
+    return { number, url, dialTimeoutMs, isRedirect, acceptsRedirect, acceptsRepeatedRedirect };
+  }
+
+  /** Returns the last node, else an untried replica. */
+  #takeKnownUrl(usedUrls: readonly (string | undefined)[]): string | undefined {
+    const isOffline = this.offlineTime !== undefined && this.#lastNumber % OFFLINE_ROTATION_PERIOD !== 0;
+    const lastUrl = this.#lastUrl;
+    if (lastUrl && !usedUrls.includes(lastUrl) && (lastUrl !== this.#failedUrl || isOffline)) return lastUrl;
+    for (;;) {
+      const url = this.#replicaUrls.shift();
+      if (url === undefined || (url !== this.#failedUrl && !usedUrls.includes(url))) return url;
+    }
   }
 
   #takeUrl(avoidedUrls: readonly (string | undefined)[]): string {
@@ -100,7 +136,7 @@ export class Redialer {
 
   resetBackoff(): void {
     this.#failureCount = 0;
-    this.offlineTime = undefined;
+    this.#failedUrl = this.offlineTime = undefined;
     this.retryTime = this.permittedTime;
   }
 
@@ -108,15 +144,31 @@ export class Redialer {
     if (uptimeMs >= STABLE_DURATION_MS) this.resetBackoff();
   }
 
+  #isAllowed(url: string): boolean {
+    return !this.isRestricted || this.urls.includes(url);
+  }
+
+  /** Returns the URL to dial if the node of from names namedUrl, or undefined to decline. */
+  checkUrl(from: Attempt, namedUrl: string): string | undefined {
+    const url = normalizeUrl(namedUrl);
+    // A redirect must not carry the token without TLS.
+    return url && this.#isAllowed(url) && (url.startsWith("https:") || !from.url.startsWith("https:"))
+      ? url
+      : undefined;
+  }
+
   setRedirect(from: Attempt, redirectUrl: string): void {
     if (!redirectUrl) return;
-    const url = normalizeUrl(redirectUrl);
-    // A redirect must not carry the token without TLS.
-    this.#redirectUrl = from.url.startsWith("https:") && !url?.startsWith("https:") ? undefined : url;
+    this.#redirectUrl = this.checkUrl(from, redirectUrl);
     this.#hasRedirectFailed ||= this.#redirectUrl === undefined;
   }
 
-  recordSuccess(): void {
+  /** Takes a new primary and its Welcome.replicaUrls. */
+  recordSuccess(primary: Attempt, replicaUrls: readonly string[]): void {
+    this.#lastUrl = primary.url;
+    const checkedUrls = replicaUrls.flatMap((url) => this.checkUrl(primary, url) ?? []);
+    // A device that has come through a load balancer may be unable to reach the nodes.
+    this.#replicaUrls = checkedUrls.includes(primary.url) ? checkedUrls.filter((url) => url !== primary.url) : [];
     this.#hasRedirectFailed = false;
     this.unopenedRedirectCount = 0;
     this.#redirectUrl = this.offlineTime = undefined;
@@ -133,6 +185,8 @@ export class Redialer {
       const delayMs = drawDurationMs(this.random, refusal.retryAfterMs, refusal.retryAfterMs * 1.25);
       this.permittedTime = Math.max(this.permittedTime, now + delayMs);
       this.setRedirect(attempt, refusal.redirectUrl);
+      // The network works, so the last node has failed or does not serve the device.
+      this.#lastUrl = undefined;
     }
     const dialDurationMs = now - (attempt.dialTime ?? -Infinity);
     const isLocal =

@@ -20,6 +20,8 @@ export class PrimaryWatch {
   staleDeadline = Infinity;
   /** The number of candidates that the latest Move has left. */
   remainingMoveCount = 0;
+  /** The target of an optional Move, until its candidate has failed. */
+  optionalUrl: string | undefined;
   #heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
   /** When the first push since the last message was uploaded, or the Ping after it. */
   #requestTime = Infinity;
@@ -28,7 +30,7 @@ export class PrimaryWatch {
 
   constructor(readonly attempt: Attempt) {}
 
-  recordEnvelope(now: number, envelope: readonly ServerMessage[], redialer: Redialer): void {
+  recordEnvelope(now: number, envelope: readonly ServerMessage[], redialer: Redialer, hasCandidate: boolean): void {
     for (const { body } of envelope) {
       if (body?.$case === "welcome" || body?.$case === "heartbeat")
         this.#heartbeatIntervalMs = body.value.heartbeatIntervalMs || this.#heartbeatIntervalMs;
@@ -44,8 +46,14 @@ export class PrimaryWatch {
           this.isLive = body.$case === "frame";
           break;
         case "move":
-          this.remainingMoveCount = MOVE_ATTEMPT_COUNT;
-          redialer.setRedirect(this.attempt, body.value.redirectUrl);
+          if (!body.value.isOptional) {
+            this.remainingMoveCount = MOVE_ATTEMPT_COUNT;
+            this.optionalUrl = undefined;
+            redialer.setRedirect(this.attempt, body.value.redirectUrl);
+          } else if (!this.#isMoving && !hasCandidate) {
+            const url = redialer.checkUrl(this.attempt, body.value.redirectUrl);
+            if (url !== this.attempt.url) this.optionalUrl = url;
+          }
       }
     }
     this.#requestTime = Infinity;
@@ -60,6 +68,10 @@ export class PrimaryWatch {
   recordPing(now: number): void {
     this.#requestTime = now;
     this.#hasPinged = true;
+  }
+
+  get #isMoving(): boolean {
+    return this.remainingMoveCount > 0 || this.optionalUrl !== undefined;
   }
 
   get needsPing(): boolean {
@@ -78,8 +90,6 @@ export class PrimaryWatch {
 
   /** Returns the time from which the primary needs a replacement. */
   getSearchTime(silenceStart: number): number {
-    return this.remainingMoveCount > 0
-      ? -Infinity
-      : Math.min(this.getSilenceDeadline(silenceStart), this.staleDeadline);
+    return this.#isMoving ? -Infinity : Math.min(this.getSilenceDeadline(silenceStart), this.staleDeadline);
   }
 }

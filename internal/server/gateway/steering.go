@@ -1,0 +1,226 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/pacing"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/gateway/admission"
+)
+
+// A replica serves every device that reaches it, so that a failover costs one handshake. Later
+// it asks the leader how many devices that will take, and sends those a Move.
+const (
+	// SteeringPeriod is the time between two calls of SteerDevices, over which each spreads its moves.
+	SteeringPeriod = 500 * time.Millisecond
+	// maxSmallStoreSize is the number of devices up to which a store gathers on its leader. A larger
+	// one spends little on its further feeds, and spreads its writes over the replicas.
+	maxSmallStoreSize = 64
+	// moveRatePerCore lets the handshakes of moves use about a tenth of the target's processors.
+	moveRatePerCore = 100
+	// These bound the connections that one call of SteerDevices examines, and those that it moves.
+	maxExaminedCount, maxSteeredCount = 1 << 13, 1 << 10
+	// A device that stays is asked again after steeringRepeatInterval, which doubles up to maxSteeringRepeatCount times.
+	steeringRepeatInterval = 30 * time.Second
+	maxSteeringRepeatCount = 7
+	// unsteeredShare is the share of the repeated redirects that a busy node omits, for devices that cannot reach the replicas.
+	unsteeredShare = 0.1
+)
+
+// URLFilter reports whether a device may be sent to url.
+type URLFilter func(url string) bool
+
+// Steering chooses nodes for devices. Its methods return "" for this node, and only RequestMoves may block.
+type Steering interface {
+	// FindReplicaURL returns the node that should serve a connecting device.
+	FindReplicaURL(storeID string, isAllowed URLFilter) string
+	// FindOtherURL returns the node for a device that is to leave this one.
+	FindOtherURL(storeID string, isAllowed URLFilter) string
+	// FindCatchUpURL returns the node from which a device should read the rest of its
+	// backlog, if its next block would wait for laneDelay here.
+	FindCatchUpURL(storeID string, laneDelay time.Duration, isAllowed URLFilter) string
+	// ListReplicaURLs returns Welcome.replica_urls.
+	ListReplicaURLs(storeID string, isAllowed URLFilter) []string
+	// FindLeaderURL returns the store's leader, which may be this node, or "" if it is unknown.
+	FindLeaderURL(storeID string) string
+	// FindMoveTarget returns the node that should serve a store's live devices, or the zero value for this one.
+	FindMoveTarget(now time.Time, storeID string, isSmall bool) MoveTarget
+	// RequestMoves returns the result of GrantMoves on another node, or nil.
+	RequestMoves(ctx context.Context, nodeID uint64, requests []MoveRequest) (grantedCounts []int)
+}
+
+// MoveTarget is a node that serves a store at a lower cost than this one.
+type MoveTarget struct {
+	NodeID uint64
+	URL    string
+	// IsFromReplica means that this node holds the store too.
+	IsFromReplica bool
+}
+
+// MoveRequest asks a node to take DeviceCount devices of a store, unless it has more than MaxOwnCount of them.
+type MoveRequest struct {
+	StoreID     string `json:"s"`
+	DeviceCount int    `json:"d"`
+	MaxOwnCount int    `json:"m"`
+}
+
+// deviceSteering is what a device has consented to in its Hello. It is the zero value without Config.Steering.
+type deviceSteering struct {
+	acceptsRedirect, acceptsOptionalMove, acceptsAnyURL bool
+	// Gateway.mutex guards requestCount and nextTime.
+	requestCount uint8
+	nextTime     time.Time
+	urlHashes    []uint32
+}
+
+// checkSteering returns the error that sends a connecting device to a replica of its store.
+func (c *connection) checkSteering(hello *wire.Hello) error {
+	g := c.gateway
+	if g.config.Steering == nil {
+		return nil
+	}
+	c.steering = deviceSteering{
+		acceptsRedirect: hello.GetAcceptsRedirect(), acceptsOptionalMove: hello.GetAcceptsOptionalMove(),
+		acceptsAnyURL: g.config.HasReachableURLs && !hello.GetAcceptsOnlyListedUrls(),
+	}
+	if hashes := hello.GetUrlHashes(); !c.steering.acceptsAnyURL {
+		c.steering.urlHashes = slices.Clone(hashes[:min(len(hashes), wire.MaxURLHashCount)])
+	}
+	if c.steering.acceptsRedirect || g.shouldRepeatRedirect(hello) {
+		if url := g.config.Steering.FindReplicaURL(hello.GetStoreId(), c.allowsURL); url != "" {
+			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
+		}
+	}
+	return nil
+}
+
+// shouldRepeatRedirect reports whether to steer a device that declines redirects, usually because
+// one has failed. Relaying its store costs a large cluster many times what a replica pays.
+func (g *Gateway) shouldRepeatRedirect(hello *wire.Hello) bool {
+	return hello.GetAcceptsRepeatedRedirect() && g.scheduler.GetInterval() >= pacing.BusyInterval && rand.Float64() >= unsteeredShare
+}
+
+func (c *connection) allowsURL(url string) bool {
+	return url != "" && (c.steering.acceptsAnyURL || slices.Contains(c.steering.urlHashes, wire.HashURL(url)))
+}
+
+// hasChoice reports whether the device accepts a Move and allows more than one URL.
+func (s *deviceSteering) hasChoice() bool {
+	return (s.acceptsRedirect || s.acceptsOptionalMove) && (s.acceptsAnyURL || len(s.urlHashes) > 1)
+}
+
+func (c *connection) listReplicaURLs() []string {
+	if !c.steering.acceptsOptionalMove || !c.steering.hasChoice() {
+		return nil
+	}
+	return c.gateway.config.Steering.ListReplicaURLs(c.feed.storeID, c.allowsURL)
+}
+
+// followsLeader reports whether SteerDevices keeps the device on its store's leader. It requires Gateway.mutex.
+func (c *connection) followsLeader() bool {
+	return c.steering.hasChoice() && c.feed.referenceCount <= maxSmallStoreSize && c.allowsURL(c.gateway.config.Steering.FindLeaderURL(c.feed.storeID))
+}
+
+// storeMove holds the connections of one store that should move to url.
+type storeMove struct {
+	url         string
+	maxOwnCount int
+	connections []*connection
+}
+
+// SteerDevices moves live devices to the nodes that Steering.FindMoveTarget names, as far as those agree.
+func (g *Gateway) SteerDevices(ctx context.Context) {
+	var calls sync.WaitGroup
+	for nodeID, moves := range g.planMoves(time.Now()) {
+		calls.Go(func() {
+			requests := make([]MoveRequest, len(moves))
+			for index, move := range moves {
+				requests[index] = MoveRequest{move.connections[0].feed.storeID, len(move.connections), move.maxOwnCount}
+			}
+			counts := g.config.Steering.RequestMoves(ctx, nodeID, requests)
+			for index, count := range counts[:min(len(counts), len(moves))] {
+				move := moves[index]
+				g.scheduleMoves(move.connections[:min(count, len(move.connections))], move.url)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// planMoves returns the moves by target node. The order of a map makes each call examine other connections.
+func (g *Gateway) planMoves(now time.Time) map[uint64][]*storeMove {
+	movesByNode, movesByFeed := map[uint64][]*storeMove{}, map[*feed]*storeMove{}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	examinedCount, steeredCount := 0, 0
+	for c := range g.connections {
+		if examinedCount++; examinedCount > maxExaminedCount || steeredCount >= maxSteeredCount {
+			break
+		}
+		if !c.canMove(now) || !c.steering.hasChoice() || now.Before(c.steering.nextTime) || c.catchUp.Load() != nil {
+			continue
+		}
+		f := c.feed
+		move := movesByFeed[f]
+		if move == nil {
+			target := g.config.Steering.FindMoveTarget(now, f.storeID, f.referenceCount <= maxSmallStoreSize)
+			if !c.allowsURL(target.URL) {
+				continue
+			}
+			move = &storeMove{url: target.URL, maxOwnCount: math.MaxInt32}
+			if target.IsFromReplica {
+				move.maxOwnCount = maxSmallStoreSize - f.referenceCount
+			}
+			movesByFeed[f], movesByNode[target.NodeID] = move, append(movesByNode[target.NodeID], move)
+		}
+		if c.allowsURL(move.url) {
+			move.connections, steeredCount = append(move.connections, c), steeredCount+1
+		}
+	}
+	return movesByNode
+}
+
+func (g *Gateway) scheduleMoves(connections []*connection, url string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, c := range connections {
+		s := &c.steering
+		s.nextTime, s.requestCount = time.Now().Add(steeringRepeatInterval<<s.requestCount), min(s.requestCount+1, maxSteeringRepeatCount)
+		g.metrics.steeredDevices.Inc()
+		time.AfterFunc(rand.N(SteeringPeriod), func() {
+			if !c.isFailed.Load() {
+				c.sendMove(&wire.Move{RedirectUrl: url, IsOptional: s.acceptsOptionalMove})
+			}
+		})
+	}
+}
+
+// GrantMoves returns how many devices of each request this node takes now. The result may be shorter than requests.
+func (g *Gateway) GrantMoves(requests []MoveRequest) (grantedCounts []int) {
+	// A lane that readers would leave has no capacity for optional handshakes.
+	if admission.GetMoveProbability(g.scheduler.GetLaneDelay(), 0) > 0 {
+		return nil
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// The rest of the connection limit is for devices that have no node.
+	spareCount := g.config.MaxConnectionCount - g.config.MaxConnectionCount/50 - len(g.connections) - g.httpReaderCount
+	spareCount = min(spareCount, int(g.moveGrants.Tokens()))
+	for _, request := range requests {
+		if spareCount <= 0 || g.isDraining {
+			break
+		}
+		count := min(request.DeviceCount, spareCount)
+		if f := g.feeds[request.StoreID]; f != nil && f.referenceCount > request.MaxOwnCount {
+			count = 0
+		}
+		g.moveGrants.ReserveN(time.Now(), count)
+		grantedCounts, spareCount = append(grantedCounts, count), spareCount-count
+	}
+	return grantedCounts
+}
