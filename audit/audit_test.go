@@ -37,6 +37,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	require.NoError(t, err)
 	t.Log(summarizeHistories(histories))
 	require.Empty(t, checkHistories(histories))
+	require.Positive(t, countRecords(histories)["typescript_outcome"])
 
 	for _, mutation := range mutations {
 		t.Run("detects "+mutation.name, func(t *testing.T) {
@@ -48,11 +49,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
-func TestPromisesHoldUnderNetworkFaultsAndAnOutage(t *testing.T) {
-	script := "cut:0-1 probe:0 reconnect cut:0r>c sleep reset heal cut:0-rc exclude:r kill:1 start:1 probe:r kill:1 wipe:1 start:1 reconnect probe:r heal"
+func TestPromisesHoldWithTLSUnderNetworkFaultsAnOutageAndOverload(t *testing.T) {
+	script := "cut:0-1 probe:0 reconnect cut:0r>c sleep reset heal cut:0-rc exclude:r kill:1 start:1 probe:r kill:1 wipe:1 start:1 reconnect probe:r heal overload:0 storm expire relieve"
 	histories, err := runAudit(t.Context(), options{
 		seed: 1, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
-		scripts: []string{script}, usesProxies: true, probeTimeout: recoveryTimeout,
+		scripts: []string{script}, isSecure: true, probeTimeout: recoveryTimeout,
 	})
 	require.NoError(t, err)
 	require.Empty(t, checkHistories(histories))
@@ -63,7 +64,7 @@ func TestKnownBugProbesFailAfterACutDuringARestart(t *testing.T) {
 	knownbug.ExpectFailure(t, "K20")
 	histories, err := runAudit(t.Context(), options{
 		seed: 1, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
-		scripts: []string{"kill:1 cut:0-rc start:1 probe:r reconnect heal"}, usesProxies: true, probeTimeout: 30 * time.Second,
+		scripts: []string{"kill:1 cut:0-rc start:1 probe:r reconnect heal"}, probeTimeout: 30 * time.Second,
 	})
 	require.NoError(t, err)
 	require.Empty(t, checkHistories(histories))
@@ -73,7 +74,7 @@ func TestProbesFailWithoutAMajority(t *testing.T) {
 	c, err := startCluster(t.Context(), linealBinary, filepath.Join(t.TempDir(), "cluster"), 3)
 	require.NoError(t, err)
 	defer c.stop()
-	require.NoError(t, c.interceptLinks(t.Context()))
+	require.NoError(t, c.configure(t.Context(), options{scripts: []string{"cut"}}))
 	r := &run{options: options{nodeCount: 3, probeTimeout: time.Second}, cluster: c, random: rand.New(rand.NewPCG(1, 0)), faultCounts: map[string]int{}}
 	require.NoError(t, r.openProbes())
 	defer r.closeProbes()
@@ -140,7 +141,7 @@ func cloneHistory(original *history) *history {
 	cloned, clones := &history{Log: slices.Clone(original.Log)}, map[*observer]*observer{}
 	for _, source := range original.Observers {
 		clone := *source
-		clone.Parent, clone.Records = clones[source.Parent], slices.Clone(source.Records)
+		clone.Parent, clone.StreamParent, clone.Records = clones[source.Parent], clones[source.StreamParent], slices.Clone(source.Records)
 		for index := range clone.Records {
 			record := &clone.Records[index]
 			record.Events, record.EventIDs = slices.Clone(record.Events), slices.Clone(record.EventIDs)

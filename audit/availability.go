@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os/exec"
 	"strings"
 	"sync"
 	"time"
@@ -36,7 +35,7 @@ func (r *run) openProbes() error {
 		writer, device := r.newWriter(h, "probe-writer"), r.newActor(h, &observer{Name: "probe-device"})
 		writer.usesUUIDs = index%2 == 0
 		store, err := client.Open(client.Options{
-			StoreID: h.StoreID, ClientID: device.Name, Storage: client.InMemory(), Server: client.Server{URLs: r.cluster.urls}, Reduce: reduceEvent,
+			StoreID: h.StoreID, ClientID: device.Name, Storage: client.InMemory(), Server: buildServer(r.cluster.urls), Reduce: reduceEvent,
 		})
 		if err != nil {
 			return err
@@ -108,11 +107,11 @@ func (p *availabilityProbe) commitEvent(ctx context.Context) {
 }
 
 // waitForExclusion follows the manual: lineal status says so while groups count on a silent node.
-func waitForExclusion(ctx context.Context, binary string, urls []string) error {
+func (c *cluster) waitForExclusion(ctx context.Context, binary string, urls []string) error {
 	sleep(ctx, exclusionDelay)
 	return waitUntil(ctx, func() error {
 		// The exit status is ignored, because a missing node is a problem in any case.
-		output, _ := exec.CommandContext(ctx, binary, "status", "--url", strings.Join(urls, ",")).CombinedOutput()
+		output, _ := c.buildCommand(ctx, binary, urls, "status").CombinedOutput()
 		if _, problems, hasProblems := strings.Cut(string(output), "PROBLEMS"); !hasProblems || strings.Contains(problems, "still count") {
 			return fmt.Errorf("lineal status: %s", output)
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,7 +18,7 @@ func (v violation) String() string {
 	return fmt.Sprintf("%s: store %q, %s: %s", v.promise, v.storeID, v.observerName, v.description)
 }
 
-// checker judges one store. It reports the first violation of each promise by
+// checker judges one store. It reports the first violation of each rule by
 // each observer, because the later ones usually follow from it.
 type checker struct {
 	*history
@@ -29,25 +30,33 @@ type checker struct {
 	isDropReason map[string]map[string]bool
 	// atomicCommits holds the events of each atomic commit, by the DataDigest of any of them.
 	atomicCommits map[string][]eventSummary
+	firstOutcomes map[string]record  // by the event's identity
+	isReported    map[[2]string]bool // by rule and observer
 	violations    []violation
 }
 
 func checkHistories(histories []*history) (violations []violation) {
 	for _, history := range histories {
-		c := &checker{history: history, seqByIdentity: map[string]uint64{}, dropPositions: map[string][]uint64{}, isDropReason: map[string]map[string]bool{}}
+		c := &checker{history: history, isReported: map[[2]string]bool{}, seqByIdentity: map[string]uint64{}, dropPositions: map[string][]uint64{}, isDropReason: map[string]map[string]bool{}}
 		c.checkLog()
 		c.findDropPositions()
+		c.findFirstOutcomes()
 		c.checkFreshness()
 		c.checkAtomicCommits()
+		c.checkAuthors()
 		for _, observer := range history.Observers {
 			c.checkDeliveries(observer)
 			c.checkPushes(observer)
+			c.checkFeed(observer)
 			if observer.IsDevice {
 				c.checkDevice(observer)
 			}
 			for _, record := range observer.Records {
 				if record.Kind == kindFailure {
 					c.report("interface", observer, record, "%s", record.Text)
+				}
+				if duration := record.Time.Sub(record.Start); record.Kind == kindStale && duration > maxStalenessDelay {
+					c.report("P5", observer, record, "a stream of an isolated node was live after %v", duration)
 				}
 				if record.Kind == kindProbe && record.Result != resultAccepted {
 					c.report("availability", observer, record, "a write had no outcome after %v, although a majority was in contact: %s", record.Time.Sub(record.Start), record.Text)
@@ -60,7 +69,8 @@ func checkHistories(histories []*history) (violations []violation) {
 }
 
 func (c *checker) report(promise string, observer *observer, at record, format string, arguments ...any) {
-	if !slices.ContainsFunc(c.violations, func(v violation) bool { return v.promise == promise && v.observerName == observer.Name }) {
+	if key := [2]string{format, observer.Name}; !c.isReported[key] {
+		c.isReported[key] = true
 		c.violations = append(c.violations, violation{promise, c.StoreID, observer.Name, at.Time.Format("15:04:05.000 ") + fmt.Sprintf(format, arguments...)})
 	}
 }
@@ -81,13 +91,53 @@ func (c *checker) checkLog() {
 		}
 		c.seqByIdentity[event.identity()] = event.Seq
 		expected := digests.computeStamp(event.Scope)
-		if event.Type == typeFailing || event.Type == typeConditional && isRejectedStamp(expected) {
+		if event.Type == typeForbidden {
+			c.report("rights", source, record{}, "%+v is committed, but no token permits its type", event)
+		} else if event.Type == typeFailing || event.Type == typeConditional && isRejectedStamp(expected) {
 			c.report("P6", source, record{}, "%+v is committed, but a replay withdraws it", event)
 		} else if event.Type != typePlain && event.Stamp != expected {
 			c.report("P6", source, record{}, "%+v was not replayed on the earlier events of its scope: expected stamp %s", event, expected)
 		}
 		digests.applyEvent(event)
 		c.states = append(c.states, maps.Clone(digests))
+	}
+}
+
+// checkAuthors requires that each payload was committed by a client, and is in the log once, under any ID.
+func (c *checker) checkAuthors() {
+	source, authors, seqByDigest := &observer{Name: "log"}, map[string]string{}, map[string]uint64{}
+	for _, kind := range []recordKind{kindPush, kindAtomic, kindAttempt} {
+		for author, attempt := range c.selectRecords(kind) {
+			for _, event := range attempt.Events {
+				authors[event.DataDigest] = cmp.Or(author.ClientID, author.Name)
+			}
+		}
+	}
+	for _, event := range c.Log {
+		// A build of 0.3.0 records a commit only afterwards.
+		if authors[event.DataDigest] != event.ClientID && !strings.HasPrefix(event.ClientID, oldSDKPrefix) {
+			c.report("authorship", source, record{}, "%+v was not committed by its client", event)
+		}
+		if seq := seqByDigest[event.DataDigest]; seq != 0 {
+			c.report("P3", source, record{}, "the payload of %+v is also at seq=%d", event, seq)
+		}
+		seqByDigest[event.DataDigest] = event.Seq
+	}
+}
+
+func (c *checker) checkFeed(feed *observer) {
+	var headSeq uint64
+	for _, change := range feed.Records {
+		if change.Kind != kindFeed {
+			continue
+		}
+		if change.Seq < headSeq {
+			c.report("feed", feed, change, "head_seq=%d follows %d", change.Seq, headSeq)
+		}
+		headSeq = change.Seq
+	}
+	if feed.IsFeed && headSeq < uint64(len(c.Log)) {
+		c.report("feed", feed, record{}, "ended at head_seq=%d of %d", headSeq, len(c.Log))
 	}
 }
 
@@ -115,14 +165,24 @@ func (c *checker) checkFreshness() {
 	for index := 1; index < len(sightings); index++ {
 		sightings[index].seq = max(sightings[index].seq, sightings[index-1].seq)
 	}
+	findConfirmedSeq := func(before time.Time) uint64 {
+		count := sort.Search(len(sightings), func(index int) bool { return !sightings[index].time.Before(before) })
+		if count == 0 {
+			return 0
+		}
+		return sightings[count-1].seq
+	}
 	for _, observer := range c.Observers {
 		for _, record := range observer.Records {
-			if record.Kind != kindRead && record.Result != resultServerAhead {
-				continue
-			}
-			count := sort.Search(len(sightings), func(index int) bool { return !sightings[index].time.Before(record.Start) })
-			if count > 0 && record.Seq < sightings[count-1].seq {
-				c.report("P5", observer, record, "a %s ended at seq=%d, but seq=%d was confirmed before it began", record.Kind, record.Seq, sightings[count-1].seq)
+			switch {
+			case record.Kind == kindRead || record.Result == resultServerAhead:
+				if confirmedSeq := findConfirmedSeq(record.Start); record.Seq < confirmedSeq {
+					c.report("P5", observer, record, "a %s ended at seq=%d, but seq=%d was confirmed before it began", record.Kind, record.Seq, confirmedSeq)
+				}
+			case record.Kind == kindList && record.Result != "1":
+				if record.Result != "0" || findConfirmedSeq(record.Start.Add(-maxListDelay)) > 0 {
+					c.report("list", observer, record, "the list has the store %s times", record.Result)
+				}
 			}
 		}
 	}

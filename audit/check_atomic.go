@@ -3,7 +3,7 @@ package main
 import "slices"
 
 func isWithdrawable(event eventSummary) bool {
-	return event.Type == typeConditional || event.Type == typeFailing
+	return event.Type == typeConditional || event.Type == typeFailing || event.Type == typeForbidden
 }
 
 // findWithdrawalCause returns the event whose replay may drop or refuse event.

@@ -46,7 +46,7 @@ func (c *checker) checkDevice(process *observer) {
 			records = slices.Concat(ancestor.Records, records)
 		}
 		c.checkOutcomeOrder(process, records)
-		c.checkPendingStream(process, records)
+		c.checkPendingStream(process)
 	}
 }
 
@@ -109,14 +109,23 @@ func (c *checker) checkOutcomeOrder(process *observer, records []record) {
 }
 
 // checkPendingStream applies the messages as docs/streams.md tells a consumer to.
-func (c *checker) checkPendingStream(process *observer, records []record) {
+func (c *checker) checkPendingStream(process *observer) {
 	var position uint64
 	var pending []eventSummary
 	isOpen, hasEnded := map[string]bool{}, map[string]bool{}
-	for _, message := range records {
-		if message.Kind != kindMessage {
-			continue
+	var processes []*observer
+	for ancestor := process; ancestor != nil; ancestor = ancestor.StreamParent {
+		processes = append(processes, ancestor)
+	}
+	slices.Reverse(processes)
+	var previousSource *observer
+	for source, message := range (&history{Observers: processes}).selectRecords(kindMessage) {
+		for ancestor := source; ancestor != previousSource; ancestor = ancestor.StreamParent {
+			if ancestor.Parent != ancestor.StreamParent { // a restored storage shows its dropped events as pending again
+				maps.DeleteFunc(hasEnded, func(id string, _ bool) bool { return c.seqByIdentity[process.ClientID+" "+id] == 0 })
+			}
 		}
+		previousSource = source
 		switch event := message.Event; client.MessageKind(message.Result) {
 		case client.MessageConfirmed:
 			if position++; event != c.getEvent(position) {
@@ -141,8 +150,13 @@ func (c *checker) checkPendingStream(process *observer, records []record) {
 				c.report("P4", process, message, "rollback of %v, but the consumer holds %v", message.EventIDs, listIDs(pending))
 			}
 			pending = pending[:keptCount]
-		case client.MessageDropped, client.MessageRefused:
+		case client.MessageDropped, client.MessageRefused, client.MessageUnknown:
 			id := message.EventIDs[0]
+			if message.Result == string(client.MessageUnknown) {
+				c.checkUnknownEvent(source, message)
+			} else if seq := c.seqByIdentity[process.ClientID+" "+id]; seq != 0 {
+				c.report("P4", process, message, "%s %s is at seq=%d", message.Result, id, seq)
+			}
 			if hasEnded[id] || slices.Contains(listIDs(pending), id) {
 				c.report("P4", process, message, "%s %s is still shown or has already ended", message.Result, id)
 			}
@@ -152,6 +166,28 @@ func (c *checker) checkPendingStream(process *observer, records []record) {
 	}
 	if position != uint64(len(c.Log)) || len(isOpen) > 0 {
 		c.report("P4", process, record{}, "the stream ended at seq=%d of %d, without an end of %v", position, len(c.Log), slices.Sorted(maps.Keys(isOpen)))
+	}
+}
+
+// checkUnknownEvent requires that the storage never had the event, and that no copy had its outcome when process began.
+func (c *checker) checkUnknownEvent(process *observer, message record) {
+	id := message.EventIDs[0]
+	for ancestor := process; ancestor != nil; ancestor = ancestor.Parent {
+		if slices.ContainsFunc(ancestor.Records, func(r record) bool { return r.Kind == kindCommit && r.Event.ID == id }) {
+			c.report("P4", process, message, "%s is unknown, but the storage has committed it", id)
+		}
+	}
+	if outcome, hasOutcome := c.firstOutcomes[process.ClientID+" "+id]; hasOutcome && outcome.Time.Before(process.Records[0].Time) {
+		c.report("P4", process, message, "%s is unknown, but was %s before", id, outcome.Result)
+	}
+}
+
+func (c *checker) findFirstOutcomes() {
+	c.firstOutcomes = map[string]record{}
+	for _, outcome := range c.selectRecords(kindOutcome) {
+		if first, hasFirst := c.firstOutcomes[outcome.Event.identity()]; !hasFirst || outcome.Time.Before(first.Time) {
+			c.firstOutcomes[outcome.Event.identity()] = outcome
+		}
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -22,7 +21,7 @@ func (r *run) addHistory(name string) *history {
 }
 
 func (r *run) newWriter(h *history, name string) *httpWriter {
-	return &httpWriter{pageReader: newPageReader(r.newActor(h, &observer{Name: name})), maxBatchSize: maxBatchSize, generateEvent: generateEvent}
+	return &httpWriter{pageReader: newPageReader(r.newActor(h, &observer{Name: name})), maxBatchSize: maxBatchSize, generateEvent: generateEvent, onRefusal: func() {}}
 }
 
 func (r *run) startWriter(ctx context.Context, writer *httpWriter) {
@@ -32,11 +31,29 @@ func (r *run) startWriter(ctx context.Context, writer *httpWriter) {
 	})
 }
 
-func (r *run) startDevice(ctx context.Context, h *history, clientID string, profile deviceProfile, getExecutable func() (string, error)) {
+// buildDeviceConfig gives tokens of clientID the rights of a device.
+func (r *run) buildDeviceConfig(h *history, clientID string, profile deviceProfile) deviceConfig {
+	config := deviceConfig{StoreID: h.StoreID, ClientID: clientID, URLs: r.cluster.urls, Profile: profile, SDKDirectory: r.sdkDirectory}
+	if r.isSecure {
+		config.Credentials, config.Rights, config.TokenLifetime = new(getCredentials()), buildDeviceRights(h.StoreID, clientID), deviceTokenLifetime
+		config.Credentials.CertificatePath = r.cluster.certificatePath
+	}
+	return config
+}
+
+func (r *run) getGoCommand() []string { return []string{r.executable} }
+
+func (r *run) getOldCommand() []string { return []string{r.oldAuditBinary} }
+
+func (r *run) startTypeScriptDevice(ctx context.Context, h *history, name string, profile deviceProfile) {
+	r.startDevice(ctx, h, typeScriptPrefix+name, profile, func() []string { return typeScriptCommand })
+}
+
+func (r *run) startDevice(ctx context.Context, h *history, clientID string, profile deviceProfile, getCommand func() []string) {
 	for _, name := range []string{clientID, clientID + "-clone"} {
 		r.devices = append(r.devices, &deviceSupervisor{
-			actor:   &actor{storeID: h.StoreID, urls: r.cluster.urls, random: r.forkRandom()},
-			history: h, clientID: clientID, directory: filepath.Join(r.directory, name), profile: profile, getExecutable: getExecutable,
+			actor: &actor{random: r.forkRandom()}, history: h, directory: filepath.Join(r.directory, name),
+			config: r.buildDeviceConfig(h, clientID, profile), getCommand: getCommand,
 		})
 	}
 	device, clone := r.devices[len(r.devices)-2], r.devices[len(r.devices)-1]
@@ -51,39 +68,68 @@ func (r *run) startSpecializedClients(ctx context.Context) error {
 		writer.usesUUIDs = true
 		r.startWriter(ctx, writer)
 		for _, profile := range []deviceProfile{profileAtomic, profileResident} {
-			r.startDevice(ctx, h, fmt.Sprintf("%s-%d", profile, storeIndex), profile, os.Executable)
+			r.startDevice(ctx, h, fmt.Sprintf("%s-%d", profile, storeIndex), profile, r.getGoCommand)
 		}
+		r.startTypeScriptDevice(ctx, h, fmt.Sprint(storeIndex), []deviceProfile{profileAtomic, profileResident, profileDefault}[storeIndex%3])
 		if r.oldAuditBinary == "" {
 			continue
 		}
-		r.startDevice(ctx, h, fmt.Sprint("old-", storeIndex), profileDefault, func() (string, error) { return r.oldAuditBinary, nil })
-		r.startDevice(ctx, h, fmt.Sprint("migrated-", storeIndex), profileDefault, func() (string, error) {
+		r.startDevice(ctx, h, fmt.Sprint(oldSDKPrefix, storeIndex), profileDefault, r.getOldCommand)
+		r.startDevice(ctx, h, fmt.Sprint(oldSDKPrefix+"migrated-", storeIndex), profileDefault, func() []string {
 			if time.Now().Before(migrationTime) {
-				return r.oldAuditBinary, nil
+				return r.getOldCommand()
 			}
-			return os.Executable()
+			return r.getGoCommand()
 		})
 	}
 	keyed := r.addHistory(string(profileKeyed))
 	for index := range keyedDeviceCount {
-		r.startDevice(ctx, keyed, fmt.Sprintf("%s-%d", profileKeyed, index), profileKeyed, os.Executable)
+		r.startDevice(ctx, keyed, fmt.Sprintf("%s-%d", profileKeyed, index), profileKeyed, r.getGoCommand)
 	}
 	if r.oldAuditBinary != "" {
-		r.startDevice(ctx, keyed, "old-keyed", profileKeyed, func() (string, error) { return r.oldAuditBinary, nil })
+		r.startDevice(ctx, keyed, oldSDKPrefix+"keyed", profileKeyed, r.getOldCommand)
 	}
-	return errors.Join(r.startBulkStore(ctx), r.openProbes())
+	r.startTypeScriptDevice(ctx, keyed, string(profileKeyed), profileKeyed)
+	wholeStore := r.addHistory(string(profileWholeStore))
+	r.startDevice(ctx, wholeStore, string(profileWholeStore), profileWholeStore, r.getGoCommand)
+	r.startTypeScriptDevice(ctx, wholeStore, string(profileWholeStore), profileWholeStore)
+	if r.usesAction("overload") {
+		r.overloadHistory = r.addHistory("overload")
+	}
+	if err := errors.Join(r.startBulkStore(ctx), r.openProbes()); err != nil {
+		return err
+	}
+	r.startClusterReaders(ctx)
+	return nil
+}
+
+// startClusterReaders adds the clients that a run has once, after all stores.
+func (r *run) startClusterReaders(ctx context.Context) {
+	list, feed := r.newStoreReader("list"), r.newStoreReader("feed")
+	r.readers.Go(func() { list.listStores(r.followContext) })
+	r.readers.Go(func() { feed.followFeed(r.followContext, ctx, r.histories) })
+	h := r.histories[0]
+	reader := r.newActor(h, &observer{Name: typeScriptPrefix + "reader", IsComplete: true})
+	r.readers.Go(func() {
+		reader.followWithTypeScript(r.followContext, ctx, r.buildDeviceConfig(h, reader.Name, profileDefault))
+	})
+	if r.isSecure {
+		writer := r.newActor(h, &observer{Name: unauthorizedName})
+		r.readers.Go(func() { writer.pushWithoutRights(r.loadContext) })
+	}
 }
 
 // startBulkStore writes many UUIDs, and so a backlog that seldom conflicts with the store's lagging devices.
 func (r *run) startBulkStore(ctx context.Context) error {
 	h := r.addHistory("bulk")
+	r.bulkHistory = h
 	writer := r.newWriter(h, uuidWriterName)
 	writer.usesUUIDs, writer.maxBatchSize, writer.generateEvent = true, maxBulkBatchSize, generateBulkEvent
 	r.startWriter(ctx, writer)
 	for _, profile := range []deviceProfile{profileLagging, profileSnapshot} {
-		r.startDevice(ctx, h, string(profile), profile, os.Executable)
+		r.startDevice(ctx, h, string(profile), profile, r.getGoCommand)
 	}
-	publisher, err := client.NewCluster(client.Server{URLs: r.cluster.urls})
+	publisher, err := client.NewCluster(buildServer(r.cluster.urls))
 	if err != nil {
 		return err
 	}
@@ -104,7 +150,7 @@ func (r *run) startStore(ctx context.Context, storeIndex int) {
 		r.startWriter(ctx, r.newWriter(h, fmt.Sprint("writer-", index)))
 	}
 	for index := range devicesPerStore {
-		r.startDevice(ctx, h, fmt.Sprintf("device-%d-%d", storeIndex, index), profileDefault, os.Executable)
+		r.startDevice(ctx, h, fmt.Sprintf("device-%d-%d", storeIndex, index), profileDefault, r.getGoCommand)
 	}
 	for index, nodeURL := range r.cluster.urls {
 		probe := r.newActor(h, &observer{Name: fmt.Sprint("probe-", index)})
@@ -125,8 +171,10 @@ func (r *run) startStore(ctx context.Context, storeIndex int) {
 	})
 	reader := r.newActor(h, &observer{Name: "sdk-reader", IsComplete: true})
 	r.readers.Go(func() { reader.followWithSDK(r.followContext, ctx) })
+	device := r.newActor(h, &observer{Name: "synced-device"})
+	r.readers.Go(func() { device.recordSyncs(r.followContext) })
 	exporter := r.newActor(h, &observer{Name: "export", IsComplete: true})
 	r.readers.Go(func() {
-		exporter.exportWithKills(r.followContext, ctx, r.binary, filepath.Join(r.directory, fmt.Sprintf("export-%d.jsonl", storeIndex)))
+		exporter.exportWithKills(r.followContext, ctx, r.cluster, r.binary, filepath.Join(r.directory, fmt.Sprintf("export-%d.jsonl", storeIndex)))
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log"
 	"math/rand/v2"
 	"net/http"
@@ -37,12 +36,18 @@ type node struct {
 	// process is a handle, which a reuse of the PID does not redirect.
 	process    *os.Process
 	isStopping *atomic.Bool // of this process
+	// basePath starts the paths of the node's log, its old copy and its volume.
+	basePath, volume string
+	tracer           *exec.Cmd
 }
 
 type cluster struct {
 	Nodes []*node `json:"nodes"`
 	urls  []string
 	dev   *exec.Cmd
+	// certificatePath is empty without TLS.
+	directory, certificatePath string
+	joinCount                  int
 	// links is indexed by source and target, after interceptLinks.
 	links [][]link
 }
@@ -52,7 +57,7 @@ func startCluster(ctx context.Context, binary, directory string, nodeCount int) 
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{}
+	c := &cluster{directory: directory}
 	c.dev, err = startProcess(directory+".log", binary, "dev", "--nodes", strconv.Itoa(nodeCount), "--data-dir", directory, "--port", strconv.Itoa(port))
 	if err != nil {
 		return nil, err
@@ -70,9 +75,36 @@ func startCluster(ctx context.Context, binary, directory string, nodeCount int) 
 	for _, node := range c.Nodes {
 		c.urls = append(c.urls, node.URL)
 		node.process, _ = os.FindProcess(node.PID) // never fails on Unix
-		node.isStopping = &atomic.Bool{}
+		node.isStopping, node.basePath = &atomic.Bool{}, node.DataDirectory
 	}
 	return c, nil
+}
+
+// configure restarts the nodes with what the options and their scripts need.
+func (c *cluster) configure(ctx context.Context, options options) (err error) {
+	for _, node := range c.Nodes {
+		err = errors.Join(err, node.stop(syscall.SIGKILL))
+		if options.usesAction("unsync", "fill") {
+			err = errors.Join(err, node.moveToVolume())
+		}
+		if options.usesAction("overload") {
+			node.Command = append(node.Command, overloadFlags...)
+		}
+		node.Command = append(node.Command, options.nodeFlags...)
+	}
+	if options.isSecure {
+		err = errors.Join(err, c.enableSecurity())
+	}
+	if options.usesAction("cut", "delay", "limit", "block") {
+		err = errors.Join(err, c.interceptLinks(ctx))
+	}
+	for _, node := range c.Nodes {
+		err = errors.Join(err, node.start())
+	}
+	if err != nil {
+		return err
+	}
+	return waitUntil(ctx, func() error { return c.checkHealth(ctx) })
 }
 
 func startProcess(logPath string, command ...string) (*exec.Cmd, error) {
@@ -88,7 +120,11 @@ func startProcess(logPath string, command ...string) (*exec.Cmd, error) {
 
 func (c *cluster) stop() {
 	for _, node := range c.Nodes {
+		node.detachTracer()
 		_ = node.stop(syscall.SIGKILL) // the node may have exited
+		if node.volume != "" {
+			_ = runProgram("umount", node.volume) // the mount may have failed
+		}
 	}
 	_ = c.dev.Process.Signal(syscall.SIGTERM)
 	_ = c.dev.Wait()
@@ -103,8 +139,18 @@ func (c *cluster) listURLs(indexes []int) (urls []string) {
 
 func (n *node) getFlag(name string) string { return n.Command[slices.Index(n.Command, name)+1] }
 
+// setFlag removes the flag if value is empty.
+func (n *node) setFlag(name, value string) {
+	if index := slices.Index(n.Command, name); index >= 0 {
+		n.Command = slices.Delete(n.Command, index, index+2)
+	}
+	if value != "" {
+		n.Command = append(n.Command, name, value)
+	}
+}
+
 func (n *node) start() error {
-	process, err := startProcess(n.DataDirectory+".log", n.Command...)
+	process, err := startProcess(n.basePath+".log", n.Command...)
 	if err != nil {
 		return err
 	}
@@ -164,28 +210,6 @@ func checkRecovered(ctx context.Context, urls []string, otherMetrics ...string) 
 	}
 	return nil
 }
-
-// sendRequest returns status 0 if there is no complete response.
-func sendRequest(ctx context.Context, method, url string, body io.Reader) (status int, responseBody []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, url, body)
-	if err != nil {
-		return 0, nil, err
-	}
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	if responseBody, err = io.ReadAll(response.Body); err != nil {
-		return 0, nil, err
-	}
-	return response.StatusCode, responseBody, nil
-}
-
-// httpClient keeps enough idle connections that the load does not exhaust the ports.
-var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 
 // waitUntil polls condition until it returns nil, for at most recoveryTimeout.
 func waitUntil(ctx context.Context, condition func() error) error {

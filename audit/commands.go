@@ -9,9 +9,17 @@ import (
 	"time"
 )
 
-// runLineal runs a command against urls, and kills it when ctx ends.
-func runLineal(ctx context.Context, binary string, urls []string, arguments ...string) error {
-	output, err := exec.CommandContext(ctx, binary, append(arguments, "--url", strings.Join(urls, ","))...).CombinedOutput()
+// buildCommand returns a command against urls, which is killed when ctx ends.
+func (c *cluster) buildCommand(ctx context.Context, binary string, urls []string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, binary, append(arguments, "--url", strings.Join(urls, ","))...)
+	if c.certificatePath != "" {
+		command.Env = append(os.Environ(), "LINEAL_TOKEN="+getAdminToken(), "LINEAL_CA_FILE="+c.certificatePath)
+	}
+	return command
+}
+
+func (c *cluster) runLineal(ctx context.Context, binary string, urls []string, arguments ...string) error {
+	output, err := c.buildCommand(ctx, binary, urls, arguments...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("lineal %v: %w: %.500s", arguments, err, output)
 	}
@@ -19,19 +27,19 @@ func runLineal(ctx context.Context, binary string, urls []string, arguments ...s
 }
 
 // exportWithKills continues one export file until ctx ends, and then completes it.
-func (a *actor) exportWithKills(ctx, finalContext context.Context, binary, path string) {
+func (a *actor) exportWithKills(ctx, finalContext context.Context, c *cluster, binary, path string) {
 	for ctx.Err() == nil {
 		exportContext, cancel := context.WithTimeout(ctx, drawDuration(a.random, 4*time.Second))
 		arguments := []string{"export", a.storeID, "-o", path, "--retry-timeout=-1s"}
 		if a.random.IntN(3) > 0 {
 			arguments = append(arguments, "--follow")
 		}
-		if err := runLineal(exportContext, binary, a.urls, arguments...); err != nil && exportContext.Err() == nil {
+		if err := c.runLineal(exportContext, binary, a.urls, arguments...); err != nil && exportContext.Err() == nil {
 			a.addFailure("%v", err)
 		}
 		cancel()
 	}
-	if err := runLineal(finalContext, binary, a.urls, "export", a.storeID, "-o", path); err != nil {
+	if err := c.runLineal(finalContext, binary, a.urls, "export", a.storeID, "-o", path); err != nil {
 		a.addFailure("%v", err)
 	}
 	content, err := os.ReadFile(path)

@@ -27,6 +27,11 @@ type deviceConfig struct {
 	CommitDuration time.Duration
 	FinalSeq       uint64
 	Profile        deviceProfile
+	// Credentials is nil without TLS and tokens.
+	Credentials   *credentials
+	Rights        map[string]any
+	TokenLifetime time.Duration
+	SDKDirectory  string
 }
 
 // device writes each record to the standard output at once.
@@ -70,8 +75,13 @@ func (d *device) run() (err error) {
 	}
 	// The checker needs the position at which OnConfirmed resumes, before its first call has changed that.
 	opened := make(chan struct{})
+	server := client.Server{URLs: d.URLs, Dial: d.dialNode}
+	if d.Credentials != nil {
+		server.TLSConfig = d.Credentials.buildTLSConfig()
+		server.Token = func(context.Context) (string, error) { return d.Credentials.signToken(d.TokenLifetime, d.Rights), nil }
+	}
 	d.store, err = client.Open(client.Options{
-		StoreID: d.StoreID, ClientID: d.ClientID, Storage: client.SQLite(d.Path), Server: client.Server{URLs: d.URLs, Dial: d.dialNode},
+		StoreID: d.StoreID, ClientID: d.ClientID, Storage: client.SQLite(d.Path), Server: server,
 		MinSnapshotBacklog: minSnapshotBacklog, StartOffline: true, RetainedSize: pickOne(random, []int{0, 0, -1, 2000}),
 		Reduce: reduceEvent, Rebase: d.rebaseEvent,
 		OnConfirmed: func(records []client.Record) {
@@ -126,15 +136,17 @@ func (d *device) commitAndStream(random *rand.Rand) error {
 	defer cancel()
 	streamResult := make(chan error, 1)
 	go func() { streamResult <- d.followStream(ctx, rand.New(rand.NewPCG(d.Seed, 1))) }()
-	for ; ctx.Err() == nil; sleep(ctx, drawDuration(random, 80*time.Millisecond)) {
-		events, receipts, err := d.commitEvents(random)
+	for ctx.Err() == nil {
+		commit := d.planCommit(random)
+		receipts, err := d.commitEvents(commit)
 		if err != nil {
 			return err
 		}
-		for index, event := range events {
+		for index, event := range commit.Events {
 			event.ClientID, event.ID = d.ClientID, receipts[index].ID
 			d.writeRecord(record{Kind: kindCommit, Event: summarizeEvent(new(event.ToLogEvent()))})
 		}
+		sleep(ctx, commit.Delay)
 	}
 	if status := d.store.Status(); status.State == client.StateStopped {
 		return status.LastError

@@ -21,7 +21,7 @@ const minLoggedStepDuration = 5 * time.Second
 func (r *run) injectFaults(ctx context.Context, random *rand.Rand) error {
 	endTime := time.Now().Add(r.duration)
 	for _, node := range r.cluster.Nodes {
-		if err := applyFault(ctx, r.cluster, node, "copy"); err != nil {
+		if err := applyFault(ctx, random, r.cluster, node, "copy"); err != nil {
 			return err
 		}
 	}
@@ -79,12 +79,24 @@ func (r *run) runFaultStep(ctx context.Context, random *rand.Rand, permutation [
 	case "recover":
 		return waitUntil(ctx, func() error { return checkRecovered(ctx, c.listURLs(indexes)) })
 	case "exclude":
-		return waitForExclusion(ctx, r.binary, c.listURLs(indexes))
+		return c.waitForExclusion(ctx, r.binary, c.listURLs(indexes))
 	case "prepare":
 		return r.prepareProbes(ctx)
 	case "probe":
 		r.probeAvailability(ctx, c.listURLs(indexes))
-	case "cut", "delay", "limit":
+	case "overload":
+		r.faultCounts[action]++
+		r.startOverload(ctx, c.listURLs(indexes))
+	case "relieve":
+		return r.stopOverload(ctx)
+	case "storm":
+		r.faultCounts[action]++
+		r.startStorm(ctx)
+	case "watch":
+		return r.startStalenessWatch(ctx, c.listURLs(indexes))
+	case "stale":
+		r.stalenessWatch.recordStaleness(ctx)
+	case "cut", "delay", "limit", "block":
 		r.faultCounts[action]++
 		applyLinkFault(c.selectLinks(operand, permutation), random, action)
 	case "reconnect", "reset":
@@ -100,7 +112,7 @@ func (r *run) runFaultStep(ctx context.Context, random *rand.Rand, permutation [
 			if action == "upgrade" {
 				c.Nodes[index].Command[0] = r.binary
 			} else {
-				err = errors.Join(err, applyFault(ctx, c, c.Nodes[index], action))
+				err = errors.Join(err, applyFault(ctx, random, c, c.Nodes[index], action))
 			}
 		}
 	}
@@ -141,6 +153,8 @@ func applyLinkFault(links []*link, random *rand.Rand, action string) {
 		switch action {
 		case "cut":
 			link.isCut.Store(true)
+		case "block":
+			link.blockedCount.Store(link.connectionCount.Load())
 		case "delay":
 			link.delay.Store(int64(delay))
 		case "limit":
@@ -149,8 +163,8 @@ func applyLinkFault(links []*link, random *rand.Rand, action string) {
 	}
 }
 
-func applyFault(ctx context.Context, c *cluster, n *node, action string) error {
-	oldCopy := n.DataDirectory + ".copy"
+func applyFault(ctx context.Context, random *rand.Rand, c *cluster, n *node, action string) error {
+	oldCopy := n.basePath + ".copy"
 	switch action {
 	case "start":
 		return n.start()
@@ -175,7 +189,7 @@ func applyFault(ctx context.Context, c *cluster, n *node, action string) error {
 	case "forget":
 		return os.RemoveAll(n.DataDirectory + ".peers.watermarks")
 	case "assert":
-		return runLineal(ctx, n.Command[0], []string{n.URL}, "admin", "assert-disk-current")
+		return c.runLineal(ctx, n.Command[0], []string{n.URL}, "admin", "assert-disk-current")
 	case "truncate":
 		return truncateLargestFile(filepath.Join(n.DataDirectory, "db"))
 	case "corrupt":
@@ -185,7 +199,11 @@ func applyFault(ctx context.Context, c *cluster, n *node, action string) error {
 		if action == "drain" {
 			arguments = append(arguments, "--no-wait")
 		}
-		return runLineal(ctx, n.Command[0], c.urls, arguments...)
+		return c.runLineal(ctx, n.Command[0], c.urls, arguments...)
+	case "remove":
+		return c.removeNode(ctx, n)
+	case "join":
+		return c.joinNode(n)
 	case "supervise": // a node with a damaged file may exit, and its supervisor restarts it
 		return waitUntil(ctx, func() error {
 			if !n.isRunning() {
@@ -194,7 +212,7 @@ func applyFault(ctx context.Context, c *cluster, n *node, action string) error {
 			return c.checkHealth(ctx)
 		})
 	}
-	return fmt.Errorf("unknown fault action %q", action)
+	return applySystemFault(ctx, random, n, action)
 }
 
 func replaceDirectory(destination, source string) error {

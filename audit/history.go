@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,13 +17,18 @@ type recordKind string
 const (
 	kindDelivery recordKind = "delivery" // Event, the next one of a sequential reader
 	kindRead     recordKind = "read"     // Seq, the head that a read between Start and Time included
-	kindPush     recordKind = "push"     // Events, with their Seq if Result is resultAccepted
+	kindPush     recordKind = "push"     // Events, with their Seq if Result is resultAccepted; the URL and the turns in Text
 	kindView     recordKind = "view"     // Text, the wholeStore digest of a device at Seq; its CallbackLag at the start
 	kindCommit   recordKind = "commit"   // Event, after Commit has returned
 	kindDrop     recordKind = "drop"     // Event, which a replay dropped on the state whose stamp is Text
 	kindOutcome  recordKind = "outcome"  // Result, Event and the reason in Text
 	kindMessage  recordKind = "message"  // Result, a message of a stream with pending events; its cursor in Text
 	kindAtomic   recordKind = "atomic"   // Events, without IDs, before CommitAtomic is called
+	kindAttempt  recordKind = "attempt"  // the same before CommitAll
+	kindRefusal  recordKind = "refusal"  // Result, the error code or status of a push that a limit or a token has stopped
+	kindFeed     recordKind = "feed"     // Seq, the store's head in the change feed
+	kindList     recordKind = "list"     // Result, how often a list that began at Start has the store
+	kindStale    recordKind = "stale"    // the end of the liveness of a stream whose node was isolated at Start
 	kindStatus   recordKind = "status"   // Result, a device's new state or resultMoved; its node's URL in Text
 	kindProbe    recordKind = "probe"    // Result of a write from Start, which had to be resultAccepted
 	kindFailure  recordKind = "failure"  // Text, a response that no promise allows
@@ -67,6 +73,11 @@ type observer struct {
 	// IsDevice marks a process of a device. Parent is the process whose storage it opened.
 	IsDevice bool
 	Parent   *observer `json:"-"`
+	// StreamParent is the process whose stream it resumed. It differs from Parent after a restore that keeps the cursor.
+	StreamParent *observer `json:"-"`
+	ClientID     string    `json:",omitzero"`
+	// IsFeed requires a kindFeed record of the end of the log.
+	IsFeed   bool `json:",omitzero"`
 	Records  []record
 	hasEnded bool
 }
@@ -112,6 +123,9 @@ func countRecords(histories []*history) map[string]int {
 				name := string(record.Kind)
 				if record.Result != "" {
 					name += "/" + record.Result
+				}
+				if record.Kind == kindOutcome && strings.HasPrefix(observer.ClientID, typeScriptPrefix) {
+					counts["typescript_outcome"]++
 				}
 				counts[name]++
 			}

@@ -3,7 +3,7 @@
 // every client sends and receives, and compares that record with the final log.
 //
 // It shares only the reservation of ports with the harness, and no code with the
-// server: it uses the command line, the HTTP API and the public Go SDK. The seed
+// server: it uses the command line, the HTTP API and both public SDKs. The seed
 // fixes each actor's random choices, but not the timing of the processes.
 //
 //	go run ./audit -seed 1 -duration 2m
@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -34,13 +35,16 @@ func main() {
 	flag.StringVar(&options.oldBinary, "upgrade-from", "", "path of an older lineal binary, whose cluster is stopped and upgraded under load before the faults")
 	flag.StringVar(&options.oldAuditBinary, "old-audit", "", "path of this command built from an older checkout, to add devices of that SDK")
 	flag.BoolVar(&options.keepsDirectory, "keep", false, "keep the logs and the records of a run without violations")
-	faultClass := flag.String("faults", "all", "nodes, network, outage or all")
+	flag.BoolVar(&options.isSecure, "secure", false, "use tokens, TLS and mutual TLS between the nodes")
+	flag.StringVar(&options.sdkDirectory, "typescript-sdk", "", "directory of the built TypeScript SDK (default: that of this checkout)")
+	nodeFlags := flag.String("node-flags", "", "further flags of lineal serve, separated by spaces")
+	faultClass := flag.String("faults", "all", "nodes, network, outage, overload, or all of these; membership; or system, which needs root")
 	script := flag.String("script", "", "one fault script to repeat instead, in the syntax of scripts.go")
 	rollsBackAllDisks := flag.Bool("roll-back-all-disks", false, "leave the fault model and lose acknowledged events, to show that the audit fails")
 	flag.Parse()
 
 	var err error
-	options.usesProxies = *faultClass != "nodes" || options.oldBinary != "" || *script != ""
+	options.nodeFlags = strings.Fields(*nodeFlags)
 	if options.scripts, err = selectScripts(*faultClass, options.nodeCount); err == nil {
 		if *rollsBackAllDisks {
 			*script = lossyFaultScript

@@ -20,6 +20,7 @@ const (
 	typeConditional = "conditional" // as stamped, but dropped if isRejectedStamp
 	typeWidening    = "widening"    // as stamped, but moved to the whole store if isRejectedStamp
 	typeFailing     = "failing"     // refused, because the rebase function panics
+	typeForbidden   = "forbidden"   // refused, because the token lacks the right
 )
 
 const (
@@ -129,16 +130,21 @@ func generateEvent(random *rand.Rand, eventType string) client.Event {
 		event.ConflictKeys = []string{conflictKeys[index], conflictKeys[(index+1)%len(conflictKeys)]}
 	}
 	value := pickOne(random, []string{"1", "1.10", "1e400", "[ ]", `"<é\u00e9\ud83d\ude00\/>"`, "{\n\"a\": 1\n\n}", "[1,\r\n\t2]", `{"a":1,"a":2}`})
-	data := fmt.Appendf(nil, `%s%s", "value": %s,"padding":"`, stampPrefix, emptyStamp, value)
-	size := len(data) + 16
+	size := 0
 	if random.IntN(500) == 0 {
 		size = pickOne(random, []int{20 << 10, 70 << 10, 300 << 10, maxPayloadSize})
 	}
-	for len(data) < size-len(`"}`) {
+	event.Data = generatePayload(random, value, size)
+	return event
+}
+
+// generatePayload has enough random padding to be unique, or more to reach minSize.
+func generatePayload(random *rand.Rand, value string, minSize int) []byte {
+	data := fmt.Appendf(nil, `%s%s", "value": %s,"padding":"`, stampPrefix, emptyStamp, value)
+	for size := max(minSize, len(data)+16); len(data) < size-len(`"}`); {
 		data = append(data, byte('a'+random.IntN(26)))
 	}
-	event.Data = append(data, `"}`...)
-	return event
+	return append(data, `"}`...)
 }
 
 func pickOne[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/wistera/lineal/internal/harness/ports"
@@ -26,20 +25,27 @@ type link struct {
 	delay          atomic.Int64 // a time.Duration
 	bytesPerSecond atomic.Int64 // 0 is unlimited
 	// resetCount increases to close the connections whose bytes are held back.
-	resetCount    atomic.Int64
-	transmitMutex sync.Mutex // shares bytesPerSecond between connections
+	resetCount atomic.Int64
+	// A third of the first blockedCount connections is cut. Later ones pass, so old messages arrive out of order.
+	connectionCount, blockedCount atomic.Int64
+	transmitMutex                 sync.Mutex // shares bytesPerSecond between connections
 }
 
 func (l *link) restore() {
 	l.delay.Store(0)
 	l.bytesPerSecond.Store(0)
 	l.isCut.Store(false)
+	l.blockedCount.Store(0)
 }
 
-// waitUntilConnected reports false if the connection must close instead.
-func (l *link) waitUntilConnected(ctx context.Context) bool {
+// waitUntilConnected reports false if the connection must close instead. A new connection has number 0.
+func (l *link) waitUntilConnected(ctx context.Context, connectionNumber int64) bool {
 	resetCount := l.resetCount.Load()
-	for l.isCut.Load() && ctx.Err() == nil {
+	isBlocked := func() bool {
+		blockedCount := l.blockedCount.Load()
+		return connectionNumber > 0 && connectionNumber <= blockedCount && (blockedCount-connectionNumber)%3 == 0
+	}
+	for (l.isCut.Load() || isBlocked()) && ctx.Err() == nil {
 		sleep(ctx, cutPollInterval)
 	}
 	return ctx.Err() == nil && l.resetCount.Load() == resetCount
@@ -52,6 +58,7 @@ func (l *link) forwardBytes(ctx context.Context, destination, source net.Conn) {
 		arrivalTime time.Time
 		isLast      bool
 	}
+	connectionNumber := l.connectionCount.Add(1)
 	chunks := make(chan chunk, maxQueuedChunkCount)
 	go func() {
 		defer close(chunks)
@@ -73,7 +80,7 @@ func (l *link) forwardBytes(ctx context.Context, destination, source net.Conn) {
 			time.Sleep(time.Duration(len(chunk.data)) * time.Second / time.Duration(rate))
 		}
 		l.transmitMutex.Unlock()
-		if !l.waitUntilConnected(ctx) {
+		if !l.waitUntilConnected(ctx, connectionNumber) {
 			return
 		}
 		if _, err := destination.Write(chunk.data); err != nil || chunk.isLast {
@@ -107,7 +114,7 @@ func startProxy(ctx context.Context, targetAddress string, upstream, downstream 
 
 func forwardConnection(ctx context.Context, source net.Conn, targetAddress string, upstream, downstream *link) {
 	defer source.Close()
-	if !upstream.waitUntilConnected(ctx) || !downstream.waitUntilConnected(ctx) { // a handshake needs both directions
+	if !upstream.waitUntilConnected(ctx, 0) || !downstream.waitUntilConnected(ctx, 0) { // a handshake needs both directions
 		return
 	}
 	target, err := net.Dial("tcp", targetAddress)
@@ -124,7 +131,7 @@ func forwardConnection(ctx context.Context, source net.Conn, targetAddress strin
 	downstream.forwardBytes(ctx, source, target)
 }
 
-// interceptLinks restarts the nodes behind one proxy for each peer and one for the clients.
+// interceptLinks adds the flags that put the nodes behind one proxy for each peer and one for the clients.
 func (c *cluster) interceptLinks(ctx context.Context) error {
 	clientIndex := len(c.Nodes)
 	for range clientIndex + 1 {
@@ -147,14 +154,9 @@ func (c *cluster) interceptLinks(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.urls[source] = "http://" + address
-		node.Command = append(node.Command, "--peer-dial", strings.Join(dialedPeers, ","), "--advertise-url", c.urls[source])
-		if err := node.stop(syscall.SIGKILL); err != nil {
-			return err
-		}
-		if err := node.start(); err != nil {
-			return err
-		}
+		c.urls[source] = strings.Replace(node.URL, node.getFlag("--listen"), address, 1)
+		node.setFlag("--peer-dial", strings.Join(dialedPeers, ","))
+		node.setFlag("--advertise-url", c.urls[source])
 	}
-	return waitUntil(ctx, func() error { return c.checkHealth(ctx) })
+	return nil
 }

@@ -24,6 +24,8 @@ const (
 	profileKeyed deviceProfile = "keyed"
 	// profileSnapshot is like profileLagging, but takes snapshots and pushes during their download.
 	profileSnapshot deviceProfile = "snapshot"
+	// profileWholeStore names no conflict keys.
+	profileWholeStore deviceProfile = "whole-store"
 )
 
 const (
@@ -34,6 +36,7 @@ const (
 	bulkEventsPerConflict    = 1500
 	keyedDrawsPerWholeStore  = 20
 	maxKeyedReadDelay        = 40 * time.Millisecond
+	drawsPerForbiddenEvent   = 10
 	snapshotEventCount       = 200
 )
 
@@ -41,32 +44,57 @@ func (p deviceProfile) isLagging() bool { return p == profileLagging || p == pro
 
 var eventTypes = []string{typePlain, typePlain, typePlain, typeStamped, typeStamped, typeConditional, typeConditional, typeWidening, typeFailing}
 
-func (d *device) commitEvents(random *rand.Rand) ([]client.Event, []*client.Receipt, error) {
+// plannedCommit is one step of a device of either SDK.
+type plannedCommit struct {
+	Connection string // "offline", "online" or unchanged
+	IsAtomic   bool
+	Events     []client.Event
+	Delay      time.Duration // after the commit
+}
+
+func (d deviceConfig) planCommit(random *rand.Rand) plannedCommit {
+	commit := plannedCommit{Delay: drawDuration(random, 80*time.Millisecond)}
 	switch random.IntN(40) {
 	case 0:
 		if d.Profile != profileResident {
-			d.store.GoOffline()
+			commit.Connection = "offline"
 		}
 	case 1, 2, 3, 4, 5:
+		commit.Connection = "online"
+	}
+	commit.IsAtomic = d.Profile == profileAtomic && random.IntN(2) == 0 || (d.Profile.isLagging() || d.Profile == profileKeyed) && random.IntN(10) == 0
+	if commit.IsAtomic {
+		commit.Events = d.generateAtomicEvents(random)
+	} else {
+		for range pickOne(random, []int{1, 1, 1, 1, 1, 1, 2, 12}) {
+			commit.Events = append(commit.Events, d.generateProfileEvent(random, pickOne(random, eventTypes)))
+		}
+	}
+	for index, event := range commit.Events {
+		if event.Type == typeFailing && d.Credentials != nil && random.IntN(drawsPerForbiddenEvent) == 0 {
+			commit.Events[index].Type = typeForbidden
+		}
+	}
+	return commit
+}
+
+func (d *device) commitEvents(commit plannedCommit) ([]*client.Receipt, error) {
+	switch commit.Connection {
+	case "offline":
+		d.store.GoOffline()
+	case "online":
 		d.store.GoOnline()
 	}
 	d.writeView()
-	if d.Profile == profileAtomic && random.IntN(2) == 0 || (d.Profile.isLagging() || d.Profile == profileKeyed) && random.IntN(10) == 0 {
-		events := d.generateAtomicEvents(random)
-		attempt := record{Kind: kindAtomic}
-		for _, event := range events {
-			attempt.Events = append(attempt.Events, summarizeEvent(new(event.ToLogEvent())))
-		}
-		d.writeRecord(attempt)
-		receipts, err := d.store.CommitAtomic(events)
-		return events, receipts, err
+	attempt, commitEvents := record{Kind: kindAttempt}, d.store.CommitAll
+	if commit.IsAtomic {
+		attempt.Kind, commitEvents = kindAtomic, d.store.CommitAtomic
 	}
-	events := make([]client.Event, pickOne(random, []int{1, 1, 1, 1, 1, 1, 2, 12}))
-	for index := range events {
-		events[index] = d.generateProfileEvent(random, pickOne(random, eventTypes))
+	for _, event := range commit.Events {
+		attempt.Events = append(attempt.Events, summarizeEvent(new(event.ToLogEvent())))
 	}
-	receipts, err := d.store.CommitAll(events)
-	return events, receipts, err
+	d.writeRecord(attempt)
+	return commitEvents(commit.Events)
 }
 
 func generateSmallEvent(random *rand.Rand, eventType string) client.Event {
@@ -86,7 +114,7 @@ func generateBulkEvent(random *rand.Rand, eventType string) client.Event {
 	return event
 }
 
-func (d *device) generateProfileEvent(random *rand.Rand, eventType string) client.Event {
+func (d deviceConfig) generateProfileEvent(random *rand.Rand, eventType string) client.Event {
 	if d.Profile == profileDefault {
 		return generateEvent(random, eventType)
 	}
@@ -99,6 +127,9 @@ func (d *device) generateProfileEvent(random *rand.Rand, eventType string) clien
 			event.Type = typeStamped
 		}
 	}
+	if d.Profile == profileWholeStore {
+		event.ConflictKeys = nil
+	}
 	if d.Profile.isLagging() {
 		event.ConflictKeys = pickOne(random, [][]string{{}, conflictKeys[:1], conflictKeys[1:2], conflictKeys[:2]})
 		if event.Type == typeWidening && random.IntN(100) > 0 { // an event in the whole store's scope waits for the catch-up
@@ -110,7 +141,7 @@ func (d *device) generateProfileEvent(random *rand.Rand, eventType string) clien
 
 // generateAtomicEvents includes at most one event that a replay can withdraw. Its
 // predecessors are outside its scope, so the log alone proves its drop.
-func (d *device) generateAtomicEvents(random *rand.Rand) []client.Event {
+func (d deviceConfig) generateAtomicEvents(random *rand.Rand) []client.Event {
 	events := make([]client.Event, 2+random.IntN(maxAtomicEventCount-1))
 	for index := range events {
 		events[index] = d.generateProfileEvent(random, pickOne(random, []string{typePlain, typeStamped, typeStamped, typeWidening}))

@@ -191,7 +191,7 @@ func (o *observer) addJSONDelivery(text string) {
 // followWithSDK alternates between live and bounded streams of a client.Reader
 // until ctx ends, and then reads one more bounded stream.
 func (a *actor) followWithSDK(ctx, finalContext context.Context) {
-	reader, err := client.NewReader(a.storeID, client.Server{URLs: a.urls})
+	reader, err := client.NewReader(a.storeID, buildServer(a.urls))
 	if err != nil {
 		a.addFailure("create reader: %v", err)
 		return
@@ -223,4 +223,29 @@ func (a *actor) followWithSDK(ctx, finalContext context.Context) {
 		sleep(ctx, 20*time.Millisecond)
 	}
 	readStream(finalContext, false)
+}
+
+// recordSync records WaitUntilSynced as a read.
+func (a *actor) recordSync(ctx context.Context, store *client.Store) error {
+	start := time.Now()
+	err := store.WaitUntilSynced(ctx)
+	if err == nil {
+		a.addRecord(record{Kind: kindRead, Result: "synced", Start: start, Seq: store.Status().Cursor.Seq})
+	}
+	return err
+}
+
+// recordSyncs keeps one device connected through all faults.
+func (a *actor) recordSyncs(ctx context.Context) {
+	store, err := client.Open(client.Options{StoreID: a.storeID, Storage: client.InMemory(), Server: buildServer(a.urls)})
+	if err != nil {
+		a.addFailure("open: %v", err)
+		return
+	}
+	defer store.Close()
+	for ; a.isActive(ctx); sleep(ctx, drawDuration(a.random, 100*time.Millisecond)) {
+		if err := a.recordSync(ctx, store); err != nil && ctx.Err() == nil {
+			a.addFailure("WaitUntilSynced: %v", err)
+		}
+	}
 }

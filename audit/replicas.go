@@ -55,7 +55,7 @@ func (r *run) checkUnassigned(ctx context.Context, storeID, nodeURL string) erro
 	if err = errors.Join(err, json.Unmarshal(body, &store)); err != nil {
 		return err
 	}
-	if nodeID := slices.Index(r.cluster.urls, nodeURL) + 1; len(store.Replicas) < replicaCount || slices.Contains(store.Replicas, nodeID) {
+	if nodeID := r.cluster.getNodeID(nodeURL); len(store.Replicas) < replicaCount || slices.Contains(store.Replicas, nodeID) {
 		return fmt.Errorf("store %q is assigned to the nodes %v, expected %d others than %d", storeID, store.Replicas, replicaCount, nodeID)
 	}
 	return nil

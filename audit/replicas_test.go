@@ -42,6 +42,7 @@ func TestReplicaThatDisappearsDuringItsRead(t *testing.T) {
 					}
 				}))
 				t.Cleanup(server.Close)
+				r.cluster.Nodes = append(r.cluster.Nodes, &node{Command: []string{"--node-id", fmt.Sprint(nodeID)}})
 				r.cluster.urls = append(r.cluster.urls, server.URL)
 			}
 			ctx := t.Context()

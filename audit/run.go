@@ -11,6 +11,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,7 +23,9 @@ const (
 	writersPerStore  = 3
 	devicesPerStore  = 2 // and as many clones
 	keyedDeviceCount = 4
-	maxNodeCount     = 10 // scripts name a node by one digit
+	maxNodeCount     = 50            // that of lineal dev
+	typeScriptPrefix = "typescript-" // of the client IDs of that SDK
+	oldSDKPrefix     = "old-"
 	maxBatchSize     = 3
 	maxBulkBatchSize = 60
 	uuidWriterName   = "uuid-writer"
@@ -34,11 +38,22 @@ type options struct {
 	binary, directory     string
 	scripts               []string
 	keepsDirectory        bool
-	// usesProxies is required by scripts that name links.
-	usesProxies  bool
-	probeTimeout time.Duration
+	isSecure              bool
+	nodeFlags             []string
+	sdkDirectory          string
+	probeTimeout          time.Duration
 	// oldBinary, if set, creates the cluster. oldAuditBinary runs devices of the old SDK.
 	oldBinary, oldAuditBinary string
+}
+
+// usesAction reports whether a script has a step with one of actions.
+func (o options) usesAction(actions ...string) bool {
+	for step := range strings.FieldsSeq(strings.Join(o.scripts, " ")) {
+		if action, _, _ := strings.Cut(step, ":"); slices.Contains(actions, action) {
+			return true
+		}
+	}
+	return false
 }
 
 // run has three phases: load with faults, until loadContext ends; writers
@@ -48,38 +63,52 @@ type run struct {
 	snapshotWorkerError error
 
 	options
-	cluster                    *cluster
-	random                     *rand.Rand
-	histories                  []*history
-	devices                    []*deviceSupervisor
-	probes                     []*availabilityProbe
-	scriptCount                int
-	faultCounts                map[string]int
-	loadContext, followContext context.Context
-	writers                    errgroup.Group
-	readers                    sync.WaitGroup
+	executable                   string
+	cluster                      *cluster
+	random                       *rand.Rand
+	histories                    []*history
+	bulkHistory, overloadHistory *history
+	overload                     *overload
+	stalenessWatch               *stalenessWatch
+	devices                      []*deviceSupervisor
+	probes                       []*availabilityProbe
+	scriptCount                  int
+	faultCounts                  map[string]int
+	loadContext, followContext   context.Context
+	writers                      errgroup.Group
+	readers                      sync.WaitGroup
 }
 
 func runAudit(ctx context.Context, options options) (histories []*history, err error) {
 	if options.nodeCount < 3 || options.nodeCount > maxNodeCount || options.storeCount < 1 {
 		return nil, fmt.Errorf("nodes=%d, stores=%d: expected 3 to %d nodes and at least 1 store", options.nodeCount, options.storeCount, maxNodeCount)
 	}
+	if options.isSecure && options.oldAuditBinary != "" {
+		return nil, errors.New("the devices of -old-audit have no tokens, so they exclude -secure")
+	}
+	if options.sdkDirectory == "" {
+		if options.sdkDirectory, err = findTypeScriptSDK(); err != nil {
+			return nil, err
+		}
+	}
 	if options.binary == "" {
 		if options.binary, err = buildBinary(options.directory); err != nil {
 			return nil, err
 		}
 	}
-	r := &run{options: options, random: rand.New(rand.NewPCG(options.seed, 0)), faultCounts: map[string]int{}}
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	r := &run{options: options, executable: executable, random: rand.New(rand.NewPCG(options.seed, 0)), faultCounts: map[string]int{}}
 	if r.cluster, err = startCluster(ctx, cmp.Or(r.oldBinary, r.binary), filepath.Join(r.directory, "cluster"), r.nodeCount); err != nil {
 		return nil, err
 	}
 	defer r.cluster.stop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if r.usesProxies {
-		if err := r.cluster.interceptLinks(ctx); err != nil {
-			return nil, err
-		}
+	if err := r.cluster.configure(ctx, options); err != nil {
+		return nil, err
 	}
 	err = r.runPhases(ctx)
 	encoded, encodeErr := json.Marshal(r.histories)
@@ -103,6 +132,9 @@ func (r *run) runPhases(parentContext context.Context) error {
 		cancel()
 		_ = r.writers.Wait()
 		r.readers.Wait()
+		if r.overload != nil {
+			r.overload.clients.Wait()
+		}
 		r.closeProbes()
 	}()
 	defer endLoad()
@@ -114,7 +146,7 @@ func (r *run) runPhases(parentContext context.Context) error {
 	r.writers.Go(func() error {
 		sleep(r.loadContext, r.duration/2)
 		backupStart = time.Now()
-		return runLineal(ctx, r.binary, r.cluster.urls, "backup", filepath.Join(r.directory, "backup"), "--retry-timeout=-1s")
+		return r.cluster.runLineal(ctx, r.binary, r.cluster.urls, "backup", filepath.Join(r.directory, "backup"), "--retry-timeout=-1s")
 	})
 
 	faultRandom := r.forkRandom()
@@ -151,7 +183,7 @@ func (r *run) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(r.random.Uin
 func (r *run) drainDevices(ctx context.Context) error {
 	var group errgroup.Group
 	for _, device := range r.devices {
-		group.Go(func() error { return device.runProcess(ctx, deviceConfig{FinalSeq: uint64(len(device.history.Log))}) })
+		group.Go(func() error { return device.runProcess(ctx, 0, uint64(len(device.history.Log))) })
 	}
 	return group.Wait()
 }
@@ -164,7 +196,7 @@ func (r *run) readBackup(ctx context.Context, backupStart time.Time) error {
 		return err
 	}
 	defer restored.stop()
-	if err := runLineal(ctx, r.binary, restored.urls, "restore", filepath.Join(r.directory, "backup")); err != nil {
+	if err := restored.runLineal(ctx, r.binary, restored.urls, "restore", filepath.Join(r.directory, "backup")); err != nil {
 		return err
 	}
 	for _, history := range r.histories {

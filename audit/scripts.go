@@ -69,6 +69,9 @@ var networkScripts = []string{
 	// The isolated node changes during its exclusion or readmission.
 	"cut:0-r sleep sleep sleep sleep reconnect cut:1-0r sleep sleep sleep reconnect sleep cut:2-0r sleep sleep reset heal",
 	"cut:0r-0r sleep sleep reconnect heal",
+	// "block" holds back some open connections, and "stale" requires that the stream of "watch" has reported the isolation.
+	"block:0-rc expire sleep sleep reconnect sleep block:0r-0r expire sleep reconnect heal",
+	"heal watch:0 cut:0-r stale reconnect heal",
 	// A rolled-back node reaches only the node that lacks the newest events.
 	"copy:0 cut:1-0r sleep sleep sleep sleep sleep kill:0 rollback:0 reset cut:2-0r start:0 expire sleep sleep sleep reconnect heal",
 }
@@ -93,6 +96,34 @@ var outageScripts = []string{
 	"kill:0 exclude:r copy:2 cut:1-0r start:0 assert:2 probe:02 kill:02 rollback:2 reconnect start:2 expire sleep start:0 heal",
 }
 
+// In overloadScripts, "overload" floods the given nodes until "relieve", and "storm" connects empty devices.
+var overloadScripts = []string{
+	"overload:0r sleep sleep probe:0r storm sleep sleep sleep relieve",
+	"overload:0 sleep storm sleep probe:0r sleep relieve",
+	"overload:0r sleep sleep kill:0 sleep start:0 storm sleep pause:1 sleep resume:1 relieve heal",
+	"storm sleep terminate:0 start:0 storm kill:1 sleep start:1 heal",
+}
+
+// membershipScripts need a spare node. "join" gives the machine of a removed node a new ID.
+var membershipScripts = []string{
+	"drain:0 sleep kill:1 sleep start:1 remove:0 join:0 heal",
+	"drain:0 remove:0 join:0 sleep kill:1 sleep start:1 sleep pause:0 sleep resume:0 heal",
+	"kill:0 sleep remove:0 join:0 heal",
+}
+
+// systemScripts use the actions of systemfaults.go. "kill" and "unsync" together are a power loss.
+// A restart ends a "shift" of the clocks.
+var systemScripts = []string{
+	"kill:0 unsync:0 sleep start:0 heal",
+	"kill:0r unsync:0r start:0r heal",
+	"pause:1 sleep sleep kill:012 unsync:012 start:01 sleep start:2 heal",
+	"slowsync:0 sleep sleep probe:r detach:0 heal",
+	"slowread:0 storm sleep sleep probe:r detach:0 heal",
+	"failsync:0 sleep sleep sleep detach:0 supervise:0",
+	"fill:0 sleep sleep sleep sleep free:0 sleep supervise:0",
+	"shift:0 sleep sleep shift:1 sleep sleep kill:0 start:0 heal kill:1 start:1 heal",
+}
+
 // selectScripts returns the scripts of a value of the flag -faults.
 func selectScripts(faultClass string, nodeCount int) ([]string, error) {
 	scripts := nodeScripts
@@ -106,10 +137,19 @@ func selectScripts(faultClass string, nodeCount int) ([]string, error) {
 		return networkScripts, nil
 	case "outage":
 		return outageScripts, nil
+	case "overload":
+		return overloadScripts, nil
+	case "system":
+		return systemScripts, nil
+	case "membership":
+		if nodeCount <= replicaCount {
+			return nil, fmt.Errorf("nodes=%d: membership changes need more than %d", nodeCount, replicaCount)
+		}
+		return membershipScripts, nil
 	case "all":
-		return slices.Concat(scripts, networkScripts, outageScripts), nil
+		return slices.Concat(scripts, networkScripts, outageScripts, overloadScripts), nil
 	}
-	return nil, fmt.Errorf("faults=%q: expected nodes, network, outage or all", faultClass)
+	return nil, fmt.Errorf("faults=%q: expected nodes, network, outage, overload, all, membership or system", faultClass)
 }
 
 // generateUpgradeScript stops all nodes and starts them with the new binary. Node 0 then returns on a copy from before.

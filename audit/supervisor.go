@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -16,12 +18,15 @@ import (
 // observer is the latest process.
 type deviceSupervisor struct {
 	*actor
-	history             *history
-	clientID, directory string
-	streamCursor        string
-	profile             deviceProfile
-	// getExecutable returns the build of the audit, and so of the SDK, for the next process.
-	getExecutable func() (string, error)
+	history   *history
+	directory string
+	// config has what all processes share.
+	config deviceConfig
+	// streamCursor is the last one of the process streamObserver.
+	streamCursor   string
+	streamObserver *observer
+	// getCommand returns the program, and so the SDK, of the next process.
+	getCommand func() []string
 }
 
 // copyTo returns a supervisor of a copy of the storage. No process may be running.
@@ -41,10 +46,14 @@ func (s *deviceSupervisor) runWithFaults(loadContext, ctx context.Context, clone
 	for loadContext.Err() == nil {
 		var err error
 		switch choice := s.random.IntN(8); {
-		case backup == nil || choice == 0 && s.profile != profileSnapshot: // the empty backup gives a long backlog
+		case backup == nil || choice == 0 && s.config.Profile != profileSnapshot: // the empty backup gives a long backlog
 			backup, err = s.copyTo(s.directory + ".backup")
 		case choice <= 1:
-			err = s.restoreFrom(backup)
+			streamObserver, streamCursor := s.streamObserver, s.streamCursor
+			// An app can keep its cursor outside the storage. Its stream then has events that the storage lacks.
+			if err = s.restoreFrom(backup); s.random.IntN(2) == 0 && !strings.HasPrefix(s.config.ClientID, oldSDKPrefix) {
+				s.streamObserver, s.streamCursor = streamObserver, streamCursor
+			}
 		case choice < 4:
 			err = clone.restoreFrom(s)
 		}
@@ -61,39 +70,65 @@ func (s *deviceSupervisor) runWithFaults(loadContext, ctx context.Context, clone
 }
 
 func (s *deviceSupervisor) restoreFrom(source *deviceSupervisor) error {
-	s.observer, s.streamCursor = source.observer, source.streamCursor
+	s.observer, s.streamObserver, s.streamCursor = source.observer, source.streamObserver, source.streamCursor
 	return replaceDirectory(s.directory, source.directory)
 }
 
 // runUntilKilled lets about a third of the processes close their storage.
 func (s *deviceSupervisor) runUntilKilled(ctx context.Context) error {
 	var minDuration time.Duration
-	if s.profile == profileResident {
+	if s.config.Profile == profileResident {
 		minDuration = minResidentDuration
 	}
-	ctx, cancel := context.WithTimeout(ctx, minDuration+drawDuration(s.random, 5*time.Second))
+	timeout := minDuration + drawDuration(s.random, 5*time.Second)
+	if strings.HasPrefix(s.config.ClientID, typeScriptPrefix) {
+		timeout += nodeJSStartDuration
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return s.runProcess(ctx, deviceConfig{CommitDuration: minDuration + time.Second + drawDuration(s.random, 4*time.Second)})
+	return s.runProcess(ctx, minDuration+time.Second+drawDuration(s.random, 4*time.Second), 0)
 }
 
 // runProcess kills the process when ctx ends.
-func (s *deviceSupervisor) runProcess(ctx context.Context, config deviceConfig) error {
-	config.StoreID, config.ClientID, config.URLs, config.Seed = s.storeID, s.clientID, s.urls, s.random.Uint64()
-	config.Path, config.StreamCursor, config.Profile = filepath.Join(s.directory, "device.db"), s.streamCursor, s.profile
-	encodedConfig, encodeErr := json.Marshal(config)
-	executable, err := s.getExecutable()
-	if err = errors.Join(encodeErr, err); err != nil {
+func (s *deviceSupervisor) runProcess(ctx context.Context, commitDuration time.Duration, finalSeq uint64) (err error) {
+	config, command := s.config, s.getCommand()
+	config.CommitDuration, config.FinalSeq, config.Seed = commitDuration, finalSeq, s.random.Uint64()
+	config.Path, config.StreamCursor = filepath.Join(s.directory, "device.db"), s.streamCursor
+	var input io.Reader
+	if strings.HasPrefix(config.ClientID, typeScriptPrefix) {
+		if input, err = config.encodeCommits(); err != nil {
+			return err
+		}
+	}
+	s.observer = s.history.addObserver(&observer{
+		Name: fmt.Sprintf("%s@%s", filepath.Base(s.directory), time.Now().Format("15:04:05.000")), ClientID: config.ClientID,
+		IsDevice: true, Parent: s.observer, StreamParent: s.streamObserver, IsComplete: finalSeq > 0,
+	})
+	s.streamObserver = s.observer
+	err = s.recordProcess(ctx, command, config, input)
+	for _, record := range s.Records {
+		if record.Kind == kindMessage {
+			s.streamCursor = record.Text
+		}
+	}
+	return err
+}
+
+// recordProcess adds the records that command writes, and kills it when ctx ends.
+func (o *observer) recordProcess(ctx context.Context, command []string, config deviceConfig, input io.Reader) error {
+	encodedConfig, err := json.Marshal(config)
+	if err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%s@%s", filepath.Base(s.directory), time.Now().Format("15:04:05.000"))
-	s.observer = s.history.addObserver(&observer{Name: name, IsDevice: true, Parent: s.observer, IsComplete: config.FinalSeq > 0})
-
 	var output, errorOutput bytes.Buffer
-	process := exec.CommandContext(ctx, executable)
+	process := exec.CommandContext(ctx, command[0], command[1:]...)
 	process.Env = append(os.Environ(), deviceVariable+"="+string(encodedConfig))
-	process.Stdout, process.Stderr = &output, &errorOutput
+	if config.Credentials != nil {
+		process.Env = append(process.Env, "NODE_EXTRA_CA_CERTS="+config.Credentials.CertificatePath)
+	}
+	process.Stdin, process.Stdout, process.Stderr = input, &output, &errorOutput
 	if err := process.Run(); err != nil && (ctx.Err() == nil || errorOutput.Len() > 0) {
-		s.addFailure("device process: %v: %.2000s", err, errorOutput.Bytes())
+		o.addFailure("device process: %v: %.2000s", err, errorOutput.Bytes())
 	}
 	for line := range bytes.Lines(output.Bytes()) {
 		var record record
@@ -101,12 +136,9 @@ func (s *deviceSupervisor) runProcess(ctx context.Context, config deviceConfig) 
 			break // killed in the middle of a write
 		}
 		if err := json.Unmarshal(line, &record); err != nil {
-			return fmt.Errorf("decode record of %s: %w", name, err)
+			return fmt.Errorf("decode record of %s: %w", o.Name, err)
 		}
-		if record.Kind == kindMessage {
-			s.streamCursor = record.Text
-		}
-		s.Records = append(s.Records, record)
+		o.Records = append(o.Records, record)
 	}
 	return nil
 }

@@ -38,6 +38,7 @@ type httpWriter struct {
 	// Such a writer also repeats acceptedBatches of any age.
 	usesUUIDs       bool
 	acceptedBatches [][]client.Event
+	onRefusal       func()
 }
 
 // writeEvents starts batches until loadContext ends. The last may use ctx.
@@ -120,8 +121,10 @@ func (w *httpWriter) push(ctx context.Context, events []client.Event, turn strin
 	for _, event := range events {
 		attempt.Events = append(attempt.Events, summarizeEvent(new(event.ToLogEvent())))
 	}
-	status, body, _ := sendRequest(requestContext, http.MethodPost, w.buildURL(endpoint), w.encodePush(events, turn))
+	pushURL := w.buildURL(endpoint)
+	status, body, _ := sendRequest(requestContext, http.MethodPost, pushURL, w.encodePush(events, turn))
 	isDecoded := json.Unmarshal(body, &response) == nil
+	attempt.Text = fmt.Sprintf("%s turn=%q: status=%d turn=%q", pushURL, turn, status, response.Error.Turn)
 	switch code := response.Error.Code; {
 	case status == http.StatusOK && isDecoded && len(response.Results) == len(events):
 		attempt.Result, attempt.IsDuplicate = resultAccepted, response.Results[0].IsDuplicate
@@ -131,8 +134,11 @@ func (w *httpWriter) push(ctx context.Context, events []client.Event, turn strin
 	case status == http.StatusConflict && (code == resultServerAhead || code == "event_id_conflict"):
 		attempt.Result, attempt.Seq = code, max(response.Error.Seq, response.Error.HeadSeq)
 	default:
-		if status != 0 && status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests {
+		if !isRetryableStatus(status) || status != 0 && code == "" {
 			w.addFailure("push %s: status=%d: %.300s", events[0].ID, status, body)
+		} else if code == "overloaded" || code == "rate_limited" {
+			w.addRecord(record{Kind: kindRefusal, Result: code})
+			w.onRefusal()
 		}
 		attempt.Result = resultUnknown
 		defer sleep(ctx, drawDuration(w.random, 30*time.Millisecond))

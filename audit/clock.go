@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -28,16 +29,21 @@ var clockStub = []byte{
 }
 
 // shiftClocks moves the process's wall clock and its monotonic clock. The shifts add up until the process ends.
-func (p *process) shiftClocks(wallSeconds, monotonicSeconds int64) error {
-	p.sendSignal(syscall.SIGSTOP)
-	defer p.sendSignal(syscall.SIGCONT)
+func (n *node) shiftClocks(wallSeconds, monotonicSeconds int64) error {
+	if runtime.GOARCH != "amd64" {
+		return fmt.Errorf("GOARCH=%s: a clock jump needs amd64", runtime.GOARCH)
+	}
+	if err := n.sendSignal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	defer func() { _ = n.sendSignal(syscall.SIGCONT) }() // the next step finds an exit
 	time.Sleep(30 * time.Millisecond)
-	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", p.command.Process.Pid))
+	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", n.process.Pid))
 	var start, end int64
 	if _, err := fmt.Sscanf(string(regexp.MustCompile(`.*\[vdso]`).Find(mappings)), "%x-%x", &start, &end); err != nil {
 		return err
 	}
-	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", p.command.Process.Pid), os.O_RDWR, 0)
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", n.process.Pid), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
