@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The reload keeps every earlier commit that the reloaded rows lack, in the order of their keys.
 
-**Test.** "a reload resolves the commits that the successor has deleted between two pages" in `replica.test.ts` failed without the fix. [`repro/sdk/resumed-owner-receipts-hang`](../repro/sdk/resumed-owner-receipts-hang/README.md) holds in 7 of 7 rounds, and so does its control.
+**Test.** "a reload resolves the commits that the successor has deleted between two pages" in `replica.test.ts` failed without the fix. `repro/sdk/resumed-owner-receipts-hang` (in commit 0f65a294) holds in 7 of 7 rounds, and so does its control.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** The store runs the lookup in the background, and keeps its result for a minute. A live stream continues, and the result wakes it. Its IDs can change at each step, so it starts no lookup beside another. Pages and bounded streams still wait, because they have no later step.
 
-**Test.** `TestLiveStreamContinuesDuringDropLookup`, and "a live stream continues while the request for drops is unanswered" in `stream-drops.test.ts`, failed without the fix. [The script](../repro/sdk/slow-drop-lookup-blocks-stream/README.md) now measures under 20 ms, like its control.
+**Test.** `TestLiveStreamContinuesDuringDropLookup`, and "a live stream continues while the request for drops is unanswered" in `stream-drops.test.ts`, failed without the fix. The script (`repro/sdk/slow-drop-lookup-blocks-stream` in commit 0f65a294) now measures under 20 ms, like its control.
 
 **Cost.** In a live stream, such a `dropped` or `refused` can follow `caught_up`.
