@@ -8,6 +8,7 @@ import type { Adapter, SqliteDb } from "@livestore/common";
 import { State, type Store } from "@livestore/livestore";
 import { Effect, Stream } from "@livestore/utils/effect";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, LINEAL_PATH, TestNode } from "../../client/test/support/server.js";
 import { createStoreId } from "./support/device.js";
 import {
@@ -193,6 +194,19 @@ test.each([
   // A rebuild runs each confirmed event with the replaced keyword, and must not change the literal.
   const rebuilt = await openRouteDevice(storeId, { directory, url, schema: rebuiltSchema });
   expect(rebuilt.readRows("stops")).toEqual(["INSERT OR ROLLBACK:3", "p:1"]);
+});
+
+expectFailure("K447", "a materializer that writes through query blocks no later event", async () => {
+  const [storeId, directory, { url }, schema] = [createStoreId(), createDirectory(), node, createSchema()];
+  schema.state.materializers.set("stopAdded", ({ id, first }: Args, { query }) => {
+    query({ query: `INSERT INTO stops VALUES ('${id}', ${first}) RETURNING id`, bindValues: {} });
+    return [];
+  });
+  const [duplicate, later] = [createArgs("duplicate", "p", 2), createArgs("later", "q", 3)];
+  await commitOffline(storeId, { directory, schema }, ["stopAdded", duplicate], ["stopAdded", later]);
+  await pushRemoteEvent(storeId, "stopAdded", createArgs("remote", "p", 1));
+  await openRouteDevice(storeId, { directory, url, schema });
+  await expect.poll(() => describeLog(storeId, url), { timeout: 20_000 }).toContain("stopAdded later");
 });
 
 test("a commit that fails in the session's rebase blocks no other, also during boot", async () => {
