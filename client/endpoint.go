@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/tlssession"
 	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -36,8 +37,9 @@ type endpoint struct {
 	storeID string
 	server  Server
 	// urls is in random order, which spreads devices over the nodes.
-	urls  []string
-	token atomic.Pointer[string]
+	urls     []string
+	token    atomic.Pointer[string]
+	sessions tlssession.Cache
 
 	// Most devices never read over HTTP, so the client is created on first use.
 	apiOnce   sync.Once
@@ -94,13 +96,11 @@ func (e *endpoint) discardToken() { e.token.Store(nil) }
 
 func (e *endpoint) newTransport() *http.Transport {
 	transport := &http.Transport{
-		DialContext: e.server.Dial, TLSClientConfig: e.server.TLSConfig.Clone(),
+		DialContext: e.server.Dial, TLSClientConfig: e.sessions.CloneConfig(e.server.TLSConfig),
 		TLSHandshakeTimeout: failover.MaxDialTimeout, IdleConnTimeout: idleTimeout, MaxIdleConnsPerHost: 2 * partRequestCount,
 	}
-	if transport.TLSClientConfig != nil {
-		// The transport speaks HTTP/1.1, which WebSocket needs, whatever the app's config offers.
-		transport.TLSClientConfig.NextProtos = nil
-	}
+	// The transport speaks HTTP/1.1, which WebSocket needs, whatever the app's config offers.
+	transport.TLSClientConfig.NextProtos = nil
 	if e.server.Dial == nil {
 		transport.DialContext, transport.Proxy = (&net.Dialer{Timeout: failover.MaxDialTimeout}).DialContext, http.ProxyFromEnvironment
 	}

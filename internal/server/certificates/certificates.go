@@ -82,10 +82,12 @@ func NewServerConfig(certificateFile, keyFile string, logger *slog.Logger) (*tls
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{
+	config := &tls.Config{
 		MinVersion:     tls.VersionTLS12,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.get(), nil },
-	}, nil
+	}
+	new(ticketKeys).install(config, pair.get)
+	return config, nil
 }
 
 // NewPeerConfig returns the configuration for both ends of a connection between

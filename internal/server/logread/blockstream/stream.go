@@ -71,6 +71,7 @@ func (b *Builder) IsComplete() bool {
 
 // AddBlock takes an uncompressed block that holds event GetSeq()+1 and ends between two commits.
 func (b *Builder) AddBlock(block eventlog.Block) (err error) {
+	block.Metadata = nil // Devices do not receive it.
 	if block.Start.Seq != b.seq {
 		block, err = block.SliceAfter(b.seq)
 	}
