@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/harness/cluster"
+	"github.com/wistera/lineal/internal/harness/report"
 )
 
 func TestGeneratorsOfSeparateMachinesMergeIntoOneReport(t *testing.T) {
@@ -33,6 +34,11 @@ func TestGeneratorsOfSeparateMachinesMergeIntoOneReport(t *testing.T) {
 		urls = append(urls, node.URL)
 	}
 
+	placementPath := filepath.Join(directory, "placement.json")
+	output, err := runHarness(t, "placement", placementPath, "--urls", urls[0], "--tls-ca", credentials.CertificateFile, "--jwt-secret", credentials.Secret)
+	require.NoError(t, err, output)
+	require.Contains(t, output, "partitions in 1 replica sets")
+
 	paths := []string{filepath.Join(directory, "0.json.gz"), filepath.Join(directory, "1.json.gz")}
 	startTime := time.Now().Add(5 * time.Second).Format(time.RFC3339)
 	var generators sync.WaitGroup
@@ -40,7 +46,8 @@ func TestGeneratorsOfSeparateMachinesMergeIntoOneReport(t *testing.T) {
 		generators.Go(func() {
 			output, err := runHarness(t, "run", smokePath, "--urls", strings.Join(urls, ","), "--tls-ca", credentials.CertificateFile,
 				"--secure", "--jwt-secret", credentials.Secret, "--generator-count", "2", "--generator-index", strconv.Itoa(index), "--start-time", startTime,
-				"--sdk-share", strconv.Itoa(1-index), "--duration", "20s", "--fault", `{"at_s": 2, "for_s": 1, "action": "kill", "targets": ["leader"]}`, "--report", path)
+				"--sdk-share", strconv.Itoa(1-index), "--duration", "20s", "--fault", `{"at_s": 2, "for_s": 1, "action": "kill", "targets": ["leader"]}`, "--report", path,
+				"--placement", placementPath)
 			assert.NoError(t, err, output)
 			assert.Regexp(t, `running time_s=\d+ live=\d+/\d+ .*_excess_p99_ms=`, output)
 		})
@@ -53,14 +60,23 @@ func TestGeneratorsOfSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	require.Positive(t, result.Groups["crew"].CatchUpExcessMs.Count())
 	require.LessOrEqual(t, len(result.Server.Windows), 3*4, "a node was measured twice")
 
+	other, err := report.ReadFile(paths[1])
+	require.NoError(t, err)
+	other.Run.Placement = "another"
+	otherPath := filepath.Join(directory, "other.json")
+	require.NoError(t, other.WriteFile(otherPath))
+	output, err = runHarness(t, "merge", paths[0], otherPath)
+	require.Error(t, err)
+	require.Contains(t, output, `placement "another"`)
+
 	result = runExpectingPass(t, "merge", paths[0], paths[1], "--fault-periods", "0-9,10.5-20")
 	require.Len(t, result.Faults, 2)
 	require.Zero(t, result.Groups["crew"].SteadyExcessMs.Count())
 
-	output, err := runHarness(t, "merge", paths[1])
+	output, err = runHarness(t, "merge", paths[1])
 	require.NoError(t, err, output)
 	require.Contains(t, output, "generators [0] for depot,crew are missing")
-	require.Contains(t, output, "PASSED for 10 of 11 stores")
+	require.Contains(t, output, "PASSED for 6 of 11 stores")
 
 	output, err = runHarness(t, "merge", paths[1], "--fault-periods", "10-20s")
 	require.Error(t, err)

@@ -20,6 +20,7 @@ type commandLine struct {
 	Simulate    simulateCommand    `cmd:"" help:"Run the deterministic simulator."`
 	Download    downloadCommand    `cmd:"" help:"Read whole logs over many connections, to measure catch-up and memory."`
 	Credentials credentialsCommand `cmd:"" help:"Write certificates and a secret for a test cluster on several machines, and print the flags of lineal serve."`
+	Placement   placementCommand   `cmd:"" help:"Record which nodes hold each partition, so that generators can divide the stores by them."`
 	Generator   generatorCommand   `cmd:"" hidden:"" help:"Run one share of a workload for a parent process."`
 }
 

@@ -43,8 +43,8 @@ func (s Share) overlaps(other Share) bool {
 // MergeShares is Merge for a report that must cover other stores of the same run.
 func (r *Report) MergeShares(other *Report) error {
 	describeRun := func(run *Run) string {
-		return fmt.Sprintf("workload %q, seed %d, scale %v, scope %s, %v s, warm-up %v s, report networks %v",
-			run.Workload, run.Seed, run.Scale, run.ConflictScope, run.DurationS, run.WarmupS, run.ReportNetworks)
+		return fmt.Sprintf("workload %q, seed %d, scale %v, scope %s, %v s, warm-up %v s, report networks %v, placement %q",
+			run.Workload, run.Seed, run.Scale, run.ConflictScope, run.DurationS, run.WarmupS, run.ReportNetworks, run.Placement)
 	}
 	if len(r.Generator.Shares) > 0 && describeRun(&r.Run) != describeRun(&other.Run) {
 		return fmt.Errorf("its run has %s, but an earlier file has %s", describeRun(&other.Run), describeRun(&r.Run))

@@ -48,6 +48,7 @@ type timedProgress struct {
 type childInput struct {
 	Config     Config
 	Assignment assignment
+	Topology   topology
 }
 
 // childMessage has at most one field. Without any, it means that the child is ready.
@@ -140,7 +141,7 @@ func (g *childGroup) startChild(index int) error {
 	}
 	g.children = append(g.children, c)
 	go c.readMessages(output, &g.latest[index])
-	return c.input.Encode(childInput{config, work})
+	return c.input.Encode(childInput{config, work, g.parent.topology})
 }
 
 // waitForChildren kills all children if wait fails for one or ctx ends.
@@ -198,8 +199,8 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 		return fmt.Errorf("read configuration: %w", err)
 	}
 	share := &work.Assignment.Share
-	r := &run{config: &work.Config, logger: logger.With("process", fmt.Sprintf("%d.%d", share.Index, share.ProcessIndex)), abort: abort}
-	if r.workload, err = r.config.loadWorkload(); err != nil {
+	r := &run{config: &work.Config, topology: work.Topology, logger: logger.With("process", fmt.Sprintf("%d.%d", share.Index, share.ProcessIndex)), abort: abort}
+	if err := r.loadFiles(); err != nil {
 		return err
 	}
 	if r.endpoint, err = newEndpoint(&r.config.Target); err != nil {

@@ -73,8 +73,8 @@ func newDevice(store *storeRun, index int, loop *link.Loop) *device {
 	return d
 }
 
-// open returns once the device is live, unless it starts offline.
-func (d *device) open(ctx context.Context) (err error) {
+// open starts the device with its pending events.
+func (d *device) open() (err error) {
 	if !d.store.config.usesSDK(d.store.Store.Store, &d.Device) {
 		d.client = d.openLean()
 	} else if d.client, err = d.openSDK(); err != nil {
@@ -87,12 +87,17 @@ func (d *device) open(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	return nil
+}
+
+// waitUntilLive returns at once for a device that starts offline.
+func (d *device) waitUntilLive(ctx context.Context, timeout time.Duration) error {
 	isLive := func() bool {
 		isLive, _ := d.client.getProgress()
 		return isLive
 	}
-	if !d.StartsOffline && !waitUntil(ctx, time.Now().Add(retryTimeout), isLive) {
-		return fmt.Errorf("%v is not live after %v: %s", d, retryTimeout, d.describeStatus())
+	if !d.StartsOffline && !waitUntil(ctx, time.Now().Add(timeout), isLive) {
+		return fmt.Errorf("%v is not live after %v: %s", d, timeout.Round(time.Second), d.describeStatus())
 	}
 	return nil
 }

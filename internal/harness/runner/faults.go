@@ -161,7 +161,7 @@ func (f *faultInjector) resolveTargets(ctx context.Context, fault *workload.Faul
 				indexes = append(indexes, index)
 			}
 		case role == workload.MostConnected:
-			statuses := probeNodes[nodeStatus](ctx, f.endpoint, nodeStatusPath, f.isStopped)
+			statuses := probeNodes[nodeStatus](ctx, f.endpoint, nodeStatusPath, probeTimeout, f.isStopped)
 			busiest := slices.MaxFunc(statuses, func(a, b nodeStatus) int { return a.ConnectionCount - b.ConnectionCount })
 			indexes = append(indexes, slices.Index(statuses, busiest))
 		case status.Leader == 0 || position >= len(nodeIDs):
@@ -179,7 +179,7 @@ func (f *faultInjector) isStopped(index int) bool { return !f.cluster.Nodes()[in
 // readStoreStatus returns the status on which most replicas agree, since a node that
 // is cut off may name an old leader. Without a leader, it returns the previous status.
 func (f *faultInjector) readStoreStatus(ctx context.Context, storeID string) storeStatus {
-	statuses := probeNodes[storeStatus](ctx, f.endpoint, formatStoreStatusPath(storeID), f.isStopped)
+	statuses := probeNodes[storeStatus](ctx, f.endpoint, formatStoreStatusPath(storeID), probeTimeout, f.isStopped)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	voteCounts, maxVoteCount := map[uint64]int{}, 0

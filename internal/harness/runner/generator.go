@@ -19,17 +19,12 @@ import (
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
-	"github.com/wistera/lineal/internal/protocol/apiclient"
 )
 
 const (
 	// maxPreloadEventCount bounds the events of the stores that are preloaded at one
 	// time, and so the memory. One large store uses all cores by itself.
 	maxPreloadEventCount = 1_000_000
-	// connectDuration is how long before a given start time the devices connect.
-	connectDuration = time.Minute
-	// maxConnectingCount bounds the devices that connect at one time before time 0.
-	maxConnectingCount = 1024
 	// A generator is the bottleneck above maxCoreShare of its cores, or if its p99 lag
 	// exceeds maxLagShare of a group's p99 excess latency. That limit is clamped,
 	// because timers are never exact and because a stalled generator inflates the excess.
@@ -44,6 +39,7 @@ type generator struct {
 	source       *workload.Generator
 	sources      []*workload.Store
 	endpoint     *endpoint
+	locator      *locator
 	logger       *slog.Logger
 	heapSize     float64
 	processCount int
@@ -72,6 +68,8 @@ func newGenerator(r *run, work assignment) *generator {
 		config: r.config, source: workload.NewGenerator(r.workload), endpoint: r.endpoint, logger: r.logger, abort: r.abort,
 		clock: link.NewClock(), report: r.newReport(), share: work.Share, heapSize: work.HeapSize, processCount: work.ProcessCount, releaseHeap: func() {},
 	}
+	g.locator = &locator{topology: r.topology, endpoint: r.endpoint, nodeIndex: (g.share.Index + g.share.ProcessIndex) % len(r.endpoint.URLs)}
+	g.locator.forgetLocations()
 	g.loops = make([]link.Loop, work.LoopCount)
 	g.report.Run.StoreCount, g.report.Run.DeviceCount = g.share.StoreCount, g.share.DeviceCount
 	for _, index := range work.Stores {
@@ -102,26 +100,8 @@ func (g *generator) prepare(ctx context.Context) (err error) {
 		}
 	}
 
-	// Nodes that still import for other generators would refuse devices, and leave them unevenly spread.
-	waitUntil(ctx, g.config.StartTime.Add(-connectDuration), func() bool { return false })
-	g.beginPhase(connecting)
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(g.divideConcurrency(maxConnectingCount))
-	for _, s := range g.stores {
-		for _, d := range s.devices {
-			group.Go(func() error {
-				defer g.doneCounts[connecting].Add(1)
-				return d.open(groupCtx)
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
+	if err := g.connectDevices(ctx); err != nil {
 		return err
-	}
-	for _, s := range g.stores {
-		if err := s.openReaders(); err != nil {
-			return err
-		}
 	}
 	g.beginPhase(running)
 	return nil
@@ -139,7 +119,7 @@ func (g *generator) preloadStores(ctx context.Context) error {
 		}
 		group.Go(func() (err error) {
 			defer budget.Release(weight)
-			stores[index], err = g.preloadStore(ctx, source, g.selectNode(index))
+			stores[index], err = g.preloadStore(ctx, source)
 			return err
 		})
 	}
@@ -153,11 +133,6 @@ func (g *generator) preloadStores(ctx context.Context) error {
 // divideConcurrency limits all processes of this machine to twice the concurrency of a single one.
 func (g *generator) divideConcurrency(concurrency int) int {
 	return min(concurrency, 2*concurrency/g.processCount+1)
-}
-
-// selectNode spreads the requests of all processes over the nodes.
-func (g *generator) selectNode(storeIndex int) *apiclient.Client {
-	return g.endpoint.anyNodes[(g.share.Index+storeIndex)%len(g.endpoint.anyNodes)]
 }
 
 // run applies the load from startTime, drains it and records the final logs.
@@ -194,11 +169,9 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 	g.addResults()
 	g.releaseDevices()
 
-	replicas := &replicaReader{
-		endpoint: g.endpoint, deadline: time.Now().Add(max(minReplicaTimeout, w.DrainTimeout)), nodeClients: map[uint64]*apiclient.Client{},
-	}
-	g.forEachStore(g.divideConcurrency(requestCount), func(index int, s *storeRun) {
-		replicas.recordLogs(ctx, s, g.selectNode(index))
+	replicas := newReplicaReader(g.locator, time.Now().Add(max(minReplicaTimeout, w.DrainTimeout)))
+	g.forEachStore(g.divideConcurrency(requestCount), func(s *storeRun) {
+		replicas.recordLogs(ctx, s)
 		g.doneCounts[readingLogs].Add(1)
 	})
 	g.beginPhase(checking)
@@ -214,11 +187,11 @@ func (g *generator) releaseDevices() {
 	runtime.GC()
 }
 
-func (g *generator) forEachStore(concurrency int, visit func(index int, s *storeRun)) {
+func (g *generator) forEachStore(concurrency int, visit func(s *storeRun)) {
 	var group errgroup.Group
 	group.SetLimit(concurrency)
-	for index, s := range g.stores {
-		group.Go(func() error { visit(index, s); return nil })
+	for _, s := range g.stores {
+		group.Go(func() error { visit(s); return nil })
 	}
 	_ = group.Wait() // The goroutines return no errors.
 }
@@ -319,7 +292,7 @@ func (g *generator) stopDevices() {
 	if g.stopWorker != nil {
 		g.stopWorker()
 	}
-	g.forEachStore(maxConnectingCount, func(_ int, s *storeRun) { s.close() })
+	g.forEachStore(maxConnectingCount, (*storeRun).close)
 	for index := range g.loops {
 		g.loops[index].Close()
 	}

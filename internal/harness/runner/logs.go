@@ -30,12 +30,20 @@ type replicaReader struct {
 	probeTime   time.Time
 }
 
+func newReplicaReader(l *locator, deadline time.Time) *replicaReader {
+	r := &replicaReader{endpoint: l.endpoint, deadline: deadline, nodeClients: map[uint64]*apiclient.Client{}}
+	for index, nodeID := range l.NodeIDs {
+		r.nodeClients[nodeID] = l.endpoint.nodes[index]
+	}
+	return r
+}
+
 // findNode returns nil if no URL leads to the node at the moment.
 func (r *replicaReader) findNode(ctx context.Context, nodeID uint64) *apiclient.Client {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.nodeClients[nodeID] == nil && time.Since(r.probeTime) > probeTimeout {
-		for index, status := range probeNodes[nodeStatus](ctx, r.endpoint, nodeStatusPath, nil) {
+		for index, status := range probeNodes[nodeStatus](ctx, r.endpoint, nodeStatusPath, probeTimeout, nil) {
 			r.nodeClients[status.NodeID] = r.endpoint.nodes[index]
 		}
 		r.probeTime = time.Now()
@@ -45,7 +53,7 @@ func (r *replicaReader) findNode(ctx context.Context, nodeID uint64) *apiclient.
 
 // recordLogs records the log of each of the store's replicas, once it has reached
 // the last event that a device received. The replicas may move meanwhile.
-func (r *replicaReader) recordLogs(ctx context.Context, s *storeRun, api *apiclient.Client) {
+func (r *replicaReader) recordLogs(ctx context.Context, s *storeRun) {
 	var status storeStatus
 	logs, failures := map[uint64]*history.LogRecorder{}, map[uint64]error{}
 	var statusErr error
@@ -53,7 +61,7 @@ func (r *replicaReader) recordLogs(ctx context.Context, s *storeRun, api *apicli
 		// Without this timeout, a cluster that is down would cost retryTimeout per store.
 		statusCtx, cancel := context.WithTimeout(ctx, max(time.Until(r.deadline), 10*probeTimeout))
 		defer cancel()
-		if statusErr = api.CallJSON(statusCtx, http.MethodGet, formatStoreStatusPath(s.ID), nil, &status); statusErr != nil {
+		if statusErr = s.getAPI().CallJSON(statusCtx, http.MethodGet, formatStoreStatusPath(s.ID), nil, &status); statusErr != nil {
 			return false
 		}
 		results := make([]error, len(status.Replicas))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/report"
+	"github.com/wistera/lineal/internal/harness/workload"
 )
 
 const (
@@ -144,18 +145,29 @@ type progressLog struct {
 
 func (r *run) newProgressLog(load load, clock *link.Clock) *progressLog {
 	l := &progressLog{logger: r.logger, load: load, clock: clock, deadline: r.config.StartTime}
-	storeCounts, estimatedCores := map[string]int{}, 0.0
+	storeCounts, estimatedCores, nodeIDs := map[string]int{}, 0.0, map[uint64]bool{}
 	for _, work := range r.assignments {
 		l.totalCounts[preloading] += work.PreloadCount
 		l.totalCounts[connecting] += int64(work.Share.DeviceCount)
 		l.totalCounts[readingLogs] += int64(len(work.Stores))
 		estimatedCores += work.Share.EstimatedCores
 		for _, store := range work.Stores {
-			storeCounts[r.workload.Groups[store.Group].Name]++
+			group := r.workload.Groups[store.Group]
+			if storeCounts[group.Name]++; r.placement != nil {
+				for _, nodeID := range r.placement.findReplicas(r.config.StorePrefix + workload.FormatStoreName(group, store.Store)) {
+					nodeIDs[nodeID] = true
+				}
+			}
 		}
 	}
-	r.logger.Info("divided the stores", "store_counts", storeCounts, "device_count", l.totalCounts[connecting], "preload_events", l.totalCounts[preloading],
-		"process_count", len(r.assignments), "estimated_cores", fmt.Sprintf("%.2f", estimatedCores))
+	attributes := []any{
+		"store_counts", storeCounts, "device_count", l.totalCounts[connecting], "preload_events", l.totalCounts[preloading],
+		"process_count", len(r.assignments), "estimated_cores", fmt.Sprintf("%.2f", estimatedCores),
+	}
+	if r.placement != nil {
+		attributes = append(attributes, "placement", r.placement.GetDigest(), "nodes", slices.Sorted(maps.Keys(nodeIDs)))
+	}
+	r.logger.Info("divided the stores", attributes...)
 	return l
 }
 

@@ -79,7 +79,9 @@ func newReader(store *storeRun, index int, description workload.Reader) (_ *read
 		return r, nil
 	}
 	r.link = link.New(link.NewModel(store.Store.Store, &r.Device), store.clock, store.selectLoop(index))
-	if r.ownClient, err = client.NewReader(store.ID, store.endpoint.newServer(store.ID, r.Device.ID, r.link)); err != nil {
+	server := store.endpoint.newServer(store.ID, r.Device.ID, r.link)
+	server.URLs = store.listReaderURLs()
+	if r.ownClient, err = client.NewReader(store.ID, server); err != nil {
 		return nil, fmt.Errorf("open %s of store %q: %w", r.name, store.ID, err)
 	}
 	r.source = r.ownClient

@@ -48,6 +48,9 @@ type run struct {
 	logger   *slog.Logger
 	abort    context.CancelCauseFunc
 	endpoint *endpoint
+	topology topology
+	// placement is nil without a PlacementPath.
+	placement *Placement
 	// assignments lists the processes of this machine. It is nil in a child.
 	assignments []assignment
 	// directory holds the files of local nodes and child processes.
@@ -63,10 +66,10 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r := &run{config: &config, logger: logger, abort: abort}
-	if r.workload, err = config.loadWorkload(); err != nil {
+	if err := r.loadFiles(); err != nil {
 		return nil, err
 	}
-	if r.assignments, err = config.listAssignments(r.workload, readDescriptorLimit()); err != nil {
+	if r.assignments, err = config.listAssignments(r.workload, r.placement, readDescriptorLimit()); err != nil {
 		return nil, err
 	}
 	if err := r.createDirectory(); err != nil {
@@ -92,12 +95,22 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 			return nil, err
 		}
 	}
+	if r.topology, err = r.endpoint.readTopology(ctx, r.assignments[0].Share.Index); err != nil {
+		return nil, err
+	}
 	return r.runWithinMemory(ctx, func() (*report.Report, error) {
 		if len(r.assignments) > 1 {
 			return r.runLoad(ctx, newChildGroup(r))
 		}
 		return r.runLoad(ctx, newGenerator(r, r.assignments[0]))
 	})
+}
+
+func (r *run) loadFiles() (err error) {
+	if r.workload, err = r.config.loadWorkload(); err == nil && r.config.PlacementPath != "" {
+		r.placement, err = readPlacement(r.config.PlacementPath)
+	}
+	return err
 }
 
 func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
@@ -171,11 +184,15 @@ func (r *run) newReport() *report.Report {
 	for _, group := range w.Groups {
 		storeCount += group.StoreCount
 	}
-	return &report.Report{Run: report.Run{
+	result := &report.Report{Run: report.Run{
 		Workload: w.Name, Seed: w.Seed, Scale: config.Scale, ConflictScope: string(config.ConflictScope), ReportNetworks: config.ReportNetworks,
 		SDKShare:  config.SDKShare,
 		DurationS: w.Duration.Seconds(), WarmupS: w.Warmup.Seconds(), ServerCount: len(config.URLs), WorkloadStoreCount: storeCount,
 	}}
+	if r.placement != nil {
+		result.Run.Placement = r.placement.GetDigest()
+	}
+	return result
 }
 
 func (r *run) createDirectory() (err error) {

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -47,7 +48,7 @@ func TestSharesCoverEveryStoreOnceAndAreBalanced(t *testing.T) {
 		isAssigned, loads := map[storeIndex]bool{}, make([]float64, generatorCount)
 		for index := range generatorCount {
 			config := Config{ConflictScope: scope, SDKShare: 1, Share: Share{GeneratorCount: generatorCount, GeneratorIndex: &index}}
-			assignments, err := config.listAssignments(w, descriptorLimit)
+			assignments, err := config.listAssignments(w, nil, descriptorLimit)
 			require.NoError(t, err)
 			for _, work := range assignments {
 				loads[index] += work.Share.EstimatedCores
@@ -62,8 +63,40 @@ func TestSharesCoverEveryStoreOnceAndAreBalanced(t *testing.T) {
 		require.Len(t, isAssigned, 5+20+107+19_868)
 		require.InEpsilon(t, slices.Min(loads), slices.Max(loads), 0.01)
 	}
-	_, err := (&Config{Share: Share{GeneratorCount: 1}}).listAssignments(w, 600)
+	_, err := (&Config{Share: Share{GeneratorCount: 1}}).listAssignments(w, nil, 600)
 	require.ErrorContains(t, err, `store "depot-0" needs 315 connections`)
+}
+
+func TestPlacementGivesEachGeneratorFewNodesAndAnEqualLoad(t *testing.T) {
+	const setCount, storePrefix = 32, "run1-"
+	w, placement := loadWorkload(t, "fleet.json", Overrides{}), &Placement{}
+	for partition := range uint64(1024) {
+		firstID := 3*(partition%setCount) + 1
+		placement.Replicas = append(placement.Replicas, []uint64{firstID, firstID + 1, firstID + 2})
+	}
+	divide := func(partCount int, groupNames ...string) [][]costedStore {
+		config := Config{ConflictScope: app.KeyScope, Share: Share{GroupNames: groupNames}}
+		return placement.divideStores(config.listStores(w), storePrefix, partCount)
+	}
+	for _, part := range divide(50, "depot") {
+		require.Len(t, part, 1)
+	}
+	isAssigned, loads := map[string]bool{}, []float64{}
+	for _, part := range divide(48, "regional", "branch", "crew") {
+		firstIDs, regionalCount := map[uint64]bool{}, 0
+		for _, store := range part {
+			isAssigned[store.Name()], firstIDs[placement.findReplicas(storePrefix + store.Name())[0]] = true, true
+			if store.Group.Name == "regional" {
+				regionalCount++
+			}
+		}
+		require.LessOrEqual(t, len(firstIDs), 2)
+		require.InDelta(t, 4, regionalCount, 2)
+		require.True(t, slices.IsSortedFunc(part, func(a, b costedStore) int { return cmp.Compare(b.load, a.load) }))
+		loads = append(loads, sumWeights(part, getLoad))
+	}
+	require.Len(t, isAssigned, 200_000-50)
+	require.InEpsilon(t, slices.Min(loads), slices.Max(loads), 0.3)
 }
 
 func TestLeanSharesOfWholeFleetFitDescriptorsAndNeedLessMemory(t *testing.T) {
@@ -71,7 +104,7 @@ func TestLeanSharesOfWholeFleetFitDescriptorsAndNeedLessMemory(t *testing.T) {
 	var heapSizes [2]float64
 	for share := range heapSizes {
 		config := Config{ConflictScope: app.KeyScope, SDKShare: float64(share), Share: Share{GeneratorCount: 50, GeneratorIndex: new(7)}}
-		assignments, err := config.listAssignments(w, 20_000)
+		assignments, err := config.listAssignments(w, nil, 20_000)
 		require.NoError(t, err)
 		deviceCount := 0
 		for _, work := range assignments {

@@ -183,8 +183,8 @@ func (c *Config) divideAmongProcesses(stores []costedStore, maxConnectionCount f
 
 // listAssignments returns the work of each process on this machine. Every machine computes
 // the same division among the generators. A store is never split, so each latency is the
-// difference of two readings of one monotonic clock.
-func (c *Config) listAssignments(w *workload.Workload, descriptorLimit int) (assignments []assignment, err error) {
+// difference of two readings of one monotonic clock. placement may be nil.
+func (c *Config) listAssignments(w *workload.Workload, placement *Placement, descriptorLimit int) (assignments []assignment, err error) {
 	stores, maxConnectionCount := c.listStores(w), float64(descriptorLimit-reservedDescriptorCount)/descriptorsPerDevice
 	for _, store := range stores {
 		if countConnections(store) > maxConnectionCount {
@@ -192,7 +192,13 @@ func (c *Config) listAssignments(w *workload.Workload, descriptorLimit int) (ass
 				store.Name(), countConnections(store), descriptorLimit)
 		}
 	}
-	for index, share := range divideStores(stores, c.GeneratorCount, getLoad) {
+	var shares [][]costedStore
+	if placement != nil {
+		shares = placement.divideStores(stores, c.StorePrefix, c.GeneratorCount)
+	} else {
+		shares = divideStores(stores, c.GeneratorCount, getLoad)
+	}
+	for index, share := range shares {
 		if c.GeneratorIndex != nil && *c.GeneratorIndex != index {
 			continue
 		}

@@ -48,9 +48,9 @@ func (g *generator) startSnapshotWorker(ctx context.Context) error {
 		}
 	})
 	deadline := time.Now().Add(timeout)
-	for index, s := range g.stores {
+	for _, s := range g.stores {
 		if s.PreloadCount >= snapshotsync.DefaultMinBacklog && !waitUntil(ctx, deadline, func() bool {
-			latest, err := g.selectNode(index).FindSnapshot(ctx, s.ID, 1)
+			latest, err := s.getAPI().FindSnapshot(ctx, s.ID, 1)
 			return err == nil && latest.Snapshot != nil
 		}) {
 			return fmt.Errorf("store %q has no snapshot within %v", s.ID, timeout)

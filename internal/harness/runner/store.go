@@ -17,7 +17,6 @@ import (
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
-	"github.com/wistera/lineal/internal/protocol/apiclient"
 )
 
 const (
@@ -42,6 +41,9 @@ type storeRun struct {
 	statistics *groupStatistics
 	recorder   *history.StoreRecorder
 	cursors    map[int]client.Cursor
+	// location is from before the devices connected. onlineCount is the number of those that do so at the start.
+	location    location
+	onlineCount int
 	// decodeCache and batchDigests are nil if each device decodes for itself.
 	decodeCache    *decoding.Cache
 	batchDigests   *history.BatchDigests
@@ -56,9 +58,13 @@ func (c *Config) sharesDecoding(source *workload.Store) bool {
 }
 
 // preloadStore generates the preloaded events and imports those that the store lacks.
-func (g *generator) preloadStore(ctx context.Context, source *workload.Store, api *apiclient.Client) (*storeRun, error) {
+func (g *generator) preloadStore(ctx context.Context, source *workload.Store) (*storeRun, error) {
 	store := app.NewStore(source, g.config.StorePrefix+source.Name(), g.config.ConflictScope)
-	importer, err := api.NewImporter(ctx, store.ID, 0)
+	nodes, err := g.locator.locateStore(ctx, store.ID)
+	if err != nil {
+		return nil, err
+	}
+	importer, err := g.endpoint.anyNodes[nodes[0]].NewImporter(ctx, store.ID, 0)
 	if err != nil {
 		return nil, fmt.Errorf("preload store %q: %w", store.ID, err)
 	}
@@ -79,7 +85,7 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 		return &storeRun{}, nil
 	}
 	s := &storeRun{
-		generator: g, Store: store, statistics: g.statistics[source.GroupIndex], cursors: preload.Cursors,
+		generator: g, Store: store, statistics: g.statistics[source.GroupIndex], cursors: preload.Cursors, location: nodes,
 		recorder: g.recorder.OpenStore(store.ID, preload.History), timeline: timeline{preloadCount: preload.History.EventCount},
 	}
 	s.firstLoopIndex = int(g.nextLoopIndex.Add(1))
@@ -94,7 +100,9 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store, ap
 		s.decodeCache = decoding.NewCache(maxCachedBlocksSize, int(min(framesSize, maxCachedFramesSize)))
 	}
 	for index := range source.Group.DeviceCount {
-		s.devices = append(s.devices, newDevice(s, index, s.selectLoop(index)))
+		if s.devices = append(s.devices, newDevice(s, index, s.selectLoop(index))); !s.devices[index].StartsOffline {
+			s.onlineCount++
+		}
 	}
 	return s, nil
 }

@@ -21,12 +21,16 @@ import (
 const (
 	// requestCount bounds the concurrent requests of a preload or of reading the logs.
 	requestCount = 64
+	// placementRequestCount is lower, because each such request makes a node ask three others.
+	placementRequestCount = 8
 	// retryTimeout is how long a request outside the load may go without progress.
 	retryTimeout = 2 * time.Minute
 	// probeTimeout bounds a request to one node, which may be paused.
-	probeTimeout  = time.Second
-	tokenLifetime = 24 * time.Hour
-	pollInterval  = 10 * time.Millisecond
+	probeTimeout = time.Second
+	// topologyTimeout allows for the handshakes of all generators with all nodes.
+	topologyTimeout = 10 * time.Second
+	tokenLifetime   = 24 * time.Hour
+	pollInterval    = 10 * time.Millisecond
 )
 
 // endpoint is the harness's own access to a cluster, outside the emulated links.
@@ -114,7 +118,7 @@ type storeStatus struct {
 	Replicas []uint64 `json:"replicas"`
 }
 
-const nodeStatusPath = "/v1/admin/node"
+const nodeStatusPath, clusterStatusPath = "/v1/admin/node", "/v1/admin/cluster"
 
 func formatStoreStatusPath(storeID string) string {
 	path := apiclient.FormatStorePath(storeID, "")
@@ -123,13 +127,13 @@ func formatStoreStatusPath(storeID string) string {
 
 // probeNodes requests path from the nodes for which isSkipped, if given, is false. A
 // node that does not answer leaves the zero value.
-func probeNodes[T any](ctx context.Context, e *endpoint, path string, isSkipped func(index int) bool) []T {
+func probeNodes[T any](ctx context.Context, e *endpoint, path string, timeout time.Duration, isSkipped func(index int) bool) []T {
 	results := make([]T, len(e.nodes))
 	var group errgroup.Group
 	for index, node := range e.nodes {
 		if isSkipped == nil || !isSkipped(index) {
 			group.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+				ctx, cancel := context.WithTimeout(ctx, timeout)
 				defer cancel()
 				return node.CallJSON(ctx, http.MethodGet, path, nil, &results[index])
 			})

@@ -1,0 +1,124 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+)
+
+// Placement is a record of a cluster's replicas, by which generators divide the stores. Each
+// generator would get another answer from a cluster whose replicas move, so they read a file.
+type Placement struct {
+	// Replicas holds the sorted node IDs of each partition.
+	Replicas [][]uint64 `json:"replicas"`
+}
+
+// RecordPlacement asks the cluster for its current placement, and writes that to path.
+func RecordPlacement(ctx context.Context, target *Target, path string) (*Placement, error) {
+	e, err := newEndpoint(target)
+	if err != nil {
+		return nil, err
+	}
+	defer e.httpClient.CloseIdleConnections()
+	// Many generators do this at the same time.
+	api := e.anyNodes[os.Getpid()%len(e.anyNodes)]
+	var layout topology
+	if err := api.CallJSON(ctx, http.MethodGet, clusterStatusPath, nil, &layout); err != nil {
+		return nil, fmt.Errorf("read the cluster's partition count: %w", err)
+	}
+	placement := &Placement{Replicas: make([][]uint64, layout.PartitionCount)}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(placementRequestCount)
+	for number, isAsked := 0, map[int]bool{}; len(isAsked) < layout.PartitionCount; number++ {
+		storeID := "placement-" + strconv.Itoa(number)
+		if partition := findPartition(storeID, layout.PartitionCount); !isAsked[partition] {
+			isAsked[partition] = true
+			group.Go(func() error {
+				var status storeStatus
+				err := api.CallJSON(ctx, http.MethodGet, formatStoreStatusPath(storeID), nil, &status)
+				placement.Replicas[partition] = status.Replicas
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("read the replicas of a partition: %w", err)
+	}
+	return placement, os.WriteFile(path, placement.encode(), 0o644)
+}
+
+func readPlacement(path string) (*Placement, error) {
+	placement := new(Placement)
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, placement)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read --placement: %w", err)
+	}
+	if len(placement.Replicas) == 0 {
+		return nil, fmt.Errorf("--placement %s lists no partition: write it with lineal-harness placement", path)
+	}
+	return placement, nil
+}
+
+func (p *Placement) encode() []byte {
+	data, _ := json.Marshal(p) // Integers cannot fail.
+	return data
+}
+
+// GetDigest identifies p. The generators of one run need the same.
+func (p *Placement) GetDigest() string { return fmt.Sprintf("%016x", xxh3.Hash(p.encode())) }
+
+// ListSets returns the distinct sets of replicas, sorted.
+func (p *Placement) ListSets() [][]uint64 {
+	return slices.CompactFunc(slices.SortedFunc(slices.Values(p.Replicas), slices.Compare), slices.Equal)
+}
+
+func (p *Placement) findReplicas(storeID string) []uint64 {
+	return p.Replicas[findPartition(storeID, len(p.Replicas))]
+}
+
+// divideStores gives each of partCount parts an equal load from consecutive replica sets, so that a
+// generator exchanges packets with few nodes. It takes and returns stores by descending load.
+func (p *Placement) divideStores(stores []costedStore, storePrefix string, partCount int) [][]costedStore {
+	type class struct{ setIndex, groupIndex int }
+	type position struct {
+		class
+		storeIndex, rank int
+	}
+	sets, storeCounts, positions := p.ListSets(), map[class]int{}, make([]position, len(stores))
+	for index, store := range stores {
+		setIndex, _ := slices.BinarySearchFunc(sets, p.findReplicas(storePrefix+store.Name()), slices.Compare)
+		storeClass := class{setIndex, store.GroupIndex}
+		positions[index] = position{storeClass, index, storeCounts[storeClass]}
+		storeCounts[storeClass]++
+	}
+	// The groups of a set are interleaved, so that every part of it gets its share of a storm and of the connections.
+	getFraction := func(at position) float64 { return (float64(at.rank) + 0.5) / float64(storeCounts[at.class]) }
+	slices.SortStableFunc(positions, func(a, b position) int {
+		if a.setIndex != b.setIndex {
+			return a.setIndex - b.setIndex
+		}
+		return cmp.Compare(getFraction(a), getFraction(b))
+	})
+	partIndexes, partLoad, precedingLoad := make([]int, len(stores)), sumWeights(stores, getLoad)/float64(partCount), 0.0
+	for _, at := range positions {
+		load := stores[at.storeIndex].load
+		partIndexes[at.storeIndex] = min(int((precedingLoad+load/2)/partLoad), partCount-1)
+		precedingLoad += load
+	}
+	parts := make([][]costedStore, partCount)
+	for index, store := range stores {
+		parts[partIndexes[index]] = append(parts[partIndexes[index]], store)
+	}
+	return parts
+}
