@@ -48,8 +48,8 @@ type Connection struct {
 	ClientID string
 	// RoundTrip is the latest measurement by heartbeat, or 0.
 	RoundTrip time.Duration
-	// FlushInterval is the time between two writes to the store's connections on this node, or 0.
-	FlushInterval time.Duration
+	// EpochLength is that of the epoch at whose end the message was read, or 0. Backend.Send sets it.
+	EpochLength time.Duration
 }
 
 // ReceiptFunc is called at most once for a push, when it no longer waits for a loop, a disk or replication. It must not

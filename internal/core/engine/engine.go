@@ -136,7 +136,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 		RebuildDelay: config.RebuildDelay, Logger: config.Logger,
 	})
 	e.Leader = leader.New(leader.Config{
-		Cluster: collaborator{e}, Sequencer: config.Sequencer, Random: random, Logger: config.Logger,
+		NodeID: config.NodeID, Cluster: collaborator{e}, Sequencer: config.Sequencer, Random: random, Logger: config.Logger,
 		KeySeed: sha256.Sum256(fmt.Append(nil, config.Secret, config.Seed, config.NodeID)),
 		Memory:  cmp.Or(config.Memory, memory.NewAccount(defaultMemorySize)), ObserveCommit: config.ObserveCommit,
 	})

@@ -28,6 +28,9 @@ type fixture struct {
 	idPrefix string
 	// commitSizes holds the number of events in each proposed commit.
 	commitSizes []int
+	// waitedLength is the epoch of the relay.
+	waitedLength  time.Duration
+	isDiskStalled bool
 }
 
 func newFixture(t *testing.T, partitionCount uint64) *fixture {
@@ -64,7 +67,7 @@ func (f *fixture) ReadStore(read *StoreRead)               { f.reads = append(f.
 
 // Flush also completes the reads, which find empty stores.
 func (f *fixture) Flush(now time.Time) {
-	for f.Leader.Flush(now); len(f.reads) > 0; f.Leader.Flush(now) {
+	for f.Leader.Flush(now); len(f.reads) > 0 && !f.isDiskStalled; f.Leader.Flush(now) {
 		f.CompleteStoreRead(now, f.reads[0])
 		f.reads = f.reads[1:]
 	}
@@ -80,7 +83,7 @@ func (f *fixture) pushEvent(id uint64, dataSize int) {
 	record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: fmt.Sprint(f.idPrefix, index), Type: "noted", Data: make([]byte, dataSize)})
 	push := &wire.Push{Chain: 1, Versions: []*wire.Version{{Index: index, Record: record}}}
 	f.receive(&peerwire.RelayMessage{Id: id, Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
-		ConnectionId: id, ClientId: "device", Message: &wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}},
+		ConnectionId: id, ClientId: "device", EpochLengthNs: int64(f.waitedLength), Message: &wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}},
 	}}})
 	f.Flush(f.now)
 }

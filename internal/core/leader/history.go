@@ -122,7 +122,7 @@ func (l *Leader) storeEpoch(now time.Time, owner *partition) *entry {
 }
 
 func (l *Leader) queueValue(now time.Time, owner *partition, value storage.Value) *entry {
-	open := l.getOpenEntry(now, now, owner, commitOverhead+len(value.Key))
+	open := l.getOpenEntry(now, owner, commitOverhead+len(value.Key), true)
 	if open.command.Values = append(open.command.Values, value); len(open.command.Values) > 1 {
 		open.resultCount-- // The values of an entry have one result together.
 	}

@@ -50,6 +50,7 @@ type Cluster interface {
 
 // Config holds the settings and collaborators of a Leader.
 type Config struct {
+	NodeID    uint64
 	Cluster   Cluster
 	Sequencer sequencer.Config
 	Random    *rand.Rand
@@ -84,8 +85,7 @@ type Leader struct {
 	partitions      map[uint64]*partition
 	dirtyPartitions []*partition
 	retryTime       time.Time
-	interval        time.Duration
-	quietBatcher    batcher
+	round           round
 	unappliedSize   int
 	eventMemory     *memory.Use
 	stateMemory     stateMemory
@@ -99,7 +99,6 @@ type Leader struct {
 
 	dirtyStores []*store
 	timers      timerHeap
-	deferred    deferredFlushes
 
 	queuedReads      []*StoreRead
 	runningReadCount int
@@ -140,13 +139,11 @@ func (l *Leader) Flush(now time.Time) {
 		l.timers.setDeadline(due, time.Time{})
 		l.markStoreDirty(due)
 	}
-	l.releaseDeferredFlushes(now)
 	l.releaseIdleState()
-	// A failure of one store marks the others of its partition.
-	for index := 0; index < len(l.dirtyStores); index++ {
-		l.flushStore(now, l.dirtyStores[index])
-	}
-	l.dirtyStores = truncate(l.dirtyStores)
+	// These flushes may start reads, for which the round waits.
+	l.flushStores(now)
+	l.closeRoundIfDue(now)
+	l.flushStores(now)
 	l.flushPartitions(now)
 	l.startStoreReads()
 	for _, dirty := range l.dirtySessions {
@@ -155,9 +152,17 @@ func (l *Leader) Flush(now time.Time) {
 	l.dirtySessions = truncate(l.dirtySessions)
 }
 
+func (l *Leader) flushStores(now time.Time) {
+	// A failure of one store marks the others of its partition.
+	for index := 0; index < len(l.dirtyStores); index++ {
+		l.flushStore(now, l.dirtyStores[index])
+	}
+	l.dirtyStores = truncate(l.dirtyStores)
+}
+
 // Deadline returns when Flush must be called without further input, or the zero time.
 func (l *Leader) Deadline() time.Time {
-	earliest := deadline.Earliest(l.sessionCheckTime, l.retryTime, l.deferred.dueTime)
+	earliest := deadline.Earliest(l.sessionCheckTime, l.retryTime, l.round.dueTime)
 	if len(l.timers) > 0 {
 		earliest = deadline.Earliest(earliest, l.timers[0].deadline)
 	}

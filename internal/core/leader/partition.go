@@ -52,7 +52,6 @@ type partition struct {
 	// entries holds the unapplied entries, oldest first, of which proposedCount are in the Raft log.
 	entries       []*entry
 	proposedCount int
-	batcher       batcher
 	changes       *changeLog
 
 	unstartedReads []*request
@@ -66,8 +65,8 @@ type entry struct {
 	command   storage.Command
 	size      int
 	startTime time.Time
-	// dueTime is when the entry is proposed, unless a later entry follows it before.
-	dueTime      time.Time
+	// isUrgent exempts the entry from waiting for the end of the round.
+	isUrgent     bool
 	proposalTime time.Time
 	// resultCount counts the commits and deletions that are not applied yet.
 	resultCount int
@@ -160,16 +159,15 @@ func (l *Leader) failPartition(failed *partition) {
 	l.detachAll(failed)
 }
 
-// getOpenEntry returns an unproposed entry to which the caller adds one result of the
-// given size, and which is proposed by dueTime.
-func (l *Leader) getOpenEntry(now, dueTime time.Time, owner *partition, size int) *entry {
+// getOpenEntry returns an unproposed entry to which the caller adds one result of the given size.
+func (l *Leader) getOpenEntry(now time.Time, owner *partition, size int, isUrgent bool) *entry {
 	// An entry's deletions are applied after its commits, so they close the entry.
 	count := len(owner.entries)
 	if count == owner.proposedCount || owner.entries[count-1].size >= targetEntrySize || len(owner.entries[count-1].command.DeletedStores) > 0 {
 		owner.entries = append(owner.entries, &entry{command: storage.Command{Term: owner.term}, startTime: now})
 	}
 	open := owner.entries[len(owner.entries)-1]
-	open.dueTime = deadline.Earliest(open.dueTime, dueTime)
+	open.isUrgent = open.isUrgent || isUrgent
 	open.resultCount++
 	open.size += size
 	l.unappliedSize += size
@@ -178,14 +176,12 @@ func (l *Leader) getOpenEntry(now, dueTime time.Time, owner *partition, size int
 }
 
 func (l *Leader) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
-	// The partition's next batch may have begun since a deferred flush became due.
-	dueTime := now.Add(max(deadline.Earliest(target.flushTime, target.partition.batcher.dueTime).Sub(now), 0))
-	open := l.getOpenEntry(now, dueTime, target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)))
+	open := l.getOpenEntry(now, target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)), false)
 	open.command.Commits = append(open.command.Commits, storage.StoreCommit{StoreID: target.id, Commit: commit})
 }
 
 func (l *Leader) queueDeletion(now time.Time, owner *partition, storeID string) {
-	open := l.getOpenEntry(now, now, owner, commitOverhead)
+	open := l.getOpenEntry(now, owner, commitOverhead, true)
 	open.command.DeletedStores = append(open.command.DeletedStores, storeID)
 }
 
@@ -213,8 +209,7 @@ func (l *Leader) flushPartitions(now time.Time) {
 		for ; target.proposedCount < len(target.entries) && !target.isFailed; target.proposedCount++ {
 			next := target.entries[target.proposedCount]
 			isLast := target.proposedCount == len(target.entries)-1
-			if isLast && now.Before(next.dueTime) {
-				l.retryTime = deadline.Earliest(l.retryTime, next.dueTime)
+			if isLast && l.round.isOpen() && !next.isUrgent {
 				return false
 			}
 			if !l.config.Cluster.Propose(target.id, target.term, storage.EncodeCommand(next.command)) {

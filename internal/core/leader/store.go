@@ -25,8 +25,8 @@ type store struct {
 	deadline      time.Time
 	timerIndex    int
 	eventRate     rateMeter
-	// flushTime is set while the flush of the sequencer's input is deferred.
-	flushTime time.Time
+	// isDeferred means that the flush of the sequencer's input waits for the end of the round.
+	isDeferred bool
 
 	// head is confirmed. Until hasHead, the store has no sequencer and its subscribers have no reset.
 	head               eventlog.Cursor
@@ -117,7 +117,7 @@ func (s *store) findSubscription(nodeID uint64) *subscription {
 }
 
 func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
-	l.scheduleProposal(now, source.store.partition, time.Duration(input.GetFlushIntervalNs()))
+	l.round.recordInput(now, time.Duration(input.GetEpochLengthNs()), source.attachment.session.nodeID == l.config.NodeID)
 	target, origin := source.store, source.getOrigin(input.GetConnectionId())
 	if target.partition.isClosing() {
 		return
@@ -151,7 +151,7 @@ func (l *Leader) sequenceDeviceInput(now time.Time, source *subscription, input 
 		l.startSequencer(source.store)
 	}
 	source.store.sequencer.Receive(now, origin, input.GetClientId(), time.Duration(input.GetRoundTripNs()), input.GetMessage())
-	l.scheduleFlush(now, source.store)
+	l.scheduleFlush(source.store)
 }
 
 func (l *Leader) disconnectOrigin(target *store, origin sequencer.Origin) {
@@ -189,7 +189,7 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 		target.sequencer.SetSlowLinks(now.Before(l.slowLinksEndTime))
 		l.dispatchEffects(now, target, target.sequencer.Flush(now))
 	}
-	target.flushTime = time.Time{}
+	target.isDeferred = false
 	l.flushReceipts(target, target.isReading && !wasReading)
 	l.sendResets(target)
 	if target.sequencer != nil && target.sequencer.IsIdle() {

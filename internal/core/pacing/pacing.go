@@ -1,6 +1,6 @@
-// Package pacing derives two values from a node's load: the interval for which live
+// Package pacing derives two values from a node's load: the length of the epochs in which live
 // work is batched, and the budget of processor time for all other work.
-// journal/scheduler.md has the measurements behind its constants.
+// journal/epochs.md and journal/scheduler.md have the measurements behind its constants.
 //
 // The package does no I/O and reads no clock. A Controller is not safe for concurrent use.
 package pacing
@@ -12,9 +12,11 @@ const Period = 100 * time.Millisecond
 
 // Load holds the measurements of one period.
 type Load struct {
-	Duration time.Duration
-	// PacketCount counts the writes to devices and peers, and the reads from devices.
-	PacketCount int
+	Duration  time.Duration
+	CoreCount int
+	// LiveTime is the sum of the durations of reads from devices, iterations of the node's loop and flushes.
+	// It includes their preemptions. LoopTime is the part of the iterations.
+	LiveTime, LoopTime time.Duration
 	// CPUTime is that of the whole process.
 	CPUTime time.Duration
 	// SchedulingDelay is the mean wait for a processor, whether the cause is this
@@ -24,6 +26,8 @@ type Load struct {
 	NetworkDelay time.Duration
 	// LoopDelay is the mean time for which an input waits until the running iteration of the node's loop ends.
 	LoopDelay time.Duration
+	// FlushDelay is the mean time for which a feed that is due waits for its flush.
+	FlushDelay time.Duration
 	// DeviceRoundTrip is the mean over the node's devices.
 	DeviceRoundTrip time.Duration
 	// IsBudgetExhausted means that background work has mostly waited for the budget.
@@ -32,8 +36,7 @@ type Load struct {
 
 // Controller is the state of one node.
 type Controller struct {
-	interval intervalController
-	budget   budgetController
+	budget budgetController
 }
 
 // NewController returns the Controller of an idle node.
@@ -46,12 +49,8 @@ func NewController(coreCount int) *Controller {
 
 // Update takes the latest period.
 func (c *Controller) Update(load Load) {
-	c.interval.update(load)
 	c.budget.update(load)
 }
-
-// GetInterval returns the time for which proposals and flushes collect events.
-func (c *Controller) GetInterval() time.Duration { return c.interval.value }
 
 // GetBudget returns the number of cores that background work may use.
 func (c *Controller) GetBudget() float64 { return c.budget.value }

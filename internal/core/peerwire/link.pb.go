@@ -890,10 +890,10 @@ type DeviceInput struct {
 	ClientId     string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	RoundTripNs  int64                  `protobuf:"varint,3,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
 	Message      *wire.ClientMessage    `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
-	// The time between two writes to the store's connections on the sending node.
-	FlushIntervalNs int64 `protobuf:"varint,5,opt,name=flush_interval_ns,json=flushIntervalNs,proto3" json:"flush_interval_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The length of the epoch for whose end the message has waited on the sending node, or 0.
+	EpochLengthNs int64 `protobuf:"varint,5,opt,name=epoch_length_ns,json=epochLengthNs,proto3" json:"epoch_length_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeviceInput) Reset() {
@@ -954,9 +954,9 @@ func (x *DeviceInput) GetMessage() *wire.ClientMessage {
 	return nil
 }
 
-func (x *DeviceInput) GetFlushIntervalNs() int64 {
+func (x *DeviceInput) GetEpochLengthNs() int64 {
 	if x != nil {
-		return x.FlushIntervalNs
+		return x.EpochLengthNs
 	}
 	return 0
 }
@@ -1636,13 +1636,13 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"K\n" +
 	"\tSubscribe\x12#\n" +
 	"\rattachment_id\x18\x01 \x01(\x04R\fattachmentId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xd3\x01\n" +
+	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xcf\x01\n" +
 	"\vDeviceInput\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x122\n" +
-	"\amessage\x18\x04 \x01(\v2\x18.lineal.v1.ClientMessageR\amessage\x12*\n" +
-	"\x11flush_interval_ns\x18\x05 \x01(\x03R\x0fflushIntervalNs\"g\n" +
+	"\amessage\x18\x04 \x01(\v2\x18.lineal.v1.ClientMessageR\amessage\x12&\n" +
+	"\x0fepoch_length_ns\x18\x05 \x01(\x03R\repochLengthNs\"g\n" +
 	"\fDeviceOutput\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x122\n" +
 	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\xee\x02\n" +

@@ -855,8 +855,8 @@ func (m *DeviceInput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FlushIntervalNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlushIntervalNs))
+	if m.EpochLengthNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochLengthNs))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1927,8 +1927,8 @@ func (m *DeviceInput) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FlushIntervalNs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FlushIntervalNs))
+	if m.EpochLengthNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochLengthNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4008,9 +4008,9 @@ func (m *DeviceInput) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FlushIntervalNs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochLengthNs", wireType)
 			}
-			m.FlushIntervalNs = 0
+			m.EpochLengthNs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4020,7 +4020,7 @@ func (m *DeviceInput) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FlushIntervalNs |= int64(b&0x7F) << shift
+				m.EpochLengthNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -195,7 +195,7 @@ func (r *Relay) Send(storeID string, connection backend.Connection, message *wir
 	if current := r.subscriptions[storeID]; current != nil && current.isEstablished {
 		r.send(current.route.link, &peerwire.RelayMessage{Id: current.id, ReceiptId: r.requestReceipt(current.route, onReceipt), Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
 			ConnectionId: connection.ID, ClientId: connection.ClientID, Message: message,
-			RoundTripNs: int64(connection.RoundTrip), FlushIntervalNs: int64(connection.FlushInterval),
+			RoundTripNs: int64(connection.RoundTrip), EpochLengthNs: int64(connection.EpochLength),
 		}}})
 	} else if onReceipt != nil {
 		onReceipt(false)

@@ -156,10 +156,12 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 		if push := message.GetPush(); push != nil {
 			push.Order = c.hello.GetOrder()
 		}
-		c.node.relay.Send(c.feed.store.id, backend.Connection{ID: c.id, ClientID: c.device.clientID, RoundTrip: c.roundTrip}, message, nil)
-		c.node.requestFlush()
+		c.node.sendToLeader(c.feed.store.id, backend.Connection{ID: c.id, ClientID: c.device.clientID, RoundTrip: c.roundTrip}, message)
 	}
 }
+
+// OnOffer implements delivery.Sink. The node reads every replay at once.
+func (*connection) OnOffer(*wire.Offer) {}
 
 // AcceptsStructure implements delivery.Sink. Half of the connections stand for a released SDK.
 func (c *connection) AcceptsStructure() bool { return c.id%2 == 0 }

@@ -39,6 +39,7 @@ func (n *nodeProcess) acquireFeed(store *store) *feed {
 func (f *feed) removeConnection(removed *connection) {
 	f.state.Remove(removed.id)
 	f.connections = slices.DeleteFunc(f.connections, func(other *connection) bool { return other == removed })
+	f.node.readInputs(0)
 	f.node.relay.Disconnect(f.store.id, removed.id)
 	if len(f.connections) == 0 {
 		delete(f.node.feeds, f.store)
@@ -81,7 +82,7 @@ func (f *feed) closeConnections() {
 
 func (f *feed) requestFlush() {
 	w := f.node.world
-	f.flushTimer.fireWithin(w.drawDuration(0, w.scenario.maxFeedDelay+f.node.pacer.GetInterval()))
+	f.flushTimer.fireWithin(w.drawDuration(0, w.scenario.maxFeedDelay+f.node.epochs.GetLength()))
 }
 
 func (f *feed) flush() {

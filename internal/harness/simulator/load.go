@@ -1,30 +1,63 @@
 package simulator
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/pacing"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 const (
 	// loadedSeedDivisor selects the seeds in which nodes also serve many stores that are not simulated.
 	loadedSeedDivisor = 7
-	maxPacketCount    = 5000
-	maxNetworkDelay   = 80 * time.Millisecond
+	maxNetworkDelay   = 400 * time.Millisecond
 )
 
 func (w *world) isLoaded() bool { return w.result.Seed%loadedSeedDivisor == loadedSeedDivisor-1 }
 
-// scheduleLoad varies the node's interval over its whole range until the faults end.
+// scheduleLoad varies the length of the node's epochs over its whole range until the faults end.
 func (n *nodeProcess) scheduleLoad() {
 	w := n.world
 	n.schedule(pacing.Period, func() {
-		load := pacing.Load{Duration: pacing.Period}
+		load := pacing.Load{Duration: pacing.Period, CoreCount: 1}
 		if !w.isCalm {
-			load.PacketCount, load.NetworkDelay = w.drawInt(0, maxPacketCount), w.drawDuration(0, maxNetworkDelay)
+			load.LiveTime, load.NetworkDelay = w.drawDuration(0, pacing.Period), w.drawDuration(0, maxNetworkDelay)
 		}
-		n.pacer.Update(load)
-		n.state.Leader.SetInterval(n.pacer.GetInterval())
+		n.epochs.Update(load)
+		n.state.Leader.SetEpochLength(n.epochs.GetLength())
 		n.scheduleLoad()
 	})
+}
+
+// scheduleEpochEnd follows the node's own clock, which the faults skew.
+func (n *nodeProcess) scheduleEpochEnd() {
+	length := n.epochs.GetLength()
+	n.schedule(pacing.GetEpochDelay(n.readClock(), cmp.Or(length, pacing.Period)), func() {
+		if n.readInputs(length); length > 0 {
+			n.state.Leader.EndEpoch(n.readClock())
+			n.requestFlush()
+		}
+		n.scheduleEpochEnd()
+	})
+}
+
+// sendToLeader keeps a push until the end of the epoch, as the device's socket does.
+func (n *nodeProcess) sendToLeader(storeID string, connection backend.Connection, message *wire.ClientMessage) {
+	n.unreadInputs = append(n.unreadInputs, func(epochLength time.Duration) {
+		connection.EpochLength = epochLength
+		n.relay.Send(storeID, connection, message, nil)
+		n.requestFlush()
+	})
+	if n.epochs.GetLength() == 0 || message.GetReplay() != nil {
+		n.readInputs(0)
+	}
+}
+
+func (n *nodeProcess) readInputs(epochLength time.Duration) {
+	for _, read := range n.unreadInputs {
+		read(epochLength)
+	}
+	n.unreadInputs = nil
 }

@@ -70,15 +70,17 @@ type node struct {
 type nodeProcess struct {
 	eraser *storage.Eraser
 	process
-	world          *world
-	node           *node
-	name           string
-	db             *storage.DB
-	state          *engine.Engine
-	relay          *relay.Relay
-	counters       sequencer.Counters
-	flushTimer     timer
-	pacer          *pacing.Controller
+	world      *world
+	node       *node
+	name       string
+	db         *storage.DB
+	state      *engine.Engine
+	relay      *relay.Relay
+	counters   sequencer.Counters
+	flushTimer timer
+	epochs     pacing.EpochController
+	// unreadInputs holds the messages from devices that wait for the end of the epoch.
+	unreadInputs   []func(epochLength time.Duration)
 	healthState    health.State
 	hasFailedDisk  bool
 	feeds          map[*store]*feed
@@ -100,7 +102,7 @@ func (n *node) run(db *storage.DB, member startup.Member) error {
 	w := n.world
 	p := &nodeProcess{
 		process: process{scheduler: &w.scheduler}, world: w, node: n, name: n.name, db: db,
-		feeds: map[*store]*feed{}, resultHandlers: map[uint64]func(placement.Result){}, pacer: pacing.NewController(1),
+		feeds: map[*store]*feed{}, resultHandlers: map[uint64]func(placement.Result){},
 	}
 	if err := p.openEngine(member); err != nil {
 		return err
@@ -114,6 +116,7 @@ func (n *node) run(db *storage.DB, member startup.Member) error {
 	p.searchCluster(member)
 	if w.isLoaded() {
 		p.scheduleLoad()
+		p.scheduleEpochEnd()
 	}
 	return nil
 }
@@ -197,7 +200,7 @@ func (n *nodeProcess) handleDiskError(err error) {
 }
 
 func (n *nodeProcess) requestFlush() {
-	n.flushTimer.fireWithin(n.world.drawDuration(0, n.world.scenario.maxLoopDelay+pacing.GetIterationInterval(n.pacer.GetInterval())))
+	n.flushTimer.fireWithin(n.world.drawDuration(0, n.world.scenario.maxLoopDelay))
 }
 
 func (n *nodeProcess) flush() {

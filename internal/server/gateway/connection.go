@@ -42,6 +42,7 @@ var errDisconnected = errors.New("disconnected")
 type connection struct {
 	gateway     *Gateway
 	socket      socket
+	input       input
 	websocket   *gws.Conn
 	reservation memory.Reservation
 	// anonymous lists the connection until it has shown a token.
@@ -94,7 +95,6 @@ type connection struct {
 func (c *connection) Send(prefix, suffix []byte) {
 	c.allowForTransfer(len(prefix) + len(suffix))
 	c.socket.sendFrame(binaryFrame, prefix, suffix)
-	c.gateway.scheduler.RecordPacket()
 	c.gateway.metrics.sentEnvelopes.Inc()
 	c.gateway.metrics.sentBytes.Add(float64(len(prefix) + len(suffix)))
 }
@@ -136,14 +136,6 @@ func (c *connection) fail(err error) {
 	if cancel := c.cancelHandshake.Load(); cancel != nil {
 		(*cancel)()
 	}
-}
-
-func (c *connection) runReader() {
-	var err error
-	for err == nil {
-		err = c.readEnvelope(wire.MaxClientEnvelopeSize, idleTimeout, c.handleMessage)
-	}
-	c.finish(err)
 }
 
 // finish releases the connection. Only the reader calls it.
@@ -188,6 +180,7 @@ func (c *connection) handleMessage(message *wire.ClientMessage, size int) error 
 	case *wire.ClientMessage_Push:
 		return c.forward(message, body.Push.GetChain(), size)
 	case *wire.ClientMessage_Replay:
+		c.input.recordReplay(body.Replay)
 		return c.forward(message, body.Replay.GetChain(), size)
 	case *wire.ClientMessage_Structured:
 		return c.handleStructured(body.Structured)
@@ -262,9 +255,7 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 		wire.RefuseVersions(message, c.writableTypes.CheckType)
 	}
 	c.hasForwarded, c.lastChain = true, max(c.lastChain, chain)
-	c.gateway.backend.Send(c.feed.storeID, backend.Connection{
-		ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip, FlushInterval: time.Duration(c.feed.interval.Load()),
-	}, message, nil)
+	c.gateway.backend.Send(c.feed.storeID, backend.Connection{ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip}, message, nil)
 	return nil
 }
 

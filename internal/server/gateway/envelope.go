@@ -43,7 +43,6 @@ func (c *connection) readEnvelope(maxSize int, timeout time.Duration, handle fun
 	if err != nil {
 		return errDisconnected
 	}
-	c.gateway.scheduler.RecordPacket()
 	if opcode != gws.OpcodeBinary {
 		return fmt.Errorf("received a text message, expected a binary one: %w", eventlog.ErrInvalid)
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +29,7 @@ type feed struct {
 	// referenceCount and unsubscribe are guarded by Gateway.mutex.
 	referenceCount int
 	unsubscribe    func()
-	// interval, in nanoseconds, and isCostly follow from cost.
-	interval atomic.Int64
+	// isCostly follows from cost.
 	isCostly atomic.Bool
 
 	freshMarks, polledMarks markCache
@@ -48,7 +48,9 @@ type feed struct {
 		hasCommit bool
 		// isFlushing means that a flush will look at the inbox without further action.
 		isFlushing bool
-		schedule   delivery.FlushSchedule
+		// claimTime is when input was found to be due, or zero.
+		claimTime time.Time
+		schedule  delivery.FlushSchedule
 		// Moving a pending timer forward makes the runtime scan all timers, so heartbeats have their own.
 		inputTimer, heartbeatTimer feedTimer
 
@@ -174,8 +176,10 @@ func (f *feed) scheduleFlush() {
 // timer. It requires f.inbox.mutex.
 func (f *feed) claimDueInput() bool {
 	inbox := &f.inbox
-	dueTime := inbox.schedule.GetDueTime(inbox.hasCommit)
-	if inbox.isFlushing = time.Until(dueTime) <= 0; !inbox.isFlushing {
+	now, dueTime := time.Now(), inbox.schedule.GetDueTime(inbox.hasCommit)
+	if inbox.isFlushing = !now.Before(dueTime); inbox.isFlushing {
+		inbox.claimTime = now
+	} else {
 		inbox.inputTimer.set(dueTime, f)
 	}
 	return inbox.isFlushing
@@ -215,14 +219,15 @@ func (f *feed) flush() {
 func (f *feed) flushOnce() (isDue bool) {
 	inbox := &f.inbox
 	inbox.mutex.Lock()
-	input, err := inbox.input, inbox.err
+	input, err, claimTime := inbox.input, inbox.err, inbox.claimTime
+	inbox.claimTime = time.Time{}
 	inbox.input, inbox.hasCommit, inbox.isFlushing = delivery.Input{IsStale: input.IsStale, Key: input.Key}, false, true
 	inbox.memory.release()
 	inbox.mutex.Unlock()
 
 	start := time.Now()
 	if err == nil {
-		input.MinMargin = pacing.GetMinMargin(f.gateway.scheduler.GetInterval())
+		input.MinMargin = pacing.GetMinMargin(f.gateway.scheduler.GetEpochLength())
 		f.state.SetHeadAge(f.gateway.getHeadAge(start))
 		if err = f.state.Flush(start, input); err != nil {
 			f.gateway.config.Logger.Error("feed received an inconsistent update", "store_id", f.storeID, "error", err)
@@ -237,17 +242,17 @@ func (f *feed) flushOnce() (isDue bool) {
 	f.notifyWaiters()
 	duration := time.Since(start)
 	f.gateway.metrics.flushDuration.Observe(duration.Seconds())
+	f.gateway.scheduler.RecordFlush(start.Sub(cmp.Or(claimTime, start)), duration)
 	var interval time.Duration
 	if len(input.Updates) > 0 {
 		f.cost.RecordFlush(duration)
 		f.isCostly.Store(f.cost.IsHigh())
-		interval = f.cost.ChooseInterval(f.gateway.scheduler.GetInterval())
+		interval = f.cost.ChooseInterval(f.gateway.scheduler.GetEpochLength())
 	}
 
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	if len(input.Updates) > 0 {
-		f.interval.Store(int64(interval))
 		inbox.schedule.RecordFlush(start, interval)
 	}
 	if len(inbox.input.Updates)+len(inbox.input.Messages) > 0 || inbox.input.IsStale != input.IsStale || inbox.err != nil {

@@ -2,8 +2,8 @@
 // their stores.
 //
 // Each store with a client on this node has one feed, which holds the node's
-// only subscription to it. A feed has no goroutine between flushes, and a live
-// connection has only its reader. A flush never waits for a socket: a connection
+// only subscription to it. A feed has no goroutine between flushes, and a
+// connection has one only while it has input. A flush never waits for a socket: a connection
 // that cannot keep up falls back to its cursor and reads blocks.
 //
 // Locks are taken in the order feed.mutex, Gateway.mutex, feed.inbox.mutex, and
@@ -11,7 +11,6 @@
 package gateway
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -61,6 +60,7 @@ type Gateway struct {
 	upgrader   *gws.Upgrader
 	log        *logread.Reader
 	scheduler  *scheduler.Scheduler
+	poller     *rawsocket.Poller
 	gate       *admission.Gate
 	limiter    *admission.PushLimiter
 	streams    delivery.StreamPool
@@ -100,7 +100,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 		memory:    addMemoryUses(config.Memory),
 	}
 	g.config.MaxConnectionCount = config.getMaxConnectionCount(g.memory.connections.GetMaxSize())
-	g.flushes.maxWorkerCount = coreCount
+	g.flushes.maxWorkerCount, g.poller = coreCount, rawsocket.NewPoller(g.scheduler.RecordRead)
 	g.moveGrants = rate.NewLimiter(rate.Limit(moveRatePerCore*coreCount), moveRatePerCore*coreCount)
 	g.log = logread.New(cluster, g.scheduler, config.Memory, 0)
 	g.lendMemoryToCache()
@@ -164,8 +164,8 @@ func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		g.refuseUpgrade(response, http.StatusBadRequest, wire.CodeInvalidRequest, "WebSocket requires HTTP/1.1")
 		return
 	}
-	accepted.socket.open(conn, accepted)
-	if accepted.websocket, err = g.upgrader.UpgradeFromConn(&accepted.socket, bufio.NewReaderSize(rawsocket.NewReader(conn), readBufferSize), request); err != nil {
+	accepted.openSocket(conn)
+	if accepted.websocket, err = g.upgrader.UpgradeFromConn(&accepted.socket, accepted.input.reader, request); err != nil {
 		g.removeConnection(accepted)
 		return
 	}
@@ -280,6 +280,7 @@ func (g *Gateway) Drain(ctx context.Context, period time.Duration) {
 // Close ends all connections and followers. It returns when no connection uses the backend.
 func (g *Gateway) Close() {
 	defer g.scheduler.Close()
+	defer g.poller.Close()
 	for _, closed := range g.startDrain() {
 		closed.fail(errDraining)
 		closed.socket.abort()

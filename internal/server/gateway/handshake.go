@@ -83,7 +83,7 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
 	attempt := admission.Attempt{StoreID: storeID, ClientID: hello.GetClientId(), Token: hello.GetToken(), Host: host}
 	now := time.Now()
-	g.gate.SetShare(now, pacing.GetConnectionShare(g.scheduler.GetInterval()))
+	g.gate.SetShare(now, pacing.GetConnectionShare(g.scheduler.GetEpochLength()))
 	if retryAfter := g.gate.Admit(now, attempt); retryAfter > 0 {
 		return &refusal{code: wire.CodeOverloaded, reason: "too many devices are connecting", retryAfter: retryAfter}
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,11 +9,6 @@ import (
 
 	"github.com/wistera/lineal/internal/core/pacing"
 )
-
-type congestedPeers struct{ writeCount atomic.Uint64 }
-
-func (*congestedPeers) GetQueueDelay() time.Duration { return 10 * time.Millisecond }
-func (p *congestedPeers) CountWrites() uint64        { return p.writeCount.Add(100_000) }
 
 func TestBusyNodeRepeatsMostRedirects(t *testing.T) {
 	f := startFixture(t, Config{Steering: fixedSteering{replicaURL: "http://replica.test"}})
@@ -31,8 +25,12 @@ func TestBusyNodeRepeatsMostRedirects(t *testing.T) {
 		return count
 	}
 	require.Zero(t, countRedirects(true), "an idle node")
-	f.gateway.scheduler.SetPeers(&congestedPeers{})
-	require.Eventually(t, func() bool { return f.gateway.scheduler.GetInterval() >= pacing.BusyInterval }, time.Minute, time.Millisecond)
+	f.gateway.scheduler.Observe(func(load pacing.Load) {
+		for range 100 * load.CoreCount {
+			f.gateway.scheduler.RecordFlush(0, load.Duration/100)
+		}
+	})
+	require.Eventually(t, func() bool { return f.gateway.scheduler.GetEpochLength() >= pacing.BusyEpochLength }, time.Minute, time.Millisecond)
 	require.Zero(t, countRedirects(false), "a device that cannot reach the replicas")
 	count := countRedirects(true)
 	require.Greater(t, count, deviceCount/2)

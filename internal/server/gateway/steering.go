@@ -102,7 +102,7 @@ func (c *connection) checkSteering(hello *wire.Hello) error {
 // shouldRepeatRedirect reports whether to steer a device that declines redirects, usually because
 // one has failed. Relaying its store costs a large cluster many times what a replica pays.
 func (g *Gateway) shouldRepeatRedirect(hello *wire.Hello) bool {
-	return hello.GetAcceptsRepeatedRedirect() && g.scheduler.GetInterval() >= pacing.BusyInterval && rand.Float64() >= unsteeredShare
+	return hello.GetAcceptsRepeatedRedirect() && g.scheduler.GetEpochLength() >= pacing.BusyEpochLength && rand.Float64() >= unsteeredShare
 }
 
 func (c *connection) allowsURL(url string) bool {

@@ -49,6 +49,7 @@ func (b *Backend) NewConnectionID() uint64 { return b.lastID.Add(1) }
 
 // Send implements backend.Backend.
 func (b *Backend) Send(storeID string, connection backend.Connection, message *wire.ClientMessage, onReceipt backend.ReceiptFunc) {
+	connection.EpochLength = time.Duration(b.loop.inbox.pollLength.Load())
 	b.loop.inbox.addOrMarkLoss(storeID, func(time.Time) { b.loop.engine.Relay.Send(storeID, connection, message, onReceipt) }, message.SizeVT(), func() input {
 		return func(time.Time) { b.loop.engine.Relay.Resubscribe(storeID) }
 	})

@@ -2,22 +2,26 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// inputOverhead is charged for each input from a peer or a device, besides its payload.
-const inputOverhead = 256
+const (
+	// inputOverhead is charged for each input from a peer or a device, besides its payload.
+	inputOverhead = 256
+	// From maxPolledSize, the loop works on the messages of a poll while that continues.
+	maxPolledSize = 256 << 10
+)
 
 // input runs in an iteration of the loop, which owns the engine.
 type input func(now time.Time)
 
 // inbox is the queue of the loop. The loop takes all inputs at once, so batches
-// grow with the load. Messages from devices, which are many and small, also wait for the
-// iteration interval. Other input is a step of a commit, which would wait several times.
+// grow with the load. The messages that a poll of the devices finds cause one iteration, at its end.
 type inbox struct {
 	wake chan struct{}
-	// deviceTimer ends the wait of messages from devices.
-	deviceTimer *time.Timer
+	// pollLength is the length of the epoch whose poll is running, in nanoseconds, or 0.
+	pollLength atomic.Int64
 	// iterations is set before any input can arrive from a peer, a device or a disk.
 	iterations *iterationRunner
 	// maxSize bounds the bytes from peers and devices that wait for the loop.
@@ -36,7 +40,6 @@ type inbox struct {
 
 func newInbox(maxSize int) *inbox {
 	created := &inbox{maxSize: maxSize, wake: make(chan struct{}, 1), lossyStores: map[string]struct{}{}}
-	created.deviceTimer = time.NewTimer(0)
 	created.hasRoom.L = &created.mutex
 	return created
 }
@@ -70,10 +73,7 @@ func (i *inbox) addBlocking(added input, size int) {
 // It may run an iteration.
 func (i *inbox) addOrMarkLoss(storeID string, added input, size int, newMarker func() input) {
 	i.mutex.Lock()
-	if delay := time.Duration(i.iterations.interval.Load()); i.size < i.maxSize && delay > 0 && !i.isClosed {
-		if len(i.inputs) == 0 {
-			i.deviceTimer.Reset(delay)
-		}
+	if i.pollLength.Load() > 0 && i.size < min(maxPolledSize, i.maxSize/4) && !i.isClosed {
 		i.inputs, i.size = append(i.inputs, added), i.size+size+inputOverhead
 		i.mutex.Unlock()
 	} else if i.size < i.maxSize {
@@ -84,6 +84,15 @@ func (i *inbox) addOrMarkLoss(storeID string, added input, size int, newMarker f
 	} else {
 		i.mutex.Unlock()
 	}
+}
+
+// beginPoll makes messages from devices wait for endPoll.
+func (i *inbox) beginPoll(epochLength time.Duration) { i.pollLength.Store(int64(epochLength)) }
+
+// endPoll queues last after those messages, and may run an iteration.
+func (i *inbox) endPoll(last input) {
+	i.pollLength.Store(0)
+	i.addAndRun(last)
 }
 
 // appendAndUnlock reports whether the caller must cause an iteration.
@@ -119,7 +128,6 @@ func (i *inbox) take(spare []input) []input {
 	defer i.mutex.Unlock()
 	inputs := i.inputs
 	i.inputs, i.size, i.isDue = spare[:0], 0, false
-	i.deviceTimer.Stop()
 	clear(i.lossyStores)
 	i.hasRoom.Broadcast()
 	return inputs

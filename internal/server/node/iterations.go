@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/wistera/lineal/internal/core/pacing"
 )
 
 const (
@@ -23,8 +21,6 @@ const (
 // to the loop's own goroutine, whose batches grow. See journal/fan-out.md.
 type iterationRunner struct {
 	isBusy atomic.Bool
-	// interval is the least time between the starts of two iterations of a busy loop, in nanoseconds.
-	interval atomic.Int64
 
 	mutex       sync.Mutex
 	resume      func() (struct{}, bool)
@@ -56,26 +52,16 @@ func (r *iterationRunner) recordIteration(now time.Time, duration time.Duration)
 	}
 }
 
-// isSpaced reports whether all input waits for the interval. In a large cluster, each peer's
-// message would otherwise cause an iteration, and that further messages.
-func (r *iterationRunner) isSpaced() bool {
-	return r.isBusy.Load() || time.Duration(r.interval.Load()) >= pacing.GetIterationInterval(pacing.OverloadInterval)
-}
-
-// run waits for a running iteration, runs the next, and returns when another may start.
+// run waits for a running iteration, and runs the next.
 func (r *iterationRunner) run() {
-	start := time.Now()
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.resume()
-	r.mutex.Unlock()
-	if r.isSpaced() {
-		time.Sleep(time.Duration(r.interval.Load()) - time.Since(start))
-	}
 }
 
 // tryRun runs an iteration unless one is running or the loop is busy. The caller must hold no lock.
 func (r *iterationRunner) tryRun() (hasRun bool) {
-	if r.isSpaced() || !r.mutex.TryLock() {
+	if r.isBusy.Load() || !r.mutex.TryLock() {
 		return false
 	}
 	defer r.mutex.Unlock()

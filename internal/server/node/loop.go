@@ -11,7 +11,6 @@ import (
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/leader"
-	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -61,9 +60,7 @@ func (l *loop) startIterations() {
 		if l.ctx.Err() != nil {
 			return
 		}
-		interval := l.scheduler.GetInterval()
-		l.engine.Leader.SetInterval(interval)
-		l.inbox.iterations.interval.Store(int64(pacing.GetIterationInterval(interval)))
+		l.engine.Leader.SetEpochLength(l.scheduler.GetEpochLength())
 		inputs = l.inbox.take(inputs)
 		for _, next := range inputs {
 			next(now)
@@ -90,7 +87,6 @@ func (l *loop) startIterations() {
 			select {
 			case <-l.inbox.wake:
 			case <-timer.C:
-			case <-l.inbox.deviceTimer.C:
 			case <-l.ctx.Done():
 				return
 			}

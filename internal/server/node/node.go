@@ -165,6 +165,7 @@ func (n *Node) startGoroutines(member startup.Member) {
 	n.loop.transport, n.calls.transport = n.transport, n.transport
 	n.scheduler.SetPeers(n.transport)
 	n.loop.start()
+	n.goroutines.Go(func() { n.loop.runEpochs(n.clients.gateway.Poller()) })
 	n.Maintenance.start()
 	follower := &verdictFollower{health: n.health, gateway: n.clients.gateway, nodeCount: &n.nodeCount, logger: n.logger}
 	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })

@@ -33,9 +33,6 @@ type delayMeter struct {
 // queues, or 0 if it is unknown. Calling it makes the Transport measure for a while.
 func (t *Transport) GetQueueDelay() time.Duration { return t.delayMeter.getDelay(time.Now()) }
 
-// CountWrites returns Counters.Writes.
-func (t *Transport) CountWrites() uint64 { return t.Counters.Writes.Load() }
-
 // getDelay takes the lower median over the peers: a full link of this node delays
 // every sample, but a degraded peer only its own.
 func (m *delayMeter) getDelay(now time.Time) time.Duration {

@@ -9,7 +9,7 @@ import (
 )
 
 // sendVector returns how many bytes the socket accepts without blocking.
-func sendVector(descriptor uintptr, parts *[3][]byte) int {
+func sendVector(descriptor uintptr, parts *[3][]byte) (int, unix.Errno) {
 	var vector [len(parts)]unix.Iovec
 	for index, part := range parts {
 		vector[index] = unix.Iovec{Base: unsafe.SliceData(part), Len: uint64(len(part))}
@@ -17,9 +17,9 @@ func sendVector(descriptor uintptr, parts *[3][]byte) int {
 	message := unix.Msghdr{Iov: &vector[0], Iovlen: uint64(len(vector))}
 	size, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 	if errno != 0 {
-		return 0
+		return 0, errno
 	}
-	return int(size)
+	return int(size), 0
 }
 
 func receive(descriptor uintptr, buffer []byte) (int, unix.Errno) {

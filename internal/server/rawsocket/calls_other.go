@@ -9,12 +9,10 @@ import (
 )
 
 // sendVector returns how many bytes the socket accepts without blocking.
-func sendVector(descriptor uintptr, parts *[3][]byte) int {
+func sendVector(descriptor uintptr, parts *[3][]byte) (int, unix.Errno) {
 	size, err := unix.Writev(int(descriptor), parts[:])
-	if err != nil {
-		return 0
-	}
-	return size
+	errno, _ := errors.AsType[unix.Errno](err)
+	return max(size, 0), errno
 }
 
 func receive(descriptor uintptr, buffer []byte) (int, unix.Errno) {

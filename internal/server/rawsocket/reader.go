@@ -45,15 +45,19 @@ func (r *reader) Read(buffer []byte) (int, error) {
 	r.buffer = buffer
 	err := r.raw.Read(r.readFunc)
 	r.buffer = nil
+	return getReadResult(r.size, len(buffer), r.errno, err)
+}
+
+func getReadResult(size, bufferSize int, errno syscall.Errno, err error) (int, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case r.errno != 0:
-		return 0, os.NewSyscallError("read", r.errno)
-	case r.size == 0 && len(buffer) > 0:
+	case errno != 0:
+		return 0, os.NewSyscallError("read", errno)
+	case size == 0 && bufferSize > 0:
 		return 0, io.EOF
 	}
-	return r.size, nil
+	return size, nil
 }
 
 func (r *reader) tryRead(descriptor uintptr) (isDone bool) {

@@ -40,10 +40,16 @@ type tlsTransport struct {
 // WrapForTLS returns the connection to pass to tls.Client or tls.Server, so that a
 // Writer can write through TLS.
 func WrapForTLS(conn net.Conn) net.Conn {
-	t := &tlsTransport{Conn: conn, reader: NewReader(conn)}
+	t := &tlsTransport{}
 	t.isIdle.L = &t.mutex
-	t.socket.Open(conn)
+	t.replaceSocket(conn)
 	return t
+}
+
+// replaceSocket must not overlap another call.
+func (t *tlsTransport) replaceSocket(conn net.Conn) {
+	t.Conn, t.reader = conn, NewReader(conn)
+	t.socket.Open(conn)
 }
 
 // WrapListenerForTLS returns the listener to pass to tls.NewListener. It applies WrapForTLS.

@@ -59,7 +59,8 @@ func findRawConn(conn net.Conn) syscall.RawConn {
 // writes the rest through the net.Conn, which also reports any error.
 func (w *Writer) TryWrite(first, second, third []byte) int {
 	if w.isExclusive {
-		return sendVector(w.descriptor, &[...][]byte{first, second, third})
+		size, _ := sendVector(w.descriptor, &[...][]byte{first, second, third})
+		return size
 	}
 	if w.secure != nil {
 		return w.secure.NetConn().(*tlsTransport).tryWrite(w.secure, first, second, third)
@@ -73,4 +74,4 @@ func (w *Writer) TryWrite(first, second, third []byte) int {
 	return w.sentSize
 }
 
-func (w *Writer) sendParts(descriptor uintptr) { w.sentSize = sendVector(descriptor, &w.parts) }
+func (w *Writer) sendParts(descriptor uintptr) { w.sentSize, _ = sendVector(descriptor, &w.parts) }

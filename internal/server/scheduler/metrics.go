@@ -3,6 +3,8 @@ package scheduler
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/wistera/lineal/internal/core/pacing"
 )
 
 // RegisterMetrics publishes the State.
@@ -12,7 +14,11 @@ func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 	addGauge := func(name, help string, read func(State) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return read(s.GetState()) })
 	}
-	addGauge("interval_seconds", "Time for which proposals and flushes collect events.", func(state State) float64 { return state.Interval.Seconds() })
+	addGauge("interval_seconds", "Length of the node's epochs, in which it collects pushes.", func(state State) float64 { return state.EpochLength.Seconds() })
+	addGauge("live_cores", "Processors that live work occupies, with its preemptions.", func(state State) float64 {
+		return state.Load.LiveTime.Seconds() / max(state.Load.Duration, pacing.Period).Seconds()
+	})
+	addGauge("flush_delay_seconds", "Mean wait of a store's update for its flush.", func(state State) float64 { return state.Load.FlushDelay.Seconds() })
 	addGauge("processor_delay_seconds", "Mean wait for a processor.", func(state State) float64 { return state.Load.SchedulingDelay.Seconds() })
 	addGauge("network_delay_seconds", "Queueing delay in a round trip to a typical peer.", func(state State) float64 { return state.Load.NetworkDelay.Seconds() })
 	addGauge("loop_delay_seconds", "Mean wait for the node's loop.", func(state State) float64 { return state.Load.LoopDelay.Seconds() })

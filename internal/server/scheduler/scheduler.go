@@ -1,5 +1,5 @@
 // Package scheduler measures a node's load, and applies what package pacing derives from
-// it: it publishes the interval, and admits background work within the budget.
+// it: it publishes the length of the epochs, and admits background work within the budget.
 // A Scheduler is safe for concurrent use.
 package scheduler
 
@@ -15,30 +15,28 @@ import (
 
 const (
 	tickInterval = 4 * time.Millisecond
-	// minBusyPacketCount, for each period, is the load from which frequent ticks are worth their wake-ups.
-	minBusyPacketCount = 200
 	// maxTypicalRoundTrip caps the samples of the mean, which a few stalled links would dominate.
 	maxTypicalRoundTrip    = 200 * time.Millisecond
 	averagedRoundTripCount = 32
 	// minStallDuration is the gap between two ticks from which the process counts as having been paused.
 	minStallDuration = time.Second
-	// maxTypicalIteration keeps one stall from being taken for load.
-	maxTypicalIteration = 10 * time.Millisecond
+	// These keep a stall, or a read that waits for admission, from being taken for load.
+	maxTypicalIteration = 50 * time.Millisecond
+	maxTypicalFlush     = 20 * time.Millisecond
+	maxTypicalRead      = 100 * time.Microsecond
 )
 
 // Peers is the transport between nodes. Its methods must not block.
 type Peers interface {
 	// GetQueueDelay returns pacing.Load.NetworkDelay.
 	GetQueueDelay() time.Duration
-	// CountWrites returns the number of writes to sockets so far.
-	CountWrites() uint64
 }
 
 // State describes a Scheduler for operators.
 type State struct {
 	// Load is that of the latest period.
-	Load     pacing.Load
-	Interval time.Duration
+	Load        pacing.Load
+	EpochLength time.Duration
 	// Budget is in cores.
 	Budget float64
 	// UsedBudget is the sum of all charges.
@@ -48,11 +46,10 @@ type State struct {
 
 // Scheduler is the scheduler of one node.
 type Scheduler struct {
-	packetCount atomic.Uint64
 	// These are in nanoseconds.
-	deviceRoundTrip, interval atomic.Int64
-	// loopDelayIntegral is in square microseconds, for the current period.
-	loopDelayIntegral atomic.Int64
+	deviceRoundTrip, epochLength atomic.Int64
+	// These are sums over the current period. loopDelayIntegral is in square microseconds.
+	liveTime, loopTime, flushDelay, flushCount, loopDelayIntegral atomic.Int64
 	// tickTime and resumeTime, the end of the latest stall, are in nanoseconds after startTime.
 	tickTime, resumeTime atomic.Int64
 	startTime            time.Time
@@ -63,7 +60,9 @@ type Scheduler struct {
 	mutex      sync.Mutex
 	peers      Peers
 	controller *pacing.Controller
+	epochs     pacing.EpochController
 	load       pacing.Load
+	observers  []func(pacing.Load)
 	lane       lane
 }
 
@@ -87,8 +86,24 @@ func (s *Scheduler) SetPeers(peers Peers) {
 	s.peers = peers
 }
 
-// RecordPacket counts a write to a device, or a read from one.
-func (s *Scheduler) RecordPacket() { s.packetCount.Add(1) }
+// Observe makes the Scheduler call observe with the load of each period. observe must not block.
+func (s *Scheduler) Observe(observe func(pacing.Load)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observers = append(s.observers, observe)
+}
+
+// RecordRead takes the duration of handling a device's messages.
+func (s *Scheduler) RecordRead(duration time.Duration) {
+	s.liveTime.Add(int64(min(duration, maxTypicalRead)))
+}
+
+// RecordFlush takes the time for which a feed has waited for its flush, and the duration of that.
+func (s *Scheduler) RecordFlush(delay, duration time.Duration) {
+	s.liveTime.Add(int64(min(duration, maxTypicalFlush)))
+	s.flushDelay.Add(int64(delay))
+	s.flushCount.Add(1)
+}
 
 // RecordRoundTrip takes that of a device. It may lose a concurrent sample, which a mean tolerates.
 func (s *Scheduler) RecordRoundTrip(roundTrip time.Duration) {
@@ -98,11 +113,13 @@ func (s *Scheduler) RecordRoundTrip(roundTrip time.Duration) {
 
 // RecordIteration takes the duration of an iteration of the node's loop.
 func (s *Scheduler) RecordIteration(duration time.Duration) {
-	s.loopDelayIntegral.Add(duration.Microseconds() * min(duration, maxTypicalIteration).Microseconds() / 2)
+	duration = min(duration, maxTypicalIteration)
+	s.loopTime.Add(int64(duration))
+	s.loopDelayIntegral.Add(duration.Microseconds() * duration.Microseconds() / 2)
 }
 
-// GetInterval returns the time for which proposals and flushes collect events.
-func (s *Scheduler) GetInterval() time.Duration { return time.Duration(s.interval.Load()) }
+// GetEpochLength returns the time for which live input is collected, or 0.
+func (s *Scheduler) GetEpochLength() time.Duration { return time.Duration(s.epochLength.Load()) }
 
 // MeasureUptime returns how long before now the latest stall of the process ended, or the longest duration if it had none.
 func (s *Scheduler) MeasureUptime(now time.Time) time.Duration {
@@ -128,14 +145,13 @@ func (s *Scheduler) recordTickTime(now time.Time) {
 func (s *Scheduler) GetState() State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return State{s.load, s.GetInterval(), s.controller.GetBudget(), s.lane.usedBudget, s.lane.waiterCount}
+	return State{s.load, s.GetEpochLength(), s.controller.GetBudget(), s.lane.usedBudget, s.lane.waiterCount}
 }
 
 // period holds the counters at the start of a pacing.Load, and the sums over its ticks.
 type period struct {
 	startTime                 time.Time
 	startCPUTime              time.Duration
-	startPacketCount          uint64
 	schedulingDelay           time.Duration
 	tickCount, exhaustedCount int
 }
@@ -161,7 +177,9 @@ func (s *Scheduler) run() {
 		current.schedulingDelay += now.Sub(start) - duration
 		current.tickCount++
 		s.recordTickTime(now)
-		duration = s.tick(now, now.Sub(start), &current)
+		if duration = s.tick(now, now.Sub(start), &current); current.tickCount == 0 {
+			s.notifyObservers()
+		}
 	}
 }
 
@@ -177,32 +195,39 @@ func (s *Scheduler) tick(now time.Time, elapsed time.Duration, current *period) 
 	if now.Sub(current.startTime) >= pacing.Period {
 		*current = s.finishPeriod(now, *current)
 	}
-	if s.isBusy(now) {
+	if !s.lane.isIdle(now) {
 		return tickInterval
 	}
 	return pacing.Period
 }
 
-func (s *Scheduler) isBusy(now time.Time) bool {
-	return !s.lane.isIdle(now) || s.load.PacketCount >= minBusyPacketCount
+func (s *Scheduler) notifyObservers() {
+	s.mutex.Lock()
+	load, observers := s.load, s.observers
+	s.mutex.Unlock()
+	for _, observe := range observers {
+		observe(load)
+	}
 }
 
 func (s *Scheduler) finishPeriod(now time.Time, finished period) (next period) {
-	next = period{startTime: now, startCPUTime: getCPUTime(), startPacketCount: s.packetCount.Load()}
+	next = period{startTime: now, startCPUTime: getCPUTime()}
 	var networkDelay time.Duration
-	if s.peers != nil {
-		// Measuring the delay costs pings.
-		if next.startPacketCount += s.peers.CountWrites(); s.isBusy(now) {
-			networkDelay = s.peers.GetQueueDelay()
-		}
+	// Measuring the delay costs pings.
+	if s.peers != nil && (s.GetEpochLength() > 0 || !s.lane.isIdle(now)) {
+		networkDelay = s.peers.GetQueueDelay()
 	}
+	duration, loopTime := now.Sub(finished.startTime), time.Duration(s.loopTime.Swap(0))
 	s.load = pacing.Load{
-		Duration: now.Sub(finished.startTime), PacketCount: int(next.startPacketCount - finished.startPacketCount),
-		CPUTime: next.startCPUTime - finished.startCPUTime, SchedulingDelay: finished.schedulingDelay / time.Duration(finished.tickCount),
-		LoopDelay:    time.Duration(s.loopDelayIntegral.Swap(0)/now.Sub(finished.startTime).Microseconds()) * time.Microsecond,
-		NetworkDelay: networkDelay, DeviceRoundTrip: time.Duration(s.deviceRoundTrip.Load()), IsBudgetExhausted: 2*finished.exhaustedCount >= finished.tickCount,
+		Duration: duration, CoreCount: runtime.GOMAXPROCS(0), CPUTime: next.startCPUTime - finished.startCPUTime,
+		LiveTime: time.Duration(s.liveTime.Swap(0)) + loopTime, LoopTime: loopTime,
+		SchedulingDelay: finished.schedulingDelay / time.Duration(finished.tickCount),
+		LoopDelay:       time.Duration(s.loopDelayIntegral.Swap(0)/duration.Microseconds()) * time.Microsecond,
+		FlushDelay:      time.Duration(s.flushDelay.Swap(0) / max(s.flushCount.Swap(0), 1)),
+		NetworkDelay:    networkDelay, DeviceRoundTrip: time.Duration(s.deviceRoundTrip.Load()), IsBudgetExhausted: 2*finished.exhaustedCount >= finished.tickCount,
 	}
 	s.controller.Update(s.load)
-	s.interval.Store(int64(s.controller.GetInterval()))
+	s.epochs.Update(s.load)
+	s.epochLength.Store(int64(s.epochs.GetLength()))
 	return next
 }

@@ -16,14 +16,9 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// congestedPeers writes writesPerPeriod packets between two calls.
-type congestedPeers struct {
-	writesPerPeriod, writeCount atomic.Uint64
-	delay                       time.Duration
-}
+type congestedPeers struct{ delay time.Duration }
 
 func (p *congestedPeers) GetQueueDelay() time.Duration { return p.delay }
-func (p *congestedPeers) CountWrites() uint64          { return p.writeCount.Add(p.writesPerPeriod.Load()) }
 
 // runCongested runs test in virtual time, with the least budget.
 func runCongested(t *testing.T, test func(*testing.T, *Scheduler, *congestedPeers)) {
@@ -136,14 +131,18 @@ func TestLateTickPausesLaneWithoutStarvingIt(t *testing.T) {
 	}
 }
 
-func TestIntervalFollowsMeasuredLoad(t *testing.T) {
-	runCongested(t, func(t *testing.T, s *Scheduler, peers *congestedPeers) {
-		peers.writesPerPeriod.Store(5000)
+func TestEpochLengthFollowsMeasuredLoad(t *testing.T) {
+	runCongested(t, func(t *testing.T, s *Scheduler, _ *congestedPeers) {
+		var liveTime atomic.Int64
+		s.Observe(func(load pacing.Load) { liveTime.Add(int64(load.LiveTime)) })
+		for range 500 {
+			s.RecordFlush(0, 5*time.Millisecond)
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Equal(t, pacing.MaxEpochLength, s.GetEpochLength())
 		time.Sleep(5 * time.Second)
-		require.InEpsilon(t, pacing.MaxInterval, s.GetInterval(), 0.05)
-		peers.writesPerPeriod.Store(0)
-		time.Sleep(5 * time.Second)
-		require.Less(t, s.GetInterval(), time.Millisecond)
+		require.Zero(t, s.GetEpochLength())
+		require.EqualValues(t, 2500*time.Millisecond, liveTime.Load())
 	})
 }
 

@@ -25,10 +25,10 @@ func (c *FlushCost) RecordFlush(duration time.Duration) {
 // IsHigh reports whether a flush deserves a goroutine of its own.
 func (c *FlushCost) IsHigh() bool { return c.duration >= minCostlyDuration }
 
-// ChooseInterval returns the least time between the starts of two flushes. It exceeds
-// nodeInterval for a feed that would otherwise occupy a processor.
-func (c *FlushCost) ChooseInterval(nodeInterval time.Duration) time.Duration {
-	interval := max(nodeInterval, min(idleFactor*c.duration, maxCostInterval))
+// ChooseInterval returns the usual time between the starts of two flushes. It exceeds
+// epochLength for a feed that would otherwise occupy a processor.
+func (c *FlushCost) ChooseInterval(epochLength time.Duration) time.Duration {
+	interval := max(epochLength, min(idleFactor*c.duration, maxCostInterval))
 	if interval < minFlushInterval {
 		return 0
 	}

@@ -43,6 +43,8 @@ type Sink interface {
 	IsCongested() bool
 	// AcceptsStructure reports whether the device decodes the structured encoding.
 	AcceptsStructure() bool
+	// OnOffer reports an offer that the next Send carries. The device's replay should be read at once.
+	OnOffer(offer *wire.Offer)
 	// OnLag reports that the session stopped being live after it was sent the log up to cursor.
 	OnLag(cursor eventlog.Cursor)
 }
@@ -265,6 +267,9 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 	for _, message := range input.Messages {
 		if recipient := f.sessionsByID[message.ConnectionID]; recipient != nil {
 			recipient.direct = AppendMessage(recipient.direct, message.Message)
+			if offer := message.Message.GetOffer(); offer != nil {
+				recipient.sink.OnOffer(offer)
+			}
 		}
 	}
 	var notices []byte

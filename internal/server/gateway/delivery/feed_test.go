@@ -99,8 +99,10 @@ type testDevice struct {
 	heartbeats                                []*wire.Heartbeat
 }
 
-func (d *testDevice) AcceptsStructure() bool       { return d.id%2 == 0 }
-func (d *testDevice) IsCongested() bool            { return d.isCongested }
+func (d *testDevice) AcceptsStructure() bool { return d.id%2 == 0 }
+func (d *testDevice) IsCongested() bool      { return d.isCongested }
+func (*testDevice) OnOffer(*wire.Offer)      {}
+
 func (d *testDevice) OnLag(cursor eventlog.Cursor) { d.lagCursor = &cursor }
 
 func (d *testDevice) Send(prefix, suffix []byte) {

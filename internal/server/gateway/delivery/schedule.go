@@ -4,7 +4,7 @@ import "time"
 
 // FlushSchedule says when a feed's input is due.
 //
-// The leader spaces a store's commits by the flush interval, so an event has
+// A store has one commit in each epoch, so an event has
 // already waited once when it arrives. A commit is therefore due early enough that
 // it normally does not wait again, and other input late enough that it normally
 // shares the next commit's flush. The zero value is ready for use.
@@ -14,16 +14,15 @@ type FlushSchedule struct {
 }
 
 // RecordFlush records that a flush with updates started at startTime, and the
-// interval that FlushPolicy chose after it.
+// interval that FlushCost chose after it.
 func (s *FlushSchedule) RecordFlush(startTime time.Time, interval time.Duration) {
 	s.startTime, s.interval = startTime, interval
 }
 
 // GetDueTime returns when input must be flushed. hasCommit means that it moves the head.
 func (s *FlushSchedule) GetDueTime(hasCommit bool) time.Time {
-	tolerance := s.interval / 4
 	if hasCommit {
-		tolerance = -tolerance
+		return s.startTime.Add(s.interval / 2)
 	}
-	return s.startTime.Add(s.interval + tolerance)
+	return s.startTime.Add(s.interval + s.interval/4)
 }

@@ -15,7 +15,7 @@ func TestScheduleFollowsPacedCommits(t *testing.T) {
 
 	schedule.RecordFlush(start, interval)
 	require.True(t, schedule.GetDueTime(true).Before(start.Add(interval-jitter)), "an early commit does not wait")
-	require.True(t, schedule.GetDueTime(true).After(start.Add(interval/2)), "unpaced commits are coalesced")
+	require.True(t, schedule.GetDueTime(true).After(start.Add(interval/3)), "unpaced commits are coalesced")
 	require.True(t, schedule.GetDueTime(false).After(start.Add(interval+jitter)), "other input waits for a late commit")
 
 	schedule.RecordFlush(start, 0)

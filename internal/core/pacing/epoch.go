@@ -1,0 +1,105 @@
+package pacing
+
+import "time"
+
+// The length of an epoch is 0, or MinEpochLength times a power of two. The ends of a long epoch
+// are thus also ends of the shorter ones, and nodes with different loads still share rounds.
+const (
+	// MinEpochLength is twice the resolution of timers.
+	MinEpochLength = 2 * time.Millisecond
+	// BusyEpochLength is the longest epoch of a node with idle processors.
+	BusyEpochLength = 16 * time.Millisecond
+	// TargetEpochLength is the longest epoch of a node without queues.
+	TargetEpochLength = 32 * time.Millisecond
+	// MaxEpochLength leaves most of a device's shortest timeout for queues.
+	MaxEpochLength = 128 * time.Millisecond
+)
+
+const (
+	// With idle processors, the length is at most the devices' round trip by roundTripDivisor, or maxNearLength.
+	roundTripDivisor = 3
+	maxNearLength    = 4 * time.Millisecond
+	// Processors count as scarce above maxLiveShare of all cores, or maxLoopShare of one for the loop.
+	maxLiveShare = 0.22
+	maxLoopShare = 0.5
+	// minQueueDelay is above the jitter of an idle node's timers and wake-ups.
+	minQueueDelay = 2 * time.Millisecond
+	// An epoch is halved only if the load is below shorteningMargin times the limit that doubled it,
+	// because the shorter epoch costs more.
+	shorteningMargin = 0.6
+	// The averages follow a change of the length within these numbers of periods.
+	lengtheningPeriodCount = 2
+	shorteningPeriodCount  = 5
+	averagedPeriodCount    = 3
+
+	// marginFactor is about the ratio of the p99 latency to the length.
+	marginFactor = 8
+	// overloadLength is that of a node past its capacity.
+	overloadLength = 64 * time.Millisecond
+)
+
+// getLiveCoreLimit returns the cores of live work from which an epoch of length is doubled to save
+// processor time, although processors are idle. Below getLiveCoreLimit(0), batching has nothing to save.
+func getLiveCoreLimit(length time.Duration) float64 { return 0.15 + 0.045*length.Seconds()*1000 }
+
+// EpochController chooses the length of a node's epochs. Its zero value is that of an idle node.
+type EpochController struct {
+	length time.Duration
+	// periodCount counts the periods since length changed.
+	periodCount int
+	// These are moving averages.
+	liveCoreCount, liveShare, loopShare float64
+	queueDelay                          time.Duration
+}
+
+// GetLength returns the time for which live input is collected, or 0.
+func (c *EpochController) GetLength() time.Duration { return c.length }
+
+// Update takes the latest period.
+func (c *EpochController) Update(load Load) {
+	liveCoreCount := load.LiveTime.Seconds() / load.Duration.Seconds()
+	c.liveCoreCount += (liveCoreCount - c.liveCoreCount) / averagedPeriodCount
+	c.liveShare += (liveCoreCount/float64(load.CoreCount) - c.liveShare) / averagedPeriodCount
+	c.loopShare += (load.LoopTime.Seconds()/load.Duration.Seconds() - c.loopShare) / averagedPeriodCount
+	// The cap keeps one stall from being taken for load.
+	queueDelay := min(max(load.LoopDelay, load.FlushDelay, load.NetworkDelay), 2*(c.length+minQueueDelay))
+	c.queueDelay += (queueDelay - c.queueDelay) / averagedPeriodCount
+
+	shorter := (c.length / 2).Truncate(MinEpochLength)
+	switch c.periodCount++; {
+	case c.periodCount >= lengtheningPeriodCount && c.isTooShort(c.length, 1, load.DeviceRoundTrip):
+		c.length, c.periodCount = max(2*c.length, MinEpochLength), 0
+	case c.periodCount >= shorteningPeriodCount && c.length > 0 && !c.isTooShort(shorter, shorteningMargin, load.DeviceRoundTrip):
+		c.length, c.periodCount = shorter, 0
+	}
+}
+
+// isTooShort reports whether the load exceeds margin times a limit of an epoch of length.
+func (c *EpochController) isTooShort(length time.Duration, margin float64, deviceRoundTrip time.Duration) bool {
+	switch {
+	case c.liveCoreCount <= margin*getLiveCoreLimit(0):
+		return false
+	case 2*length <= min(max(deviceRoundTrip/roundTripDivisor, maxNearLength), BusyEpochLength) && c.liveCoreCount > margin*getLiveCoreLimit(length):
+		return true
+	case length < TargetEpochLength && (c.liveShare > margin*maxLiveShare || c.loopShare > margin*maxLoopShare):
+		return true
+	}
+	// The burst of a node that keeps up delays its work by at most half an epoch on average.
+	return length < MaxEpochLength && float64(c.queueDelay-length/2) > margin*float64(length/2+minQueueDelay)
+}
+
+// GetEpochDelay returns the time from now to the end of the current epoch. Epochs end at the
+// multiples of their length on the wall clock, so nodes agree on them without messages.
+func GetEpochDelay(now time.Time, length time.Duration) time.Duration {
+	return length - time.Duration(now.UnixNano())%length
+}
+
+// GetConnectionShare returns the share of its usual rate at which a node admits connections. Past
+// its capacity, devices take its delays for dead links, and their attempts would sustain the overload.
+func GetConnectionShare(epochLength time.Duration) float64 {
+	ratio := float64(overloadLength) / float64(max(epochLength, overloadLength))
+	return ratio * ratio * ratio
+}
+
+// GetMinMargin returns the delay that devices should expect of a node with epochLength.
+func GetMinMargin(epochLength time.Duration) time.Duration { return marginFactor * epochLength }
