@@ -39,9 +39,15 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	require.Empty(t, checkHistories(histories))
 	require.Positive(t, countRecords(histories)["typescript_outcome"])
 
+	// One device and one HTTP writer have every kind of record. Only the log's authors are then incomplete.
+	sample := cloneHistory(histories[0])
+	sample.Observers = slices.DeleteFunc(sample.Observers, func(o *observer) bool {
+		return o.ClientID != "atomic-0" && o.Name != uuidWriterName && o.Name != "probe-writer"
+	})
+	require.Empty(t, slices.DeleteFunc(checkHistories([]*history{sample}), func(v violation) bool { return v.promise == "authorship" }))
 	for _, mutation := range mutations {
 		t.Run("detects "+mutation.name, func(t *testing.T) {
-			mutated := cloneHistory(histories[0])
+			mutated := cloneHistory(sample)
 			mutation.apply(mutated)
 			violations := checkHistories([]*history{mutated})
 			require.True(t, slices.ContainsFunc(violations, func(v violation) bool { return v.promise == mutation.promise }), "expected %s, got %v", mutation.promise, violations)

@@ -22,6 +22,15 @@ The scripts of K106 (20% of the time) and [K23](k023-unused-turns-block-writers.
 
 An independent tester found that five writers on each of two keys need up to 43 s, against 29 s with one key: the minimum pause counts the slow turns of the whole store. Five also need 35 s beside 50 fast writers. The same tester found two regressions, [K222](k222-unrelated-clients-shorten-pauses.md) and [K223](k223-short-pauses-delay-fast-writers.md).
 
+**An isolated node has the same effect.** This explains a probe of over 30 s in `audit -faults network -seed 91102`. Three reruns took 15, 23 and 6 s, the first two in the script `cut:r>0`. The audit's four writers choose a node for each request, so after a token they often read from or push to the isolated one. Their turns expire or are slow, and they keep the position of their first request. The probe, which uses only healthy nodes, waited 14 and 21 s for its turn while devices committed 4,000 to 5,000 events. That script alone, on seven otherwise idle cores, in one run each:
+
+| Writers | Probes | Median | Longest |
+|---|---|---|---|
+| Use every node | 8 | 4.1 s | 20.8 s |
+| Avoid the isolated node | 15 | 1.6 s | 2.9 s |
+
+On a busy machine, 14 probes took up to 25 s. No rerun exceeded 30 s.
+
 **Failed attempts.**
 - Shortening only the pause of known clients, to half a turn, left the first commit at 84.5 s.
 - A store cannot tell a new writer from an abandoned request. When any slow writer's turn served as the estimate for new clients, four abandoning clients beside one slow writer held 68% of the time. Now only a new client's recent push does, and they hold 45%.
