@@ -14,4 +14,4 @@ Status: open
 - Let a partition with fewer than three voters move only after a majority of all nodes has stored the map, and then await only a majority. That was first thought safe, but is not: the two majorities can share only the restored node. Of three nodes, the source and the silent destination are one, and the source and the third node the other.
 - Require two nodes other than the source to store the map, and skip one silent node. With three nodes, no partition could then move while any node is down, so one wait replaces another. An old map must also list both of those nodes, and neither may have lost its disk. It was not implemented.
 
-**Test.** `repro/serving/sole-replica-waits-for-unrelated-node` shows it. With `assert-disk-current` added after the restart, the store accepts the push.
+**Test.** `repro/replication/sole-replica-waits-for-unrelated-node` shows it. With `assert-disk-current` added after the restart, the store accepts the push.

@@ -18,7 +18,7 @@ Status: partly fixed
 
 **Limits.** One blocked link evicts nobody while another is free, so a large push through a slow node delays that node's traffic to one peer. Beside a node of 0.2.0, the slow leader was replaced after 6.5 s, in one run.
 
-**Paused leader.** A leader that was paused, or stopped receiving, during a transfer at 5 Mbit/s was replaced after 3.6 to 4.5 s, where 1 s is promised. The kernel went on sending megabytes from the socket's buffer, and those bytes count as contact. Ignoring them would bring K115 back. A live connection now leaves at most 128 KiB unsent in the kernel, except on Windows. In [the script](../repro/serving/paused-leader-during-slow-transfer/README.md), the failover took 3.0 and 3.6 s before that, and 0.9 to 1.1 s in four runs after it. `TestKernelHoldsLittleUnsentDataOfALiveConnection` failed without the limit. A backlog now reaches the limit of the node's own queue sooner.
+**Paused leader.** A leader that was paused, or stopped receiving, during a transfer at 5 Mbit/s was replaced after 3.6 to 4.5 s, where 1 s is promised. The kernel went on sending megabytes from the socket's buffer, and those bytes count as contact. Ignoring them would bring K115 back. A live connection now leaves at most 128 KiB unsent in the kernel, except on Windows. In [the script](../repro/replication/paused-leader-during-slow-transfer/README.md), the failover took 3.0 and 3.6 s before that, and 0.9 to 1.1 s in four runs after it. `TestKernelHoldsLittleUnsentDataOfALiveConnection` failed without the limit. A backlog now reaches the limit of the node's own queue sooner.
 
 **Open.**
 
