@@ -66,14 +66,18 @@ func (c copyingView) Get(key string) ([]byte, bool) {
 	return bytes.Clone(value), isFound
 }
 
-func (c copyingView) Scan(prefix string) iter.Seq2[string, []byte] {
+func (c copyingView) Scan(prefix string, options ...ScanOption) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
-		for key, value := range c.view.Scan(prefix) {
+		for key, value := range c.view.Scan(prefix, options...) {
 			if !yield(key, bytes.Clone(value)) {
 				return
 			}
 		}
 	}
+}
+
+func (c copyingView) Count(prefix string, options ...ScanOption) int {
+	return c.view.Count(prefix, options...)
 }
 
 // reducerCall holds both arguments of one call of the Reducer.
@@ -104,10 +108,10 @@ func (c *reducerCall) getTransaction() Transaction {
 func (c *reducerCall) Get(key string) ([]byte, bool) { return copyingView{c.getTransaction()}.Get(key) }
 
 // Scan hides the writes of the loop's body from the loop, as the TypeScript SDK does.
-func (c *reducerCall) Scan(prefix string) iter.Seq2[string, []byte] {
+func (c *reducerCall) Scan(prefix string, options ...ScanOption) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		var entries []keyvalue.Entry
-		for key, value := range c.getTransaction().Scan(prefix) {
+		for key, value := range c.getTransaction().Scan(prefix, options...) {
 			entries = append(entries, keyvalue.Entry{Key: key, Value: value})
 		}
 		for _, entry := range entries {
@@ -116,6 +120,10 @@ func (c *reducerCall) Scan(prefix string) iter.Seq2[string, []byte] {
 			}
 		}
 	}
+}
+
+func (c *reducerCall) Count(prefix string, options ...ScanOption) int {
+	return c.getTransaction().Count(prefix, options...)
 }
 
 func (c *reducerCall) Set(key string, value []byte) {

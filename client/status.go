@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"reflect"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -165,22 +164,6 @@ func (s *Store) Changes(ctx context.Context) iter.Seq[Status] {
 			case <-ctx.Done():
 				return
 			}
-		}
-	}
-}
-
-// Watch yields the result of query at once, and again whenever a change of the
-// view makes it differ (by reflect.DeepEqual). It ends like Store.Changes.
-func Watch[T any](ctx context.Context, store *Store, query func(view View) T) iter.Seq[T] {
-	return func(yield func(T) bool) {
-		var previous *T
-		for range store.Changes(ctx) {
-			var result T
-			store.Query(func(view View) { result = query(view) })
-			if (previous == nil || !reflect.DeepEqual(*previous, result)) && !yield(result) {
-				return
-			}
-			previous = &result
 		}
 	}
 }

@@ -50,8 +50,8 @@ type (
 	// of the events up to it. String returns its token.
 	Cursor = eventlog.Cursor
 
-	// View reads the key-value state, with Get(key) and Scan(prefix). It is valid
-	// only until the function that received it returns.
+	// View reads the key-value state, with Get(key), Scan(prefix, options...) and
+	// Count(prefix, options...). It is valid only until the function that received it returns.
 	View = syncstate.View
 	// Transaction is a View with Set(key, value), Delete(key) and GetSeq(). GetSeq returns the
 	// event's sequence number, and gives the event the whole store as its conflict scope.

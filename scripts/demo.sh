@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Starts a three-node cluster, shows two devices claiming one job, and serves the dispatch board
 # until Ctrl-C. If standard input is not a terminal, it checks that the board is served and exits.
-# The nodes use PORT to PORT+99, and the board PORT+100.
+# The nodes use PORT to PORT+99, and the board PORT+100. With DEPOT=1, the board shows a busy depot.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 port=${PORT:-7400}
@@ -39,6 +39,7 @@ board_flags=(--port "$board_port")
 for index in 0 1 2; do
 	board_flags+=(--node-url "http://127.0.0.1:$((port + index))")
 done
+[[ -z ${DEPOT:-} ]] || board_flags+=(--depot)
 [[ -t 0 ]] || board_flags+=(--check)
 # Bash defers traps during a foreground command, but not during wait.
 node examples/dispatch-board/dist/server.js "${board_flags[@]}" &

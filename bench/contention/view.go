@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 )
@@ -34,10 +35,16 @@ type effect struct {
 	value []byte
 }
 
-func (e *effect) Get(string) ([]byte, bool)             { return nil, false }
-func (e *effect) Scan(string) iter.Seq2[string, []byte] { return func(func(string, []byte) bool) {} }
-func (e *effect) GetSeq() uint64                        { return 0 }
-func (e *effect) Delete(string)                         {}
+func (e *effect) Get(string) ([]byte, bool) { return nil, false }
+
+func (e *effect) Scan(string, ...syncstate.ScanOption) iter.Seq2[string, []byte] {
+	return func(func(string, []byte) bool) {}
+}
+
+func (e *effect) Count(string, ...syncstate.ScanOption) int { return 0 }
+
+func (e *effect) GetSeq() uint64 { return 0 }
+func (e *effect) Delete(string)  {}
 func (e *effect) Set(key string, value []byte) {
 	if !strings.HasPrefix(key, "#") { // the keys of the checker's witness
 		*e = effect{key, value}
@@ -112,7 +119,11 @@ type view struct {
 	replayed *event
 }
 
-func (v view) Scan(string) iter.Seq2[string, []byte] { return func(func(string, []byte) bool) {} }
+func (v view) Scan(string, ...syncstate.ScanOption) iter.Seq2[string, []byte] {
+	return func(func(string, []byte) bool) {}
+}
+
+func (v view) Count(string, ...syncstate.ScanOption) int { return 0 }
 
 func (v view) Get(key string) (value []byte, isFound bool) {
 	d, s, position := v.device, v.device.snapshot, -1

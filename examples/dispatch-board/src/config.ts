@@ -2,4 +2,6 @@
 export interface BoardConfig {
   storeId: string;
   nodeUrls: string[];
+  /** The devices of a page whose URL names none. */
+  technicians: string[];
 }

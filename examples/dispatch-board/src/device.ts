@@ -1,7 +1,16 @@
 // One technician's device: a store with its own IndexedDB database and its own connection.
 import { indexedDbStorage, openStore } from "@lineal/client";
 import type { BoardConfig } from "./config.js";
-import { type BoardEvent, type BoardStore, type Events, rebase, reduce, type Values } from "./jobs.js";
+import {
+  type BoardEvent,
+  type BoardStore,
+  type Events,
+  JOBS_BY_COLUMN,
+  JOBS_BY_LAST_AUTHOR,
+  rebase,
+  reduce,
+  type Values,
+} from "./jobs.js";
 import { StoredValue } from "./stored-value.js";
 
 const MAX_NOTICE_COUNT = 100;
@@ -33,6 +42,7 @@ export async function openDevice({ storeId, nodeUrls }: BoardConfig, technician:
     startOffline: offlineSetting.get(),
     reduce,
     rebase,
+    indexes: [JOBS_BY_COLUMN, JOBS_BY_LAST_AUTHOR],
     // Unlike a receipt or a stream, onOutcome covers every commit, also one from before a reload.
     // It runs in one tab only and may repeat after a crash, so notices are stored by event ID.
     onOutcome({ kind, event, reason }) {

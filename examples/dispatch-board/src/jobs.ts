@@ -2,7 +2,16 @@
 //
 // A job has at most one owner, and only the owner changes its status. The log is never rewritten:
 // an undo is a new event with the opposite effect, which names the event that it compensates.
-import { drop, keep, type LogEvent, type NewEvent, type Store, type Transaction, type View } from "@lineal/client";
+import {
+  drop,
+  keep,
+  type LogEvent,
+  type NewEvent,
+  type Store,
+  type Transaction,
+  type View,
+  type ViewIndex,
+} from "@lineal/client";
 
 export const MAX_TITLE_LENGTH = 80;
 const MAX_UNDO_DEPTH = 20;
@@ -40,6 +49,20 @@ export interface Values {
   [key: `job/${string}`]: Job;
 }
 
+export const COLUMN_BY_STATUS = { open: "Open", claimed: "In progress", on_site: "In progress", done: "Done" };
+
+export const JOBS_BY_COLUMN: ViewIndex<Job> = {
+  prefix: "job/",
+  getKeys: ({ status, createdAt }) => (status === "cancelled" ? [] : [[COLUMN_BY_STATUS[status], createdAt]]),
+};
+
+/** Lists each job under the technician who can undo its latest change. */
+export const JOBS_BY_LAST_AUTHOR: ViewIndex<Job> = {
+  prefix: "job/",
+  getKeys: ({ status, createdAt, undoStack }) =>
+    status === "cancelled" ? [] : undoStack.slice(-1).map(({ data }) => [data.by, createdAt]),
+};
+
 export type BoardStore = Store<Events, Values>;
 export type BoardEvent = LogEvent<Events>;
 export type Action = { [Type in keyof Events]: { type: Type; data: Events[Type] } }[keyof Events];
@@ -53,11 +76,6 @@ export function createEvent(action: Action): NewEvent<Events> {
 
 export function getJob(view: View<Values>, jobId: string): Job | undefined {
   return view.get(`job/${jobId}`);
-}
-
-export function listJobs(view: View<Values>): Job[] {
-  const jobs = view.scan("job/").map(([, job]) => job);
-  return jobs.sort((left, right) => left.createdAt - right.createdAt);
 }
 
 /** Checks the type and payload, which the SDK does not: any HTTP client can append to the store. */

@@ -1,10 +1,8 @@
-// The page. Each `device` parameter of its URL opens one device; the default is two, side by side.
+// The page. Each `device` parameter of its URL opens one device; by default, the server names them.
 import { createRoot } from "react-dom/client";
 import { DevicePanel } from "./components/device-panel.js";
 import type { BoardConfig } from "./config.js";
 import { type Device, openDevice } from "./device.js";
-
-const DEFAULT_TECHNICIANS = ["Alice", "Bob"];
 
 function App({ devices }: { devices: Device[] }) {
   return (
@@ -28,7 +26,7 @@ async function openDevices(): Promise<Device[]> {
   if (!response.ok) throw new Error(`GET config.json: status ${response.status}`);
   const config: BoardConfig = await response.json();
   const names = new URLSearchParams(location.search).getAll("device").filter(Boolean);
-  const technicians = names.length > 0 ? [...new Set(names)] : DEFAULT_TECHNICIANS;
+  const technicians = names.length > 0 ? [...new Set(names)] : config.technicians;
   return Promise.all(technicians.map((technician) => openDevice(config, technician)));
 }
 
@@ -38,7 +36,10 @@ navigator.serviceWorker
 
 const root = createRoot(document.getElementById("root") as HTMLElement);
 try {
-  root.render(<App devices={await openDevices()} />);
+  const devices = await openDevices();
+  // For the browser's console and the benchmark.
+  Object.assign(globalThis, { devices });
+  root.render(<App devices={devices} />);
 } catch (error) {
   root.render(
     <p className="notice" role="alert">

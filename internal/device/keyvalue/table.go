@@ -10,17 +10,13 @@ import (
 	"hash/maphash"
 	"runtime"
 	"slices"
-	"strings"
 	"unsafe"
-
-	"github.com/google/btree"
 )
 
 const (
 	minSlotCount = 8
 	// batchSize is the number of changes whose memory is loaded ahead.
-	batchSize     = 64
-	keyTreeDegree = 32
+	batchSize = 64
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -50,8 +46,8 @@ type Table struct {
 	// slots has a length that is 0 or a power of two. At most half of them are used.
 	slots []slot
 	size  int
-	// sortedKeys is built by the first AppendKeys, so that other apps pay nothing for it.
-	sortedKeys *btree.BTreeG[string]
+	// sortedKeys is built by the first search by range, so that other apps pay nothing for it.
+	sortedKeys *KeySet
 }
 
 type slot struct {
@@ -139,7 +135,7 @@ func (t *Table) applyChange(change Entry, hash uint32) {
 	default:
 		t.entries, t.size = append(t.entries, change), t.size+change.Size()
 		t.slots[slotIndex] = slot{hash, uint32(len(t.entries))}
-		t.indexKey(change.Key)
+		t.sortedKeys.Add(change.Key)
 	}
 }
 
@@ -151,9 +147,7 @@ func (t *Table) deleteEntry(slotIndex uint32) {
 	t.entries[number-1] = last
 	t.entries, t.size = slices.Delete(t.entries, lastIndex, lastIndex+1), t.size-deleted.Size()
 	t.freeSlot(slotIndex)
-	if t.sortedKeys != nil {
-		t.sortedKeys.Delete(deleted.Key)
-	}
+	t.sortedKeys.Delete(deleted.Key)
 }
 
 // freeSlot moves back each later slot whose probe sequence passes the freed one.
@@ -189,29 +183,18 @@ func (t *Table) reserveSlots(entryCount int) {
 	}
 }
 
-func (t *Table) indexKey(key string) {
-	if t.sortedKeys != nil {
-		// The key of a cloned entry would keep its first value in memory.
-		t.sortedKeys.ReplaceOrInsert(strings.Clone(key))
+func (t *Table) getSortedKeys() *KeySet {
+	if t.sortedKeys == nil {
+		t.sortedKeys = new(KeySet)
+		for _, entry := range t.entries {
+			t.sortedKeys.Add(entry.Key)
+		}
 	}
+	return t.sortedKeys
 }
 
-// AppendKeys appends the keys that start with prefix, in ascending order.
-func (t *Table) AppendKeys(keys []string, prefix string) []string {
-	if len(t.entries) == 0 {
-		return keys
-	}
-	if t.sortedKeys == nil {
-		t.sortedKeys = btree.NewOrderedG[string](keyTreeDegree)
-		for _, entry := range t.entries {
-			t.indexKey(entry.Key)
-		}
-	}
-	t.sortedKeys.AscendGreaterOrEqual(prefix, func(key string) (isMatch bool) {
-		if isMatch = strings.HasPrefix(key, prefix); isMatch {
-			keys = append(keys, key)
-		}
-		return isMatch
-	})
-	return keys
-}
+// ListKeys returns the keys that r selects, in its direction.
+func (t *Table) ListKeys(r Range) []string { return t.getSortedKeys().AppendKeys(nil, r) }
+
+// CountKeys returns the number of keys in r, whatever its Limit.
+func (t *Table) CountKeys(r Range) int { return t.getSortedKeys().CountKeys(r) }

@@ -40,7 +40,8 @@ func TestTableMatchesMap(t *testing.T) {
 			require.Equal(t, size, table.Size())
 			require.Len(t, table.Entries(), len(expected))
 			if round > 20 {
-				require.Equal(t, slices.Sorted(maps.Keys(expected)), table.AppendKeys(nil, ""))
+				require.Equal(t, slices.Sorted(maps.Keys(expected)), table.ListKeys(Range{Limit: keyCount}))
+				require.Equal(t, len(expected), table.CountKeys(Range{}))
 			}
 		}
 	}

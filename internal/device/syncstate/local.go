@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"container/heap"
 	"slices"
-	"strings"
 
+	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -18,6 +18,8 @@ type localView struct {
 	// accesses holds the accesses of each key, and scans the steps that scanned each prefix, by position.
 	accesses map[string][]*access
 	scans    map[string][]*localStep
+	// sortedKeys has the keys of accesses, from the first search by range on.
+	sortedKeys *keyvalue.KeySet
 	// stale holds the steps to check. Every step before the first is up to date.
 	stale stepHeap
 	// A read sees the steps before readPosition. The events from nextPosition on have no step.
@@ -107,18 +109,6 @@ func (s *localStep) addAccess(key string, added access) {
 		s.accesses = map[string]*access{}
 	}
 	s.accesses[key] = &added
-}
-
-func (v *localView) AppendKeys(keys []string, prefix string) []string {
-	if step := v.current; step != nil {
-		step.prefixes = append(step.prefixes, prefix)
-	}
-	for key := range v.accesses {
-		if strings.HasPrefix(key, prefix) {
-			keys = append(keys, key)
-		}
-	}
-	return v.confirmed.AppendKeys(keys, prefix)
 }
 
 func (v *localView) markStale(step *localStep, mustReplay bool) {
@@ -267,10 +257,14 @@ func (v *localView) setAccess(key string, position int, used *access) {
 	switch index, isFound := searchAccesses(accesses, position); {
 	case used == nil:
 		setList(&v.accesses, key, removeAt(accesses, index))
+		if len(accesses) == 1 {
+			v.sortedKeys.Delete(key)
+		}
 	case isFound:
 		accesses[index] = used
 	default:
 		setList(&v.accesses, key, slices.Insert(accesses, index, used))
+		v.sortedKeys.Add(key)
 	}
 	if !areValuesEqual(previousValue, v.readValue(key, position+1)) {
 		v.invalidateKey(key, position+1)

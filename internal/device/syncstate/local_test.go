@@ -31,7 +31,7 @@ func reduceOperation(transaction Transaction, event *eventlog.Event) error {
 	case "delete":
 		transaction.Delete(target)
 	case "count":
-		transaction.Set(target, fmt.Append(nil, len(fmt.Sprint(maps.Collect(transaction.Scan(source[1:]))))%3))
+		transaction.Set(target, fmt.Append(nil, len(fmt.Sprint(maps.Collect(transaction.Scan(source[1:], Reverse(), Limit(2)))))%3, transaction.Count(target[1:])%2))
 	case "toggle", "fail":
 		transaction.Set(target, nil)
 		if _, isFound := transaction.Get(source); isFound && event.Type == "fail" {
@@ -109,6 +109,7 @@ func TestLocalViewEqualsFullReplay(t *testing.T) {
 					}
 				}
 				require.Equal(t, maps.Collect(expected.Scan("")), maps.Collect(m.View().Scan("")), "seed %d, step %d", seed, step)
+				require.Equal(t, len(maps.Collect(expected.Scan(""))), m.View().Count(""), "seed %d, step %d", seed, step)
 				require.Equal(t, expectedRecords, append([]eventlog.Record{}, m.PendingEvents()...), "seed %d, step %d", seed, step)
 			}
 		}

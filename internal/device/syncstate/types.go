@@ -17,7 +17,9 @@ type View interface {
 	// Get returns the value of key.
 	Get(key string) (value []byte, isFound bool)
 	// Scan yields the keys that start with prefix, in ascending order of their bytes.
-	Scan(prefix string) iter.Seq2[string, []byte]
+	Scan(prefix string, options ...ScanOption) iter.Seq2[string, []byte]
+	// Count returns the number of keys that Scan would yield without a Limit, and does not read them.
+	Count(prefix string, options ...ScanOption) int
 }
 
 // Transaction is a View that a Reducer can change.

@@ -2,9 +2,7 @@ package syncstate
 
 import (
 	"fmt"
-	"iter"
 	"slices"
-	"strings"
 
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -17,8 +15,10 @@ const maxRetainedWriteCount = 256
 // source is what a layer reads the keys from that it has not written.
 type source interface {
 	Get(key string) (value []byte, isFound bool)
-	// AppendKeys appends the keys with prefix, in any order, and maybe deleted or repeated ones.
-	AppendKeys(keys []string, prefix string) []string
+	// ListKeys returns what r selects from a superset of the keys, which may have deleted ones.
+	ListKeys(r keyvalue.Range) []string
+	// CountKeys returns the exact number of keys in r, whatever its Limit.
+	CountKeys(r keyvalue.Range) int
 }
 
 // layer holds writes on top of a base layer or, at the bottom, of stored values.
@@ -27,13 +27,15 @@ type layer struct {
 	// stored is set if base is nil.
 	stored *keyvalue.Table
 	values map[string]slot
+	// sortedKeys has the keys of values, from the first search by range on.
+	sortedKeys *keyvalue.KeySet
 	// mergedCount is the number of keys in the last merge, and so the likely size of values.
 	mergedCount int
 	// undo lists the writes that can be rolled back. The first has the number
 	// firstWrite, and the others follow consecutively.
 	undo       deque[undoRecord]
 	firstWrite int
-	// hasRead reports a Get or Scan since the last call of reduce began, and hasReadSeq a GetSeq.
+	// hasRead reports a read since the last call of reduce began, and hasReadSeq a GetSeq.
 	hasRead, hasReadSeq bool
 	// seq is the parameter of the last call of reduce.
 	seq uint64
@@ -66,31 +68,6 @@ func (l *layer) Get(key string) ([]byte, bool) {
 	return l.base.Get(key)
 }
 
-func (l *layer) Scan(prefix string) iter.Seq2[string, []byte] {
-	l.hasRead = true
-	return func(yield func(string, []byte) bool) {
-		keys := l.AppendKeys(nil, prefix)
-		slices.Sort(keys)
-		for _, key := range slices.Compact(keys) {
-			if value, isFound := l.Get(key); isFound && !yield(key, value) {
-				return
-			}
-		}
-	}
-}
-
-func (l *layer) AppendKeys(keys []string, prefix string) []string {
-	for key := range l.values {
-		if strings.HasPrefix(key, prefix) {
-			keys = append(keys, key)
-		}
-	}
-	if l.base == nil {
-		return l.stored.AppendKeys(keys, prefix)
-	}
-	return l.base.AppendKeys(keys, prefix)
-}
-
 func (l *layer) Set(key string, value []byte) {
 	if value == nil {
 		value = []byte{}
@@ -107,7 +84,15 @@ func (l *layer) write(key string, value []byte) {
 	}
 	previous, isFound := l.values[key]
 	l.values[key] = slot{value, l.getNextWrite()}
+	if !isFound {
+		l.sortedKeys.Add(key)
+	}
 	l.undo.push(undoRecord{key, previous, isFound})
+}
+
+func (l *layer) forgetKey(key string) {
+	delete(l.values, key)
+	l.sortedKeys.Delete(key)
 }
 
 func (l *layer) getNextWrite() int { return l.firstWrite + len(l.undo.items) }
@@ -125,6 +110,7 @@ func (l *layer) clearForReuse() {
 		l.values, l.undo = nil, deque[undoRecord]{}
 	}
 	clear(l.values)
+	l.sortedKeys = nil
 	l.undo.truncate(0)
 }
 
@@ -151,7 +137,7 @@ func (l *layer) rollBack(start int) {
 	for _, record := range slices.Backward(l.undo.items[start-l.firstWrite:]) {
 		// Only the earliest write of a key needs to be undone.
 		if !record.isFound || record.previous.write < l.firstWrite {
-			delete(l.values, record.key)
+			l.forgetKey(record.key)
 		} else if record.previous.write < start {
 			l.values[record.key] = record.previous
 		}
@@ -163,7 +149,7 @@ func (l *layer) rollBack(start int) {
 func (l *layer) release(end int) {
 	for _, record := range l.undo.items[:end-l.firstWrite] {
 		if l.values[record.key].write < end {
-			delete(l.values, record.key)
+			l.forgetKey(record.key)
 		}
 	}
 	l.undo.removeFirst(end - l.firstWrite)

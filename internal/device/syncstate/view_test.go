@@ -14,32 +14,64 @@ import (
 	"github.com/wistera/lineal/internal/device/keyvalue"
 )
 
-func TestScanFindsExactlyTheKeysWithItsPrefix(t *testing.T) {
-	random, bottom, expected := rand.New(rand.NewPCG(1, 2)), &layer{stored: new(keyvalue.Table)}, map[string]bool{}
-	drawKey := func() string { return strconv.FormatInt(random.Int64N(300), 5) }
-	for range 2000 {
-		if key := drawKey(); random.IntN(3) > 0 {
-			bottom.Set(key, nil)
-			expected[key] = true
-		} else {
-			bottom.Delete(key)
-			delete(expected, key)
+func TestScanAndCountEqualModel(t *testing.T) {
+	random, bottom, stored := rand.New(rand.NewPCG(1, 2)), &layer{stored: new(keyvalue.Table)}, map[string]bool{}
+	top := &layer{base: bottom}
+	drawKey := func(maxLength int) string {
+		key := make([]byte, random.IntN(maxLength+1))
+		for index := range key {
+			key[index] = "\x00ab\xfe\xff"[random.IntN(5)]
 		}
-		if random.IntN(3) == 0 {
+		return string(key)
+	}
+	editKeys := func(target *layer, expected map[string]bool, deletionShare float64) {
+		for range []int{0, 3, 150}[random.IntN(3)] {
+			if key := drawKey(4); random.Float64() > deletionShare {
+				target.Set(key, nil)
+				expected[key] = true
+			} else {
+				target.Delete(key)
+				delete(expected, key)
+			}
+		}
+	}
+	for step := range 1000 {
+		if editKeys(bottom, stored, []float64{0.1, 0.95}[step/100%2]); random.IntN(3) == 0 {
 			bottom.mergeIntoStored()
 		}
-		prefix := drawKey()
-		prefix = prefix[:random.IntN(len(prefix)+1)]
-		keys := []string{}
-		for key := range (&layer{base: bottom}).Scan(prefix) {
-			keys = append(keys, key)
+		expected := maps.Clone(stored)
+		editKeys(top, expected, 0.7)
+
+		prefix, options := drawKey(1), []ScanOption{}
+		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
+		addBound := func(newOption func(string) ScanOption, excludedOrders ...int) {
+			if bound := drawKey(3); random.IntN(4) == 0 {
+				options = append(options, newOption(bound))
+				keys = slices.DeleteFunc(keys, func(key string) bool { return slices.Contains(excludedOrders, strings.Compare(key, bound)) })
+			}
 		}
-		expectedKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
-		require.Equal(t, fmt.Sprint(expectedKeys), fmt.Sprint(keys), prefix)
+		addBound(From, -1)
+		addBound(After, -1, 0)
+		addBound(Before, 0, 1)
+		keyCount := len(keys)
+		if random.IntN(2) == 0 {
+			options = append(options, Reverse())
+			slices.Reverse(keys)
+		}
+		if limit := []int{-1, 0, 1, 70}[random.IntN(4)]; limit >= 0 {
+			options, keys = append(options, Limit(limit)), keys[:min(limit, len(keys))]
+		}
+		var actual []string
+		for key := range top.Scan(prefix, options...) {
+			actual = append(actual, key)
+		}
+		require.Equal(t, fmt.Sprintf("%q", keys), fmt.Sprintf("%q", actual), "step %d", step)
+		require.Equal(t, keyCount, top.Count(prefix, options...), "step %d", step)
+		top.rollBack(0)
 	}
 }
 
-// BenchmarkScan adds one key and then finds ten.
+// BenchmarkScan adds one key, finds the last ten below a bound, and counts all.
 func BenchmarkScan(b *testing.B) {
 	for _, keyCount := range []int{100_000, 1_000_000} {
 		b.Run(strconv.Itoa(keyCount), func(b *testing.B) {
@@ -51,7 +83,8 @@ func BenchmarkScan(b *testing.B) {
 			for index := 0; b.Loop(); index++ {
 				view.Set("note/"+strconv.Itoa(index), nil)
 				view.mergeIntoStored()
-				require.Len(b, maps.Collect(view.Scan(fmt.Sprintf("job/%d/", rand.IntN(keyCount/10)))), 10)
+				require.Len(b, maps.Collect(view.Scan("job/", Before(fmt.Sprintf("job/%d", 1+rand.IntN(keyCount))), Limit(10), Reverse())), 10)
+				require.Equal(b, keyCount, view.Count("job/"))
 			}
 		})
 	}

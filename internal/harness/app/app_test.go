@@ -17,11 +17,16 @@ import (
 
 type mapView map[string][]byte
 
-func (v mapView) Get(key string) ([]byte, bool)         { value, isFound := v[key]; return value, isFound }
-func (v mapView) Set(key string, value []byte)          { v[key] = value }
-func (v mapView) GetSeq() uint64                        { panic("the app does not call GetSeq") }
-func (v mapView) Delete(key string)                     { delete(v, key) }
-func (v mapView) Scan(string) iter.Seq2[string, []byte] { panic("the app does not scan") }
+func (v mapView) Get(key string) ([]byte, bool) { value, isFound := v[key]; return value, isFound }
+func (v mapView) Set(key string, value []byte)  { v[key] = value }
+func (v mapView) GetSeq() uint64                { panic("the app does not call GetSeq") }
+func (v mapView) Delete(key string)             { delete(v, key) }
+
+func (v mapView) Scan(string, ...syncstate.ScanOption) iter.Seq2[string, []byte] {
+	panic("the app does not scan")
+}
+
+func (v mapView) Count(string, ...syncstate.ScanOption) int { panic("the app does not scan") }
 
 func loadStore(t testing.TB, name string, scope ConflictScope) *Store {
 	w, err := workload.Load("../../../workloads/" + name)

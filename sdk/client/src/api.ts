@@ -1,12 +1,15 @@
 import type { StorageBackend } from "./storage/database.js";
 import type {
   Decision,
+  EntryWithPrefix,
+  KeyChange,
   LogEvent,
   Message,
   NewEvent,
   Outcome,
   Page,
   PageOptions,
+  QueryView,
   RebaseFunction,
   Reducer,
   Snapshot,
@@ -15,6 +18,7 @@ import type {
   UnresolvedEvent,
   Untyped,
   View,
+  ViewIndex,
   WaitOptions,
 } from "./types.js";
 
@@ -90,6 +94,8 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
   readonly rebase?: RebaseFunction<Events, Values> | undefined;
   /** Is asked whether to pass a confirmed event on which `reduce` threw. By default sync stops before it. */
   readonly skipEvent?: ((event: LogEvent<Events>, error: unknown) => boolean) | undefined;
+  /** The secondary indexes that queries may use. They are built in memory at each open, so they can change freely. */
+  readonly indexes?: readonly ViewIndex<unknown>[] | undefined;
 
   /**
    * Receives each batch of confirmed events, in log order, once the view includes it. After a crash,
@@ -169,7 +175,18 @@ export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events
   commitAtomic(events: readonly NewEvent<Events>[]): Promise<Receipt<Events>[]>;
 
   /** Returns the result of query on the view of the confirmed and the pending events. */
-  query<Result>(query: (view: View<Values>) => Result): Result;
+  query<Result>(query: (view: QueryView<Values>) => Result): Result;
+  /**
+   * Returns a function for the current result of query, which runs it again only if something that it has read from
+   * the view or the store has changed. The result keeps its identity while arrays and plain objects stay equal.
+   */
+  memoizeQuery<Result>(query: (view: QueryView<Values>) => Result): () => Result;
+  /**
+   * Is for subscriptions built on subscribe, which should await it before they run their queries again. It leaves the
+   * sync twice the time that memoized queries have taken, and updates the indexes in short tasks. It returns
+   * undefined if there is nothing to wait for.
+   */
+  prepareQueries(): Promise<void> | undefined;
   /** Returns the result of query on the view of the confirmed events up to cursor. */
   queryConfirmed<Result>(query: (view: View<Values>, cursor: string) => Result): Result;
   /** Returns the pending events as the view shows them: rebased, and without those that the rebase drops. */
@@ -180,8 +197,16 @@ export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events
   subscribe(listener: () => void): () => void;
   /** Yields the status at once and after each change. A slow consumer gets only the latest. It ends on close. */
   changes(options?: WaitOptions): AsyncGenerator<Status, void>;
-  /** Yields the result of query at once, and again whenever it differs structurally. It ends on close. */
-  watch<Result>(query: (view: View<Values>) => Result, options?: WaitOptions): AsyncGenerator<Result, void>;
+  /** Yields the result of memoizeQuery at once, and again whenever it differs. It ends on close. */
+  watch<Result>(query: (view: QueryView<Values>) => Result, options?: WaitOptions): AsyncGenerator<Result, void>;
+  /**
+   * Yields all entries below prefix, and then the differences from one state of the view to a later one, in no
+   * defined order. A slow consumer gets each key once, with its latest value. It ends on close.
+   */
+  watchKeys<Prefix extends string>(
+    prefix: Prefix,
+    options?: WaitOptions,
+  ): AsyncGenerator<KeyChange<EntryWithPrefix<Values, Prefix>[1]>[], void>;
   /**
    * Waits until the view has every event that was acknowledged before the call, to any client, and no event is pending.
    * It asks the store's leader, so it also waits while the store is offline or its node has no contact with a majority.

@@ -1,13 +1,16 @@
 // React hooks. They accept any open Store and need no provider.
-import { useMemo, useSyncExternalStore } from "react";
+import { type DependencyList, useMemo, useSyncExternalStore } from "react";
 import type { Store } from "./api.js";
-import { Notifier, type Timer } from "./async.js";
+import { Notifier, sleep } from "./async.js";
 import { areValuesEqual } from "./eventlog/json.js";
-import type { LogEvent, Status, View } from "./types.js";
+import { PAUSE_FACTOR } from "./query/engine.js";
+import type { LogEvent, QueryView, Status } from "./types.js";
 
 /** A busy store changes more often than a screen can show. The first change after a pause renders at once. */
 const MIN_RENDER_INTERVAL_MS = 32;
 const throttleByStore = new WeakMap<object, RenderThrottle>();
+
+type ObservedStore = Pick<Store, "subscribe" | "prepareQueries">;
 
 interface RenderThrottle {
   /** Counts the store's changes. */
@@ -24,12 +27,18 @@ interface Selection<Result> {
   dependency?: unknown;
 }
 
-/** Returns the result of query on the view. It keeps its identity while arrays and plain objects stay equal. */
+/**
+ * Returns the result of query on the view, which keeps its identity while arrays and plain objects stay equal. query
+ * runs again if something that it has read changes, and if dependencies do. By default that is the function itself.
+ */
 export function useView<Events, Values, Result>(
   store: Store<Events, Values>,
-  query: (view: View<Values>) => Result,
+  query: (view: QueryView<Values>) => Result,
+  dependencies: DependencyList = [query],
 ): Result {
-  return useSelection(store, () => store.query(query), query);
+  // biome-ignore lint/correctness/useExhaustiveDependencies: The caller lists what query captures.
+  const getResult = useMemo(() => store.memoizeQuery(query), [store, ...dependencies]);
+  return useSelection(store, getResult, getResult);
 }
 
 export function useSyncStatus<Events, Values>(store: Store<Events, Values>): Status {
@@ -42,7 +51,7 @@ export function usePendingEvents<Events, Values>(store: Store<Events, Values>): 
 }
 
 /** Calls select again only after a change of store or of dependency. */
-function useSelection<Result>(store: Pick<Store, "subscribe">, select: () => Result, dependency?: unknown): Result {
+function useSelection<Result>(store: ObservedStore, select: () => Result, dependency?: unknown): Result {
   const [throttle, selection] = useMemo((): [RenderThrottle, Selection<Result>] => {
     const shared = throttleByStore.get(store) ?? createThrottle(store);
     throttleByStore.set(store, shared);
@@ -63,28 +72,36 @@ function useSelection<Result>(store: Pick<Store, "subscribe">, select: () => Res
 }
 
 /** Notifies all hooks of a store together. With a timer for each, two could show different parts of an atomic commit. */
-function createThrottle(store: Pick<Store, "subscribe">): RenderThrottle {
+function createThrottle(store: ObservedStore): RenderThrottle {
   const notifier = new Notifier();
-  let timer: Timer | undefined;
-  let hasChanged = false;
+  let [isRunning, hasChanged] = [false, false];
   const render = () => {
-    clearTimeout(timer);
-    timer = hasChanged ? setTimeout(render, MIN_RENDER_INTERVAL_MS) : undefined;
     if (!hasChanged) return;
     hasChanged = false;
     notifier.notify();
+  };
+  const renderChanges = async () => {
+    for (isRunning = true; hasChanged; isRunning = hasChanged) {
+      const prepared = store.prepareQueries();
+      if (prepared) await prepared;
+      const startTime = performance.now();
+      render();
+      // React renders in a microtask, which is ahead of this one.
+      await Promise.resolve();
+      await sleep(Math.max(MIN_RENDER_INTERVAL_MS, PAUSE_FACTOR * (performance.now() - startTime)));
+    }
   };
   const throttle: RenderThrottle = {
     version: 0,
     subscribe: (listener) => notifier.subscribe(listener),
     // React permits no notification during a render.
-    flushChange: () => hasChanged && queueMicrotask(() => hasChanged && render()),
+    flushChange: () => hasChanged && queueMicrotask(render),
   };
   // The subscription lasts as long as store.
   store.subscribe(() => {
     throttle.version++;
     hasChanged = true;
-    if (timer === undefined) render();
+    if (!isRunning) void renderChanges();
   });
   return throttle;
 }

@@ -34,7 +34,8 @@ export type NewEvent<Events = Untyped> = {
   } & ({ readonly data: Events[Type] } | { readonly dataJson: string });
 }[keyof Events & string];
 
-type EntryWithPrefix<Values, Prefix extends string, Key = keyof Values> = Key extends keyof Values & string
+/** The entries that a scan of Prefix can return. */
+export type EntryWithPrefix<Values, Prefix extends string, Key = keyof Values> = Key extends keyof Values & string
   ? Key extends `${Prefix}${string}`
     ? [key: Key, value: Values[Key]]
     : Prefix extends Key
@@ -42,11 +43,65 @@ type EntryWithPrefix<Values, Prefix extends string, Key = keyof Values> = Key ex
       : never
   : never;
 
+/** Bounds the keys of a scan or count. The bounds refer to the ascending order, also with `reverse`. */
+export interface RangeOptions<Bound = string> {
+  /** The lower bound, inclusive. */
+  readonly from?: Bound | undefined;
+  /** The lower bound, exclusive. */
+  readonly after?: Bound | undefined;
+  /** The upper bound, exclusive. */
+  readonly before?: Bound | undefined;
+}
+
+export interface ScanOptions<Bound = string> extends RangeOptions<Bound> {
+  /** The maximum number of entries. */
+  readonly limit?: number | undefined;
+  /** Starts at the last key in the range, and descends. */
+  readonly reverse?: boolean | undefined;
+}
+
 /** Reads the key-value state. It is valid only until the function that received it returns. */
 export interface View<Values = Untyped> {
   get<Key extends keyof Values & string>(key: Key): Values[Key] | undefined;
   /** Returns the entries whose keys start with prefix, in ascending order of their code points, as UTF-8 sorts. */
-  scan<Prefix extends string>(prefix: Prefix): EntryWithPrefix<Values, Prefix>[];
+  scan<Prefix extends string>(prefix: Prefix, options?: ScanOptions): EntryWithPrefix<Values, Prefix>[];
+  /** Returns the number of entries that scan would, without reading them. */
+  count(prefix: string, options?: RangeOptions): number;
+}
+
+/** Sorts element by element: null, false, true, numbers and then strings, by their code points. */
+export type IndexKey = readonly (string | number | boolean | null)[];
+
+/** Declares a secondary index. The object itself identifies it, in the option `indexes` and in queries. */
+export interface ViewIndex<Value = Json> {
+  /** Selects the view's entries by key. */
+  readonly prefix: string;
+  /** Returns the keys under which the index lists value: none, one or several. It must depend only on its arguments. */
+  getKeys(value: Value, key: string): readonly IndexKey[];
+}
+
+/** The view of the confirmed and the pending events, which also has the secondary indexes. */
+export interface QueryView<Values = Untyped> extends View<Values> {
+  /**
+   * Returns the entries whose index keys start with the elements of prefix, ordered by index key and then by view key.
+   * A bound is an entry's cursor, or an index key, which stands for all that start with its elements.
+   */
+  scanIndex<Value>(
+    index: ViewIndex<Value>,
+    prefix?: IndexKey,
+    options?: ScanOptions<IndexKey | string>,
+  ): [key: string, value: Value, cursor: string][];
+  /** Returns the number of entries that scanIndex would, without reading them. */
+  countIndex<Value>(index: ViewIndex<Value>, prefix?: IndexKey, options?: RangeOptions<IndexKey | string>): number;
+}
+
+/** The difference in one key between two states of the view. */
+export interface KeyChange<Value = Json> {
+  readonly key: string;
+  /** Is undefined if the key is deleted. */
+  readonly value: Value | undefined;
+  /** The value that the feed has delivered last. It is undefined for a new key. */
+  readonly previous: Value | undefined;
 }
 
 /** A View that a reducer can change. */

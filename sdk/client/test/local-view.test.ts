@@ -17,7 +17,10 @@ function createDevice() {
       if (type === "copy") transaction.set(target, transaction.get(source) ?? null);
       else if (type === "delete") transaction.delete(target);
       else if (type === "count") transaction.set(target, JSON.stringify(transaction.scan(source.slice(1))).length % 3);
-      else if (type === "order") transaction.set(target, source < target ? { x: 1, y: 1 } : { y: 1, x: 1 });
+      else if (type === "last") {
+        const [entry] = transaction.scan("", { before: source, limit: 1, reverse: true });
+        transaction.set(target, [entry?.[0] ?? null, transaction.count(source.slice(1))]);
+      } else if (type === "order") transaction.set(target, source < target ? { x: 1, y: 1 } : { y: 1, x: 1 });
       else transaction.set(target, [source]);
       if (type === "fail" && transaction.get(source)) throw new Error("source exists");
     },
@@ -56,7 +59,7 @@ test("the local view equals a full replay", () => {
     return items[state % items.length] as T;
   };
   const keys = ["a", "aa", "ab", "b", "ba", "bb", "aab"];
-  const types = ["set", "copy", "delete", "count", "order", "fail", "drop", "replace"];
+  const types = ["set", "copy", "delete", "count", "last", "order", "fail", "drop", "replace"];
   for (let run = 0; run < 100; run++) {
     const { app, confirmed, pending, local, createEvent, confirmEvent, resolveEvent } = createDevice();
     const drawEvent = () => createEvent(drawItem(types), drawItem(keys), drawItem(keys));

@@ -156,7 +156,7 @@ test("in-place changes have no effect", async () => {
     overwriteMembers([store.getRetainedEvents(), await store.readPage()]);
     expect(store.getRetainedEvents().at(-1)).toMatchObject(expectedOutcome.event);
   }
-  expect(() => store.query((view) => (view as Transaction).delete("first"))).toThrow("read-only");
+  expect(() => store.query((view) => (view as unknown as Transaction).delete("first"))).toThrow("read-only");
   const expected = { list: [{ list: [1] }, ["key"]] };
   expect(store.query((view) => Object.fromEntries(view.scan("")))).toEqual({ first: expected, second: expected });
 });
@@ -170,7 +170,9 @@ test("a reducer gets only the sequence numbers that an event can have", async ()
   const receipt = await store.commit({ type: "note", data: 1, conflictKeys: ["job"] });
   expect((await receipt.wait()).kind).toBe("confirmed");
   expect([...seqs].filter((seq) => seq > 0)).toEqual([1]);
-  expect(() => store.query((view) => (view as Transaction).getSeq())).toThrow("only during a call of reduce");
+  expect(() => store.query((view) => (view as unknown as Transaction).getSeq())).toThrow(
+    "only during a call of reduce",
+  );
 });
 
 test.each<[string, (event: LogEvent) => LogEvent]>([

@@ -1,51 +1,64 @@
 import { usePendingEvents, useView } from "@lineal/client/react";
-import { type Action, type Job, listJobs, STATUS_LABELS } from "../jobs.js";
+import { memo, useState } from "react";
+import { type Action, COLUMN_BY_STATUS, JOBS_BY_COLUMN, type Job, STATUS_LABELS } from "../jobs.js";
 import { ActionButton, type DeviceProps } from "./action-button.js";
 
-const COLUMNS: Record<string, Job["status"][]> = {
-  Open: ["open"],
-  "In progress": ["claimed", "on_site"],
-  Done: ["done"],
-};
+const PAGE_LENGTH = 50;
 
-export function JobColumns({ device: { store, technician }, commitAction }: DeviceProps) {
-  const jobs = useView(store, listJobs);
-  const pendingJobIds = new Set(usePendingEvents(store).map((event) => event.data.jobId));
+export function JobColumns(props: DeviceProps) {
   return (
     <div className="columns">
-      {Object.entries(COLUMNS).map(([name, statuses]) => {
-        const columnJobs = jobs.filter((job) => statuses.includes(job.status));
-        return (
-          <section key={name} aria-label={name}>
-            <h3>
-              {name} <span>{columnJobs.length}</span>
-            </h3>
-            {columnJobs.map((job) => (
-              <article key={job.id} className={pendingJobIds.has(job.id) ? "job pending" : "job"}>
-                <h4 dir="auto">{job.title}</h4>
-                <p>
-                  {job.status !== "open" && job.status !== "cancelled" && (
-                    <span className={`badge ${job.status}`}>
-                      {STATUS_LABELS[job.status]} · <bdi>{job.owner}</bdi>
-                    </span>
-                  )}
-                  {pendingJobIds.has(job.id) && <span className="badge pending">Pending</span>}
-                </p>
-                <footer>
-                  {Object.entries(listActions(job, technician)).map(([label, action]) => (
-                    <ActionButton key={label} action={action} commitAction={commitAction}>
-                      {label}
-                    </ActionButton>
-                  ))}
-                </footer>
-              </article>
-            ))}
-          </section>
-        );
-      })}
+      {[...new Set(Object.values(COLUMN_BY_STATUS))].map((name) => (
+        <JobColumn key={name} name={name} {...props} />
+      ))}
     </div>
   );
 }
+
+function JobColumn({ name, ...props }: DeviceProps & { name: string }) {
+  const { store } = props.device;
+  const [limit, setLimit] = useState(PAGE_LENGTH);
+  const options = { limit, reverse: name === COLUMN_BY_STATUS.done };
+  const entries = useView(store, (view) => view.scanIndex(JOBS_BY_COLUMN, [name], options), [name, limit]);
+  const jobCount = useView(store, (view) => view.countIndex(JOBS_BY_COLUMN, [name]), [name]);
+  const pendingJobIds = new Set(usePendingEvents(store).map((event) => event.data.jobId));
+  return (
+    <section aria-label={name}>
+      <h3>
+        {name} <span>{jobCount}</span>
+      </h3>
+      {entries.map(([key, job]) => (
+        <JobCard key={key} job={job} isPending={pendingJobIds.has(job.id)} {...props} />
+      ))}
+      {jobCount > limit && (
+        <button type="button" onClick={() => setLimit(limit + PAGE_LENGTH)}>
+          Show more
+        </button>
+      )}
+    </section>
+  );
+}
+
+const JobCard = memo(({ job, isPending, device, commitAction }: DeviceProps & { job: Job; isPending: boolean }) => (
+  <article className={isPending ? "job pending" : "job"}>
+    <h4 dir="auto">{job.title}</h4>
+    <p>
+      {job.status !== "open" && job.status !== "cancelled" && (
+        <span className={`badge ${job.status}`}>
+          {STATUS_LABELS[job.status]} · <bdi>{job.owner}</bdi>
+        </span>
+      )}
+      {isPending && <span className="badge pending">Pending</span>}
+    </p>
+    <footer>
+      {Object.entries(listActions(job, device.technician)).map(([label, action]) => (
+        <ActionButton key={label} action={action} commitAction={commitAction}>
+          {label}
+        </ActionButton>
+      ))}
+    </footer>
+  </article>
+));
 
 /** Returns what technician can do with job, by button label. */
 function listActions({ id: jobId, status, owner }: Job, technician: string): Record<string, Action> {

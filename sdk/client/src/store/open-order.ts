@@ -9,7 +9,10 @@ const storageKeyByRuntime = new Map<Promise<DeviceRuntime | undefined>, string>(
  * React's StrictMode opens a store, closes it without waiting and opens it again. A driver does not say
  * which file it has, so its storageKey has only the store ID.
  */
-export function openInOrder(storageKey: string, open: () => Promise<DeviceRuntime>): Promise<DeviceRuntime> {
+export function openInOrder<Opened extends { runtime: DeviceRuntime }>(
+  storageKey: string,
+  open: () => Promise<Opened>,
+): Promise<Opened> {
   const earlier = [...storageKeyByRuntime].filter(([, key]) => key === storageKey).map(([runtime]) => runtime);
   const opening = Promise.all(earlier).then(async (runtimes) => {
     // The app's continuation of an earlier open runs first.
@@ -17,11 +20,15 @@ export function openInOrder(storageKey: string, open: () => Promise<DeviceRuntim
     await Promise.allSettled(runtimes.map((runtime) => runtime?.isClosed && runtime.close()));
     return open();
   });
-  const entry = opening.catch(() => undefined);
+  const entry = opening.then(
+    ({ runtime }) => runtime,
+    () => undefined,
+  );
   const removeEntry = () => storageKeyByRuntime.delete(entry);
   storageKeyByRuntime.set(entry, storageKey);
   opening.then(
-    (runtime) => runtime.notifier.subscribe(() => runtime.isClosed && runtime.close().then(removeEntry, removeEntry)),
+    ({ runtime }) =>
+      runtime.notifier.subscribe(() => runtime.isClosed && runtime.close().then(removeEntry, removeEntry)),
     removeEntry,
   );
   return opening;

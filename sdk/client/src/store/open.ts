@@ -2,6 +2,7 @@ import type { Store, StoreOptions } from "../api.js";
 import { wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
+import { QueryEngine, validateIndexes } from "../query/engine.js";
 import type { Batch, Database } from "../storage/database.js";
 import { encodeInitialRows, type Identity, SavedState } from "../storage/saved-state.js";
 import { isLegacyId } from "../syncstate/event-ids.js";
@@ -29,15 +30,18 @@ export async function openStore<Events = Untyped, Values = Untyped>(
   const open = () => openRuntime(options as unknown as StoreOptions);
   const { isExclusive, tabGroupName } = options.storage ?? {};
   const storageKey = JSON.stringify([options.storeId, tabGroupName]);
-  const runtime = await (isExclusive || tabGroupName !== undefined ? openInOrder(storageKey, open) : open());
-  return new LocalStore(runtime) as unknown as Store<Events, Values>;
+  const { runtime, queries } = await (isExclusive || tabGroupName !== undefined
+    ? openInOrder(storageKey, open)
+    : open());
+  return new LocalStore(runtime, queries) as unknown as Store<Events, Values>;
 }
 
-async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
+async function openRuntime(options: StoreOptions): Promise<{ runtime: DeviceRuntime; queries: QueryEngine }> {
   const { storeId, retainedSize = DEFAULT_RETAINED_SIZE, reduce, rebase } = options;
   const reducerVersion = validatePositiveInteger("reducerVersion", options.reducerVersion ?? DEFAULT_REDUCER_VERSION);
   if (options.minSnapshotBacklog !== Infinity)
     validatePositiveInteger("minSnapshotBacklog", options.minSnapshotBacklog ?? 1);
+  const indexes = validateIndexes(options.indexes);
   const endpoint = new Endpoint(storeId, options.server);
   const { initialRows, start } = await parseStart(options, reducerVersion).catch((error) => {
     throw wrapError("invalid", "the option start", error);
@@ -76,13 +80,15 @@ async function openRuntime(options: StoreOptions): Promise<DeviceRuntime> {
     };
     const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
     replica.applyRows(rows, () => {});
+    const queries = new QueryEngine(replica, indexes);
+    await queries.prepareQueries();
     const { claimedVersion = DEFAULT_REDUCER_VERSION } = rows;
     const newerVersion = await findNewerVersion(database, replica.pending, reducerVersion);
     const rebuilder = new Rebuilder(replica, new RemoteLog(endpoint), chooseRebuildStart(start, identity, replica));
     runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, marks, state, isOwner ? term : undefined);
     if (newerVersion > reducerVersion) runtime.saver.checkVersion(newerVersion);
     else if (database.tabs && claimedVersion !== reducerVersion) runtime.saver.claimVersion();
-    return runtime;
+    return { runtime, queries };
   } catch (error) {
     term.abort();
     await database?.close();

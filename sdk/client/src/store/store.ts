@@ -2,16 +2,18 @@ import type { Receipt, Store } from "../api.js";
 import { raceSignal, throwIfAborted } from "../async.js";
 import { LinealError, ServerError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
-import { areValuesEqual } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { validateGroup } from "../eventlog/validate.js";
+import type { QueryEngine } from "../query/engine.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type {
+  KeyChange,
   LogEvent,
   Message,
   NewEvent,
   Page,
   PageOptions,
+  QueryView,
   Status,
   StreamOptions,
   UnresolvedEvent,
@@ -20,6 +22,7 @@ import type {
 } from "../types.js";
 import { DeviceReader } from "./device-reader.js";
 import { createIdGenerator, encodeCommit } from "./event-ids.js";
+import type { Replica } from "./replica.js";
 import { measureRecords } from "./retained.js";
 import type { DeviceRuntime } from "./runtime.js";
 
@@ -31,15 +34,17 @@ export class LocalStore implements Store {
   readonly clientId: string;
   readonly #runtime: DeviceRuntime;
   readonly #reader: DeviceReader;
+  readonly #queries: QueryEngine;
   #ids = createIdGenerator();
   /** The commits that have an ID and are not yet in the replica. */
   #unsavedCount = 0;
 
-  constructor(runtime: DeviceRuntime) {
+  constructor(runtime: DeviceRuntime, queries: QueryEngine) {
     const { replica, notifier, stopSignal, endpoint } = runtime;
     this.storeId = replica.config.storeId;
     this.clientId = replica.config.clientId;
     this.#runtime = runtime;
+    this.#queries = queries;
     this.#reader = new DeviceReader({
       replica,
       notifier,
@@ -108,21 +113,41 @@ export class LocalStore implements Store {
     return { id: record.id, wait };
   }
 
-  query<Result>(query: (view: View) => Result): Result {
-    return query(this.#runtime.replica.machine.getView());
+  query<Result>(query: (view: QueryView) => Result): Result {
+    return query(this.#queries.view);
+  }
+
+  memoizeQuery<Result>(query: (view: QueryView) => Result): () => Result {
+    return this.#queries.memoizeQuery(query);
+  }
+
+  prepareQueries(): Promise<void> | undefined {
+    return this.#queries.prepareQueries();
+  }
+
+  /** Returns the replica, and makes a memoized query that is running depend on every change of the store. */
+  #readReplica(): Replica {
+    const { replica, notifier } = this.#runtime;
+    const { version } = notifier;
+    this.#queries.recordRead(() => notifier.version === version);
+    return replica;
   }
 
   queryConfirmed<Result>(query: (view: View, cursor: string) => Result): Result {
-    const { machine } = this.#runtime.replica;
+    const { machine } = this.#readReplica();
     return query(machine.getConfirmedView(), formatCursor(machine.cursor));
   }
 
   getPendingEvents(): LogEvent[] {
-    return this.#runtime.replica.machine.getPendingRecords().map((record) => record.event);
+    return this.#readReplica()
+      .machine.getPendingRecords()
+      .map((record) => record.event);
   }
 
   getStatus(): Status {
-    return this.#runtime.getStatus();
+    const status = this.#runtime.getStatus();
+    this.#queries.recordRead(() => this.#runtime.getStatus() === status);
+    return status;
   }
 
   subscribe(listener: () => void): () => void {
@@ -140,12 +165,36 @@ export class LocalStore implements Store {
     }
   }
 
-  async *watch<Result>(query: (view: View) => Result, options?: WaitOptions): AsyncGenerator<Result, void> {
-    let previous: [Result] | undefined;
+  /** Yields at once and after each change, when it is the turn of the subscriptions. */
+  async *#waitForTurns(options: WaitOptions | undefined): AsyncGenerator<void, void> {
     for await (const _ of this.changes(options)) {
-      const result = this.query(query);
-      if (!previous || !areValuesEqual(previous[0], result)) yield result;
+      const prepared = this.#queries.prepareQueries();
+      if (prepared) await raceSignal(prepared, options?.signal);
+      yield;
+    }
+  }
+
+  async *watch<Result>(query: (view: QueryView) => Result, options?: WaitOptions): AsyncGenerator<Result, void> {
+    const getResult = this.memoizeQuery(query);
+    let previous: [Result] | undefined;
+    for await (const _ of this.#waitForTurns(options)) {
+      const result = getResult();
+      if (!previous || !Object.is(previous[0], result)) yield result;
       previous = [result];
+    }
+  }
+
+  async *watchKeys(prefix: string, options?: WaitOptions): AsyncGenerator<KeyChange<never>[], void> {
+    const feed = await this.#queries.openFeed(prefix);
+    let isFirst = true;
+    try {
+      for await (const _ of this.#waitForTurns(options)) {
+        const changes = feed.takeChanges() as KeyChange<never>[];
+        if (isFirst || changes.length > 0) yield changes;
+        isFirst = false;
+      }
+    } finally {
+      feed.close();
     }
   }
 
@@ -186,7 +235,7 @@ export class LocalStore implements Store {
   }
 
   getUnresolvedEvents(): UnresolvedEvent[] {
-    const events = this.#runtime.replica.machine.recovery?.listUnresolved() ?? [];
+    const events = this.#readReplica().machine.recovery?.listUnresolved() ?? [];
     return events.map(({ record, reason, groupId }) => ({ event: record.event, reason, groupId }));
   }
 
@@ -195,7 +244,11 @@ export class LocalStore implements Store {
   }
 
   getRetainedEvents(): LogEvent[] {
-    return this.#runtime.replica.retained.select(0)?.records.map((record) => record.event) ?? [];
+    return (
+      this.#readReplica()
+        .retained.select(0)
+        ?.records.map((record) => record.event) ?? []
+    );
   }
 
   close(): Promise<void> {

@@ -1,6 +1,7 @@
 import type { LogRecord } from "../eventlog/record.js";
-import type { Json, LogEvent, Reducer, Transaction } from "../types.js";
-import { checkKey, hasPrefix, sortKeys } from "./keys.js";
+import type { Json, LogEvent, RangeOptions, Reducer, ScanOptions, Transaction } from "../types.js";
+import { checkKey, createKeyRange, type KeyRange } from "./keys.js";
+import { countOverlayKeys, listOverlayKeys, OrderedMap, type Source, scanSource } from "./overlay.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
 import { normalizeValue } from "./values.js";
 
@@ -13,21 +14,16 @@ interface Write {
   previous: Write | undefined;
 }
 
-/** What a layer reads the keys from that it has not written. */
-export interface Source {
-  get(key: string): Json | undefined;
-  /** Adds to keys all that start with prefix, and maybe deleted ones. */
-  collectKeys(prefix: string, keys: Set<string>): void;
-}
-
 /** Holds writes on top of a base layer or, at the bottom, of stored values. */
-export class Layer implements Transaction {
+export class Layer implements Transaction, Source {
   readonly #base: Source;
-  readonly #latest = new Map<string, Write>();
+  readonly #latest = new OrderedMap<Write>();
+  /** Is called with the prefix of each scan or count. */
+  onScan: ((prefix: string) => void) | undefined;
   /** The writes that can be rolled back, numbered consecutively from firstWrite. */
   #writes: Write[] = [];
   firstWrite = 0;
-  /** Whether there was a get or scan since the last call of reduce began. */
+  /** Whether there was a read since the last call of reduce began. */
   hasRead = false;
   /** The same for getSeq and the seq of an event with a predicted one. */
   hasReadSeq = false;
@@ -50,21 +46,36 @@ export class Layer implements Transaction {
 
   get(key: string): Json | undefined {
     this.hasRead = true;
-    const write = this.#latest.get(key);
+    const write = this.#latest.entries.get(key);
     return write ? write.value : this.#base.get(key);
   }
 
-  scan(prefix: string): never[] {
-    this.hasRead = true;
-    const keys = new Set<string>();
-    this.collectKeys(checkKey(prefix), keys);
-    const entries = sortKeys(keys).map((key) => [key, this.get(key)]);
-    return entries.filter(([, value]) => value !== undefined) as never[];
+  scan(prefix: string, options?: ScanOptions): never[] {
+    return scanSource(this, this.#readRange(prefix, options)) as never[];
   }
 
-  collectKeys(prefix: string, keys: Set<string>): void {
-    this.#base.collectKeys(prefix, keys);
-    for (const key of this.#latest.keys()) if (hasPrefix(key, prefix)) keys.add(key);
+  count(prefix: string, options?: RangeOptions): number {
+    return this.countKeys(this.#readRange(prefix, options));
+  }
+
+  #readRange(prefix: string, options: ScanOptions | undefined): KeyRange {
+    const range = createKeyRange(prefix, options);
+    this.hasRead = true;
+    this.onScan?.(prefix);
+    return range;
+  }
+
+  listKeys(range: KeyRange): string[] {
+    return listOverlayKeys(this.#base, this.#latest, range);
+  }
+
+  countKeys(range: KeyRange): number {
+    return countOverlayKeys(this, this.#base, this.#latest, range);
+  }
+
+  /** The base of the bottom layer. */
+  get stored(): StoredView {
+    return this.#base as StoredView;
   }
 
   set(key: string, value: Json): void {
@@ -78,7 +89,7 @@ export class Layer implements Transaction {
   #addWrite(key: string, value: Json | undefined): void {
     // Queries and rebase functions receive a Layer too, and no rollback or replay would cover their writes.
     if (!this.#isReducing) throw new TypeError("the view is read-only outside a call of reduce");
-    const write = { key: checkKey(key), value, number: this.nextWrite, previous: this.#latest.get(key) };
+    const write = { key: checkKey(key), value, number: this.nextWrite, previous: this.#latest.entries.get(key) };
     this.#latest.set(key, write);
     this.#writes.push(write);
   }
@@ -145,14 +156,14 @@ export class Layer implements Transaction {
     for (; this.firstWrite < endWrite; this.firstWrite++) {
       const write = this.#writes.shift() as Write;
       write.previous = undefined;
-      if (this.#latest.get(write.key) === write) this.#latest.delete(write.key);
+      if (this.#latest.entries.get(write.key) === write) this.#latest.delete(write.key);
     }
   }
 
   /** Moves the writes of the bottom layer to its stored values, and returns them. */
   mergeIntoStored(): ViewChanges {
-    const changes = Array.from(this.#latest.values(), ({ key, value }) => [key, value] as const);
-    (this.#base as StoredView).applyChanges(changes);
+    const changes = Array.from(this.#latest.entries.values(), ({ key, value }) => [key, value] as const);
+    this.stored.applyChanges(changes);
     this.clear();
     return changes;
   }

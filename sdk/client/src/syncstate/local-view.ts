@@ -1,11 +1,14 @@
 import type { LogRecord } from "../eventlog/record.js";
 import type { Json } from "../types.js";
 import { readGroup, replayGroup } from "./group.js";
-import { hasPrefix } from "./keys.js";
-import { Layer, type Source } from "./layer.js";
+import type { KeyRange } from "./keys.js";
+import { Layer } from "./layer.js";
+import { countOverlayKeys, listOverlayKeys, OrderedMap, type Source } from "./overlay.js";
 import type { PendingEvent, PendingList } from "./pending.js";
 import type { AppFunctions } from "./replay.js";
 import { findPartitionPoint } from "./search.js";
+import type { StoredView } from "./stored-view.js";
+import { areIndistinguishable } from "./values.js";
 
 /** The latest replay of one group. */
 interface Step {
@@ -37,8 +40,8 @@ interface Access {
  */
 export class LocalView implements Source {
   /** The accesses of each key and the steps that scanned each prefix, by position. */
-  readonly #accesses = new Map<string, Access[]>();
-  readonly #scans = new Map<string, Step[]>();
+  readonly #accesses = new OrderedMap<Access[]>();
+  readonly #scans = new OrderedMap<Step[]>();
   /** The step of each event that has been replayed and has no outcome, in commit order. */
   readonly #steps = new Map<PendingEvent, Step>();
   /** The steps to check. During an update they are sorted, with the earliest last. */
@@ -52,11 +55,17 @@ export class LocalView implements Source {
     readonly app: AppFunctions,
     readonly confirmed: Layer,
     readonly pending: PendingList,
-  ) {}
+  ) {
+    this.#top.onScan = (prefix) => this.#current?.prefixes.push(prefix);
+  }
+
+  get stored(): StoredView {
+    return this.confirmed.stored;
+  }
 
   /** Runs only when the app reads, so a long backlog costs at most one replay per batch. */
   updateView(): Layer {
-    this.#stale.sort((a, b) => b.position - a.position);
+    if (this.#stale.length > 1) this.#stale.sort((a, b) => b.position - a.position);
     for (let step = this.#stale.pop(); step; step = this.#stale.pop()) {
       if (step.mustReplay || this.#haveReadsChanged(step)) this.#replayStep(step);
       step.isStale = step.mustReplay = false;
@@ -96,16 +105,28 @@ export class LocalView implements Source {
     return value;
   }
 
-  collectKeys(prefix: string, keys: Set<string>): void {
-    this.#current?.prefixes.push(prefix);
-    this.confirmed.collectKeys(prefix, keys);
-    for (const key of this.#accesses.keys()) if (hasPrefix(key, prefix)) keys.add(key);
+  listKeys(range: KeyRange): string[] {
+    return listOverlayKeys(this.confirmed, this.#accesses, range);
+  }
+
+  countKeys(range: KeyRange): number {
+    return countOverlayKeys(this, this.confirmed, this.#accesses, range);
+  }
+
+  /** Visits every key whose value may differ from the stored one. */
+  forEachPendingKey(visit: (key: string) => void): void {
+    for (const key of this.#accesses.entries.keys()) visit(key);
+    for (const { key } of this.confirmed.listWrites(this.confirmed.firstWrite)) visit(key);
   }
 
   /** Follows the writes of the confirmed view from number firstWrite on. */
   invalidateWrites(firstWrite: number): void {
-    if (this.#steps.size === 0) return;
-    for (const { key } of this.confirmed.listWrites(firstWrite)) this.#invalidateKey(key, 0);
+    const { stored } = this;
+    if (this.#steps.size === 0 && !stored.changedKeys) return;
+    for (const { key } of this.confirmed.listWrites(firstWrite)) {
+      stored.markChanged(key);
+      this.#invalidateKey(key, 0);
+    }
   }
 
   /** Follows the outcome of pending. */
@@ -116,7 +137,7 @@ export class LocalView implements Source {
 
   /** Returns the value of key before the step at position. */
   #readValue(key: string, position: number): Json | undefined {
-    const accesses = this.#accesses.get(key);
+    const accesses = this.#accesses.entries.get(key);
     const index = accesses ? searchPosition(accesses, position) : 0;
     return index > 0 ? accesses?.[index - 1]?.after : this.confirmed.get(key);
   }
@@ -136,12 +157,12 @@ export class LocalView implements Source {
 
   /** Marks only the next access of key from position on, which passes the change on if its own result differs. */
   #invalidateKey(key: string, position: number): void {
-    const accesses = this.#accesses.get(key);
+    const accesses = this.#accesses.entries.get(key);
     const next = accesses?.[searchPosition(accesses, position)];
     if (next?.isRead) this.#markStale(next.step, false);
-    for (let length = 0; length <= key.length && this.#scans.size > 0; length++) {
+    for (let length = 0; length <= key.length && this.#scans.entries.size > 0; length++) {
       const prefix = key.slice(0, length);
-      const steps = this.#scans.get(prefix);
+      const steps = this.#scans.entries.get(prefix);
       if (!steps) continue;
       for (const step of steps.splice(searchPosition(steps, position))) this.#markStale(step, true);
       if (steps.length === 0) this.#scans.delete(prefix);
@@ -186,6 +207,7 @@ export class LocalView implements Source {
   #setAccess(key: string, position: number, access: Access | undefined): void {
     const previousValue = this.#readValue(key, position + 1);
     setElement(this.#accesses, key, position, access);
+    this.stored.markChanged(key);
     if (!areIndistinguishable(previousValue, this.#readValue(key, position + 1)))
       this.#invalidateKey(key, position + 1);
   }
@@ -202,12 +224,12 @@ function searchPosition(sorted: readonly Positioned[], position: number): number
 
 /** Replaces, inserts or removes the element at position in the list of key. */
 function setElement<T extends Positioned>(
-  lists: Map<string, T[]>,
+  lists: OrderedMap<T[]>,
   key: string,
   position: number,
   element: T | undefined,
 ): void {
-  const list = lists.get(key) ?? [];
+  const list = lists.entries.get(key) ?? [];
   const index = searchPosition(list, position);
   const isFound = list[index]?.position === position;
   if (element && isFound) list[index] = element;
@@ -215,15 +237,4 @@ function setElement<T extends Positioned>(
   else if (isFound) list.splice(index, 1);
   if (list.length > 0) lists.set(key, list);
   else lists.delete(key);
-}
-
-/** A reducer can observe the order of an object's members, so that counts too. */
-function areIndistinguishable(a: Json | undefined, b: Json | undefined): boolean {
-  if (a === b) return true;
-  if (!a || !b || typeof a !== "object" || typeof b !== "object" || Array.isArray(a) !== Array.isArray(b)) return false;
-  const [first, second] = [Object.entries(a), Object.entries(b)];
-  return (
-    first.length === second.length &&
-    first.every(([name, value], index) => name === second[index]?.[0] && areIndistinguishable(value, second[index][1]))
-  );
 }

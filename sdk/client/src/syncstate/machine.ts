@@ -560,6 +560,11 @@ export class Machine {
     return this.#confirmed;
   }
 
+  /** Is replaced with the confirmed view. */
+  get localView(): LocalView {
+    return this.#local;
+  }
+
   /** Returns the confirmed state plus the effects of the pending events. It is valid until the next input. */
   getView(): View {
     return this.#local.updateView();

@@ -60,3 +60,23 @@ function copyContainer(value: object): object {
   for (const symbol of Object.getOwnPropertySymbols(copy)) delete copy[symbol];
   return copy;
 }
+
+/** Compares JSON data, or arrays of it. A reducer can observe the order of an object's members, so that counts too. */
+export function areIndistinguishable(first: unknown, second: unknown): boolean {
+  if (first === second) return true;
+  if (!first || !second || typeof first !== "object" || typeof second !== "object") return false;
+  if (Array.isArray(first) || Array.isArray(second)) {
+    if (!Array.isArray(first) || !Array.isArray(second) || first.length !== second.length) return false;
+    for (let index = 0; index < first.length; index++)
+      if (!areIndistinguishable(first[index], second[index])) return false;
+    return true;
+  }
+  const names = Object.keys(first);
+  const otherNames = Object.keys(second);
+  if (names.length !== otherNames.length) return false;
+  for (let index = 0; index < names.length; index++) {
+    const name = names[index] as never;
+    if (name !== otherNames[index] || !areIndistinguishable(first[name], second[name])) return false;
+  }
+  return true;
+}

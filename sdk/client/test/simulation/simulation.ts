@@ -1,7 +1,7 @@
 // One run: tabs commit under random faults, the faults end, and the results must keep the SDK's promises.
 import assert from "node:assert/strict";
 import { createRecord, type LogRecord } from "../../src/eventlog/record.js";
-import type { LinealError, Outcome, Receipt, Store, StoreOptions } from "../../src/index.js";
+import type { LinealError, Outcome, Receipt, Store, StoreOptions, ViewIndex } from "../../src/index.js";
 import { type SdkLoader, SimulatedBrowser } from "./browser.js";
 import { type Process, Scheduler } from "./scheduler.js";
 import { SimulatedServer, STORE_ID } from "./server.js";
@@ -32,6 +32,8 @@ function replayLog(version: number, log: readonly LogRecord[]): string {
   for (const { event } of log) reduceEvent(version, view, event.data as Payload);
   return JSON.stringify([...view].sort(([first], [second]) => (first < second ? -1 : 1)));
 }
+
+const SLOTS_BY_VALUE: ViewIndex<number> = { prefix: "slot/", getKeys: (number) => [[-number]] };
 
 interface Tab {
   readonly process: Process;
@@ -148,6 +150,7 @@ class Simulation {
       startOffline,
       reduce: (transaction, { data }) => reduceEvent(version, transaction, data as Payload),
       rebase: (view, { data }) => (view.get(`job/${(data as Payload).job}`) ? sdk.drop("taken") : sdk.keep()),
+      indexes: [SLOTS_BY_VALUE],
       onOutcome: (outcome) => void this.#reportedOutcomes.push(outcome),
     };
     const followStore = (store: Store) => {
@@ -232,6 +235,12 @@ class Simulation {
     });
     store.query((view) => {
       for (const [key, count] of view.scan("event/")) assert.equal(count, 1, `${key} is applied ${count} times`);
+      const slots = [0, 1, 2, 3, 4].map((slot) => [`slot/${slot}`, view.get(`slot/${slot}`)] as [string, number]);
+      const expected = slots
+        .filter(([, number]) => number !== undefined)
+        .sort(([, first], [, second]) => second - first);
+      const indexed = view.scanIndex(SLOTS_BY_VALUE).map(([key, number]) => [key, number]);
+      assert.equal(JSON.stringify(indexed), JSON.stringify(expected), "the index differs from the view");
       // A recovery starts from an empty view.
       for (const { payload, receipt, tab: author } of this.#commits)
         if (author === tab && receipt && !this.#hasRestored && payload.job === undefined)

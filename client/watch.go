@@ -1,0 +1,107 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/device/keyvalue"
+)
+
+// watchPauseFactor is the multiple of its query's time for which a Watch pauses, since a query holds up the sync.
+const watchPauseFactor = 2
+
+// Watch yields the result of query at once, and again whenever it differs (by reflect.DeepEqual).
+// query runs again only if something that it has read from the view has changed. It ends like Store.Changes.
+func Watch[T any](ctx context.Context, store *Store, query func(view View) T) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		var previous *T
+		var reads recordingView
+		for range store.Changes(ctx) {
+			var result *T
+			var duration time.Duration
+			store.queryShared(func(view View) {
+				start := time.Now()
+				if previous == nil || reads.hasChanged(view) {
+					reads = recordingView{view: view}
+					result = new(query(copyingView{&reads}))
+				}
+				duration = time.Since(start)
+			})
+			pause := time.After(watchPauseFactor * duration)
+			if result != nil {
+				if (previous == nil || !reflect.DeepEqual(*previous, *result)) && !yield(*result) {
+					return
+				}
+				previous = result
+			}
+			select {
+			case <-pause:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// queryShared is Query without copies of the values, which never change in place.
+func (s *Store) queryShared(query func(view View)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	query(s.machine.View())
+}
+
+// recordingView remembers the reads of one query. Repeating them costs as much as their results.
+type recordingView struct {
+	view View
+	// checks report whether a read has another result on a later view.
+	checks []func(View) bool
+}
+
+func (r *recordingView) hasChanged(view View) bool {
+	return slices.ContainsFunc(r.checks, func(hasChanged func(View) bool) bool { return hasChanged(view) })
+}
+
+func (r *recordingView) Get(key string) ([]byte, bool) {
+	value, isFound := r.view.Get(key)
+	r.checks = append(r.checks, func(view View) bool {
+		current, isPresent := view.Get(key)
+		return isPresent != isFound || !bytes.Equal(current, value)
+	})
+	return value, isFound
+}
+
+func (r *recordingView) Count(prefix string, options ...ScanOption) int {
+	keyCount := r.view.Count(prefix, options...)
+	r.checks = append(r.checks, func(view View) bool { return view.Count(prefix, options...) != keyCount })
+	return keyCount
+}
+
+func (r *recordingView) Scan(prefix string, options ...ScanOption) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		var entries []keyvalue.Entry
+		isComplete := false
+		r.checks = append(r.checks, func(view View) bool {
+			remaining := entries
+			for key, value := range view.Scan(prefix, options...) {
+				if len(remaining) == 0 {
+					return isComplete
+				}
+				if remaining[0].Key != key || !bytes.Equal(remaining[0].Value, value) {
+					return true
+				}
+				remaining = remaining[1:]
+			}
+			return len(remaining) > 0
+		})
+		for key, value := range r.view.Scan(prefix, options...) {
+			if entries = append(entries, keyvalue.Entry{Key: key, Value: value}); !yield(key, value) {
+				return
+			}
+		}
+		isComplete = true
+	}
+}

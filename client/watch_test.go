@@ -1,0 +1,75 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/client"
+)
+
+// openKeyStore returns an offline store, and a function that stores a key.
+func openKeyStore(t *testing.T) (store *client.Store, setKey func(key string)) {
+	store, err := client.Open(client.Options{
+		StoreID: "store", Storage: client.InMemory(), StartOffline: true,
+		Reduce: func(transaction client.Transaction, event *client.Event) error {
+			transaction.Set(event.Type, event.Data)
+			return nil
+		},
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return store, func(key string) {
+		_, err := store.Commit(client.Event{Type: key, Data: []byte("1")})
+		require.NoError(t, err)
+	}
+}
+
+func TestWatchRunsAgainOnlyForWhatItHasRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, setKey := openKeyStore(t)
+		runs := make(chan string, 10)
+		go client.Watch(t.Context(), store, func(view client.View) bool {
+			var keys []string
+			for key := range view.Scan("job/") {
+				if keys = append(keys, key); len(keys) == 2 {
+					break
+				}
+			}
+			value, _ := view.Get("title")
+			runs <- strings.Join(keys, ",") + string(value) + strings.Repeat("+", view.Count("note/"))
+			return true
+		})(func(bool) bool { return true })
+		require.Empty(t, <-runs)
+		for _, step := range [][2]string{
+			{"other", ""}, {"job/2", "job/2"}, {"job/3", "job/2,job/3"}, {"job/4", ""}, {"job/2", ""},
+			{"job/1", "job/1,job/2"}, {"title", "job/1,job/21"}, {"note/1", "job/1,job/21+"}, {"note/1", ""},
+		} {
+			setKey(step[0])
+			if synctest.Wait(); step[1] != "" {
+				require.Equal(t, step[1], <-runs)
+			}
+			require.Empty(t, runs, step[0])
+		}
+	})
+}
+
+func TestSlowWatchPausesForTwiceItsTime(t *testing.T) {
+	const queryDuration = 50 * time.Millisecond
+	store, setKey := openKeyStore(t)
+	var startTimes []time.Time
+	for keyCount := range client.Watch(t.Context(), store, func(view client.View) int {
+		startTimes = append(startTimes, time.Now())
+		time.Sleep(queryDuration)
+		return view.Count("")
+	}) {
+		if keyCount == 1 {
+			break
+		}
+		setKey("job")
+	}
+	require.GreaterOrEqual(t, startTimes[1].Sub(startTimes[0]), 3*queryDuration)
+}
