@@ -21,6 +21,7 @@ type feed struct {
 	store       *store
 	state       *delivery.Feed
 	input       delivery.Input
+	schedule    delivery.FlushSchedule
 	flushTimer  timer
 	connections []*connection
 }
@@ -52,6 +53,7 @@ func (f *feed) removeConnection(removed *connection) {
 func (f *feed) OnUpdate(update *wire.Update) {
 	f.node.world.log("%s receives for %s: %v", f.node.name, f.store.id, update)
 	f.input.Updates = append(f.input.Updates, update)
+	f.schedule.RecordUpdate(f.node.readClock(), update.GetHeadSeq() != f.state.Head().Seq || update.GetResetTerm() != 0)
 	f.requestFlush()
 }
 
@@ -61,6 +63,7 @@ func (f *feed) OnEpochKey(key eventlog.EpochKey) { f.input.Key = key }
 // OnMessage implements backend.Listener.
 func (f *feed) OnMessage(connectionID uint64, message *wire.ServerMessage) {
 	f.input.Messages = append(f.input.Messages, delivery.Message{ConnectionID: connectionID, Message: message})
+	f.schedule.RecordMessage(f.node.readClock())
 	f.requestFlush()
 }
 
@@ -71,6 +74,7 @@ func (f *feed) OnStatus(err error) {
 		f.node.schedule(0, f.closeConnections)
 	}
 	f.input.IsStale = err != nil
+	f.schedule.RecordUpdate(f.node.readClock(), true)
 	f.requestFlush()
 }
 
@@ -82,7 +86,7 @@ func (f *feed) closeConnections() {
 
 func (f *feed) requestFlush() {
 	w := f.node.world
-	f.flushTimer.fireWithin(w.drawDuration(0, w.scenario.maxFeedDelay+f.node.epochs.GetLength()))
+	f.flushTimer.fireWithin(max(f.schedule.GetDueTime().Sub(f.node.readClock()), 0) + w.drawDuration(0, w.scenario.maxFeedDelay))
 }
 
 func (f *feed) flush() {
@@ -91,6 +95,10 @@ func (f *feed) flush() {
 	}
 	w, input, previousHead := f.node.world, f.input, f.state.Head()
 	f.input = delivery.Input{IsStale: input.IsStale, Key: input.Key}
+	if input.IsPartial = f.schedule.StartFlush(f.node.readClock()); input.IsPartial && len(input.Updates) > 0 {
+		w.cover("gateway: partial flush")
+	}
+	f.schedule.SetInterval(f.node.epochs.GetLength())
 	if err := f.state.Flush(f.node.readClock(), input); err != nil {
 		w.fail(checker.P2, f.store, f.node.name, "the feed rejected an update: %v", err)
 		return
@@ -102,6 +110,9 @@ func (f *feed) flush() {
 		c.advanceCatchUp()
 	}
 	f.flushTimer.setDeadline(f.state.Deadline())
+	if f.schedule.HasUpdates() {
+		f.requestFlush()
+	}
 }
 
 // checkStaleness runs when the node has been isolated for stalenessTimeout.

@@ -43,9 +43,8 @@ type feed struct {
 		input  delivery.Input
 		memory inboxMemory
 		err    error
-		// headSeq is the head after the latest update. hasCommit means that input moves it.
-		headSeq   uint64
-		hasCommit bool
+		// headSeq is the head after the latest update.
+		headSeq uint64
 		// isFlushing means that a flush will look at the inbox without further action.
 		isFlushing bool
 		// claimTime is when input was found to be due, or zero.
@@ -125,10 +124,10 @@ func (f *feed) OnUpdate(update *wire.Update) {
 	f.inbox.input.Updates = append(f.inbox.input.Updates, update)
 	f.inbox.largePushes.recordUpdate(size)
 	f.inbox.memory.addUpdate(size)
-	if update.GetHeadSeq() != f.inbox.headSeq {
-		f.inbox.headSeq, f.inbox.hasCommit = update.GetHeadSeq(), true
-	}
-	f.scheduleFlush()
+	now := time.Now()
+	f.inbox.schedule.RecordUpdate(now, update.GetHeadSeq() != f.inbox.headSeq || update.GetResetTerm() != 0)
+	f.inbox.headSeq = update.GetHeadSeq()
+	f.scheduleFlush(now)
 }
 
 // OnEpochKey implements backend.Listener.
@@ -146,7 +145,9 @@ func (f *feed) OnMessage(connectionID uint64, message *wire.ServerMessage) {
 	if message.GetRestart() != nil {
 		f.inbox.largePushes.recordRestart(connectionID)
 	}
-	f.scheduleFlush()
+	now := time.Now()
+	f.inbox.schedule.RecordMessage(now)
+	f.scheduleFlush(now)
 }
 
 // OnStatus implements backend.Listener.
@@ -157,26 +158,28 @@ func (f *feed) OnStatus(err error) {
 	if errors.Is(err, backend.ErrStoreDeleted) || errors.Is(err, backend.ErrPartitionReset) {
 		f.inbox.err = fmt.Errorf("store %q: %w", f.storeID, err)
 	}
-	f.scheduleFlush()
+	now := time.Now()
+	f.inbox.schedule.RecordUpdate(now, true)
+	f.scheduleFlush(now)
 }
 
 // scheduleFlush requires f.inbox.mutex.
-func (f *feed) scheduleFlush() {
+func (f *feed) scheduleFlush(now time.Time) {
 	inbox := &f.inbox
 	if len(inbox.input.Updates)+len(inbox.input.Messages) > maxInboxCount || inbox.memory.isExhausted() {
 		inbox.input, inbox.err = delivery.Input{}, errFeedBehind
 		inbox.memory.release()
 	}
-	if !inbox.isFlushing && f.claimDueInput() {
+	if !inbox.isFlushing && f.claimDueInput(now) {
 		f.gateway.flushes.addFeed(f)
 	}
 }
 
 // claimDueInput reports whether the caller must flush now, and otherwise sets the
 // timer. It requires f.inbox.mutex.
-func (f *feed) claimDueInput() bool {
+func (f *feed) claimDueInput(now time.Time) bool {
 	inbox := &f.inbox
-	now, dueTime := time.Now(), inbox.schedule.GetDueTime(inbox.hasCommit)
+	dueTime := inbox.schedule.GetDueTime()
 	if inbox.isFlushing = !now.Before(dueTime); inbox.isFlushing {
 		inbox.claimTime = now
 	} else {
@@ -219,13 +222,14 @@ func (f *feed) flush() {
 func (f *feed) flushOnce() (isDue bool) {
 	inbox := &f.inbox
 	inbox.mutex.Lock()
+	start := time.Now()
 	input, err, claimTime := inbox.input, inbox.err, inbox.claimTime
-	inbox.claimTime = time.Time{}
-	inbox.input, inbox.hasCommit, inbox.isFlushing = delivery.Input{IsStale: input.IsStale, Key: input.Key}, false, true
+	hasUpdates := inbox.schedule.HasUpdates()
+	input.IsPartial, inbox.claimTime = inbox.schedule.StartFlush(start), time.Time{}
+	inbox.input, inbox.isFlushing = delivery.Input{IsStale: input.IsStale, Key: input.Key}, true
 	inbox.memory.release()
 	inbox.mutex.Unlock()
 
-	start := time.Now()
 	if err == nil {
 		input.MinMargin = pacing.GetMinMargin(f.gateway.scheduler.GetEpochLength())
 		f.state.SetHeadAge(f.gateway.getHeadAge(start))
@@ -243,20 +247,16 @@ func (f *feed) flushOnce() (isDue bool) {
 	duration := time.Since(start)
 	f.gateway.metrics.flushDuration.Observe(duration.Seconds())
 	f.gateway.scheduler.RecordFlush(start.Sub(cmp.Or(claimTime, start)), duration)
-	var interval time.Duration
-	if len(input.Updates) > 0 {
+	if hasUpdates && !input.IsPartial {
 		f.cost.RecordFlush(duration)
 		f.isCostly.Store(f.cost.IsHigh())
-		interval = f.cost.ChooseInterval(f.gateway.scheduler.GetEpochLength())
 	}
 
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
-	if len(input.Updates) > 0 {
-		inbox.schedule.RecordFlush(start, interval)
-	}
-	if len(inbox.input.Updates)+len(inbox.input.Messages) > 0 || inbox.input.IsStale != input.IsStale || inbox.err != nil {
-		return f.claimDueInput()
+	inbox.schedule.SetInterval(f.cost.ChooseInterval(f.gateway.scheduler.GetEpochLength()))
+	if !inbox.schedule.GetDueTime().IsZero() {
+		return f.claimDueInput(start.Add(duration))
 	}
 	inbox.isFlushing = false
 	inbox.inputTimer.stop()

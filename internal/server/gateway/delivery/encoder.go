@@ -31,7 +31,7 @@ type frameEncoder struct {
 	isStructured bool
 	stream       *wire.FrameStream
 	liveCount    int
-	// envelope holds the frames of the current flush.
+	// envelope holds the frames since the latest full flush.
 	envelope []byte
 
 	intervalStart time.Time

@@ -1,7 +1,7 @@
 // Package delivery decides what each connection of one store receives next.
 //
-// A session is either live or lagging. All live sessions have been sent the log
-// up to the feed's head and a copy of its queue, so they share every frame. A
+// A session is either live or lagging. After a full flush, all live sessions have been sent
+// the log up to the feed's head and a copy of its queue, so they share every frame. A
 // lagging session is only a cursor: its owner sends it blocks until Feed.Resume
 // makes it live. No session is sent a frame that does not follow from what it was
 // sent before.
@@ -27,6 +27,8 @@ const (
 	// maxResumeSize bounds the records that Resume compresses itself, because its
 	// caller holds up the live sessions meanwhile.
 	maxResumeSize = 32 << 10
+	// maxUnsentSize bounds the frames that partial flushes leave for the next full one.
+	maxUnsentSize = 256 << 10
 	// A typical update fits these, and so needs no allocation besides its frame.
 	updateBufferSize   = 32 << 10
 	typicalRecordCount = 8
@@ -59,6 +61,8 @@ type Message struct {
 type Input struct {
 	Updates  []*wire.Update
 	Messages []Message
+	// IsPartial lets the flush write only to the recipients of Messages. A full flush must follow.
+	IsPartial bool
 	// IsStale is true while the leader has no recent contact with a majority.
 	IsStale bool
 	// MinMargin is announced in the following heartbeats.
@@ -72,17 +76,22 @@ type session struct {
 	index   int // in Feed.sessions
 	isLive  bool
 	encoder *frameEncoder
+	// A live session has been sent the log up to head, and sentSize bytes of its encoder's envelope.
+	head     eventlog.Cursor
+	sentSize int
 	// direct holds the messages for this session alone during a flush.
 	direct []byte
 }
 
 // Feed is one node's copy of a store's live state, and the sessions that follow it.
 type Feed struct {
-	queue     tentative.Queue
-	isStale   bool
-	tail      tail
-	heartbeat heartbeatSchedule
-	signer    headSigner
+	queue   tentative.Queue
+	isStale bool
+	// hasUpdates covers the time since the latest full flush.
+	hasUpdates bool
+	tail       tail
+	heartbeat  heartbeatSchedule
+	signer     headSigner
 	// encoders serves the sessions without the structured encoding, and those with it.
 	encoders [2]frameEncoder
 
@@ -230,7 +239,7 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 		return action, block
 	}
 	resumed.sink.Send(envelope, appendFrame(nil, resumed.encoder.encodeSingleFrame(marshalUpdate(nil, f.queue.Snapshot()), 1)))
-	resumed.isLive = true
+	resumed.isLive, resumed.head, resumed.sentSize = true, f.queue.Head, len(resumed.encoder.envelope)
 	resumed.encoder.liveCount++
 	resumed.encoder.restartStream()
 	return ActionLive, eventlog.Block{}
@@ -239,7 +248,7 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 // Flush applies input and sends each session at most one envelope. After an
 // error, the feed must be discarded together with its sessions.
 func (f *Feed) Flush(now time.Time, input Input) error {
-	liveHead, isDeliverable, hasReset := f.queue.Head, true, false
+	isDeliverable, hasReset := true, false
 	for updates := input.Updates; len(updates) > 0; {
 		var update *wire.Update
 		update, updates = mergeUpdates(updates)
@@ -272,12 +281,17 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 			}
 		}
 	}
+	f.hasUpdates = f.hasUpdates || len(input.Updates) > 0
+	if input.IsPartial && isDeliverable && !hasReset && input.IsStale == f.isStale && f.getFrameSize() <= maxUnsentSize && now.Before(f.Deadline()) {
+		f.sendMessages(input.Messages)
+		return nil
+	}
 	var notices []byte
 	f.heartbeat.minMargin, f.signer.key = input.MinMargin, input.Key
 	if hasReset {
 		notices = AppendRestart(notices, wire.CodeUnavailable, "the subscription to the leader restarted", 0)
 	}
-	if isDue := f.heartbeat.advance(now, len(input.Updates) > 0); isDue || input.IsStale != f.isStale {
+	if isDue := f.heartbeat.advance(now, f.hasUpdates); isDue || input.IsStale != f.isStale {
 		f.isStale = input.IsStale
 		heartbeat := f.heartbeat.describe(now, f.queue.Head.Seq, !f.isStale)
 		heartbeat.PingId, heartbeat.SignedHead = f.heartbeat.takePingID(now), f.signer.takeChangedHead(f.queue.Head)
@@ -286,10 +300,11 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 			f.encoders[index].releaseIdleStream(now)
 		}
 	}
-	f.fanOut(notices, liveHead, isDeliverable)
-	if len(input.Updates) > 0 && f.LiveCount() == len(f.sessions) {
+	f.fanOut(notices, isDeliverable)
+	if f.hasUpdates && f.LiveCount() == len(f.sessions) {
 		f.heartbeat.writtenAt = now // A frame is a sign of life too.
 	}
+	f.hasUpdates = false
 	f.tail.trim(now)
 	return nil
 }
@@ -308,31 +323,53 @@ func (f *Feed) apply(now time.Time, update *wire.Update) error {
 	return nil
 }
 
-// fanOut sends the encoders' frames to the live sessions, which are at liveHead, and notices to all.
-func (f *Feed) fanOut(notices []byte, liveHead eventlog.Cursor, isDeliverable bool) {
-	hasFrames := len(f.encoders[0].envelope)+len(f.encoders[1].envelope) > 0
+func (f *Feed) getFrameSize() int { return len(f.encoders[0].envelope) + len(f.encoders[1].envelope) }
+
+// sendMessages writes to the recipients of messages, with the frames that those follow.
+func (f *Feed) sendMessages(messages []Message) {
+	for _, message := range messages {
+		if recipient := f.sessionsByID[message.ConnectionID]; recipient != nil && len(recipient.direct) > 0 {
+			recipient.checkLag(true)
+			recipient.send(nil, f.queue.Head)
+		}
+	}
+}
+
+// fanOut sends the encoders' frames to the live sessions, and notices to all.
+func (f *Feed) fanOut(notices []byte, isDeliverable bool) {
+	// Without system calls between them, the cache misses for these sessions overlap.
+	for _, recipient := range f.sessions {
+		recipient.checkLag(isDeliverable)
+	}
 	for index := range f.encoders {
 		f.encoders[index].envelope = append(f.encoders[index].envelope, notices...)
 	}
-	// Without system calls between them, the cache misses for these sessions overlap.
 	for _, recipient := range f.sessions {
-		if recipient.isLive && (!isDeliverable || hasFrames && recipient.sink.IsCongested()) {
-			recipient.isLive = false
-			recipient.encoder.liveCount--
-			recipient.sink.OnLag(liveHead)
-		}
-	}
-	for _, recipient := range f.sessions {
-		shared := notices
-		if recipient.isLive {
-			shared = recipient.encoder.envelope
-		}
-		if len(shared)+len(recipient.direct) > 0 {
-			recipient.sink.Send(shared, recipient.direct)
-			recipient.direct = nil
-		}
+		recipient.send(notices, f.queue.Head)
+		recipient.sentSize = 0
 	}
 	f.encoders[0].envelope, f.encoders[1].envelope = nil, nil
+}
+
+// checkLag returns a live session to its cursor if it cannot get the frames that it lacks.
+func (s *session) checkLag(isDeliverable bool) {
+	if s.isLive && (!isDeliverable || len(s.encoder.envelope) > s.sentSize && s.sink.IsCongested()) {
+		s.isLive = false
+		s.encoder.liveCount--
+		s.sink.OnLag(s.head)
+	}
+}
+
+// send writes the session's messages after the rest of its encoder's envelope, which ends at head, or after notices if it lags.
+func (s *session) send(notices []byte, head eventlog.Cursor) {
+	shared := notices
+	if s.isLive {
+		shared, s.head, s.sentSize = s.encoder.envelope[s.sentSize:], head, len(s.encoder.envelope)
+	}
+	if len(shared)+len(s.direct) > 0 {
+		s.sink.Send(shared, s.direct)
+		s.direct = nil
+	}
 }
 
 // mergeUpdates merges a prefix of updates, without modifying them. A reset is

@@ -18,6 +18,8 @@ import (
 
 var startTime = time.Unix(1_800_000_000, 0)
 
+var testOffer = &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: &wire.Offer{Chain: 1}}}
+
 // testLeader produces a random but valid sequence of updates.
 type testLeader struct {
 	random  *rand.Rand
@@ -95,13 +97,13 @@ type testDevice struct {
 	isCongested bool
 	lagCursor   *eventlog.Cursor
 
-	sendCount, restartCount, streamFrameCount int
-	heartbeats                                []*wire.Heartbeat
+	sendCount, offerCount, restartCount, streamFrameCount int
+	heartbeats                                            []*wire.Heartbeat
 }
 
 func (d *testDevice) AcceptsStructure() bool { return d.id%2 == 0 }
 func (d *testDevice) IsCongested() bool      { return d.isCongested }
-func (*testDevice) OnOffer(*wire.Offer)      {}
+func (d *testDevice) OnOffer(*wire.Offer)    { d.offerCount++ }
 
 func (d *testDevice) OnLag(cursor eventlog.Cursor) { d.lagCursor = &cursor }
 
@@ -187,6 +189,9 @@ func TestRandomSchedulesConverge(t *testing.T) {
 			case choice < 40:
 				input.Updates = append(input.Updates, leader.step(t))
 			case choice < 55:
+				if input.IsPartial = choice < 48 && len(devices) > 0; input.IsPartial {
+					input.Messages = []Message{{devices[random.IntN(len(devices))].id, testOffer}}
+				}
 				require.NoError(t, feed.Flush(now, input))
 				input = Input{}
 			case choice < 57 || len(devices) == 0:
@@ -234,6 +239,25 @@ func TestFlushSendsOneEnvelopePerSession(t *testing.T) {
 	require.Equal(t, leader.getHead(), live.cursor)
 	require.Equal(t, []int{1, 2, 1, 1}, []int{live.sendCount, live.restartCount, lagging.sendCount, lagging.restartCount})
 	require.False(t, lagging.heartbeats[len(lagging.heartbeats)-1].GetIsCurrent())
+}
+
+func TestPartialFlushWritesOnlyToTheRecipientOfAnOffer(t *testing.T) {
+	leader := newTestLeader(1)
+	feed := startFeed(t, leader, nil)
+	author, other := addDevice(t, feed, 2, feed.Head()), addDevice(t, feed, 4, feed.Head())
+	for _, device := range []*testDevice{author, other} {
+		device.catchUp(feed, leader)
+		device.sendCount = 0
+	}
+	update := leader.step(t)
+	require.Zero(t, update.GetResetTerm())
+	require.NoError(t, feed.Flush(startTime, Input{Updates: []*wire.Update{update}, Messages: []Message{{author.id, testOffer}}, IsPartial: true}))
+	require.Equal(t, []int{1, 1, 0}, []int{author.offerCount, author.sendCount, other.sendCount})
+	require.True(t, proto.Equal(leader.queue.Snapshot(), author.queue.Snapshot()))
+
+	require.NoError(t, feed.Flush(startTime, Input{}))
+	require.Equal(t, []int{1, 1}, []int{author.sendCount, other.sendCount})
+	require.True(t, proto.Equal(leader.queue.Snapshot(), other.queue.Snapshot()))
 }
 
 func TestFlushRejectsGap(t *testing.T) {

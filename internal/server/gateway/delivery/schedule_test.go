@@ -7,17 +7,49 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestScheduleFollowsPacedCommits(t *testing.T) {
-	const interval, jitter = 12 * time.Millisecond, 2 * time.Millisecond
-	var schedule FlushSchedule
+const testInterval = 16 * time.Millisecond
+
+func startSchedule(t *testing.T, start time.Time, interval time.Duration) *FlushSchedule {
+	schedule := &FlushSchedule{}
+	schedule.RecordUpdate(start, false)
+	require.Equal(t, start, schedule.GetDueTime(), "the first input is due at once")
+	require.False(t, schedule.StartFlush(start))
+	require.Zero(t, schedule.GetDueTime())
+	schedule.SetInterval(interval)
+	return schedule
+}
+
+func TestScheduleFollowsTheCommitsOfEpochs(t *testing.T) {
+	const jitter = 3 * time.Millisecond
 	start := time.Unix(1, 0)
-	require.True(t, schedule.GetDueTime(false).Before(start), "the first input is due at once")
+	for name, test := range map[string]struct {
+		interval, delay, minDueDelay, maxDueDelay time.Duration
+		isCommit                                  bool
+	}{
+		"an early commit does not wait":            {testInterval, testInterval - jitter, testInterval - jitter, testInterval - jitter, true},
+		"unpaced commits are coalesced":            {testInterval, jitter, testInterval / 2, testInterval, true},
+		"a queue change waits for a late commit":   {testInterval, jitter, testInterval + jitter, 2 * testInterval, false},
+		"it does so in a quiet store too":          {testInterval, time.Second, time.Second + jitter, time.Second + testInterval, false},
+		"a store of an idle node is never delayed": {0, 0, 0, 0, false},
+	} {
+		schedule := startSchedule(t, start, test.interval)
+		schedule.RecordUpdate(start.Add(test.delay), test.isCommit)
+		require.WithinRange(t, schedule.GetDueTime(), start.Add(test.minDueDelay), start.Add(test.maxDueDelay), name)
+	}
+}
 
-	schedule.RecordFlush(start, interval)
-	require.True(t, schedule.GetDueTime(true).Before(start.Add(interval-jitter)), "an early commit does not wait")
-	require.True(t, schedule.GetDueTime(true).After(start.Add(interval/3)), "unpaced commits are coalesced")
-	require.True(t, schedule.GetDueTime(false).After(start.Add(interval+jitter)), "other input waits for a late commit")
+func TestOfferGetsAPartialFlushAtOnce(t *testing.T) {
+	start := time.Unix(1, 0)
+	schedule, now := startSchedule(t, start, testInterval), start.Add(time.Millisecond)
+	schedule.RecordUpdate(now, false)
+	fullDueTime := schedule.GetDueTime()
+	schedule.RecordMessage(now)
+	require.Equal(t, now, schedule.GetDueTime())
+	require.True(t, schedule.StartFlush(now))
+	require.Equal(t, fullDueTime, schedule.GetDueTime(), "the other sessions still lack the update")
 
-	schedule.RecordFlush(start, 0)
-	require.Equal(t, start, schedule.GetDueTime(false), "a small store is not delayed")
+	schedule.RecordMessage(now)
+	require.Equal(t, now.Add(testInterval/partialFlushDivisor), schedule.GetDueTime())
+	require.False(t, schedule.StartFlush(fullDueTime))
+	require.Zero(t, schedule.GetDueTime())
 }
