@@ -83,6 +83,15 @@ func (m *Model) GetRoundTrip(at time.Duration) time.Duration {
 // IsDown reports whether the link is offline or in an outage.
 func (m *Model) IsDown(at time.Duration) bool { return m.downtime.findNext(at).Start <= at }
 
+// GetLongestUptime returns the longest part of a period in which the link was not down.
+func (m *Model) GetLongestUptime(start, end time.Duration) (uptime time.Duration) {
+	for start < end {
+		down := m.downtime.findNext(start)
+		uptime, start = max(uptime, min(down.Start, end)-start), down.End
+	}
+	return uptime
+}
+
 // GetFloor returns the arrival time of an empty message that is ready at the given
 // time on an otherwise idle link. The message waits out stalls, outages and offline
 // periods, including one that begins while it is in transit.

@@ -104,6 +104,8 @@ type Group struct {
 
 	StarvedWriterCount int     `json:"starved_writer_count"`
 	LongestAckGapMs    float64 `json:"longest_ack_gap_ms"`
+	// LongestOutcomeGapMs is the longest time in which a device had a link, pending events and no outcome. A download after an offline period is exempt.
+	LongestOutcomeGapMs float64 `json:"longest_outcome_gap_ms"`
 	// AckGaps lists the longest gaps of the group's store 0, by start.
 	AckGaps []AckGap `json:"ack_gaps,omitempty"`
 	Counts
@@ -169,6 +171,7 @@ func (g *Group) Merge(other *Group) {
 	g.SnapshotCount += other.SnapshotCount
 	g.StarvedWriterCount += other.StarvedWriterCount
 	g.LongestAckGapMs = max(g.LongestAckGapMs, other.LongestAckGapMs)
+	g.LongestOutcomeGapMs = max(g.LongestOutcomeGapMs, other.LongestOutcomeGapMs)
 	g.AckGaps = append(g.AckGaps, other.AckGaps...)
 	g.Counts.Merge(other.Counts)
 	g.LinkBytes += other.LinkBytes

@@ -45,6 +45,8 @@ type device struct {
 	catchUps        []catchUp
 	// firstWaitTime is when the first event of the measured interval could reach the cluster.
 	firstWaitTime time.Duration
+	// outcomeTime is that of the latest outcome.
+	outcomeTime, longestOutcomeGap time.Duration
 	// hasOutcome describes the measured interval.
 	hasOutcome bool
 	isLagging  bool
@@ -132,10 +134,13 @@ func (d *device) updateCatchUps(now time.Duration) {
 	}
 }
 
-// endCatchUps counts the unfinished ones with their time so far, since they are the slowest.
-func (d *device) endCatchUps(now time.Duration) {
+// endWaits counts the unfinished catch-ups and outcome gap with their time so far, since they are the longest.
+func (d *device) endWaits(now time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if len(d.unresolvedTimes) > 0 {
+		d.endOutcomeGap(now)
+	}
 	for index := range d.catchUps {
 		if c := &d.catchUps[index]; c.hasStarted && c.endTime == link.Forever {
 			c.endTime = now
@@ -231,10 +236,24 @@ func (d *device) recordOutcome(outcome client.Outcome) {
 		return
 	}
 	scheduledTime := d.unresolvedTimes[0]
+	d.endOutcomeGap(now)
 	d.unresolvedTimes = d.unresolvedTimes[1:]
 	d.hasOutcome = d.hasOutcome || (now >= d.store.Workload.Warmup && now < d.store.Workload.Duration)
 	d.updateCatchUps(now)
 	d.store.statistics.addOutcome(now, scheduledTime, counts, !d.model.IsDown(scheduledTime))
+}
+
+// endOutcomeGap requires the mutex and an event without an outcome.
+func (d *device) endOutcomeGap(now time.Duration) {
+	start := max(d.outcomeTime, d.unresolvedTimes[0], d.store.Workload.Warmup)
+	for _, c := range d.catchUps {
+		if c.period.Start <= now {
+			start = max(start, c.downloadEndTime)
+		}
+	}
+	if d.outcomeTime = now; start < now-d.longestOutcomeGap {
+		d.longestOutcomeGap = max(d.longestOutcomeGap, d.model.GetLongestUptime(start, now))
+	}
 }
 
 // isStarved requires that the device has stopped. A writer's wait counts from the end of

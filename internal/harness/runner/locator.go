@@ -96,6 +96,18 @@ func (t *topology) findNodeIndex(nodeID uint64) int {
 // getAPI returns a client that starts at the leader and fails over to all nodes.
 func (s *storeRun) getAPI() *apiclient.Client { return s.endpoint.anyNodes[s.location[0]] }
 
+// maxSteeredDeviceCount is the number of connected devices up to which the nodes gather a store's on its leader.
+const maxSteeredDeviceCount = 64
+
+// getLastURL returns the node that the device remembers from before the run, which is where steering would have put it.
+func (d *device) getLastURL() string {
+	s := d.store
+	if s.onlineCount <= maxSteeredDeviceCount && !d.StartsOffline {
+		return s.endpoint.URLs[s.location[0]]
+	}
+	return s.endpoint.URLs[s.location[d.Index%len(s.location)]]
+}
+
 // listReaderURLs returns the nodes for a reader with its own link. No node steers it.
 func (s *storeRun) listReaderURLs() (urls []string) {
 	if s.config.PlacementPath == "" {

@@ -233,3 +233,15 @@ func TestWriterIsStarvedOnlyAfterItsDownload(t *testing.T) {
 	d.hasOutcome = true
 	require.False(t, d.isStarved())
 }
+
+func TestOutcomeGapExcludesTimeWithoutEventsOrLink(t *testing.T) {
+	d := newTestStore(t, workload.OfflineRule{DeviceCount: 1, From: 16 * time.Second, UntilSeconds: workload.NewConstant(18)}).devices[0]
+	d.unresolvedTimes = []time.Duration{10 * time.Second}
+	d.endOutcomeGap(12 * time.Second)
+	require.Equal(t, 2*time.Second, d.longestOutcomeGap)
+	d.endOutcomeGap(15 * time.Second)
+	require.Equal(t, 3*time.Second, d.longestOutcomeGap, "it counts from the previous outcome")
+	d.catchUps[0].downloadEndTime = 19 * time.Second
+	d.endOutcomeGap(23 * time.Second)
+	require.Equal(t, 4*time.Second, d.longestOutcomeGap, "it counts from the end of the download")
+}

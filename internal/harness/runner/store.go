@@ -181,7 +181,7 @@ func (s *storeRun) recordEnd() {
 	now, headSeq := s.clock.Now(), s.timeline.getHeadSeq()
 	for _, d := range s.devices {
 		d.actor.RecordEnd(now)
-		d.endCatchUps(now)
+		d.endWaits(now)
 		if deliveredSeq, unresolvedCount := d.getProgress(); deliveredSeq < headSeq || unresolvedCount > 0 {
 			s.addViolation(checker.Completeness, "device "+strconv.Itoa(d.Index), format, s.Workload.DrainTimeout, headSeq, d.describeStatus())
 		}
@@ -215,6 +215,7 @@ func (s *storeRun) addTraffic(group *report.Group, sign int64) {
 // addResults requires that the devices have stopped.
 func (s *storeRun) addResults(group *report.Group) {
 	for _, d := range s.devices {
+		group.LongestOutcomeGapMs = max(group.LongestOutcomeGapMs, toMilliseconds(d.longestOutcomeGap))
 		if group.SnapshotCount += d.snapshotCount; d.isStarved() {
 			group.StarvedWriterCount++
 			slog.Warn("writer had no outcome in the measured interval", "device", d.String(), "network", d.Network.Name, "outages", d.model.Outages)

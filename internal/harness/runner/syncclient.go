@@ -40,6 +40,7 @@ func (d *device) openSDK() (syncClient, error) {
 		RecoverySize: -1, IsViewShared: true,
 	}
 	instrument.ShareEvents(&options, d.app.Reduce, d.app.Rebase, d.store.decodeCache)
+	instrument.SetLastURL(&options, d.getLastURL())
 	instrument.ObserveView(&options, d.recordSnapshot)
 	if !hasReader(d.store.Store.Store, d.Index) {
 		options.RetainedSize = -1
@@ -85,7 +86,7 @@ type leanClient struct{ *lean.Device }
 func (d *device) openLean() syncClient {
 	server := d.store.endpoint.newServer(d.store.ID, d.ID, d.link)
 	return leanClient{lean.Open(lean.Config{
-		StoreID: d.store.ID, ClientID: d.ID, URLs: server.URLs, GetToken: server.Token, TLSConfig: server.TLSConfig, Link: d.link, Loop: d.link.Loop(),
+		StoreID: d.store.ID, ClientID: d.ID, URLs: server.URLs, LastURL: d.getLastURL(), GetToken: server.Token, TLSConfig: server.TLSConfig, Link: d.link, Loop: d.link.Loop(),
 		Start: d.store.cursors[d.StartSeq], StartsOffline: d.StartsOffline, Reduce: d.app.Reduce, Rebase: d.app.Rebase, DecodeCache: d.store.decodeCache,
 		OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
 	})}
