@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/base/tlssession"
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/device/freshness"
@@ -101,6 +102,9 @@ func Open(config Config) *Device {
 		urls[index] = strings.TrimRight(config.URLs[source], "/")
 	}
 	d := &Device{config: config, isOffline: config.StartsOffline, idPrefix: base64.RawURLEncoding.EncodeToString(random[:])[:syncstate.IDPrefixLength] + "."}
+	if config.TLSConfig != nil {
+		d.config.TLSConfig = new(tlssession.Cache).CloneConfig(config.TLSConfig)
+	}
 	d.machine = syncstate.New(syncstate.Config{
 		StoreID: config.StoreID, ClientID: config.ClientID, Reduce: config.Reduce, Rebase: config.Rebase, DecodeCache: config.DecodeCache, GetTime: readClock,
 	}, syncstate.State{Cursor: config.Start})
