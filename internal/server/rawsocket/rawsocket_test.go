@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -84,16 +85,15 @@ func TestWriterKeepsTheOrderThroughTLSWhenTheSocketFills(t *testing.T) {
 	near, far := openTLSPair(t)
 	var writer Writer
 	writer.Open(near)
-	require.Zero(t, writer.TryWrite(make([]byte, maxEncryptedSize+1), nil, nil))
 	var expected []byte
-	for index := 0; ; index++ {
-		chunk := bytes.Repeat([]byte{byte(index)}, 20_000)
-		size := writer.TryWrite([]byte("a"), chunk, []byte("z"))
-		if size == 0 {
-			break
+	for index, isFull := 0, false; !isFull; index++ {
+		// The sizes put the end of a piece into each part, and between two.
+		chunk := make([]byte, []int{20_000, maxEncryptedSize - 1, maxEncryptedSize - 2, 2*maxEncryptedSize - 1, 100_000}[index%5])
+		for offset := range chunk {
+			chunk[offset] = byte(index + offset%251)
 		}
-		require.Equal(t, len(chunk)+2, size)
-		expected = append(append(append(expected, 'a'), chunk...), 'z')
+		size := writer.TryWrite([]byte("a"), chunk, []byte("yz"))
+		expected, isFull = append(expected, slices.Concat([]byte("a"), chunk, []byte("yz"))[:size]...), size < len(chunk)+3
 	}
 	require.NotEmpty(t, expected)
 

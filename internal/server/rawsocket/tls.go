@@ -101,27 +101,42 @@ func (t *tlsTransport) endWrite() {
 	t.isIdle.Broadcast()
 }
 
-// tryWrite writes all of the parts through secure, or nothing.
-func (t *tlsTransport) tryWrite(secure *tls.Conn, first, second, third []byte) int {
-	if len(first)+len(second)+len(third) > maxEncryptedSize {
-		return 0
-	}
+// tryWrite writes the parts through secure in pieces, until the socket is full.
+func (t *tlsTransport) tryWrite(secure *tls.Conn, first, second, third []byte) (writtenSize int) {
 	buffers := scratches.Get().(*scratch)
 	defer scratches.Put(buffers)
-	buffers.plain, buffers.records = append(append(append(buffers.plain[:0], first...), second...), third...), buffers.records[:0]
-	if !t.startCapture(buffers) {
-		return 0
+	for parts := [][]byte{first, second, third}; len(parts) > 0 && t.startCapture(buffers); {
+		var piece []byte
+		piece, parts = buffers.cutPiece(parts)
+		size, err := secure.Write(piece)
+		t.sendCapture()
+		if writtenSize += size; err != nil {
+			break // An error is permanent, so the caller's next write has it too.
+		}
 	}
-	defer t.sendCapture()
-	size, _ := secure.Write(buffers.plain) // An error is permanent, so the caller's next write has it too.
-	return size
+	return writtenSize
+}
+
+// cutPiece removes up to maxEncryptedSize bytes from parts. It copies them only if they span several parts.
+func (s *scratch) cutPiece(parts [][]byte) (piece []byte, rest [][]byte) {
+	if len(parts[0]) >= maxEncryptedSize {
+		piece, parts[0] = parts[0][:maxEncryptedSize], parts[0][maxEncryptedSize:]
+		return piece, parts
+	}
+	for s.plain = s.plain[:0]; len(parts) > 0; parts = parts[1:] {
+		size := min(len(parts[0]), maxEncryptedSize-len(s.plain))
+		if s.plain, parts[0] = append(s.plain, parts[0][:size]...), parts[0][size:]; len(parts[0]) > 0 {
+			break
+		}
+	}
+	return s.plain, parts
 }
 
 func (t *tlsTransport) startCapture(buffers *scratch) (isStarted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.isWriting {
-		t.capture = buffers
+		t.capture, buffers.records = buffers, buffers.records[:0]
 	}
 	return !t.isWriting
 }
