@@ -49,6 +49,10 @@ func (c *connection) runReader() {
 
 // readMessages returns when the connection has ended, or its polled socket has no more input.
 func (c *connection) readMessages() (isOpen bool) {
+	if c.input.polled != nil {
+		rawsocket.LendReadBuffer(c.socket.Conn)
+		defer rawsocket.ReclaimReadBuffers(c.socket.Conn)
+	}
 	for c.input.polled == nil || c.input.polled.HasInput(c.input.reader) {
 		if err := c.readEnvelope(wire.MaxClientEnvelopeSize, idleTimeout, c.handleMessage); err != nil {
 			c.finish(err)

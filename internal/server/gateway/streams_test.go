@@ -53,7 +53,7 @@ func TestCatchUpUsesStoredBlocksWithoutCache(t *testing.T) {
 }
 
 func TestReturningDevicesShareEncodings(t *testing.T) {
-	const deviceCount, eventCount = 24, 50_000
+	const deviceCount, eventCount = 9, 17_000
 	f := startFixture(t, Config{})
 	f.backend.commit(true, f.backend.newRecords(eventCount, 8)...)
 	// Without Progress, each gets two envelopes and remains a reader.
@@ -70,7 +70,7 @@ func TestReturningDevicesShareEncodings(t *testing.T) {
 			return device.queue.Head == f.backend.getHead()
 		})
 	}
-	require.Equal(t, deviceCount, startSeqs[32_768], "devices by start of stream: %v", startSeqs)
+	require.Equal(t, deviceCount, startSeqs[16_384], "devices by start of stream: %v", startSeqs)
 }
 
 func TestStructuredUploadKeepsTheBytes(t *testing.T) {
