@@ -19,9 +19,14 @@ const (
 	// With idle processors, the length is at most the devices' round trip by roundTripDivisor, or maxNearLength.
 	roundTripDivisor = 3
 	maxNearLength    = 4 * time.Millisecond
-	// Processors count as scarce above maxLiveShare of all cores, or maxLoopShare of one for the loop.
-	maxLiveShare = 0.22
-	maxLoopShare = 0.5
+	// Processors count as scarce if live work takes maxLiveShare of all cores or the loop maxLoopShare of one,
+	// and from maxContendedShare if other work makes this process wait for maxSchedulingWait.
+	maxLiveShare      = 0.45
+	maxLoopShare      = 0.6
+	maxContendedShare = 0.15
+	maxSchedulingWait = 1800 * time.Microsecond
+	// That wait has one sample in each period, so its average is longer and its samples are capped.
+	schedulingPeriodCount = 10
 	// minQueueDelay is above the jitter of an idle node's timers and wake-ups.
 	minQueueDelay = 2 * time.Millisecond
 	// An epoch is halved only if the load is below shorteningMargin times the limit that doubled it,
@@ -49,7 +54,7 @@ type EpochController struct {
 	periodCount int
 	// These are moving averages.
 	liveCoreCount, liveShare, loopShare float64
-	queueDelay                          time.Duration
+	queueDelay, schedulingWait          time.Duration
 }
 
 // GetLength returns the time for which live input is collected, or 0.
@@ -64,6 +69,8 @@ func (c *EpochController) Update(load Load) {
 	// The cap keeps one stall from being taken for load.
 	queueDelay := min(max(load.LoopDelay, load.FlushDelay, load.NetworkDelay), 2*(c.length+minQueueDelay))
 	c.queueDelay += (queueDelay - c.queueDelay) / averagedPeriodCount
+
+	c.schedulingWait += (min(load.SchedulingDelay, 4*maxSchedulingWait) - c.schedulingWait) / schedulingPeriodCount
 
 	shorter := (c.length / 2).Truncate(MinEpochLength)
 	switch c.periodCount++; {
@@ -81,11 +88,16 @@ func (c *EpochController) isTooShort(length time.Duration, margin float64, devic
 		return false
 	case 2*length <= min(max(deviceRoundTrip/roundTripDivisor, maxNearLength), BusyEpochLength) && c.liveCoreCount > margin*getLiveCoreLimit(length):
 		return true
-	case length < TargetEpochLength && (c.liveShare > margin*maxLiveShare || c.loopShare > margin*maxLoopShare):
+	case length < TargetEpochLength && c.areProcessorsScarce(margin):
 		return true
 	}
 	// The burst of a node that keeps up delays its work by at most half an epoch on average.
 	return length < MaxEpochLength && float64(c.queueDelay-length/2) > margin*float64(length/2+minQueueDelay)
+}
+
+func (c *EpochController) areProcessorsScarce(margin float64) bool {
+	isContended := c.liveShare > margin*maxContendedShare && float64(c.schedulingWait) > margin*float64(maxSchedulingWait)
+	return isContended || c.liveShare > margin*maxLiveShare || c.loopShare > margin*maxLoopShare
 }
 
 // GetEpochDelay returns the time from now to the end of the current epoch. Epochs end at the

@@ -13,8 +13,8 @@ const distantRoundTrip = 60 * time.Millisecond
 // machine is a fluid model of a node that writes to each of its sockets once in an epoch.
 type machine struct {
 	EpochController
-	coreCount int
-	roundTrip time.Duration
+	coreCount                  int
+	roundTrip, schedulingDelay time.Duration
 	// linkCapacity is in packets per second.
 	linkCapacity, queuedCount float64
 }
@@ -27,7 +27,7 @@ func (m *machine) run(duration time.Duration, socketCount, eventCoreCount float6
 		m.queuedCount = min(max(m.queuedCount+packetCount-m.linkCapacity*Period.Seconds(), 0), m.linkCapacity)
 		delay := time.Duration(m.queuedCount / m.linkCapacity * float64(time.Second))
 		liveTime := min(time.Duration(packetCount*float64(writeCost)+eventCoreCount*float64(Period)), time.Duration(m.coreCount)*Period)
-		m.Update(Load{Duration: Period, CoreCount: m.coreCount, LiveTime: liveTime, NetworkDelay: delay, DeviceRoundTrip: m.roundTrip})
+		m.Update(Load{Duration: Period, CoreCount: m.coreCount, LiveTime: liveTime, SchedulingDelay: m.schedulingDelay, NetworkDelay: delay, DeviceRoundTrip: m.roundTrip})
 		lengths, delays = append(lengths, m.GetLength()), append(delays, delay)
 	}
 	return lengths, delays
@@ -35,17 +35,18 @@ func (m *machine) run(duration time.Duration, socketCount, eventCoreCount float6
 
 func TestLengthSettlesAtTheLatencyThatTheLoadJustifies(t *testing.T) {
 	for name, test := range map[string]struct {
-		coreCount                   int
-		socketCount, eventCoreCount float64
-		roundTrip, expectedLength   time.Duration
+		coreCount                                  int
+		socketCount, eventCoreCount                float64
+		roundTrip, schedulingDelay, expectedLength time.Duration
 	}{
-		"idle node":                   {4, 1, 0.01, distantRoundTrip, 0},
-		"near devices":                {8, 300, 0.1, time.Millisecond, maxNearLength},
-		"distant devices":             {8, 1000, 0.2, distantRoundTrip, BusyEpochLength},
-		"scarce processors":           {2, 1000, 0.3, time.Millisecond, TargetEpochLength},
-		"batching cannot free a core": {2, 10, 1.5, time.Millisecond, TargetEpochLength},
+		"idle node":                   {4, 1, 0.01, distantRoundTrip, time.Second, 0},
+		"near devices":                {8, 300, 0.1, time.Millisecond, 0, maxNearLength},
+		"distant devices":             {8, 1000, 0.2, distantRoundTrip, 0, BusyEpochLength},
+		"scarce processors":           {2, 1000, 0.5, time.Millisecond, 0, TargetEpochLength},
+		"contended processors":        {2, 500, 0.2, time.Millisecond, 5 * time.Millisecond, TargetEpochLength},
+		"batching cannot free a core": {2, 10, 1.5, time.Millisecond, 0, TargetEpochLength},
 	} {
-		m := machine{coreCount: test.coreCount, roundTrip: test.roundTrip, linkCapacity: 1e9}
+		m := machine{coreCount: test.coreCount, roundTrip: test.roundTrip, schedulingDelay: test.schedulingDelay, linkCapacity: 1e9}
 		m.run(2*time.Second, test.socketCount, test.eventCoreCount)
 		lengths, _ := m.run(10*time.Second, test.socketCount, test.eventCoreCount)
 		require.Equal(t, []time.Duration{test.expectedLength}, slices.Compact(lengths), name)

@@ -160,6 +160,9 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 	}
 }
 
+// Prefetch implements delivery.Sink.
+func (*connection) Prefetch() {}
+
 // OnOffer implements delivery.Sink. The node reads every replay at once.
 func (*connection) OnOffer(*wire.Offer) {}
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/deadline"
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/pacing"
@@ -47,10 +47,9 @@ type feed struct {
 		headSeq uint64
 		// isFlushing means that a flush will look at the inbox without further action.
 		isFlushing bool
-		// claimTime is when input was found to be due, or zero.
-		claimTime time.Time
-		schedule  delivery.FlushSchedule
-		// Moving a pending timer forward makes the runtime scan all timers, so heartbeats have their own.
+		// claimTime is when the latest flush was found to be due. heartbeatTime is zero before the first.
+		claimTime, heartbeatTime   time.Time
+		schedule                   delivery.FlushSchedule
 		inputTimer, heartbeatTimer feedTimer
 
 		largePushes largePushList
@@ -176,37 +175,58 @@ func (f *feed) scheduleFlush(now time.Time) {
 }
 
 // claimDueInput reports whether the caller must flush now, and otherwise sets the
-// timer. It requires f.inbox.mutex.
+// timers. It requires f.inbox.mutex.
 func (f *feed) claimDueInput(now time.Time) bool {
 	inbox := &f.inbox
 	dueTime := inbox.schedule.GetDueTime()
-	if inbox.isFlushing = !now.Before(dueTime); inbox.isFlushing {
+	if inbox.isFlushing = deadline.IsDue(dueTime, now) || deadline.IsDue(inbox.heartbeatTime, now); inbox.isFlushing {
 		inbox.claimTime = now
-	} else {
-		inbox.inputTimer.set(dueTime, f)
+		return true
 	}
-	return inbox.isFlushing
+	if !dueTime.IsZero() {
+		inbox.inputTimer.fireBy(dueTime, f)
+	}
+	if !inbox.heartbeatTime.IsZero() {
+		inbox.heartbeatTimer.fireBy(inbox.heartbeatTime, f)
+	}
+	return false
 }
 
-// feedTimer starts a flush. feed.inbox.mutex guards it.
+// feedTimer calls feed.checkTimer. feed.inbox.mutex guards it.
+//
+// Moving a pending timer makes the runtime scan all timers, so it is only ever moved to an earlier time.
 type feedTimer struct {
-	timer   *time.Timer
+	timer *time.Timer
+	// dueTime is zero unless the timer is pending.
 	dueTime time.Time
 }
 
-func (t *feedTimer) set(dueTime time.Time, owner *feed) {
-	if t.timer == nil {
-		t.timer = time.AfterFunc(time.Until(dueTime), owner.flush)
-	} else if dueTime != t.dueTime {
+func (t *feedTimer) fireBy(dueTime time.Time, owner *feed) {
+	switch {
+	case t.timer == nil:
+		t.timer = time.AfterFunc(time.Until(dueTime), func() { owner.checkTimer(t) })
+	case t.dueTime.IsZero() || dueTime.Before(t.dueTime):
 		t.timer.Reset(time.Until(dueTime))
+	default:
+		return
 	}
 	t.dueTime = dueTime
 }
 
 func (t *feedTimer) stop() {
-	if !t.dueTime.IsZero() {
+	if t.timer != nil {
 		t.timer.Stop()
-		t.dueTime = time.Time{}
+	}
+}
+
+// checkTimer starts a flush if one is due.
+func (f *feed) checkTimer(fired *feedTimer) {
+	inbox := &f.inbox
+	inbox.mutex.Lock()
+	defer inbox.mutex.Unlock()
+	// A flush sets the timers when it ends.
+	if fired.dueTime = (time.Time{}); !inbox.isFlushing && f.claimDueInput(time.Now()) {
+		f.gateway.flushes.addFeed(f)
 	}
 }
 
@@ -225,7 +245,7 @@ func (f *feed) flushOnce() (isDue bool) {
 	start := time.Now()
 	input, err, claimTime := inbox.input, inbox.err, inbox.claimTime
 	hasUpdates := inbox.schedule.HasUpdates()
-	input.IsPartial, inbox.claimTime = inbox.schedule.StartFlush(start), time.Time{}
+	input.IsPartial = inbox.schedule.StartFlush(start)
 	inbox.input, inbox.isFlushing = delivery.Input{IsStale: input.IsStale, Key: input.Key}, true
 	inbox.memory.release()
 	inbox.mutex.Unlock()
@@ -246,7 +266,7 @@ func (f *feed) flushOnce() (isDue bool) {
 	f.notifyWaiters()
 	duration := time.Since(start)
 	f.gateway.metrics.flushDuration.Observe(duration.Seconds())
-	f.gateway.scheduler.RecordFlush(start.Sub(cmp.Or(claimTime, start)), duration)
+	f.gateway.scheduler.RecordFlush(start.Sub(claimTime), duration)
 	if hasUpdates && !input.IsPartial {
 		f.cost.RecordFlush(duration)
 		f.isCostly.Store(f.cost.IsHigh())
@@ -255,13 +275,8 @@ func (f *feed) flushOnce() (isDue bool) {
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	inbox.schedule.SetInterval(f.cost.ChooseInterval(f.gateway.scheduler.GetEpochLength()))
-	if !inbox.schedule.GetDueTime().IsZero() {
-		return f.claimDueInput(start.Add(duration))
-	}
-	inbox.isFlushing = false
-	inbox.inputTimer.stop()
-	inbox.heartbeatTimer.set(f.state.Deadline(), f)
-	return false
+	inbox.heartbeatTime = f.state.Deadline()
+	return f.claimDueInput(start.Add(duration))
 }
 
 // fail ends the feed and its connections. It requires f.mutex.
@@ -274,7 +289,8 @@ func (f *feed) fail(err error) {
 	f.gateway.detachFeed(f)
 	f.gateway.mutex.Unlock()
 	f.inbox.mutex.Lock()
-	f.inbox.input, f.inbox.err = delivery.Input{}, err
+	// isFlushing keeps the timers from being set again.
+	f.inbox.input, f.inbox.err, f.inbox.isFlushing = delivery.Input{}, err, true
 	f.inbox.memory.release()
 	f.inbox.inputTimer.stop()
 	f.inbox.heartbeatTimer.stop()

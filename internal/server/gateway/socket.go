@@ -64,6 +64,9 @@ func (s *socket) open(conn net.Conn, owner *connection) {
 	}
 }
 
+// Prefetch implements delivery.Sink.
+func (c *connection) Prefetch() { c.socket.direct.Prefetch() }
+
 // setStoreID may be called only by the connection's reader.
 func (s *socket) setStoreID(storeID string) {
 	s.mutex.Lock()

@@ -10,16 +10,18 @@ import (
 
 // sendVector returns how many bytes the socket accepts without blocking.
 func sendVector(descriptor uintptr, parts *[3][]byte) (int, unix.Errno) {
+	const flags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
+	if len(parts[1])+len(parts[2]) == 0 {
+		size, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(parts[0]))), uintptr(len(parts[0])), flags, 0, 0)
+		return max(int(size), 0), errno
+	}
 	var vector [len(parts)]unix.Iovec
 	for index, part := range parts {
 		vector[index] = unix.Iovec{Base: unsafe.SliceData(part), Len: uint64(len(part))}
 	}
 	message := unix.Msghdr{Iov: &vector[0], Iovlen: uint64(len(vector))}
-	size, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(size), 0
+	size, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), flags)
+	return max(int(size), 0), errno
 }
 
 func receive(descriptor uintptr, buffer []byte) (int, unix.Errno) {

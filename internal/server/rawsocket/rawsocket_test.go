@@ -20,7 +20,7 @@ import (
 	"github.com/wistera/lineal/internal/server/certificates/certificatetest"
 )
 
-func openPair(t *testing.T) (near, far *net.TCPConn) {
+func openPair(t testing.TB) (near, far *net.TCPConn) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
@@ -67,7 +67,7 @@ func TestReaderReportsDeadlineAndReset(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ECONNRESET)
 }
 
-func openTLSPair(t *testing.T) (near, far *tls.Conn) {
+func openTLSPair(t testing.TB) (near, far *tls.Conn) {
 	authority := certificatetest.NewAuthority(t)
 	files := authority.Issue(certificates.PeerName)
 	config, err := certificates.NewPeerConfig(files.Certificate, files.Key, authority.Certificate, slog.New(slog.DiscardHandler))

@@ -199,6 +199,15 @@ func (s *Socket) Write(data []byte) (writtenSize int, err error) {
 	return writtenSize, err
 }
 
+func (s *Socket) sendVector(parts *[3][]byte) (size int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		size, _ = sendVector(uintptr(s.descriptor), parts)
+	}
+	return size
+}
+
 // Close implements net.Conn.
 func (s *Socket) Close() error {
 	s.mutex.Lock()

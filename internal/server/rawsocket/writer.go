@@ -21,19 +21,26 @@ type Writer struct {
 	raw         syscall.RawConn
 	// secure is set instead of raw if its transport is a tlsTransport.
 	secure *tls.Conn
+	state  writeState
+	// sender, if not nil, saves the indirections of raw.
+	sender vectorSender
 	// The arguments and the result of sendParts, kept here to avoid allocations.
 	parts    [3][]byte
 	sentSize int
 	sendFunc func(descriptor uintptr)
 }
 
+// vectorSender is a Socket.
+type vectorSender interface{ sendVector(parts *[3][]byte) int }
+
 // Open makes w write to conn, if conn is a socket, or a tls.Conn above WrapForTLS
 // that has completed its handshake. TryWrite must not overlap a write to conn.
 func (w *Writer) Open(conn net.Conn) {
 	if secure, isTLS := conn.(*tls.Conn); !isTLS {
 		w.raw, w.sendFunc = findRawConn(conn), w.sendParts
-	} else if _, isWrapped := secure.NetConn().(*tlsTransport); isWrapped {
-		w.secure = secure
+		w.sender, _ = conn.(vectorSender)
+	} else if transport, isWrapped := secure.NetConn().(*tlsTransport); isWrapped {
+		w.secure, w.state = secure, locateWriteState(secure, transport)
 	}
 }
 
@@ -69,7 +76,11 @@ func (w *Writer) TryWrite(first, second, third []byte) int {
 		return 0
 	}
 	w.parts, w.sentSize = [...][]byte{first, second, third}, 0
-	_ = w.raw.Control(w.sendFunc)
+	if w.sender != nil {
+		w.sentSize = w.sender.sendVector(&w.parts)
+	} else {
+		_ = w.raw.Control(w.sendFunc)
+	}
 	w.parts = [3][]byte{}
 	return w.sentSize
 }

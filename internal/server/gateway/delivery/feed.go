@@ -45,6 +45,8 @@ type Sink interface {
 	IsCongested() bool
 	// AcceptsStructure reports whether the device decodes the structured encoding.
 	AcceptsStructure() bool
+	// Prefetch announces a likely Send, whose cache misses can then overlap other work.
+	Prefetch()
 	// OnOffer reports an offer that the next Send carries. The device's replay should be read at once.
 	OnOffer(offer *wire.Offer)
 	// OnLag reports that the session stopped being live after it was sent the log up to cursor.
@@ -248,6 +250,9 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 // Flush applies input and sends each session at most one envelope. After an
 // error, the feed must be discarded together with its sessions.
 func (f *Feed) Flush(now time.Time, input Input) error {
+	if len(f.sessions) > 0 {
+		f.sessions[0].sink.Prefetch()
+	}
 	isDeliverable, hasReset := true, false
 	for updates := input.Updates; len(updates) > 0; {
 		var update *wire.Update
@@ -344,7 +349,10 @@ func (f *Feed) fanOut(notices []byte, isDeliverable bool) {
 	for index := range f.encoders {
 		f.encoders[index].envelope = append(f.encoders[index].envelope, notices...)
 	}
-	for _, recipient := range f.sessions {
+	for index, recipient := range f.sessions {
+		if index+1 < len(f.sessions) {
+			f.sessions[index+1].sink.Prefetch()
+		}
 		recipient.send(notices, f.queue.Head)
 		recipient.sentSize = 0
 	}

@@ -103,6 +103,7 @@ type testDevice struct {
 
 func (d *testDevice) AcceptsStructure() bool { return d.id%2 == 0 }
 func (d *testDevice) IsCongested() bool      { return d.isCongested }
+func (*testDevice) Prefetch()                {}
 func (d *testDevice) OnOffer(*wire.Offer)    { d.offerCount++ }
 
 func (d *testDevice) OnLag(cursor eventlog.Cursor) { d.lagCursor = &cursor }

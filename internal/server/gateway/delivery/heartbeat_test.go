@@ -18,6 +18,8 @@ type timingSink struct {
 	writeTimes []time.Time
 }
 
+func (*timingSink) Prefetch() {}
+
 func (s *timingSink) Send(_, _ []byte)       { s.writeTimes = append(s.writeTimes, *s.now) }
 func (s *timingSink) IsCongested() bool      { return false }
 func (s *timingSink) AcceptsStructure() bool { return false }

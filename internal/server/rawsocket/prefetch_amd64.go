@@ -1,0 +1,4 @@
+package rawsocket
+
+//go:noescape
+func prefetchRanges(state *writeState)
