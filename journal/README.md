@@ -449,4 +449,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K444](k444-reassigned-node-exits-after-restart.md) | fixed | A node with a reassigned ID exits after an immediate restart |
 | [K445](k445-livestore-conflict-rollback-strands-commits.md) | fixed | A conflict with the resolution `ROLLBACK` strands a LiveStore device's commits |
 | [K446](k446-livestore-leader-close-repeats-commit.md) | fixed | A LiveStore tab's commit was logged twice when the leader's tab closed |
-| [K447](k447-livestore-write-through-query.md) | open | A LiveStore materializer that writes through `query` strands its device's commits |
+| [K447](k447-livestore-write-through-query.md) | fixed | A LiveStore materializer that writes through `query` strands its device's commits |

@@ -9,6 +9,7 @@ import { decodeRequest, type LocalEvent, type SeqNum } from "./handshake.js";
 import { findLeader, type Leader } from "./local-log.js";
 import type { LocalSession } from "./local-session.js";
 import type { Marks } from "./marks.js";
+import { refuseQueryWrites } from "./read-only-queries.js";
 import { prepareState } from "./rebuild.js";
 import { recoverDatabases } from "./recovery.js";
 import { emitBetween } from "./session-guard.js";
@@ -40,6 +41,7 @@ export class LeaderGuard {
   /** Repairs the leader's databases and replaces the methods that sessions call. It must run before a session starts. */
   constructor(leader: Leader, localSession: LocalSession, reportError: (error: unknown) => void) {
     const { dbState, schema } = leader;
+    refuseQueryWrites(schema);
     let closeSessions: (() => void) | undefined;
     let hasStarted = false;
     const renameRebasedEvent = (event: LocalEvent) => {

@@ -5,6 +5,7 @@ import { getExecStatementsFromMaterializer, type SqliteDb } from "@livestore/com
 import type { LiveStoreEvent, LiveStoreSchema } from "@livestore/common/schema";
 import { Schema } from "@livestore/utils/effect";
 import { FAILED_PREFIX, removePrefix } from "./event-names.js";
+import { QueryWriteError } from "./read-only-queries.js";
 import { replaceRollbackWithAbort } from "./sql-text.js";
 
 type Event = LiveStoreEvent.Client.Encoded;
@@ -112,6 +113,7 @@ export function runMaterializer(database: SqliteDb, schema: LiveStoreSchema, eve
     return undefined;
   } catch (cause) {
     if (storageError) throw storageError;
+    if (cause instanceof QueryWriteError) throw cause;
     return { cause };
   }
 }

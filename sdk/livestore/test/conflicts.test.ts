@@ -8,7 +8,6 @@ import type { Adapter, SqliteDb } from "@livestore/common";
 import { State, type Store } from "@livestore/livestore";
 import { Effect, Stream } from "@livestore/utils/effect";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
-import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, LINEAL_PATH, TestNode } from "../../client/test/support/server.js";
 import { createStoreId } from "./support/device.js";
 import {
@@ -196,17 +195,24 @@ test.each([
   expect(rebuilt.readRows("stops")).toEqual(["INSERT OR ROLLBACK:3", "p:1"]);
 });
 
-expectFailure("K447", "a materializer that writes through query blocks no later event", async () => {
+test("a materializer that writes through query is refused, and the corrected app pushes its pending events", async () => {
   const [storeId, directory, { url }, schema] = [createStoreId(), createDirectory(), node, createSchema()];
   schema.state.materializers.set("stopAdded", ({ id, first }: Args, { query }) => {
-    query({ query: `INSERT INTO stops VALUES ('${id}', ${first}) RETURNING id`, bindValues: {} });
-    return [];
+    query({ query: "SELECT replace('INSERT', 'a', 'b') AS updated -- DELETE", bindValues: {} });
+    if (first > 1) query({ query: `INSERT INTO stops VALUES ('${id}', ${first}) RETURNING id`, bindValues: {} });
+    return `INSERT INTO stops VALUES ('${id}', ${first})`;
   });
   const [duplicate, later] = [createArgs("duplicate", "p", 2), createArgs("later", "q", 3)];
-  await commitOffline(storeId, { directory, schema }, ["stopAdded", duplicate], ["stopAdded", later]);
+  await commitOffline(storeId, { directory }, ["stopAdded", duplicate], ["stopAdded", later]);
   await pushRemoteEvent(storeId, "stopAdded", createArgs("remote", "p", 1));
-  await openRouteDevice(storeId, { directory, url, schema });
-  await expect.poll(() => describeLog(storeId, url), { timeout: 20_000 }).toContain("stopAdded later");
+  const refused = await openRouteDevice(storeId, { directory, url, schema });
+  await expect.poll(() => String(refused.errors), { timeout: 20_000 }).toContain('"stopAdded" writes through query');
+  await Promise.allSettled([refused.close()]);
+
+  const corrected = await openRouteDevice(storeId, { directory, url });
+  await corrected.waitForHead(3);
+  const expectedLog = ["stopAdded remote", "lineal/failed/stopAdded duplicate", "stopAdded later"];
+  expect([await describeLog(storeId, url), corrected.readRows("stops")]).toEqual([expectedLog, ["p:1", "q:3"]]);
 });
 
 test("a commit that fails in the session's rebase blocks no other, also during boot", async () => {
