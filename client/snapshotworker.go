@@ -101,7 +101,7 @@ func (c *Cluster) RunSnapshotWorker(ctx context.Context, options SnapshotWorkerO
 	defer w.tasks.Wait()
 	defer cancel()
 	reportFeedFailure := func(err error) { options.OnError("", fmt.Errorf("read the feed of stores: %w", err)) }
-	for page, err := range c.readStorePages(ctx, apiwire.StoreChangesPath, StoreListOptions{Prefix: options.Prefix}, reportFeedFailure) {
+	for page, err := range c.readStorePages(ctx, apiwire.StoreChangesPath, StoreListOptions{Prefix: options.Prefix}, 0, reportFeedFailure) {
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}

@@ -1,19 +1,13 @@
-// Fleet-audit prints the claims of all stores with a prefix. It follows the feed of changed
-// stores, so it needs no connection for each.
+// Fleet-audit prints the claims of all stores with a prefix. It needs no connection for each.
 //
 //	go run ./examples/fleet-audit -url http://127.0.0.1:7400 -store crew-
 package main
 
 import (
-	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"io"
-	"log"
 	"os"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/examples/internal/command"
@@ -26,60 +20,23 @@ func main() {
 	})
 }
 
-const concurrency = 12
-
-// position is how far a store has been read.
-type position struct {
-	headSeq uint64
-	// mutex guards cursor, in case a page has a store twice.
-	mutex  sync.Mutex
-	cursor string
-}
-
-// To survive a restart, store positions and each page's Cursor atomically with the output.
+// To survive a restart, store the cursors atomically with the output, as examples/postgres-export does.
 func run(ctx context.Context, server client.Server, prefix string, output io.Writer) error {
 	cluster, err := client.NewCluster(server)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	positions, logger := map[string]*position{}, log.New(output, "", 0)
-	for page, err := range cluster.WatchStores(ctx, client.StoreListOptions{Prefix: prefix}) {
+	for batch, err := range cluster.Export(ctx, client.ExportOptions{StoreListOptions: client.StoreListOptions{Prefix: prefix}}) {
 		if err != nil {
 			return err
 		}
-		reads, ctx := errgroup.WithContext(ctx)
-		reads.SetLimit(concurrency)
-		for _, store := range page.Stores {
-			current := cmp.Or(positions[store.StoreID], new(position))
-			// After a leader change, the feed repeats stores that have not changed.
-			if positions[store.StoreID] = current; store.HeadSeq != current.headSeq {
-				current.headSeq = store.HeadSeq
-				reads.Go(func() error {
-					current.mutex.Lock()
-					defer current.mutex.Unlock()
-					return printClaims(ctx, cluster, store.StoreID, &current.cursor, logger)
-				})
+		for _, store := range batch.Stores {
+			for _, event := range store.Events {
+				if event.Type == jobs.Claimed {
+					fmt.Fprintf(output, "%q %d: %#q\n", store.StoreID, event.Seq, event.Data)
+				}
 			}
-		}
-		if err := reads.Wait(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// printClaims advances cursor to the head of the store.
-func printClaims(ctx context.Context, cluster *client.Cluster, storeID string, cursor *string, logger *log.Logger) error {
-	options := client.StreamOptions{After: *cursor, Filter: client.Filter{Types: []string{jobs.Claimed}}}
-	for message, err := range cluster.NewReader(storeID).Stream(ctx, options) {
-		if refusal, ok := errors.AsType[*client.ServerError](err); ok && refusal.Code == "store_deleted" {
-			break
-		} else if err != nil {
-			return err
-		}
-		if *cursor = message.Cursor; message.Kind == client.MessageConfirmed {
-			logger.Printf("%q %d: %#q", storeID, message.Event.Seq, message.Event.Data)
 		}
 	}
 	return nil

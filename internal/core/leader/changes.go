@@ -102,10 +102,10 @@ func (l *Leader) ResumeChanges(now time.Time, partitionID uint64, after ChangePo
 	return after, true
 }
 
-// ReadChanges returns the oldest changes of stores with prefix, at most maxCount, which is positive.
+// ReadChanges returns the oldest changes of the stores that isSelected accepts, at most maxCount, which is positive.
 // afterIDs maps partitions to the ChangeIDs that ResumeChanges has just returned. The result has
 // all their changes up to the one ID endID, which keeps a reader's cursor small.
-func (l *Leader) ReadChanges(afterIDs map[uint64]uint64, prefix string, maxCount int) (changes []StoreChange, endID uint64) {
+func (l *Leader) ReadChanges(afterIDs map[uint64]uint64, isSelected func(storeID string) bool, maxCount int) (changes []StoreChange, endID uint64) {
 	afterIDsByLog, minAfterID := map[*changeLog]uint64{}, l.lastChangeID
 	for partitionID, afterID := range afterIDs {
 		if log := l.partitions[partitionID].changes; log.lastID > afterID {
@@ -118,7 +118,7 @@ func (l *Leader) ReadChanges(afterIDs map[uint64]uint64, prefix string, maxCount
 	}
 	for element := first; element != nil; element = element.Next() {
 		change := getChange(element)
-		if afterID, isRequested := afterIDsByLog[change.log]; isRequested && change.id > afterID && strings.HasPrefix(change.StoreID, prefix) {
+		if afterID, isRequested := afterIDsByLog[change.log]; isRequested && change.id > afterID && isSelected(change.StoreID) {
 			if len(changes) == maxCount {
 				return changes, changes[maxCount-1].id
 			}

@@ -35,7 +35,7 @@ func TestFullChangeLogsKeepTheReadersWithinTheirLimit(t *testing.T) {
 	readCount := 0
 	for afterID := afterOldest.ChangeID; afterID < f.lastChangeID; {
 		var changes []StoreChange
-		changes, afterID = f.ReadChanges(map[uint64]uint64{0: afterID, 1: afterID}, "", pageSize)
+		changes, afterID = f.ReadChanges(map[uint64]uint64{0: afterID, 1: afterID}, func(string) bool { return true }, pageSize)
 		require.Len(t, changes, min(pageSize, maxChangedStoreCount-readCount))
 		for _, change := range changes {
 			require.Equal(t, uint64(readCount+2), change.HeadSeq)

@@ -151,7 +151,12 @@ func (a *attempt) fetchJSON(ctx context.Context, request call, result any) error
 	}
 	// json.Unmarshal would keep the members of an attempt that failed its check.
 	reflect.ValueOf(result).Elem().SetZero()
-	if err = json.Unmarshal(body, result); err == nil && request.checkResult != nil {
+	if decoder, hasDecoder := result.(interface{ DecodeJSON([]byte) error }); hasDecoder {
+		err = decoder.DecodeJSON(body)
+	} else {
+		err = json.Unmarshal(body, result)
+	}
+	if err == nil && request.checkResult != nil {
 		err = request.checkResult()
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package apiwire
 
 import (
+	"fmt"
 	"net/url"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 type StoreQuery struct {
 	// Cursor is empty at the start.
 	Prefix, Cursor string
+	Shard          Shard
 	// Limit is approximate. 0 selects the default.
 	Limit int
 	// Wait applies to the feed while it has no change.
@@ -28,16 +30,23 @@ func (q StoreQuery) Encode() url.Values {
 	values := Query{Limit: q.Limit, Wait: q.Wait}.Encode()
 	values.Set("prefix", q.Prefix)
 	values.Set("cursor", q.Cursor)
+	if q.Shard != (Shard{}) {
+		values.Set("shard", fmt.Sprintf("%d/%d", q.Shard.Index, q.Shard.Count))
+	}
 	return values
 }
 
 // ParseStoreQuery reverses StoreQuery.Encode.
 func ParseStoreQuery(rawQuery string) (query StoreQuery, err error) {
 	parser := newParameterParser(rawQuery)
-	parser.refuseUnknown([]string{"prefix", "cursor", "limit", "wait_ms"})
+	parser.refuseUnknown([]string{"prefix", "shard", "cursor", "limit", "wait_ms"})
 	query.Prefix, _ = parser.getValue("prefix")
 	if query.Prefix != "" {
 		parser.recordError(eventlog.ValidateName("prefix", query.Prefix))
+	}
+	if text, isPresent := parser.getValue("shard"); isPresent {
+		query.Shard, err = ParseShard(text)
+		parser.recordError(err)
 	}
 	query.Cursor, _ = parser.getValue("cursor")
 	query.Limit, query.Wait = parser.parseLimit(), parser.parseWait()

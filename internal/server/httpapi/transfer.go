@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"strconv"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/deadline"
@@ -73,6 +74,18 @@ func describeBodyError(err error) error {
 		return err
 	}
 	return fmt.Errorf("read request body (%w): %w", err, eventlog.ErrInvalid)
+}
+
+// ReadBody reads the body of a request that the Server does not handle itself.
+func ReadBody(request *http.Request, maxSize int, reservation *memory.Reservation) ([]byte, error) {
+	return readBody(request, maxSize, reservation)
+}
+
+// WriteJSONText responds with body and the status 200.
+func WriteJSONText(response http.ResponseWriter, body []byte) {
+	setContentHeaders(response, jsonContentType)
+	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, _ = pacedWriter{ResponseWriter: response}.Write(body) // It fails only if the client is gone.
 }
 
 // readBody reserves memory as bytes arrive, so that a mere Content-Length costs nothing.

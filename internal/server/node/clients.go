@@ -85,6 +85,7 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	lister := newStoreLister(b, s.gateway, authenticator)
 	mux.Handle("GET "+apiwire.StoreListPath, lister)
 	mux.Handle("GET "+apiwire.StoreChangesPath, lister)
+	mux.Handle("POST "+apiwire.BatchReadPath, newBatchReader(b, lister))
 	statuspage.Register(mux)
 	mux.Handle("GET /metrics", metricsHandler)
 	s.http = &http.Server{

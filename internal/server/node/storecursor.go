@@ -32,8 +32,9 @@ const (
 
 // storeCursor is a position in the list of stores or in the feed of changed stores. It names no store outside Prefix.
 type storeCursor struct {
-	IsFeed bool   `json:"is_feed"`
-	Prefix string `json:"prefix"`
+	IsFeed bool          `json:"is_feed"`
+	Prefix string        `json:"prefix"`
+	Shard  apiwire.Shard `json:"shard,omitzero"`
 	// Partitions is indexed by partition.
 	Partitions []partitionPosition `json:"partitions"`
 }
@@ -187,6 +188,8 @@ func (c *storeCursor) resumeAt(token string, reserve func(size int) error) error
 		return errForeign
 	case parsed.Prefix != c.Prefix:
 		return fmt.Errorf("cursor is for prefix %.256q, not %q: %w", parsed.Prefix, c.Prefix, eventlog.ErrInvalid)
+	case parsed.Shard != c.Shard:
+		return fmt.Errorf("cursor is for shard %v, not %v: %w", parsed.Shard, c.Shard, eventlog.ErrInvalid)
 	case len(parsed.Partitions) == len(c.Partitions):
 		// A cursor from a cluster with other partitions starts again, as after a change of leaders.
 		for partition, position := range parsed.Partitions {

@@ -31,7 +31,7 @@ func reserveAnySize(int) error { return nil }
 func TestCursorOfReleasedNodeKeepsItsPositionWithoutForeignStores(t *testing.T) {
 	token := compressCursor(t, `{"version":1,"is_feed":true,"prefix":"b/","partitions":[`+
 		`{"l":7,"c":3,"d":true},{"l":7,"c":3,"a":"a/1"},{"l":7,"c":3,"a":"b/1"},{"l":7,"c":3,"a":"c/1"},{"l":7,"c":3}]}`)
-	cursor := storeCursor{true, "b/", make([]partitionPosition, 5)}
+	cursor := storeCursor{IsFeed: true, Prefix: "b/", Partitions: make([]partitionPosition, 5)}
 	require.NoError(t, cursor.resumeAt(token, reserveAnySize))
 	assert.Equal(t, []partitionPosition{{7, 3, true, ""}, {7, 3, false, findPrecedingID("b/")}, {7, 3, false, "b/1"}, {7, 3, true, ""}, {}}, cursor.Partitions)
 }
@@ -60,7 +60,7 @@ func TestCursorOfALargeClusterFitsARequestLine(t *testing.T) {
 		cursor.Partitions = append(cursor.Partitions, position)
 	}
 	assert.Less(t, len(cursor.String()), maxRequestLineSize-1000)
-	parsed := storeCursor{true, "", make([]partitionPosition, len(cursor.Partitions))}
+	parsed := storeCursor{IsFeed: true, Partitions: make([]partitionPosition, len(cursor.Partitions))}
 	require.NoError(t, parsed.resumeAt(cursor.String(), reserveAnySize))
 	assert.Equal(t, cursor, parsed)
 }

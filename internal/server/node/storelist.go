@@ -78,7 +78,7 @@ func (s *storeLister) servePage(response http.ResponseWriter, request *http.Requ
 		return reservation.WaitForSize(ctx, size)
 	}
 
-	cursor := &storeCursor{request.URL.Path == apiwire.StoreChangesPath, query.Prefix, make([]partitionPosition, s.placement.Load().PartitionCount())}
+	cursor := &storeCursor{request.URL.Path == apiwire.StoreChangesPath, query.Prefix, query.Shard, make([]partitionPosition, s.placement.Load().PartitionCount())}
 	if query.Cursor != "" {
 		err = cursor.resumeAt(query.Cursor, reserve)
 	}

@@ -119,7 +119,7 @@ func (p *storePoll) callReplicas(ctx context.Context, partitionsByNode map[uint6
 	defer cancel()
 	maxCount, results := max(1, limit/max(1, len(partitionsByNode))), make(chan storeResult, len(partitionsByNode))
 	for nodeID, offered := range partitionsByNode {
-		call := storeCall{IsFeed: p.cursor.IsFeed, IsOnlyChanges: isOnlyChanges, Prefix: p.cursor.Prefix, MaxCount: maxCount, Positions: map[uint64]partitionPosition{}}
+		call := storeCall{IsFeed: p.cursor.IsFeed, IsOnlyChanges: isOnlyChanges, Prefix: p.cursor.Prefix, Shard: p.cursor.Shard, MaxCount: maxCount, Positions: map[uint64]partitionPosition{}}
 		for _, partition := range offered {
 			call.Positions[partition] = p.cursor.Partitions[partition]
 		}

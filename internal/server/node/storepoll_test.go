@@ -24,7 +24,7 @@ func newTestPoll(t *testing.T, isFeed bool, readStores procedure[storeCall, stor
 	require.NoError(t, err)
 	env := &environment{health: newHealthState()}
 	env.placement.Store(current)
-	return &storePoll{storeLister: &storeLister{environment: env, readStores: readStores}, cursor: &storeCursor{isFeed, "", make([]partitionPosition, 1)}}
+	return &storePoll{storeLister: &storeLister{environment: env, readStores: readStores}, cursor: &storeCursor{IsFeed: isFeed, Partitions: make([]partitionPosition, 1)}}
 }
 
 var listedResult = storeResult{[]apiwire.StoreHead{{StoreID: "crew", HeadSeq: 1}}, map[uint64]partitionPosition{0: {IsListed: true}}}

@@ -23,6 +23,7 @@ type storeCall struct {
 	// IsOnlyChanges leaves a partition unstarted if its position is unknown.
 	IsOnlyChanges bool                         `json:"is_only_changes"`
 	Prefix        string                       `json:"prefix"`
+	Shard         apiwire.Shard                `json:"shard"`
 	MaxCount      int                          `json:"max_count"`
 	Positions     map[uint64]partitionPosition `json:"positions"`
 }
@@ -77,7 +78,9 @@ func (b *Backend) readChanges(now time.Time, call storeCall, terms map[uint64]ui
 		}
 		result.Positions[partition], terms[partition] = position, led.GetTerm(partition)
 	}
-	changes, endID := led.ReadChanges(afterIDs, call.Prefix, call.MaxCount)
+	changes, endID := led.ReadChanges(afterIDs, func(storeID string) bool {
+		return strings.HasPrefix(storeID, call.Prefix) && call.Shard.Contains(storeID)
+	}, call.MaxCount)
 	for _, change := range changes {
 		result.Stores = append(result.Stores, apiwire.StoreHead{StoreID: change.StoreID, HeadSeq: change.HeadSeq, IsDeleted: change.IsDeleted})
 	}
@@ -100,7 +103,9 @@ func (b *Backend) listPartition(stores []apiwire.StoreHead, partition uint64, po
 		}
 		batch = slices.DeleteFunc(batch, func(store storage.StoreInfo) bool { return !strings.HasPrefix(store.ID, call.Prefix) })
 		for _, store := range batch {
-			stores, position.AfterStoreID = append(stores, apiwire.StoreHead{StoreID: store.ID, HeadSeq: store.Head.Seq, IsDeleted: store.Head.IsDeleted}), store.ID
+			if position.AfterStoreID = store.ID; call.Shard.Contains(store.ID) {
+				stores = append(stores, apiwire.StoreHead{StoreID: store.ID, HeadSeq: store.Head.Seq, IsDeleted: store.Head.IsDeleted})
+			}
 		}
 		if len(batch) < maxCount {
 			position.IsListed, position.AfterStoreID = true, ""

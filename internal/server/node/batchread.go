@@ -1,0 +1,163 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/httpapi"
+)
+
+const (
+	// maxBatchPageSize bounds a response in bytes, apart from one event.
+	maxBatchPageSize = 4 << 20
+	// batchMemoryFactor is the peak memory of a request or a page as a multiple of its text.
+	batchMemoryFactor = 3
+)
+
+// batchReader serves the events of many stores in one request. It asks one replica of each partition.
+type batchReader struct {
+	*storeLister
+	calls      *peerCalls
+	readRanges procedure[batchCall, batchResult]
+}
+
+func newBatchReader(b *Backend, lister *storeLister) *batchReader {
+	replica := &batchReplica{Backend: b, log: lister.gateway.Log()}
+	return &batchReader{lister, b.calls, registerProcedure(b.calls, "read_ranges", replica.readRanges)}
+}
+
+func (r *batchReader) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if err := r.serveBatch(response, request); err != nil {
+		httpapi.WriteError(response, err)
+	}
+}
+
+func (r *batchReader) serveBatch(response http.ResponseWriter, request *http.Request) error {
+	grant, err := r.authenticator.AuthenticateRequest(request)
+	if err != nil {
+		return err
+	}
+	if _, err := apiwire.ParseQuery(request.URL.RawQuery, nil); err != nil {
+		return err
+	}
+	ctx, cancel := httpapi.WithTokenExpiry(request.Context(), grant)
+	defer cancel()
+	// No store ID has a control character.
+	owner := "\x02" + grant.GetShareName()
+	reader, err := r.gateway.AdmitReader(owner, grant.GetShareName(), request)
+	if err != nil {
+		response.Header().Set("Connection", "close")
+		return err
+	}
+	defer reader.Release()
+	reservation := r.pollMemory.NewGroupReservation(owner, grant.GetShareName())
+	defer reservation.Release()
+	body, err := httpapi.ReadBody(request, apiwire.MaxBatchReadSize, &reservation)
+	if err != nil {
+		return err
+	}
+	// A request that holds memory must not wait for more.
+	pageSize := maxBatchPageSize
+	for ; reservation.GrowTo(batchMemoryFactor*(len(body)+pageSize+eventlog.MaxDataSize)) != nil; pageSize /= 4 {
+		if pageSize <= eventlog.TargetBlockSize {
+			return errListMemory
+		}
+	}
+	ranges, err := apiwire.ParseBatchRead(bytes.TrimPrefix(body, []byte("\uFEFF")))
+	for index := 0; err == nil && index < len(ranges); index++ {
+		err = grant.CheckStore(auth.Read, ranges[index].StoreID)
+	}
+	if err != nil {
+		return err
+	}
+	page, err := r.readPage(ctx, owner, ranges, pageSize)
+	if err = cmp.Or(httpapi.CheckTokenExpiry(grant.ExpiresAt), err); err != nil {
+		return err
+	}
+	reservation.Resize(cap(page))
+	httpapi.WriteJSONText(response, page)
+	return nil
+}
+
+// partitionRanges holds the unanswered ranges of a partition, and the replicas that are yet to be asked.
+type partitionRanges struct {
+	indexes []int
+	nodeIDs []uint64
+}
+
+// readPage omits the stores that do not fit into maxSize bytes, and those that no replica can serve now.
+func (r *batchReader) readPage(ctx context.Context, owner string, ranges []apiwire.StoreRange, maxSize int) ([]byte, error) {
+	current, pending := r.placement.Load(), map[uint64]*partitionRanges{}
+	for index := range ranges {
+		partition := current.FindPartition(ranges[index].StoreID)
+		if pending[partition] == nil {
+			pending[partition] = &partitionRanges{nodeIDs: r.calls.listReplicas(ranges[index].StoreID)}
+		}
+		pending[partition].indexes = append(pending[partition].indexes, index)
+	}
+	const opening = `{"stores":[`
+	page, failure := []byte(opening), error(nil)
+	for len(pending) > 0 && len(page) < maxSize && ctx.Err() == nil {
+		indexesByNode := map[uint64][]int{}
+		for _, unanswered := range pending {
+			if len(unanswered.nodeIDs) > 0 {
+				nodeID := unanswered.nodeIDs[0]
+				indexesByNode[nodeID], unanswered.nodeIDs = append(indexesByNode[nodeID], unanswered.indexes...), unanswered.nodeIDs[1:]
+			}
+		}
+		failed := map[uint64]*partitionRanges{}
+		for _, result := range r.callNodes(ctx, owner, ranges, indexesByNode, maxSize-len(page)) {
+			page = append(page, result.Text...)
+			for _, storeID := range result.FailedStoreIDs {
+				partition := current.FindPartition(storeID)
+				failed[partition], failure = pending[partition], errors.New(result.Failure)
+			}
+		}
+		pending = failed
+	}
+	if len(page) == len(opening) && len(ranges) > 0 {
+		return nil, fmt.Errorf("no replica has answered for any of the %d stores: %w", len(ranges), errors.Join(failure, backend.ErrUnavailable))
+	}
+	return append(bytes.TrimSuffix(page, []byte(",")), "]}\n"...), nil
+}
+
+// callNodes divides maxSize among the nodes. Only the one with the earliest range may exceed its part, so each page makes progress.
+func (r *batchReader) callNodes(ctx context.Context, owner string, ranges []apiwire.StoreRange, indexesByNode map[uint64][]int, maxSize int) []batchResult {
+	for _, indexes := range indexesByNode {
+		slices.Sort(indexes)
+	}
+	nodeIDs := slices.SortedFunc(maps.Keys(indexesByNode), func(a, b uint64) int { return cmp.Compare(indexesByNode[a][0], indexesByNode[b][0]) })
+	results := make([]batchResult, len(nodeIDs))
+	var calls sync.WaitGroup
+	for callIndex, nodeID := range nodeIDs {
+		call := batchCall{Owner: []byte(owner), MaxSize: maxSize / len(nodeIDs), MayExceed: callIndex == 0}
+		if nodeID != r.config.NodeID {
+			call.MaxSize = min(call.MaxSize, maxForwardedReadSize/4*3) // for base64
+		}
+		for _, index := range indexesByNode[nodeID] {
+			call.Ranges = append(call.Ranges, ranges[index])
+		}
+		calls.Go(func() {
+			var err error
+			if results[callIndex], err = r.readRanges(ctx, nodeID, call); err != nil {
+				results[callIndex] = batchResult{Failure: err.Error()}
+				for _, unanswered := range call.Ranges {
+					results[callIndex].FailedStoreIDs = append(results[callIndex].FailedStoreIDs, unanswered.StoreID)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return results
+}

@@ -1,0 +1,225 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/logread"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	// batchBarrierTimeout leaves time for the reply within procedureTimeout.
+	batchBarrierTimeout = procedureTimeout / 2
+	appliedPollInterval = 10 * time.Millisecond
+)
+
+// errNeedsBarrier means that a replica's answer may be due to its lag.
+var errNeedsBarrier = errors.New("the replica may lag")
+
+// batchCall asks a node for the ranges that its replicas hold, in order, up to MaxSize bytes.
+type batchCall struct {
+	// Owner names the caller's share of the node.
+	Owner   []byte               `json:"owner"`
+	Ranges  []apiwire.StoreRange `json:"ranges"`
+	MaxSize int                  `json:"max_size"`
+	// MayExceed admits a first event beyond MaxSize.
+	MayExceed bool `json:"may_exceed"`
+}
+
+type batchResult struct {
+	// Text holds elements of an apiwire.BatchPage, each with a comma after it. As JSON, the payloads would be reformatted.
+	Text []byte `json:"text"`
+	// FailedStoreIDs lists the stores that another replica should serve. Failure is the cause for one.
+	FailedStoreIDs []string `json:"failed_store_ids"`
+	Failure        string   `json:"failure"`
+}
+
+// batchReplica answers from this node's replicas. Confirmed events are immutable, so a range that ends
+// within the replica needs no contact with its leader. Any other answer follows a read barrier.
+type batchReplica struct {
+	*Backend
+	log *logread.Reader
+}
+
+// batchAnswer is the state of one batchCall.
+type batchAnswer struct {
+	*batchReplica
+	batchCall
+	batchResult
+	// readSize counts the bytes that were read or decoded.
+	readSize int
+	isFull   bool
+}
+
+func (r *batchReplica) readRanges(ctx context.Context, call batchCall) (batchResult, error) {
+	answer := &batchAnswer{batchReplica: r, batchCall: call}
+	deferred, err := answer.addRanges(ctx, call.Ranges, nil)
+	if err == nil && len(deferred) > 0 && !answer.isFull {
+		_, err = answer.addRanges(ctx, deferred, r.passBarriers(ctx, deferred))
+	}
+	return answer.batchResult, err
+}
+
+type barrierResult struct {
+	entry storage.EntryID
+	err   error
+}
+
+// passBarriers waits until the replicas of ranges have everything that was acknowledged before the call.
+func (r *batchReplica) passBarriers(ctx context.Context, ranges []apiwire.StoreRange) map[uint64]*barrierResult {
+	ctx, cancel := context.WithTimeoutCause(ctx, batchBarrierTimeout, errRequestTimeout)
+	defer cancel()
+	barriers := map[uint64]*barrierResult{}
+	var waits sync.WaitGroup
+	for _, current := range ranges {
+		partition := r.placement.Load().FindPartition(current.StoreID)
+		if barriers[partition] != nil {
+			continue
+		}
+		result := new(barrierResult)
+		barriers[partition] = result
+		waits.Go(func() {
+			if result.entry, result.err = r.readBarrier(ctx, partition); result.err != nil {
+				return
+			}
+			for {
+				_, result.err = readAfterBarrier(r.replicas, current.StoreID, result.entry, func() (any, error) { return nil, nil })
+				if result.err == nil || ctx.Err() != nil {
+					return
+				}
+				time.Sleep(appliedPollInterval)
+			}
+		})
+	}
+	waits.Wait()
+	return barriers
+}
+
+// addRanges returns the ranges that need a barrier, if barriers is nil.
+func (a *batchAnswer) addRanges(ctx context.Context, ranges []apiwire.StoreRange, barriers map[uint64]*barrierResult) (deferred []apiwire.StoreRange, _ error) {
+	err := a.log.RunInLane(ctx, string(a.Owner), func() (int, error) {
+		a.readSize = 0
+		for index := 0; index < len(ranges) && !a.isFull; index++ {
+			current, startSize := ranges[index], len(a.Text)
+			err := a.addRangeAt(current, barriers[a.placement.Load().FindPartition(current.StoreID)])
+			if err != nil {
+				a.Text = a.Text[:startSize]
+			}
+			if errors.Is(err, errNeedsBarrier) {
+				deferred = append(deferred, current)
+			} else if err != nil {
+				a.FailedStoreIDs, a.Failure = append(a.FailedStoreIDs, current.StoreID), err.Error()
+			}
+			// Old cursors can make a small page expensive.
+			a.isFull = a.isFull || len(a.Text) >= a.MaxSize || len(a.Text) > 0 && a.readSize > 16*maxBatchPageSize
+		}
+		return a.readSize + len(a.Text), nil
+	})
+	return deferred, err
+}
+
+func (a *batchAnswer) addRangeAt(current apiwire.StoreRange, barrier *barrierResult) error {
+	if barrier == nil {
+		if current.UntilSeq == nil || a.addRange(current, false) != nil {
+			return errNeedsBarrier
+		}
+		return nil
+	}
+	if barrier.err != nil {
+		return barrier.err
+	}
+	_, err := readAfterBarrier(a.replicas, current.StoreID, barrier.entry, func() (any, error) {
+		startSize, failure := len(a.Text), &apiwire.Error{Code: wire.CodeHistoryMismatch}
+		err := a.addRange(current, true)
+		if errors.Is(err, backend.ErrStoreDeleted) {
+			failure.Code = wire.CodeStoreDeleted
+		} else if !errors.Is(err, eventlog.ErrHistoryMismatch) {
+			return nil, err
+		}
+		failure.Message = err.Error()
+		a.Text = append(apiwire.AppendStoreError(a.Text[:startSize], current.StoreID, failure), ',')
+		return nil, nil
+	})
+	return err
+}
+
+// addRange appends an element, unless its first event does not fit. isCurrent means that the replica has passed a barrier.
+func (a *batchAnswer) addRange(current apiwire.StoreRange, isCurrent bool) error {
+	head, err := a.replicas.readHead(current.StoreID)
+	if err != nil {
+		return err
+	}
+	start, endSeq := current.GetStart(), head.Seq
+	if current.UntilSeq != nil {
+		if endSeq = min(endSeq, *current.UntilSeq); endSeq < *current.UntilSeq && !isCurrent {
+			return errNeedsBarrier
+		}
+	}
+	if start.Seq >= head.Seq && start != head {
+		return newRangeMismatch(current.StoreID, start.Seq)
+	}
+	cursor, startSize := start, len(a.Text)
+	a.Text = apiwire.AppendStoreStart(a.Text, current.StoreID)
+	// An empty range reads one block too, to verify its cursor.
+	for isVerified := start == head; (cursor.Seq < endSeq || !isVerified) && !a.isFull; isVerified = true {
+		block, err := a.readBlockAt(current.StoreID, cursor)
+		if err != nil {
+			return err
+		}
+		cursor = a.addEvents(block, start.Seq, endSeq)
+	}
+	if a.isFull && cursor == start {
+		a.Text = a.Text[:startSize]
+	} else {
+		a.Text = append(apiwire.AppendStoreEnd(a.Text, cursor, cursor.Seq < endSeq), ',')
+	}
+	return nil
+}
+
+func newRangeMismatch(storeID string, seq uint64) error {
+	return fmt.Errorf("cursor at seq %d is from another history than that of store %q: %w", seq, storeID, eventlog.ErrHistoryMismatch)
+}
+
+// readBlockAt returns an uncompressed block that starts at cursor, which is before the head.
+func (a *batchAnswer) readBlockAt(storeID string, cursor eventlog.Cursor) (eventlog.Block, error) {
+	blocks, err := a.replicas.readBlocks(storeID, cursor.Seq, eventlog.TargetBlockSize/8)
+	if err != nil || len(blocks) == 0 {
+		return eventlog.Block{}, errors.Join(err, fmt.Errorf("node %d lacks event %d of store %q", a.config.NodeID, cursor.Seq+1, storeID))
+	}
+	a.readSize += blocks[0].PlainSize
+	block, err := blocks[0].SliceAfter(cursor.Seq)
+	if err != nil {
+		return block, a.replicas.convertReadError(a.placement.Load().FindPartition(storeID), err)
+	}
+	if block.Start != cursor {
+		return block, newRangeMismatch(storeID, cursor.Seq)
+	}
+	return block, nil
+}
+
+// addEvents appends the events of block up to endSeq that fit, and returns the position after them.
+func (a *batchAnswer) addEvents(block eventlog.Block, startSeq, endSeq uint64) eventlog.Cursor {
+	reader, times, size, seq := eventlog.NewReader(block.Data), block.Metadata.ReadTimes(), 0, block.Start.Seq
+	for ; seq < endSeq && reader.Next(); seq++ {
+		if a.isFull = !a.MayExceed && len(a.Text)+len(reader.Record.Bytes) > a.MaxSize; a.isFull {
+			break
+		}
+		if seq > startSeq {
+			a.Text = append(a.Text, ',')
+		}
+		reader.Record.Seq, a.MayExceed, size = seq+1, false, size+len(reader.Record.Bytes)
+		a.Text = apiwire.AppendEvent(a.Text, &reader.Record.Event, times.Next(), nil, apiwire.FramingDocument)
+	}
+	if seq == block.End.Seq {
+		return block.End
+	}
+	return block.Start.Advance(block.Data[:size], int(seq-block.Start.Seq))
+}
