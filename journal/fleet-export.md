@@ -24,3 +24,6 @@ The response is JSON, so that any language can use it. Between nodes it travels 
 |---|---|---|---|---|
 | First, nodes saturated by the pushes | 200,000 | 18,000 | 42,700 | 0.87; 3.6 s |
 | First | 50,000 | 16,600 | 49,500 | 0.57; 0.91 s |
+| Without the two scans that `encoding/json` makes before it calls a decoder | 50,000 | 16,000 | 69,300 | 0.57; 0.89 s |
+
+Single HTTP pushes to cold stores limited the rate, not the export.

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"sync"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/deadline"
