@@ -44,6 +44,7 @@ func checkHistories(histories []*history) (violations []violation) {
 		c.checkFreshness()
 		c.checkAtomicCommits()
 		c.checkAuthors()
+		c.checkCommitTimes()
 		for _, observer := range history.Observers {
 			c.checkDeliveries(observer)
 			c.checkPushes(observer)
@@ -122,6 +123,27 @@ func (c *checker) checkAuthors() {
 			c.report("P3", source, record{}, "the payload of %+v is also at seq=%d", event, seq)
 		}
 		seqByDigest[event.DataDigest] = event.Seq
+	}
+}
+
+// checkCommitTimes requires one committed_at for each event from all replicas and the backup, which never decreases.
+func (c *checker) checkCommitTimes() {
+	commitTimes := map[uint64]string{}
+	for reader, delivery := range c.selectRecords(kindDelivery) {
+		seq := delivery.Event.Seq
+		if expected, isKnown := commitTimes[seq]; reader.ReadsJSON && isKnown && delivery.Text != expected {
+			c.report("commit time", reader, delivery, "seq=%d has committed_at=%q, but another reader got %q", seq, delivery.Text, expected)
+		} else if reader.ReadsJSON {
+			commitTimes[seq] = delivery.Text
+		}
+	}
+	var previous time.Time
+	for _, seq := range slices.Sorted(maps.Keys(commitTimes)) {
+		current, _ := time.Parse(time.RFC3339, commitTimes[seq]) // events from before an upgrade have none
+		if current.Before(previous) {
+			c.report("commit time", &observer{Name: "log"}, record{}, "seq=%d has committed_at=%q, before %v", seq, commitTimes[seq], previous)
+		}
+		previous = current
 	}
 }
 

@@ -83,6 +83,8 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"atomicity: of its commit is confirmed", nil, []record{atomicCommit, buildOutcome("confirmed", first), buildOutcome("dropped", second)}},
 		{"authorship: was not committed by its client", nil, nil},
 		{"rights: no token permits its type", []eventSummary{buildEvent(1, "a", typeForbidden)}, nil},
+		{"commit time: another reader got", nil, []record{{Kind: kindDelivery, Event: first, Text: "2027-01-02T00:00:00Z"}, {Kind: kindDelivery, Event: first}}},
+		{"commit time: before 2027", nil, []record{{Kind: kindDelivery, Event: first, Text: "2027-01-02T00:00:00Z"}, {Kind: kindDelivery, Event: second, Text: "2027-01-01T00:00:00Z"}}},
 		{"feed: head_seq=1 follows 2", nil, []record{{Kind: kindFeed, Seq: 2}, {Kind: kindFeed, Seq: 1}}},
 		{"feed: ended at head_seq=2 of 3", nil, []record{{Kind: kindFeed, Seq: 2}}},
 		{"list: 2 times", nil, []record{{Kind: kindList, Result: "2"}}},
@@ -95,7 +97,7 @@ func TestEachRuleCanFail(t *testing.T) {
 			if test.log == nil {
 				h.Log = []eventSummary{first, second, third}
 			}
-			h.addObserver(&observer{Name: "device", ClientID: "device", IsDevice: true, IsComplete: true, IsFeed: true, Records: test.records})
+			h.addObserver(&observer{Name: "device", ClientID: "device", IsDevice: true, IsComplete: true, IsFeed: true, ReadsJSON: true, Records: test.records})
 			promise, description, _ := strings.Cut(test.expected, ": ")
 			var descriptions []string
 			for _, violation := range checkHistories([]*history{h}) {

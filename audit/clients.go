@@ -93,6 +93,10 @@ func (r *run) startSpecializedClients(ctx context.Context) error {
 	wholeStore := r.addHistory(string(profileWholeStore))
 	r.startDevice(ctx, wholeStore, string(profileWholeStore), profileWholeStore, r.getGoCommand)
 	r.startTypeScriptDevice(ctx, wholeStore, string(profileWholeStore), profileWholeStore)
+	importer := r.newWriter(r.addHistory("import"), "importer")
+	r.writers.Go(func() error {
+		return importer.importWithKills(r.loadContext, ctx, r.cluster, r.binary, filepath.Join(r.directory, "import.jsonl"))
+	})
 	if r.usesAction("overload") {
 		r.overloadHistory = r.addHistory("overload")
 	}
@@ -113,6 +117,8 @@ func (r *run) startClusterReaders(ctx context.Context) {
 	r.readers.Go(func() {
 		reader.followWithTypeScript(r.followContext, ctx, r.buildDeviceConfig(h, reader.Name, profileDefault))
 	})
+	deleter := r.newActor(h, &observer{Name: "deleter"})
+	r.readers.Go(func() { deleter.deleteStore(r.followContext, r.duration/2) })
 	if r.isSecure {
 		writer := r.newActor(h, &observer{Name: unauthorizedName})
 		r.readers.Go(func() { writer.pushWithoutRights(r.loadContext) })

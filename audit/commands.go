@@ -3,11 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"strings"
 	"time"
 )
+
+const importedEventCount, importedPayloadSize = 10_000, 1000
 
 // buildCommand returns a command against urls, which is killed when ctx ends.
 func (c *cluster) buildCommand(ctx context.Context, binary string, urls []string, arguments ...string) *exec.Cmd {
@@ -48,5 +52,59 @@ func (a *actor) exportWithKills(ctx, finalContext context.Context, c *cluster, b
 	}
 	for line := range strings.Lines(string(content)) {
 		a.addJSONDelivery(line)
+	}
+}
+
+// importWithKills repeats the import of one file until it succeeds. It counts as one push.
+func (w *httpWriter) importWithKills(ctx, finalContext context.Context, c *cluster, binary, path string) error {
+	var content []byte
+	push := record{Kind: kindPush, Result: resultAccepted}
+	for index, event := range w.generateIndependentBatch(importedEventCount, importedPayloadSize) {
+		content = fmt.Appendf(content, `{"client_id": %q, "id": %q, "type": %q, "data": %s, "conflict_keys": []}`+"\n", event.ClientID, event.ID, event.Type, event.Data)
+		push.Events = append(push.Events, summarizeEvent(new(event.ToLogEvent())).withSeq(uint64(index+1)))
+	}
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		return err
+	}
+	for isComplete := false; !isComplete && w.isActive(finalContext); {
+		sleep(ctx, drawDuration(w.random, 5*time.Second))
+		timeout := recoveryTimeout
+		if ctx.Err() == nil {
+			timeout = drawDuration(w.random, 500*time.Millisecond)
+		}
+		importContext, cancel := context.WithTimeout(finalContext, timeout)
+		err := c.runLineal(importContext, binary, w.urls, "import", w.storeID, path, "--retry-timeout=-1s")
+		if isComplete = err == nil; isComplete {
+			w.addRecord(push)
+		} else if importContext.Err() == nil || timeout == recoveryTimeout {
+			w.addFailure("%v", err)
+		}
+		cancel()
+	}
+	return nil
+}
+
+// deleteStore deletes a store with one event after delay. No later read may succeed, on any node.
+func (a *actor) deleteStore(ctx context.Context, delay time.Duration) {
+	storeID := a.storeID + " deleted"
+	sendUntilAnswered := func(method, path, body string, expectedStatus int) {
+		for a.isActive(ctx) {
+			status, response, _ := sendRequest(ctx, method, pickOne(a.random, a.urls)+"/v1/"+path, strings.NewReader(body))
+			if sleep(ctx, 100*time.Millisecond); status == expectedStatus {
+				a.addRecord(record{Kind: kindDeletion, Result: fmt.Sprint(status)})
+				return
+			} else if !isRetryableStatus(status) {
+				a.addFailure("%s %s: expected status=%d, got %d: %.200s", method, path, expectedStatus, status, response)
+			}
+		}
+	}
+	eventsPath := "stores/" + url.PathEscape(storeID) + "/events"
+	push := `{"client_id": "writer", "base_seq": 0, "events": [{"id": "e.1", "type": "t", "data": 1}]}`
+	sendUntilAnswered(http.MethodPost, eventsPath, push, http.StatusOK)
+	sleep(ctx, delay)
+	sendUntilAnswered(http.MethodPost, "admin/delete-store", fmt.Sprintf(`{"store_id": %q}`, storeID), http.StatusOK)
+	for a.isActive(ctx) {
+		sendUntilAnswered(http.MethodGet, eventsPath, "", http.StatusGone)
+		sendUntilAnswered(http.MethodPost, eventsPath, push, http.StatusGone)
 	}
 }

@@ -15,7 +15,7 @@ import (
 type recordKind string
 
 const (
-	kindDelivery recordKind = "delivery" // Event, the next one of a sequential reader
+	kindDelivery recordKind = "delivery" // Event, the next one of a sequential reader; its committed_at in Text
 	kindRead     recordKind = "read"     // Seq, the head that a read between Start and Time included
 	kindPush     recordKind = "push"     // Events, with their Seq if Result is resultAccepted; the URL and the turns in Text
 	kindView     recordKind = "view"     // Text, the wholeStore digest of a device at Seq; its CallbackLag at the start
@@ -26,6 +26,7 @@ const (
 	kindAtomic   recordKind = "atomic"   // Events, without IDs, before CommitAtomic is called
 	kindAttempt  recordKind = "attempt"  // the same before CommitAll
 	kindRefusal  recordKind = "refusal"  // Result, the error code or status of a push that a limit or a token has stopped
+	kindDeletion recordKind = "deletion" // Result, the expected status of a request for a store that is deleted halfway
 	kindFeed     recordKind = "feed"     // Seq, the store's head in the change feed
 	kindList     recordKind = "list"     // Result, how often a list that began at Start has the store
 	kindStale    recordKind = "stale"    // the end of the liveness of a stream whose node was isolated at Start
@@ -76,6 +77,8 @@ type observer struct {
 	// StreamParent is the process whose stream it resumed. It differs from Parent after a restore that keeps the cursor.
 	StreamParent *observer `json:"-"`
 	ClientID     string    `json:",omitzero"`
+	// ReadsJSON marks a reader whose deliveries have commit times.
+	ReadsJSON bool `json:",omitzero"`
 	// IsFeed requires a kindFeed record of the end of the log.
 	IsFeed   bool `json:",omitzero"`
 	Records  []record

@@ -158,6 +158,7 @@ type jsonEvent struct {
 	Data         json.RawMessage `json:"data"`
 	DataText     string          `json:"data_text"`
 	ConflictKeys []string        `json:"conflict_keys"`
+	CommittedAt  string          `json:"committed_at"`
 }
 
 func (e jsonEvent) summarize() eventSummary {

@@ -63,6 +63,7 @@ type pageReader struct {
 }
 
 func newPageReader(actor *actor) *pageReader {
+	actor.ReadsJSON = true
 	return &pageReader{actor: actor, digests: scopeDigests{}}
 }
 
@@ -83,7 +84,7 @@ func (r *pageReader) readToHead(ctx context.Context, query string) bool {
 		}
 		for _, event := range result.Events {
 			summary := event.summarize()
-			r.addRecord(record{Kind: kindDelivery, Event: summary})
+			r.addRecord(record{Kind: kindDelivery, Event: summary, Text: event.CommittedAt})
 			r.log = append(r.log, summary)
 			r.digests.applyEvent(summary)
 		}
@@ -180,12 +181,13 @@ func (a *actor) readServerSentEvents(ctx context.Context, query string, lastEven
 }
 
 func (o *observer) addJSONDelivery(text string) {
+	o.ReadsJSON = true
 	var event jsonEvent
 	if err := json.Unmarshal([]byte(text), &event); err != nil {
 		o.addFailure("decode event %.200q: %v", text, err)
 		return
 	}
-	o.addRecord(record{Kind: kindDelivery, Event: event.summarize()})
+	o.addRecord(record{Kind: kindDelivery, Event: event.summarize(), Text: event.CommittedAt})
 }
 
 // followWithSDK alternates between live and bounded streams of a client.Reader
