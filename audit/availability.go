@@ -36,9 +36,13 @@ func (r *run) openProbes() error {
 		writer.usesUUIDs = index%2 == 0
 		store, err := client.Open(client.Options{
 			StoreID: h.StoreID, ClientID: device.Name, Storage: client.InMemory(), Server: buildServer(r.cluster.urls), Reduce: reduceEvent,
+			StartOffline: r.hasOldNodes(),
 		})
 		if err != nil {
 			return err
+		}
+		if r.hasOldNodes() {
+			context.AfterFunc(r.oldNodesContext, store.GoOnline)
 		}
 		r.probes = append(r.probes, &availabilityProbe{writer: writer, device: device, store: store})
 	}
@@ -73,7 +77,9 @@ func (r *run) probeAvailability(ctx context.Context, urls []string) {
 	var group sync.WaitGroup
 	for _, probe := range r.probes {
 		group.Go(func() { probe.pushBatch(ctx, urls) })
-		group.Go(func() { probe.commitEvent(ctx) })
+		if !r.hasOldNodes() {
+			group.Go(func() { probe.commitEvent(ctx) })
+		}
 	}
 	group.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/client"
@@ -57,7 +58,12 @@ func (r *run) startDevice(ctx context.Context, h *history, clientID string, prof
 		})
 	}
 	device, clone := r.devices[len(r.devices)-2], r.devices[len(r.devices)-1]
-	r.writers.Go(func() error { return device.runWithFaults(r.loadContext, ctx, clone) })
+	r.writers.Go(func() error {
+		if !strings.HasPrefix(clientID, oldSDKPrefix) {
+			r.waitForUpgrade()
+		}
+		return device.runWithFaults(r.loadContext, ctx, clone)
+	})
 }
 
 // startSpecializedClients adds a client for each particular code path to the stores of startStore.
@@ -76,7 +82,7 @@ func (r *run) startSpecializedClients(ctx context.Context) error {
 		}
 		r.startDevice(ctx, h, fmt.Sprint(oldSDKPrefix, storeIndex), profileDefault, r.getOldCommand)
 		r.startDevice(ctx, h, fmt.Sprint(oldSDKPrefix+"migrated-", storeIndex), profileDefault, func() []string {
-			if time.Now().Before(migrationTime) {
+			if time.Now().Before(migrationTime) || r.hasOldNodes() {
 				return r.getOldCommand()
 			}
 			return r.getGoCommand()
@@ -93,16 +99,18 @@ func (r *run) startSpecializedClients(ctx context.Context) error {
 	wholeStore := r.addHistory(string(profileWholeStore))
 	r.startDevice(ctx, wholeStore, string(profileWholeStore), profileWholeStore, r.getGoCommand)
 	r.startTypeScriptDevice(ctx, wholeStore, string(profileWholeStore), profileWholeStore)
-	importer := r.newWriter(r.addHistory("import"), "importer")
-	r.writers.Go(func() error {
-		return importer.importWithKills(r.loadContext, ctx, r.cluster, r.binary, filepath.Join(r.directory, "import.jsonl"))
-	})
 	if r.usesAction("overload") {
 		r.overloadHistory = r.addHistory("overload")
 	}
 	if err := errors.Join(r.startBulkStore(ctx), r.openProbes()); err != nil {
 		return err
 	}
+	// An import needs an empty store, so this one has no probe.
+	importer := r.newWriter(r.addHistory("import"), "importer")
+	r.writers.Go(func() error {
+		r.waitForUpgrade()
+		return importer.importWithKills(r.loadContext, ctx, r.cluster, r.binary, filepath.Join(r.directory, "import.jsonl"))
+	})
 	r.startClusterReaders(ctx)
 	return nil
 }
@@ -114,7 +122,7 @@ func (r *run) startClusterReaders(ctx context.Context) {
 	r.readers.Go(func() { feed.followFeed(r.followContext, ctx, r.histories) })
 	h := r.histories[0]
 	reader := r.newActor(h, &observer{Name: typeScriptPrefix + "reader", IsComplete: true})
-	r.readers.Go(func() {
+	r.startAfterUpgrade(func() {
 		reader.followWithTypeScript(r.followContext, ctx, r.buildDeviceConfig(h, reader.Name, profileDefault))
 	})
 	deleter := r.newActor(h, &observer{Name: "deleter"})
@@ -139,9 +147,9 @@ func (r *run) startBulkStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.readers.Go(func() {
+	r.startAfterUpgrade(func() {
 		defer publisher.Close()
-		// Faults and old nodes fail publications, but must not end the worker.
+		// Faults fail publications, but must not end the worker.
 		options := client.SnapshotWorkerOptions{Prefix: h.StoreID, Reduce: reduceEvent, MinEventCount: snapshotEventCount, OnError: func(string, error) {}}
 		if err := publisher.RunSnapshotWorker(r.followContext, options); r.followContext.Err() == nil {
 			r.snapshotWorkerError = fmt.Errorf("the snapshot worker has ended: %w", err)
@@ -176,11 +184,11 @@ func (r *run) startStore(ctx context.Context, storeIndex int) {
 		poller.readToHead(ctx, "")
 	})
 	reader := r.newActor(h, &observer{Name: "sdk-reader", IsComplete: true})
-	r.readers.Go(func() { reader.followWithSDK(r.followContext, ctx) })
+	r.startAfterUpgrade(func() { reader.followWithSDK(r.followContext, ctx) })
 	device := r.newActor(h, &observer{Name: "synced-device"})
-	r.readers.Go(func() { device.recordSyncs(r.followContext) })
+	r.startAfterUpgrade(func() { device.recordSyncs(r.followContext) })
 	exporter := r.newActor(h, &observer{Name: "export", IsComplete: true})
-	r.readers.Go(func() {
+	r.startAfterUpgrade(func() {
 		exporter.exportWithKills(r.followContext, ctx, r.cluster, r.binary, filepath.Join(r.directory, fmt.Sprintf("export-%d.jsonl", storeIndex)))
 	})
 }

@@ -111,6 +111,7 @@ func (r *run) runFaultStep(ctx context.Context, random *rand.Rand, permutation [
 			r.faultCounts[action]++
 			if action == "upgrade" {
 				c.Nodes[index].Command[0] = r.binary
+				r.endOldNodes() // the script has stopped all of them
 			} else {
 				err = errors.Join(err, applyFault(ctx, random, c, c.Nodes[index], action))
 			}

@@ -75,8 +75,11 @@ type run struct {
 	scriptCount                  int
 	faultCounts                  map[string]int
 	loadContext, followContext   context.Context
-	writers                      errgroup.Group
-	readers                      sync.WaitGroup
+	// oldNodesContext ends with the last node of oldBinary. Nodes are upgraded first, so this build's clients wait for that.
+	oldNodesContext context.Context
+	endOldNodes     context.CancelFunc
+	writers         errgroup.Group
+	readers         sync.WaitGroup
 }
 
 func runAudit(ctx context.Context, options options) (histories []*history, err error) {
@@ -128,6 +131,9 @@ func (r *run) runPhases(parentContext context.Context) error {
 	var endLoad, endFollowing context.CancelFunc
 	r.loadContext, endLoad = context.WithCancel(ctx)
 	r.followContext, endFollowing = context.WithCancel(ctx)
+	if r.oldNodesContext, r.endOldNodes = context.WithCancel(ctx); r.oldBinary == "" {
+		r.endOldNodes()
+	}
 	defer func() {
 		cancel()
 		_ = r.writers.Wait()
@@ -145,6 +151,7 @@ func (r *run) runPhases(parentContext context.Context) error {
 	var backupStart time.Time
 	r.writers.Go(func() error {
 		sleep(r.loadContext, r.duration/2)
+		r.waitForUpgrade()
 		backupStart = time.Now()
 		return r.cluster.runLineal(ctx, r.binary, r.cluster.urls, "backup", filepath.Join(r.directory, "backup"), "--retry-timeout=-1s")
 	})
@@ -174,6 +181,18 @@ func (r *run) runPhases(parentContext context.Context) error {
 		return err
 	}
 	return errors.Join(r.snapshotWorkerError, r.readReplicas(parentContext), r.readBackup(parentContext, backupStart))
+}
+
+func (r *run) waitForUpgrade() { <-r.oldNodesContext.Done() }
+
+func (r *run) hasOldNodes() bool { return r.oldBinary != "" && r.oldNodesContext.Err() == nil }
+
+// startAfterUpgrade runs a reader that uses this build's SDKs or command line.
+func (r *run) startAfterUpgrade(read func()) {
+	r.readers.Go(func() {
+		r.waitForUpgrade()
+		read()
+	})
 }
 
 func (r *run) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(r.random.Uint64(), 0)) }

@@ -24,3 +24,5 @@
 **Rules can fail.** Mutations of a real record showed only that some rule of a promise fired. `TestEachRuleCanFail` has a minimal history for each report. The mutations now use one device and one writer of the record, because all 20 took 57 s on a busy machine.
 
 **Wrong guess.** A first control for [the slow probe](k022-http-writers-on-a-delayed-node.md) ran at a load average of 170 and showed no difference. Only idle cores separated the two.
+
+**The upgrade run was out of date.** It started the new SDK and `export` against nodes of 0.3.0, which refuse their parameter `signed` and a new message. Nodes are upgraded first, so those clients now wait for the upgrade.
