@@ -52,7 +52,7 @@ type plannedCommit struct {
 	Delay      time.Duration // after the commit
 }
 
-func (d deviceConfig) planCommit(random *rand.Rand) plannedCommit {
+func (d *deviceConfig) planCommit(random *rand.Rand) plannedCommit {
 	commit := plannedCommit{Delay: drawDuration(random, 80*time.Millisecond)}
 	switch random.IntN(40) {
 	case 0:
@@ -114,7 +114,7 @@ func generateBulkEvent(random *rand.Rand, eventType string) client.Event {
 	return event
 }
 
-func (d deviceConfig) generateProfileEvent(random *rand.Rand, eventType string) client.Event {
+func (d *deviceConfig) generateProfileEvent(random *rand.Rand, eventType string) client.Event {
 	if d.Profile == profileDefault {
 		return generateEvent(random, eventType)
 	}
@@ -141,7 +141,7 @@ func (d deviceConfig) generateProfileEvent(random *rand.Rand, eventType string) 
 
 // generateAtomicEvents includes at most one event that a replay can withdraw. Its
 // predecessors are outside its scope, so the log alone proves its drop.
-func (d deviceConfig) generateAtomicEvents(random *rand.Rand) []client.Event {
+func (d *deviceConfig) generateAtomicEvents(random *rand.Rand) []client.Event {
 	events := make([]client.Event, 2+random.IntN(maxAtomicEventCount-1))
 	for index := range events {
 		events[index] = d.generateProfileEvent(random, pickOne(random, []string{typePlain, typeStamped, typeStamped, typeWidening}))

@@ -37,10 +37,10 @@ func findTypeScriptSDK() (string, error) {
 }
 
 // encodeCommits plans the commits of a TypeScript process, so that both SDKs share one generator.
-func (c deviceConfig) encodeCommits() (io.Reader, error) {
-	random, commits := rand.New(rand.NewPCG(c.Seed, 0)), []plannedCommit{}
-	for duration := time.Duration(0); duration < c.CommitDuration; duration += commits[len(commits)-1].Delay {
-		commits = append(commits, c.planCommit(random))
+func (d *deviceConfig) encodeCommits() (io.Reader, error) {
+	random, commits := rand.New(rand.NewPCG(d.Seed, 0)), []plannedCommit{}
+	for duration := time.Duration(0); duration < d.CommitDuration; duration += commits[len(commits)-1].Delay {
+		commits = append(commits, d.planCommit(random))
 	}
 	encoded, err := json.Marshal(commits)
 	return bytes.NewReader(encoded), err
