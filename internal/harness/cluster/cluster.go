@@ -123,6 +123,9 @@ func startProcesses(config Config, onCrash func(error)) (_ *Cluster, err error) 
 			node.URL = "https://" + address
 			node.command = append(node.command, config.Credentials.ListFlags()...)
 		}
+		if config.UsesClientProxies {
+			node.command = append(node.command, "--advertise-url", node.URL)
+		}
 		node.command = append(node.command, config.Flags...)
 		if err := node.start(); err != nil {
 			return nil, err
