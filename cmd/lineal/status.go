@@ -56,16 +56,19 @@ func printClusterStatus(output io.Writer, status *node.ClusterStatus) {
 		fmt.Fprintf(output, ", %d unknown", count)
 	}
 	fmt.Fprint(output, "\n\n")
-	fmt.Fprintln(output, "NODE\tSTATE\tURL\tDOMAIN\tDEVICES\tLEADERS\tREPLICAS\tDISK\tFREE\tUPTIME")
+	fmt.Fprintln(output, "NODE\tSTATE\tURL\tDOMAIN\tDEVICES\tLEADERS\tREPLICAS\tDISK\tFREE\tUPTIME\tSET")
 	for _, member := range status.Nodes {
-		domain := cmp.Or(member.FailureDomain, "-")
+		domain, set := cmp.Or(member.FailureDomain, "-"), "-"
+		if member.SetID != 0 {
+			set = strconv.FormatUint(member.SetID, 10)
+		}
 		if member.Status == nil {
-			fmt.Fprintf(output, "%d\t%s\t-\t%s\t-\t-\t-\t-\t-\t-\n", member.NodeID, describeNodeState(member), domain)
+			fmt.Fprintf(output, "%d\t%s\t-\t%s\t-\t-\t-\t-\t-\t-\t%s\n", member.NodeID, describeNodeState(member), domain, set)
 			continue
 		}
-		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%v\n", member.NodeID, describeNodeState(member), member.URL, domain,
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%v\t%s\n", member.NodeID, describeNodeState(member), member.URL, domain,
 			member.ConnectionCount, len(member.LedPartitions), member.Replicas.Total,
-			humanize.IBytes(member.Disk.UsedBytes), humanize.IBytes(member.Disk.FreeBytes), time.Duration(member.UptimeSeconds)*time.Second)
+			humanize.IBytes(member.Disk.UsedBytes), humanize.IBytes(member.Disk.FreeBytes), time.Duration(member.UptimeSeconds)*time.Second, set)
 	}
 	if len(status.BusiestStores) > 0 {
 		fmt.Fprintln(output, "\nBUSIEST STORES\tEVENTS/S\tHEAD\tQUEUED")

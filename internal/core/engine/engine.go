@@ -146,7 +146,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 		NodeID: config.NodeID, Incarnation: e.Host.Incarnation(), Node: collaborator{e}, Random: random,
 		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, TakeReadDelay: config.TakeReadDelay,
 	})
-	e.health.SetMembers(current.Nodes())
+	e.health.SetMembers(current.ListNeighborhood(config.NodeID))
 	e.health.SetReplicaCounts(current.CountReplicas())
 	e.fenceEarlierEpochs(now)
 	return e, nil
@@ -240,7 +240,7 @@ func (e *Engine) Flush(now time.Time) Output {
 		hasInput = e.flushHost(now) || e.Relay.HasOutput()
 	}
 	if e.output.Placement != nil {
-		e.health.SetMembers(e.output.Placement.Nodes())
+		e.health.SetMembers(e.output.Placement.ListNeighborhood(e.config.NodeID))
 		e.health.SetReplicaCounts(e.output.Placement.CountReplicas())
 	}
 	e.output.Messages = e.outbox.takeMessages()

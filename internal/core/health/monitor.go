@@ -1,8 +1,8 @@
 // Package health decides whether a node should give its leaderships and devices to
 // the others, and routes messages around a cut link.
 //
-// Each node exchanges probes with at most eight neighbors, whatever the size of the
-// cluster, and judges only itself, by comparison with them. It needs no controller,
+// Each node exchanges probes with its neighbors, which are at most eight nodes of
+// its replica set, and judges only itself, by comparison with them. It needs no controller,
 // which might run on the degraded node.
 // A node that never sends a probe takes no part. Nothing here affects safety.
 //

@@ -12,8 +12,10 @@ const (
 	hotGroupLoad = 64 << 10
 	// loadCooldown is the least time between two moves of a group for its load.
 	loadCooldown = time.Minute
-	// lastingLoadDuration outlasts most imports, which would leave nodes with very different numbers of replicas.
-	lastingLoadDuration = 5 * time.Minute
+	// A replica moves for its load after minLoadDuration, plus a second for each loadCopyRate bytes of it, up
+	// to lastingLoadDuration. That outlasts most imports, which are not worth a large copy.
+	minLoadDuration, lastingLoadDuration = time.Minute, 5 * time.Minute
+	loadCopyRate                         = 4 << 20
 	// maxTransfersPerNode bounds the leaderships that a node hands over in one plan.
 	maxTransfersPerNode = 64
 )
@@ -25,37 +27,43 @@ type balancer struct {
 	role role
 	// A node sheds load above the mean times loadTolerance, and only to a node that has minLoadGap less.
 	loadTolerance, minLoadGap float64
-	// A group moves for its load only after it has had load for minLoadDuration.
-	minLoadDuration time.Duration
+	// copiesData makes a group move only for a load that has lasted.
+	copiesData bool
 	// Counts within this fraction of the mean are balanced.
 	countTolerance float64
 	// canMove reports whether group may move now, and canAccept whether it may move to destination.
 	canMove   func(group *plannedGroup, source *plannedNode) bool
 	canAccept func(group *plannedGroup, source, destination *plannedNode) bool
 	move      func(group *plannedGroup, source, destination *plannedNode)
+	// countCopies, if not nil, returns the replicas that such a move copies.
+	countCopies func(group *plannedGroup, destination *plannedNode) int
 }
 
 func (p *planner) balanceReplicas() {
 	// Moving a replica copies its data, so it needs a larger gain than moving a leader.
 	b := balancer{
-		role: replicaRole, loadTolerance: 1.5, minLoadGap: 8 * hotGroupLoad, minLoadDuration: lastingLoadDuration, countTolerance: 0.05,
-		canMove: func(group *plannedGroup, _ *plannedNode) bool {
-			// The leader may still reach a lost node, but its rebuild would cancel the move.
-			return group.canStartMove() && !group.health.isDegraded &&
-				!slices.ContainsFunc(group.replicas, func(replica *plannedNode) bool { return replica.isLost })
-		},
+		role: replicaRole, loadTolerance: 1.5, minLoadGap: 8 * hotGroupLoad, copiesData: true, countTolerance: 0.04,
+		canMove: func(group *plannedGroup, _ *plannedNode) bool { return group.canStartMove() && group.isHealthy() },
 		canAccept: func(group *plannedGroup, source, destination *plannedNode) bool {
 			// Half of the slots stay free for repairs.
 			return destination.incomingCount < maxMovesPerNode/2 && !group.sharesDomain(destination, source)
 		},
-		move: p.startMove,
+		move: func(group *plannedGroup, source, destination *plannedNode) {
+			// A move for size may leave the set. The other replicas follow if they have room.
+			p.startMove(group, source, destination)
+			p.assignGroup(group, destination.set)
+		},
 	}
 	p.balanceSize(b)
+	p.balanceSets()
+	p.gatherGroups()
 	canAccept := b.canAccept
 	b.canAccept = func(group *plannedGroup, source, destination *plannedNode) bool {
-		return p.measureExcess(destination, group) == 0 && canAccept(group, source, destination)
+		return p.isSuitable(destination, group) && canAccept(group, source, destination)
 	}
-	p.balance(b)
+	for _, set := range p.sets {
+		p.balance(b, set.members)
+	}
 }
 
 // balanceLeaders returns the nodes that have transfers to make.
@@ -74,12 +82,12 @@ func (p *planner) balanceLeaders() []*plannedNode {
 			group.isMoving = true
 			source.transfers = append(source.transfers, transfer{Group: p.next.getGroupID(group.index), To: destination.ID})
 		},
-	})
+	}, p.nodes)
 	return slices.DeleteFunc(slices.Clone(p.nodes), func(node *plannedNode) bool { return len(node.transfers) == 0 })
 }
 
-func (p *planner) balance(b balancer) {
-	nodes := slices.DeleteFunc(slices.Clone(p.nodes), func(node *plannedNode) bool { return !node.isAvailable })
+func (p *planner) balance(b balancer, members []*plannedNode) {
+	nodes := slices.DeleteFunc(slices.Clone(members), func(node *plannedNode) bool { return !node.isAvailable })
 	if len(nodes) == 0 {
 		return
 	}
@@ -90,7 +98,7 @@ func (p *planner) balance(b balancer) {
 	}
 	b.balanceLoad(p.now, nodes)
 	totalCount, nodeCount := 0, 0
-	for _, node := range p.nodes {
+	for _, node := range members {
 		// A node that is briefly down keeps its replicas, so its absence must not shift their mean.
 		if node.isAvailable || (b.role == replicaRole && !node.isLeaving()) {
 			totalCount, nodeCount = totalCount+len(node.roles[b.role].groups), nodeCount+1
@@ -105,14 +113,14 @@ func (p *planner) balance(b balancer) {
 
 // balanceLoad moves at most one hot group from each overloaded node.
 func (b balancer) balanceLoad(now time.Duration, nodes []*plannedNode) {
-	getLoad := func(node *plannedNode) float64 { return node.roles[b.role].load }
-	totalLoad := 0.0
+	getLoad := func(node *plannedNode) float64 { return node.roles[b.role].load / node.weight }
+	totalLoad, totalWeight := 0.0, 0.0
 	for _, node := range nodes {
-		totalLoad += getLoad(node)
+		totalLoad, totalWeight = totalLoad+node.roles[b.role].load, totalWeight+node.weight
 	}
 	slices.SortStableFunc(nodes, func(a, b *plannedNode) int { return cmp.Compare(getLoad(b), getLoad(a)) })
 	for _, source := range nodes {
-		if getLoad(source) < max(b.minLoadGap, b.loadTolerance*totalLoad/float64(len(nodes))) {
+		if getLoad(source) < max(b.minLoadGap, b.loadTolerance*totalLoad/totalWeight) {
 			continue
 		}
 		var bestGroup *plannedGroup
@@ -120,15 +128,15 @@ func (b balancer) balanceLoad(now time.Duration, nodes []*plannedNode) {
 		bestGain := 0.0
 		for _, group := range source.roles[b.role].groups {
 			load := group.health.load
-			if load < hotGroupLoad || now < max(group.health.cooldownTime, group.health.quietTime+b.minLoadDuration) || !b.canMove(group, source) {
+			if load < hotGroupLoad || now < max(group.health.cooldownTime, group.health.quietTime+b.getMinLoadDuration(group)) || !b.canMove(group, source) {
 				continue
 			}
 			for _, destination := range nodes {
 				// The gain is how much the higher of the two loads falls. Requiring a
 				// margin keeps a group from alternating between two nodes.
 				gap := getLoad(source) - getLoad(destination)
-				gain := min(load, gap-load)
-				if gap >= b.minLoadGap && gain >= load/3 && gain > bestGain && b.canAccept(group, source, destination) {
+				gain := min(load/source.weight, gap-load/destination.weight)
+				if gap >= b.minLoadGap && gain >= load/source.weight/3 && gain > bestGain && b.canAccept(group, source, destination) {
 					bestGroup, bestDestination, bestGain = group, destination, gain
 				}
 			}
@@ -140,24 +148,39 @@ func (b balancer) balanceLoad(now time.Duration, nodes []*plannedNode) {
 	}
 }
 
+func (b balancer) getMinLoadDuration(group *plannedGroup) time.Duration {
+	if !b.copiesData {
+		return 0
+	}
+	return min(minLoadDuration+time.Duration(group.health.size/loadCopyRate)*time.Second, lastingLoadDuration)
+}
+
+// getCountLimits returns the range of balanced counts for node. mean is for each unit of weight.
+func (b balancer) getCountLimits(node *plannedNode, mean float64) (lowLimit, highLimit int) {
+	return int(mean * node.weight * (1 - b.countTolerance)), int(math.Ceil(mean * node.weight * (1 + b.countTolerance)))
+}
+
 // balanceCount moves cold groups from the fullest nodes to the emptiest available ones. Every move
-// lowers the sum of the squared counts, so balancing ends.
+// lowers the sum of the squared counts, each divided by its weight, so balancing ends.
 func (b balancer) balanceCount(nodes []*plannedNode, mean float64) {
-	getCount := func(node *plannedNode) int { return len(node.roles[b.role].groups) }
-	lowLimit, highLimit := int(mean*(1-b.countTolerance)), int(math.Ceil(mean*(1+b.countTolerance)))
 	isWorthwhile := func(source, destination *plannedNode) bool {
-		return getCount(source) > getCount(destination)+1 && (getCount(source) > highLimit || getCount(destination) < lowLimit)
+		sourceCount, destinationCount := len(source.roles[b.role].groups), len(destination.roles[b.role].groups)
+		_, highLimit := b.getCountLimits(source, mean)
+		lowLimit, _ := b.getCountLimits(destination, mean)
+		return float64(2*sourceCount-1)*destination.weight > float64(2*destinationCount+1)*source.weight && (sourceCount > highLimit || destinationCount < lowLimit)
 	}
 	// One move per source and pass keeps the order of the nodes close to the truth.
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
-		slices.SortStableFunc(nodes, func(a, b *plannedNode) int { return cmp.Compare(getCount(a), getCount(b)) })
+		slices.SortStableFunc(nodes, func(first, second *plannedNode) int {
+			return cmp.Compare(first.getCount(b.role), second.getCount(b.role))
+		})
 		for _, source := range slices.Backward(nodes) {
 			for _, destination := range nodes {
-				if getCount(destination) >= getCount(source) {
+				if destination.getCount(b.role) >= source.getCount(b.role) {
 					break
 				}
-				if destination.isAvailable && isWorthwhile(source, destination) && b.moveColdestGroup(source, destination) {
+				if destination.isAvailable && isWorthwhile(source, destination) && b.moveCheapestGroup(source, destination) {
 					hasMoved = true
 					break
 				}
@@ -166,16 +189,22 @@ func (b balancer) balanceCount(nodes []*plannedNode, mean float64) {
 	}
 }
 
-func (b balancer) moveColdestGroup(source, destination *plannedNode) bool {
-	var coldest *plannedGroup
+// moveCheapestGroup moves the coldest of the groups that need the fewest copies.
+func (b balancer) moveCheapestGroup(source, destination *plannedNode) bool {
+	var best *plannedGroup
+	bestCopyCount := 0
 	for _, group := range source.roles[b.role].groups {
-		if group.health.load < hotGroupLoad && (coldest == nil || group.health.load < coldest.health.load) &&
-			b.canAccept(group, source, destination) && b.canMove(group, source) {
-			coldest = group
+		copyCount := 0
+		if b.countCopies != nil {
+			copyCount = b.countCopies(group, destination)
+		}
+		isCheaper := best == nil || cmp.Or(cmp.Compare(copyCount, bestCopyCount), cmp.Compare(group.health.load, best.health.load)) < 0
+		if group.health.load < hotGroupLoad && isCheaper && b.canAccept(group, source, destination) && b.canMove(group, source) {
+			best, bestCopyCount = group, copyCount
 		}
 	}
-	if coldest != nil {
-		b.move(coldest, source, destination)
+	if best != nil {
+		b.move(best, source, destination)
 	}
-	return coldest != nil
+	return best != nil
 }

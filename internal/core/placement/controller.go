@@ -286,7 +286,8 @@ func (c *controller) planChanges(now time.Duration) {
 			c.contactSilentNodes(now)
 		}
 	}
-	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 || changes.Quotas != nil || next.hasRestoreEnded != c.current.hasRestoreEnded || next.UpgradeID != c.current.UpgradeID {
+	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 || changes.Quotas != nil || changes.Sets != nil ||
+		next.hasRestoreEnded != c.current.hasRestoreEnded || next.UpgradeID != c.current.UpgradeID {
 		c.proposed = next
 	}
 }
@@ -329,6 +330,7 @@ func (c *controller) contactSilentNodes(now time.Duration) {
 func (c *controller) planPlacement(now time.Duration, next *Map) {
 	c.settleMoves(now, next)
 	p := c.newPlanner(now, next)
+	p.updateSets()
 	p.repairGroups()
 	p.balanceReplicas()
 	p.recordUnassignedLeaders()
@@ -372,5 +374,6 @@ func (m *Map) updateNode(node Node) {
 }
 
 func (m *Map) updateGroup(groupIndex int, replicas, target []uint64) {
-	m.groups[groupIndex] = assignment{Index: groupIndex, Replicas: replicas, Target: target, EpochStart: m.groups[groupIndex].EpochStart, Version: m.Version}
+	previous := m.groups[groupIndex]
+	m.groups[groupIndex] = assignment{Index: groupIndex, Replicas: replicas, Target: target, SetID: previous.SetID, EpochStart: previous.EpochStart, Version: m.Version}
 }

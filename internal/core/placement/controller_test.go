@@ -29,8 +29,8 @@ type fleet struct {
 	sizes      map[int]uint64
 	capacities map[uint64]uint64
 	// changeCount counts the moves and transfers, and changeTime is the time of the last.
-	changeCount int
-	changeTime  time.Duration
+	changeCount, copyCount int
+	changeTime             time.Duration
 }
 
 func newFleet(t *testing.T, seed uint64, initial *Map) *fleet {
@@ -114,15 +114,27 @@ func (f *fleet) checkProposal(next *Map) {
 		require.Equal(f.t, DefaultReplicaCount, countDomains(nodes), "domains of group %d", index)
 		incomingCounts[added[0]]++
 		require.LessOrEqual(f.t, incomingCounts[added[0]], maxMovesPerNode)
-		if group.Version == next.Version {
-			f.changeCount, f.changeTime = f.changeCount+1, f.now
+		if !slices.Equal(group.Target, f.current.groups[index].Target) {
+			f.changeCount, f.copyCount, f.changeTime = f.changeCount+1, f.copyCount+1, f.now
 		}
 	}
 }
 
+// countMaxPeers returns the highest number of nodes with which one node shares a group.
+func (f *fleet) countMaxPeers() (maxCount int) {
+	peerIDs := map[uint64][]uint64{}
+	for _, group := range f.current.groups {
+		for _, nodeID := range group.Replicas {
+			peerIDs[nodeID] = append(peerIDs[nodeID], subtractNodes(group.Replicas, peerIDs[nodeID])...)
+			maxCount = max(maxCount, len(peerIDs[nodeID])-1)
+		}
+	}
+	return maxCount
+}
+
 // settle runs until nothing has moved for five minutes, and checks the result.
 func (f *fleet) settle(step string) {
-	start, startCount := f.now, f.changeCount
+	start, startCount, startCopyCount := f.now, f.changeCount, f.copyCount
 	for f.changeTime = f.now; f.now-f.changeTime < 5*time.Minute; f.run(10 * time.Second) {
 		require.Less(f.t, f.now-start, time.Hour, "%s: placement does not settle", step)
 	}
@@ -149,6 +161,7 @@ func (f *fleet) settle(step string) {
 			}
 		}
 	}
+	f.t.Logf("%s: %d copies; at most %d peers", step, f.copyCount-startCopyCount, f.countMaxPeers())
 	f.t.Logf("%s: %d changes in %v; %d to %d replicas a node; at most %d depots held and %d led", step,
 		f.changeCount-startCount, (f.changeTime - start).Round(time.Second), low, high, slices.Max(heldDepots), slices.Max(ledDepots))
 	mean := float64(depotCount) / float64(len(replicaCounts))
@@ -201,11 +214,12 @@ func TestRestartMovesNoReplica(t *testing.T) {
 
 func TestOnlyLastingLoadMovesReplicas(t *testing.T) {
 	f := newFleet(t, 1, buildMap(t, 12, 12, 0))
+	f.sizes = map[int]uint64{}
 	f.run(10 * time.Minute)
 	hotCount := 0
 	for index := 0; hotCount < 6; index++ {
 		if slices.Contains(f.current.groups[index].Replicas, 1) {
-			f.loads[index] = depotLoad
+			f.loads[index], f.sizes[index] = depotLoad, 1<<30
 			hotCount++
 		}
 	}

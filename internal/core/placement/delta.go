@@ -19,6 +19,7 @@ type delta struct {
 	UpgradeID       uint64       `json:"upgrade_id,omitempty"`
 	Nodes           []Node       `json:"nodes,omitempty"`
 	Groups          []assignment `json:"groups,omitempty"`
+	Sets            *replicaSets `json:"sets,omitempty"`
 	Quotas          *Quotas      `json:"quotas,omitempty"`
 	HasRestoreEnded bool         `json:"has_restore_ended,omitempty"`
 }
@@ -31,6 +32,9 @@ func (m *Map) buildDelta(baseVersion uint64) *delta {
 	d := &delta{BaseVersion: baseVersion, Version: m.Version, UpgradeID: m.UpgradeID, HasRestoreEnded: m.hasRestoreEnded}
 	if m.quotas.getVersion() > baseVersion {
 		d.Quotas = m.quotas
+	}
+	if m.sets.getVersion() > baseVersion {
+		d.Sets = m.sets
 	}
 	for _, node := range m.nodes {
 		if node.Version > baseVersion {
@@ -55,7 +59,10 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 	next.UpgradeID = d.UpgradeID
 	if replication.HasResetBetween(m.Version, d.Version) {
 		// d has every node. The reset may have lost a join that m includes.
-		next.nodes, next.quotas = nil, nil
+		next.nodes, next.quotas, next.sets = nil, nil, nil
+	}
+	if d.Sets.getVersion() > next.sets.getVersion() {
+		next.sets = d.Sets
 	}
 	if d.Quotas.getVersion() > next.quotas.getVersion() {
 		next.quotas = d.Quotas
@@ -79,7 +86,10 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 
 // clone returns a copy that the caller may change until it publishes it.
 func (m *Map) clone(version uint64) *Map {
-	return &Map{Creation: m.Creation, Version: version, UpgradeID: m.UpgradeID, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups), quotas: m.quotas, hasRestoreEnded: m.hasRestoreEnded}
+	return &Map{
+		Creation: m.Creation, Version: version, UpgradeID: m.UpgradeID, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups),
+		sets: m.sets, quotas: m.quotas, hasRestoreEnded: m.hasRestoreEnded,
+	}
 }
 
 // renumber returns m as a version that has changed every node and group, so that it replaces any earlier map.
@@ -87,6 +97,9 @@ func (m *Map) renumber(version uint64) *Map {
 	next := m.clone(version)
 	if m.quotas != nil {
 		next.quotas = newQuotas(version, m.quotas.list)
+	}
+	if m.sets != nil {
+		next.sets = &replicaSets{version, m.sets.List}
 	}
 	for index := range next.nodes {
 		next.nodes[index].Version = version

@@ -4,6 +4,10 @@
 // replicas of every group. It is advice: Raft's own membership decides who may
 // vote, so a stale Map costs time but never safety.
 //
+// The nodes form replica sets, and each group is assigned to one. The controller's goals are,
+// in this order: redundancy, separate failure domains, room on the disks, and the sets. It
+// balances load and counts between sets by assigning groups, and within a set by moving replicas.
+//
 // The package does no I/O, reads no clock and starts no goroutine. A Map is
 // immutable and safe for concurrent use; the other types are not.
 package placement
@@ -96,6 +100,7 @@ type Map struct {
 	nodes []Node
 	// groups holds the partitions, followed by the metadata group.
 	groups          []assignment
+	sets            *replicaSets
 	quotas          *Quotas
 	hasRestoreEnded bool
 }
@@ -107,6 +112,8 @@ type assignment struct {
 	// Replicas holds the group. Target, if not nil, is where it is moving to. Both are sorted.
 	Replicas []uint64 `json:"r"`
 	Target   []uint64 `json:"t,omitempty"`
+	// SetID names the replica set in which the group belongs, or is 0.
+	SetID uint64 `json:"s,omitempty"`
 	// UnassignedLeader is the group's leader if a cancelled move has left it outside Replicas and Target, or 0.
 	UnassignedLeader uint64 `json:"u,omitempty"`
 	// EpochStart is the first term after the group's latest reset, or 0.
@@ -159,32 +166,42 @@ func countDomains(nodes []Node) int {
 	return domainCount
 }
 
-// placeInitialReplicas gives each replica to the node with the fewest, in a domain that
-// the group lacks. Ties are broken by a hash, so that a node's groups have many different
-// peers and its failure spreads over the cluster.
+// placeInitialReplicas gives each group to the set with the fewest for its weight.
 func (m *Map) placeInitialReplicas() {
-	replicaCounts := make([]int, len(m.nodes))
-	for groupIndex := range m.groups {
-		var chosen []Node
-		group := assignment{Index: groupIndex, Version: m.Version}
-		for len(chosen) < min(m.ReplicaCount, len(m.nodes)) {
-			bestIndex, bestHash := -1, uint64(0)
-			for index, node := range m.nodes {
-				if (bestIndex >= 0 && replicaCounts[index] > replicaCounts[bestIndex]) || slices.ContainsFunc(chosen, node.SharesDomain) {
-					continue
-				}
-				hash := replication.HashGroupAndNode(uint64(groupIndex)+placementSalt, node.ID)
-				if bestIndex < 0 || replicaCounts[index] < replicaCounts[bestIndex] || hash < bestHash {
-					bestIndex, bestHash = index, hash
-				}
-			}
-			replicaCounts[bestIndex]++
-			chosen = append(chosen, m.nodes[bestIndex])
-			group.Replicas = append(group.Replicas, m.nodes[bestIndex].ID)
-		}
-		slices.Sort(group.Replicas)
-		m.groups[groupIndex] = group
+	sets := m.formSets(m.nodes)
+	if sets == nil {
+		sets = []draftSet{{nodes: m.nodes}}
 	}
+	groupCounts, weights, replicaCounts := make([]float64, len(sets)), make([]float64, len(sets)), map[uint64]int{}
+	for index, set := range sets {
+		weights[index] = computeWeight(set.nodes, min(m.ReplicaCount, len(set.nodes)))
+	}
+	for groupIndex := range m.groups {
+		best := 0
+		for index := range sets {
+			if (groupCounts[index]+0.5)/weights[index] < (groupCounts[best]+0.5)/weights[best] {
+				best = index
+			}
+		}
+		groupCounts[best]++
+		m.groups[groupIndex] = assignment{
+			Index: groupIndex, Version: m.Version, SetID: sets[best].id, Replicas: m.chooseInitialReplicas(groupIndex, sets[best].nodes, replicaCounts),
+		}
+	}
+}
+
+// chooseInitialReplicas gives each replica to the node with the lowest count, in a domain that the group lacks, and raises that count.
+func (m *Map) chooseInitialReplicas(groupIndex int, nodes []Node, replicaCounts map[uint64]int) (nodeIDs []uint64) {
+	hashNode := func(node Node) uint64 { return replication.HashGroupAndNode(uint64(groupIndex)+placementSalt, node.ID) }
+	for nodes = slices.Clone(nodes); len(nodes) > 0 && len(nodeIDs) < m.ReplicaCount; {
+		chosen := slices.MinFunc(nodes, func(a, b Node) int {
+			return cmp.Or(cmp.Compare(replicaCounts[a.ID], replicaCounts[b.ID]), cmp.Compare(hashNode(a), hashNode(b)))
+		})
+		replicaCounts[chosen.ID]++
+		nodes, nodeIDs = slices.DeleteFunc(nodes, chosen.SharesDomain), append(nodeIDs, chosen.ID)
+	}
+	slices.Sort(nodeIDs)
+	return nodeIDs
 }
 
 // PartitionCount returns the number of partitions, which never changes.

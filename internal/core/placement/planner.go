@@ -23,10 +23,12 @@ const (
 
 // planner is the working state of one plan. It counts a move as done when it starts.
 type planner struct {
-	now             time.Duration
-	next            *Map
-	nodes           []*plannedNode
-	groups          []*plannedGroup
+	now    time.Duration
+	next   *Map
+	nodes  []*plannedNode
+	groups []*plannedGroup
+	// sets is empty before updateSets.
+	sets            []*plannedSet
 	meanUtilization float64
 }
 
@@ -38,6 +40,10 @@ type plannedNode struct {
 	isLost        bool
 	isLive        bool
 	roles         [roleCount]share
+	// set is nil for a node that is leaving or has yet to become available.
+	set *plannedSet
+	// weight is the share of a role that it should have. It is 1, except in a plannedSet.
+	weight float64
 	// capacity is in bytes, or 0 if it is unknown.
 	capacity float64
 
@@ -47,6 +53,11 @@ type plannedNode struct {
 
 // isLeaving reports whether n is draining, removed, or silent for longer than the rebuild delay.
 func (n *plannedNode) isLeaving() bool { return n.State != NodeActive || n.isLost }
+
+// getCount returns the number of groups of a role, for each unit of weight.
+func (n *plannedNode) getCount(role role) float64 {
+	return float64(len(n.roles[role].groups)) / n.weight
+}
 
 // share is a node's part of a role.
 type share struct {
@@ -67,6 +78,7 @@ type plannedGroup struct {
 	index    int
 	health   *groupHealth
 	replicas []*plannedNode
+	set      *plannedSet
 	// leader is nil without a recent report.
 	leader   *plannedNode
 	isMoving bool
@@ -79,7 +91,7 @@ func (c *controller) newPlanner(now time.Duration, next *Map) *planner {
 		isLive, isLost := c.isLive(now, health), c.isLost(now, node)
 		isUsable := isLive && !isLost && node.State == NodeActive
 		p.nodes = append(p.nodes, &plannedNode{
-			Node: node, capacity: float64(health.capacity), isLive: isLive, isLost: isLost, isOnProbation: isUsable && health.isOnProbation,
+			Node: node, weight: 1, capacity: float64(health.capacity), isLive: isLive, isLost: isLost, isOnProbation: isUsable && health.isOnProbation,
 			isAvailable: isUsable && health.reportTime-health.availableTime >= 2*next.getReportInterval(),
 		})
 	}
@@ -116,6 +128,12 @@ func (p *planner) getNode(nodeID uint64) *plannedNode {
 // canStartMove reports whether group has a leader that can send one more snapshot.
 func (g *plannedGroup) canStartMove() bool {
 	return !g.isMoving && g.leader != nil && g.leader.outgoingCount < maxMovesPerNode
+}
+
+// isHealthy reports whether group may move for another reason than a repair. Its leader may
+// still reach a lost node, but the rebuild of that would cancel the move.
+func (g *plannedGroup) isHealthy() bool {
+	return g.leader != nil && !g.health.isDegraded && !slices.ContainsFunc(g.replicas, func(replica *plannedNode) bool { return replica.isLost })
 }
 
 // canChangeTarget reports whether group can start a move, or has a leader that executes one.
@@ -237,6 +255,9 @@ func (p *planner) canLeave(group *plannedGroup, source *plannedNode) bool {
 
 // findSuccessor is findDestination for a replica that must move.
 func (p *planner) findSuccessor(group *plannedGroup, source *plannedNode) (*plannedNode, bool) {
+	if destination, isPossible := p.findDestination(group, source, func(node *plannedNode) bool { return p.isSuitable(node, group) }); isPossible {
+		return destination, true
+	}
 	if destination, isPossible := p.findDestination(group, source, func(node *plannedNode) bool { return node.isAvailable }); isPossible {
 		return destination, true
 	}

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/engine"
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	maxNodeCount         = 7
+	maxNodeCount         = 8
 	requestRetryInterval = time.Second
 )
 
@@ -95,10 +96,27 @@ func (w *world) replaceNode() bool {
 	return true
 }
 
+func (w *world) coverSetChanges(previous, next *placement.Map) {
+	for _, member := range next.Nodes() {
+		if previousID, nextID := previous.FindSetID(member.ID), next.FindSetID(member.ID); previousID != 0 && nextID != 0 && previousID != nextID {
+			w.cover("placement: node changes its set")
+		}
+	}
+	for _, group := range next.ListGroupIDs() {
+		nodeIDs := next.Replicas(group)
+		if slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool {
+			return next.FindSetID(nodeID)*next.FindSetID(nodeIDs[0]) != 0 && next.FindSetID(nodeID) != next.FindSetID(nodeIDs[0])
+		}) {
+			w.cover("placement: group moves between sets")
+		}
+	}
+}
+
 // adoptMap stores a new map, and stops the node if the map has removed it.
 func (n *nodeProcess) adoptMap(next *placement.Map) {
 	w := n.world
 	if next.Version > w.newestMap.Version {
+		w.coverSetChanges(w.newestMap, next)
 		w.newestMap = next
 		w.log("map version %d has nodes %v and replicas %v", next.Version, next.Nodes(), w.listGroups())
 	}

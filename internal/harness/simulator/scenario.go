@@ -97,6 +97,10 @@ func (w *world) drawScenario() scenario {
 		for range 4 {
 			s.faults = append(s.faults, drawItem(random, membershipFaults...))
 		}
+		// Two replica sets merge when a node leaves, and five nodes split when one joins.
+		if s.replicaCount == 3 && w.drawChance(0.5) {
+			s.nodeCount, s.partitionCount = w.drawInt(5, 6), w.drawInt(2, 5)
+		}
 	case w.drawChance(0.3):
 		s.faultDuration /= 4
 	}

@@ -56,6 +56,8 @@ type MemberStatus struct {
 	PeerAddress   string              `json:"peer_address"`
 	FailureDomain string              `json:"failure_domain,omitempty"`
 	State         placement.NodeState `json:"state"`
+	// SetID names the node's replica set, or is 0.
+	SetID uint64 `json:"set_id,omitempty"`
 	// AssignedReplicaCount includes arriving and leaving replicas. A node is drained at 0.
 	AssignedReplicaCount int    `json:"assigned_replica_count"`
 	Error                string `json:"error,omitempty"`
@@ -152,7 +154,7 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 	isLed, isTroubled := c.queryMembers(ctx, current, status.Nodes), map[uint64]bool{}
 	assignedCounts := countAssignedReplicas(current)
 	for index, member := range status.Nodes {
-		status.Nodes[index].AssignedReplicaCount = assignedCounts[member.NodeID]
+		status.Nodes[index].AssignedReplicaCount, status.Nodes[index].SetID = assignedCounts[member.NodeID], current.FindSetID(member.NodeID)
 		status.Problems = append(status.Problems, member.listProblems(status.Nodes)...)
 		if member.Status == nil {
 			continue
