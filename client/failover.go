@@ -40,6 +40,9 @@ func (s *Store) advancePlanner(now time.Time) {
 	if actions.ShouldPing {
 		s.connection.send(&wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: &wire.Ping{}}})
 	}
+	if actions.Request != nil {
+		s.connection.send(actions.Request)
+	}
 	if actions.Dial != nil {
 		s.startCandidate(s.addConnection(actions.Dial))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/device/keyvalue"
@@ -77,6 +78,8 @@ type Options struct {
 	Start *Snapshot
 	// StartOffline defers the first connection until GoOnline.
 	StartOffline bool
+	// ContactInterval is the initial value of Store.SetContactInterval.
+	ContactInterval time.Duration
 	// RetainedSize is how many bytes of the latest confirmed events the device
 	// keeps, in memory and in its storage, for offline streams.
 	// The default is 1 MiB. A negative value keeps none.

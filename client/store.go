@@ -26,6 +26,7 @@ import (
 	"github.com/wistera/lineal/internal/device/freshness"
 	"github.com/wistera/lineal/internal/device/snapshotsync"
 	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // Store is a device's copy of one event log.
@@ -103,6 +104,9 @@ func openStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := wire.ValidateContactInterval(options.ContactInterval); err != nil {
+		return nil, err
+	}
 	initial, err := newStoredState(&options)
 	if err != nil {
 		return nil, err
@@ -155,6 +159,7 @@ func openStore(options Options) (*Store, error) {
 		URLs: endpoint.urls, LastURL: cmp.Or(options.lastURL, failover.DecodeSavedNode(endpoint.urls, state.header.SavedNode)),
 		IsRestricted: options.Server.RestrictToURLs, Random: mathrand.Float64, CheckRedirect: checkRedirect,
 	})
+	s.planner.ContactInterval = options.ContactInterval
 	s.flushTimer = deadlineTimer{mutex: &s.mutex, fire: s.flushIfConnected}
 	s.plannerTimer = deadlineTimer{mutex: &s.mutex, fire: func() { s.advancePlanner(time.Now()) }}
 	s.mutex.Lock() // A rebuild starts the timer of a checkpoint.

@@ -70,6 +70,17 @@ func (s *Store) NotifyNetworkAvailable() {
 	}
 }
 
+// SetContactInterval sets how often the node writes to the device: 0 for the default, or 500 ms to one minute.
+// Below 5 s, as for an app in the foreground, the Store notices a hung node that soon. From 5 s, as in the
+// background, events arrive only once in each interval, except for 10 s after a commit or WaitUntilSynced.
+func (s *Store) SetContactInterval(interval time.Duration) error {
+	if err := wire.ValidateContactInterval(interval); err != nil {
+		return err
+	}
+	s.updatePlanner(func(time.Time) { s.planner.ContactInterval = interval })
+	return nil
+}
+
 func sendSignal(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:

@@ -230,6 +230,10 @@ func newOptionalMove(url string) *wire.ServerMessage {
 	return &wire.ServerMessage{Body: &wire.ServerMessage_Move{Move: &wire.Move{RedirectUrl: url, IsOptional: true}}}
 }
 
+func newContactInterval(intervalMs uint32) *wire.ServerMessage {
+	return &wire.ServerMessage{Body: &wire.ServerMessage_ContactInterval{ContactInterval: &wire.ContactInterval{IntervalMs: intervalMs}}}
+}
+
 func drawItem[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
 
 // runRandomFaults returns a model after stepCount random inputs.
@@ -260,7 +264,7 @@ func runRandomFaults(seed uint64, stepCount int) *model {
 		case choice == 3 && m.primary != nil:
 			m.fail(m.primary, errRefused)
 		default:
-			m.deliver(drawItem(random, frame, frame, frame, block, newHeartbeat(true, 20_000), newLoadedHeartbeat(900),
+			m.deliver(drawItem(random, frame, frame, frame, block, newHeartbeat(true, 20_000), newLoadedHeartbeat(900), newContactInterval(drawItem[uint32](random, 0, 1000)),
 				newHeartbeat(false, 5000), newMove(drawItem(random, "", "http://d")), newOptionalMove(drawItem(random, "http://a", "http://e"))))
 		}
 	}

@@ -60,6 +60,8 @@ type Attempt struct {
 	URL    string
 
 	acceptsRedirect, acceptsRepeatedRedirect, isRedirect bool
+	// contactInterval is the latest that the device has asked for on it.
+	contactInterval time.Duration
 	// isOptional marks the attempt for an optional Move. Its failure has no consequence.
 	isOptional  bool
 	dialTimeout time.Duration
@@ -80,6 +82,8 @@ type Actions struct {
 	Dial *Attempt
 	// ShouldPing asks for a Ping on the primary.
 	ShouldPing bool
+	// Request, if not nil, goes to the primary.
+	Request *wire.ClientMessage
 	// Deadline is when Advance is due without further input, or zero.
 	Deadline time.Time
 }
@@ -89,6 +93,8 @@ type Planner struct {
 	config     Config
 	instanceID uint32
 	lastNumber uint32
+	// ContactInterval must pass wire.ValidateContactInterval. It may change at any time.
+	ContactInterval time.Duration
 
 	primary    *Attempt
 	candidates []*Attempt
@@ -142,6 +148,7 @@ func (p *Planner) CompleteHello(attempt *Attempt, hello *wire.Hello) {
 	for _, url := range p.config.URLs[:min(len(p.config.URLs), wire.MaxURLHashCount)] {
 		hello.UrlHashes = append(hello.UrlHashes, wire.HashURL(url))
 	}
+	hello.ContactIntervalMs, attempt.contactInterval = uint32(p.ContactInterval.Milliseconds()), p.ContactInterval
 	hello.Order = &wire.ConnectionOrder{InstanceId: p.instanceID, Number: attempt.Number}
 }
 
@@ -218,6 +225,15 @@ func (p *Planner) Advance(now time.Time, silence time.Duration) Actions {
 		}
 		return !now.Before(dueTime)
 	}
+	if p.primary != nil && p.primary.contactInterval != p.ContactInterval {
+		p.primary.contactInterval = p.ContactInterval
+		request := &wire.ContactInterval{IntervalMs: uint32(p.ContactInterval.Milliseconds())}
+		actions.Request = &wire.ClientMessage{Body: &wire.ClientMessage_ContactInterval{ContactInterval: request}}
+		// A long interval that the node has yet to end must not hide a dead connection.
+		if p.requestTime.IsZero() {
+			p.requestTime = now
+		}
+	}
 	silenceStart := now.Add(-silence)
 	if p.needsPing() && isDue(p.getReplyDeadline(silenceStart)) {
 		actions.ShouldPing, p.hasPinged, p.requestTime = true, true, now
@@ -229,7 +245,7 @@ func (p *Planner) Advance(now time.Time, silence time.Duration) Actions {
 		isOffline := !p.offlineTime.IsZero()
 		if isSilent = isDue(silenceDeadline); isSilent && (isOffline || isDue(silenceDeadline.Add(maxStallDuration))) {
 			p.failAttempt(now, p.primary, p.newSilenceError(silence))
-			if actions.ShouldPing = false; isOffline {
+			if actions.ShouldPing, actions.Request = false, nil; isOffline {
 				p.alarmCount = max(p.alarmCount-1, 0) // The alarm was right, and cost no node anything.
 			}
 		} else if !isDue(p.getSearchTime(now, silenceStart)) {

@@ -189,6 +189,20 @@ func TestSavedNodeNeedsItsCluster(t *testing.T) {
 	require.Contains(t, urls, planner.Begin().URL)
 }
 
+func TestConfirmedContactIntervalShortensTheSilence(t *testing.T) {
+	m := connectModel(t, healthy)
+	m.deliver(newHeartbeat(true, 20_000))
+	m.planner.ContactInterval = time.Second
+	actions := m.planner.Advance(m.readClock(), 0)
+	require.EqualValues(t, 1000, actions.Request.GetContactInterval().GetIntervalMs())
+	m.deliver(newContactInterval(1000))
+	m.runFor(1200 * time.Millisecond)
+	require.Zero(t, m.dialCount)
+	m.runFor(300 * time.Millisecond)
+	require.Equal(t, "http://b", m.primary.URL)
+	require.EqualValues(t, 1000, m.hello.GetContactIntervalMs())
+}
+
 func TestUniformlySlowClusterGetsFewAttempts(t *testing.T) {
 	const duration = 10 * time.Minute
 	for _, delay := range []time.Duration{time.Second, 3 * time.Second, 8 * time.Second} {

@@ -45,6 +45,8 @@ type watchState struct {
 // primaryState ends with the primary.
 type primaryState struct {
 	heartbeatInterval, announcedMargin time.Duration
+	// confirmedInterval is the node's latest ContactInterval.
+	confirmedInterval time.Duration
 	// margin changes only with a message, so that an alarm does not move its own deadline.
 	margin time.Duration
 	isLive bool
@@ -71,6 +73,8 @@ func (p *Planner) observeMessage(now time.Time, message *wire.ServerMessage) {
 		} else if p.staleDeadline.IsZero() {
 			p.staleDeadline = now.Add(drawDuration(p.config.Random, staleTimeout, 2*staleTimeout))
 		}
+	case *wire.ServerMessage_ContactInterval:
+		p.confirmedInterval = time.Duration(body.ContactInterval.GetIntervalMs()) * time.Millisecond
 	case *wire.ServerMessage_Frame:
 		p.isLive = true
 	case *wire.ServerMessage_Block:
@@ -143,7 +147,7 @@ func (p *Planner) getReplyDeadline(silenceStart time.Time) time.Time {
 
 // getSilenceDeadline returns when a heartbeat or a reply is overdue.
 func (p *Planner) getSilenceDeadline(silenceStart time.Time) time.Time {
-	heartbeatDeadline := silenceStart.Add(p.heartbeatInterval + p.margin)
+	heartbeatDeadline := silenceStart.Add(min(p.heartbeatInterval, cmp.Or(p.confirmedInterval, p.heartbeatInterval)) + p.margin)
 	if p.requestTime.IsZero() || p.needsPing() {
 		return heartbeatDeadline
 	}

@@ -51,6 +51,9 @@ func (d *Device) advancePlanner() time.Time {
 		if actions.ShouldPing {
 			d.primary.send(&wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: &wire.Ping{}}})
 		}
+		if actions.Request != nil {
+			d.primary.send(actions.Request)
+		}
 		if d.planner.IsIdle() && !d.isOffline && !d.isStopped {
 			if retryAfter, backoff := d.planner.GetRetryDelays(d.now); retryAfter+backoff > 0 {
 				return d.now.Add(retryAfter + backoff)

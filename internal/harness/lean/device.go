@@ -48,6 +48,8 @@ type Config struct {
 	URLs []string
 	// LastURL, if not "", is the node that the device remembers from an earlier run.
 	LastURL string
+	// ContactInterval must pass wire.ValidateContactInterval.
+	ContactInterval time.Duration
 	// GetToken and TLSConfig may be nil.
 	GetToken  func(context.Context) (string, error)
 	TLSConfig *tls.Config
@@ -109,6 +111,7 @@ func Open(config Config) *Device {
 		StoreID: config.StoreID, ClientID: config.ClientID, Reduce: config.Reduce, Rebase: config.Rebase, DecodeCache: config.DecodeCache, GetTime: readClock,
 	}, syncstate.State{Cursor: config.Start})
 	d.planner = failover.New(failover.Config{URLs: urls, LastURL: config.LastURL, Random: mathrand.Float64, CheckRedirect: checkRedirect})
+	d.planner.ContactInterval = config.ContactInterval
 	d.freshness = freshness.New(convertTime(readClock()), 0, config.Start.Seq)
 	d.beginStep()
 	d.endStep()

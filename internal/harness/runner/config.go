@@ -9,6 +9,7 @@ import (
 
 	"github.com/wistera/lineal/internal/harness/app"
 	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // Config holds the parameters of a run. Its tags define the flags of "run".
@@ -22,6 +23,7 @@ type Config struct {
 	HeapProfilePath    string            `name:"heap-profile" placeholder:"FILE" help:"Write a heap profile of each generator process after the drain."`
 	HasPrivateDecoders bool              `name:"private-decoders" help:"Make each device decode every message itself, at several times the CPU time."`
 	HasSnapshots       bool              `name:"snapshots" help:"Run a snapshot worker, for a view with the latest event of each job and type."`
+	ContactInterval    time.Duration     `help:"Contact interval of every device, such as 1s for apps in the foreground. Default: that of the SDKs."`
 	SDKShare           float64           `name:"sdk-share" default:"1" help:"Share of the devices that are SDK instances. The others are lean: the same state machines on a few event loops."`
 	IsSecure           bool              `name:"secure" help:"Use TLS for clients and between nodes, and a token for each device. With --urls, refuse to run without TLS and tokens."`
 	MaxMemoryMiB       int64             `name:"max-memory-mib" placeholder:"SIZE" help:"Fail if a generator process needs more MiB. The limits of the machine and the cgroup always apply."`
@@ -94,6 +96,8 @@ func (c *Config) loadWorkload() (*workload.Workload, error) {
 	switch index := c.GeneratorIndex; {
 	case c.MaxMemoryMiB < 0 || c.MaxMemoryMiB > 1<<30:
 		return nil, fmt.Errorf("--max-memory-mib is %d, expected 0 to %d", c.MaxMemoryMiB, 1<<30)
+	case wire.ValidateContactInterval(c.ContactInterval) != nil:
+		return nil, fmt.Errorf("--contact-interval: %w", wire.ValidateContactInterval(c.ContactInterval))
 	case !(c.SDKShare >= 0 && c.SDKShare <= 1):
 		return nil, fmt.Errorf("--sdk-share is %v, expected 0 to 1", c.SDKShare)
 	case c.GeneratorCount < 1:

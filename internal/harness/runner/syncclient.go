@@ -37,7 +37,7 @@ func (d *device) openSDK() (syncClient, error) {
 		StoreID: d.store.ID, ClientID: d.ID, Storage: client.InMemory(), Server: d.store.endpoint.newServer(d.store.ID, d.ID, d.link),
 		OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
 		Start: &client.Snapshot{Cursor: d.store.cursors[d.StartSeq]}, StartOffline: d.StartsOffline,
-		RecoverySize: -1, IsViewShared: true,
+		ContactInterval: d.store.config.ContactInterval, RecoverySize: -1, IsViewShared: true,
 	}
 	instrument.ShareEvents(&options, d.app.Reduce, d.app.Rebase, d.store.decodeCache)
 	instrument.SetLastURL(&options, d.getLastURL())
@@ -88,7 +88,7 @@ func (d *device) openLean() syncClient {
 	return leanClient{lean.Open(lean.Config{
 		StoreID: d.store.ID, ClientID: d.ID, URLs: server.URLs, LastURL: d.getLastURL(), GetToken: server.Token, TLSConfig: server.TLSConfig, Link: d.link, Loop: d.link.Loop(),
 		Start: d.store.cursors[d.StartSeq], StartsOffline: d.StartsOffline, Reduce: d.app.Reduce, Rebase: d.app.Rebase, DecodeCache: d.store.decodeCache,
-		OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome,
+		OnConfirmed: d.recordDeliveries, OnOutcome: d.recordOutcome, ContactInterval: d.store.config.ContactInterval,
 	})}
 }
 

@@ -24,6 +24,8 @@ const (
 // connection is an ordered byte stream between a device and a node, and the
 // gateway's state for it. It implements delivery.Sink.
 type connection struct {
+	// hasContact means that the device has asked for a contact interval.
+	hasContact    bool
 	world         *world
 	device        *device
 	deviceProcess *process
@@ -136,6 +138,8 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 	switch body := message.GetBody().(type) {
 	case *wire.ClientMessage_Hello:
 		c.handleHello(body.Hello)
+	case *wire.ClientMessage_ContactInterval:
+		c.setContactInterval(body.ContactInterval.GetIntervalMs())
 	case *wire.ClientMessage_Ping:
 		c.Send(nil, nil)
 	case *wire.ClientMessage_Pong:
@@ -149,6 +153,10 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 		}
 	default:
 		c.world.require(wire.ValidateMessage(c.device.clientID, message))
+		if c.hasContact {
+			c.feed.state.PostponePause(c.node.readClock(), c.id)
+			c.advanceContact()
+		}
 		if c.forbiddenType != "" {
 			c.recordForbiddenVersions(message)
 			wire.RefuseVersions(message, c.checkType)
@@ -189,6 +197,9 @@ func (c *connection) verifyCursor() {
 		c.isJoined, state.isReading = true, false
 		c.paceCatchUp()
 		c.feed.state.Add(c.node.readClock(), c.id, c, state.cursor, &wire.Welcome{})
+		if intervalMs := c.hello.GetContactIntervalMs(); intervalMs != 0 {
+			c.setContactInterval(intervalMs)
+		}
 		c.advanceCatchUp()
 	}
 	if state.cursor.Seq <= c.feed.state.Head().Seq {

@@ -25,6 +25,9 @@ type failoverState struct {
 func (d *device) startPlanner() {
 	d.planner = failover.New(failover.Config{URLs: []string{"cluster"}, Random: d.world.random.Float64})
 	d.plannerTimer = timer{owner: &d.process, fire: d.advancePlanner}
+	if d.world.drawChance(0.2) {
+		d.drawContactInterval()
+	}
 	d.advancePlanner()
 }
 
@@ -37,6 +40,9 @@ func (d *device) advancePlanner() {
 	if actions.ShouldPing {
 		w.cover("device: ping after a push")
 		d.connection.sendToNode([]*wire.ClientMessage{{Body: &wire.ClientMessage_Ping{Ping: &wire.Ping{}}}})
+	}
+	if actions.Request != nil {
+		d.connection.sendToNode([]*wire.ClientMessage{actions.Request})
 	}
 	if actions.Dial != nil {
 		w.cover("device: second connection")

@@ -36,7 +36,7 @@ func TestFixedSeeds(t *testing.T) {
 		"device: snapshot installed", "device: snapshot holds a pending event",
 		"startup: power loss during init", "startup: second init refused", "startup: foreign file refused",
 		"device: event forbidden", "device: atomic commit forbidden", "gateway: forbidden replacement",
-		"placement: node changes its set", "placement: group moves between sets",
+		"placement: node changes its set", "placement: group moves between sets", "gateway: paused session gets blocks",
 	} {
 		require.Contains(t, summary.PathCounts, path)
 	}

@@ -72,6 +72,8 @@ type connection struct {
 	// expiresAt and shareName are those of the current token.
 	expiresAt time.Time
 	shareName string
+	// hasContact means that Gateway.contacts has the connection, and hasBatches that it may be paused.
+	hasContact, hasBatches bool
 	// hasForwarded means that the leader may hold state for the connection.
 	hasForwarded bool
 	// refusedChain is the latest chain that the gateway has ended itself.
@@ -188,7 +190,10 @@ func (c *connection) handleMessage(message *wire.ClientMessage, size int) error 
 		c.Send(nil, nil)
 	case *wire.ClientMessage_ClockRequest:
 		c.sendClock(now)
+	case *wire.ClientMessage_ContactInterval:
+		return c.setContactInterval(body.ContactInterval.GetIntervalMs())
 	case *wire.ClientMessage_HeadRequest:
+		c.recordRequest()
 		c.requestHead()
 	case *wire.ClientMessage_Pong:
 		c.recordPong(now, body.Pong.GetPingId())
@@ -220,7 +225,7 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 	if chain != 0 && chain <= c.refusedChain {
 		return nil
 	}
-	if c.writeErr != nil {
+	if c.recordRequest(); c.writeErr != nil {
 		c.gateway.metrics.refusals.WithLabelValues(wire.CodeForbidden).Inc()
 		c.refuseChain(chain, wire.CodeForbidden, c.writeErr.Error(), forbiddenRetryAfter)
 		return nil

@@ -67,6 +67,7 @@ type Gateway struct {
 	flushes    flushQueue
 	memory     memoryUses
 	shedding   shedding
+	contacts   contactTicker
 	moveGrants *rate.Limiter
 	pushWindow admission.PushWindow
 	// anonymous holds the connections before their Hello, and unusedSockets the sockets before their first request.

@@ -139,6 +139,9 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if c.allowMoves(moveTime); failedSeq != 0 {
 		go c.sendMarks(failedSeq, false) // The reader must answer pings while this waits for a leader.
 	}
+	if intervalMs := hello.GetContactIntervalMs(); intervalMs != 0 {
+		return c.setContactInterval(intervalMs)
+	}
 	return nil
 }
 

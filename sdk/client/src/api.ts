@@ -122,6 +122,8 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
   readonly minSnapshotBacklog?: number | undefined;
   /** Defers the first connection until goOnline. A tab that joins others adopts their setting. */
   readonly startOffline?: boolean | undefined;
+  /** The initial value of Store.setContactInterval. */
+  readonly contactIntervalMs?: number | undefined;
   /** How many bytes of the latest confirmed events to keep for offline streams. The default is 1 MiB. */
   readonly retainedSize?: number | undefined;
   /** How many bytes of its own confirmed events the device keeps for a recovery. The default is 16 MiB or retainedSize, whichever is larger. */
@@ -218,6 +220,12 @@ export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events
   goOnline(): void;
   /** Skips the backoff and replaces a silent connection. A browser's `online` event calls it. */
   notifyNetworkAvailable(): void;
+  /**
+   * Sets how often the node writes to the device: 0 for the default, or 500 to 60,000 ms. Below 5 s, as in the foreground,
+   * the device notices a hung node that soon. From 5 s, as in the background, events arrive only once in each interval,
+   * except for 10 s after a commit or waitUntilSynced. Tabs that share a connection get the shortest of their intervals.
+   */
+  setContactInterval(intervalMs: number): void;
 
   /**
    * Continues on the server's history after sync has stopped with `history_mismatch`, and else does nothing.

@@ -83,6 +83,8 @@ type session struct {
 	sentSize int
 	// direct holds the messages for this session alone during a flush.
 	direct []byte
+	// contact is nil unless the device has asked for a contact interval.
+	contact *contact
 }
 
 // Feed is one node's copy of a store's live state, and the sessions that follow it.
@@ -205,7 +207,7 @@ const (
 	ActionReadLog
 	// ActionSendBlock means that the returned block holds the next event.
 	ActionSendBlock
-	// ActionLive means that the session now receives frames.
+	// ActionLive means that the session now receives frames, or is paused at the head.
 	ActionLive
 )
 
@@ -241,7 +243,11 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 		return action, block
 	}
 	resumed.sink.Send(envelope, appendFrame(nil, resumed.encoder.encodeSingleFrame(marshalUpdate(nil, f.queue.Snapshot()), 1)))
-	resumed.isLive, resumed.head, resumed.sentSize = true, f.queue.Head, len(resumed.encoder.envelope)
+	if resumed.head = f.queue.Head; resumed.isPaused() {
+		resumed.contact.isIdle = true
+		return ActionLive, eventlog.Block{}
+	}
+	resumed.isLive, resumed.sentSize = true, len(resumed.encoder.envelope)
 	resumed.encoder.liveCount++
 	resumed.encoder.restartStream()
 	return ActionLive, eventlog.Block{}
@@ -283,6 +289,7 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 			recipient.direct = AppendMessage(recipient.direct, message.Message)
 			if offer := message.Message.GetOffer(); offer != nil {
 				recipient.sink.OnOffer(offer)
+				f.PostponePause(now, message.ConnectionID)
 			}
 		}
 	}
@@ -296,6 +303,7 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 	if hasReset {
 		notices = AppendRestart(notices, wire.CodeUnavailable, "the subscription to the leader restarted", 0)
 	}
+	restart := notices
 	if isDue := f.heartbeat.advance(now, f.hasUpdates); isDue || input.IsStale != f.isStale {
 		f.isStale = input.IsStale
 		heartbeat := f.heartbeat.describe(now, f.queue.Head.Seq, !f.isStale)
@@ -305,7 +313,7 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 			f.encoders[index].releaseIdleStream(now)
 		}
 	}
-	f.fanOut(notices, isDeliverable)
+	f.fanOut(notices, restart, isDeliverable)
 	if f.hasUpdates && f.LiveCount() == len(f.sessions) {
 		f.heartbeat.writtenAt = now // A frame is a sign of life too.
 	}
@@ -340,8 +348,8 @@ func (f *Feed) sendMessages(messages []Message) {
 	}
 }
 
-// fanOut sends the encoders' frames to the live sessions, and notices to all.
-func (f *Feed) fanOut(notices []byte, isDeliverable bool) {
+// fanOut sends the encoders' frames to the live sessions, and notices to all. A paused one gets only restart, their prefix.
+func (f *Feed) fanOut(notices, restart []byte, isDeliverable bool) {
 	// Without system calls between them, the cache misses for these sessions overlap.
 	for _, recipient := range f.sessions {
 		recipient.checkLag(isDeliverable)
@@ -353,7 +361,11 @@ func (f *Feed) fanOut(notices []byte, isDeliverable bool) {
 		if index+1 < len(f.sessions) {
 			f.sessions[index+1].sink.Prefetch()
 		}
-		recipient.send(notices, f.queue.Head)
+		if recipient.isPaused() {
+			recipient.send(restart, f.queue.Head)
+		} else {
+			recipient.send(notices, f.queue.Head)
+		}
 		recipient.sentSize = 0
 	}
 	f.encoders[0].envelope, f.encoders[1].envelope = nil, nil
@@ -376,7 +388,9 @@ func (s *session) send(notices []byte, head eventlog.Cursor) {
 	}
 	if len(shared)+len(s.direct) > 0 {
 		s.sink.Send(shared, s.direct)
-		s.direct = nil
+		if s.direct = nil; s.contact != nil {
+			s.contact.hasSent = true
+		}
 	}
 }
 

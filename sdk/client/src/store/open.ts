@@ -11,6 +11,7 @@ import { normalizeEntries } from "../syncstate/values.js";
 import { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
 import type { Json, Untyped } from "../types.js";
+import { validateContactInterval } from "./contact-interval.js";
 import { checkIdentity, createRandomId, hasRandomClientId } from "./identity.js";
 import { EventMarks } from "./marks.js";
 import { findNewerVersion } from "./newer-tabs.js";
@@ -41,6 +42,7 @@ async function openRuntime(options: StoreOptions): Promise<{ runtime: DeviceRunt
   const reducerVersion = validatePositiveInteger("reducerVersion", options.reducerVersion ?? DEFAULT_REDUCER_VERSION);
   if (options.minSnapshotBacklog !== Infinity)
     validatePositiveInteger("minSnapshotBacklog", options.minSnapshotBacklog ?? 1);
+  validateContactInterval(options.contactIntervalMs ?? 0);
   const indexes = validateIndexes(options.indexes);
   const endpoint = new Endpoint(storeId, options.server);
   const { initialRows, start } = await parseStart(options, reducerVersion).catch((error) => {

@@ -29,6 +29,7 @@ import { RemoteLog } from "../transport/remote-log.js";
 import type { Outcome, Status } from "../types.js";
 import { Backfill } from "./backfill.js";
 import { CallbackQueue } from "./callbacks.js";
+import { ContactIntervals, validateContactInterval } from "./contact-interval.js";
 import { HeadReads } from "./head-reads.js";
 import type { EventMarks } from "./marks.js";
 import { computeCatchUpProgress, getStateAtHead, isAtHead } from "./progress.js";
@@ -105,6 +106,7 @@ export class DeviceRuntime {
   /** The latest link state whose cursor this tab has reached. A recovery or a reload can take the view behind it again. */
   #reachedLink = INITIAL_LINK;
   #status: Status;
+  readonly #contactIntervals: ContactIntervals;
   readonly #onOnline = () => this.#syncer?.notifyNetworkAvailable();
 
   constructor(
@@ -117,6 +119,7 @@ export class DeviceRuntime {
     ownedTerm: AbortController | undefined,
   ) {
     this.#isOffline = Boolean(options.startOffline);
+    this.#contactIntervals = new ContactIntervals(options.contactIntervalMs ?? 0);
     if (ownedTerm && options.startOffline) this.#settingTime = Date.now();
     const isOwner = () => this.#syncer !== undefined;
     this.saver = new Saver(state, replica, {
@@ -156,6 +159,8 @@ export class DeviceRuntime {
       onOutcomes: (outcomes) => this.#receiveOutcomes(outcomes),
       onHeadMessage: (message) => this.headReads.receiveMessage(message),
       onNetworkAvailable: this.#onOnline,
+      getContactIntervalMs: () => this.#contactIntervals.ownMs,
+      onContactInterval: (intervalMs) => this.#applyContactInterval(intervalMs),
       onRequest: (request) => void this.#handleRequest(request),
     });
     globalThis.addEventListener?.("online", this.#onOnline);
@@ -340,6 +345,7 @@ export class DeviceRuntime {
     };
     const syncer = new Syncer(this.replica.machine, this.rebuilder, this.endpoint, host, signal, this.#isSyncDisabled);
     this.#syncer = syncer;
+    this.#applyContactInterval(undefined);
     if (this.replica.config.isAbandoned && this.replica.recoveryCount === 0)
       syncer.mismatchError = new LinealError("history_mismatch", "another storage has recovered from this one");
     this.saver.checkSpace(0);
@@ -536,6 +542,17 @@ export class DeviceRuntime {
     this.#syncer?.setOffline(this.#isSyncDisabled);
     this.#publishStatus(false);
     this.#saveIfDisconnected();
+  }
+
+  setContactInterval(contactIntervalMs: number): void {
+    this.#contactIntervals.ownMs = validateContactInterval(contactIntervalMs);
+    if (this.#syncer) this.#applyContactInterval(undefined);
+    else if (!this.isClosed) this.#tabs.send({ kind: "ping", contactIntervalMs });
+  }
+
+  #applyContactInterval(otherTabMs: number | undefined): void {
+    if (otherTabMs !== undefined) this.#contactIntervals.recordOtherTab(performance.now(), otherTabMs);
+    this.#syncer?.setContactInterval(this.#contactIntervals.findShortestMs(performance.now()));
   }
 
   notifyNetworkAvailable(): void {

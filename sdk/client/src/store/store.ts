@@ -226,6 +226,10 @@ export class LocalStore implements Store {
     this.#runtime.setOffline(false);
   }
 
+  setContactInterval(intervalMs: number): void {
+    this.#runtime.setContactInterval(intervalMs);
+  }
+
   notifyNetworkAvailable(): void {
     this.#runtime.notifyNetworkAvailable();
   }

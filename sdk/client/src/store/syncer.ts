@@ -172,6 +172,12 @@ export class Syncer {
     this.#interrupt();
   }
 
+  setContactInterval(intervalMs: number): void {
+    if (intervalMs === this.#planner.contactIntervalMs) return;
+    this.#planner.contactIntervalMs = intervalMs;
+    this.#session?.updateContactInterval();
+  }
+
   notifyNetworkAvailable(): void {
     if ((this.#session?.primary?.measureSilenceMs() ?? Infinity) > ACTIVE_SILENCE_MS) this.#interrupt();
   }

@@ -43,7 +43,7 @@ type TabMessage =
   | { kind: "join" }
   | { kind: "saved" }
   /** An owner without a server yields to a sender with canConnect. */
-  | { kind: "ping"; canConnect?: boolean }
+  | { kind: "ping"; canConnect?: boolean; contactIntervalMs?: number }
   | { kind: "heartbeat" }
   | {
       kind: "link";
@@ -62,6 +62,9 @@ export interface TabHost {
   isOwner(): boolean;
   /** Whether this tab has a server and has not stopped for good. */
   canConnect(): boolean;
+  getContactIntervalMs(): number;
+  /** Takes the contact interval of another tab, or undefined when those may have expired. */
+  onContactInterval(intervalMs: number | undefined): void;
   /** Returns a number that grows with each event and callback that the replica covers. */
   measureProgress(): number;
   /** Reports that no owner has answered for several seconds. */
@@ -142,9 +145,14 @@ export class Tabs {
 
   #poll(): void {
     this.host.onStorageChanged();
+    this.host.onContactInterval(undefined);
     if (this.host.isOwner()) this.#unansweredPingCount = 0;
     else if (this.#unansweredPingCount++ < this.#computePingLimit())
-      this.send({ kind: "ping", canConnect: this.host.canConnect() });
+      this.send({
+        kind: "ping",
+        canConnect: this.host.canConnect(),
+        contactIntervalMs: this.host.getContactIntervalMs(),
+      });
     else {
       this.#unansweredPingCount = 0;
       this.host.onOwnerSilent();
@@ -164,6 +172,7 @@ export class Tabs {
     if (message.kind === "heartbeat" || message.kind === "link") this.#unansweredPingCount = 0;
     switch (message.kind) {
       case "ping":
+        this.host.onContactInterval(message.contactIntervalMs);
         this.host.onPing(message.canConnect);
         break;
       case "join":

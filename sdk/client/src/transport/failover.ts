@@ -39,6 +39,8 @@ export interface Actions {
   dial?: Attempt;
   /** Asks for a Ping on the primary. */
   shouldPing: boolean;
+  /** Asks for a ContactInterval on the primary. */
+  contactIntervalMs?: number | undefined;
   /** When advance is due without further input. */
   deadline: number;
 }
@@ -47,6 +49,8 @@ export interface Actions {
 export class Planner {
   readonly redialer: Redialer;
   primary: PrimaryWatch | undefined;
+  /** May change at any time. */
+  contactIntervalMs = 0;
   readonly #instanceId: number;
   #candidates: Attempt[] = [];
   readonly #closures: Closure[] = [];
@@ -83,12 +87,15 @@ export class Planner {
   }
 
   /** Adds the fields that describe attempt. */
-  completeHello({ acceptsRedirect, acceptsRepeatedRedirect, number }: Attempt, hello: Hello): Hello {
+  completeHello(attempt: Attempt, hello: Hello): Hello {
+    const { acceptsRedirect, acceptsRepeatedRedirect, number } = attempt;
+    attempt.contactIntervalMs = this.contactIntervalMs;
     return {
       ...hello,
       acceptsRedirect,
       acceptsRepeatedRedirect,
       acceptsOptionalMove: true,
+      contactIntervalMs: this.contactIntervalMs,
       acceptsOnlyListedUrls: this.redialer.isRestricted,
       urlHashes: this.redialer.urls.slice(0, MAX_URL_HASH_COUNT).map(hashUrl),
       order: { instanceId: this.#instanceId, number },
@@ -176,6 +183,11 @@ export class Planner {
     const silenceStart = now - silenceMs;
     let isSilent = false;
     if (primary) {
+      if ((primary.attempt.contactIntervalMs ?? 0) !== this.contactIntervalMs) {
+        actions.contactIntervalMs = primary.attempt.contactIntervalMs = this.contactIntervalMs;
+        // A long interval that the node has yet to end must not hide a dead connection.
+        primary.recordPush(now, 0);
+      }
       actions.shouldPing = primary.needsPing && isDue(primary.getReplyDeadline(silenceStart));
       if (actions.shouldPing) primary.recordPing(now);
       const silenceDeadline = primary.getSilenceDeadline(silenceStart);
@@ -185,6 +197,7 @@ export class Planner {
       if (isSilent && (isOffline || isDue(silenceDeadline + MAX_STALL_DURATION_MS))) {
         this.#failAttempt(now, primary.attempt, `has sent nothing for ${Math.round(silenceMs)} ms`);
         actions.shouldPing = false;
+        actions.contactIntervalMs = undefined;
         // The alarm was right, and cost no node anything.
         if (isOffline && this.#alarmCount > 0) this.#alarmCount--;
       } else if (!isDue(primary.getSearchTime(silenceStart))) {

@@ -51,6 +51,8 @@ export interface Attempt {
   readonly isOptional?: boolean;
   readonly acceptsRedirect: boolean;
   readonly acceptsRepeatedRedirect: boolean;
+  /** The latest that the device has asked for on it. */
+  contactIntervalMs?: number;
   dialTime?: number;
   openTime?: number;
   welcomeTime?: number;

@@ -52,6 +52,11 @@ export class Session {
     this.#advance();
   }
 
+  /** Sends a change of Planner.contactIntervalMs. */
+  updateContactInterval(): void {
+    this.#advance();
+  }
+
   /** Sends the machine's messages, unless connection has ended. */
   send(connection: Connection, messages: readonly OutgoingMessage[]): void {
     if (connection !== this.primary) return;
@@ -131,9 +136,14 @@ export class Session {
     // The next session has the same planner.
     if (this.#connections.size === 0) return;
     const now = performance.now();
-    const { close, dial, shouldPing, deadline } = this.planner.advance(now, this.primary?.measureSilenceMs() ?? 0);
+    const { close, dial, shouldPing, contactIntervalMs, deadline } = this.planner.advance(
+      now,
+      this.primary?.measureSilenceMs() ?? 0,
+    );
     this.#setTimer(now, deadline);
     if (shouldPing) this.primary?.send([{ $case: "ping", value: {} }]);
+    if (contactIntervalMs !== undefined)
+      this.primary?.send([{ $case: "contactInterval", value: { intervalMs: contactIntervalMs } }]);
     if (dial) void this.#runConnection(this.#addConnection(dial));
     // This comes last, because onFailure may close the session.
     for (const { attempt, error } of close) this.#removeConnection(attempt, error);

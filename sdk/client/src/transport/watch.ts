@@ -23,6 +23,8 @@ export class PrimaryWatch {
   /** The target of an optional Move, until its candidate has failed. */
   optionalUrl: string | undefined;
   #heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
+  /** The node's latest ContactInterval. */
+  #confirmedIntervalMs = Infinity;
   /** When the first push since the last message was uploaded, or the Ping after it. */
   #requestTime = Infinity;
   #hasPinged = false;
@@ -40,6 +42,9 @@ export class PrimaryWatch {
           if (body.value.isCurrent) this.staleDeadline = Infinity;
           else if (this.staleDeadline === Infinity)
             this.staleDeadline = now + drawDurationMs(redialer.random, STALE_TIMEOUT_MS, 2 * STALE_TIMEOUT_MS);
+          break;
+        case "contactInterval":
+          this.#confirmedIntervalMs = body.value.intervalMs || Infinity;
           break;
         case "frame":
         case "block":
@@ -85,7 +90,8 @@ export class PrimaryWatch {
   /** Returns when a heartbeat or a reply is overdue. */
   getSilenceDeadline(silenceStart: number): number {
     const replyDeadline = this.needsPing ? Infinity : this.getReplyDeadline(silenceStart);
-    return Math.min(silenceStart + this.#heartbeatIntervalMs + this.marginMs, replyDeadline);
+    const intervalMs = Math.min(this.#heartbeatIntervalMs, this.#confirmedIntervalMs);
+    return Math.min(silenceStart + intervalMs + this.marginMs, replyDeadline);
   }
 
   /** Returns the time from which the primary needs a replacement. */
