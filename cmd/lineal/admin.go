@@ -27,7 +27,8 @@ type adminCommand struct {
 	Activate             activateCommand     `cmd:"" help:"Let a draining or drained node hold replicas again."`
 	Remove               removeCommand       `cmd:"" help:"Retire a node that is drained or down, for good. A down node's replicas are rebuilt at once."`
 	MarkEvent            markEventCommand    `cmd:"" help:"Let devices pass a malformed event that their reducer fails on. The mark is permanent."`
-	DeleteStore          deleteStoreCommand  `cmd:"" help:"Delete a store on every replica, for good. Its ID can never be used again."`
+	DeleteStore          deleteStoreCommand  `cmd:"" help:"Delete a store on every replica, and block its ID. Only lineal restore --store brings it back."`
+	TakeOverArchive      takeOverCommand     `cmd:"" help:"Make this cluster the only writer of an archive. Nothing is removed from it."`
 	SetQuota             setQuotaCommand     `cmd:"" help:"Limit the bytes of a store, or of the stores with a prefix. Pushes beyond it are refused, and stay pending on their devices."`
 	RemoveQuota          removeQuotaCommand  `cmd:"" help:"Remove a quota."`
 	ListQuotas           listQuotasCommand   `cmd:"" help:"List the quotas, and the bytes that each prefix uses."`

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup"
 )
 
@@ -18,7 +19,7 @@ const maxParallelism = 256
 // transferFlags is embedded by backup and restore.
 type transferFlags struct {
 	JSON        bool `env:"-" help:"Print the result as JSON."`
-	Parallelism int  `default:"16" env:"-" help:"Partition files to handle at a time. Lower it to spare a busy cluster."`
+	Parallelism int  `default:"16" env:"-" help:"Partitions to handle at a time. Lower it to spare a busy cluster."`
 }
 
 // Validate is called by the parser.
@@ -48,10 +49,10 @@ func (f *transferFlags) printResult(result any, text string) error {
 type transferResult struct {
 	Directory string `json:"directory"`
 	IsDryRun  bool   `json:"is_dry_run"`
-	backup.Summary
+	archive.Summary
 }
 
-func formatTotals(totals backup.Totals) string {
+func formatTotals(totals archive.Totals) string {
 	return fmt.Sprintf("%d events and %d tombstones in %d stores, and %d deletion markers (%s)",
 		totals.EventCount, totals.TombstoneCount, totals.StoreCount, totals.DeletedStoreCount, humanize.IBytes(totals.SizeBytes))
 }
@@ -68,17 +69,17 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var manifest *backup.Manifest
+	var description *archive.Description
 	err = c.Transfer.runPhase("Backing up", 0, func(options backup.Options) (err error) {
-		manifest, err = backup.Create(ctx, client, c.Directory, c.DryRun, options)
+		description, err = backup.Create(ctx, client, c.Directory, c.DryRun, options)
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("%w (no backup was completed)", err)
 	}
-	text := fmt.Sprintf("Backed up %s to %s in %v.\n", formatTotals(manifest.Totals), c.Directory, manifest.EndTime.Sub(manifest.StartTime).Round(time.Millisecond))
+	text := fmt.Sprintf("Backed up %s to %s in %v.\n", formatTotals(description.Totals), c.Directory, description.EndTime.Sub(description.StartTime).Round(time.Millisecond))
 	if c.DryRun {
-		text = fmt.Sprintf("A backup would hold %s. Nothing was written.\n", formatTotals(manifest.Totals))
+		text = fmt.Sprintf("A backup would hold %s. Nothing was written.\n", formatTotals(description.Totals))
 	}
-	return c.Transfer.printResult(transferResult{c.Directory, c.DryRun, manifest.Summary}, text)
+	return c.Transfer.printResult(transferResult{c.Directory, c.DryRun, description.Summary}, text)
 }

@@ -117,7 +117,7 @@ func TestBackupAndRestoreModesAndFailures(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(output), &result))
 	assert.Subset(t, result, map[string]any{"is_dry_run": false, "conflict_count": 1.0})
 
-	damagedPath := filepath.Join("nightly", "partition-00000.pages")
+	damagedPath := filepath.Join("nightly", "partitions", "00000", "packs", "000000000000-00000000-00000")
 	require.NoError(t, os.Truncate(filepath.Join(f.directory, damagedPath), 40))
 	target.requireFailure(damagedPath, "", "restore", "nightly")
 }

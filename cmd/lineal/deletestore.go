@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -16,6 +17,7 @@ type deleteStoreCommand struct {
 }
 
 func (c *deleteStoreCommand) Run(ctx context.Context, admin *adminCommand) error {
+	var result node.DeletionResult
 	if !c.Yes {
 		client, err := admin.Client.newHedgingClient()
 		if err != nil {
@@ -23,14 +25,21 @@ func (c *deleteStoreCommand) Run(ctx context.Context, admin *adminCommand) error
 		}
 		head, err := client.ReadHead(ctx, c.Store)
 		if err == nil {
-			return fmt.Errorf("store %q has %d events; pass --yes to delete them and block the ID for good", c.Store, head.Seq)
+			return fmt.Errorf("store %q has %d events; pass --yes to delete them and block the ID", c.Store, head.Seq)
 		}
 		if !apiwire.HasCode(err, wire.CodeStoreDeleted) {
 			return err
 		}
-	} else if err := admin.Client.callAdmin(ctx, http.MethodPost, "delete-store", node.StoreDeletion{StoreID: c.Store}, new(node.StoreDeletion)); err != nil {
+	} else if err := admin.Client.callAdmin(ctx, http.MethodPost, "delete-store", node.StoreDeletion{StoreID: c.Store}, &result); err != nil {
 		return err
 	}
-	_, err := fmt.Printf("Store %q is deleted.\n", c.Store)
+	text := fmt.Sprintf("Store %q is deleted.\n", c.Store)
+	if result.ArchiveGraceSeconds > 0 {
+		text += fmt.Sprintf("The archive keeps it for %v; see lineal restore --store.\n", time.Duration(result.ArchiveGraceSeconds*float64(time.Second)))
+	}
+	if result.ArchiveError != "" {
+		text += fmt.Sprintf("It may lack the latest events, because %s.\n", result.ArchiveError)
+	}
+	_, err := fmt.Print(text)
 	return err
 }

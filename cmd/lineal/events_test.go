@@ -31,6 +31,8 @@ type clientFixture struct {
 	*testcluster.Cluster
 	t         *testing.T
 	directory string
+	// variables extends the environment of commands.
+	variables []string
 }
 
 func startClientFixture(t *testing.T, configure func(*node.Config)) *clientFixture {
@@ -44,6 +46,7 @@ func (f *clientFixture) newCommand(arguments ...string) *exec.Cmd {
 	require.NoError(f.t, err)
 	command := exec.CommandContext(f.t.Context(), executable, arguments...)
 	command.Dir, command.Env = f.directory, []string{runsMainVariable + "=1", "LINEAL_URL=" + f.URL(0), "HOME=" + f.directory, "GORACE=atexit_sleep_ms=0"}
+	command.Env = append(command.Env, f.variables...)
 	return command
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -15,22 +17,29 @@ var errAlreadyRestored = errors.New("the cluster was created from this backup ea
 
 // sourceFlags is embedded by init and dev.
 type sourceFlags struct {
-	From    *string      `env:"-" type:"path" placeholder:"SOURCE" help:"Start from the backup in this directory. The cluster serves no client until it is restored. Running the command again resumes it."`
-	Restore restoreFlags `embed:"" group:"With --from"`
+	From     *string      `env:"-" type:"source" placeholder:"SOURCE" help:"Start from the backup in this directory, or the archive with this URL, which is only read. The cluster serves no client until it is restored. Running the command again resumes it."`
+	TakeOver bool         `env:"-" group:"With --from" help:"Continue the archive, which its former cluster can then no longer write. The nodes need the same --archive and --partition-count."`
+	Restore  restoreFlags `embed:"" group:"With --from"`
 }
 
 // verifySource precedes the creation of the cluster, which cannot be undone. job is nil without --from.
 func (f *sourceFlags) verifySource(ctx context.Context) (job *restoreJob, request startup.InitRequest, err error) {
 	if f.From == nil {
-		if f.Restore.DeletedStores != "" {
-			err = errors.New("--deleted-stores needs --from")
+		if f.Restore.DeletedStores != "" || f.Restore.AllowPartial || f.TakeOver {
+			err = errors.New("each of --deleted-stores, --allow-partial and --take-over needs --from")
 		}
 		return nil, request, err
 	}
-	if job, err = f.Restore.newJob(*f.From); err == nil {
-		request.BackupID, err = job.manifest.ID, job.verifyBackup(ctx)
+	if job, err = f.Restore.newJob(ctx, *f.From); err != nil {
+		return nil, request, err
 	}
-	return job, request, err
+	if job.takesOver, request.BackupID = f.TakeOver, job.source.ID; job.takesOver {
+		err = archive.CheckTakeover(job.source.Bucket, job.source.Description, job.source.PartitionCount)
+	}
+	if err == nil {
+		err = job.verifySource(ctx)
+	}
+	return job, request, cmp.Or(err, job.checkInventory())
 }
 
 // fillNewCluster restores the backup for which the cluster was created, and then admits clients.
@@ -42,8 +51,12 @@ func (j *restoreJob) fillNewCluster(ctx context.Context, flags *clientFlags) err
 		return errAlreadyRestored
 	}
 	client, err := flags.newClient()
+	if err == nil && j.takesOver {
+		// This comes first, so that the former cluster uploads nothing that the restore misses.
+		err = takeOverArchive(ctx, flags, j.source.Bucket)
+	}
 	if err == nil {
-		err = j.restoreBackup(ctx, client)
+		err = j.restoreSource(ctx, client)
 	}
 	if err != nil {
 		return err

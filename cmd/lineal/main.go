@@ -22,7 +22,8 @@ type commandLine struct {
 	Export  exportCommand  `cmd:"" help:"Write the events of a store as JSON Lines."`
 	Import  importCommand  `cmd:"" help:"Load JSON Lines into a store in bulk. Running it again resumes it."`
 	Backup  backupCommand  `cmd:"" help:"Copy all stores of a running cluster into a directory."`
-	Restore restoreCommand `cmd:"" help:"Add a backup to a running cluster. Running it again resumes it."`
+	Restore restoreCommand `cmd:"" help:"Add a backup, an archive or one of their stores to a running cluster. Running it again resumes it."`
+	Verify  verifyCommand  `cmd:"" help:"Check every object of a backup or an archive, without a cluster."`
 	Token   tokenCommand   `cmd:"" help:"Mint a token for development."`
 	Status  statusCommand  `cmd:"" help:"Show the state of the cluster or of one store."`
 	Admin   adminCommand   `cmd:"" help:"Change the cluster."`
@@ -37,6 +38,7 @@ func newParser(ctx context.Context) *kong.Kong {
 		kong.ShortUsageOnError(),
 		kong.OptionFunc(useDecimalIntegers),
 		kong.NamedMapper("path", kong.MapperFunc(decodeLocalPath)),
+		kong.NamedMapper("source", kong.MapperFunc(decodeSource)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.PostBuild(hideExperimentalFlags),
 		kong.BindTo(ctx, (*context.Context)(nil)),

@@ -141,6 +141,7 @@ func TestReleasedBackupRestores(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			f := newClusterFixture(t, t.TempDir(), testcluster.Options{})
 			f.extractReleasedData(release)
+			assert.Contains(t, f.mustRun("", "restore", "backup", "--store=imported"), "Restored 1000 events")
 			f.mustRun("", "restore", "backup")
 			f.checkReleasedData(f.URL(0))
 			if release != firstRelease {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,31 +14,42 @@ import (
 	"github.com/wistera/lineal/internal/base/textfile"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/objectstore"
 )
 
 const maxUnmatchedExampleCount = 5
 
 type restoreCommand struct {
-	Directory string       `arg:"" type:"path" help:"Directory that lineal backup wrote."`
-	DryRun    bool         `env:"-" help:"Only verify the backup. This needs no cluster."`
-	Restore   restoreFlags `embed:""`
-	Client    clientFlags  `embed:""`
+	Source  string       `arg:"" type:"source" help:"Directory that lineal backup wrote, or the URL of an archive."`
+	DryRun  bool         `env:"-" help:"Only verify the source. This needs no cluster."`
+	Store   storeFlags   `embed:"" group:"One store"`
+	Restore restoreFlags `embed:""`
+	Client  clientFlags  `embed:""`
+}
+
+type verifyCommand struct {
+	Source   string        `arg:"" type:"source" help:"Directory that lineal backup wrote, or the URL of an archive."`
+	Transfer transferFlags `embed:""`
 }
 
 // restoreFlags is embedded by restore, init and dev.
 type restoreFlags struct {
 	DeletedStores string        `env:"-" type:"path" placeholder:"FILE" help:"File with the IDs of the stores that were deleted after the backup, one on each line. They stay deleted."`
+	AllowPartial  bool          `env:"-" help:"Restore what is readable, although objects are missing or damaged. Stores may then end early, or be absent."`
 	Transfer      transferFlags `embed:""`
 }
 
-// restoreJob loads one backup into a cluster.
+// restoreJob loads one backup or archive into a cluster.
 type restoreJob struct {
 	transferFlags
-	directory       string
-	manifest        *backup.Manifest
-	deletedStoreIDs []string
+	location                 string
+	source                   *backup.Source
+	allowsPartial, takesOver bool
+	inventory                backup.Inventory
+	deletedStoreIDs          []string
 	// unmatchedStoreIDs holds those of deletedStoreIDs that the backup lacks.
 	unmatchedStoreIDs []string
 	startTime         time.Time
@@ -44,54 +57,82 @@ type restoreJob struct {
 
 type restoreResult struct {
 	transferResult
+	Inventory backup.Inventory `json:"verification"`
 	*backup.Report
 	UnmatchedStoreIDs []string `json:"unmatched_store_ids,omitempty"`
 }
 
 // Help extends the output of --help.
 func (*restoreCommand) Help() string {
-	return "Nothing that the cluster already has is replaced, and it keeps serving clients. To start a new cluster from a backup, use lineal init --from."
+	return "Nothing that the cluster already has is replaced, and it keeps serving clients. The source is only read. To start a new cluster from it, use lineal init --from."
+}
+
+func (c *verifyCommand) Run(ctx context.Context) error {
+	return (&restoreCommand{Source: c.Source, DryRun: true, Restore: restoreFlags{Transfer: c.Transfer}}).Run(ctx)
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	job, err := c.Restore.newJob(c.Directory)
+	request, err := c.Store.buildRequest(c.Restore)
 	if err != nil {
 		return err
 	}
-	client, err := c.Client.newClient()
-	if err == nil && !c.DryRun {
-		// A wrong address or token should not cost a pass over the files.
-		err = client.CallJSON(ctx, http.MethodGet, backupwire.SourcePath, nil, nil)
-	}
-	if err == nil {
-		err = job.verifyBackup(ctx)
-	}
+	job, err := c.Restore.newJob(ctx, c.Source)
 	if err != nil {
-		return fmt.Errorf("%w (nothing was restored)", err)
+		return err
 	}
-	if c.DryRun {
-		return job.printReport(nil)
+	var client *apiclient.Client
+	if !c.DryRun {
+		if client, err = c.Client.newClient(); err == nil {
+			// A wrong address or token should not cost a pass over the source.
+			err = client.CallJSON(ctx, http.MethodGet, backupwire.SourcePath, nil, nil)
+		}
+		if err != nil {
+			return fmt.Errorf("%w (nothing was restored)", err)
+		}
 	}
-	return job.restoreBackup(ctx, client)
+	if request != nil {
+		return job.restoreStore(ctx, client, *request)
+	}
+	if err := job.verifySource(ctx); err != nil {
+		return err
+	} else if c.DryRun {
+		return cmp.Or(job.printReport(nil), job.inventory.Check())
+	} else if err := job.checkInventory(); err != nil {
+		return err
+	}
+	return job.restoreSource(ctx, client)
 }
 
-func (f *restoreFlags) newJob(directory string) (job *restoreJob, err error) {
-	job = &restoreJob{transferFlags: f.Transfer, directory: directory, startTime: time.Now()}
-	if job.manifest, err = backup.ReadManifest(directory); err == nil {
+func openBucket(location string) (objectstore.Bucket, error) {
+	if urlPattern.MatchString(location) {
+		return objectstore.Open(location)
+	} else if location == "" {
+		return nil, errors.New("an empty path is not a complete backup or an archive")
+	}
+	return objectstore.OpenDirectory(location), nil
+}
+
+func (f *restoreFlags) newJob(ctx context.Context, location string) (*restoreJob, error) {
+	job := &restoreJob{transferFlags: f.Transfer, location: location, allowsPartial: f.AllowPartial, startTime: time.Now()}
+	bucket, err := openBucket(location)
+	if err == nil {
+		job.source, err = backup.OpenSource(ctx, bucket)
+	}
+	if err == nil {
 		job.deletedStoreIDs, err = readStoreIDs(f.DeletedStores)
 	}
 	return job, err
 }
 
-func (j *restoreJob) verifyBackup(ctx context.Context) error {
-	return j.runPhase("Verifying", j.manifest.EventCount, func(options backup.Options) error {
+func (j *restoreJob) verifySource(ctx context.Context) error {
+	return j.runPhase("Verifying", j.source.EventCount, func(options backup.Options) (err error) {
 		isMatched := make([]atomic.Bool, len(j.deletedStoreIDs))
 		options.ObserveStore = func(storeID string) {
 			if index, isListed := slices.BinarySearch(j.deletedStoreIDs, storeID); isListed {
 				isMatched[index].Store(true)
 			}
 		}
-		err := backup.Verify(ctx, j.directory, j.manifest, options)
+		j.inventory, err = backup.Verify(ctx, j.source, options)
 		for index, storeID := range j.deletedStoreIDs {
 			if !isMatched[index].Load() {
 				j.unmatchedStoreIDs = append(j.unmatchedStoreIDs, storeID)
@@ -101,13 +142,20 @@ func (j *restoreJob) verifyBackup(ctx context.Context) error {
 	})
 }
 
-func (j *restoreJob) restoreBackup(ctx context.Context, client *apiclient.Client) error {
+func (j *restoreJob) checkInventory() error {
+	if err := j.inventory.Check(); err != nil && !j.allowsPartial {
+		return fmt.Errorf("nothing was restored, and --allow-partial would restore what is readable; %w", err)
+	}
+	return nil
+}
+
+func (j *restoreJob) restoreSource(ctx context.Context, client *apiclient.Client) error {
 	if err := backup.MarkDeleted(ctx, client, j.deletedStoreIDs); err != nil {
 		return err
 	}
 	var report backup.Report
-	err := j.runPhase("Restoring", j.manifest.EventCount, func(options backup.Options) (err error) {
-		report, err = backup.Restore(ctx, client, j.directory, j.manifest, options)
+	err := j.runPhase("Restoring", j.inventory.EventCount, func(options backup.Options) (err error) {
+		report, err = backup.Restore(ctx, client, j.source, j.allowsPartial, options)
 		return err
 	})
 	if err != nil {
@@ -121,15 +169,44 @@ func (j *restoreJob) restoreBackup(ctx context.Context, client *apiclient.Client
 
 // printReport takes nil for a dry run.
 func (j *restoreJob) printReport(report *backup.Report) error {
-	text := fmt.Sprintf("The backup of %s is intact: %s.\n", j.manifest.StartTime.Format(time.RFC3339), formatTotals(j.manifest.Totals))
+	text := j.describeSource()
 	if count := len(j.unmatchedStoreIDs); count > 0 {
 		text += fmt.Sprintf("The backup lacks %d of the %d stores in --deleted-stores, such as %q. Unless they were created after it, those lines are wrong and exclude no store.\n",
 			count, len(j.deletedStoreIDs), j.unmatchedStoreIDs[:min(count, maxUnmatchedExampleCount)])
 	}
 	if report != nil {
-		text += formatReport(*report, j.manifest.Totals, time.Since(j.startTime))
+		for _, problem := range j.inventory.Problems {
+			text += fmt.Sprintf("Left out: %s.\n", problem)
+		}
+		text += formatReport(*report, j.inventory.Totals, time.Since(j.startTime))
 	}
-	return j.printResult(restoreResult{transferResult{j.directory, report == nil, j.manifest.Summary}, report, j.unmatchedStoreIDs}, text)
+	summary := j.source.Summary
+	summary.Totals = j.inventory.Totals
+	return j.printResult(restoreResult{transferResult{j.location, report == nil, summary}, j.inventory, report, j.unmatchedStoreIDs}, text)
+}
+
+func (j *restoreJob) describeSource() string {
+	inventory, state := &j.inventory, "is intact"
+	if inventory.ProblemCount > 0 {
+		state = "is NOT intact. Readable"
+	}
+	if j.source.IsBackup() {
+		return fmt.Sprintf("The backup of %s %s: %s.\n", j.source.StartTime.Format(time.RFC3339), state, formatTotals(inventory.Totals))
+	}
+	text := fmt.Sprintf("The archive of cluster %s %s: %s.\n", j.source.ClusterID, state, formatTotals(inventory.Totals))
+	if !inventory.LastUploadTime.IsZero() {
+		text += fmt.Sprintf("Its latest upload is from %s.\n", inventory.LastUploadTime.Format(time.RFC3339))
+	}
+	if count := inventory.BehindPartitionCount; count > 0 {
+		text += fmt.Sprintf("The uploads of %d partitions are behind, and may lack changes since %s.\n", count, inventory.BehindTime.Format(time.RFC3339))
+	}
+	if count := inventory.RetainedStoreCount; count > 0 {
+		text += fmt.Sprintf("%d deleted stores can still be restored with --store.\n", count)
+	}
+	if count := inventory.ForkedStoreCount; count > 0 {
+		text += fmt.Sprintf("%d stores have earlier timelines, such as %q; see --timeline.\n", count, inventory.ForkedStoreIDs[:min(count, maxUnmatchedExampleCount)])
+	}
+	return text
 }
 
 // readStoreIDs returns the sorted lines of the file at path, which may be empty.
@@ -152,7 +229,7 @@ func readStoreIDs(path string) (storeIDs []string, _ error) {
 	return slices.Compact(slices.Sorted(slices.Values(storeIDs))), err
 }
 
-func formatReport(report backup.Report, totals backup.Totals, duration time.Duration) string {
+func formatReport(report backup.Report, totals archive.Totals, duration time.Duration) string {
 	var text strings.Builder
 	for _, storeID := range report.SkippedStoreIDs {
 		fmt.Fprintf(&text, "Store %q is deleted in the cluster, and stays deleted.\n", storeID)

@@ -15,7 +15,7 @@ import (
 func TestURLIsNotTakenForADirectory(t *testing.T) {
 	f := startClientFixture(t, nil)
 	for _, arguments := range [][]string{
-		{"backup", "s3://bucket/x"}, {"backup", "s3:/bucket/x"}, {"backup", " s3://bucket/x"}, {"restore", "file:///backup"},
+		{"backup", "s3://bucket/x"}, {"backup", "s3:/bucket/x"}, {"backup", " s3://bucket/x"},
 		{"serve", "--data-dir=gs://bucket"}, {"export", "crew", "-o", "s3://bucket/x"},
 	} {
 		f.requireFailure("is a URL, expected a local path", "", arguments...)

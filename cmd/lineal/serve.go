@@ -35,6 +35,7 @@ type serveCommand struct {
 
 	Cluster  clusterFlags  `embed:"" group:"Cluster"`
 	Security securityFlags `embed:"" group:"Security"`
+	Archive  archiveFlags  `embed:"" group:"Archive"`
 
 	MaxConnections  int     `group:"Limits" placeholder:"COUNT" help:"Most connected devices and HTTP readers (default and maximum: from --memory-budget and the limit on open files)."`
 	ClientEventRate float64 `group:"Limits" default:"10000" help:"Most events per second that this node accepts from one client."`
@@ -153,6 +154,9 @@ func (c *serveCommand) buildConfig() (config node.Config, err error) {
 	}
 	config.Sequencer.Policy = c.ContentionPolicy
 	if err := c.Cluster.applyTo(&config); err != nil {
+		return config, err
+	}
+	if config.Archive, err = c.Archive.buildConfig(); err != nil {
 		return config, err
 	}
 	if config.Auth, err = security.Auth.loadAuthConfig(); err != nil {

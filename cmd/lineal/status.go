@@ -76,6 +76,7 @@ func printClusterStatus(output io.Writer, status *node.ClusterStatus) {
 	for _, store := range status.BusiestStores {
 		fmt.Fprintf(output, "%s\t%.1f\t%d\t%d\n", store.StoreID, store.EventsPerSecond, store.HeadSeq, store.QueueDepth)
 	}
+	printArchiveStatus(output, status.Nodes)
 	if status.CutPartitionCount > 0 {
 		fmt.Fprintf(output, "\nSince a restore or an accepted loss, %d partitions need cursors for later positions; see lineal admin trust-sequence-numbers --help\n", status.CutPartitionCount)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/release"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/backup"
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/peer"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -26,6 +26,6 @@ snapshot format: %d
 peer protocol: %d
 device protocol: %s
 `, release.Version, release.GetCommit(), runtime.Version(), runtime.GOOS, runtime.GOARCH,
-		storage.FormatVersion, backup.FormatVersion, eventlog.CursorFormatVersion, viewsnapshot.FormatVersion, peer.ProtocolVersion, wire.Subprotocol)
+		storage.FormatVersion, archive.FormatVersion, eventlog.CursorFormatVersion, viewsnapshot.FormatVersion, peer.ProtocolVersion, wire.Subprotocol)
 	return err
 }

@@ -35,7 +35,7 @@ type ApplyRequest struct {
 // Status is the result of one commit or deletion. Except for StatusPostponed, it is the same on every replica.
 type Status int
 
-// Only StatusCommitted and StatusDeleted change a store.
+// Only StatusCommitted, StatusDeleted and StatusRevived change a store.
 const (
 	StatusCommitted Status = iota
 	// StatusDeleted is the result of a deletion, also of a repeated one.
@@ -52,10 +52,12 @@ const (
 	StatusPostponed
 	// StatusValuesStored is the result of Command.Values. It has no store.
 	StatusValuesStored
+	// StatusRevived is the result of a revival, also of a store that is not deleted.
+	StatusRevived
 )
 
 func (s Status) String() string {
-	return [...]string{"committed", "deleted", "refused: store deleted", "head mismatch", "term mismatch", "invalid", "postponed: store damaged", "values stored"}[s]
+	return [...]string{"committed", "deleted", "refused: store deleted", "head mismatch", "term mismatch", "invalid", "postponed: store damaged", "values stored", "revived"}[s]
 }
 
 // ApplyResult is the result of one commit or deletion.
@@ -89,6 +91,9 @@ func (db *DB) Apply(requests []ApplyRequest) ([]ApplyResult, error) {
 	}
 	results := make([]ApplyResult, len(application.operations))
 	for index := range application.operations {
+		if application.operations[index].result.Status == StatusRevived {
+			application.reviveStore(application.operations[index:])
+		}
 		results[index] = application.applyOperation(&application.operations[index])
 	}
 	for index := range requests {
@@ -189,7 +194,7 @@ func (a *application) prepareCommand(request *ApplyRequest, space space, entry E
 				request.Missing = append(request.Missing, MissingState{storeID, slices.Clone(events)})
 			} else if current.damage = a.loadOperation(&current); current.damage != nil {
 				// A deletion needs nothing of its store.
-				if !errors.Is(current.damage, eventlog.ErrCorrupt) || status == StatusCommitted && !request.MayPostpone {
+				if !errors.Is(current.damage, eventlog.ErrCorrupt) || (status == StatusCommitted || status == StatusRevived) && !request.MayPostpone {
 					return fmt.Errorf("store %q: %w", storeID, current.damage)
 				}
 			}
@@ -204,6 +209,11 @@ func (a *application) prepareCommand(request *ApplyRequest, space space, entry E
 	}
 	for _, storeID := range command.DeletedStores {
 		if err := prepare(storeID, nil, StatusDeleted); err != nil {
+			return err
+		}
+	}
+	for _, storeID := range command.RevivedStores {
+		if err := prepare(storeID, nil, StatusRevived); err != nil {
 			return err
 		}
 	}
@@ -224,6 +234,7 @@ func (a *application) storeValues(group uint64, command *Command) {
 	}
 	_ = writeGroupState(a.batch, space, nil, command.Values) // Only a membership can fail.
 	a.dueGroups = append(a.dueGroups, group)
+	a.db.trackers[group].recordValues()
 }
 
 func (a *application) loadOperation(current *operation) error {
@@ -279,6 +290,7 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 		}
 		a.deleteStore(store)
 		markErasure(a.batch, result.Group, store.id, result.Entry.Index)
+		a.db.trackers[result.Group].recordChange(store, nil)
 	case result.Status != StatusCommitted:
 	case store.isLoaded && store.head.IsDeleted:
 		result.Status = StatusRefusedDeleted
@@ -289,6 +301,7 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 		result.Status = StatusHeadMismatch
 	case current.eventStart < current.eventEnd:
 		a.applyCommit(store, current.commit, a.events[current.eventStart:current.eventEnd])
+		a.db.trackers[result.Group].recordChange(store, current.commit.Tombstones)
 	}
 	result.Head, result.QuotaSize, result.CommitTimeMs = store.head.Cursor, store.head.QuotaSize(), store.head.CommitTimeMs
 	if result.QuotaSize != previousSize {

@@ -15,6 +15,7 @@ const (
 	operationDeleteStore = 2
 	operationClearValues = 3
 	operationSetValue    = 4
+	operationReviveStore = 5
 
 	maxCommitHeaderSize = 64
 )
@@ -30,8 +31,8 @@ type Command struct {
 	// Term is the proposer's term. The command has no effect in an entry of another term.
 	Term    uint64
 	Commits []StoreCommit
-	// DeletedStores lists the stores to delete for ever, after Commits.
-	DeletedStores []string
+	// DeletedStores lists the stores to delete, after Commits. Then those of RevivedStores that are deleted become empty stores.
+	DeletedStores, RevivedStores []string
 	// Values are stored in order, after all earlier ones are deleted if ClearsValues. They have one result together.
 	Values       []Value
 	ClearsValues bool
@@ -45,7 +46,7 @@ func EncodeCommand(command Command) []byte {
 		size += maxCommitHeaderSize + len(command.Commits[index].StoreID) + len(block.Data) + len(block.Metadata)
 	}
 	data := appendUints(make([]byte, 0, size), commandVersion, command.Term,
-		uint64(len(command.Commits)+len(command.DeletedStores)+len(command.Values))+encodeFlags(command.ClearsValues))
+		uint64(len(command.Commits)+len(command.DeletedStores)+len(command.RevivedStores)+len(command.Values))+encodeFlags(command.ClearsValues))
 	for index := range command.Commits {
 		storeID, commit := command.Commits[index].StoreID, &command.Commits[index].Commit
 		data = appendBytes(appendUints(data, operationCommit), storeID)
@@ -57,6 +58,9 @@ func EncodeCommand(command Command) []byte {
 	}
 	for _, storeID := range command.DeletedStores {
 		data = appendBytes(appendUints(data, operationDeleteStore), storeID)
+	}
+	for _, storeID := range command.RevivedStores {
+		data = appendBytes(appendUints(data, operationReviveStore), storeID)
 	}
 	if command.ClearsValues {
 		data = appendBytes(appendUints(data, operationClearValues), "")
@@ -89,6 +93,8 @@ func DecodeCommand(data []byte) (Command, error) {
 			command.Commits = append(command.Commits, StoreCommit{name, commit})
 		case operationDeleteStore:
 			command.DeletedStores = append(command.DeletedStores, name)
+		case operationReviveStore:
+			command.RevivedStores = append(command.RevivedStores, name)
 		case operationClearValues:
 			command.ClearsValues = true
 		case operationSetValue:

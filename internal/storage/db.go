@@ -100,13 +100,16 @@ type DB struct {
 	logBounds map[uint64]logBounds
 
 	// stateMutex serializes changes to the state machines.
-	stateMutex  sync.Mutex
-	installers  map[uint64]*Installer
-	buffers     map[uint64]*groupBuffer
-	usages      map[uint64]*usageCounter
-	bufferSize  int
-	joinedData  []byte
-	application application
+	stateMutex sync.Mutex
+	installers map[uint64]*Installer
+	buffers    map[uint64]*groupBuffer
+	usages     map[uint64]*usageCounter
+	trackers   map[uint64]*ChangeTracker
+	// trackedKeySize is the size of the tombstones in trackers.
+	trackedKeySize int
+	bufferSize     int
+	joinedData     []byte
+	application    application
 
 	// generationMutex guards the following fields, and is held while a state machine is replaced.
 	// Writers also hold stateMutex. No disk read holds it, because Raft's writes would wait for that.
@@ -168,6 +171,7 @@ func newDB(engine kv.Engine, options Options) *DB {
 		installers:        map[uint64]*Installer{},
 		buffers:           map[uint64]*groupBuffer{},
 		usages:            map[uint64]*usageCounter{},
+		trackers:          map[uint64]*ChangeTracker{},
 		generations:       map[uint64]uint32{},
 		replacementCounts: map[uint64]uint64{},
 		checkpointIndexes: map[uint64]uint64{},

@@ -78,14 +78,25 @@ func (h *History) addValue(value Value) error {
 
 // ReadHistory returns the applied History of a partition. Its Key is zero if no leader has stored one.
 func (db *DB) ReadHistory(group uint64) (History, error) {
-	return readState(db, group, func(reader stateReader) (History, error) {
-		history := History{CutSeqs: map[string]uint64{}}
-		values, err := reader.readValues()
-		for index := 0; index < len(values) && err == nil; index++ {
-			err = history.addValue(values[index])
-		}
-		return history, err
-	})
+	return readState(db, group, stateReader.readHistory)
+}
+
+func (r stateReader) readHistory() (History, error) {
+	history := History{CutSeqs: map[string]uint64{}}
+	values, err := r.readValues()
+	for index := 0; index < len(values) && err == nil; index++ {
+		err = history.addValue(values[index])
+	}
+	return history, err
+}
+
+func (r stateReader) readEpoch() (Epoch, error) {
+	var history History
+	data, err := readValue(r, append(r.space.buildKey(tableValue), epochValueKey...))
+	if data != nil {
+		err = history.addValue(Value{epochValueKey, data})
+	}
+	return history.Epoch, err
 }
 
 // FindCut is History.FindCut in the view.

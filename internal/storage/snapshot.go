@@ -195,12 +195,17 @@ func (s *Snapshot) ScanTombstones(storeID string, visit func(eventlog.EventKey) 
 // or not, that follow after. It returns the next call's after, or nil at the end. It skips
 // the tombstones that this replica has applied since Head.TombstoneCount was tombstoneCount.
 func (s *Snapshot) ScanTombstonesAfter(storeID string, tombstoneCount uint64, after eventlog.EventKey, maxKeyCount int, visit func(eventlog.EventKey) error) (last *eventlog.EventKey, err error) {
+	return s.scanTombstoneRange(storeID, 0, tombstoneCount, after, maxKeyCount, visit)
+}
+
+// scanTombstoneRange also skips the tombstones from before Head.TombstoneCount exceeded afterCount, unless that is 0.
+func (s *Snapshot) scanTombstoneRange(storeID string, afterCount, tombstoneCount uint64, after eventlog.EventKey, maxKeyCount int, visit func(eventlog.EventKey) error) (last *eventlog.EventKey, err error) {
 	space := s.reader.space
 	start, end := prefixEnd(space.buildKey(tableOutcome, storeID, after.ClientID, after.ID)), prefixEnd(space.buildKey(tableOutcome, storeID))
 	err = scanValues(s.view, start, end, func(key, value []byte) (bool, error) {
 		maxKeyCount--
 		storedCount, isTombstone := decodeTombstone(value)
-		isIncluded, isLast := isTombstone && storedCount <= tombstoneCount, maxKeyCount <= 0
+		isIncluded, isLast := isTombstone && storedCount <= tombstoneCount && (afterCount == 0 || storedCount > afterCount), maxKeyCount <= 0
 		if !isIncluded && !isLast {
 			return true, nil
 		}

@@ -21,7 +21,7 @@ type Value struct {
 // Head is the replicated summary of a store.
 type Head struct {
 	eventlog.Cursor
-	// IsDeleted is permanent. A deleted store has no events.
+	// A deleted store has no events, and refuses commits until it is revived.
 	IsDeleted bool
 	// TombstoneCount counts the writes of tombstones; see eventlog.TombstoneTally.
 	TombstoneCount uint64

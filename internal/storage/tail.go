@@ -160,17 +160,10 @@ func (db *DB) mergeSegments(segments []segment, isSealed bool) (merged segment, 
 
 // joinSegments returns one uncompressed block, in the memory of buffer if that is large enough.
 func joinSegments(buffer []byte, segments []segment) (eventlog.Block, error) {
-	records := buffer[:0]
-	var metadata eventlog.MetadataBuilder
-	for index := range segments {
-		plain, err := segments[index].DecompressInto(records[len(records):])
-		if err != nil {
-			return eventlog.Block{}, err
+	return eventlog.JoinBlocks(buffer, func(yield func(eventlog.Block) bool) {
+		for index := 0; index < len(segments) && yield(segments[index].Block); index++ {
 		}
-		records = append(records, plain.Data...)
-		metadata.Add(plain.Metadata, plain.EventCount())
-	}
-	return eventlog.Block{Start: segments[0].Start, End: segments[len(segments)-1].End, Data: records, PlainSize: len(records), Metadata: metadata.Build()}, nil
+	})
 }
 
 // replaceSegments writes merged, and deletes the segments of the engine that it covers. It requires s.mutex.

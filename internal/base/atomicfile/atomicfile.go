@@ -3,6 +3,7 @@ package atomicfile
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -36,4 +37,12 @@ func SyncDirectory(path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// SyncParent makes the entry of the directory at path durable, unless the parent is unreadable, as another user's may be.
+func SyncParent(path string) error {
+	if err := SyncDirectory(filepath.Join(path, "..")); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
 }

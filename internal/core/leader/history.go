@@ -178,6 +178,11 @@ func (l *Leader) changeHistory(now time.Time, added *request, change *peerwire.H
 			l.startEpoch(now, owner, storage.CutAtHead)
 		}
 		open = l.lowerCut(now, owner, added.storeID, change.GetSeq())
+	case peerwire.HistoryChange_KIND_REVIVE_STORE:
+		// One entry has both, so that no store shrinks within an epoch, and no old position proves a loss.
+		open = l.startEpoch(now, owner, storage.CutAtHead)
+		open.command.RevivedStores = append(open.command.RevivedStores, added.storeID)
+		open.resultCount++
 	case peerwire.HistoryChange_KIND_LIFT_CUTS:
 		history.CutMode = storage.CutNone
 	default:

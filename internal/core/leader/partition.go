@@ -277,6 +277,8 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 			target.head, target.size = result.Head, result.QuotaSize
 			l.markStoreDirty(target)
 		}
+	case storage.StatusRevived:
+		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
 	case storage.StatusDeleted, storage.StatusRefusedDeleted:
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, IsDeleted: true})
 		l.closeDeletedStore(owner, result.StoreID)

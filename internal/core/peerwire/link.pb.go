@@ -41,17 +41,20 @@ const (
 	// Also cuts the request's store at seq or before.
 	HistoryChange_KIND_CUT_STORE HistoryChange_Kind = 4
 	HistoryChange_KIND_LIFT_CUTS HistoryChange_Kind = 5
+	// Cuts the partition, and turns the request's store into an empty one if it is deleted.
+	HistoryChange_KIND_REVIVE_STORE HistoryChange_Kind = 150
 )
 
 // Enum value maps for HistoryChange_Kind.
 var (
 	HistoryChange_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_REPORT_LOSS",
-		2: "KIND_ACCEPT_LOSS",
-		3: "KIND_CUT_PARTITION",
-		4: "KIND_CUT_STORE",
-		5: "KIND_LIFT_CUTS",
+		0:   "KIND_UNSPECIFIED",
+		1:   "KIND_REPORT_LOSS",
+		2:   "KIND_ACCEPT_LOSS",
+		3:   "KIND_CUT_PARTITION",
+		4:   "KIND_CUT_STORE",
+		5:   "KIND_LIFT_CUTS",
+		150: "KIND_REVIVE_STORE",
 	}
 	HistoryChange_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -60,6 +63,7 @@ var (
 		"KIND_CUT_PARTITION": 3,
 		"KIND_CUT_STORE":     4,
 		"KIND_LIFT_CUTS":     5,
+		"KIND_REVIVE_STORE":  150,
 	}
 )
 
@@ -1657,18 +1661,19 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	" \x01(\x04H\x01R\tpartition\x88\x01\x01B\x06\n" +
 	"\x04bodyB\f\n" +
 	"\n" +
-	"_partition\"\x81\x02\n" +
+	"_partition\"\x99\x02\n" +
 	"\rHistoryChange\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".lineal.peer.v1.HistoryChange.KindR\x04kind\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
-	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\x88\x01\n" +
+	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\xa0\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10KIND_REPORT_LOSS\x10\x01\x12\x14\n" +
 	"\x10KIND_ACCEPT_LOSS\x10\x02\x12\x16\n" +
 	"\x12KIND_CUT_PARTITION\x10\x03\x12\x12\n" +
 	"\x0eKIND_CUT_STORE\x10\x04\x12\x12\n" +
-	"\x0eKIND_LIFT_CUTS\x10\x05\"\xbe\x02\n" +
+	"\x0eKIND_LIFT_CUTS\x10\x05\x12\x16\n" +
+	"\x11KIND_REVIVE_STORE\x10\x96\x01\"\xbe\x02\n" +
 	"\bResponse\x12(\n" +
 	"\x10is_store_deleted\x18\x01 \x01(\bR\x0eisStoreDeleted\x12A\n" +
 	"\rappend_result\x18\x02 \x01(\v2\x1c.lineal.peer.v1.AppendResultR\fappendResult\x12\x19\n" +

@@ -208,8 +208,11 @@ func (m *Map) chooseInitialReplicas(groupIndex int, nodes []Node, replicaCounts 
 func (m *Map) PartitionCount() int { return len(m.groups) - 1 }
 
 // FindPartition returns the partition, and so the Raft group, of a store.
-func (m *Map) FindPartition(storeID string) uint64 {
-	return xxh3.HashString(storeID) % uint64(m.PartitionCount())
+func (m *Map) FindPartition(storeID string) uint64 { return FindPartition(storeID, m.PartitionCount()) }
+
+// FindPartition returns the partition of a store in a cluster with partitionCount partitions.
+func FindPartition(storeID string, partitionCount int) uint64 {
+	return xxh3.HashString(storeID) % uint64(partitionCount)
 }
 
 // findGroupIndex returns the index of group in m.groups, or -1.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -21,7 +22,9 @@ import (
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup"
+	"github.com/wistera/lineal/internal/server/objectstore"
 )
 
 // The tests are sequential: with the race detector, their clusters would starve each other.
@@ -48,7 +51,7 @@ func TestRestoreIntoAnotherClusterShapeKeepsEventsTombstonesAndDeletions(t *test
 	require.NoError(t, source.Node(0).Backend.DeleteStore(t.Context(), "deleted"))
 
 	directory, manifest := source.createBackup()
-	assert.Equal(t, backup.Totals{StoreCount: 7, DeletedStoreCount: 1, EventCount: 3007, TombstoneCount: 6005, SizeBytes: manifest.SizeBytes}, manifest.Totals)
+	assert.Equal(t, archive.Totals{StoreCount: 7, DeletedStoreCount: 1, EventCount: 3007, TombstoneCount: 6005, SizeBytes: manifest.SizeBytes}, manifest.Totals)
 	for _, target := range []*fixture{startFixture(t, 1, 1), startFixture(t, 3, 13)} {
 		for range 2 {
 			report := target.restoreBackup(directory, manifest)
@@ -153,7 +156,7 @@ func TestStoreDeletedDuringABackupLeavesOnlyItsMarker(t *testing.T) {
 	source.importLargeStore("large")
 	source.interceptRequest(4, func() { assert.NoError(t, source.Node(0).Backend.DeleteStore(t.Context(), "large")) })
 	_, manifest := source.createBackup()
-	assert.Equal(t, backup.Totals{DeletedStoreCount: 1, SizeBytes: manifest.SizeBytes}, manifest.Totals)
+	assert.Equal(t, archive.Totals{DeletedStoreCount: 1, SizeBytes: manifest.SizeBytes}, manifest.Totals)
 	assert.Less(t, manifest.SizeBytes, uint64(100))
 }
 
@@ -165,7 +168,7 @@ func TestInterruptedBackupIsRefusedAndInterruptedRestoreResumes(t *testing.T) {
 	directory := t.TempDir()
 	_, err := backup.Create(ctx, source.client, directory, false, newOptions())
 	require.ErrorIs(t, err, context.Canceled)
-	_, err = backup.ReadManifest(directory)
+	_, err = backup.OpenSource(t.Context(), objectstore.OpenDirectory(directory))
 	require.ErrorContains(t, err, "is not a complete backup")
 	_, err = backup.Create(t.Context(), source.client, directory, false, newOptions())
 	require.ErrorContains(t, err, "running or interrupted backup")
@@ -178,7 +181,7 @@ func TestInterruptedBackupIsRefusedAndInterruptedRestoreResumes(t *testing.T) {
 		}
 		return request.Context().Err()
 	}
-	_, err = backup.Restore(ctx, target.client, directory, manifest, newOptions())
+	_, err = backup.Restore(ctx, target.client, manifest, false, newOptions())
 	require.ErrorIs(t, err, context.Canceled)
 	require.InDelta(t, 1500, target.readHead("large").Seq, 1499)
 	target.CutPower(0, 1, 2)
@@ -222,19 +225,26 @@ func TestRestoreNeverReplacesWhatTheClusterHas(t *testing.T) {
 func TestAnyDamageNamesItsFile(t *testing.T) {
 	source := startFixture(t, 1, 1)
 	source.appendEvents("crew", newEvent("a", 10), newTombstone("dropped"))
-	directory, manifest := source.createBackup()
+	directory, _ := source.createBackup()
+	bucket := objectstore.OpenDirectory(directory)
 	verifyBackup := func() error {
-		manifest, err := backup.ReadManifest(directory)
-		if err != nil {
-			return err
-		}
-		return backup.Verify(t.Context(), directory, manifest, newOptions())
+		_, err := verifySource(t.Context(), bucket)
+		return err
 	}
-	for _, name := range []string{manifest.Files[0].Name, backup.ManifestName} {
+	var names []string
+	for name, err := range bucket.List(t.Context(), "", "") {
+		require.NoError(t, err)
+		names = append(names, name)
+	}
+	require.Len(t, names, 3)
+	for _, name := range names {
 		path := filepath.Join(directory, name)
 		original, err := os.ReadFile(path)
 		require.NoError(t, err)
-		variants := [][]byte{append(slices.Clone(original), 'x')}
+		var variants [][]byte
+		if !strings.Contains(name, "packs") { // Nothing reads beyond the index of a pack.
+			variants = append(variants, append(slices.Clone(original), 'x'))
+		}
 		for offset := range len(original) - 1 {
 			flipped := slices.Clone(original)
 			flipped[offset] ^= 1
@@ -246,7 +256,7 @@ func TestAnyDamageNamesItsFile(t *testing.T) {
 		}
 		require.NoError(t, os.Remove(path))
 		require.ErrorContains(t, verifyBackup(), path)
-		if name == backup.ManifestName {
+		if name == archive.DescriptionKey {
 			original = append([]byte("\uFEFF"), bytes.ReplaceAll(original, []byte("\n"), []byte("\r\n"))...)
 		}
 		require.NoError(t, os.WriteFile(path, original, 0o600))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,9 +14,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/atomicfile"
 	"github.com/wistera/lineal/internal/base/filemode"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/objectstore"
 )
 
 // markerName is created exclusively, which gives the directory to one backup, and
@@ -26,36 +28,44 @@ const markerName = "INCOMPLETE"
 
 type creation struct {
 	Options
-	client    *apiclient.Client
-	window    *requestWindow
-	clusterID string
-	// directory is empty in a dry run.
-	directory string
+	client  *apiclient.Client
+	window  *requestWindow
+	summary archive.Summary
+	bucket  objectstore.Bucket
+}
+
+// discardingBucket is the target of a dry run.
+type discardingBucket struct{ objectstore.Bucket }
+
+func (discardingBucket) Put(context.Context, string, []byte) error { return nil }
+func (discardingBucket) Delete(context.Context, []string) error    { return nil }
+func (discardingBucket) Replace(context.Context, string, []byte, string) (string, error) {
+	return "", nil
 }
 
 // Create writes a backup into directory, which must be empty or absent. With
 // isDryRun it reads and verifies the same data, and writes nothing.
-func Create(ctx context.Context, client *apiclient.Client, directory string, isDryRun bool, options Options) (*Manifest, error) {
+func Create(ctx context.Context, client *apiclient.Client, directory string, isDryRun bool, options Options) (*archive.Description, error) {
 	if err := checkEmpty(directory); err != nil {
 		return nil, err
 	}
-	manifest := &Manifest{Summary: Summary{StartTime: time.Now().UTC()}}
-	if err := client.CallJSON(ctx, http.MethodGet, backupwire.SourcePath, nil, &manifest.Source); err != nil {
+	description := &archive.Description{Summary: archive.Summary{StartTime: time.Now().UTC()}}
+	if err := client.CallJSON(ctx, http.MethodGet, backupwire.SourcePath, nil, &description.Source); err != nil {
 		return nil, fmt.Errorf("identify the cluster: %w", err)
 	}
-	if manifest.PartitionCount < 1 {
-		return nil, fmt.Errorf("the cluster reports %d partitions", manifest.PartitionCount)
+	if description.PartitionCount < 1 {
+		return nil, fmt.Errorf("the cluster reports %d partitions", description.PartitionCount)
 	}
-	job := creation{Options: options, client: client, window: newRequestWindow(options.Parallelism, client.GetResponseDelay), clusterID: manifest.ClusterID}
+	job := creation{options, client, newRequestWindow(options.Parallelism, client.GetResponseDelay), description.Summary, discardingBucket{}}
 	if !isDryRun {
-		job.directory = directory
+		job.bucket = objectstore.OpenDirectory(directory)
 		if err := claimDirectory(directory); err != nil {
 			return nil, err
 		}
 	}
-	files := make([]File, manifest.PartitionCount)
-	err := options.runTasks(ctx, len(files), func(ctx context.Context, partition int) (err error) {
-		if files[partition], err = job.copyPartition(ctx, partition); err != nil {
+	totals := make([]archive.Totals, description.PartitionCount)
+	err := options.runTasks(ctx, len(totals), func(ctx context.Context, partition int) (err error) {
+		if totals[partition], err = job.copyPartition(ctx, uint64(partition)); err != nil {
 			return fmt.Errorf("back up partition %d: %w", partition, err)
 		}
 		return nil
@@ -63,17 +73,21 @@ func Create(ctx context.Context, client *apiclient.Client, directory string, isD
 	if err != nil {
 		return nil, err
 	}
-	manifest.Files = slices.DeleteFunc(files, func(file File) bool { return file.SizeBytes == 0 })
-	for _, file := range manifest.Files {
-		manifest.add(file.Totals)
+	for partition, partitionTotals := range totals {
+		if description.Add(partitionTotals); partitionTotals.SizeBytes == 0 {
+			description.EmptyPartitions = append(description.EmptyPartitions, uint64(partition))
+		}
 	}
-	if manifest.EndTime = time.Now().UTC(); isDryRun {
-		return manifest, nil
+	if description.EndTime = time.Now().UTC(); isDryRun {
+		return description, nil
 	}
-	if err := writeManifest(directory, manifest); err != nil {
-		return nil, fmt.Errorf("write the manifest: %w", err)
+	if err := atomicfile.SyncParent(directory); err != nil {
+		return nil, err
 	}
-	return manifest, os.Remove(filepath.Join(directory, markerName))
+	if err := archive.WriteDescription(ctx, job.bucket, description); err != nil {
+		return nil, err
+	}
+	return description, os.Remove(filepath.Join(directory, markerName))
 }
 
 func checkEmpty(directory string) error {
@@ -86,7 +100,7 @@ func checkEmpty(directory string) error {
 		return errors.New("the directory name is empty")
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
-	case hasEntry(ManifestName):
+	case hasEntry(archive.DescriptionKey):
 		return fmt.Errorf("%s already holds a backup; choose a new directory", directory)
 	case hasEntry(markerName):
 		return fmt.Errorf("%s holds a running or interrupted backup; delete it or choose a new directory", directory)
@@ -111,30 +125,30 @@ func claimDirectory(directory string) error {
 }
 
 // copyPartition starts again when a store is deleted while it is read, so that the
-// file holds none of its events. A store is deleted only once, so the loop ends.
+// backup holds none of its events.
 //
 // It also starts again, once, if a replica was rebuilt meanwhile and so included later
 // tombstones. A restore completes them.
-func (c *creation) copyPartition(ctx context.Context, partition int) (file File, err error) {
-	file.Name = fmt.Sprintf(fileNameFormat, partition)
-	var path string
-	if c.directory != "" {
-		path = filepath.Join(c.directory, file.Name)
-	}
+func (c *creation) copyPartition(ctx context.Context, partition uint64) (totals archive.Totals, err error) {
 	for isExact := true; ; isExact = isExact && !errors.Is(err, errLaterTombstones) {
-		writer := newFileWriter(path)
-		file.Totals, err = verifyPages(ctx, c.fetchPages(ctx, partition), chainChecker{isExact: isExact}, c.Options, writer.writePage)
-		if closeError := writer.close(); !errors.Is(err, errStoreDeleted) && !errors.Is(err, errLaterTombstones) {
-			file.SizeBytes, file.SHA256 = writer.size, hex.EncodeToString(writer.hasher.Sum(nil))
-			return file, errors.Join(err, closeError)
+		output := archive.BeginCopy(ctx, c.bucket, c.summary.ClusterID, partition, c.summary.StartTime)
+		totals, err = verifyPages(ctx, c.fetchPages(ctx, partition), chainChecker{isExact: isExact}, c.Options, output.AddPage)
+		if err == nil {
+			totals.SizeBytes, err = output.Finish()
 		}
-		c.EventCounter.Add(-file.EventCount)
+		if !errors.Is(err, errStoreDeleted) && !errors.Is(err, errLaterTombstones) {
+			return totals, err
+		}
+		if err := output.Discard(); err != nil {
+			return totals, err
+		}
+		c.EventCounter.Add(-totals.EventCount)
 	}
 }
 
-func (c *creation) fetchPages(ctx context.Context, partition int) iter.Seq2[*backupwire.Page, error] {
+func (c *creation) fetchPages(ctx context.Context, partition uint64) iter.Seq2[*backupwire.Page, error] {
 	return func(yield func(*backupwire.Page, error) bool) {
-		for request := (&backupwire.PageRequest{ClusterId: c.clusterID, Partition: uint64(partition)}); ; {
+		for request := (&backupwire.PageRequest{ClusterId: c.summary.ClusterID, Partition: partition}); ; {
 			page := &backupwire.Page{}
 			request.RequestId = rand.Text()
 			err := c.window.runRequest(func() error {

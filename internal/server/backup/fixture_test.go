@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup"
+	"github.com/wistera/lineal/internal/server/objectstore"
 )
 
 type fixture struct {
@@ -67,21 +69,29 @@ func newOptions() backup.Options {
 	return backup.Options{Parallelism: 4, EventCounter: &atomic.Uint64{}}
 }
 
-func (f *fixture) createBackup() (directory string, manifest *backup.Manifest) {
+func verifySource(ctx context.Context, bucket objectstore.Bucket) (*backup.Source, error) {
+	source, err := backup.OpenSource(ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
+	inventory, err := backup.Verify(ctx, source, newOptions())
+	return source, cmp.Or(err, inventory.Check())
+}
+
+func (f *fixture) createBackup() (directory string, manifest *backup.Source) {
 	f.t.Helper()
 	directory = filepath.Join(f.t.TempDir(), "backup")
 	created, err := backup.Create(f.t.Context(), f.client, directory, false, newOptions())
 	require.NoError(f.t, err)
-	manifest, err = backup.ReadManifest(directory)
+	manifest, err = verifySource(f.t.Context(), objectstore.OpenDirectory(directory))
 	require.NoError(f.t, err)
-	require.Equal(f.t, created.Files, manifest.Files)
-	require.NoError(f.t, backup.Verify(f.t.Context(), directory, manifest, newOptions()))
+	require.Equal(f.t, created.Totals, manifest.Totals)
 	return directory, manifest
 }
 
-func (f *fixture) restoreBackup(directory string, manifest *backup.Manifest) backup.Report {
+func (f *fixture) restoreBackup(_ string, manifest *backup.Source) backup.Report {
 	f.t.Helper()
-	report, err := backup.Restore(f.t.Context(), f.client, directory, manifest, newOptions())
+	report, err := backup.Restore(f.t.Context(), f.client, manifest, false, newOptions())
 	require.NoError(f.t, err)
 	return report
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -53,19 +53,21 @@ type restoration struct {
 	report Report
 }
 
-// Restore loads a backup, which should have passed Verify, into a cluster. It never
-// replaces what a store has, and skips what is present, so it can be repeated.
-func Restore(ctx context.Context, client *apiclient.Client, directory string, manifest *Manifest, options Options) (Report, error) {
-	job := &restoration{Options: options, client: client, report: Report{SkippedStoreIDs: []string{}, Conflicts: []Conflict{}}}
-	job.window = newRequestWindow(options.Parallelism, client.GetResponseDelay)
-	if err := client.CallJSON(ctx, http.MethodPost, backupwire.RestoreStartPath, manifest.Source, nil); err != nil {
+func newRestoration(client *apiclient.Client, options Options) *restoration {
+	window := newRequestWindow(options.Parallelism, client.GetResponseDelay)
+	return &restoration{Options: options, client: client, window: window, report: Report{SkippedStoreIDs: []string{}, Conflicts: []Conflict{}}}
+}
+
+// Restore loads source, which should have passed Verify, into a cluster. It never replaces what a store has, and
+// skips what is present, so it can be repeated. With allowsPartial, a store ends before its first unreadable part.
+func Restore(ctx context.Context, client *apiclient.Client, source *Source, allowsPartial bool, options Options) (Report, error) {
+	job, parts := newRestoration(client, options), source.listParts()
+	if err := client.CallJSON(ctx, http.MethodPost, backupwire.RestoreStartPath, source.Source, nil); err != nil {
 		return job.report, fmt.Errorf("start the restore: %w", err)
 	}
-	// A file is sequential, so the largest ones start first.
-	files := slices.SortedFunc(slices.Values(manifest.Files), func(a, b File) int { return cmp.Compare(b.SizeBytes, a.SizeBytes) })
-	err := options.runTasks(ctx, len(files), func(ctx context.Context, index int) error {
-		if err := job.restoreFile(ctx, directory, files[index]); err != nil {
-			return fmt.Errorf("restore backup file %s: %w", filepath.Join(directory, files[index].Name), err)
+	err := options.runTasks(ctx, len(parts), func(ctx context.Context, index int) error {
+		if err := job.restorePages(ctx, source.readPart(ctx, parts[index], readMode{skipsDamage: allowsPartial})); err != nil {
+			return fmt.Errorf("restore %s: %w", source.describePart(parts[index]), err)
 		}
 		return nil
 	})
@@ -90,8 +92,8 @@ func MarkDeleted(ctx context.Context, client *apiclient.Client, storeIDs []strin
 	return nil
 }
 
-// fileRestoration collects the fragments of one file into requests.
-type fileRestoration struct {
+// partitionRestoration collects the fragments of one partition into requests.
+type partitionRestoration struct {
 	*restoration
 	batch                 []*backupwire.Fragment
 	batchSize, eventCount int
@@ -101,10 +103,10 @@ type fileRestoration struct {
 	abandonedStoreID, restoredStoreID string
 }
 
-func (r *restoration) restoreFile(ctx context.Context, directory string, file File) error {
-	current := &fileRestoration{restoration: r}
+func (r *restoration) restorePages(ctx context.Context, pages iter.Seq2[*backupwire.Page, error]) error {
+	current := &partitionRestoration{restoration: r}
 	// The next page is read while a request is outstanding.
-	for page, err := range parallel.Map(ctx, readPages(directory, file), 1, func(page *backupwire.Page) (*backupwire.Page, error) { return page, nil }) {
+	for page, err := range parallel.Map(ctx, pages, 1, func(page *backupwire.Page) (*backupwire.Page, error) { return page, nil }) {
 		if err != nil {
 			return err
 		}
@@ -117,7 +119,7 @@ func (r *restoration) restoreFile(ctx context.Context, directory string, file Fi
 	return current.sendBatch(ctx)
 }
 
-func (r *fileRestoration) addFragment(ctx context.Context, fragment *backupwire.Fragment) error {
+func (r *partitionRestoration) addFragment(ctx context.Context, fragment *backupwire.Fragment) error {
 	size := max(proto.Size(fragment), fragment.GetBlockCost()+len(fragment.GetTombstones())*backupwire.TombstoneCost)
 	if r.batchSize >= targetRequestSize || r.batchSize+size > eventlog.MaxPlainSize || len(r.batch) >= maxRequestStoreCount {
 		if err := r.sendBatch(ctx); err != nil {
@@ -138,12 +140,15 @@ func (r *fileRestoration) addFragment(ctx context.Context, fragment *backupwire.
 	}
 	last := r.batch[len(r.batch)-1]
 	last.Blocks, last.Tombstones = append(last.Blocks, fragment.GetBlocks()...), append(last.Tombstones, fragment.GetTombstones()...)
-	last.EndSeq, last.EndHash = fragment.GetEndSeq(), fragment.GetEndHash()
+	last.EndSeq, last.EndHash, last.CutSeq = fragment.GetEndSeq(), fragment.GetEndHash(), cmp.Or(fragment.CutSeq, last.CutSeq)
 	return nil
 }
 
-func (r *fileRestoration) sendBatch(ctx context.Context) error {
+func (r *partitionRestoration) sendBatch(ctx context.Context) error {
 	if len(r.batch) > 0 {
+		for _, fragment := range r.batch {
+			fragment.Tombstones = sortKeys(fragment.GetTombstones())
+		}
 		result := &backupwire.RestoreResult{}
 		if err := r.window.runRequest(func() error {
 			return r.client.CallMessage(ctx, backupwire.RestorePath, backupwire.ContentType, &backupwire.Page{Fragments: r.batch}, result)
@@ -157,8 +162,16 @@ func (r *fileRestoration) sendBatch(ctx context.Context) error {
 	return nil
 }
 
+// sortKeys also removes the repetitions, which an archive may have and an append must not.
+func sortKeys(keys []*backupwire.EventKey) []*backupwire.EventKey {
+	slices.SortFunc(keys, func(a, b *backupwire.EventKey) int {
+		return cmp.Or(cmp.Compare(a.GetClientId(), b.GetClientId()), cmp.Compare(a.GetId(), b.GetId()))
+	})
+	return slices.CompactFunc(keys, func(a, b *backupwire.EventKey) bool { return a.Decode() == b.Decode() })
+}
+
 // recordResult relies on the ascending order of stores: only the greatest can have more fragments.
-func (r *fileRestoration) recordResult(result *backupwire.RestoreResult) {
+func (r *partitionRestoration) recordResult(result *backupwire.RestoreResult) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report := &r.report

@@ -6,14 +6,18 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/internal/base/parallel"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
 
@@ -28,7 +32,7 @@ var errLaterTombstones = errors.New("store has tombstones that are later than it
 
 // Options configures a backup, a verification or a restore.
 type Options struct {
-	// Parallelism is the number of partition files that are handled at a time. It must be positive.
+	// Parallelism is the number of partitions that are handled at a time. It must be positive.
 	Parallelism int
 	// EventCounter is increased as events are handled. It is required.
 	EventCounter *atomic.Uint64
@@ -49,24 +53,82 @@ func (o Options) runTasks(ctx context.Context, taskCount int, run func(ctx conte
 	return ctx.Err()
 }
 
-// Verify reads all files of a backup and checks their hashes and the hash chain of every store.
-func Verify(ctx context.Context, directory string, manifest *Manifest, options Options) error {
-	return options.runTasks(ctx, len(manifest.Files), func(ctx context.Context, index int) error {
-		file := manifest.Files[index]
-		totals, err := verifyPages(ctx, readPages(directory, file), chainChecker{}, options, func(page *backupwire.Page) error {
+// Inventory is the result of Verify.
+type Inventory struct {
+	archive.Totals
+	// RetainedStoreCount counts the deleted stores that can still be restored.
+	RetainedStoreCount uint64 `json:"retained_store_count,omitempty"`
+	// ForkedStoreIDs holds examples of the ForkedStoreCount stores that have earlier timelines.
+	ForkedStoreCount uint64   `json:"forked_store_count,omitempty"`
+	ForkedStoreIDs   []string `json:"forked_store_ids,omitempty"`
+	// LastUploadTime is the latest time up to which a partition is complete.
+	LastUploadTime time.Time `json:"last_upload_time,omitzero"`
+	// BehindPartitionCount counts the partitions whose last upload lacked known changes. They are complete up to BehindTime at least.
+	BehindPartitionCount int       `json:"behind_partition_count,omitempty"`
+	BehindTime           time.Time `json:"behind_time,omitzero"`
+	// Problems names the first of the ProblemCount objects that are missing or damaged, and partitions that were never complete.
+	ProblemCount int      `json:"problem_count"`
+	Problems     []string `json:"problems"`
+
+	mutex *sync.Mutex
+}
+
+// update does nothing for a nil inventory.
+func (i *Inventory) update(change func()) {
+	if i != nil {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		change()
+	}
+}
+
+func (i *Inventory) addProblem(err error) {
+	i.update(func() {
+		// All stores of a missing pack have the same problem.
+		if problem := err.Error(); !slices.Contains(i.Problems, problem) {
+			if i.ProblemCount++; i.ProblemCount <= maxListedStoreCount {
+				i.Problems = append(i.Problems, problem)
+			}
+		}
+	})
+}
+
+// Check returns an error that lists the problems, if there are any.
+func (i *Inventory) Check() error {
+	if i.ProblemCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("found %d problems:\n%s", i.ProblemCount, strings.Join(i.Problems, "\n"))
+}
+
+// Verify reads all objects of source, and checks their checksums and the hash chain of every store.
+// Damage is in the result, not in the error.
+func Verify(ctx context.Context, source *Source, options Options) (Inventory, error) {
+	inventory, parts := Inventory{Problems: []string{}, mutex: new(sync.Mutex)}, source.listParts()
+	err := options.runTasks(ctx, len(parts), func(ctx context.Context, index int) error {
+		pages := source.readPart(ctx, parts[index], readMode{inventory: &inventory, skipsDamage: true})
+		totals, err := verifyPages(ctx, pages, chainChecker{}, options, func(page *backupwire.Page) error {
 			for index := 0; options.ObserveStore != nil && index < len(page.Fragments); index++ {
 				options.ObserveStore(page.Fragments[index].GetStoreId())
 			}
 			return nil
 		})
-		if totals.SizeBytes = file.SizeBytes; err == nil && totals != file.Totals {
-			err = fmt.Errorf("content is %+v, expected %+v: %w", totals, file.Totals, eventlog.ErrCorrupt)
+		if file := parts[index].file; file != nil {
+			if totals.SizeBytes = file.SizeBytes; err == nil && totals != file.Totals {
+				err = fmt.Errorf("content is %+v, expected %+v: %w", totals, file.Totals, eventlog.ErrCorrupt)
+			}
 		}
+		inventory.update(func() { inventory.Add(totals) })
 		if err != nil {
-			return fmt.Errorf("verify backup file %s: %w", filepath.Join(directory, file.Name), err)
+			return fmt.Errorf("verify %s: %w", source.describePart(parts[index]), err)
 		}
 		return nil
 	})
+	if err == nil && inventory.ProblemCount == 0 && source.IsBackup() && inventory.Totals != source.Totals {
+		inventory.addProblem(fmt.Errorf("the content is %+v, but %s lists %+v", inventory.Totals, source.Bucket.Locate(archive.DescriptionKey), source.Totals))
+	}
+	slices.Sort(inventory.Problems)
+	return inventory, err
 }
 
 // checkedPage is a page whose blocks match their hashes.
@@ -77,7 +139,7 @@ type checkedPage struct {
 }
 
 // verifyPages passes the pages of one partition to consume, if they form complete stores.
-func verifyPages(ctx context.Context, pages iter.Seq2[*backupwire.Page, error], checker chainChecker, options Options, consume func(*backupwire.Page) error) (Totals, error) {
+func verifyPages(ctx context.Context, pages iter.Seq2[*backupwire.Page, error], checker chainChecker, options Options, consume func(*backupwire.Page) error) (archive.Totals, error) {
 	for page, err := range parallel.Map(ctx, pages, pageLookahead, checkBlocks) {
 		previousCount := checker.totals.EventCount
 		for index := 0; err == nil && index < len(page.starts); index++ {
@@ -137,7 +199,7 @@ func checkFragment(fragment *backupwire.Fragment) (start eventlog.Cursor, err er
 type chainChecker struct {
 	// isExact refuses tombstones that are later than their store's head.
 	isExact bool
-	totals  Totals
+	totals  archive.Totals
 	// The other fields describe the latest store. isOpen means that it has more fragments.
 	storeID    string
 	isOpen     bool
@@ -165,7 +227,7 @@ func (c *chainChecker) addFragment(fragment *backupwire.Fragment, start eventlog
 	for _, key := range fragment.GetTombstones() {
 		c.tombstones.AddKey(key.Decode())
 	}
-	c.totals.add(Totals{EventCount: fragment.GetEndSeq() - start.Seq, TombstoneCount: uint64(len(fragment.GetTombstones()))})
+	c.totals.Add(archive.Totals{EventCount: fragment.GetEndSeq() - start.Seq, TombstoneCount: uint64(len(fragment.GetTombstones()))})
 	c.cursor, c.isOpen = fragment.End(), fragment.GetHasMore()
 	switch expectedCount := fragment.GetMinTombstoneCount(); {
 	case !c.isOpen && c.tombstones.GetMaxWriteCount() < expectedCount:

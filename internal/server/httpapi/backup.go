@@ -186,7 +186,7 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 
 func (r *pageRestore) restoreEvents(ctx context.Context, fragment *backupwire.Fragment, head eventlog.Cursor) error {
 	storeID, end := fragment.GetStoreId(), fragment.End()
-	pipeline := &blockImport{Server: r.Server, storeID: storeID, head: head, maxBlockSize: eventlog.MaxPlainSize, isRestore: true}
+	pipeline := &blockImport{Server: r.Server, storeID: storeID, head: head, maxBlockSize: eventlog.MaxPlainSize, isRestore: !fragment.GetIsCopy()}
 	if head.Seq < end.Seq {
 		// The cut comes first, because a repeated request skips a store that has its events.
 		if fragment.CutSeq != nil {

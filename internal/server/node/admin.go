@@ -57,6 +57,7 @@ type AssertionResult struct {
 type adminAPI struct {
 	*environment
 	backend    *Backend
+	archive    *archiveUploader
 	disk       *disk
 	marks      *eventMarks
 	status     *StatusReporter
@@ -109,12 +110,13 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	}))
 	route(http.MethodPost, "trust-sequence-numbers", acceptChange(a.serveCutRemoval))
 	route(http.MethodPost, "restore/start", acceptChange(a.serveRestoreStart))
+	route(http.MethodPost, "restore/revive", acceptChange(a.serveStoreRevival))
 	route(http.MethodPost, "restore/end", acceptChange(a.serveRestoreEnd))
 	route(http.MethodPost, "mark-event", a.serveEventMark)
 	for _, action := range []placement.Action{placement.ActionSetQuota, placement.ActionRemoveQuota} {
 		route(http.MethodPost, string(action), a.newQuotaHandler(action))
 	}
-	route(http.MethodPost, "delete-store", a.serveStoreDeletion)
+	route(http.MethodPost, "delete-store", acceptChange(a.serveStoreDeletion))
 	route(http.MethodGet, "backup", a.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, refuseParameters(stores.NewBackupHandler(a.backend.ReadBackupPage)))
 	mux.Handle("POST "+backupwire.RestorePath, refuseParameters(stores.NewRestoreHandler(httpapi.RestoreTarget{

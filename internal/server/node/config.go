@@ -15,6 +15,7 @@ import (
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/storage"
@@ -65,6 +66,9 @@ type Config struct {
 	Origins      auth.OriginConfig
 	// HasPublicMetrics serves /metrics without a token.
 	HasPublicMetrics bool
+
+	// Archive, if it has a Bucket, gets the history of the partitions that the node leads. The node fills in the collaborators.
+	Archive archive.Config
 
 	// RebuildTimeout bounds how long a node with a damaged database waits for the others' consent to replace it. The default is a minute.
 	RebuildTimeout time.Duration

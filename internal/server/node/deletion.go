@@ -1,11 +1,19 @@
 package node
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -22,25 +30,72 @@ type StoreDeletion struct {
 	StoreID string `json:"store_id"`
 }
 
-func (a adminAPI) serveStoreDeletion(request *http.Request) (any, error) {
-	var deletion StoreDeletion
-	if err := decodeAdminBody(request, &deletion); err != nil {
-		return nil, err
-	}
+// DeletionResult answers a StoreDeletion.
+type DeletionResult struct {
+	StoreDeletion
+	// ArchiveGraceSeconds is set if the cluster has an archive, and ArchiveError if that may lack the store's latest changes.
+	ArchiveGraceSeconds float64 `json:"archive_grace_s,omitempty"`
+	ArchiveError        string  `json:"archive_error,omitempty"`
+}
+
+func (a adminAPI) serveStoreDeletion(request *http.Request, deletion StoreDeletion) (any, error) {
+	ctx, result := request.Context(), DeletionResult{StoreDeletion: deletion}
 	if err := eventlog.ValidateName("store_id", deletion.StoreID); err != nil {
 		return nil, err
 	}
-	if err := a.backend.DeleteStore(request.Context(), deletion.StoreID); err != nil {
+	if a.config.Archive.Bucket != nil {
+		result.ArchiveGraceSeconds = cmp.Or(a.config.Archive.GracePeriod, archive.DefaultGracePeriod).Seconds()
+		// A deletion may be needed to free a disk, so an outage of the archive does not prevent it.
+		if err := a.archive.flushStore(ctx, deletion.StoreID); err != nil {
+			result.ArchiveError = err.Error()
+		}
+	}
+	if err := a.backend.DeleteStore(ctx, deletion.StoreID); err != nil {
 		return nil, err
 	}
 	a.logger.Warn("an operator deleted a store", "store", deletion.StoreID)
 	// A node that misses this serves no new request from its cache either, because
 	// each one starts with a fresh head.
-	mapConcurrently(a.placement.Load().Nodes(), func(member placement.Node) error {
-		_, err := a.evictStore(request.Context(), member.ID, deletion.StoreID)
+	_ = a.evictFromAllNodes(ctx, deletion.StoreID)
+	return result, nil
+}
+
+func (a adminAPI) evictFromAllNodes(ctx context.Context, storeID string) error {
+	return errors.Join(mapConcurrently(a.placement.Load().Nodes(), func(member placement.Node) error {
+		_, err := a.evictStore(ctx, member.ID, storeID)
 		return err
-	})
-	return deletion, nil
+	})...)
+}
+
+// serveStoreRevival needs every node, because a cache or a replica that has missed the deletion
+// would serve the former events under sequence numbers that may get other ones.
+func (a adminAPI) serveStoreRevival(request *http.Request, revival StoreDeletion) (any, error) {
+	ctx, storeID := request.Context(), revival.StoreID
+	if err := eventlog.ValidateName("store_id", storeID); err != nil {
+		return nil, err
+	}
+	if _, err := a.backend.ReadHead(ctx, storeID); !errors.Is(err, backend.ErrStoreDeleted) {
+		return struct{}{}, err
+	}
+	err := a.evictFromAllNodes(ctx, storeID)
+	for _, replica := range a.cluster.DescribeStore(ctx, storeID).Copies {
+		if !replica.IsDeleted {
+			err = errors.Join(err, fmt.Errorf("node %d has not confirmed the deletion", replica.NodeID))
+		}
+	}
+	if err != nil {
+		return nil, callError(fmt.Sprintf("store %q is deleted, and its revival needs all nodes; start them, or restore it --as another store: %v", storeID, err))
+	}
+	if _, err := a.backend.startRequest(ctx, peerwire.NewHistoryRequest(storeID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_REVIVE_STORE}))(); err != nil {
+		return nil, err
+	}
+	a.logger.Warn("an operator revived a deleted store", "store", storeID)
+	// A follower refuses reads until it has applied the revival.
+	isDeleted := func(replica StoreReplica) bool { return replica.IsDeleted }
+	for start := time.Now(); time.Since(start) < barrierReadTimeout && slices.ContainsFunc(a.cluster.DescribeStore(ctx, storeID).Copies, isDeleted); {
+		a.sleep(barrierPollInterval)
+	}
+	return struct{}{}, nil
 }
 
 // eraseDeletedData removes the events of deleted stores from this node's files.

@@ -103,7 +103,7 @@ func (a adminAPI) acceptDataLoss(ctx context.Context, request LossRequest) (Loss
 // serveRestoreStart also cuts the partitions for which the backup has no store. A cluster's own backup
 // says nothing of a loss, so it cuts only the partitions to which it adds events.
 func (a adminAPI) serveRestoreStart(request *http.Request, source backupwire.Source) (any, error) {
-	if source.ClusterID == a.placement.Load().ClusterID {
+	if current := a.placement.Load(); source.ClusterID == current.ClusterID && !current.IsRestoring() {
 		return struct{}{}, nil
 	}
 	return struct{}{}, a.backend.changeHistories(request.Context(), peerwire.HistoryChange_KIND_CUT_PARTITION, nil)

@@ -38,6 +38,7 @@ type Node struct {
 	Maintenance *Maintenance
 
 	starter    *starter
+	archive    *archiveUploader
 	memory     *memory.Account
 	disk       *disk
 	loop       *loop
@@ -109,15 +110,16 @@ func (n *Node) createComponents() (err error) {
 	n.watermarks = &watermarkFile{environment: env, loop: n.loop}
 	n.readProbe = &readProbe{environment: env}
 	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership, n.watermarks)
+	n.archive = newArchiveUploader(n.Backend)
 	n.Status = &StatusReporter{
-		environment: env, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
+		environment: env, archive: n.archive, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
 	}
 	n.Cluster = newClusterInspector(env, n.loop, n.calls, n.Status, marks)
 	n.Maintenance = &Maintenance{environment: env, loop: n.loop, disk: n.disk, leadership: n.Leadership, canRebuild: n.Cluster.canRebuild}
 
-	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, n.health, memoryCollector{n.memory})
+	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, n.health, memoryCollector{n.memory}, n.archive)
 	n.clients.addOperatorRoutes(n.starter.serveInit, adminAPI{
-		environment: env, backend: n.Backend, disk: n.disk, marks: marks, status: n.Status, cluster: n.Cluster, membership: n.Membership, recovery: n.Recovery,
+		environment: env, backend: n.Backend, archive: n.archive, disk: n.disk, marks: marks, status: n.Status, cluster: n.Cluster, membership: n.Membership, recovery: n.Recovery,
 		evictStore: registerProcedure(n.calls, "evict_store", n.clients.evictStore), evictAll: registerProcedure(n.calls, "evict_all", n.clients.evictAll),
 	})
 	return nil
@@ -167,6 +169,7 @@ func (n *Node) startGoroutines(member startup.Member) {
 	n.loop.start()
 	n.goroutines.Go(func() { n.loop.runEpochs(n.clients.gateway.Poller()) })
 	n.Maintenance.start()
+	n.archive.start()
 	follower := &verdictFollower{health: n.health, gateway: n.clients.gateway, nodeCount: &n.nodeCount, logger: n.logger}
 	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })
 	n.goroutines.Go(func() { n.Membership.searchCluster(member) })

@@ -165,6 +165,7 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 		status.BusiestStores = append(status.BusiestStores, member.BusiestStores...)
 	}
 	status.Problems = append(append(status.Problems, describeRebuilds(status.Nodes)...), describeQuotaRefusals(status.Nodes)...)
+	status.Problems = append(status.Problems, describeArchiveProblems(status.Nodes)...)
 	for partition := range uint64(status.PartitionCount) {
 		if !isLed[partition] {
 			status.UnavailablePartitions = append(status.UnavailablePartitions, partition)

@@ -27,6 +27,8 @@ const (
 // shortens each step.
 func (n *Node) Shutdown(ctx context.Context, maxDrainPeriod time.Duration) error {
 	n.logger.Info("shutting down", "connection_count", n.clients.gateway.ConnectionCount())
+	// If all nodes stop together, no successor uploads the latest changes.
+	n.archive.flushOwnPartitions(ctx)
 	n.Leadership.isStopping.Store(true)
 	var steps sync.WaitGroup
 	steps.Go(func() { n.Leadership.handOverLeaderships(ctx) })
@@ -40,6 +42,7 @@ func (n *Node) Shutdown(ctx context.Context, maxDrainPeriod time.Duration) error
 	graceCtx, cancel := context.WithTimeout(ctx, requestGracePeriod)
 	defer cancel()
 	n.clients.shutDown(graceCtx)
+	n.archive.flushOwnPartitions(ctx)
 	n.drainPeerMessages(ctx)
 	return n.Close()
 }

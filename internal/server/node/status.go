@@ -12,6 +12,7 @@ import (
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/release"
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
@@ -45,6 +46,8 @@ type Status struct {
 	BusiestStores    []leader.StoreActivity    `json:"busiest_stores"`
 	// QuotaRefusals describes the quotas for which this node has recently refused pushes.
 	QuotaRefusals []string `json:"quota_refusals,omitempty"`
+	// Archive is nil on a node without one.
+	Archive *archive.Status `json:"archive,omitempty"`
 	leader.HistoryStatus
 }
 
@@ -106,6 +109,7 @@ type StoreReplica struct {
 type StatusReporter struct {
 	*environment
 	loop       *loop
+	archive    *archiveUploader
 	disk       *disk
 	replicas   *replicaReader
 	leadership *Leadership
@@ -128,7 +132,7 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 	status.IsReady = s.judgeReadiness(status.Replicas) == nil
 	verdict := s.health.verdict.Load()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
-	status.Disk = s.measureDisk()
+	status.Disk, status.Archive = s.measureDisk(), s.archive.getStatus()
 	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource.IsDisk()
 	return status, nil
 }

@@ -97,7 +97,9 @@ type Fragment struct {
 	// The size of the blocks after decompression.
 	PlainSize uint64 `protobuf:"varint,9,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"`
 	// If present, the store's later sequence numbers named other events before a restore or an accepted loss.
-	CutSeq        *uint64 `protobuf:"varint,40,opt,name=cut_seq,json=cutSeq,proto3,oneof" json:"cut_seq,omitempty"`
+	CutSeq *uint64 `protobuf:"varint,40,opt,name=cut_seq,json=cutSeq,proto3,oneof" json:"cut_seq,omitempty"`
+	// In a restore: the events come from another store, so no client holds a sequence number of this one.
+	IsCopy        bool `protobuf:"varint,150,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *Fragment) GetCutSeq() uint64 {
 		return *x.CutSeq
 	}
 	return 0
+}
+
+func (x *Fragment) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
 }
 
 type EventKey struct {
@@ -594,7 +603,7 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\x1dlineal/backup/v1/backup.proto\x12\x10lineal.backup.v1\"p\n" +
 	"\x04Page\x128\n" +
 	"\tfragments\x18\x01 \x03(\v2\x1a.lineal.backup.v1.FragmentR\tfragments\x12.\n" +
-	"\x04next\x18\x02 \x01(\v2\x1a.lineal.backup.v1.PositionR\x04next\"\xe0\x02\n" +
+	"\x04next\x18\x02 \x01(\v2\x1a.lineal.backup.v1.PositionR\x04next\"\xfa\x02\n" +
 	"\bFragment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12\x17\n" +
@@ -609,7 +618,8 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\x13min_tombstone_count\x18\b \x01(\x04R\x11minTombstoneCount\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\t \x01(\x04R\tplainSize\x12\x1c\n" +
-	"\acut_seq\x18( \x01(\x04H\x00R\x06cutSeq\x88\x01\x01B\n" +
+	"\acut_seq\x18( \x01(\x04H\x00R\x06cutSeq\x88\x01\x01\x12\x18\n" +
+	"\ais_copy\x18\x96\x01 \x01(\bR\x06isCopyB\n" +
 	"\n" +
 	"\b_cut_seq\"7\n" +
 	"\bEventKey\x12\x1b\n" +

@@ -5,7 +5,10 @@ package backupwire
 import (
 	"bufio"
 	"bytes"
+	"errors"
+	"io"
 
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -19,6 +22,8 @@ const (
 	RestoreStartPath = "/v1/admin/restore/start"
 	// RestorePath answers the POST of a Page, with one fragment for each store, with a RestoreResult.
 	RestorePath = "/v1/admin/restore"
+	// RevivalPath takes the POST of {"store_id": "…"}, and turns that store into an empty one if it is deleted.
+	RevivalPath = "/v1/admin/restore/revive"
 	// ContentType is the media type of those messages.
 	ContentType = "application/vnd.lineal.backup.v1"
 )
@@ -53,6 +58,25 @@ func (f *Fragment) GetBlockCost() int {
 func (f *Fragment) NewBlockReader() *bufio.Reader {
 	// The buffer is minimal, because most fragments are tiny and large reads bypass it.
 	return bufio.NewReaderSize(bytes.NewReader(f.GetBlocks()), 0)
+}
+
+// DecodeBlocks returns the blocks of f, without verifying their content.
+func (f *Fragment) DecodeBlocks() (blocks []eventlog.Block, _ error) {
+	for encoded := f.NewBlockReader(); ; {
+		block, err := apiwire.ReadBlock(encoded, MaxPageSize)
+		if errors.Is(err, io.EOF) {
+			return blocks, nil
+		} else if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, block)
+	}
+}
+
+// AppendBlock adds block, and moves the end of f to its end.
+func (f *Fragment) AppendBlock(block eventlog.Block) {
+	f.Blocks, f.PlainSize = apiwire.AppendBlock(f.Blocks, block), f.PlainSize+uint64(block.PlainSize)
+	f.EndSeq, f.EndHash = block.End.Seq, block.End.Hash
 }
 
 // EncodeEventKey converts key.

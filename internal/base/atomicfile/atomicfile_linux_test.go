@@ -1,4 +1,4 @@
-package backup
+package atomicfile
 
 import (
 	"os"
@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestManifestIsWrittenBelowAnUnreadableDirectory(t *testing.T) {
+func TestSyncParentAcceptsAnUnreadableDirectory(t *testing.T) {
 	parent := t.TempDir()
 	directory := filepath.Join(parent, "backup")
 	require.NoError(t, os.Mkdir(directory, 0o700))
@@ -21,7 +21,6 @@ func TestManifestIsWrittenBelowAnUnreadableDirectory(t *testing.T) {
 	var capabilities [2]unix.CapUserData
 	require.NoError(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]))
 
-	require.NoError(t, writeManifest(directory, &Manifest{}))
-	_, err := ReadManifest(directory)
-	require.NoError(t, err)
+	require.ErrorIs(t, SyncDirectory(parent), os.ErrPermission)
+	require.NoError(t, SyncParent(directory))
 }

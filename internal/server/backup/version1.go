@@ -5,9 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"hash"
 	"hash/crc32"
 	"io"
 	"iter"
@@ -17,11 +15,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
 
+// A backup of version 1 has one file for each partition: fileHeader, and frames that each hold a Page.
 const (
-	// fileHeader ends with FormatVersion.
 	fileHeader = "lineal backup 1\n"
 	// A frame starts with the size and the CRC-32C of its page, both little-endian.
 	frameHeaderSize = 8
@@ -30,62 +29,19 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// fileWriter writes the file of one partition, which exists only from its first page.
-type fileWriter struct {
-	// path is empty in a dry run.
-	path   string
-	file   *os.File
-	hasher hash.Hash
-	size   uint64
-}
-
-func newFileWriter(path string) *fileWriter { return &fileWriter{path: path, hasher: sha256.New()} }
-
-func (w *fileWriter) writePage(page *backupwire.Page) (err error) {
-	var frame []byte
-	if w.size == 0 {
-		frame = []byte(fileHeader)
-	}
-	headerOffset := len(frame)
-	frame, err = proto.MarshalOptions{}.MarshalAppend(append(frame, make([]byte, frameHeaderSize)...), &backupwire.Page{Fragments: page.GetFragments()})
-	if err != nil {
-		return err
-	}
-	payload := frame[headerOffset+frameHeaderSize:]
-	binary.LittleEndian.PutUint32(frame[headerOffset:], uint32(len(payload)))
-	binary.LittleEndian.PutUint32(frame[headerOffset+4:], crc32.Checksum(payload, castagnoliTable))
-	w.hasher.Write(frame)
-	w.size += uint64(len(frame))
-	if w.path == "" {
-		return nil
-	}
-	if w.file == nil {
-		if w.file, err = os.OpenFile(w.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
-			return err
-		}
-	}
-	_, err = w.file.Write(frame)
-	return err
-}
-
-func (w *fileWriter) close() error {
-	if w.file == nil {
-		return nil
-	}
-	return errors.Join(w.file.Sync(), w.file.Close())
-}
-
 // readPages yields the pages of a file, each after its checksum has matched. The last
 // item is an error unless the whole file has the expected size and hash.
-func readPages(directory string, expected File) iter.Seq2[*backupwire.Page, error] {
+func readPages(directory string, expected archive.File) iter.Seq2[*backupwire.Page, error] {
 	return func(yield func(*backupwire.Page, error) bool) {
-		if err := visitPages(filepath.Join(directory, expected.Name), expected, func(page *backupwire.Page) bool { return yield(page, nil) }); err != nil {
+		if !filepath.IsLocal(expected.Name) {
+			yield(nil, fmt.Errorf("the file is outside the directory: %w", eventlog.ErrCorrupt))
+		} else if err := visitPages(filepath.Join(directory, expected.Name), expected, func(page *backupwire.Page) bool { return yield(page, nil) }); err != nil {
 			yield(nil, err)
 		}
 	}
 }
 
-func visitPages(path string, expected File, visit func(*backupwire.Page) bool) error {
+func visitPages(path string, expected archive.File, visit func(*backupwire.Page) bool) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/server/archive"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/objectstore"
+)
+
+const minArchiveInterval = 100 * time.Millisecond
+
+type archiveFlags struct {
+	Archive            string        `placeholder:"URL" help:"Back up continuously to s3://BUCKET/PREFIX, with the AWS_* variables, or to file:///DIRECTORY. All nodes need the same one."`
+	ArchiveInterval    time.Duration `default:"15s" help:"Time between the uploads of a partition. A longer one costs fewer requests, and loses more in a disaster."`
+	ArchiveGracePeriod time.Duration `default:"168h" help:"Time for which a deleted store stays restorable from the archive."`
+}
+
+func (f *archiveFlags) buildConfig() (config archive.Config, err error) {
+	if f.Archive == "" {
+		return config, nil
+	}
+	if f.ArchiveInterval < minArchiveInterval || f.ArchiveGracePeriod <= 0 {
+		return config, fmt.Errorf("--archive-interval is %v, minimum %v; --archive-grace-period is %v, and must be positive", f.ArchiveInterval, minArchiveInterval, f.ArchiveGracePeriod)
+	}
+	config.Interval, config.GracePeriod = f.ArchiveInterval, f.ArchiveGracePeriod
+	if config.Bucket, err = objectstore.Open(f.Archive); err != nil {
+		return config, fmt.Errorf("--archive: %w", err)
+	}
+	return config, nil
+}
+
+type takeOverCommand struct {
+	Archive string `arg:"" type:"source" help:"URL of the archive that the nodes have as --archive."`
+}
+
+// Help extends the output of --help.
+func (*takeOverCommand) Help() string {
+	return "Any other cluster stops writing the archive. Where it has more of a store than this cluster, that stays, and lineal restore adds it. " +
+		"Where the two contradict each other, the store gets a new timeline, and the old one stays restorable."
+}
+
+func (c *takeOverCommand) Run(ctx context.Context, admin *adminCommand) error {
+	bucket, err := openBucket(c.Archive)
+	if err == nil {
+		err = takeOverArchive(ctx, &admin.Client, bucket)
+	}
+	if err == nil {
+		_, err = fmt.Printf("Only this cluster writes %s now.\n", bucket.Locate(""))
+	}
+	return err
+}
+
+func takeOverArchive(ctx context.Context, flags *clientFlags, bucket objectstore.Bucket) error {
+	var status node.ClusterStatus
+	if err := flags.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
+		return err
+	}
+	// Otherwise a mistyped URL would stop the backup of another cluster.
+	if !slices.ContainsFunc(status.Nodes, func(member node.MemberStatus) bool {
+		return member.Status != nil && member.Archive != nil && member.Archive.URL == bucket.Locate("")
+	}) {
+		return fmt.Errorf("no node has %s as its --archive, so nothing would continue it; restart the nodes with it, and run the command again", bucket.Locate(""))
+	}
+	return archive.TakeOver(ctx, bucket, backupwire.Source{ClusterID: status.ClusterID, PartitionCount: status.PartitionCount})
+}
+
+func printArchiveStatus(output io.Writer, members []node.MemberStatus) {
+	var slowest *archive.Status
+	for _, member := range members {
+		if member.Status != nil && member.Archive != nil && (slowest == nil || member.Archive.LagSeconds > slowest.LagSeconds) {
+			slowest = member.Archive
+		}
+	}
+	if slowest != nil {
+		fmt.Fprintf(output, "\nArchive %s: at most %.0f s behind\n", slowest.URL, slowest.LagSeconds)
+	}
+}

@@ -1,0 +1,231 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/objectstore"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	// DefaultInterval leaves as much time again for an election and a repeated upload, within a loss of 30 s.
+	DefaultInterval = 15 * time.Second
+	// DefaultGracePeriod is the time for which a deleted store stays restorable.
+	DefaultGracePeriod = 7 * 24 * time.Hour
+
+	maxPollInterval = 500 * time.Millisecond
+	// These bound the concurrent work of a node, and those parts of it that hold a full pack in memory.
+	maxUploadCount, maxLargeUploadCount = 32, 3
+	maxRepackCount, maxLargeRepackCount = 8, 1
+	warningInterval                     = 30 * time.Second
+)
+
+// Config connects an Archiver to its node.
+type Config struct {
+	Bucket  objectstore.Bucket
+	Cluster backupwire.Source
+	DB      *storage.DB
+	// Interval is the time between two uploads of a partition that has changes.
+	Interval, GracePeriod time.Duration
+	// ListTerms returns the term of each partition that this node should upload.
+	ListTerms func(context.Context) (map[uint64]uint64, error)
+	// ConfirmLeadership returns nil if term has lasted until after the call began, and DB has everything acknowledged before.
+	ConfirmLeadership func(ctx context.Context, partition, term uint64) error
+	// ObserveError, if set, gets each failure, which may be damage to DB.
+	ObserveError func(partition uint64, err error)
+	// Pace, if set, waits until the processing of size bytes is admitted.
+	Pace   func(ctx context.Context, size int)
+	Logger *slog.Logger
+
+	limits sizeLimits
+}
+
+// Status describes the partitions of one node.
+type Status struct {
+	URL string `json:"url"`
+	// ID is that of the archive, once the node has reached it.
+	ID string `json:"id,omitempty"`
+	// LagSeconds is the time since the oldest partition was last complete in the archive, or since the node has led it.
+	LagSeconds float64 `json:"lag_s"`
+	// IsLagging means that LagSeconds exceeds two intervals, and at least 30 s.
+	IsLagging bool `json:"is_lagging,omitempty"`
+	// FailingPartitionCount counts the partitions whose uploads or repacks keep failing. Error is that of one.
+	FailingPartitionCount int    `json:"failing_partition_count,omitempty"`
+	Error                 string `json:"error,omitempty"`
+	// These count the requests and bytes since the node's start.
+	ReadCount    uint64 `json:"read_count"`
+	WriteCount   uint64 `json:"write_count"`
+	WrittenBytes uint64 `json:"written_bytes"`
+}
+
+// Archiver uploads the partitions that its node leads. It is safe for concurrent use.
+type Archiver struct {
+	config                           Config
+	meter                            *objectstore.Meter
+	uploadResources, repackResources resources
+	uploadSlots, repackSlots         chan struct{}
+	warnings                         rate.Sometimes
+
+	// claimLock guards claimErr and claimTime.
+	claimLock chan struct{}
+	claimErr  error
+	claimTime time.Time
+
+	mutex      sync.Mutex
+	archiveID  string
+	partitions map[uint64]*partitionTask
+}
+
+// NewArchiver sends no request.
+func NewArchiver(config Config) *Archiver {
+	config.Interval, config.limits = cmp.Or(config.Interval, DefaultInterval), cmp.Or(config.limits, defaultLimits)
+	config.GracePeriod = cmp.Or(config.GracePeriod, DefaultGracePeriod)
+	meter := &objectstore.Meter{Bucket: config.Bucket}
+	config.Bucket = meter
+	return &Archiver{
+		config: config, meter: meter,
+		uploadResources: resources{config.limits, make(chan struct{}, maxLargeUploadCount), config.Pace},
+		repackResources: resources{config.limits, make(chan struct{}, maxLargeRepackCount), config.Pace},
+		uploadSlots:     make(chan struct{}, maxUploadCount), repackSlots: make(chan struct{}, maxRepackCount),
+		warnings: rate.Sometimes{Interval: warningInterval}, claimLock: make(chan struct{}, 1), partitions: map[uint64]*partitionTask{},
+	}
+}
+
+// Run returns when ctx has ended and all work has stopped.
+func (a *Archiver) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for ctx.Err() == nil {
+		if terms, err := a.config.ListTerms(ctx); err == nil {
+			a.updateTasks(ctx, terms, &tasks)
+		}
+		select {
+		case <-time.After(min(a.config.Interval/2, maxPollInterval)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (a *Archiver) updateTasks(ctx context.Context, terms map[uint64]uint64, tasks *sync.WaitGroup) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for partition, task := range a.partitions {
+		// A successor starts only after the end, so that a partition has one tracker.
+		if terms[partition] != task.term {
+			task.cancel()
+			select {
+			case <-task.done:
+				delete(a.partitions, partition)
+			default:
+			}
+		}
+	}
+	for partition, term := range terms {
+		if a.partitions[partition] == nil {
+			task := a.newTask(ctx, partition, term)
+			a.partitions[partition] = task
+			tasks.Go(task.run)
+		}
+	}
+}
+
+// claim verifies that the archive belongs to the cluster. All partitions share one attempt.
+func (a *Archiver) claim(ctx context.Context) error {
+	callTime := time.Now()
+	release, err := acquireSlot(ctx, a.claimLock)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if a.claimTime.IsZero() || a.claimErr != nil && callTime.Sub(a.claimTime) >= a.getMinRetryDelay() {
+		description, err := claimArchive(ctx, a.config.Bucket, a.config.Cluster)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if a.claimErr, a.claimTime = err, time.Now(); err == nil {
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			a.archiveID = description.ID
+		}
+	}
+	return a.claimErr
+}
+
+func (a *Archiver) getMinRetryDelay() time.Duration { return a.config.Interval / 32 }
+
+func acquireSlot(ctx context.Context, slots chan struct{}) (release func(), _ error) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// ErrNotLeader means that this node does not upload a partition, or not yet.
+var ErrNotLeader = errors.New("the node does not upload the partition")
+
+// ListPartitions returns the partitions that the node uploads.
+func (a *Archiver) ListPartitions() []uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.partitions)), func(partition uint64) bool { return a.partitions[partition].ctx.Err() != nil })
+}
+
+// Flush uploads partitions at once. It returns nil when the archive has everything that this node had applied to them before the call.
+func (a *Archiver) Flush(ctx context.Context, partitions ...uint64) error {
+	callTime := time.Now()
+	a.mutex.Lock()
+	tasks := make([]*partitionTask, len(partitions))
+	for index, partition := range partitions {
+		tasks[index] = a.partitions[partition]
+	}
+	a.mutex.Unlock()
+	for _, task := range tasks {
+		if task != nil {
+			task.requestUpload()
+		}
+	}
+	var firstErr error
+	for index, task := range tasks {
+		err := ErrNotLeader
+		if task != nil {
+			err = task.waitForUpload(ctx, callTime)
+		}
+		if err != nil && firstErr == nil {
+			firstErr = fmt.Errorf("upload partition %d: %w", partitions[index], err)
+		}
+	}
+	return firstErr
+}
+
+// GetStatus does not wait for the bucket.
+func (a *Archiver) GetStatus() Status {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	status, lag := Status{URL: a.config.Bucket.Locate(""), ID: a.archiveID}, time.Duration(0)
+	for _, partition := range slices.Sorted(maps.Keys(a.partitions)) {
+		task := a.partitions[partition]
+		if task.ctx.Err() != nil {
+			continue
+		}
+		lag = max(lag, min(time.Since(task.startTime), time.Since(task.completeTime)))
+		if err := cmp.Or(task.uploads.getLastingError(), task.repacks.getLastingError()); err != nil {
+			status.FailingPartitionCount, status.Error = status.FailingPartitionCount+1, cmp.Or(status.Error, err.Error())
+		}
+	}
+	status.LagSeconds, status.IsLagging = lag.Seconds(), lag > 2*max(a.config.Interval, DefaultInterval)
+	status.ReadCount, status.WriteCount, status.WrittenBytes = a.meter.ReadCount.Load(), a.meter.WriteCount.Load(), a.meter.WrittenSize.Load()
+	return status
+}

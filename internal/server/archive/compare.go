@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// storeOrder relates the events and tombstones of a store in the cluster to those of its archived timeline.
+type storeOrder int
+
+const (
+	clusterHasAll storeOrder = iota
+	archiveHasMore
+	storesDiverge
+)
+
+// keySet holds hashes, because a store may have millions of tombstones.
+type keySet map[xxh3.Uint128]struct{}
+
+func hashKey(key eventlog.EventKey) xxh3.Uint128 {
+	return xxh3.HashString128(key.ClientID + "\x00" + key.ID)
+}
+
+func (s keySet) hasKey(key eventlog.EventKey) bool {
+	_, isFound := s[hashKey(key)]
+	return isFound
+}
+
+// compareStore is for a head of an earlier epoch, whose counts say nothing. It also returns the archived tombstones.
+func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreChange) (_ storeOrder, archivedKeys keySet, err error) {
+	local, archived := change.Head.Cursor, getCursor(head)
+	switch commonSeq := min(local.Seq, archived.Seq); {
+	case commonSeq == 0:
+		local, archived = eventlog.Cursor{}, eventlog.Cursor{}
+	case local.Seq > commonSeq:
+		var blocks []eventlog.Block
+		if blocks, err = u.readLocalBlocks(change.ID, commonSeq-1, 1); err == nil {
+			local, err = findCursor(blocks, commonSeq)
+		}
+	case archived.Seq > commonSeq:
+		archived, err = u.readArchivedCursor(head, commonSeq)
+	}
+	if err != nil || local != archived {
+		return storesDiverge, nil, err
+	}
+	if head.GetTombstoneCount() > 0 {
+		if archivedKeys, err = u.readArchivedKeys(head); err != nil {
+			return storesDiverge, nil, err
+		}
+	}
+	commonKeyCount, hasClusterMore := 0, change.Head.Seq > head.GetSeq()
+	err = u.tracker.ScanTombstones(change, 0, func(keys []eventlog.EventKey) error {
+		for _, key := range keys {
+			if archivedKeys.hasKey(key) {
+				commonKeyCount++
+			} else {
+				hasClusterMore = true
+			}
+		}
+		return nil
+	})
+	switch hasArchiveMore := head.GetSeq() > change.Head.Seq || commonKeyCount < len(archivedKeys); {
+	case !hasArchiveMore:
+		return clusterHasAll, archivedKeys, err
+	case !hasClusterMore:
+		return archiveHasMore, nil, err
+	}
+	return storesDiverge, nil, err
+}
+
+// findCursor returns the cursor after event seq, which blocks must hold.
+func findCursor(blocks []eventlog.Block, seq uint64) (eventlog.Cursor, error) {
+	block, err := blocks[slices.IndexFunc(blocks, func(block eventlog.Block) bool { return block.End.Seq >= seq })].SliceUntil(seq)
+	return block.End, err
+}
+
+func (u *upload) listArchivedExtents(head *backupwire.StoreHead) (_ []extent, err error) {
+	if u.stored == nil {
+		if u.stored, err = u.readCatalog(u.ctx, u.runs, true); err != nil {
+			return nil, err
+		}
+	}
+	return u.stored.selectExtents(head.GetStoreId(), head.GetTimeline()), nil
+}
+
+func (u *upload) readArchivedCursor(head *backupwire.StoreHead, seq uint64) (eventlog.Cursor, error) {
+	extents, err := u.listArchivedExtents(head)
+	if err != nil {
+		return eventlog.Cursor{}, err
+	}
+	for _, listed := range extents {
+		if listed.GetEndSeq() >= seq {
+			blocks, err := u.newExtentReader(u.stored).readBlocks(u.ctx, listed)
+			if err != nil {
+				return eventlog.Cursor{}, err
+			}
+			return findCursor(blocks, seq)
+		}
+	}
+	return eventlog.Cursor{}, u.newMissingEventsError(head, seq)
+}
+
+func (u *upload) readArchivedKeys(head *backupwire.StoreHead) (keySet, error) {
+	extents, err := u.listArchivedExtents(head)
+	if err != nil {
+		return nil, err
+	}
+	extents = slices.DeleteFunc(extents, func(listed extent) bool { return !listed.hasTombstones() })
+	reader, archivedKeys := u.newExtentReader(u.stored), keySet{}
+	reader.planReads(extents)
+	for _, listed := range extents {
+		keys, err := reader.readTombstones(u.ctx, listed)
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range keys {
+			archivedKeys[hashKey(key)] = struct{}{}
+		}
+	}
+	return archivedKeys, nil
+}

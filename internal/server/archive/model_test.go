@@ -1,0 +1,352 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+const testGracePeriod = 4 * time.Minute
+
+var testLimits = sizeLimits{block: 1 << 10, extent: 1 << 10, pack: 4 << 10, upload: 16 << 10}
+
+// world is a bucket, and a partition whose leaders run the real storage and Archiver. It needs testing/synctest.
+type world struct {
+	t       *testing.T
+	random  *rand.Rand
+	objects *objectMap
+	limits  sizeLimits
+	// chooseFate gets the node that sends a request.
+	chooseFate func(sender *replica, description string) (_ requestFate, delay, lateDelay time.Duration)
+	goroutines sync.WaitGroup
+	replicas   []*replica
+
+	clusterID string
+	log       []storage.Command
+	leader    atomic.Pointer[replica]
+	idCount   int
+
+	// mutex guards the following fields. commitTimes has the position of every event that was ever committed.
+	mutex         sync.Mutex
+	commitTimes   map[eventlog.Cursor]int64
+	deletionTimes map[string]time.Time
+	archived      map[timelineKey]timelineContent
+	// These show that a run has reached the rare paths.
+	purgeCount, forkCount, finalPackCount int
+}
+
+type replica struct {
+	db       *storage.DB
+	archiver *Archiver
+	crash    context.CancelFunc
+	// isCopy makes a replica on old disks believe that it leads.
+	isCopy       bool
+	appliedCount int
+}
+
+func newWorld(t *testing.T, seed uint64) *world {
+	w := &world{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), clusterID: "first", limits: testLimits,
+		commitTimes: map[eventlog.Cursor]int64{}, deletionTimes: map[string]time.Time{}, archived: map[timelineKey]timelineContent{},
+		chooseFate: func(*replica, string) (requestFate, time.Duration, time.Duration) {
+			return fateSuccess, 15 * time.Millisecond, 0
+		},
+	}
+	w.objects = &objectMap{objects: map[string][]byte{}, observeChange: w.checkInvariants}
+	w.log = []storage.Command{w.newEpochCommand()}
+	t.Cleanup(func() {
+		w.crashFormerLeaders()
+		w.leader.Load().crash()
+		w.goroutines.Wait()
+	})
+	return w
+}
+
+func (w *world) newEpochCommand() storage.Command {
+	w.idCount++
+	epoch := storage.Epoch{}
+	copy(epoch.Key[:], fmt.Sprint("key", w.idCount))
+	return storage.Command{Values: []storage.Value{storage.NewEpochValue(epoch)}}
+}
+
+func (w *world) newBucket(sender *replica) fakeBucket {
+	return fakeBucket{w.objects, func(description string) (requestFate, time.Duration, time.Duration) {
+		return w.chooseFate(sender, description)
+	}, &w.goroutines}
+}
+
+// startReplica starts a node with the entries of log. Unless isCopy, it deposes the leader, which keeps running.
+func (w *world) startReplica(clusterID string, log []storage.Command, isCopy bool) {
+	db, err := storage.Open(kv.NewMemory(), storage.Options{BlockSize: testLimits.block})
+	require.NoError(w.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &replica{db: db, crash: cancel, isCopy: isCopy}
+	w.applyCommands(started, log...)
+	started.archiver = NewArchiver(Config{
+		Bucket: w.newBucket(started), Cluster: backupwire.Source{ClusterID: clusterID, PartitionCount: 1}, DB: db,
+		GracePeriod: testGracePeriod, Logger: slog.New(slog.DiscardHandler), limits: w.limits,
+		ListTerms: func(context.Context) (map[uint64]uint64, error) { return map[uint64]uint64{0: 1}, nil },
+		ConfirmLeadership: func(context.Context, uint64, uint64) error {
+			if !isCopy && w.leader.Load() != started {
+				return errors.New("deposed")
+			}
+			return nil
+		},
+	})
+	if w.replicas = append(w.replicas, started); !isCopy {
+		w.leader.Store(started)
+	}
+	w.goroutines.Go(func() { started.archiver.Run(ctx) })
+}
+
+func (w *world) electLeader() { w.startReplica(w.clusterID, w.log, false) }
+
+func (w *world) crashFormerLeaders() {
+	w.replicas = slices.DeleteFunc(w.replicas, func(former *replica) bool {
+		if former != w.leader.Load() {
+			former.crash()
+		}
+		return former != w.leader.Load()
+	})
+}
+
+func (w *world) applyCommands(target *replica, commands ...storage.Command) {
+	request := storage.ApplyRequest{}
+	for _, command := range commands {
+		target.appliedCount++
+		command.Term = 1
+		request.Entries = append(request.Entries, &raftpb.Entry{Index: new(uint64(target.appliedCount)), Term: new(uint64(1)), Data: storage.EncodeCommand(command)})
+	}
+	results, err := target.db.Apply([]storage.ApplyRequest{request})
+	require.NoError(w.t, err)
+	for _, result := range results {
+		require.Contains(w.t, []storage.Status{storage.StatusCommitted, storage.StatusDeleted, storage.StatusRevived, storage.StatusValuesStored}, result.Status)
+	}
+	_, err = target.db.Maintain(time.Now())
+	require.NoError(w.t, err)
+}
+
+func (w *world) commitCommand(command storage.Command) {
+	w.log = append(w.log, command)
+	w.applyCommands(w.leader.Load(), command)
+}
+
+func (w *world) readHead(storeID string) storage.Head {
+	head, err := w.leader.Load().db.ReadHead(0, storeID)
+	require.NoError(w.t, err)
+	return head
+}
+
+func (w *world) commitEvents(storeID string, eventCount, tombstoneCount int) {
+	head := w.readHead(storeID)
+	if head.IsDeleted {
+		return
+	}
+	var commit eventlog.Commit
+	var records []byte
+	w.mutex.Lock()
+	for index := range eventCount {
+		w.idCount++
+		data := fmt.Sprintf(`"%x%s"`, w.random.Uint64(), strings.Repeat("x", w.random.IntN(100)))
+		records = eventlog.AppendRecord(records, &eventlog.Event{ClientID: "device", ID: fmt.Sprint("e.", w.idCount), Type: "noted", Data: []byte(data)})
+		w.commitTimes[head.Cursor.Advance(records, index+1)] = time.Now().UnixMilli()
+	}
+	w.mutex.Unlock()
+	for range tombstoneCount {
+		w.idCount++
+		commit.Tombstones = append(commit.Tombstones, eventlog.EventKey{ClientID: "device", ID: fmt.Sprint("t.", w.idCount)})
+	}
+	commit.Block = eventlog.NewBlock(head.Cursor, records, eventCount)
+	commit.Block.Metadata = eventlog.NewMetadata(eventCount, time.Now().UnixMilli())
+	w.commitCommand(storage.Command{Commits: []storage.StoreCommit{{StoreID: storeID, Commit: commit}}})
+}
+
+func (w *world) deleteStore(storeID string) {
+	w.mutex.Lock()
+	if _, wasDeleted := w.deletionTimes[storeID]; !wasDeleted {
+		w.deletionTimes[storeID] = time.Now()
+	}
+	w.mutex.Unlock()
+	w.commitCommand(storage.Command{DeletedStores: []string{storeID}})
+}
+
+func (w *world) reviveStore(storeID string) {
+	command := w.newEpochCommand()
+	command.RevivedStores = []string{storeID}
+	w.commitCommand(command)
+}
+
+type timelineKey struct {
+	storeID  string
+	timeline uint64
+}
+
+type timelineContent struct {
+	// cursors has the position after each event.
+	cursors    []eventlog.Cursor
+	tombstones map[eventlog.EventKey]bool
+}
+
+func (c *timelineContent) addBlock(storeID string, block eventlog.Block, observeTime func(eventlog.Cursor, int64)) error {
+	records, err := block.AppendRecords(nil, 0)
+	cursor, times := eventlog.StartCursor(storeID), block.Metadata.ReadTimes()
+	if len(c.cursors) > 0 {
+		cursor = c.cursors[len(c.cursors)-1]
+	}
+	for _, record := range records {
+		cursor = cursor.Advance(record.Bytes, 1)
+		c.cursors = append(c.cursors, cursor)
+		observeTime(cursor, times.Next())
+	}
+	return err
+}
+
+func (c timelineContent) covers(other timelineContent) bool {
+	count := len(other.cursors)
+	return len(c.cursors) >= count && (count == 0 || c.cursors[count-1] == other.cursors[count-1]) &&
+		!slices.ContainsFunc(slices.Collect(maps.Keys(other.tombstones)), func(key eventlog.EventKey) bool { return !c.tombstones[key] })
+}
+
+// readTimeline also checks that each event was committed, at its time.
+func (w *world) readTimeline(reader *Reader, key timelineKey) (timelineContent, error) {
+	content := timelineContent{tombstones: map[eventlog.EventKey]bool{}}
+	err := reader.ReadTimeline(context.Background(), key.storeID, key.timeline, func(fragment *backupwire.Fragment) error {
+		for _, tombstone := range fragment.GetTombstones() {
+			content.tombstones[tombstone.Decode()] = true
+		}
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		blocks, err := fragment.DecodeBlocks()
+		for _, block := range blocks {
+			err = errors.Join(err, content.addBlock(key.storeID, block, func(cursor eventlog.Cursor, timeMs int64) {
+				if w.commitTimes[cursor] != timeMs {
+					w.t.Errorf("event %d of %v has the time %d, expected %d", cursor.Seq, key, timeMs, w.commitTimes[cursor])
+				}
+			}))
+		}
+		return err
+	})
+	return content, err
+}
+
+func readAll(string) bool { return true }
+
+// checkInvariants requires that a crash at this moment would leave everything that was ever archived, except after a deletion's grace period.
+func (w *world) checkInvariants(objects *objectMap) {
+	if objects.objects[partitionObjects{}.buildManifestKey()] == nil || w.t.Failed() {
+		return
+	}
+	reader, err := OpenReader(context.Background(), fakeBucket{objectMap: objects}, 0, readAll)
+	if !assert.NoError(w.t, err) {
+		return
+	}
+	current := map[timelineKey]timelineContent{}
+	for _, store := range reader.ListStores() {
+		for timeline := store.MinTimeline; timeline <= store.Timeline; timeline++ {
+			current[timelineKey{store.ID, timeline}], err = w.readTimeline(reader, timelineKey{store.ID, timeline})
+			assert.NoError(w.t, err)
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for key, previous := range w.archived {
+		content, isPresent := current[key]
+		if deletionTime, wasDeleted := w.deletionTimes[key.storeID]; !isPresent && wasDeleted && time.Since(deletionTime) >= testGracePeriod {
+			w.purgeCount++
+		} else if !content.covers(previous) {
+			w.t.Errorf("%v had %d events and %d tombstones, and has %d and %d", key, len(previous.cursors), len(previous.tombstones), len(content.cursors), len(content.tombstones))
+		}
+	}
+	w.archived = current
+}
+
+func (w *world) readLocalStore(view *storage.Snapshot, store storage.StoreInfo) timelineContent {
+	content := timelineContent{tombstones: map[eventlog.EventKey]bool{}}
+	blocks, err := view.ReadBlocks(store.ID, 0, 1<<30)
+	require.NoError(w.t, err)
+	for _, block := range blocks {
+		require.NoError(w.t, content.addBlock(store.ID, block, func(eventlog.Cursor, int64) {}))
+	}
+	require.NoError(w.t, view.ScanTombstones(store.ID, func(key eventlog.EventKey) error {
+		content.tombstones[key] = true
+		return nil
+	}))
+	return content
+}
+
+func (w *world) openReader() *Reader {
+	w.objects.mutex.Lock()
+	objects := &objectMap{objects: maps.Clone(w.objects.objects)}
+	w.objects.mutex.Unlock()
+	reader, err := OpenReader(context.Background(), fakeBucket{objectMap: objects}, 0, readAll)
+	require.NoError(w.t, err)
+	return reader
+}
+
+// requireComplete compares the archive with the leader. The archive may have more only if mayHaveMore.
+func (w *world) requireComplete(mayHaveMore bool) {
+	reader := w.openReader()
+	view, err := w.leader.Load().db.OpenSnapshot(0)
+	require.NoError(w.t, err)
+	defer view.Close()
+	stores, err := view.ListStores("", 0)
+	require.NoError(w.t, err)
+	for _, store := range stores {
+		head := reader.stored.heads[store.ID]
+		require.NotNil(w.t, head, store.ID)
+		require.Equal(w.t, store.Head.IsDeleted, isDeleted(head), store.ID)
+		if !store.Head.IsDeleted {
+			archived, err := w.readTimeline(reader, timelineKey{store.ID, head.GetTimeline()})
+			require.NoError(w.t, err)
+			local := w.readLocalStore(view, store)
+			require.True(w.t, archived.covers(local) && (mayHaveMore || local.covers(archived)), "store %s is %+v, and its archive %v", store.ID, store.Head, head)
+			w.forkCount += int(head.GetTimeline() - head.GetMinTimeline())
+		}
+	}
+	status := w.leader.Load().archiver.GetStatus()
+	require.Empty(w.t, status.Error)
+	require.False(w.t, status.IsLagging)
+}
+
+// requireNoGarbage requires that every stored byte is an index or belongs to a store that is not deleted.
+func (w *world) requireNoGarbage() {
+	reader, usedSizes := w.openReader(), map[string]uint64{}
+	for _, run := range reader.manifest.GetRuns() {
+		usedSizes[reader.buildPackKey(run.GetIndexPack())] += run.GetHeadsSize() + run.GetExtentsSize()
+	}
+	for storeID, extents := range reader.stored.extents {
+		for _, listed := range extents {
+			if head := reader.stored.heads[storeID]; !isDeleted(head) && listed.GetTimeline() >= head.GetMinTimeline() {
+				usedSizes[reader.buildPackKey(listed.pack.GetName())] += listed.GetSize()
+			}
+			if listed.pack.GetIsFinal() {
+				w.finalPackCount++
+			}
+		}
+	}
+	storedSizes := map[string]uint64{}
+	for key, data := range reader.bucket.(fakeBucket).objects {
+		if strings.HasPrefix(key, reader.buildPackKey("")) {
+			storedSizes[key] = uint64(len(data))
+		}
+	}
+	require.Equal(w.t, usedSizes, storedSizes)
+}

@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/objectstore"
+)
+
+const (
+	takeoverParallelism = 32
+	// maxConflictCount bounds the repetitions of a write that a running cluster can interfere with.
+	maxConflictCount = 16
+)
+
+// claimArchive returns the description of the archive of cluster, which it creates in an empty bucket.
+func claimArchive(ctx context.Context, bucket objectstore.Bucket, cluster backupwire.Source) (description *Description, err error) {
+	err = repeatAfterConflicts(func() error {
+		if description, err = ReadDescription(ctx, bucket); !errors.Is(err, objectstore.ErrNotFound) {
+			return err
+		}
+		if err := checkNoObjects(ctx, bucket, partitionsPrefix, err); err != nil {
+			return err
+		}
+		description = &Description{Summary: Summary{Source: cluster}}
+		return WriteDescription(ctx, bucket, description)
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case description.IsBackup():
+		return nil, fmt.Errorf("%s holds a backup, so %w; choose an empty location", bucket.Locate(""), ErrNotOwner)
+	case description.Source != cluster:
+		return nil, newOwnerError(bucket, description.ClusterID)
+	}
+	return description, checkConditionalWrites(ctx, bucket)
+}
+
+func newOwnerError(bucket objectstore.Bucket, ownerID string) error {
+	return fmt.Errorf("%s belongs to cluster %s, so %w; choose an empty location, or run: lineal admin take-over-archive", bucket.Locate(""), ownerID, ErrNotOwner)
+}
+
+// checkNoObjects returns missingErr, which names an object that any other below prefix would have followed.
+func checkNoObjects(ctx context.Context, bucket objectstore.Bucket, prefix string, missingErr error) error {
+	for key, err := range bucket.List(ctx, prefix, "") {
+		if err != nil {
+			return err
+		}
+		return fmt.Errorf("%w, but %s exists", missingErr, key)
+	}
+	return nil
+}
+
+// checkConditionalWrites refuses a provider that ignores the conditions on which rule 1 depends.
+func checkConditionalWrites(ctx context.Context, bucket objectstore.Bucket) error {
+	if _, err := bucket.Replace(ctx, probeKey, []byte(rand.Text()), ""); err != nil && !errors.Is(err, objectstore.ErrConflict) {
+		return err
+	}
+	for _, wrongVersion := range []string{"", "00000000000000000000000000000000"} {
+		if _, err := bucket.Replace(ctx, probeKey, []byte(rand.Text()), wrongVersion); err == nil {
+			return fmt.Errorf("the service of %s ignores If-Match or If-None-Match in a PUT, which an archive needs", bucket.Locate(""))
+		} else if !errors.Is(err, objectstore.ErrConflict) {
+			return err
+		}
+	}
+	return nil
+}
+
+func repeatAfterConflicts(write func() error) (err error) {
+	for range maxConflictCount {
+		if err = write(); !errors.Is(err, objectstore.ErrConflict) {
+			break
+		}
+	}
+	return err
+}
+
+// CheckTakeover returns nil if a cluster with partitionCount partitions can take over the archive of description.
+func CheckTakeover(bucket objectstore.Bucket, description *Description, partitionCount int) error {
+	if description.IsBackup() {
+		return fmt.Errorf("%s is a backup, and only an archive can be taken over", bucket.Locate(""))
+	} else if description.PartitionCount != partitionCount {
+		return fmt.Errorf("the cluster has %d partitions, but a takeover of %s needs --partition-count %d", partitionCount, bucket.Locate(""), description.PartitionCount)
+	}
+	return nil
+}
+
+// TakeOver makes cluster the only writer of an archive. It removes nothing, and can be repeated.
+// The next Writer of each partition compares every store, as in a new epoch.
+func TakeOver(ctx context.Context, bucket objectstore.Bucket, cluster backupwire.Source) error {
+	err := repeatAfterConflicts(func() error {
+		description, err := ReadDescription(ctx, bucket)
+		if err == nil {
+			err = CheckTakeover(bucket, description, cluster.PartitionCount)
+		}
+		if err != nil {
+			return err
+		}
+		description.ClusterID = cluster.ClusterID
+		return WriteDescription(ctx, bucket, description)
+	})
+	if err != nil {
+		return err
+	}
+	takeovers, ctx := errgroup.WithContext(ctx)
+	takeovers.SetLimit(takeoverParallelism)
+	for number := range uint64(cluster.PartitionCount) {
+		takeovers.Go(func() error {
+			objects := partitionObjects{bucket, number}
+			return repeatAfterConflicts(func() error {
+				manifest, version, err := objects.readOrStartManifest(ctx, cluster.ClusterID)
+				if err == nil {
+					manifest.ClusterId, manifest.EpochIds = cluster.ClusterID, nil
+					_, err = objects.replaceManifest(ctx, manifest, version)
+				}
+				return err
+			})
+		})
+	}
+	return takeovers.Wait()
+}

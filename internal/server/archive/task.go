@@ -1,0 +1,223 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	// A single failure is usually a change of leadership, which the status should not report.
+	minReportedFailureCount = 3
+	// garbageInterval bounds the life of a pack whose upload has ended after its writer.
+	garbageInterval = 6 * time.Hour
+	maxRepackDelay  = 10 * time.Minute
+)
+
+// failures counts the attempts since the last success.
+type failures struct {
+	count   int
+	lastErr error
+}
+
+func (f *failures) recordResult(err error) {
+	if f.count, f.lastErr = f.count+1, err; err == nil {
+		f.count = 0
+	}
+}
+
+func (f *failures) getLastingError() error {
+	if f.count < minReportedFailureCount {
+		return nil
+	}
+	return f.lastErr
+}
+
+func (f *failures) computeDelay(minDelay, maxDelay time.Duration) time.Duration {
+	return min(minDelay<<min(f.count-1, 16), maxDelay)
+}
+
+// partitionTask runs the writers of one term.
+type partitionTask struct {
+	*Archiver
+	partition, term uint64
+	startTime       time.Time
+	ctx             context.Context
+	cancel          context.CancelFunc
+	done, isDue     chan struct{}
+
+	// Archiver.mutex guards the following fields. attemptEnded is closed and replaced after each upload.
+	completeTime, attemptTime time.Time
+	uploads, repacks          failures
+	attemptEnded              chan struct{}
+
+	// writer is nil after a failure. stopRepacks waits for its repacks, which isRepackDue wakes.
+	writer      *writer
+	stopRepacks func()
+	isRepackDue chan struct{}
+}
+
+func (a *Archiver) newTask(ctx context.Context, partition, term uint64) *partitionTask {
+	task := &partitionTask{
+		Archiver: a, partition: partition, term: term, startTime: time.Now(),
+		done: make(chan struct{}), isDue: make(chan struct{}, 1), attemptEnded: make(chan struct{}), isRepackDue: make(chan struct{}, 1),
+	}
+	task.ctx, task.cancel = context.WithCancel(ctx)
+	return task
+}
+
+func signal(target chan struct{}) {
+	select {
+	case target <- struct{}{}:
+	default:
+	}
+}
+
+func (t *partitionTask) requestUpload() { signal(t.isDue) }
+
+// waitForUpload returns the result of the uploads that begin after callTime.
+func (t *partitionTask) waitForUpload(ctx context.Context, callTime time.Time) error {
+	for {
+		t.mutex.Lock()
+		isComplete, hasAttempted, err, attemptEnded := !t.completeTime.Before(callTime), !t.attemptTime.Before(callTime), t.uploads.getLastingError(), t.attemptEnded
+		t.mutex.Unlock()
+		if isComplete {
+			return nil
+		} else if hasAttempted && err != nil {
+			return err
+		}
+		select {
+		case <-attemptEnded:
+		case <-t.ctx.Done():
+			return ErrNotLeader
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (t *partitionTask) run() {
+	defer close(t.done)
+	defer t.closeWriter()
+	for t.ctx.Err() == nil {
+		select {
+		case <-time.After(t.attemptUpload()):
+		case <-t.isDue:
+		case <-t.ctx.Done():
+		}
+	}
+}
+
+// attemptUpload returns the time until the next attempt.
+func (t *partitionTask) attemptUpload() time.Duration {
+	release, err := acquireSlot(t.ctx, t.uploadSlots)
+	if err != nil {
+		return 0
+	}
+	startTime := time.Now()
+	storeErr, err := t.uploadOnce(startTime)
+	release()
+	if err != nil {
+		t.closeWriter()
+	} else {
+		signal(t.isRepackDue)
+	}
+	err = cmp.Or(err, storeErr)
+	isComplete := err == nil && len(t.writer.backlog) == 0
+	t.reportError(err)
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.uploads.recordResult(err)
+	close(t.attemptEnded)
+	t.attemptTime, t.attemptEnded = startTime, make(chan struct{})
+	switch {
+	case err != nil:
+		return t.uploads.computeDelay(t.getMinRetryDelay(), t.config.Interval)
+	case !isComplete:
+		return 0
+	}
+	t.completeTime = startTime
+	// The golden ratio spreads the partitions evenly over the interval.
+	_, fraction := math.Modf(float64(t.partition) * math.Phi)
+	interval, phase := t.config.Interval, time.Duration(fraction*float64(t.config.Interval))
+	return min(startTime.Add(-phase).Truncate(interval).Add(phase+interval).Sub(startTime), interval) - time.Since(startTime)
+}
+
+func (t *partitionTask) uploadOnce(startTime time.Time) (storeErr, err error) {
+	if t.writer == nil {
+		if err := t.claim(t.ctx); err != nil {
+			return nil, err
+		}
+		if t.writer, err = t.openWriter(t.ctx, t.partition, t.term); err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithCancel(t.ctx)
+		var repacks sync.WaitGroup
+		opened := t.writer
+		repacks.Go(func() { t.runRepacks(ctx, opened) })
+		t.stopRepacks = func() {
+			cancel()
+			repacks.Wait()
+		}
+	}
+	return t.writer.uploadChanges(t.ctx, startTime)
+}
+
+func (t *partitionTask) closeWriter() {
+	if t.writer != nil {
+		t.stopRepacks()
+		t.writer.tracker.Close()
+		t.writer = nil
+	}
+}
+
+func (t *partitionTask) reportError(err error) {
+	if err == nil || t.ctx.Err() != nil || errors.Is(err, errWriterEnded) || errors.Is(err, storage.ErrTrackerEnded) {
+		return
+	}
+	t.warnings.Do(func() { t.config.Logger.Warn("cannot update the archive", "partition", t.partition, "error", err) })
+	if t.config.ObserveError != nil {
+		t.config.ObserveError(t.partition, err)
+	}
+}
+
+// runRepacks runs beside the uploads, which a long repack must not delay.
+func (t *partitionTask) runRepacks(ctx context.Context, target *writer) {
+	var garbageTime, retryTime time.Time
+	for {
+		select {
+		case <-t.isRepackDue:
+		case <-ctx.Done():
+			return
+		}
+		manifest, _ := target.getManifest()
+		isGarbageDue := time.Since(garbageTime) >= garbageInterval
+		if time.Now().Before(retryTime) || !isGarbageDue && selectRepack(manifest.GetRuns(), t.config.limits) < 0 {
+			continue
+		}
+		release, err := acquireSlot(ctx, t.repackSlots)
+		if err != nil {
+			return
+		}
+		if isGarbageDue {
+			err, garbageTime = target.deleteGarbage(ctx, ""), time.Now()
+		}
+		// A missing permission to delete must not stop the repacks.
+		err = cmp.Or(target.repackRuns(ctx), err)
+		if release(); ctx.Err() != nil {
+			return
+		}
+		t.reportError(err)
+		t.mutex.Lock()
+		if t.repacks.recordResult(err); err != nil {
+			garbageTime, retryTime = time.Time{}, time.Now().Add(t.repacks.computeDelay(t.config.Interval/2, maxRepackDelay))
+		}
+		t.mutex.Unlock()
+	}
+}

@@ -1,0 +1,234 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// maxPurgePeriod bounds the delay by which the purges of a partition are combined.
+const maxPurgePeriod = time.Hour
+
+// upload is the work on one run.
+type upload struct {
+	*writer
+	ctx       context.Context
+	startTime time.Time
+	builder   *runBuilder
+	runs      []*backupwire.Run
+	// stored is nil until a comparison needs the extents.
+	stored   *catalog
+	hasPurge bool
+}
+
+// uploadChanges writes at most one run. If the result is nil and the backlog is empty, the archive has
+// everything that was applied before startTime. storeErr is a failure that has left one store in the backlog.
+func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeErr, _ error) {
+	manifest, hasEnded := w.getManifest()
+	changes, err := w.tracker.TakeChanges()
+	if hasEnded || errors.Is(err, storage.ErrTrackerEnded) || err == nil && changes.EpochKey != w.epochKey {
+		return nil, errWriterEnded
+	} else if err != nil {
+		return nil, err
+	}
+	for _, change := range changes.Stores {
+		w.backlog[change.ID] = change
+	}
+	for storeID := range w.retainedIDs {
+		if _, isChanged := w.backlog[storeID]; !isChanged && w.isExpired(w.heads[storeID], startTime) {
+			w.backlog[storeID] = storage.StoreChange{StoreInfo: storage.StoreInfo{ID: storeID, Head: storage.Head{IsDeleted: true}}}
+		}
+	}
+	builder, endBuild := w.beginBuild(ctx, w.uploadResources)
+	defer endBuild()
+	job := &upload{writer: w, ctx: ctx, startTime: startTime, builder: builder, runs: manifest.GetRuns()}
+	for _, storeID := range slices.Sorted(maps.Keys(w.backlog)) {
+		isComplete, err := job.addStore(w.backlog[storeID])
+		if errors.Is(err, ErrOldCopy) || builder.err != nil {
+			return nil, cmp.Or(builder.err, err)
+		} else if err != nil {
+			storeErr = cmp.Or(storeErr, fmt.Errorf("archive store %q: %w", storeID, err))
+		} else if isComplete {
+			delete(w.backlog, storeID)
+		}
+	}
+	// A map keeps its largest size, which here is that of all stores.
+	w.backlog = maps.Collect(maps.All(w.backlog))
+	if isBehind := len(w.backlog) > 0; len(builder.heads.Stores) == 0 && manifest.GetIsBehind() == isBehind && (isBehind || manifest.GetCompleteTimeMs() != 0) {
+		return storeErr, nil
+	}
+	return storeErr, job.commitRun()
+}
+
+func (u *upload) commitRun() (err error) {
+	var run *backupwire.Run
+	if len(u.builder.heads.Stores) > 0 {
+		if run, err = u.builder.finishRun(); err != nil {
+			return err
+		}
+		run.HasPurge = u.hasPurge
+	}
+	for _, head := range u.builder.heads.Stores {
+		u.recordHead(head)
+	}
+	return u.changeManifest(u.ctx, func(next *backupwire.Manifest) {
+		if run != nil {
+			next.Runs, u.packs[run.GetIndexPack()] = append(next.Runs, run), u.builder.heads.Packs
+		}
+		if next.IsBehind = len(u.backlog) > 0; !next.IsBehind {
+			next.CompleteTimeMs = u.startTime.UnixMilli()
+		}
+	})
+}
+
+// isExpired rounds the end of the grace period up, because each purge rewrites the partition's recent packs.
+func (w *writer) isExpired(head *backupwire.StoreHead, now time.Time) bool {
+	gracePeriod := w.config.GracePeriod
+	return !now.Truncate(min(gracePeriod/4, maxPurgePeriod)).Before(time.UnixMilli(head.GetDeletionTimeMs()).Add(gracePeriod))
+}
+
+// startTimeline makes head that of an empty timeline.
+func startTimeline(head *backupwire.StoreHead, timeline uint64) {
+	head.Timeline, head.Seq, head.Hash, head.TombstoneCount, head.CutSeq = timeline, 0, eventlog.StartCursor(head.GetStoreId()).Hash, 0, nil
+}
+
+// addStore ends the store even after an error, so that its head always matches its extents.
+func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err error) {
+	archived := u.heads[change.ID]
+	head := proto.CloneOf(archived)
+	if archived == nil {
+		head = &backupwire.StoreHead{StoreId: change.ID, Epoch: u.epoch}
+		startTimeline(head, 0)
+	}
+	extentCount := len(u.builder.extents.Extents)
+	defer func() {
+		if u.builder.endExtent(); !proto.Equal(head, archived) || len(u.builder.extents.Extents) > extentCount {
+			u.builder.endStore(head)
+		}
+	}()
+	if change.Head.IsDeleted {
+		u.applyDeletion(head)
+		return true, nil
+	}
+	if err := u.checkNotBehind(head, change.Head); err != nil {
+		return false, err
+	}
+	var archivedKeys keySet
+	if head.GetEpoch() != u.epoch {
+		var order storeOrder
+		if order, archivedKeys, err = u.compareStore(head, change); err != nil {
+			return false, err
+		}
+		switch head.DeletionTimeMs = 0; order {
+		case archiveHasMore:
+			return true, nil
+		case storesDiverge:
+			startTimeline(head, head.GetTimeline()+1)
+			archivedKeys = nil
+			u.config.Logger.Warn("a store contradicts its archive, which keeps both histories", "store", change.ID, "new_timeline", head.GetTimeline())
+		case clusterHasAll:
+		}
+	}
+	u.builder.selectTimeline(change.ID, head.GetTimeline())
+	if err = u.addEvents(head, change); err == nil {
+		err = u.addTombstones(head, change, archivedKeys)
+	}
+	return head.GetSeq() == change.Head.Seq, err
+}
+
+func (u *upload) applyDeletion(head *backupwire.StoreHead) {
+	if !isDeleted(head) {
+		head.DeletionTimeMs, head.Epoch = time.Now().UnixMilli(), u.epoch
+	} else if hasContent(head) && u.isExpired(head, u.startTime) {
+		startTimeline(head, head.GetTimeline()+1)
+		head.MinTimeline, u.hasPurge = head.GetTimeline(), true
+	}
+}
+
+// addEvents advances head, possibly not as far as change. Stores that come after the upload
+// is full get a small share, which covers ordinary traffic beside a large import.
+func (u *upload) addEvents(head *backupwire.StoreHead, change storage.StoreChange) error {
+	const minShareDivisor = 256
+	limits := u.builder.limits
+	remainingSize := max(min(limits.upload/2, limits.upload-u.builder.size), limits.upload/minShareDivisor)
+	head.CutSeq = change.CutSeq
+	for head.GetSeq() < change.Head.Seq && remainingSize > 0 && u.builder.err == nil {
+		blocks, err := u.readLocalBlocks(change.ID, head.GetSeq(), min(remainingSize, limits.extent))
+		if err != nil {
+			return err
+		}
+		for index := 0; index < len(blocks) && head.GetSeq() < change.Head.Seq; index++ {
+			block, err := sliceBlock(blocks[index], head.GetSeq(), change.Head.Seq)
+			switch {
+			case err != nil:
+				return err
+			case block.End.Seq == change.Head.Seq && block.End != change.Head.Cursor:
+				return storage.ErrTrackerEnded
+			case block.Start != getCursor(head):
+				return u.explainMismatch(head, change)
+			}
+			u.builder.addBlock(block)
+			head.Seq, head.Hash, remainingSize = block.End.Seq, block.End.Hash, remainingSize-len(block.Data)
+		}
+	}
+	return nil
+}
+
+// explainMismatch considers that the store may have been deleted and revived since change, which starts an epoch.
+func (u *upload) explainMismatch(head *backupwire.StoreHead, change storage.StoreChange) error {
+	if history, err := u.config.DB.ReadHistory(u.partition); err != nil || history.Key != u.epochKey {
+		return cmp.Or(err, storage.ErrTrackerEnded)
+	}
+	return newOldCopyError(head, change.Head)
+}
+
+func (u *upload) readLocalBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	blocks, err := u.config.DB.ReadBlocks(u.partition, storeID, afterSeq, maxSize)
+	if err == nil && len(blocks) == 0 {
+		err = fmt.Errorf("read the event after seq %d: %w", afterSeq, storage.ErrTrackerEnded)
+	}
+	return blocks, err
+}
+
+// sliceBlock returns the events of block from afterSeq+1 to untilSeq. A whole block stays compressed.
+func sliceBlock(block eventlog.Block, afterSeq, untilSeq uint64) (eventlog.Block, error) {
+	block, err := block.SliceUntil(untilSeq)
+	if err == nil && block.Start.Seq < afterSeq {
+		return block.SliceAfter(afterSeq)
+	}
+	return block, err
+}
+
+// addTombstones adds those that head lacks, even if its events end early. archivedKeys says which those are, if head is of another epoch.
+func (u *upload) addTombstones(head *backupwire.StoreHead, change storage.StoreChange, archivedKeys keySet) error {
+	afterCount := head.GetTombstoneCount()
+	if head.GetEpoch() != u.epoch {
+		afterCount = 0
+	}
+	err := u.tracker.ScanTombstones(change, afterCount, func(keys []eventlog.EventKey) error {
+		if archivedKeys != nil {
+			keys = slices.DeleteFunc(keys, archivedKeys.hasKey)
+		}
+		u.builder.addTombstones(keys)
+		// After a failure of the scan, hasContent must still cover these keys.
+		head.TombstoneCount = max(head.GetTombstoneCount(), 1)
+		return u.builder.err
+	})
+	if err != nil {
+		// The count does not say which keys are archived, so the next upload compares them.
+		head.Epoch = 0
+		return err
+	}
+	head.TombstoneCount, head.Epoch = change.Head.TombstoneCount, u.epoch
+	return nil
+}

@@ -1,0 +1,198 @@
+// Package backup copies a running cluster into a directory, and a backup or an archive into a
+// cluster. docs/backup.md describes the guarantees and the format.
+//
+// A backup is an archive whose description is written last, and which no cluster continues. Every byte
+// of it is covered by a checksum. Memory depends on Options.Parallelism, not on the size of the data.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/archive"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/objectstore"
+)
+
+const (
+	targetPageSize   = 1 << 20
+	fragmentOverhead = 256
+)
+
+// errStopped means that the consumer of a sequence has ended it.
+var errStopped = errors.New("the consumer has stopped")
+
+// Source is a backup of any version, or an archive, which its cluster may be writing.
+type Source struct {
+	*archive.Description
+	Bucket objectstore.Bucket
+}
+
+// OpenSource reads the description in bucket.
+func OpenSource(ctx context.Context, bucket objectstore.Bucket) (*Source, error) {
+	description, err := archive.ReadDescription(ctx, bucket)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil, fmt.Errorf("%s is not a complete backup or an archive: %w", bucket.Locate(""), err)
+	}
+	return &Source{description, bucket}, err
+}
+
+// part is a partition of a Source. It has a file in version 1.
+type part struct {
+	partition uint64
+	file      *archive.File
+}
+
+func (s *Source) listParts() (parts []part) {
+	if s.FormatVersion == 1 {
+		// A file is sequential, so the largest ones start first.
+		for _, file := range slices.SortedFunc(slices.Values(s.Files), func(a, b archive.File) int { return cmp.Compare(b.SizeBytes, a.SizeBytes) }) {
+			parts = append(parts, part{file: &file})
+		}
+		return parts
+	}
+	for partition := range uint64(s.PartitionCount) {
+		if _, isEmpty := slices.BinarySearch(s.EmptyPartitions, partition); !isEmpty {
+			parts = append(parts, part{partition: partition})
+		}
+	}
+	return parts
+}
+
+func (s *Source) describePart(described part) string {
+	if described.file != nil {
+		return s.Bucket.Locate(described.file.Name)
+	}
+	return fmt.Sprintf("partition %d of %s", described.partition, s.Bucket.Locate(""))
+}
+
+type readMode struct {
+	// inventory, if set, gets a description of the partition. Deleted stores and earlier timelines are then verified too.
+	inventory *Inventory
+	// skipsDamage ends a store before a missing or damaged object, and continues with the next one.
+	skipsDamage bool
+}
+
+// handleError returns the errors that end the read.
+func (m readMode) handleError(err error) error {
+	if !m.skipsDamage || !archive.IsDamage(err) {
+		return err
+	}
+	m.inventory.addProblem(err)
+	return nil
+}
+
+// pageBuilder collects fragments into pages.
+type pageBuilder struct {
+	yield     func(*backupwire.Page, error) bool
+	fragments []*backupwire.Fragment
+	size      int
+}
+
+// buildPages yields the fragments that produce passes to a pageBuilder, and then its error.
+func buildPages(produce func(*pageBuilder) error) iter.Seq2[*backupwire.Page, error] {
+	return func(yield func(*backupwire.Page, error) bool) {
+		builder := &pageBuilder{yield: yield}
+		if err := produce(builder); err == nil && len(builder.fragments) > 0 {
+			yield(&backupwire.Page{Fragments: builder.fragments}, nil)
+		} else if err != nil && !errors.Is(err, errStopped) {
+			yield(nil, err)
+		}
+	}
+}
+
+// addFragment holds back the latest fragment, which endStore may change.
+func (b *pageBuilder) addFragment(fragment *backupwire.Fragment) error {
+	if b.size >= targetPageSize {
+		if !b.yield(&backupwire.Page{Fragments: b.fragments}, nil) {
+			return errStopped
+		}
+		b.fragments, b.size = nil, 0
+	}
+	b.fragments = append(b.fragments, fragment)
+	b.size += fragmentOverhead + fragment.GetBlockCost() + len(fragment.GetTombstones())*backupwire.TombstoneCost
+	return nil
+}
+
+func (b *pageBuilder) endStore(storeID string) error {
+	if count := len(b.fragments); count > 0 && b.fragments[count-1].GetStoreId() == storeID {
+		b.fragments[count-1].HasMore = false
+		return nil
+	}
+	return b.addFragment(&backupwire.Fragment{StoreId: storeID, EndHash: eventlog.StartCursor(storeID).Hash})
+}
+
+func (s *Source) readPart(ctx context.Context, read part, mode readMode) iter.Seq2[*backupwire.Page, error] {
+	if read.file != nil {
+		return readPages(s.Bucket.Locate(""), *read.file)
+	}
+	return buildPages(func(pages *pageBuilder) error {
+		reader, err := archive.OpenReader(ctx, s.Bucket, read.partition, func(string) bool { return true })
+		if err != nil {
+			return mode.handleError(err)
+		}
+		if mode.inventory != nil {
+			mode.inventory.addPartition(s.describePart(read), reader)
+		}
+		for _, store := range reader.ListStores() {
+			if err := readStore(ctx, reader, store, mode, pages); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func readStore(ctx context.Context, reader *archive.Reader, store archive.StoreInfo, mode readMode, pages *pageBuilder) error {
+	isDeleted := !store.DeletionTime.IsZero()
+	for timeline := store.MinTimeline; mode.inventory != nil && (timeline < store.Timeline || isDeleted && timeline == store.Timeline); timeline++ {
+		err := reader.ReadTimeline(ctx, store.ID, timeline, func(fragment *backupwire.Fragment) error {
+			if _, err := checkFragment(fragment); err != nil {
+				return fmt.Errorf("timeline %d of store %q: %w", timeline, store.ID, err)
+			}
+			return nil
+		})
+		if err = mode.handleError(err); err != nil && !errors.Is(err, archive.ErrPurged) {
+			return err
+		}
+	}
+	if isDeleted {
+		return pages.addFragment(&backupwire.Fragment{StoreId: store.ID, IsDeleted: true})
+	}
+	if err := mode.handleError(reader.ReadTimeline(ctx, store.ID, store.Timeline, pages.addFragment)); err != nil {
+		return err
+	}
+	return pages.endStore(store.ID)
+}
+
+func (i *Inventory) addPartition(name string, reader *archive.Reader) {
+	completeTime, isBehind := reader.GetCompleteTime()
+	if completeTime.IsZero() {
+		i.addProblem(fmt.Errorf("%s is incomplete, because its first upload has not ended", name))
+	}
+	i.update(func() {
+		if i.SizeBytes += reader.MeasureSize(); completeTime.After(i.LastUploadTime) {
+			i.LastUploadTime = completeTime
+		}
+		if isBehind && !completeTime.IsZero() {
+			if i.BehindPartitionCount++; i.BehindPartitionCount == 1 || completeTime.Before(i.BehindTime) {
+				i.BehindTime = completeTime
+			}
+		}
+		for _, store := range reader.ListStores() {
+			if !store.DeletionTime.IsZero() && !store.IsPurged {
+				i.RetainedStoreCount++
+			}
+			if store.Timeline > store.MinTimeline {
+				if i.ForkedStoreCount++; i.ForkedStoreCount <= maxListedStoreCount {
+					i.ForkedStoreIDs = append(i.ForkedStoreIDs, store.ID)
+				}
+			}
+		}
+	})
+}
