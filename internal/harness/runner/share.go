@@ -31,6 +31,8 @@ const (
 	// singleThreadLoad leaves a thread mostly idle. During a collection, each goroutine that wakes up
 	// must scan at least 64 KiB, which multiplies the cost of a small store's frame.
 	singleThreadLoad = 170_000
+	// Stores with a burst of minOverloadFactor run in processes of their own.
+	minOverloadFactor = 8
 	// leanLoadShare is the CPU time of a lean device, relative to an SDK instance.
 	leanLoadShare = 0.6
 	// A frame costs the SDK several times what it costs a loop, so one for coresPerLoop is mostly idle.
@@ -158,6 +160,17 @@ type processPlan struct {
 func (c *Config) divideAmongProcesses(stores []costedStore, maxConnectionCount float64) (plans []processPlan) {
 	if len(stores) == 0 || (c.GeneratorIndex == nil && sumWeights(stores, countConnections) <= min(maxSingleProcessDeviceCount, maxConnectionCount)) {
 		return []processPlan{{stores: stores}}
+	}
+	// The backlog of an overload takes gigabytes, and its collections would count as the latency of the other stores.
+	hasBursts := func(store costedStore) bool {
+		return slices.ContainsFunc(store.Group.Bursts, func(burst workload.Burst) bool { return burst.Factor >= minOverloadFactor })
+	}
+	if steady := slices.DeleteFunc(slices.Clone(stores), hasBursts); len(steady) > 0 && len(steady) < len(stores) {
+		plans = c.divideAmongProcesses(slices.DeleteFunc(slices.Clone(stores), func(store costedStore) bool { return !hasBursts(store) }), maxConnectionCount)
+		for index := range plans {
+			plans[index].isBackground = true
+		}
+		return append(plans, c.divideAmongProcesses(steady, maxConnectionCount)...)
 	}
 	isTooLarge := func(part []costedStore) bool { return sumWeights(part, countConnections) > maxConnectionCount }
 	for _, minLoad := range []float64{busyStoreLoad, mediumStoreLoad, 0} {
