@@ -72,6 +72,9 @@ type Status struct {
 	CallbackLag uint64
 	// PendingCount is the number of commits without an outcome, and of recovered events that wait for their push.
 	PendingCount int
+	// IsDeferred reports that the server holds back the pending events, because it is overloaded or they exceed
+	// a rate. They commit later. LastError has the reason.
+	IsDeferred bool
 	// UnresolvedCount is the length of Store.UnresolvedEvents.
 	UnresolvedCount int
 	// RecoveryCount is the number of recoveries of this storage. Each has returned Cursor to the start of the log.
@@ -106,6 +109,9 @@ func (s *Store) getStatus() Status {
 		HasSynced: progress.HasSynced, IsViewOutdated: s.rebuildView != nil, UnrecoverableCount: core.UnrecoverableCount,
 		PassedEventCount: len(s.passedEvents), StaleDecisionCount: core.StaleDecisionCount,
 		LastError: cmp.Or(s.storageErr, context.Cause(s.ctx), s.mismatchErr, s.reducerErr, s.callbackErr, s.connectionErr, core.PushError, s.skippedEventsErr),
+	}
+	if code := getErrorCode(cmp.Or(s.connectionErr, core.PushError)); status.PendingCount > 0 {
+		status.IsDeferred = code == wire.CodeOverloaded || code == wire.CodeRateLimited
 	}
 	fresh := s.readFreshness(time.Now())
 	if fresh.syncedAt != 0 {

@@ -47,6 +47,7 @@ type chain struct {
 	isLagging                       bool        // as sent last
 	offer                           *wire.Offer // the latest, until it is answered
 	window                          uploadWindow
+	deferral                        deferral
 	// progressTime is when the chain was last known to be alive; zero means now.
 	progressTime time.Time
 	nextPushTime time.Time
@@ -79,9 +80,11 @@ func (c *chain) isInFlight(pending *pendingEvent) bool {
 }
 
 func (c *chain) releaseWindow(pending *pendingEvent) {
-	c.inFlightCount--
 	c.size -= len(pending.sent.record.Bytes)
 	c.window.recordResolution(len(pending.sent.record.Bytes))
+	if c.inFlightCount--; c.inFlightCount == 0 {
+		c.recordDrain()
+	}
 }
 
 func (c *chain) recordResolution(resolved *pendingEvent) {
@@ -170,6 +173,9 @@ func (m *Machine) advanceChain(now time.Time) {
 	c.window.advancePeriod(now)
 	m.replayUnlessPaused(now)
 	m.announceLag()
+	if len(m.pending.byID) == 0 {
+		c.deferral = deferral{}
+	}
 	if c.inFlightCount > 0 {
 		if c.progressTime.IsZero() {
 			c.progressTime = now
@@ -262,7 +268,7 @@ func (m *Machine) isPushDelayed(record *eventlog.Record) bool {
 // those are only the leading ones with keys, which the backlog rarely touches.
 func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	c := &m.connection.chain
-	if now.Before(c.retryTime) || m.cursor.Seq < c.minSeq {
+	if now.Before(c.retryTime) || m.cursor.Seq < c.minSeq || (c.deferral.err != nil && c.inFlightCount > 0) {
 		return nil
 	}
 	size := c.size
@@ -277,7 +283,7 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 			continue
 		}
 		members, eventCount := readGroup(unsent), c.inFlightCount+len(selected)
-		isFull := size >= c.window.getSize() || eventCount+len(members) > wire.MaxChainEventCount
+		isFull := size >= c.getWindowSize() || eventCount+len(members) > wire.MaxChainEventCount
 		mustStartChain := c.failureCount >= minimalChainFailureCount
 		if isFull || (mustStartChain && eventCount > 0) || slices.ContainsFunc(members, mustWait) {
 			break
@@ -318,7 +324,7 @@ func (m *Machine) pushUnsentEvents(now time.Time, hasQueueInScratch bool) {
 	}
 	var pushed []*pendingEvent
 	// Replacements may be larger than their originals.
-	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.window.getSize()) {
+	for len(selected) > 0 && (len(push.Versions) == 0 || c.size < c.getWindowSize()) {
 		members := readGroup(selected)
 		results := m.replaySteps(members)
 		if results[0].dropKind == Unresolved {

@@ -10,6 +10,7 @@
 package syncstate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -182,7 +183,7 @@ func (m *Machine) PendingEvents() []eventlog.Record {
 // Status returns the current progress.
 func (m *Machine) Status() Status {
 	status := Status{
-		Cursor: m.cursor, HeadSeq: m.headSeq, PendingCount: len(m.pending.events), PushError: m.pushError,
+		Cursor: m.cursor, HeadSeq: m.headSeq, PendingCount: len(m.pending.events), PushError: cmp.Or(m.pushError, m.connection.chain.deferral.err),
 		StaleDecisionCount: m.staleDecisionCount, LastStaleReason: m.lastStaleReason,
 		IsWelcomed: m.connection.isWelcomed, IsLive: m.connection.isLive(),
 	}

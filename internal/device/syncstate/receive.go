@@ -40,6 +40,8 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 		m.receiveOffer(body.Offer)
 	case *wire.ServerMessage_Acknowledgement:
 		m.receiveAcknowledgement(body.Acknowledgement)
+	case *wire.ServerMessage_Deferral:
+		m.receiveDeferral(body.Deferral)
 	case *wire.ServerMessage_Restart:
 		m.receiveRestart(now, body.Restart)
 	case *wire.ServerMessage_Dropped:

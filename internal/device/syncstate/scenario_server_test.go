@@ -100,6 +100,8 @@ func (s *scriptedServer) runCommand(c command) (message *wire.ServerMessage, err
 			restart.Duplicates = append(restart.Duplicates, &wire.Duplicate{EventId: id, Seq: seq})
 		}
 		message.Body = &wire.ServerMessage_Restart{Restart: restart}
+	case "defer":
+		message.Body = &wire.ServerMessage_Deferral{Deferral: &wire.Deferral{Chain: c.getNumber("chain"), Code: c.options["code"]}}
 	case "acknowledge":
 		message.Body = &wire.ServerMessage_Acknowledgement{Acknowledgement: &wire.Acknowledgement{Chain: c.getNumber("chain"), EndIndex: c.getNumber("end")}}
 	case "dropped":

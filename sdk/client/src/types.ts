@@ -284,6 +284,8 @@ export interface Status {
   readonly callbackLag: number;
   /** The number of commits without an outcome, and of recovered events that wait for their push. */
   readonly pendingCount: number;
+  /** Whether the server holds back the pending events, because it is overloaded or they exceed a rate. They commit later. */
+  readonly isDeferred: boolean;
   /** The length of getUnresolvedEvents. */
   readonly unresolvedCount: number;
   /** The number of recoveries of this storage. Each has returned `cursor` to the start of the log. */

@@ -617,6 +617,7 @@ export class DeviceRuntime {
       isLoadingSnapshot: snapshotProgress !== undefined,
       callbackLag: cursor.seq - (this.replica.reportedCursor ?? cursor).seq,
       pendingCount: this.replica.pendingCount,
+      isDeferred: this.replica.pendingCount > 0 && ["overloaded", "rate_limited"].includes(link.error?.code ?? ""),
       unresolvedCount: recovery?.unresolvedCount ?? 0,
       recoveryCount,
       unrecoverableCount: recovery?.unrecoverableCount ?? 0,

@@ -161,7 +161,13 @@ export class Syncer {
       snapshotProgress,
       passedEvents: this.host.marks.passedEvents,
       staleDecisionCount: machine.staleDecisionCount,
-      error: this.mismatchError ?? this.#reducerError ?? this.host.callbacks.error ?? this.#error ?? machine.pushError,
+      error:
+        this.mismatchError ??
+        this.#reducerError ??
+        this.host.callbacks.error ??
+        this.#error ??
+        machine.pushError ??
+        machine.deferralError,
     };
   }
 

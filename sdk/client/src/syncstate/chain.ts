@@ -7,6 +7,7 @@ import { MAX_PUSH_EVENT_COUNT, MAX_PUSH_SIZE } from "../eventlog/validate.js";
 import type {
   Acknowledgement,
   ClientMessage,
+  Deferral,
   Offer,
   Restart,
   Version as VersionMessage,
@@ -33,6 +34,8 @@ const STEPS_PER_MS = 64;
 // A late store has long chains, and would otherwise use up the processor time that it lacks.
 export const REPEATS_PER_MS = 8;
 const MAX_PUSH_INTERVAL_MS = 100;
+/** The size of a push while the node defers this device's events. */
+const DEFERRED_WINDOW_SIZE = 16 << 10;
 
 export type OutgoingMessage = NonNullable<ClientMessage["body"]>;
 
@@ -79,6 +82,10 @@ export class Chain {
   #minSeq = 0;
   #retryTime = -Infinity;
   #failureCount = 0;
+  /** While it is set, the chain has one small push in flight at a time, until one has passed without a Deferral. */
+  deferralError: ServerError | undefined;
+  /** Whether the events in flight have had a Deferral. */
+  #isDeferralCurrent = false;
 
   /** previous is the ended chain of the last connection. */
   constructor(context: ChainContext, previous?: Chain) {
@@ -95,6 +102,25 @@ export class Chain {
     this.#inFlightCount--;
     this.#size -= sent.record.bytes.length;
     this.#window.recordResolution(sent.record.bytes.length);
+    if (this.#inFlightCount > 0) return;
+    if (this.deferralError && !this.#isDeferralCurrent) {
+      this.deferralError = undefined;
+      this.#window.restartAt(2 * DEFERRED_WINDOW_SIZE);
+    }
+    this.#isDeferralCurrent = false;
+  }
+
+  get #windowSize(): number {
+    return Math.min(this.#window.size, this.deferralError ? DEFERRED_WINDOW_SIZE : Infinity);
+  }
+
+  receiveDeferral({ chain, code }: Deferral): void {
+    if (chain !== this.#number || this.#inFlightCount === 0) return;
+    // A new error would announce a change of the status.
+    if (this.deferralError?.code !== code)
+      this.deferralError = new ServerError({ code, message: "the server defers this device's events" });
+    this.#isDeferralCurrent = true;
+    this.#progressTime = undefined;
   }
 
   /**
@@ -176,6 +202,9 @@ export class Chain {
     const hasQueueInScratch = this.#answerOffer(now, cursorSeq);
     const isPaced = !hasQueueInScratch && this.#eventCount > 0 && now < this.#nextPushTime;
     const pushTime = isPaced ? this.#nextPushTime : this.#pushUnsentEvents(now, cursorSeq, hasQueueInScratch);
+    const { pending } = this.#context;
+    if (this.deferralError && this.#eventCount === 0 && pending.findUnsentIndex() === pending.events.length)
+      this.deferralError = undefined;
     if (this.#inFlightCount === 0) return now < this.#retryTime ? this.#retryTime : pushTime;
     // This requests acknowledgements for events that were pushed while the connection was in step.
     if (!this.#isLagging && !this.#context.queue.isInStep) this.#sendPush(cursorSeq, [], false);
@@ -249,6 +278,7 @@ export class Chain {
     const { queue, pending: list } = this.#context;
     const selected: PendingEvent[][] = [];
     if (now < this.#retryTime || cursorSeq < this.#minSeq) return selected;
+    if (this.deferralError && this.#inFlightCount > 0) return selected;
     // A copy's version of the event need not conflict with it, so nothing else would make the device read that first.
     const needsHead = ({ original, isCopyable }: PendingEvent) => original.conflictKeys === null || isCopyable;
     const canPush = (pending: PendingEvent) =>
@@ -259,7 +289,7 @@ export class Chain {
     for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
       if (list.events[index]?.resolution) continue;
       const group = readGroup(list.events, index);
-      const isFull = size >= this.#window.size || eventCount + group.length > MAX_PUSH_EVENT_COUNT;
+      const isFull = size >= this.#windowSize || eventCount + group.length > MAX_PUSH_EVENT_COUNT;
       const mustStartChain = this.#failureCount >= MINIMAL_CHAIN_FAILURE_COUNT;
       if (isFull || (mustStartChain && eventCount > 0) || !group.every(canPush)) break;
       selected.push(group);
@@ -287,7 +317,7 @@ export class Chain {
     const waitMs = this.#eventCount === 0 ? this.#window.getWaitMs(now) : 0;
     for (const group of selected) {
       // Replacements can be larger than their originals.
-      if (versions.length > 0 && this.#size >= this.#window.size) break;
+      if (versions.length > 0 && this.#size >= this.#windowSize) break;
       const steps = this.#replaySteps(group);
       const drop = steps[0]?.version.drop;
       if (drop?.kind === "unresolved") {

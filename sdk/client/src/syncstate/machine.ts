@@ -214,6 +214,11 @@ export class Machine {
     );
   }
 
+  /** Is set while the server defers this device's events. */
+  get deferralError(): LinealError | undefined {
+    return this.#connection.chain.deferralError;
+  }
+
   get pendingCount(): number {
     return this.#pending.events.length;
   }
@@ -301,6 +306,9 @@ export class Machine {
         break;
       case "acknowledgement":
         if (connection.chain.receiveAcknowledgement(body.value)) this.pushError = undefined;
+        break;
+      case "deferral":
+        connection.chain.receiveDeferral(body.value);
         break;
       case "restart":
         this.#resolveDuplicates(body.value);

@@ -44,6 +44,10 @@ export class UploadWindow {
     this.#isStalled = now - this.#waitStartTime >= STALL_MS;
   }
 
+  restartAt(size: number): void {
+    this.#growth = size - MIN_SIZE;
+  }
+
   recordChainEnd(): void {
     if (this.#isStalled) this.#growth = STALLED_SIZE - MIN_SIZE;
   }

@@ -57,7 +57,8 @@ class Scenario {
     this.#output = [];
     for (const line of lines) this.#runCommand(new Command(line));
     this.#flushDevice();
-    const { cursor, headSeq, pendingCount, isLive, isWelcomed, deadline, pushError, recovery } = this.#machine;
+    const { cursor, headSeq, pendingCount, isLive, isWelcomed, deadline, recovery } = this.#machine;
+    const pushError = this.#machine.pushError ?? this.#machine.deferralError;
     const status = [
       `status seq=${cursor.seq} head=${headSeq} pending=${pendingCount}`,
       isLive ? "live" : isWelcomed && "welcomed",

@@ -141,6 +141,8 @@ export class ScriptedServer {
           .map(([eventId = "", seq = ""]) => ({ eventId, seq: BigInt(seq) }));
         return { $case: "restart", value: { chain: get("chain"), minSeq: get("seq"), duplicates, ...failure } };
       }
+      case "defer":
+        return { $case: "deferral", value: { chain: get("chain"), code: failure.code } };
       case "acknowledge":
         return { $case: "acknowledgement", value: { chain: get("chain"), endIndex: get("end") } };
       case "dropped": {
