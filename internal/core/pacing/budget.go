@@ -43,8 +43,8 @@ const (
 // EstimateCost returns the charge to the budget for sending or decoding size bytes.
 func EstimateCost(size int) time.Duration { return time.Duration(size) * byteCost }
 
-// budgetController searches for the highest budget that does not delay live work.
-type budgetController struct {
+// BudgetController searches for the highest budget that does not delay live work.
+type BudgetController struct {
 	coreCount, value, gain float64
 
 	// safeValue is the budget after the latest reduction for the network's delay.
@@ -54,11 +54,16 @@ type budgetController struct {
 	slowPeriodCount      int
 }
 
-func newBudgetController(coreCount float64) budgetController {
-	return budgetController{coreCount: coreCount, value: 2 * minShare * coreCount, gain: initialBudgetGain}
+// NewBudgetController returns that of an idle node.
+func NewBudgetController(coreCount int) *BudgetController {
+	return &BudgetController{coreCount: float64(coreCount), value: 2 * minShare * float64(coreCount), gain: initialBudgetGain}
 }
 
-func (c *budgetController) update(load Load) {
+// GetBudget returns the number of cores that background work may use.
+func (c *BudgetController) GetBudget() float64 { return c.value }
+
+// Update takes the latest period.
+func (c *BudgetController) Update(load Load) {
 	schedulingDelay := min(load.SchedulingDelay, maxSchedulingDelay)
 	pressure := float64(schedulingDelay) / float64(targetSchedulingDelay)
 	networkDelay := load.NetworkDelay - pingWakeUpCount*schedulingDelay

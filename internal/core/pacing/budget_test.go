@@ -12,7 +12,7 @@ const periodCount = 400
 
 func TestBudgetFindsSpareCapacity(t *testing.T) {
 	for _, capacity := range []float64{0, 0.5, 2, 8} {
-		controller, total := NewController(1), 0.0
+		controller, total := NewBudgetController(1), 0.0
 		for range periodCount {
 			load := Load{Duration: Period, IsBudgetExhausted: true}
 			if controller.GetBudget() > capacity {
@@ -27,7 +27,7 @@ func TestBudgetFindsSpareCapacity(t *testing.T) {
 
 func TestBudgetLeavesProcessorsIdleAboveAssuredShare(t *testing.T) {
 	for liveShare, expectedBudget := range map[float64]float64{0: maxBusyShare, 0.3: maxBusyShare - 0.3, 0.8: assuredShare} {
-		controller := NewController(1)
+		controller := NewBudgetController(1)
 		for range periodCount {
 			controller.Update(Load{Duration: Period, CPUTime: time.Duration((liveShare + controller.GetBudget()) * float64(Period)), IsBudgetExhausted: true})
 		}
@@ -41,7 +41,7 @@ func TestBudgetLeavesProcessorsIdleAboveAssuredShare(t *testing.T) {
 
 func TestBudgetKeepsNetworkQueueShort(t *testing.T) {
 	for name, capacity := range map[string]float64{"below the assured share": 3 * minShare, "above it": 25 * minShare} {
-		controller := NewController(1)
+		controller := NewBudgetController(1)
 		var queued, sent float64
 		delays := []time.Duration{0}
 		for index := range periodCount {

@@ -39,8 +39,6 @@ const (
 
 	// marginFactor is about the ratio of the p99 latency to the length.
 	marginFactor = 8
-	// overloadLength is that of a node past its capacity.
-	overloadLength = 64 * time.Millisecond
 )
 
 // getLiveCoreLimit returns the cores of live work from which an epoch of length is doubled to save
@@ -104,13 +102,6 @@ func (c *EpochController) areProcessorsScarce(margin float64) bool {
 // multiples of their length on the wall clock, so nodes agree on them without messages.
 func GetEpochDelay(now time.Time, length time.Duration) time.Duration {
 	return length - time.Duration(now.UnixNano())%length
-}
-
-// GetConnectionShare returns the share of its usual rate at which a node admits connections. Past
-// its capacity, devices take its delays for dead links, and their attempts would sustain the overload.
-func GetConnectionShare(epochLength time.Duration) float64 {
-	ratio := float64(overloadLength) / float64(max(epochLength, overloadLength))
-	return ratio * ratio * ratio
 }
 
 // GetMinMargin returns the delay that devices should expect of a node with epochLength.

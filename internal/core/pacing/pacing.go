@@ -2,7 +2,7 @@
 // work is batched, and the budget of processor time for all other work.
 // journal/epochs.md and journal/scheduler.md have the measurements behind its constants.
 //
-// The package does no I/O and reads no clock. A Controller is not safe for concurrent use.
+// The package does no I/O and reads no clock. Its controllers are not safe for concurrent use.
 package pacing
 
 import "time"
@@ -33,27 +33,3 @@ type Load struct {
 	// IsBudgetExhausted means that background work has mostly waited for the budget.
 	IsBudgetExhausted bool
 }
-
-// Controller is the state of one node.
-type Controller struct {
-	budget budgetController
-}
-
-// NewController returns the Controller of an idle node.
-func NewController(coreCount int) *Controller {
-	c := &Controller{}
-	c.budget.coreCount = float64(coreCount)
-	c.ResetBudget()
-	return c
-}
-
-// Update takes the latest period.
-func (c *Controller) Update(load Load) {
-	c.budget.update(load)
-}
-
-// GetBudget returns the number of cores that background work may use.
-func (c *Controller) GetBudget() float64 { return c.budget.value }
-
-// ResetBudget starts a new search, for background work that follows a pause.
-func (c *Controller) ResetBudget() { c.budget = newBudgetController(c.budget.coreCount) }

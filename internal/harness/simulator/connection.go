@@ -44,6 +44,7 @@ type connection struct {
 	roundTrip          time.Duration
 	// forbiddenType is the type that the token lacks, or empty.
 	forbiddenType string
+	deferred      wire.PushQueue
 	// catchUp is nil while the session is live.
 	catchUp *catchUp
 }
@@ -164,12 +165,18 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 		if push := message.GetPush(); push != nil {
 			push.Order = c.hello.GetOrder()
 		}
-		c.node.sendToLeader(c.feed.store.id, backend.Connection{ID: c.id, ClientID: c.device.clientID, RoundTrip: c.roundTrip}, message)
+		if !c.deferMessage(message) {
+			c.forwardMessage(message)
+		}
 	}
 }
 
 // Prefetch implements delivery.Sink.
 func (*connection) Prefetch() {}
+
+func (c *connection) forwardMessage(message *wire.ClientMessage) {
+	c.node.sendToLeader(c.feed.store.id, backend.Connection{ID: c.id, ClientID: c.device.clientID, RoundTrip: c.roundTrip}, message)
+}
 
 // OnOffer implements delivery.Sink. The node reads every replay at once.
 func (*connection) OnOffer(*wire.Offer) {}

@@ -141,6 +141,16 @@ func (g *Grant) FindCoveringPrefix(prefix string) (string, error) {
 	return "", fmt.Errorf("token has no rule whose store_prefix covers %.256q: %w", prefix, ErrForbidden)
 }
 
+// FindTenant returns the store_prefix by which g covers storeID, or "". Under overload, tenants get equal shares.
+func (g *Grant) FindTenant(storeID string) string {
+	for _, rule := range g.Rules {
+		if rule.StorePrefix != nil && rule.matchesStore(storeID) {
+			return *rule.StorePrefix
+		}
+	}
+	return ""
+}
+
 // CheckPublish returns an ErrForbidden unless g may publish snapshots of storeID.
 func (g *Grant) CheckPublish(storeID string) error {
 	if g.hasRight(Admin, storeID) || slices.ContainsFunc(g.Rules, func(rule Rule) bool { return rule.CanPublish && rule.matchesStore(storeID) }) {

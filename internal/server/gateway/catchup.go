@@ -12,6 +12,7 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 	"github.com/wistera/lineal/internal/server/logread/blockstream"
 )
@@ -45,7 +46,7 @@ type catchUp struct {
 }
 
 func (c *connection) startCatchUp(cursor eventlog.Cursor) {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(admission.WithTenant(context.Background(), c.catchUpTenant))
 	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), allowance: rate.NewLimiter(urgentRate, urgentBurstSize)}
 	c.catchUp.Store(started)
 	c.device.appliedSeq.Store(cursor.Seq)
@@ -192,7 +193,7 @@ func (u *catchUp) checkMove(afterSeq, headSeq uint64) error {
 	if !c.steering.acceptsRedirect || !isWorthwhile {
 		return nil
 	}
-	if url := g.config.Steering.FindCatchUpURL(c.feed.storeID, g.scheduler.GetLaneDelay(), c.allowsURL); url != "" {
+	if url := g.config.Steering.FindCatchUpURL(c.feed.storeID, g.admission.GetDelay(admission.ClassCatchUp), c.allowsURL); url != "" {
 		return &refusal{code: wire.CodeRedirect, reason: "another replica has more capacity for catch-up", redirectURL: url}
 	}
 	return nil

@@ -5,25 +5,23 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lxzan/gws"
 
 	"github.com/wistera/lineal/internal/base/memory"
-	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/auth"
-	"github.com/wistera/lineal/internal/server/gateway/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
 
 const (
 	// maxLiveQueuedSize is the unsent data at which a connection falls back to its cursor.
 	maxLiveQueuedSize = 128 << 10
-	// forbiddenRetryAfter is when a device with a read-only token may push again.
-	forbiddenRetryAfter = 5 * time.Second
 	// messageInterval limits a connection's messages, which include those that no
 	// push limit covers. Beyond messageBurstDuration, the reader pauses.
 	messageInterval      = 50 * time.Microsecond
@@ -48,14 +46,17 @@ type connection struct {
 	// anonymous lists the connection until it has shown a token.
 	anonymous anonymousEntry
 	isFailed  atomic.Bool
+	hasTLS    bool
 	// cancelHandshake is set during the handshake.
 	cancelHandshake atomic.Pointer[context.CancelFunc]
 
 	id       uint64
 	clientID string
-	order    *wire.ConnectionOrder
-	feed     *feed
-	catchUp  atomic.Pointer[catchUp]
+	// catchUpTenant is the tenant of the first token.
+	catchUpTenant string
+	order         *wire.ConnectionOrder
+	feed          *feed
+	catchUp       atomic.Pointer[catchUp]
 	// backlogEndSeq is the last event that the connection must read through the lane.
 	backlogEndSeq uint64
 	// moveTime is the earliest time of the next Move, or zero before the Welcome. Gateway.mutex guards it.
@@ -64,29 +65,31 @@ type connection struct {
 	device           deviceState
 	acceptsStructure bool
 
+	// pushMutex guards the fields from here to roundTrip against the goroutine of a deferral.
+	pushMutex sync.Mutex
+	deferral  *deferral
 	// writeErr is why the token does not allow pushes, or nil.
 	writeErr error
 	// writableTypes is nil if the token may write all types.
 	writableTypes *auth.EventTypes
 	expiryTimer   *time.Timer
-	// expiresAt and shareName are those of the current token.
-	expiresAt time.Time
-	shareName string
-	// hasContact means that Gateway.contacts has the connection, and hasBatches that it may be paused.
-	hasContact, hasBatches bool
+	// expiresAt, shareName and tenant are those of the current token.
+	expiresAt         time.Time
+	shareName, tenant string
 	// hasForwarded means that the leader may hold state for the connection.
 	hasForwarded bool
 	// refusedChain is the latest chain that the gateway has ended itself.
 	refusedChain uint64
-	truncation   truncation
 	credit       rateCredit
-	windowCredit windowCredit
-	// lastChain is the highest chain that it has forwarded.
-	lastChain       uint64
-	busyUntil       time.Time
-	hasReadDeadline bool
-	roundTrip       time.Duration
-	minRoundTrip    atomic.Int64
+	// lastChain is the highest chain that it has received.
+	lastChain uint64
+	roundTrip time.Duration
+
+	// hasContact means that Gateway.contacts has the connection, and hasBatches that it may be paused.
+	hasContact, hasBatches bool
+	busyUntil              time.Time
+	hasReadDeadline        bool
+	minRoundTrip           atomic.Int64
 	// idleDeadline is in nanoseconds after Gateway.startTime, or 0 outside a read.
 	idleDeadline atomic.Int64
 	// transferDeadline postpones it while a ping may wait behind a large message.
@@ -153,7 +156,9 @@ func (c *connection) finish(err error) {
 		if current := c.catchUp.Load(); current != nil {
 			current.cancel()
 		}
-		c.releaseLeaderState()
+		c.pushMutex.Lock()
+		c.releaseChain()
+		c.pushMutex.Unlock()
 		c.gateway.releaseFeed(f)
 	}
 	// Closing a socket with unread data resets it, which could discard the Error.
@@ -163,13 +168,6 @@ func (c *connection) finish(err error) {
 	}
 	c.socket.Close()
 	c.gateway.removeConnection(c)
-}
-
-func (c *connection) releaseLeaderState() {
-	if c.hasForwarded {
-		c.hasForwarded = false
-		c.gateway.backend.Disconnect(c.feed.storeID, c.id)
-	}
 }
 
 func (c *connection) handleMessage(message *wire.ClientMessage, size int) error {
@@ -203,6 +201,8 @@ func (c *connection) handleMessage(message *wire.ClientMessage, size int) error 
 		c.device.recordReport(body.Report)
 	case *wire.ClientMessage_RefreshToken:
 		c.throttle(now, tokenMessageCount)
+		c.pushMutex.Lock()
+		defer c.pushMutex.Unlock()
 		return c.refreshToken(body.RefreshToken.GetToken())
 	case *wire.ClientMessage_Hello:
 		return fmt.Errorf("received a second hello: %w", eventlog.ErrInvalid)
@@ -220,62 +220,6 @@ func (c *connection) throttle(now time.Time, messageCount int) {
 	}
 }
 
-// forward sends a Push or Replay of chain to the leader.
-func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int) error {
-	if chain != 0 && chain <= c.refusedChain {
-		return nil
-	}
-	if c.recordRequest(); c.writeErr != nil {
-		c.gateway.metrics.refusals.WithLabelValues(wire.CodeForbidden).Inc()
-		c.refuseChain(chain, wire.CodeForbidden, c.writeErr.Error(), forbiddenRetryAfter)
-		return nil
-	}
-	if err := wire.ValidateMessage(c.clientID, message); err != nil {
-		return err
-	}
-	if !c.truncation.trimMessage(chain, message) {
-		return nil
-	}
-	if push := message.GetPush(); push != nil {
-		push.Order = c.order
-		if retryAfter := c.admitRate(push, size); retryAfter > 0 {
-			c.refuseExcessPush(push, retryAfter)
-			return nil
-		}
-		if !c.admitUpload(len(push.GetVersions())) {
-			c.gateway.metrics.refusals.WithLabelValues(wire.CodeOverloaded).Inc()
-			c.refuseChain(chain, wire.CodeOverloaded, "too many devices are uploading their pending events", uploadTimeout)
-			return nil
-		}
-	}
-	if err := c.feed.acquirePushWindow(c.id, c.windowCredit.chargeMessage(chain, message), message.GetReplay() != nil); err != nil {
-		c.refuseChain(chain, wire.CodeOverloaded, err.Error(), pushWindowTimeout)
-		return nil
-	}
-	// The message may have waited above, and the timer can be late on a busy or paused node.
-	if !c.expiresAt.IsZero() && !time.Now().Before(c.expiresAt) {
-		return errTokenExpired
-	}
-	if c.writableTypes != nil {
-		wire.RefuseVersions(message, c.writableTypes.CheckType)
-	}
-	c.hasForwarded, c.lastChain = true, max(c.lastChain, chain)
-	c.gateway.backend.Send(c.feed.storeID, backend.Connection{ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip}, message, nil)
-	return nil
-}
-
-// refuseChain ends chain, on the leader too, where its events would wait for replays.
-func (c *connection) refuseChain(chain uint64, code, reason string, retryAfter time.Duration) {
-	c.refusedChain = chain
-	c.releaseLeaderState()
-	c.sendRestart(chain, code, reason, retryAfter)
-}
-
-func (c *connection) sendRestart(chain uint64, code, reason string, retryAfter time.Duration) {
-	restart := &wire.Restart{Chain: chain, Code: code, Message: reason, RetryAfterMs: uint32(retryAfter.Milliseconds())}
-	c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: restart}})
-}
-
 func (c *connection) recordPong(now time.Time, pingID uint64) {
 	roundTrip, isValid := delivery.MeasureRoundTrip(now, pingID)
 	if !isValid {
@@ -284,7 +228,9 @@ func (c *connection) recordPong(now time.Time, pingID uint64) {
 	if c.roundTrip == 0 || int64(roundTrip) < c.minRoundTrip.Load() {
 		c.minRoundTrip.Store(int64(roundTrip))
 	}
+	c.pushMutex.Lock()
 	c.roundTrip = roundTrip
+	c.pushMutex.Unlock()
 	// The minimum excludes queueing, which coalescing would only make worse.
 	c.gateway.scheduler.RecordRoundTrip(time.Duration(c.minRoundTrip.Load()))
 	c.gateway.metrics.roundTripSeconds.Observe(roundTrip.Seconds())

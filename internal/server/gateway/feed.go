@@ -51,8 +51,6 @@ type feed struct {
 		claimTime, heartbeatTime   time.Time
 		schedule                   delivery.FlushSchedule
 		inputTimer, heartbeatTimer feedTimer
-
-		largePushes largePushList
 	}
 
 	mutex      sync.Mutex
@@ -121,7 +119,6 @@ func (f *feed) OnUpdate(update *wire.Update) {
 	}
 	size := update.SizeVT()
 	f.inbox.input.Updates = append(f.inbox.input.Updates, update)
-	f.inbox.largePushes.recordUpdate(size)
 	f.inbox.memory.addUpdate(size)
 	now := time.Now()
 	f.inbox.schedule.RecordUpdate(now, update.GetHeadSeq() != f.inbox.headSeq || update.GetResetTerm() != 0)
@@ -141,9 +138,6 @@ func (f *feed) OnMessage(connectionID uint64, message *wire.ServerMessage) {
 	f.inbox.mutex.Lock()
 	defer f.inbox.mutex.Unlock()
 	f.inbox.input.Messages = append(f.inbox.input.Messages, delivery.Message{ConnectionID: connectionID, Message: message})
-	if message.GetRestart() != nil {
-		f.inbox.largePushes.recordRestart(connectionID)
-	}
 	now := time.Now()
 	f.inbox.schedule.RecordMessage(now)
 	f.scheduleFlush(now)

@@ -32,6 +32,7 @@ type testBackend struct {
 	backend.Backend
 	lastID, disconnectCount atomic.Uint64
 	lastReplay              atomic.Pointer[wire.Replay]
+	withholdsReceipts       atomic.Bool
 
 	mutex    sync.Mutex
 	listener backend.Listener
@@ -106,10 +107,14 @@ func (b *testBackend) Subscribe(_ string, listener backend.Listener) func() {
 	return func() { setListener(nil) }
 }
 
+func (*testBackend) FindLeaderID(string) uint64  { return 0 }
 func (b *testBackend) NewConnectionID() uint64   { return b.lastID.Add(1) }
 func (b *testBackend) Disconnect(string, uint64) { b.disconnectCount.Add(1) }
 
-func (b *testBackend) Send(_ string, _ backend.Connection, message *wire.ClientMessage, _ backend.ReceiptFunc) {
+func (b *testBackend) Send(_ string, _ backend.Connection, message *wire.ClientMessage, onReceipt backend.ReceiptFunc) {
+	if onReceipt != nil && !b.withholdsReceipts.Load() {
+		defer onReceipt(true)
+	}
 	b.lastReplay.Store(message.GetReplay())
 	for _, version := range message.GetPush().GetVersions() {
 		b.commit(false, version.GetRecord())

@@ -35,7 +35,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/earlyhello"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/gateway/admission"
+	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 	"github.com/wistera/lineal/internal/server/logread"
 	"github.com/wistera/lineal/internal/server/rawsocket"
@@ -45,9 +45,6 @@ import (
 const (
 	// readBufferSize is held by every idle connection. It fits a frame's header; the layer below reads ahead.
 	readBufferSize = 16
-	// helloRatePerCore lets connection attempts use about a quarter of the processors.
-	helloRatePerCore  = 500
-	helloBurstPerCore = 100
 	// maxUpgradeRetryAfterS spreads the return of devices that were refused before the upgrade.
 	maxUpgradeRetryAfterS = 5
 )
@@ -61,7 +58,7 @@ type Gateway struct {
 	log        *logread.Reader
 	scheduler  *scheduler.Scheduler
 	poller     *rawsocket.Poller
-	gate       *admission.Gate
+	admission  *admission.Controller
 	limiter    *admission.PushLimiter
 	streams    delivery.StreamPool
 	flushes    flushQueue
@@ -69,10 +66,10 @@ type Gateway struct {
 	shedding   shedding
 	contacts   contactTicker
 	moveGrants *rate.Limiter
-	pushWindow admission.PushWindow
 	// anonymous holds the connections before their Hello, and unusedSockets the sockets before their first request.
 	anonymous, unusedSockets anonymousSockets
 	startTime                time.Time
+	handshakeRetries         retrySchedule
 	// queuedSize is the sum of the sockets' queues.
 	queuedSize atomic.Int64
 
@@ -96,14 +93,14 @@ func New(cluster backend.Backend, config Config) *Gateway {
 			ReadMaxPayloadSize: math.MaxInt32,
 		}),
 		scheduler: scheduler.New(),
-		gate:      admission.NewGate(float64(helloRatePerCore*coreCount), helloBurstPerCore*coreCount),
 		limiter:   admission.NewPushLimiter(config.ClientEventRate, config.StoreEventRate),
 		memory:    addMemoryUses(config.Memory),
 	}
 	g.config.MaxConnectionCount = config.getMaxConnectionCount(g.memory.connections.GetMaxSize())
 	g.flushes.maxWorkerCount, g.poller = coreCount, rawsocket.NewPoller(g.scheduler.RecordRead)
+	g.admission = admission.New(g.scheduler, coreCount)
 	g.moveGrants = rate.NewLimiter(rate.Limit(moveRatePerCore*coreCount), moveRatePerCore*coreCount)
-	g.log = logread.New(cluster, g.scheduler, config.Memory, 0)
+	g.log = logread.New(cluster, g.admission, config.Memory, 0)
 	g.lendMemoryToCache()
 	g.streams = &streamPool{use: g.memory.streams}
 	g.metrics = newMetrics(g)
@@ -119,6 +116,9 @@ func (g *Gateway) Memory() *memory.Account { return g.config.Memory }
 
 // Scheduler returns the node's scheduler, which runs until Close.
 func (g *Gateway) Scheduler() *scheduler.Scheduler { return g.scheduler }
+
+// Admission returns the node's admission control, which runs until Close.
+func (g *Gateway) Admission() *admission.Controller { return g.admission }
 
 // AdmitPush charges a push of eventCount events and size bytes to the rate limits
 // of its client and store. It returns 0, or the delay after which to try again.
@@ -153,7 +153,7 @@ func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		g.refuseUpgrade(response, http.StatusBadRequest, wire.CodeInvalidRequest, "expected a WebSocket upgrade with the subprotocol "+wire.Subprotocol)
 		return
 	}
-	accepted := &connection{gateway: g, reservation: g.memory.connections.NewReservation(unknownStoreID)}
+	accepted := &connection{gateway: g, hasTLS: request.TLS != nil, reservation: g.memory.connections.NewReservation(unknownStoreID)}
 	if err := g.addConnection(accepted); err != nil {
 		response.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxUpgradeRetryAfterS)))
 		g.refuseUpgrade(response, http.StatusServiceUnavailable, encodeError(err).GetCode(), err.Error())
@@ -282,6 +282,7 @@ func (g *Gateway) Drain(ctx context.Context, period time.Duration) {
 func (g *Gateway) Close() {
 	defer g.scheduler.Close()
 	defer g.poller.Close()
+	defer g.admission.Close()
 	for _, closed := range g.startDrain() {
 		closed.fail(errDraining)
 		closed.socket.abort()

@@ -11,16 +11,16 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/auth"
-	"github.com/wistera/lineal/internal/server/gateway/admission"
 	"github.com/wistera/lineal/internal/server/rawsocket"
-	"github.com/wistera/lineal/internal/server/scheduler"
 )
 
 var startCursor = eventlog.StartCursor(testStoreID)
@@ -69,18 +69,10 @@ func TestStalledDeviceFallsBackToCursor(t *testing.T) {
 }
 
 func TestOnlyLongBacklogsWaitForLane(t *testing.T) {
-	f := startFixture(t, Config{})
+	registry := prometheus.NewRegistry()
+	f := startFixture(t, Config{Registerer: registry})
 	f.backend.commit(false, f.backend.newRecords(maxShortBacklogCount+100, 1)...)
-	ctx, cancel := context.WithCancel(f.ctx)
-	defer cancel()
-	for range 100 {
-		go func() { _ = f.gateway.scheduler.Admit(ctx, testStoreID) }() // never finishes
-	}
-	countWaiters := func() int {
-		return f.gateway.scheduler.GetState().WaiterCount
-	}
-	const expectedCount = 100 - scheduler.MaxStoreActiveCount
-	f.waitUntil(func() bool { return countWaiters() == expectedCount })
+	defer f.exhaust(admission.ClassCatchUp)()
 
 	device := f.connect(f.backend.cursors[maxShortBacklogCount], "")
 	device.waitUntilLive()
@@ -88,14 +80,14 @@ func TestOnlyLongBacklogsWaitForLane(t *testing.T) {
 	device.waitUntilLive()
 
 	f.connect(startCursor, "")
-	f.waitUntil(func() bool { return countWaiters() == expectedCount+1 })
+	f.waitUntil(func() bool { return countWaiters(t, registry, admission.ClassCatchUp) == 1 })
 
 	// Only the large first push of a device is a backlog.
 	headCursor := f.backend.cursors[len(f.backend.cursors)-1]
 	live, returning := f.connect(headCursor, ""), f.connect(headCursor, "")
 	returning.send(newPush(f.backend.newRecords(maxLivePushCount+1, 1)...))
-	f.waitUntil(func() bool { return countWaiters() == expectedCount+2 })
-	require.Equal(t, wire.CodeOverloaded, returning.waitForRestart().GetCode(), "the reader must not stay blocked")
+	f.waitUntil(func() bool { return countWaiters(t, registry, admission.ClassCatchUp) == 2 })
+	require.Equal(t, wire.CodeOverloaded, returning.waitForDeferral().GetCode())
 	live.waitUntilLive()
 	live.send(newPush(f.backend.newRecords(maxLivePushCount, 1)...), newPush(f.backend.newRecords(maxLivePushCount+1, 1)...))
 	live.receiveUntil(func(*wire.ServerMessage) bool { return live.cursor.Seq == headCursor.Seq+2*maxLivePushCount+1 })
@@ -220,14 +212,13 @@ func TestTokens(t *testing.T) {
 	refreshed.receiveUntil(func(*wire.ServerMessage) bool { return refreshed.cursor.Seq == 1 })
 }
 
-func TestRateLimitEndsChain(t *testing.T) {
+func TestRateLimitDefersPushes(t *testing.T) {
 	f := startFixture(t, Config{ClientEventRate: 0.1})
 	device := f.connect(startCursor, "")
 	device.send(newPush(f.backend.newRecords(10, 10)...), newPush(f.backend.newRecords(1, 10)...))
-	restart := device.waitForRestart()
-	require.Equal(t, wire.CodeRateLimited, restart.GetCode())
-	require.EqualValues(t, 1, restart.GetChain())
-	require.Positive(t, restart.GetRetryAfterMs())
+	deferral := device.waitForDeferral()
+	require.Equal(t, wire.CodeRateLimited, deferral.GetCode())
+	require.EqualValues(t, 1, deferral.GetChain())
 	require.EqualValues(t, 10, f.backend.getHead().Seq)
 	require.Positive(t, f.gateway.AdmitPush(testStoreID, "device", 1, 1), "HTTP shares the limit")
 }
@@ -276,7 +267,7 @@ func TestLimitListenerClosesExcessSockets(t *testing.T) {
 
 func TestSheddingPrecedesSubscription(t *testing.T) {
 	f := startFixture(t, Config{})
-	f.gateway.gate = admission.NewGate(1, 0)
+	defer f.exhaust(admission.ClassHandshake)()
 	device := f.dial()
 	device.send(newHello(startCursor, ""))
 	require.Positive(t, device.expectError(wire.CodeOverloaded).GetRetryAfterMs())

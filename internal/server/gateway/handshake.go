@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
-	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
-	"github.com/wistera/lineal/internal/server/gateway/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
 
@@ -80,14 +77,6 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if !hello.GetAcceptsPartialBlocks() {
 		return errOldSDK
 	}
-	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
-	attempt := admission.Attempt{StoreID: storeID, ClientID: hello.GetClientId(), Token: hello.GetToken(), Host: host}
-	now := time.Now()
-	g.gate.SetShare(now, pacing.GetConnectionShare(g.scheduler.GetEpochLength()))
-	if retryAfter := g.gate.Admit(now, attempt); retryAfter > 0 {
-		return &refusal{code: wire.CodeOverloaded, reason: "too many devices are connecting", retryAfter: retryAfter}
-	}
-
 	if c.clientID = hello.GetClientId(); hello.GetOrder() != nil {
 		// The copy has no unknown fields, which the connection would retain and forward with each push.
 		c.order = &wire.ConnectionOrder{InstanceId: hello.GetOrder().GetInstanceId(), Number: hello.GetOrder().GetNumber()}
@@ -105,6 +94,9 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		return err
 	}
 
+	if err := c.admitHello(storeID); err != nil {
+		return err
+	}
 	g.anonymous.remove(&c.anonymous)
 	c.socket.setStoreID(storeID)
 	c.reservation.Release()

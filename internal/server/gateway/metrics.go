@@ -3,8 +3,6 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/wistera/lineal/internal/core/pacing"
 )
 
 type metrics struct {
@@ -38,13 +36,8 @@ func newMetrics(g *Gateway) *metrics {
 	addGauge("max_connections", "The limit on connections.", func() float64 { return float64(g.config.MaxConnectionCount) })
 	addGauge("feeds", "Stores that this node follows for its clients.", func() float64 { return float64(g.countFeeds()) })
 	addGauge("queued_bytes", "Data that waits for slow connections.", func() float64 { return float64(g.queuedSize.Load()) })
-	addGauge("catch_up_limit_bytes_per_second", "The current rate limit of reads of history.", func() float64 {
-		return g.scheduler.GetState().Budget / pacing.EstimateCost(1).Seconds()
-	})
-	addGauge("catch_up_waiting_reads", "Reads of history that wait in the lane.", func() float64 {
-		return float64(g.scheduler.GetState().WaiterCount)
-	})
 	g.scheduler.RegisterMetrics(g.config.Registerer)
+	g.admission.RegisterMetrics(g.config.Registerer)
 	return &metrics{
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "refusals_total", Help: "Connections and pushes that the gateway refused or ended, by reason.",

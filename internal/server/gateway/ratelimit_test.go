@@ -9,21 +9,15 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-func TestRefusedChainIsNotChargedAgain(t *testing.T) {
+func TestPushBeyondTheRateIsChargedOnceAndCommitsLater(t *testing.T) {
 	f := startFixture(t, Config{ClientEventRate: 100})
-	device, records := f.connect(startCursor, ""), f.backend.newRecords(401, 10)
-	device.send(newPush(records[:400]...), newPush(records[400:]...))
-	time.Sleep(time.Duration(device.waitForRestart().GetRetryAfterMs()) * time.Millisecond)
-
-	repeated := newPush(records...)
-	repeated.GetPush().Chain = 2
-	device.send(repeated)
-	// The test's backend commits every record that it gets.
-	f.waitUntil(func() bool { return f.backend.getHead().Seq == 801 })
+	device, records, start := f.connect(startCursor, ""), f.backend.newRecords(301, 10), time.Now()
+	device.pushChain(f, 1, records[:10], records[10:300], records[300:])
+	require.Greater(t, time.Since(start), time.Second)
 	require.Zero(t, f.gateway.AdmitPush(testStoreID, "device", 1, 1))
 }
 
-func TestAdmittedPartOfARefusedChainCanStillCommit(t *testing.T) {
+func TestAdmittedPartOfADeferredChainCanStillCommit(t *testing.T) {
 	f := startFixture(t, Config{ClientEventRate: 0.1})
 	device, records := f.connect(startCursor, ""), f.backend.newRecords(3, 10)
 	var messages []*wire.ClientMessage
@@ -34,7 +28,7 @@ func TestAdmittedPartOfARefusedChainCanStillCommit(t *testing.T) {
 		messages, replay.Versions = append(messages, push), append(replay.Versions, push.GetPush().GetVersions()[0])
 	}
 	device.send(append(messages, &wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}})...)
-	require.Equal(t, wire.CodeRateLimited, device.waitForRestart().GetCode())
+	require.Equal(t, wire.CodeRateLimited, device.waitForDeferral().GetCode())
 	require.Zero(t, f.backend.disconnectCount.Load())
 	f.waitUntil(func() bool { return f.backend.lastReplay.Load() != nil })
 	require.Len(t, f.backend.lastReplay.Load().GetVersions(), 1)
@@ -67,10 +61,8 @@ func TestChainThatTheLeaderEndsIsNotChargedAgain(t *testing.T) {
 
 func TestCreditCoversOnlyTheEventsThatPaidForIt(t *testing.T) {
 	f := startFixture(t, Config{ClientEventRate: 100})
-	device, records := f.connect(startCursor, ""), f.backend.newRecords(251, 10)
-	device.send(newPush(records[:250]...), newPush(records[250]))
-	time.Sleep(time.Duration(device.waitForRestart().GetRetryAfterMs()) * time.Millisecond)
-
-	device.pushChain(f, 2, append(f.backend.newRecords(249, 10), records[249]))
+	device, records := f.connect(startCursor, ""), f.backend.newRecords(150, 10)
+	device.pushChain(f, 1, records)
+	device.pushChain(f, 2, append(f.backend.newRecords(999, 1), records[149]))
 	require.Positive(t, f.gateway.AdmitPush(testStoreID, "device", 1, 1))
 }

@@ -11,7 +11,8 @@ import (
 func (c *connection) setWriteRights(grant *auth.Grant, storeID string) {
 	previousTypes := c.writableTypes
 	c.writeErr, c.writableTypes = grant.CheckWrite(storeID, c.clientID), grant.FindWritableTypes(storeID)
-	if c.hasForwarded && !reflect.DeepEqual(previousTypes, c.writableTypes) {
-		c.refuseChain(c.lastChain, wire.CodeRightsChanged, "the new token may write other event types", 0)
+	c.tenant = grant.FindTenant(storeID)
+	if c.deferral != nil && c.writeErr != nil || (c.hasForwarded || c.deferral != nil) && !reflect.DeepEqual(previousTypes, c.writableTypes) {
+		c.refuseChain(wire.CodeRightsChanged, "the new token may write other event types", 0)
 	}
 }

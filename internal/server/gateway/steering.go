@@ -10,7 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/gateway/admission"
+	"github.com/wistera/lineal/internal/server/admission"
 )
 
 // A replica serves every device that reaches it, so that a failover costs one handshake. Later
@@ -203,7 +203,7 @@ func (g *Gateway) scheduleMoves(connections []*connection, url string) {
 // GrantMoves returns how many devices of each request this node takes now. The result may be shorter than requests.
 func (g *Gateway) GrantMoves(requests []MoveRequest) (grantedCounts []int) {
 	// A lane that readers would leave has no capacity for optional handshakes.
-	if admission.GetMoveProbability(g.scheduler.GetLaneDelay(), 0) > 0 {
+	if admission.GetMoveProbability(g.admission.GetDelay(admission.ClassCatchUp), 0) > 0 {
 		return nil
 	}
 	g.mutex.Lock()

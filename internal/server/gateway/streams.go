@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 	"github.com/wistera/lineal/internal/server/logread/blockstream"
 )
@@ -38,7 +39,7 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 	linkRate := u.window.GetRate()
 	u.mutex.Unlock()
 	// Behind a busy lane every link seems slow.
-	isThrottled := afterSeq < c.backlogEndSeq && c.gateway.scheduler.GetLaneDelay() > maxLoneLaneDelay
+	isThrottled := afterSeq < c.backlogEndSeq && c.gateway.admission.GetDelay(admission.ClassCatchUp) > maxLoneLaneDelay
 	isWorthEncoding := linkRate <= maxLoneLinkRate && headSeq-afterSeq <= maxLoneBacklogCount && !isThrottled
 	step := u.streams.Plan(time.Now(), afterSeq, headSeq, isWorthEncoding)
 	switch {

@@ -41,7 +41,6 @@ var errorClasses = []struct {
 	{eventlog.ErrInvalid, http.StatusBadRequest, wire.CodeInvalidRequest},
 	{memory.ErrExhausted, http.StatusServiceUnavailable, wire.CodeOverloaded},
 	{gateway.ErrConnectionLimit, http.StatusServiceUnavailable, wire.CodeOverloaded},
-	{gateway.ErrPushWindowFull, http.StatusServiceUnavailable, wire.CodeOverloaded},
 	{errOverloaded, http.StatusServiceUnavailable, wire.CodeOverloaded},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, wire.CodeUnavailable},
 	{context.Canceled, http.StatusServiceUnavailable, wire.CodeUnavailable},

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
@@ -26,6 +25,10 @@ const (
 	importWindowCount = 8
 	// importMemoryTimeout is below the clients' silence timeout of 15 s, so that they get the refusal.
 	importMemoryTimeout = 10 * time.Second
+	// importAdmissionTimeout is long, because a refusal wastes the upload of the following blocks.
+	importAdmissionTimeout = 20 * time.Second
+	// A compressed block counts at least as its records divided by plainSizeDivisor, since every replica decodes them.
+	plainSizeDivisor = 4
 )
 
 // importedBlock is a block on its way through an import.
@@ -183,16 +186,13 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 		// A wait for each block of the window would hide the refusal of its first from the client for too long.
 		i.config.Gateway.WaitForStorage(ctx, len(block.Data))
 	}
-	release, err := i.config.Gateway.AcquireImportWindow(ctx, i.storeID, block.Block)
+	work := i.config.Gateway.DescribePush("", i.storeID, "", block.EventCount(), max(len(block.Data), block.PlainSize/plainSizeDivisor))
+	grant, err := i.admitAppend(ctx, work, importAdmissionTimeout)
 	if err != nil {
 		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.storeID, err)
 	}
 	appendContext, cancel := context.WithCancel(ctx)
-	wait := sync.OnceValues(i.config.Backend.StartAppend(appendContext, i.storeID, sequencer.AppendRequest{Import: &block.Block, IsRestore: i.isRestore}))
-	go func() {
-		defer release()
-		_, _ = wait() // confirmBlock gets the result, but only after later blocks have needed the window.
-	}()
+	wait := i.startAppend(appendContext, i.storeID, sequencer.AppendRequest{Import: &block.Block, IsRestore: i.isRestore}, grant)
 	block.waitForAppend = func() (sequencer.AppendResult, error) {
 		// The timeout starts late, because a slow upload delays this call.
 		defer cancel()

@@ -17,7 +17,6 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/gateway"
-	"github.com/wistera/lineal/internal/server/gateway/admission"
 )
 
 // slowBackend commits no append before it has got appendCount.
@@ -27,6 +26,8 @@ type slowBackend struct {
 	startTimes  []time.Time
 	isComplete  chan struct{}
 }
+
+func (*slowBackend) FindLeaderID(string) uint64 { return 1 }
 
 func (b *slowBackend) StartAppend(context.Context, string, sequencer.AppendRequest) func() (sequencer.AppendResult, error) {
 	if b.startTimes = append(b.startTimes, time.Now()); len(b.startTimes) == b.appendCount {
@@ -48,13 +49,14 @@ func encodeImportBody(blockCount, dataSize int) *bufio.Reader {
 	return bufio.NewReader(bytes.NewReader(body))
 }
 
-func TestImportedBlocksPassTheWindowOfLargePushes(t *testing.T) {
+func TestImportedBlocksPassAdmission(t *testing.T) {
 	target := &slowBackend{appendCount: 2, isComplete: make(chan struct{})}
-	server := New(Config{Backend: target, BackendTimeout: time.Minute, Gateway: gateway.New(nil, gateway.Config{})})
+	server := New(Config{Backend: target, BackendTimeout: time.Minute, Gateway: gateway.New(target, gateway.Config{})})
+	defer server.config.Gateway.Close()
 	start := eventlog.StartCursor("store")
 	pipeline, startTime := &blockImport{Server: server, storeID: "store", head: start, maxBlockSize: apiwire.MaxImportBlockSize}, time.Now()
-	require.NoError(t, pipeline.importBlocks(t.Context(), encodeImportBody(target.appendCount, admission.PushWindowSize)))
-	require.GreaterOrEqual(t, target.startTimes[1].Sub(startTime), admission.GetHoldTimeout(admission.PushWindowSize))
+	require.NoError(t, pipeline.importBlocks(t.Context(), encodeImportBody(target.appendCount, 512<<10)))
+	require.GreaterOrEqual(t, target.startTimes[1].Sub(startTime), time.Second, "without a receipt, the first block holds the window")
 }
 
 // callbackBackend commits each append after it has called onAppend.
@@ -63,8 +65,11 @@ type callbackBackend struct {
 	onAppend func(endSeq uint64)
 }
 
+func (callbackBackend) FindLeaderID(string) uint64 { return 1 }
+
 func (b callbackBackend) StartAppend(_ context.Context, _ string, request sequencer.AppendRequest) func() (sequencer.AppendResult, error) {
 	b.onAppend(request.Import.End.Seq)
+	request.OnReceipt(true)
 	return func() (sequencer.AppendResult, error) {
 		return sequencer.AppendResult{Status: sequencer.AppendCommitted}, nil
 	}
@@ -74,7 +79,7 @@ const smallBlockSize, smallBlockCount = 20 << 10, 80
 
 // importSmallBlocks imports smallBlockCount blocks of one event each, with memory from use.
 func importSmallBlocks(ctx context.Context, use *memory.Use, onAppend func(endSeq uint64)) error {
-	server := New(Config{Backend: callbackBackend{onAppend: onAppend}, BackendTimeout: time.Minute, Gateway: gateway.New(nil, gateway.Config{})})
+	server := New(Config{Backend: callbackBackend{onAppend: onAppend}, BackendTimeout: time.Minute, Gateway: gateway.New(callbackBackend{}, gateway.Config{})})
 	defer server.config.Gateway.Close()
 	reservation := use.NewReservation("store")
 	defer reservation.Release()

@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"github.com/wistera/lineal/internal/base/memory"
-	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/gateway"
 )
@@ -57,23 +56,19 @@ func (s *Server) admitRequest(current *exchange, target endpoint) (release func(
 	return current.headerMemory.Release, current.headerMemory.GrowTo(gateway.EstimateRequestSize(current.request))
 }
 
-// selectWaitingUse returns the use for a push that may wait behind a turn for minutes, or nil if its memory need not move.
-func (e *exchange) selectWaitingUse(push *apiwire.Push) *memory.Use {
+// moveWaitingMemory precedes the wait of a push for admission or behind a turn, so that its memory cannot cause the refusal of the turn's holder.
+func (e *exchange) moveWaitingMemory(waitsForTurn bool) error {
 	// Up to this fraction, small pushes cause no refusal of others, whereas the move could cause their own.
 	const maxWaitingFraction = 1.0 / 16
+	use := e.server.memory.independentPushes
 	switch {
-	case push.Turn != "" || !push.WaitForTurn && !isIndependent(push):
+	case e.headerMemory.Size() == 0:
+		return nil // It has moved before.
+	case waitsForTurn || e.requestMemory.Size() > 0:
+		use = e.server.memory.turnWaiters
+	case !e.headerMemory.ExceedsShareFraction(maxWaitingFraction):
 		return nil
-	case push.WaitForTurn || e.requestMemory.Size() > 0:
-		return e.server.memory.turnWaiters
-	case e.headerMemory.ExceedsShareFraction(maxWaitingFraction):
-		return e.server.memory.independentPushes
 	}
-	return nil
-}
-
-// moveMemory releases the memory of the request, and reserves it in use.
-func (e *exchange) moveMemory(use *memory.Use) error {
 	size := e.headerMemory.Size() + e.requestMemory.Size()
 	e.headerMemory.Release()
 	e.requestMemory.Release()

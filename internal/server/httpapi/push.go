@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
@@ -15,7 +16,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/server/admission"
 )
 
 // pushMemoryFactor is the peak memory of a push as a multiple of its body: the
@@ -28,15 +29,20 @@ const pushElementSize = 64
 // refusalRetryDelay is the Retry-After of a refusal that may need an operator.
 const refusalRetryDelay = 3 * time.Second
 
+// pushAdmissionTimeout leaves most of a push's timeout for its commit.
+const pushAdmissionTimeout = 2 * time.Second
+
+var errNotAdmitted = fmt.Errorf("the store's pushes exceed its share of its leader's capacity: %w", errOverloaded)
+
 // pendingPush is a push whose events get their results in one or more appends.
 type pendingPush struct {
 	storeID, clientID string
-	// reservation is that of the request, and size that of records, in bytes.
-	reservation *memory.Reservation
-	size        int
-	request     sequencer.AppendRequest
-	records     [][]byte
-	results     []apiwire.PushResult
+	exchange          *exchange
+	// size is that of records, in bytes.
+	size    int
+	request sequencer.AppendRequest
+	records [][]byte
+	results []apiwire.PushResult
 	// newIndexes lists the events without a result.
 	newIndexes []int
 	// rateErr is not nil if the push exceeds a rate, and so may commit only with its turn.
@@ -52,7 +58,7 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 		return err
 	}
 	pending, size := newPendingPush(current.storeID, &push)
-	pending.clientID, pending.reservation, pending.size = push.ClientID, &current.requestMemory, size
+	pending.clientID, pending.exchange, pending.size = push.ClientID, current, size
 	if size > eventlog.MaxPushSize {
 		return fmt.Errorf("push has %d bytes of events, maximum %d: %w", size, eventlog.MaxPushSize, eventlog.ErrTooLarge)
 	}
@@ -72,8 +78,8 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 		defer release()
 		pending.request.RequiresTurn = true
 	}
-	if use := current.selectWaitingUse(&push); use != nil {
-		if err := current.moveMemory(use); err != nil {
+	if push.Turn == "" && pending.request.WaitForTurn {
+		if err := current.moveWaitingMemory(push.WaitForTurn); err != nil {
 			return err
 		}
 	}
@@ -136,22 +142,13 @@ func newPendingPush(storeID string, push *apiwire.Push) (pending *pendingPush, s
 	return pending, size
 }
 
-// appendNewEvents submits the events without a result. Unless it fails, at least one gets a result.
+// appendNewEvents submits the events without a result. Unless it fails, one gets a result or the push loses its turn.
 func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 	request := push.request
 	for _, index := range push.newIndexes {
 		request.Records = append(request.Records, push.records[index]...)
 	}
-	flow := push.storeID
-	if request.Turn != "" {
-		flow += gateway.BlockingFlowSuffix
-	}
-	release, err := s.config.Gateway.AcquirePushWindow(ctx, flow, len(request.Records))
-	if err != nil {
-		return fmt.Errorf("push to store %q: %w", push.storeID, err)
-	}
-	result, err := s.config.Backend.StartAppend(ctx, push.storeID, request)()
-	release()
+	result, err := s.submitAppend(ctx, push, request, len(push.newIndexes))
 	if err != nil {
 		return fmt.Errorf("push to store %q: %w", push.storeID, err)
 	}
@@ -166,11 +163,56 @@ func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 		push.newIndexes = nil
 		return nil
 	case sequencer.AppendTurnInvalid:
+		push.request.Turn = ""
 		return push.rateErr
 	case sequencer.AppendDuplicate:
 		return s.resolveDuplicates(ctx, push, result.Duplicates)
 	}
 	return s.describeRejection(ctx, push.storeID, request.BaseSeq, result)
+}
+
+// submitAppend passes admission control. The store's other writers wait for a push with a turn,
+// so it passes at once. Only the leader can verify the turn, and returns the push if that is invalid.
+func (s *Server) submitAppend(ctx context.Context, push *pendingPush, request sequencer.AppendRequest, eventCount int) (sequencer.AppendResult, error) {
+	g := s.config.Gateway
+	if request.Turn == "" {
+		g.WaitForStorage(ctx, len(request.Records))
+	}
+	work := g.DescribePush(push.exchange.grant.FindTenant(push.storeID), push.storeID, push.clientID, eventCount, len(request.Records))
+	grant, isAdmitted := g.Admission().TryAdmit(work)
+	if !isAdmitted {
+		var err error
+		if work.IsBlocking = request.Turn != ""; work.IsBlocking {
+			request.RequiresTurn = true
+		} else {
+			err = push.exchange.moveWaitingMemory(false)
+		}
+		if err == nil {
+			grant, err = s.admitAppend(ctx, work, pushAdmissionTimeout)
+		}
+		if err != nil {
+			return sequencer.AppendResult{}, err
+		}
+	}
+	return s.startAppend(ctx, push.storeID, request, grant)()
+}
+
+func (s *Server) admitAppend(ctx context.Context, work admission.Work, timeout time.Duration) (admission.Grant, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errNotAdmitted)
+	defer cancel()
+	return s.config.Gateway.Admission().Admit(ctx, work)
+}
+
+// startAppend ends grant at the receipt, or else when the returned function has the result.
+func (s *Server) startAppend(ctx context.Context, storeID string, request sequencer.AppendRequest, grant admission.Grant) (wait func() (sequencer.AppendResult, error)) {
+	var once sync.Once
+	request.OnReceipt = func(isProcessed bool) { once.Do(func() { grant.RecordReceipt(isProcessed) }) }
+	waitForResult := s.config.Backend.StartAppend(ctx, storeID, request)
+	return func() (sequencer.AppendResult, error) {
+		result, err := waitForResult()
+		request.OnReceipt(err == nil)
+		return result, err
+	}
 }
 
 // describeRejection converts a result that is neither committed nor a duplicate.
@@ -237,7 +279,7 @@ func (s *Server) compareWithLog(ctx context.Context, push *pendingPush, indexes 
 			block, err := s.clusterLog.ReadBefore(ctx, push.storeID, result.Seq)
 			if err == nil {
 				// The block replaces the parsed body. Beside it, a large retry would exceed its own share.
-				err = reserveBuffer(push.reservation, 2*push.size+estimateDecodedSize(block))
+				err = reserveBuffer(&push.exchange.requestMemory, 2*push.size+estimateDecodedSize(block))
 			}
 			if err == nil {
 				committed, err = block.AppendRecords(committed[:0], result.Seq-1)

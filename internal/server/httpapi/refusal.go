@@ -31,7 +31,7 @@ func (s *Server) refuseForbiddenEvents(ctx context.Context, push *pendingPush, e
 		if push.rateErr != nil {
 			return push.rateErr
 		}
-		result, err := s.config.Backend.StartAppend(ctx, push.storeID, request)()
+		result, err := s.submitAppend(ctx, push, request, len(offsets))
 		switch {
 		case err != nil:
 			return fmt.Errorf("push to store %q: %w", push.storeID, err)

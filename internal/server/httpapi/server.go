@@ -30,6 +30,7 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/logread"
@@ -281,7 +282,7 @@ func (s *Server) runEndpoint(current *exchange, target endpoint) (err error) {
 		// A client that half-closes after its body still gets the outcome. Timeouts bound the work.
 		ctx = context.WithoutCancel(ctx)
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(admission.WithTenant(ctx, current.grant.FindTenant(current.storeID)))
 	defer cancel(nil)
 	defer context.AfterFunc(s.lifetime, func() { cancel(errClosing) })()
 	ctx, cancelExpiry := WithTokenExpiry(ctx, current.grant)

@@ -20,6 +20,7 @@ import (
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/logread/blockstream"
 )
 
@@ -39,14 +40,6 @@ type Source interface {
 	ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
 }
 
-// Lane meters reads of history.
-type Lane interface {
-	// Admit blocks until one read may start. Unless it fails, Finish must follow.
-	Admit(ctx context.Context, storeID string) error
-	// Finish reports that the read has taken cost of processor time.
-	Finish(storeID string, cost time.Duration)
-}
-
 // Reader reads blocks through a shared cache.
 type Reader struct {
 	// Streams shares the cache's size with the stored blocks. Encoders limits the streams of backlogs that are encoded at once.
@@ -55,7 +48,7 @@ type Reader struct {
 	cacheSize atomic.Int64
 
 	source      Source
-	lane        Lane
+	admission   *admission.Controller
 	cache       cache
 	recent      cache // of CompressRecent
 	reads       singleflight.Group
@@ -66,10 +59,10 @@ type Reader struct {
 	loadMemory, excessMemory, checkMemory *memory.Use
 }
 
-// New returns a Reader that caches up to cacheSize bytes. lane may be nil.
-func New(source Source, lane Lane, account *memory.Account, cacheSize int) *Reader {
+// New returns a Reader that caches up to cacheSize bytes. controller may be nil.
+func New(source Source, controller *admission.Controller, account *memory.Account, cacheSize int) *Reader {
 	r := &Reader{
-		source: source, lane: lane, cache: cache{stores: map[string][]*cacheEntry{}}, recent: cache{stores: map[string][]*cacheEntry{}},
+		source: source, admission: controller, cache: cache{stores: map[string][]*cacheEntry{}}, recent: cache{stores: map[string][]*cacheEntry{}},
 		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 		loadMemory: account.AddUse("log_reads", 0.25), excessMemory: account.AddUse("large_block_reads", 0.25),
 		checkMemory: account.AddUse("cursor_checks", 0.25), Encoders: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
@@ -185,14 +178,15 @@ func (r *Reader) EvictAll() {
 	r.recent.removeAll()
 }
 
-// RunInLane runs work, which returns its cost in bytes, within the capacity that live traffic leaves.
+// RunInLane runs work, which returns its cost in bytes, once it is admitted as catch-up.
 func (r *Reader) RunInLane(ctx context.Context, storeID string, work func() (size int, err error)) (err error) {
 	size := 0
-	if r.lane != nil {
-		if err := r.lane.Admit(ctx, storeID); err != nil {
+	if r.admission != nil {
+		grant, err := r.admission.Admit(ctx, admission.Work{Class: admission.ClassCatchUp, StoreID: storeID})
+		if err != nil {
 			return err
 		}
-		defer func() { r.lane.Finish(storeID, pacing.EstimateCost(size)) }()
+		defer func() { grant.Finish(pacing.EstimateCost(size)) }()
 	}
 	size, err = work()
 	return err

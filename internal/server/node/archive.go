@@ -14,7 +14,6 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
-	"github.com/wistera/lineal/internal/server/scheduler"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -51,7 +50,7 @@ func (u *archiveUploader) start() {
 	config.DB, config.Logger, config.ObserveError = u.replicas.disk.db, u.logger, u.reportLocalDamage
 	config.ListTerms, config.ConfirmLeadership = u.listTerms, u.confirmLeadership
 	config.Pace = func(ctx context.Context, size int) {
-		u.scheduler.Charge(ctx, scheduler.Maintenance, time.Duration(size)*archiveByteCost)
+		u.admission.Charge(ctx, "archive", time.Duration(size)*archiveByteCost)
 	}
 	archiver := archive.NewArchiver(config)
 	u.archiver.Store(archiver)

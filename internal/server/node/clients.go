@@ -161,7 +161,7 @@ func (s *clientServer) reportWait(reason error) {
 func (s *clientServer) acceptConnections() {
 	listener := s.gateway.LimitListener(s.config.Listener)
 	if s.config.TLS != nil {
-		listener = tls.NewListener(rawsocket.WrapListenerForTLS(listener), s.config.TLS)
+		listener = tls.NewListener(rawsocket.WrapListenerForTLS(listener), s.gateway.AdmitTLS(s.config.TLS))
 	}
 	s.goroutines.Go(func() {
 		if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

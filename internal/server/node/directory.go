@@ -18,7 +18,6 @@ import (
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/server/scheduler"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/kv"
 	"github.com/wistera/lineal/internal/storage/pebblekv"
@@ -209,7 +208,7 @@ func (d *disk) openEngine(name string) (*pebblekv.Pebble, error) {
 	return pebblekv.Open(d.directory.getPath(name), pebblekv.Options{
 		Logger: d.logger, FS: config.FileSystem,
 		CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: uint64(config.getMemTableSize()),
-		PauseCompaction: func(workDuration time.Duration) { d.scheduler.Charge(d.ctx, scheduler.Compaction, workDuration) },
+		PauseCompaction: func(workDuration time.Duration) { d.admission.Charge(d.ctx, "compaction", workDuration) },
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/scheduler"
 )
 
@@ -29,6 +30,7 @@ type environment struct {
 	epochStarts sync.Map
 	health      *healthState
 	scheduler   *scheduler.Scheduler
+	admission   *admission.Controller
 }
 
 func (e *environment) publishPlacement(current *placement.Map) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/outage"
-	"github.com/wistera/lineal/internal/server/scheduler"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -67,7 +66,7 @@ func (m *Maintenance) maintainStorage() {
 			pause = 0
 		default:
 			// Stores that fill their blocks together would take a whole processor from live work for seconds.
-			m.scheduler.Charge(m.ctx, scheduler.Maintenance, time.Since(start))
+			m.admission.Charge(m.ctx, "sealing", time.Since(start))
 			pause = 0
 		}
 	}
@@ -119,7 +118,7 @@ func (m *Maintenance) runScrubber() {
 		// It pauses within a partition too, since a large store takes a processor for minutes.
 		err := m.verifyReplicas(m.ctx, func() (shouldReopen bool) {
 			if duration := time.Since(sliceStart); duration >= scrubSlice {
-				m.scheduler.Charge(m.ctx, scheduler.Scrubbing, duration)
+				m.admission.Charge(m.ctx, "scrubbing", duration)
 				m.sleep(min(duration*scrubPauseFactor, maxScrubPause))
 				sliceStart = time.Now()
 			}

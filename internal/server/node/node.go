@@ -101,6 +101,7 @@ func (n *Node) createComponents() (err error) {
 	if n.clients, err = newClientServer(n.Backend, marks, metrics.registry, n.memory); err != nil {
 		return err
 	}
+	n.admission = n.clients.gateway.Admission()
 	n.scheduler, n.disk.beforeCopy = n.clients.gateway.Scheduler(), func() { n.clients.reportWait(errRepairing) }
 	n.starter = &starter{environment: env, reportWait: n.clients.reportWait, changed: make(chan struct{}, 1)}
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway"
-	"github.com/wistera/lineal/internal/server/gateway/admission"
 )
 
 const (
@@ -57,7 +57,7 @@ func newSteering(b *Backend, getGateway func() *gateway.Gateway) *steering {
 			// Its idle lane would attract devices.
 			return 0, callError("the node sheds its devices")
 		}
-		return getGateway().Scheduler().GetLaneDelay(), nil
+		return getGateway().Admission().GetDelay(admission.ClassCatchUp), nil
 	})
 	s.grantMoves = registerProcedure(b.calls, "grant_moves", func(_ context.Context, requests []gateway.MoveRequest) ([]int, error) {
 		if verdict := s.health.verdict.Load(); verdict.State != health.Healthy || verdict.AvoidsLeadership {

@@ -22,7 +22,4 @@ func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 	addGauge("processor_delay_seconds", "Mean wait for a processor.", func(state State) float64 { return state.Load.SchedulingDelay.Seconds() })
 	addGauge("network_delay_seconds", "Queueing delay in a round trip to a typical peer.", func(state State) float64 { return state.Load.NetworkDelay.Seconds() })
 	addGauge("loop_delay_seconds", "Mean wait for the node's loop.", func(state State) float64 { return state.Load.LoopDelay.Seconds() })
-	addGauge("budget_cores", "Processors that background work may use.", func(state State) float64 { return state.Budget })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "used_budget_seconds_total", Help: "Processor time charged to background work."},
-		func() float64 { return s.GetState().UsedBudget.Seconds() })
 }

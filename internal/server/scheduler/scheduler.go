@@ -1,5 +1,5 @@
 // Package scheduler measures a node's load, and applies what package pacing derives from
-// it: it publishes the length of the epochs, and admits background work within the budget.
+// it: it publishes the length of the epochs.
 // A Scheduler is safe for concurrent use.
 package scheduler
 
@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	tickInterval = 4 * time.Millisecond
 	// maxTypicalRoundTrip caps the samples of the mean, which a few stalled links would dominate.
 	maxTypicalRoundTrip    = 200 * time.Millisecond
 	averagedRoundTripCount = 32
@@ -37,11 +36,6 @@ type State struct {
 	// Load is that of the latest period.
 	Load        pacing.Load
 	EpochLength time.Duration
-	// Budget is in cores.
-	Budget float64
-	// UsedBudget is the sum of all charges.
-	UsedBudget  time.Duration
-	WaiterCount int
 }
 
 // Scheduler is the scheduler of one node.
@@ -53,30 +47,26 @@ type Scheduler struct {
 	// tickTime and resumeTime, the end of the latest stall, are in nanoseconds after startTime.
 	tickTime, resumeTime atomic.Int64
 	startTime            time.Time
-	// wakeUp ends a long tick.
-	wakeUp, closed chan struct{}
-	closeOnce      sync.Once
+	closed               chan struct{}
+	closeOnce            sync.Once
 
-	mutex      sync.Mutex
-	peers      Peers
-	controller *pacing.Controller
-	epochs     pacing.EpochController
-	load       pacing.Load
-	observers  []func(pacing.Load)
-	lane       lane
+	mutex     sync.Mutex
+	peers     Peers
+	epochs    pacing.EpochController
+	load      pacing.Load
+	observers []func(pacing.Load)
+	// measureTime is that of the latest MeasureLoad.
+	measureTime time.Time
 }
 
 // New returns a running Scheduler. Close must follow.
 func New() *Scheduler {
-	s := &Scheduler{
-		startTime: time.Now(), wakeUp: make(chan struct{}, 1), closed: make(chan struct{}),
-		controller: pacing.NewController(runtime.GOMAXPROCS(0)), lane: newLane(),
-	}
+	s := &Scheduler{startTime: time.Now(), closed: make(chan struct{})}
 	go s.run()
 	return s
 }
 
-// Close ends the measurements. Work that still waits is not admitted.
+// Close ends the measurements.
 func (s *Scheduler) Close() { s.closeOnce.Do(func() { close(s.closed) }) }
 
 // SetPeers adds the network to the measurements. Without it, only processors count.
@@ -145,60 +135,36 @@ func (s *Scheduler) recordTickTime(now time.Time) {
 func (s *Scheduler) GetState() State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return State{s.load, s.GetEpochLength(), s.controller.GetBudget(), s.lane.usedBudget, s.lane.waiterCount}
+	return State{s.load, s.GetEpochLength()}
 }
 
-// period holds the counters at the start of a pacing.Load, and the sums over its ticks.
-type period struct {
-	startTime                 time.Time
-	startCPUTime              time.Duration
-	schedulingDelay           time.Duration
-	tickCount, exhaustedCount int
+// MeasureLoad returns the latest period. Those of the next second include the network's delay, also on a node without epochs.
+func (s *Scheduler) MeasureLoad() pacing.Load {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.measureTime = time.Now()
+	return s.load
 }
 
 // run measures how late it wakes up, which is the delay that live work
 // currently has in the run queues of the kernel and of the Go scheduler.
 func (s *Scheduler) run() {
-	current := period{startTime: time.Now(), startCPUTime: getCPUTime()}
 	timer := time.NewTimer(pacing.Period)
-	for duration := pacing.Period; ; {
-		start := time.Now()
-		timer.Reset(duration)
+	for startTime, startCPUTime := time.Now(), getCPUTime(); ; {
+		waitStartTime := time.Now()
+		timer.Reset(pacing.Period)
 		select {
 		case <-s.closed:
 			return
-		case <-s.wakeUp:
-			duration = tickInterval
-			continue
 		case <-timer.C:
 		}
 		runtime.Gosched() // An expired timer bypasses the run queue; this does not.
-		now := time.Now()
-		current.schedulingDelay += now.Sub(start) - duration
-		current.tickCount++
+		now, cpuTime := time.Now(), getCPUTime()
 		s.recordTickTime(now)
-		if duration = s.tick(now, now.Sub(start), &current); current.tickCount == 0 {
-			s.notifyObservers()
-		}
+		s.finishPeriod(now.Sub(startTime), cpuTime-startCPUTime, now.Sub(waitStartTime)-pacing.Period)
+		s.notifyObservers()
+		startTime, startCPUTime = now, cpuTime
 	}
-}
-
-// tick returns the duration of the next one.
-func (s *Scheduler) tick(now time.Time, elapsed time.Duration, current *period) time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.lane.isExhausted() {
-		current.exhaustedCount++
-	}
-	s.lane.removeStalledTasks(now)
-	s.lane.refill(s.controller.GetBudget(), elapsed)
-	if now.Sub(current.startTime) >= pacing.Period {
-		*current = s.finishPeriod(now, *current)
-	}
-	if !s.lane.isIdle(now) {
-		return tickInterval
-	}
-	return pacing.Period
 }
 
 func (s *Scheduler) notifyObservers() {
@@ -210,24 +176,23 @@ func (s *Scheduler) notifyObservers() {
 	}
 }
 
-func (s *Scheduler) finishPeriod(now time.Time, finished period) (next period) {
-	next = period{startTime: now, startCPUTime: getCPUTime()}
+func (s *Scheduler) finishPeriod(duration, cpuTime, schedulingDelay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	var networkDelay time.Duration
 	// Measuring the delay costs pings.
-	if s.peers != nil && (s.GetEpochLength() > 0 || !s.lane.isIdle(now)) {
+	if s.peers != nil && (s.GetEpochLength() > 0 || time.Since(s.measureTime) < time.Second) {
 		networkDelay = s.peers.GetQueueDelay()
 	}
-	duration, loopTime := now.Sub(finished.startTime), time.Duration(s.loopTime.Swap(0))
+	loopTime := time.Duration(s.loopTime.Swap(0))
 	s.load = pacing.Load{
-		Duration: duration, CoreCount: runtime.GOMAXPROCS(0), CPUTime: next.startCPUTime - finished.startCPUTime,
+		Duration: duration, CoreCount: runtime.GOMAXPROCS(0), CPUTime: cpuTime,
 		LiveTime: time.Duration(s.liveTime.Swap(0)) + loopTime, LoopTime: loopTime,
-		SchedulingDelay: finished.schedulingDelay / time.Duration(finished.tickCount),
+		SchedulingDelay: schedulingDelay,
 		LoopDelay:       time.Duration(s.loopDelayIntegral.Swap(0)/duration.Microseconds()) * time.Microsecond,
 		FlushDelay:      time.Duration(s.flushDelay.Swap(0) / max(s.flushCount.Swap(0), 1)),
-		NetworkDelay:    networkDelay, DeviceRoundTrip: time.Duration(s.deviceRoundTrip.Load()), IsBudgetExhausted: 2*finished.exhaustedCount >= finished.tickCount,
+		NetworkDelay:    networkDelay, DeviceRoundTrip: time.Duration(s.deviceRoundTrip.Load()),
 	}
-	s.controller.Update(s.load)
 	s.epochs.Update(s.load)
 	s.epochLength.Store(int64(s.epochs.GetLength()))
-	return next
 }

@@ -20,7 +20,7 @@ const (
 // senderKey names a client, or a whole store if clientID is empty.
 type senderKey struct{ storeID, clientID string }
 
-// PushLimiter limits the events per second of each client and each store, with
+// PushLimiter enforces the configured rates, whatever the load. It limits the events per second of each client and each store, with
 // the generic cell rate algorithm. A push is admitted whole if its sender is
 // within the limit before it, so no push is too large to pass.
 type PushLimiter struct {

@@ -1,0 +1,121 @@
+package admission
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/pacing"
+)
+
+// congestedNode has no epochs, and a network delay that keeps the budget at its minimum.
+type congestedNode struct{}
+
+func (congestedNode) GetEpochLength() time.Duration { return 0 }
+func (congestedNode) MeasureLoad() pacing.Load {
+	return pacing.Load{Duration: pacing.Period, NetworkDelay: time.Second}
+}
+
+// testLeader executes pushes in order, at speed times their cost, and answers after a further latency.
+type testLeader struct {
+	speed float64
+
+	mutex    sync.Mutex
+	latency  time.Duration
+	freeTime time.Time
+}
+
+func (l *testLeader) execute(cost time.Duration) {
+	l.mutex.Lock()
+	l.freeTime = time.Now().Add(max(time.Until(l.freeTime), 0) + time.Duration(float64(cost)/l.speed))
+	delay := time.Until(l.freeTime) + l.latency
+	l.mutex.Unlock()
+	time.Sleep(delay)
+}
+
+// result describes the requests of some clients that have ended after the warm-up.
+type result struct {
+	mutex  sync.Mutex
+	cost   time.Duration
+	delays []time.Duration
+}
+
+func (r *result) getDelay(quantile float64) time.Duration {
+	slices.Sort(r.delays)
+	return r.delays[int(quantile*float64(len(r.delays)-1))]
+}
+
+// simulation runs clients in simulated time.
+type simulation struct {
+	ctx                  context.Context
+	controller           *Controller
+	warmUpTime, stopTime time.Time
+	clients              sync.WaitGroup
+	lastSeed             uint64
+}
+
+func runSimulation(t *testing.T, warmUp, duration time.Duration, test func(*testing.T, *simulation)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &simulation{controller: New(congestedNode{}, 4), warmUpTime: time.Now().Add(warmUp), stopTime: time.Now().Add(warmUp + duration)}
+		defer s.controller.Close()
+		var cancel context.CancelFunc
+		s.ctx, cancel = context.WithDeadline(t.Context(), s.stopTime)
+		defer s.clients.Wait()
+		defer cancel()
+		test(t, s)
+	})
+}
+
+// clientGroup is storeCount stores with clientCount clients each. A client pauses for a mean of pause between its requests.
+type clientGroup struct {
+	work                    Work
+	storeCount, clientCount int
+	pause                   time.Duration
+	// leader is nil for work that takes no time.
+	leader *testLeader
+	// controller replaces that of the simulation.
+	controller *Controller
+}
+
+func (s *simulation) startClients(group clientGroup) *result {
+	total := &result{}
+	if group.controller == nil {
+		group.controller = s.controller
+	}
+	for index := range group.storeCount * group.clientCount {
+		s.lastSeed++
+		work, random := group.work, rand.New(rand.NewPCG(s.lastSeed, 0))
+		work.StoreID, work.ClientID = work.StoreID+strconv.Itoa(index%group.storeCount), work.ClientID+strconv.Itoa(index)
+		s.clients.Go(func() {
+			for s.ctx.Err() == nil {
+				time.Sleep(time.Microsecond + time.Duration(random.ExpFloat64()*float64(group.pause)))
+				start := time.Now()
+				grant, err := group.controller.Admit(s.ctx, work)
+				if err == nil {
+					if group.leader != nil {
+						group.leader.execute(work.Cost)
+					}
+					grant.Finish(work.Cost)
+				}
+				total.mutex.Lock()
+				// A request that still waits at the end counts with its delay so far.
+				if now := time.Now(); now.After(s.warmUpTime) {
+					if total.delays = append(total.delays, now.Sub(start)); err == nil && now.Before(s.stopTime) {
+						total.cost += work.Cost
+					}
+				}
+				total.mutex.Unlock()
+			}
+		})
+	}
+	return total
+}
+
+func newPush(storePrefix string, eventCount int) Work {
+	return Work{Class: ClassPush, StoreID: storePrefix, Cost: EstimatePushCost(eventCount, 350*eventCount)}
+}

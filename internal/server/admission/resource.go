@@ -1,0 +1,164 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// period is the interval of a resource's housekeeping. A Grant stops counting in the period after the
+// next, because it then waits for something other than capacity, such as an unavailable store.
+const period = time.Second
+
+// capacity decides how much work a resource admits. The resource's mutex guards it.
+type capacity interface {
+	hasRoom(now time.Time, used usage) bool
+	// canBypass reports whether work with cost may start although the resource is full.
+	canBypass(now time.Time, used usage, leaf *flow, cost time.Duration) bool
+	// recordStart returns cost, or an estimate in place of 0.
+	recordStart(cost time.Duration) time.Duration
+	recordEnd(now time.Time, ended Grant, cost time.Duration)
+	startPeriod(now time.Time, wasContended, hasWaiters bool)
+}
+
+// usage describes running work. sparseCost is the part of cost that has bypassed the queue.
+type usage struct{ cost, sparseCost time.Duration }
+
+func (u *usage) add(grant Grant, sign int) {
+	if u.cost += time.Duration(sign) * grant.work.Cost; grant.isSparse {
+		u.sparseCost += time.Duration(sign) * grant.work.Cost
+	}
+}
+
+// resource is a fair queue in front of a capacity.
+type resource struct {
+	mutex    sync.Mutex
+	capacity capacity
+	// root has flows only since the latest period in which the resource was never full.
+	root        flow
+	isContended bool
+	waiterCount int
+	// used covers the grants of the current and the previous period, and currentUsed the former.
+	used, currentUsed usage
+	periodNumber      int
+	periodStartTime   time.Time
+}
+
+// Grant is admitted work. Exactly one call of Finish should follow.
+type Grant struct {
+	resource     *resource
+	work         Work
+	startTime    time.Time
+	periodNumber int
+	// wasAlone means that only sparse work was running at startTime.
+	isSparse, wasAlone bool
+}
+
+// Finish reports that the work has ended and had cost, which is 0 if it was not executed.
+func (g Grant) Finish(cost time.Duration) {
+	r := g.resource
+	now := r.lock()
+	defer r.unlock(now)
+	if g.periodNumber >= r.periodNumber-1 {
+		r.used.add(g, -1)
+	}
+	if g.periodNumber == r.periodNumber {
+		r.currentUsed.add(g, -1)
+	}
+	if r.capacity.recordEnd(now, g, cost); r.isContended && cost != g.work.Cost {
+		r.root.openLeaf(g.work).addCost(cost - g.work.Cost)
+	}
+}
+
+// RecordReceipt is Finish as a backend.ReceiptFunc.
+func (g Grant) RecordReceipt(isProcessed bool) {
+	if isProcessed {
+		g.Finish(g.work.Cost)
+	} else {
+		g.Finish(0)
+	}
+}
+
+func (r *resource) lock() (now time.Time) {
+	r.mutex.Lock()
+	now = time.Now()
+	if startTime := now.Truncate(period); !startTime.Equal(r.periodStartTime) {
+		if r.root.advanceTime(); !r.isContended {
+			r.root = flow{}
+		}
+		r.capacity.startPeriod(now, r.isContended, r.waiterCount > 0)
+		r.used, r.currentUsed, r.isContended = r.currentUsed, usage{}, r.waiterCount > 0
+		r.periodNumber, r.periodStartTime = r.periodNumber+1, startTime
+	}
+	return now
+}
+
+// unlock first admits the waiters for which there is room.
+func (r *resource) unlock(now time.Time) {
+	for r.waiterCount > 0 {
+		first := r.root.findFirstWaiter()
+		isSparse := r.capacity.canBypass(now, r.used, first.leaf, first.work.Cost)
+		if !isSparse && !r.capacity.hasRoom(now, r.used) {
+			break
+		}
+		first.leaf.serveWaiter(first)
+		r.waiterCount--
+		first.grant = r.startWork(now, first.work, first.leaf, isSparse)
+		close(first.admitted)
+	}
+	r.mutex.Unlock()
+}
+
+// startWork charges leaf, unless that is nil.
+func (r *resource) startWork(now time.Time, work Work, leaf *flow, isSparse bool) Grant {
+	grant := Grant{resource: r, work: work, startTime: now, periodNumber: r.periodNumber, isSparse: isSparse, wasAlone: !isSparse && r.used.cost == r.used.sparseCost}
+	grant.work.Cost = r.capacity.recordStart(work.Cost)
+	r.used.add(grant, 1)
+	r.currentUsed.add(grant, 1)
+	if leaf != nil {
+		leaf.addCost(grant.work.Cost)
+	}
+	return grant
+}
+
+// tryStart requires the mutex. If work must wait, it returns its flow.
+func (r *resource) tryStart(now time.Time, work Work) (grant Grant, blocked *flow) {
+	if r.waiterCount == 0 && r.capacity.hasRoom(now, r.used) {
+		return r.startWork(now, work, nil, false), nil
+	}
+	leaf := r.root.openLeaf(work)
+	r.isContended = true
+	if isSparse := !leaf.parent.hasWaiters() && r.capacity.canBypass(now, r.used, leaf, work.Cost); isSparse || work.IsBlocking {
+		return r.startWork(now, work, leaf, isSparse), nil
+	}
+	return Grant{}, leaf
+}
+
+// startOrQueue returns a waiter if work cannot start.
+func (r *resource) startOrQueue(work Work) (Grant, *waiter) {
+	now := r.lock()
+	defer r.unlock(now)
+	grant, blocked := r.tryStart(now, work)
+	if blocked == nil {
+		return grant, nil
+	}
+	added := &waiter{work: work, leaf: blocked, admitted: make(chan struct{})}
+	blocked.addWaiter(added)
+	r.waiterCount++
+	return Grant{}, added
+}
+
+func (r *resource) waitForGrant(ctx context.Context, added *waiter) (Grant, error) {
+	select {
+	case <-added.admitted:
+		return added.grant, nil
+	case <-ctx.Done():
+	}
+	defer r.unlock(r.lock())
+	if added.grant.resource != nil {
+		return added.grant, nil
+	}
+	added.leaf.removeWaiter(added)
+	r.waiterCount--
+	return Grant{}, context.Cause(ctx)
+}

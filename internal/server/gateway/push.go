@@ -1,0 +1,267 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/admission"
+)
+
+const (
+	// forbiddenRetryAfter is when a device with a read-only token may push again.
+	forbiddenRetryAfter = 5 * time.Second
+	// maxLivePushCount is the most events of a returning device that count as live work.
+	// All at once, the backlogs of a storm would delay the live writers of every busy store.
+	maxLivePushCount = 16
+
+	// A deferred connection forwards maxBatchSize bytes at a time. If more than fullBatchClientCount
+	// clients of its store wait, it forwards less, so that each gets an outcome in good time.
+	minBatchSize, maxBatchSize = 2 << 10, 16 << 10
+	fullBatchClientCount       = 8
+	// The device hears of a deferral after noticeDelay, and again well within its timeout of a push.
+	noticeDelay, noticeInterval = 50 * time.Millisecond, 4 * time.Second
+	// overflowRetryAfter is the least delay for a chain that exceeds the memory for deferred pushes.
+	overflowRetryAfter = 2 * time.Second
+
+	// From minLargePushSize bytes, a push waits while the storage is behind. After storageWaitTimeout
+	// it proceeds, because small pushes alone can keep the storage behind.
+	minLargePushSize   = 32 << 10
+	storageWaitTimeout = 2 * time.Second
+)
+
+// deferral holds the pushes of a chain while they wait for admission or for a rate. The reader continues
+// meanwhile, so pings and replays pass them. connection.pushMutex guards it.
+type deferral struct {
+	chain  uint64
+	pushes wire.PushQueue
+	// code is the reason that the device gets.
+	code        string
+	reservation memory.Reservation
+	notice      *time.Timer
+	cancel      context.CancelFunc
+}
+
+// forward sends a Push or Replay of chain to the leader, or defers it.
+func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int) error {
+	if c.recordRequest(); message.GetPush() != nil {
+		c.gateway.WaitForStorage(context.Background(), size)
+	}
+	c.pushMutex.Lock()
+	defer c.pushMutex.Unlock()
+	if chain < c.lastChain || chain != 0 && chain <= c.refusedChain {
+		return nil
+	}
+	if c.lastChain = chain; c.writeErr != nil {
+		c.gateway.metrics.refusals.WithLabelValues(wire.CodeForbidden).Inc()
+		c.refuseChain(wire.CodeForbidden, c.writeErr.Error(), forbiddenRetryAfter)
+		return nil
+	}
+	if err := wire.ValidateMessage(c.clientID, message); err != nil {
+		return err
+	}
+	if c.writableTypes != nil {
+		wire.RefuseVersions(message, c.writableTypes.CheckType)
+	}
+	if c.deferral != nil && c.deferral.chain != chain {
+		c.endDeferral()
+	}
+	if push := message.GetPush(); push != nil {
+		push.Order = c.order
+		c.handlePush(message, push)
+		return nil
+	}
+	replay := message.GetReplay()
+	if c.deferral != nil {
+		c.deferral.pushes.ApplyReplay(replay)
+	}
+	c.sendToLeader(message, c.admitBlocking(c.describeWork(wire.MeasureVersions(replay.GetVersions()))))
+	if c.deferral != nil {
+		c.reserveDeferral(c.deferral.measureMemory())
+	}
+	return nil
+}
+
+func (c *connection) describeWork(eventCount, size int) admission.Work {
+	return c.gateway.DescribePush(c.tenant, c.feed.storeID, c.clientID, eventCount, size)
+}
+
+// DescribePush returns the work for eventCount events with size bytes.
+func (g *Gateway) DescribePush(tenant, storeID, clientID string, eventCount, size int) admission.Work {
+	return admission.Work{
+		Class: admission.ClassPush, Tenant: tenant, StoreID: storeID, ClientID: clientID,
+		LeaderID: g.backend.FindLeaderID(storeID), Cost: admission.EstimatePushCost(eventCount, size),
+	}
+}
+
+func (c *connection) admitBlocking(work admission.Work) backend.ReceiptFunc {
+	work.IsBlocking = true
+	grant, _ := c.gateway.admission.TryAdmit(work)
+	return grant.RecordReceipt
+}
+
+func (c *connection) handlePush(message *wire.ClientMessage, push *wire.Push) {
+	if c.deferral == nil {
+		isReturning := !c.hasForwarded || c.backlogEndSeq > 0 && c.catchUp.Load() != nil
+		isBacklog := isReturning && len(push.GetVersions()) > maxLivePushCount
+		if !isBacklog && c.trySend(message, push) {
+			return
+		}
+		c.startDeferral(isBacklog)
+	}
+	c.deferral.pushes = append(c.deferral.pushes, push)
+	c.reserveDeferral(c.deferral.reservation.Size() + push.EstimateMemory())
+}
+
+func (c *connection) trySend(message *wire.ClientMessage, push *wire.Push) (isSent bool) {
+	grant, isAdmitted := c.gateway.admission.TryAdmit(c.describeWork(wire.MeasureVersions(push.GetVersions())))
+	if isAdmitted && c.chargeRate(push) > 0 {
+		grant.Finish(0)
+		return false
+	}
+	if isAdmitted {
+		c.sendToLeader(message, grant.RecordReceipt)
+	}
+	return isAdmitted
+}
+
+// sendToLeader requires c.pushMutex. onReceipt may be nil.
+func (c *connection) sendToLeader(message *wire.ClientMessage, onReceipt backend.ReceiptFunc) {
+	// The message may have waited, and the timer can be late on a busy or paused node.
+	if !c.expiresAt.IsZero() && !time.Now().Before(c.expiresAt) {
+		if c.fail(errTokenExpired); onReceipt != nil {
+			onReceipt(false)
+		}
+		return
+	}
+	c.hasForwarded = true
+	c.gateway.backend.Send(c.feed.storeID, backend.Connection{ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip}, message, onReceipt)
+}
+
+func (c *connection) startDeferral(isBacklog bool) {
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &deferral{
+		chain: c.lastChain, code: wire.CodeOverloaded, cancel: cancel,
+		reservation: c.gateway.memory.incoming.NewGroupReservation(c.feed.storeID, c.shareName),
+	}
+	started.notice = time.AfterFunc(noticeDelay, func() {
+		c.pushMutex.Lock()
+		defer c.pushMutex.Unlock()
+		if c.deferral == started {
+			c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Deferral{Deferral: &wire.Deferral{Chain: started.chain, Code: started.code}}})
+			started.notice.Reset(noticeInterval)
+		}
+	})
+	c.deferral = started
+	go func() {
+		c.pushMutex.Lock()
+		defer c.pushMutex.Unlock()
+		for ; c.deferral == started; isBacklog = false {
+			c.forwardBatch(ctx, started, isBacklog)
+		}
+	}()
+}
+
+// forwardBatch releases c.pushMutex while it waits. ctx ends together with current.
+func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBacklog bool) {
+	g, pushCount := c.gateway, 1
+	if !isBacklog {
+		clientCount := max(g.admission.CountWaitingClients(c.describeWork(0, 0)), fullBatchClientCount)
+		pushCount = current.pushes.SplitBatch(max(maxBatchSize*fullBatchClientCount/clientCount, minBatchSize))
+	}
+	batch := &wire.Push{Chain: current.chain}
+	for _, push := range current.pushes[:pushCount] {
+		batch.Versions = append(batch.Versions, push.GetVersions()...)
+	}
+	work, retryAfter := c.describeWork(wire.MeasureVersions(batch.GetVersions())), c.chargeRate(batch)
+	queued := work
+	if current.code = wire.CodeOverloaded; retryAfter > 0 {
+		current.code = wire.CodeRateLimited
+	} else if isBacklog {
+		queued.Class = admission.ClassCatchUp
+	}
+
+	c.pushMutex.Unlock()
+	if retryAfter > 0 {
+		_ = sleep(ctx, retryAfter) // The caller notices the end of the deferral.
+		c.pushMutex.Lock()
+		return
+	}
+	grant, err := g.admission.Admit(ctx, queued)
+	if c.pushMutex.Lock(); err != nil {
+		return
+	}
+	onReceipt := grant.RecordReceipt
+	if c.deferral != current {
+		onReceipt(false)
+		return
+	}
+	if isBacklog {
+		grant.Finish(work.Cost)
+		onReceipt = c.admitBlocking(work)
+	}
+	for index, push := range current.pushes[:pushCount] {
+		var onPushReceipt backend.ReceiptFunc
+		if index == pushCount-1 {
+			onPushReceipt = onReceipt
+		}
+		c.sendToLeader(&wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}}, onPushReceipt)
+	}
+	if current.pushes = slices.Delete(current.pushes, 0, pushCount); len(current.pushes) == 0 {
+		c.endDeferral()
+	} else {
+		current.reservation.Resize(current.measureMemory())
+	}
+}
+
+func (d *deferral) measureMemory() (size int) {
+	for _, push := range d.pushes {
+		size += push.EstimateMemory()
+	}
+	return size
+}
+
+// reserveDeferral ends the chain unless its store's share has room for size bytes.
+func (c *connection) reserveDeferral(size int) {
+	if err := c.deferral.reservation.GrowTo(size); err != nil {
+		c.gateway.metrics.refusals.WithLabelValues(wire.CodeOverloaded).Inc()
+		c.refuseChain(wire.CodeOverloaded, err.Error(), overflowRetryAfter+rand.N(overflowRetryAfter))
+	}
+}
+
+func (c *connection) endDeferral() {
+	if ended := c.deferral; ended != nil {
+		c.deferral = nil
+		ended.cancel()
+		ended.notice.Stop()
+		ended.reservation.Release()
+	}
+}
+
+// refuseChain ends the latest chain, on the leader too, where its events would wait for replays. It requires c.pushMutex.
+func (c *connection) refuseChain(code, reason string, retryAfter time.Duration) {
+	c.refusedChain = c.lastChain
+	c.releaseChain()
+	restart := &wire.Restart{Chain: c.lastChain, Code: code, Message: reason, RetryAfterMs: uint32(retryAfter.Milliseconds())}
+	c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: restart}})
+}
+
+func (c *connection) releaseChain() {
+	if c.endDeferral(); c.hasForwarded {
+		c.hasForwarded = false
+		c.gateway.backend.Disconnect(c.feed.storeID, c.id)
+	}
+}
+
+// WaitForStorage delays a large push of size bytes while the storage is behind.
+func (g *Gateway) WaitForStorage(ctx context.Context, size int) {
+	if size >= minLargePushSize && g.config.WaitForStorage != nil {
+		ctx, cancel := context.WithTimeout(ctx, storageWaitTimeout)
+		defer cancel()
+		g.config.WaitForStorage(ctx, size)
+	}
+}

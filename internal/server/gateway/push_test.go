@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"context"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/admission"
+)
+
+// exhaust makes the work of class wait in the test's store, until the returned function is called.
+func (f *fixture) exhaust(class admission.Class) (release func()) {
+	work := admission.Work{Class: class, StoreID: testStoreID, Cost: time.Hour, IsBlocking: true}
+	ctx, cancel := context.WithCancel(f.ctx)
+	grant, _ := f.gateway.admission.TryAdmit(work)
+	isDone := make(chan struct{})
+	go func() {
+		defer close(isDone)
+		// A window forgets a grant after a second.
+		for sleep(ctx, 20*time.Millisecond) == nil {
+			next, _ := f.gateway.admission.TryAdmit(work)
+			grant.Finish(0)
+			grant = next
+		}
+		grant.Finish(0)
+	}()
+	// This one is charged to the store, because the resource is full.
+	charged, _ := f.gateway.admission.TryAdmit(work)
+	return func() {
+		cancel()
+		<-isDone
+		charged.Finish(0)
+	}
+}
+
+func countWaiters(t *testing.T, registry *prometheus.Registry, class admission.Class) int {
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "lineal_admission_waiting_requests" && metric.GetLabel()[0].GetValue() == string(class) {
+				return int(metric.GetGauge().GetValue())
+			}
+		}
+	}
+	return -1
+}
+
+func (d *testDevice) waitForDeferral() *wire.Deferral {
+	return d.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetDeferral() != nil }).GetDeferral()
+}
+
+// newChainPush returns the records from firstIndex on as a push of chain.
+func newChainPush(chain uint64, firstIndex int, records ...[]byte) *wire.ClientMessage {
+	message := newPush(records...)
+	message.GetPush().Chain = chain
+	for offset, version := range message.GetPush().GetVersions() {
+		version.Index = uint64(firstIndex + offset)
+	}
+	return message
+}
+
+func TestDeferredPushesCommitInOrderAndLetPingsAndReplaysPass(t *testing.T) {
+	f := startFixture(t, Config{})
+	device, records := f.connect(startCursor, ""), f.backend.newRecords(42, 1000)
+	device.send(newChainPush(1, 0, records[0]))
+	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 1 })
+	release := f.exhaust(admission.ClassPush)
+	device.send(newChainPush(1, 1, records[1:30]...), newChainPush(1, 30, records[30:40]...))
+	require.Equal(t, wire.CodeOverloaded, device.waitForDeferral().GetCode())
+
+	replay := &wire.Replay{Chain: 1, Versions: []*wire.Version{{Index: 0, Record: records[40]}, {Index: 35, Record: records[41]}}}
+	device.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}}, &wire.ClientMessage{Body: &wire.ClientMessage_ClockRequest{ClockRequest: &wire.ClockRequest{}}})
+	device.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetClock() != nil })
+	require.Len(t, f.backend.lastReplay.Load().GetVersions(), 1)
+	require.EqualValues(t, 1, f.backend.getHead().Seq)
+
+	release()
+	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 40 })
+	records[35] = records[41]
+	require.Equal(t, records[:40], f.backend.records)
+	require.Zero(t, f.backend.disconnectCount.Load())
+}
+
+func TestNewChainReplacesTheDeferredOne(t *testing.T) {
+	f := startFixture(t, Config{})
+	device, records := f.connect(startCursor, ""), f.backend.newRecords(2, 10)
+	release := f.exhaust(admission.ClassPush)
+	device.send(newChainPush(1, 0, records[0]), newChainPush(2, 0, records[1]))
+	device.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetDeferral().GetChain() == 2 })
+	release()
+	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 1 })
+	require.Equal(t, records[1:], f.backend.records)
+}
+
+func TestDeferredPushesAreBoundedByMemory(t *testing.T) {
+	f := startFixture(t, Config{Memory: memory.NewAccount(1 << 20)})
+	device := f.connect(startCursor, "")
+	defer f.exhaust(admission.ClassPush)()
+	for index := range 200 {
+		device.send(newChainPush(1, index, f.backend.newRecords(1, 4000)...))
+	}
+	restart := device.waitForRestart()
+	require.Equal(t, wire.CodeOverloaded, restart.GetCode())
+	require.GreaterOrEqual(t, int64(restart.GetRetryAfterMs()), overflowRetryAfter.Milliseconds())
+}
+
+func TestLargeReplayPassesAndDelaysItsStoresNextPush(t *testing.T) {
+	f := startFixture(t, Config{})
+	device := f.connect(startCursor, "")
+	f.backend.withholdsReceipts.Store(true)
+	replay := &wire.Replay{Chain: 1, Versions: newPush(f.backend.newRecords(1, 400<<10)...).GetPush().GetVersions()}
+	for range 2 {
+		f.backend.lastReplay.Store(nil)
+		device.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}})
+		f.waitUntil(func() bool { return f.backend.lastReplay.Load() != nil })
+	}
+	// The window forgets the replays after a second, so a slow run may need several attempts.
+	f.waitUntil(func() bool {
+		device.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}})
+		_, isAdmitted := f.gateway.admission.TryAdmit(f.gateway.DescribePush("", testStoreID, "other", 0, 0))
+		return !isAdmitted
+	})
+}
+
+func TestOnlyLargePushesWaitForStorageAndThenProceed(t *testing.T) {
+	sizes := make(chan int, 3)
+	f := startFixture(t, Config{WaitForStorage: func(ctx context.Context, size int) {
+		sizes <- size
+		<-ctx.Done()
+	}})
+	device, large := f.connect(startCursor, ""), newPush(f.backend.newRecords(1, minLargePushSize)...)
+	replay := &wire.Replay{Chain: 1, Versions: large.GetPush().GetVersions()}
+	device.send(newPush(f.backend.newRecords(1, 10)...), &wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}}, large)
+	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 2 })
+	require.Len(t, sizes, 1)
+	require.Equal(t, large.SizeVT(), <-sizes)
+}
+
+func TestTLSHandshakeWaitsForAdmission(t *testing.T) {
+	f := startFixtureWith(t, Config{}, (*httptest.Server).StartTLS)
+	secure := httptest.NewUnstartedServer(f.gateway)
+	secure.TLS = f.gateway.AdmitTLS(f.server.TLS)
+	secure.StartTLS()
+	defer secure.Close()
+	release := f.exhaust(admission.ClassHandshake)
+	_, err := secure.Client().Get(secure.URL) //nolint:bodyclose // It has no response.
+	require.ErrorContains(t, err, "tls:")
+	release()
+	response, err := secure.Client().Get(secure.URL)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+}
+
+func TestRefusedDevicesReturnSpreadOut(t *testing.T) {
+	var schedule retrySchedule
+	var delay time.Duration
+	for range 1000 {
+		delay = schedule.takeDelay(10 * time.Millisecond)
+	}
+	require.Greater(t, delay, 5*time.Second)
+	require.LessOrEqual(t, delay, maxRetryAfter)
+}
