@@ -52,9 +52,8 @@ type Connection struct {
 	EpochLength time.Duration
 }
 
-// ReceiptFunc is called at most once for a push, when it no longer waits for a loop, a disk or replication. It must not
-// block. isProcessed is false if the push had no leader, or has lost it.
-type ReceiptFunc = func(isProcessed bool)
+// ReceiptFunc is called at most once for a push. It must not block.
+type ReceiptFunc = func(sequencer.Receipt)
 
 // History is a fresh head of a store, with the state of its partition at that time.
 type History struct {

@@ -7,6 +7,8 @@ import "github.com/wistera/lineal/internal/core/peerwire"
 type receipt struct {
 	session *session
 	id      uint64
+	// isCommitted means that it waits for an entry with a commit of its store.
+	isCommitted bool
 }
 
 // queueReceipt follows the handling of message.
@@ -17,7 +19,7 @@ func (l *Leader) queueReceipt(source *session, message *peerwire.RelayMessage) {
 	} else if pending := source.requests[message.GetId()]; pending != nil {
 		target = pending.attachment.partition.stores[pending.storeID]
 	}
-	queued := receipt{source, message.GetReceiptId()}
+	queued := receipt{session: source, id: message.GetReceiptId()}
 	// Without a sequencer, no flush of the store need follow.
 	if target == nil || (target.hasHead && target.sequencer == nil) {
 		l.sendReceipts([]receipt{queued})
@@ -28,34 +30,40 @@ func (l *Leader) queueReceipt(source *session, message *peerwire.RelayMessage) {
 
 // flushReceipts follows a flush of the sequencer of target. A store has one lookup at a time, and
 // the next one covers all input that arrived meanwhile.
-func (l *Leader) flushReceipts(target *store, hasStartedLookup bool) {
+func (l *Leader) flushReceipts(target *store, hasStartedLookup, hasCommit bool) {
 	switch {
 	case hasStartedLookup:
-		l.sendReceiptsAfterEntries(target.partition, target.lookupReceipts)
+		l.sendReceiptsAfterEntries(target.partition, target.lookupReceipts, hasCommit)
 		target.lookupReceipts, target.receipts = target.receipts, nil
 	case !target.isReading:
-		l.releaseReceipts(target)
+		l.releaseReceipts(target, hasCommit)
 	}
 }
 
-func (l *Leader) releaseReceipts(target *store) {
-	l.sendReceiptsAfterEntries(target.partition, target.lookupReceipts)
-	l.sendReceiptsAfterEntries(target.partition, target.receipts)
+func (l *Leader) releaseReceipts(target *store, hasCommit bool) {
+	l.sendReceiptsAfterEntries(target.partition, target.lookupReceipts, hasCommit)
+	l.sendReceiptsAfterEntries(target.partition, target.receipts, hasCommit)
 	target.lookupReceipts, target.receipts = nil, nil
 }
 
-func (l *Leader) sendReceiptsAfterEntries(owner *partition, receipts []receipt) {
+func (l *Leader) sendReceiptsAfterEntries(owner *partition, receipts []receipt, hasCommit bool) {
 	if len(owner.entries) == 0 {
 		l.sendReceipts(receipts)
 		return
 	}
 	latest := owner.entries[len(owner.entries)-1]
-	latest.receipts = append(latest.receipts, receipts...)
+	for _, added := range receipts {
+		latest.receipts = append(latest.receipts, receipt{added.session, added.id, hasCommit})
+	}
 }
 
 func (l *Leader) sendReceipts(receipts []receipt) {
 	for _, sent := range receipts {
-		sent.session.receiptIDs = append(sent.session.receiptIDs, sent.id)
+		if sent.isCommitted {
+			sent.session.committedReceiptIDs = append(sent.session.committedReceiptIDs, sent.id)
+		} else {
+			sent.session.receiptIDs = append(sent.session.receiptIDs, sent.id)
+		}
 		l.markSessionDirty(sent.session)
 	}
 }

@@ -15,12 +15,12 @@ const (
 
 // session is the leader's side of the link from one relay.
 type session struct {
-	nodeID, linkID, id         uint64
-	sentNumber, receivedNumber uint64
-	receiveTime                time.Time
-	outbox                     []*peerwire.LeaderMessage
-	receiptIDs                 []uint64
-	isDirty                    bool
+	nodeID, linkID, id              uint64
+	sentNumber, receivedNumber      uint64
+	receiveTime                     time.Time
+	outbox                          []*peerwire.LeaderMessage
+	receiptIDs, committedReceiptIDs []uint64
+	isDirty                         bool
 
 	// The keys are the relay's IDs.
 	attachments   map[uint64]*attachment
@@ -209,6 +209,7 @@ func (l *Leader) flushSession(target *session) {
 		batch := &peerwire.LeaderBatch{LinkId: target.linkID, SessionId: target.id, Number: target.sentNumber}
 		batch.Messages, target.outbox = peerwire.SplitBatch(target.outbox)
 		batch.ReceiptIds, target.receiptIDs = target.receiptIDs, nil
+		batch.CommittedReceiptIds, target.committedReceiptIDs = target.committedReceiptIDs, nil
 		target.isDirty = len(target.outbox) > 0
 		l.config.Cluster.SendToRelay(target.nodeID, batch)
 	}

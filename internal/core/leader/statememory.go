@@ -84,7 +84,7 @@ func (l *Leader) releaseIdleState() {
 // removeStore ends the state of target, whose outstanding commits become irrelevant.
 func (l *Leader) removeStore(target *store) {
 	l.discardSequencer(target)
-	l.releaseReceipts(target)
+	l.releaseReceipts(target, false)
 	l.stateMemory.setUsage(target, 0, 0)
 	delete(target.partition.stores, target.id)
 }

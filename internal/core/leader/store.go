@@ -184,13 +184,15 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 		target.isDirty = false
 		return
 	}
-	wasReading := target.isReading
+	wasReading, hasCommit := target.isReading, false
 	if target.sequencer != nil {
 		target.sequencer.SetSlowLinks(now.Before(l.slowLinksEndTime))
-		l.dispatchEffects(now, target, target.sequencer.Flush(now))
+		effects := target.sequencer.Flush(now)
+		l.dispatchEffects(now, target, effects)
+		hasCommit = len(effects.Commits) > 0
 	}
 	target.isDeferred = false
-	l.flushReceipts(target, target.isReading && !wasReading)
+	l.flushReceipts(target, target.isReading && !wasReading, hasCommit)
 	l.sendResets(target)
 	if target.sequencer != nil && target.sequencer.IsIdle() {
 		l.discardSequencer(target)

@@ -174,10 +174,12 @@ type LeaderBatch struct {
 	// Consecutive from 1.
 	Number   uint64           `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	Messages []*LeaderMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
-	// The RelayMessage.receipt_id of each message that the leader has processed.
-	ReceiptIds    []uint64 `protobuf:"varint,130,rep,packed,name=receipt_ids,json=receiptIds,proto3" json:"receipt_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The RelayMessage.receipt_id of each message that the leader has processed. Those
+	// of committed_receipt_ids have waited for an entry with events of their store.
+	ReceiptIds          []uint64 `protobuf:"varint,130,rep,packed,name=receipt_ids,json=receiptIds,proto3" json:"receipt_ids,omitempty"`
+	CommittedReceiptIds []uint64 `protobuf:"varint,131,rep,packed,name=committed_receipt_ids,json=committedReceiptIds,proto3" json:"committed_receipt_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LeaderBatch) Reset() {
@@ -241,6 +243,13 @@ func (x *LeaderBatch) GetMessages() []*LeaderMessage {
 func (x *LeaderBatch) GetReceiptIds() []uint64 {
 	if x != nil {
 		return x.ReceiptIds
+	}
+	return nil
+}
+
+func (x *LeaderBatch) GetCommittedReceiptIds() []uint64 {
+	if x != nil {
+		return x.CommittedReceiptIds
 	}
 	return nil
 }
@@ -1594,7 +1603,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x128\n" +
-	"\bmessages\x18\x04 \x03(\v2\x1c.lineal.peer.v1.RelayMessageR\bmessages\"\xba\x01\n" +
+	"\bmessages\x18\x04 \x03(\v2\x1c.lineal.peer.v1.RelayMessageR\bmessages\"\xef\x01\n" +
 	"\vLeaderBatch\x12\x17\n" +
 	"\alink_id\x18\x01 \x01(\x04R\x06linkId\x12\x1d\n" +
 	"\n" +
@@ -1602,7 +1611,8 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x129\n" +
 	"\bmessages\x18\x04 \x03(\v2\x1d.lineal.peer.v1.LeaderMessageR\bmessages\x12 \n" +
 	"\vreceipt_ids\x18\x82\x01 \x03(\x04R\n" +
-	"receiptIds\"\xf6\x03\n" +
+	"receiptIds\x123\n" +
+	"\x15committed_receipt_ids\x18\x83\x01 \x03(\x04R\x13committedReceiptIds\"\xf6\x03\n" +
 	"\fRelayMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x06attach\x18\x02 \x01(\v2\x16.lineal.peer.v1.AttachH\x00R\x06attach\x12/\n" +

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/ordered"
 	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/sequencer"
 )
 
 const (
@@ -123,7 +124,8 @@ func (r *Relay) Receive(now time.Time, from uint64, batch *peerwire.LeaderBatch)
 		return
 	}
 	source.receivedNumber, source.receiveTime, source.waitStartTime = batch.GetNumber(), now, time.Time{}
-	source.receiveReceipts(batch.GetReceiptIds())
+	source.receiveReceipts(batch.GetReceiptIds(), sequencer.ReceiptSequenced)
+	source.receiveReceipts(batch.GetCommittedReceiptIds(), sequencer.ReceiptCommitted)
 	for _, message := range batch.GetMessages() {
 		r.receiveMessage(now, source, message)
 	}

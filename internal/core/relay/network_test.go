@@ -216,7 +216,7 @@ type answer struct {
 	response *peerwire.Response
 	err      error
 	// receipts holds the argument of each call of the request's ReceiptFunc.
-	receipts []bool
+	receipts []sequencer.Receipt
 }
 
 func (n *network) submit(request *peerwire.Request) *answer {
@@ -224,7 +224,7 @@ func (n *network) submit(request *peerwire.Request) *answer {
 	n.relay.Submit(n.now, request, func(response *peerwire.Response, err error) {
 		require.False(n.t, result.isDone, "second answer to a request")
 		result.isDone, result.response, result.err = true, response, err
-	}, func(isProcessed bool) { result.receipts = append(result.receipts, isProcessed) })
+	}, func(receipt sequencer.Receipt) { result.receipts = append(result.receipts, receipt) })
 	return result
 }
 

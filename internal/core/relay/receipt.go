@@ -1,6 +1,9 @@
 package relay
 
-import "github.com/wistera/lineal/internal/core/backend"
+import (
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/sequencer"
+)
 
 // requestReceipt returns the RelayMessage.receipt_id for a message to the attachment of target, or 0 if onReceipt is nil.
 func (r *Relay) requestReceipt(target *route, onReceipt backend.ReceiptFunc) uint64 {
@@ -17,11 +20,11 @@ type pendingReceipt struct {
 	onReceipt backend.ReceiptFunc
 }
 
-func (l *link) receiveReceipts(ids []uint64) {
+func (l *link) receiveReceipts(ids []uint64, receipt sequencer.Receipt) {
 	for _, id := range ids {
 		if pending, isFound := l.receipts[id]; isFound {
 			delete(l.receipts, id)
-			pending.onReceipt(true)
+			pending.onReceipt(receipt)
 		}
 	}
 }
@@ -31,7 +34,7 @@ func (l *link) abandonReceipts(ended *route) {
 	for id, pending := range l.receipts {
 		if pending.route == ended {
 			delete(l.receipts, id)
-			pending.onReceipt(false)
+			pending.onReceipt(sequencer.ReceiptLost)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/wistera/lineal/internal/base/deadline"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -198,7 +199,7 @@ func (r *Relay) Send(storeID string, connection backend.Connection, message *wir
 			RoundTripNs: int64(connection.RoundTrip), EpochLengthNs: int64(connection.EpochLength),
 		}}})
 	} else if onReceipt != nil {
-		onReceipt(false)
+		onReceipt(sequencer.ReceiptLost)
 	}
 }
 
@@ -229,7 +230,7 @@ func (r *Relay) Submit(now time.Time, message *peerwire.Request, callback Callba
 	now = r.clock.AdvanceTime(now)
 	if len(r.requests) >= maxRequestCount {
 		if onReceipt != nil {
-			onReceipt(false)
+			onReceipt(sequencer.ReceiptLost)
 		}
 		callback(nil, fmt.Errorf("%d requests wait for their leaders: %w", len(r.requests), backend.ErrUnavailable))
 		return 0
@@ -243,7 +244,7 @@ func (r *Relay) Submit(now time.Time, message *peerwire.Request, callback Callba
 	if added.route.isAttached {
 		r.sendRequest(added, onReceipt)
 	} else if onReceipt != nil {
-		onReceipt(false)
+		onReceipt(sequencer.ReceiptLost)
 	}
 	return added.id
 }

@@ -247,9 +247,9 @@ func TestReceiptWaitsForTheLogButNotForTheRebaseQueue(t *testing.T) {
 	n.subscribe(testStoreID)
 	n.subscribe("other")
 	n.run(settleDuration)
-	var receipts []bool
+	var receipts []sequencer.Receipt
 	send := func(storeID string, connectionID uint64, push *wire.ClientMessage) {
-		n.relay.Send(storeID, backend.Connection{ID: connectionID, ClientID: "device"}, push, func(isProcessed bool) { receipts = append(receipts, isProcessed) })
+		n.relay.Send(storeID, backend.Connection{ID: connectionID, ClientID: "device"}, push, func(receipt sequencer.Receipt) { receipts = append(receipts, receipt) })
 		n.run(settleDuration)
 	}
 	n.isLogStalled = true
@@ -257,19 +257,19 @@ func TestReceiptWaitsForTheLogButNotForTheRebaseQueue(t *testing.T) {
 	require.Empty(t, receipts)
 	n.isLogStalled = false
 	n.run(settleDuration)
-	require.Equal(t, []bool{true}, receipts)
+	require.Equal(t, []sequencer.Receipt{sequencer.ReceiptCommitted}, receipts)
 
 	conflicting := newPush(1, "", 1)
 	conflicting.GetPush().Versions[0].Record = eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "device", ID: "conflicting", Type: "noted", Data: []byte("1")})
 	send(testStoreID, 2, conflicting)
-	require.Equal(t, []bool{true, true}, receipts)
+	require.Equal(t, []sequencer.Receipt{sequencer.ReceiptSequenced}, receipts[1:])
 	require.EqualValues(t, 1, n.readHead().Seq)
 
 	n.isLogStalled = true
 	send("other", 3, newPush(1, "lost", 1))
 	n.relay.ReportUnreachable(n.now, 1)
 	send("other", 3, newPush(2, "discarded", 1))
-	require.Equal(t, []bool{true, true, false, false}, receipts)
+	require.Equal(t, []sequencer.Receipt{sequencer.ReceiptLost, sequencer.ReceiptLost}, receipts[2:])
 }
 
 func TestMessagesAfterALossAreDiscardedUntilTheReset(t *testing.T) {

@@ -41,8 +41,20 @@ type AppendRequest struct {
 	// The leader handles both before a Sequencer gets the request.
 	ChecksCut, IsRestore bool
 	// OnReceipt is an optional backend.ReceiptFunc. It stays on the node that submits the request.
-	OnReceipt func(isProcessed bool)
+	OnReceipt func(Receipt)
 }
+
+// Receipt says how far a push has come when it no longer waits for a loop, a disk or replication.
+type Receipt uint8
+
+const (
+	// ReceiptLost means that the push had no leader, or has lost it.
+	ReceiptLost Receipt = iota
+	// ReceiptSequenced means that the leader has queued or answered the push without a commit.
+	ReceiptSequenced
+	// ReceiptCommitted means that the push has waited for a commit of its store.
+	ReceiptCommitted
+)
 
 // Refusal says why a store accepts no new events for now. The zero value accepts them.
 type Refusal struct {

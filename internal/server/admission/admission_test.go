@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/sequencer"
 )
 
 const testDuration = 6 * time.Second
@@ -120,7 +122,7 @@ func TestBlockingWorkNeverWaitsAndItsStorePays(t *testing.T) {
 			}
 			s.clients.Go(func() {
 				leader.execute(blocking.Cost)
-				grant.RecordReceipt(true)
+				grant.RecordReceipt(sequencer.ReceiptCommitted)
 			})
 		}
 		s.clients.Wait()
@@ -211,7 +213,7 @@ func TestCanceledWaiterLeavesTheQueue(t *testing.T) {
 		_, err := s.controller.Admit(ctx, work)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Zero(t, s.controller.CountWaitingClients(work))
-		first.RecordReceipt(true)
+		first.RecordReceipt(sequencer.ReceiptCommitted)
 		_, isAdmitted := s.controller.TryAdmit(work)
 		require.True(t, isAdmitted)
 	})
@@ -234,7 +236,7 @@ func TestLateTickPausesBudgetWithoutStarvingIt(t *testing.T) {
 	for index, tick := range []struct{ duration, expectedCredit time.Duration }{
 		{tickInterval, tickInterval},
 		{lateDuration, 0},
-		{tickInterval, tickInterval},
+		{tickInterval, lateDuration + tickInterval},
 		// Ticks that are always late keep the rate.
 		{lateDuration, 0},
 		{lateDuration, 2 * lateDuration},

@@ -67,21 +67,19 @@ func (b *budget) recordEnd(_ time.Time, ended Grant, cost time.Duration) {
 
 // refill adds the credit for the time since the last call.
 //
-// While work waits, a late tick adds none. The rate reacts too slowly for a garbage collection, and
+// While work waits, a late tick leaves its credit to the next. The rate reacts too slowly for a garbage collection, and
 // the Go scheduler polls sockets and resumes preempted goroutines promptly only when its queues
-// empty. If the next tick is late too, the budget was not the cause, and gets both refills.
+// empty.
 func (b *budget) refill(now time.Time, hasWaiters bool) {
 	duration := now.Sub(b.refillTime)
 	switch b.refillTime = now; {
 	case !hasWaiters:
 		b.credit = min(b.credit+time.Duration(b.rate*float64(duration)), b.maxCredit)
 		return
-	case duration < lateTickDuration:
-		b.skippedDuration = 0
-	case b.skippedDuration == 0:
-		b.skippedDuration, duration = duration, 0
-	default:
-		b.skippedDuration, duration = 0, duration+b.skippedDuration
+	case duration >= lateTickDuration && b.skippedDuration == 0:
+		b.skippedDuration = duration
+		return
 	}
+	duration, b.skippedDuration = duration+b.skippedDuration, 0
 	b.credit += time.Duration(b.rate * float64(min(duration, maxRefillDuration)))
 }

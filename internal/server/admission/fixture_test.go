@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/pacing"
+	"github.com/wistera/lineal/internal/core/sequencer"
 )
 
 // congestedNode has no epochs, and a network delay that keeps the budget at its minimum.
@@ -100,7 +101,7 @@ func (s *simulation) startClients(group clientGroup) *result {
 					if group.leader != nil {
 						group.leader.execute(work.Cost)
 					}
-					grant.Finish(work.Cost)
+					grant.RecordReceipt(sequencer.ReceiptCommitted)
 				}
 				total.mutex.Lock()
 				// A request that still waits at the end counts with its delay so far.

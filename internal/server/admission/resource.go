@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/wistera/lineal/internal/core/sequencer"
 )
 
 // period is the interval of a resource's housekeeping. A Grant stops counting in the period after the
@@ -51,7 +53,7 @@ type Grant struct {
 	startTime    time.Time
 	periodNumber int
 	// wasAlone means that only sparse work was running at startTime.
-	isSparse, wasAlone bool
+	isSparse, wasAlone, isCommitted bool
 }
 
 // Finish reports that the work has ended and had cost, which is 0 if it was not executed.
@@ -71,11 +73,11 @@ func (g Grant) Finish(cost time.Duration) {
 }
 
 // RecordReceipt is Finish as a backend.ReceiptFunc.
-func (g Grant) RecordReceipt(isProcessed bool) {
-	if isProcessed {
-		g.Finish(g.work.Cost)
-	} else {
+func (g Grant) RecordReceipt(receipt sequencer.Receipt) {
+	if g.isCommitted = receipt == sequencer.ReceiptCommitted; receipt == sequencer.ReceiptLost {
 		g.Finish(0)
+	} else {
+		g.Finish(g.work.Cost)
 	}
 }
 

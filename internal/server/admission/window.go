@@ -29,7 +29,7 @@ type window struct {
 	decayTime                  time.Time
 	// baseDelay is the delay without queues, as of a slow disk or a distant majority.
 	baseDelay time.Duration
-	// minDelay is the shortest delay of the current period beyond an epoch, or 0.
+	// minDelay is the shortest delay of a commit in the current period beyond an epoch, or 0.
 	minDelay time.Duration
 	// isProbing admits one push at a time until one has measured baseDelay. completed stays as it is meanwhile.
 	isProbing bool
@@ -70,6 +70,9 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 		w.completed += float64(cost) * min(1, float64(w.getTarget())/float64(now.Sub(ended.startTime)+1))
 	}
 	w.sparseCompleted += float64(cost)
+	if !ended.isCommitted {
+		return
+	}
 	if delay := max(now.Sub(ended.startTime)-w.getEpochLength(), 1); w.minDelay == 0 || delay < w.minDelay {
 		w.minDelay, w.baseDelay = delay, min(w.baseDelay, delay)
 	}

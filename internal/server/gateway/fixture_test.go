@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -113,7 +114,7 @@ func (b *testBackend) Disconnect(string, uint64) { b.disconnectCount.Add(1) }
 
 func (b *testBackend) Send(_ string, _ backend.Connection, message *wire.ClientMessage, onReceipt backend.ReceiptFunc) {
 	if onReceipt != nil && !b.withholdsReceipts.Load() {
-		defer onReceipt(true)
+		defer onReceipt(sequencer.ReceiptCommitted)
 	}
 	b.lastReplay.Store(message.GetReplay())
 	for _, version := range message.GetPush().GetVersions() {

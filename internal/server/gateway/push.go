@@ -8,6 +8,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/admission"
 )
@@ -134,7 +135,7 @@ func (c *connection) sendToLeader(message *wire.ClientMessage, onReceipt backend
 	// The message may have waited, and the timer can be late on a busy or paused node.
 	if !c.expiresAt.IsZero() && !time.Now().Before(c.expiresAt) {
 		if c.fail(errTokenExpired); onReceipt != nil {
-			onReceipt(false)
+			onReceipt(sequencer.ReceiptLost)
 		}
 		return
 	}
@@ -197,7 +198,7 @@ func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBack
 	}
 	onReceipt := grant.RecordReceipt
 	if c.deferral != current {
-		onReceipt(false)
+		onReceipt(sequencer.ReceiptLost)
 		return
 	}
 	if isBacklog {

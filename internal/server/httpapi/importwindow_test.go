@@ -69,7 +69,7 @@ func (callbackBackend) FindLeaderID(string) uint64 { return 1 }
 
 func (b callbackBackend) StartAppend(_ context.Context, _ string, request sequencer.AppendRequest) func() (sequencer.AppendResult, error) {
 	b.onAppend(request.Import.End.Seq)
-	request.OnReceipt(true)
+	request.OnReceipt(sequencer.ReceiptCommitted)
 	return func() (sequencer.AppendResult, error) {
 		return sequencer.AppendResult{Status: sequencer.AppendCommitted}, nil
 	}

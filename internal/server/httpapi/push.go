@@ -206,12 +206,11 @@ func (s *Server) admitAppend(ctx context.Context, work admission.Work, timeout t
 // startAppend ends grant at the receipt, or else when the returned function has the result.
 func (s *Server) startAppend(ctx context.Context, storeID string, request sequencer.AppendRequest, grant admission.Grant) (wait func() (sequencer.AppendResult, error)) {
 	var once sync.Once
-	request.OnReceipt = func(isProcessed bool) { once.Do(func() { grant.RecordReceipt(isProcessed) }) }
+	request.OnReceipt = func(receipt sequencer.Receipt) { once.Do(func() { grant.RecordReceipt(receipt) }) }
 	waitForResult := s.config.Backend.StartAppend(ctx, storeID, request)
 	return func() (sequencer.AppendResult, error) {
-		result, err := waitForResult()
-		request.OnReceipt(err == nil)
-		return result, err
+		defer request.OnReceipt(sequencer.ReceiptLost)
+		return waitForResult()
 	}
 }
 
