@@ -25,10 +25,11 @@ const (
 	DefaultGracePeriod = 7 * 24 * time.Hour
 
 	maxPollInterval = 500 * time.Millisecond
-	// These bound the concurrent work of a node, and those parts of it that hold a full pack in memory.
-	maxUploadCount, maxLargeUploadCount = 32, 3
-	maxRepackCount, maxLargeRepackCount = 8, 1
-	warningInterval                     = 30 * time.Second
+	// An upload or a repack takes up to smallJobSize bytes of memory, unless it has one of the few large buffers.
+	smallJobSize, largeJobSize     = 2 << 20, 24 << 20
+	minUploadCount, maxUploadCount = 8, 64
+	maxLargeUploadCount            = 8
+	warningInterval                = 30 * time.Second
 )
 
 // Config connects an Archiver to its node.
@@ -38,6 +39,8 @@ type Config struct {
 	DB      *storage.DB
 	// Interval is the time between two uploads of a partition that has changes.
 	Interval, GracePeriod time.Duration
+	// MemorySize, in bytes, sets the number of concurrent uploads and repacks. It is a target, not a limit.
+	MemorySize int64
 	// ListTerms returns the term of each partition that this node should upload.
 	ListTerms func(context.Context) (map[uint64]uint64, error)
 	// ConfirmLeadership returns nil if term has lasted until after the call began, and DB has everything acknowledged before.
@@ -93,11 +96,13 @@ func NewArchiver(config Config) *Archiver {
 	config.GracePeriod = cmp.Or(config.GracePeriod, DefaultGracePeriod)
 	meter := &objectstore.Meter{Bucket: config.Bucket}
 	config.Bucket = meter
+	uploadCount := min(max(config.MemorySize/2/smallJobSize, minUploadCount), maxUploadCount)
+	largeCount := min(max(config.MemorySize/2/largeJobSize, 1), maxLargeUploadCount)
 	return &Archiver{
 		config: config, meter: meter,
-		uploadResources: resources{config.limits, make(chan struct{}, maxLargeUploadCount), config.Pace},
-		repackResources: resources{config.limits, make(chan struct{}, maxLargeRepackCount), config.Pace},
-		uploadSlots:     make(chan struct{}, maxUploadCount), repackSlots: make(chan struct{}, maxRepackCount),
+		uploadResources: resources{config.limits, make(chan struct{}, largeCount), config.Pace},
+		repackResources: resources{config.limits, make(chan struct{}, (largeCount+3)/4), config.Pace},
+		uploadSlots:     make(chan struct{}, uploadCount), repackSlots: make(chan struct{}, uploadCount/4),
 		warnings: rate.Sometimes{Interval: warningInterval}, claimLock: make(chan struct{}, 1), partitions: map[uint64]*partitionTask{},
 	}
 }

@@ -16,8 +16,9 @@ const (
 	// minCompressedSize is the size below which compression saves too little.
 	minCompressedSize = 512
 	// A builder needs one of the few large buffers for a pack above maxSmallPackSize.
-	maxSmallPackSize = 256 << 10
-	// pacedSize is the number of bytes between two calls of resources.pace.
+	maxSmallPackSize = 512 << 10
+	// pacedSize is the number of bytes between two calls of resources.pace. A smaller upload never waits for
+	// admission: its cost follows from pushes that were admitted, and overload must not widen a disaster's loss.
 	pacedSize = 256 << 10
 )
 
@@ -256,6 +257,5 @@ func (b *runBuilder) finishRun() (*backupwire.Run, error) {
 	}
 	b.writePack(pack.Name)
 	b.releaseBuffer()
-	b.chargeWork()
 	return run, b.err
 }

@@ -50,6 +50,7 @@ func (w *writer) repackRuns(ctx context.Context) error {
 	if err := copyStores(ctx, source, builder); err != nil {
 		return err
 	}
+	builder.chargeWork()
 	run, err := builder.finishRun()
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -266,6 +267,54 @@ func TestRevivedStoreIsNotPurged(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.requireComplete(false)
 		assert.Zero(t, w.purgeCount+w.forkCount)
+	})
+}
+
+func TestOtherTombstonesStartATimeline(t *testing.T) {
+	for _, isRevived := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.electLeader()
+			w.commitEvents("crew", 3, 0)
+			w.commitEvents("crew", 0, 1)
+			if time.Sleep(time.Minute + DefaultInterval/2); isRevived {
+				w.deleteStore("crew")
+				w.reviveStore("crew")
+				w.commitCommand(w.log[1])
+			} else {
+				w.log = append(w.log[:2], w.newEpochCommand())
+				w.electLeader()
+			}
+			w.commitEvents("crew", 1, 1)
+			time.Sleep(time.Minute)
+			w.requireComplete(false)
+			assert.Equal(t, 1, w.forkCount)
+		})
+	}
+}
+
+func TestWriterDeletesNothingAfterAnUnknownOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.electLeader()
+		leader := w.leader.Load()
+		time.Sleep(time.Second)
+		leader.crash()
+		synctest.Wait()
+		opened, err := leader.archiver.openWriter(t.Context(), 0, 1)
+		require.NoError(t, err)
+		w.chooseFate = func(_ *replica, description string) (requestFate, time.Duration, time.Duration) {
+			if strings.HasPrefix(description, "replace") {
+				return fateLateEffect, 0, time.Second
+			}
+			return fateSuccess, 0, 0
+		}
+		w.commitEvents("crew", 1, 0)
+		_, err = opened.uploadChanges(t.Context(), time.Now())
+		require.ErrorIs(t, err, errInjected)
+		require.NoError(t, opened.deleteGarbage(t.Context(), ""))
+		time.Sleep(time.Minute)
+		w.requireComplete(false)
 	})
 }
 

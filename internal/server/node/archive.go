@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	archiveFlushTimeout = 2 * time.Second
+	archiveFlushTimeout  = 2 * time.Second
+	archiveMemoryDivisor = 16
 	// archiveByteCost estimates the processor time for each uploaded or repacked byte.
 	archiveByteCost = 10 * time.Nanosecond
 )
@@ -48,6 +49,7 @@ func (u *archiveUploader) start() {
 	}
 	config.Cluster = backupwire.Source{ClusterID: current.ClusterID, PartitionCount: current.PartitionCount()}
 	config.DB, config.Logger, config.ObserveError = u.replicas.disk.db, u.logger, u.reportLocalDamage
+	config.MemorySize = u.config.MemoryBudget / archiveMemoryDivisor
 	config.ListTerms, config.ConfirmLeadership = u.listTerms, u.confirmLeadership
 	config.Pace = func(ctx context.Context, size int) {
 		u.admission.Charge(ctx, "archive", time.Duration(size)*archiveByteCost)

@@ -56,6 +56,9 @@ func (c *Config) newMemoryAccount() *memory.Account {
 	account.AddFixedUse("conflict_keys", c.Sequencer.MaxKeyIndexSize)
 	account.AddFixedUse("loop_inbox", budget/inboxDivisor)
 	account.AddFixedUse("peer_queues", budget/peerQueueDivisor)
+	if c.Archive.Bucket != nil {
+		account.AddFixedUse("archive", budget/archiveMemoryDivisor)
+	}
 	return account
 }
 

@@ -13,7 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// The write-ahead log and a running compaction hold second copies of data. This file bounds both by the free space.
+// The write-ahead log and a running compaction hold second copies of data. This file bounds both by the free space:
+//
+//   - A compaction is abandoned below its reserve and retried later. Once writes stall for it, it runs regardless.
+//   - Pushes leave room for level 0, the base level and half of the reserve, because no deletion frees space before those are compacted.
+//   - A snapshot or the copy of a repair waits for level 0, and fails below half of the reserve. The node keeps running.
+//   - With little space, an idle node reclaims one table at a time, whose live data must fit above a compaction's reserve.
 const (
 	// The log may take a share of the free space, but at least minLogSegmentCount segments.
 	logSpaceDivisor    = 8
