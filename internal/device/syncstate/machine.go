@@ -140,6 +140,13 @@ func (m *Machine) Flush(now time.Time) Effects {
 	return effects
 }
 
+// TakeConfirmed returns Effects.Confirmed ahead of the next Flush, which omits them. Between two
+// blocks it saves joining their records, which devices with one DecodeCache would each copy.
+func (m *Machine) TakeConfirmed() (confirmed []eventlog.Record) {
+	confirmed, m.effects.Confirmed = m.effects.Confirmed, nil
+	return confirmed
+}
+
 // Deadline returns when Flush must be called without further input, or the zero time.
 func (m *Machine) Deadline() time.Time { return m.deadline }
 

@@ -165,6 +165,7 @@ func (c *connection) handleMessage(data []byte) error {
 		}
 		if messages[index].GetBlock() != nil {
 			d.markBusy()
+			d.deliverConfirmed(d.machine.TakeConfirmed())
 		}
 		d.freshness.Receive(convertTime(d.now), messages[index])
 		err = d.machine.Receive(d.now, messages[index])

@@ -264,9 +264,7 @@ func (d *Device) flush() {
 		}
 		d.considerSnapshot(&status)
 	}
-	if len(effects.Confirmed) > 0 {
-		d.config.OnConfirmed(effects.Confirmed)
-	}
+	d.deliverConfirmed(effects.Confirmed)
 	if effects.Checkpoint != nil {
 		for _, outcome := range effects.Checkpoint.Outcomes {
 			d.config.OnOutcome(outcome)
@@ -274,6 +272,12 @@ func (d *Device) flush() {
 	}
 	if effects.Err != nil && d.primary != nil {
 		d.recordFailure(d.primary, effects.Err)
+	}
+}
+
+func (d *Device) deliverConfirmed(records []eventlog.Record) {
+	if len(records) > 0 {
+		d.config.OnConfirmed(records)
 	}
 }
 

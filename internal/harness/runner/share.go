@@ -30,7 +30,8 @@ const (
 	busyStoreLoad, mediumStoreLoad, maxSingleProcessDeviceCount = 900_000, 150_000, 2000
 	// singleThreadLoad leaves a thread mostly idle. During a collection, each goroutine that wakes up
 	// must scan at least 64 KiB, which multiplies the cost of a small store's frame.
-	singleThreadLoad = 170_000
+	// Lean devices have no goroutines, and each further process costs the ticks of its loop.
+	singleThreadLoad, leanSingleThreadLoad = 170_000, 400_000
 	// Stores with a burst of minOverloadFactor run in processes of their own.
 	minOverloadFactor = 8
 	// leanLoadShare is the CPU time of a lean device, relative to an SDK instance.
@@ -181,7 +182,7 @@ func (c *Config) divideAmongProcesses(stores []costedStore, maxConnectionCount f
 		// A device of a small store is in no core's cache, and a single thread spares it the moves between cores.
 		isSingleThreaded, partCount, getWeight := minLoad == 0 && c.GeneratorIndex != nil, 1, countConnections
 		if isSingleThreaded {
-			partCount, getWeight = int(c.scaleLoad(sumWeights(class, getLoad))/singleThreadLoad)+1, getLoad
+			partCount, getWeight = int(c.scaleLoad(sumWeights(class, getLoad))/c.interpolate(singleThreadLoad, leanSingleThreadLoad))+1, getLoad
 		}
 		parts := divideStores(class, partCount, getWeight)
 		for slices.ContainsFunc(parts, isTooLarge) {
