@@ -13,21 +13,27 @@ import (
 // coverage says which entries cannot change a staged store. An older log may have
 // uncommitted entries at those indexes.
 type coverage struct {
-	// The store has every commit up to completeIndex, and was not deleted up to existenceIndex.
+	// The store has every commit up to completeIndex, and was not deleted, or was revived, up to existenceIndex.
 	completeIndex, existenceIndex uint64
-	isRebuilt                     bool
+	// revivalIndex is that of the latest replayed revival, which makes all earlier entries irrelevant.
+	revivalIndex uint64
+	isRebuilt    bool
 }
 
 // rebuildStore adds all that is readable in the state machines to a staged store. The hash chain
 // admits only events that continue its log, so that ends at the first event that no replica can read.
 func (m *merger) rebuildStore(storeID string) error {
-	covered := coverage{isRebuilt: true}
+	revivalIndex := m.stores[storeID].revivalIndex
+	covered := coverage{revivalIndex, revivalIndex, revivalIndex, true}
 	defer func() { m.stores[storeID] = covered }()
 	for _, source := range m.sources {
 		isDeleted, isKnown, err := m.findDeletion(source, storeID)
 		if err != nil {
 			return err
-		} else if isDeleted {
+		}
+		// A store that exists after its deletion was revived, unless a reset has lost the deletion.
+		isRevived := covered.existenceIndex > source.maxAppliedIndex && !m.HasResetBetween(source.minAppliedIndex, covered.existenceIndex)
+		if isDeleted && !isRevived {
 			return m.deleteStore(storeID)
 		} else if isKnown {
 			covered.existenceIndex = max(covered.existenceIndex, source.minAppliedIndex)

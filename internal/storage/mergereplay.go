@@ -100,7 +100,25 @@ func (m *merger) replayEntry(entry *raftpb.Entry) (hasGrown bool, _ error) {
 			return false, err
 		}
 	}
+	for _, storeID := range command.RevivedStores {
+		covered, err := m.findCoverage(storeID)
+		if index := entry.GetIndex(); err == nil && index > covered.existenceIndex {
+			err = m.reviveStore(storeID, index)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
 	return hasGrown, nil
+}
+
+func (m *merger) reviveStore(storeID string, index uint64) error {
+	if head, err := m.staged.ReadHead(m.Group, storeID); err != nil || !head.IsDeleted {
+		return err
+	}
+	m.stores[storeID] = coverage{index, index, index, m.stores[storeID].isRebuilt}
+	_, err := m.applyCommand(Command{RevivedStores: []string{storeID}})
+	return err
 }
 
 // findCoverage first rebuilds a store that no state machine has listed, because damage may have hidden it.

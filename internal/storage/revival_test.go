@@ -50,3 +50,20 @@ func TestRevivedStoreIsEqualInAnyBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeKeepsARevivedStore(t *testing.T) {
+	for _, isRevivalApplied := range []bool{false, true} {
+		history := newTestHistory()
+		history.addEvents(10, "store")
+		history.addCommand(Command{DeletedStores: []string{"store"}})
+		deletionIndex := history.getLastIndex()
+		source := history.buildReplica(t, deletionIndex)
+		history.addCommand(Command{RevivedStores: []string{"store"}})
+		clear(history.heads)
+		history.addEvents(20, "store")
+		donor := history.buildReplica(t, map[bool]uint64{false: deletionIndex, true: history.getLastIndex()}[isRevivalApplied])
+		damageKeys(t, donor, firstSpace.buildKey(tableHead, "store"))
+		installMerge(t, source, buildMergeRequest(t, source, donor))
+		requireHeadSeqs(t, source, map[string]int{"store": 20})
+	}
+}
