@@ -153,6 +153,11 @@ func (u *catchUp) send(prefix, data []byte, endSeq uint64) {
 	u.connection.gateway.metrics.catchUpBytes.Add(float64(len(data)))
 }
 
+// getRoundTrip includes the mean wait of a Progress for the end of its epoch.
+func (u *catchUp) getRoundTrip() time.Duration {
+	return time.Duration(u.connection.minRoundTrip.Load()) + u.connection.gateway.scheduler.GetEpochLength()/2
+}
+
 // isUrgent reports whether the events after afterSeq bypass the lane. chargeAllowance must then follow.
 func (u *catchUp) isUrgent(afterSeq uint64) bool {
 	return afterSeq >= u.connection.backlogEndSeq && u.allowance.Tokens() > 0
@@ -167,7 +172,7 @@ func (u *catchUp) waitForCapacity(ctx context.Context) error {
 	c := u.connection
 	for {
 		u.mutex.Lock()
-		isOpen := u.window.IsOpen(time.Duration(c.minRoundTrip.Load()))
+		isOpen := u.window.IsOpen(u.getRoundTrip())
 		u.mutex.Unlock()
 		var retry <-chan time.Time
 		if isOpen && c.socket.queuedSize.Load() == 0 {

@@ -27,6 +27,8 @@ type Config struct {
 	Steering Steering
 	// HasReachableURLs lets Steering name any node to a device, and not only those that its app lists.
 	HasReachableURLs bool
+	// FetchStream shares the encoding of catch-up streams with other nodes. By default this node encodes all.
+	FetchStream StreamFetcher
 	// ReadMarks serves the devices whose reducer has failed. By default no event is marked.
 	ReadMarks MarkReader
 	// WaitForStorage returns when the storage has memory for a push of size bytes, or ctx ends. By default no push waits.

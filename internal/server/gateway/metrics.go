@@ -14,6 +14,7 @@ type metrics struct {
 	steeredDevices   prometheus.Counter
 	catchUps         prometheus.Gauge
 	catchUpBytes     prometheus.Counter
+	encodedEvents    prometheus.Counter
 	catchUpDuration  prometheus.Histogram
 	roundTripSeconds prometheus.Histogram
 }
@@ -49,6 +50,7 @@ func newMetrics(g *Gateway) *metrics {
 		steeredDevices:   newCounter("steered_devices_total", "Requests to live devices to move to their store's leader or to a replica."),
 		catchUps:         factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "catch_ups", Help: "Connections that are catching up."}),
 		catchUpBytes:     newCounter("catch_up_bytes_total", "Blocks sent to devices."),
+		encodedEvents:    newCounter("catch_up_encoded_events_total", "Events that this node has encoded into catch-up streams."),
 		catchUpDuration:  newHistogram("catch_up_seconds", "Time from the start of a catch-up to live delivery.", 0.05),
 		roundTripSeconds: newHistogram("round_trip_seconds", "Round trips to devices, by heartbeat.", 0.001),
 	}

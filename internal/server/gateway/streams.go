@@ -16,8 +16,10 @@ import (
 const (
 	// maxLoneBacklogCount covers what a busy store adds while a slow link downloads a snapshot.
 	maxLoneBacklogCount = 1 << 18
-	maxLoneLinkRate     = 4 << 20 // in bytes per second
-	maxLoneLaneDelay    = 20 * time.Millisecond
+	// A longer backlog starts with stored blocks.
+	maxImmediateBacklogCount = 1 << 14
+	maxLoneLinkRate          = 4 << 20 // in bytes per second
+	maxLoneLaneDelay         = 20 * time.Millisecond
 )
 
 const (
@@ -40,11 +42,21 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 	u.mutex.Unlock()
 	// Behind a busy lane every link seems slow.
 	isThrottled := afterSeq < c.backlogEndSeq && c.gateway.admission.GetDelay(admission.ClassCatchUp) > maxLoneLaneDelay
-	isWorthEncoding := linkRate <= maxLoneLinkRate && headSeq-afterSeq <= maxLoneBacklogCount && !isThrottled
+	// The first Progress shows the link's rate, and by then whether the device is the first of a storm.
+	isTooEarly := linkRate == 0 && headSeq-afterSeq > maxImmediateBacklogCount
+	isWorthEncoding := linkRate <= maxLoneLinkRate && headSeq-afterSeq <= maxLoneBacklogCount && !isThrottled && !isTooEarly
 	step := u.streams.Plan(time.Now(), afterSeq, headSeq, isWorthEncoding)
 	switch {
 	case step.Target != nil:
-		u.streams.FinishEncoding(u.encodeStream(ctx, *step.Target, u.isUrgent(afterSeq)))
+		var stream *blockstream.Stream
+		isUrgent := u.isUrgent(afterSeq)
+		if !isUrgent && u.streams.IsCrowded() {
+			stream = c.feed.fetchStream(ctx, *step.Target)
+		}
+		if stream == nil {
+			stream = c.feed.encodeStream(ctx, *step.Target, isUrgent)
+		}
+		u.streams.FinishEncoding(stream)
 	case step.Encoded != nil:
 		var timeout <-chan time.Time
 		if u.isUrgent(afterSeq) {
@@ -60,8 +72,8 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 }
 
 // encodeStream ends the stream at a block that it cannot read, and leaves the retries to readBlock. The result may be nil.
-func (u *catchUp) encodeStream(ctx context.Context, target blockstream.Range, isUrgent bool) *blockstream.Stream {
-	g, storeID := u.connection.gateway, u.connection.feed.storeID
+func (f *feed) encodeStream(ctx context.Context, target blockstream.Range, isUrgent bool) *blockstream.Stream {
+	g, storeID := f.gateway, f.storeID
 	if !isUrgent {
 		// Encodings that run one after another need less memory, and the first readers start sooner.
 		if g.log.Encoders.Acquire(ctx, 1) != nil {
@@ -78,7 +90,7 @@ func (u *catchUp) encodeStream(ctx context.Context, target blockstream.Range, is
 	builder := blockstream.NewBuilder(target, encoder)
 	var buffer []byte
 	addBlock := func() (cost int, err error) {
-		block, err := u.readForEncoding(ctx, builder.GetSeq())
+		block, err := f.readForEncoding(ctx, builder.GetSeq())
 		if err == nil && block.IsCompressed {
 			block, err = block.DecompressInto(buffer)
 			buffer = block.Data
@@ -96,11 +108,11 @@ func (u *catchUp) encodeStream(ctx context.Context, target blockstream.Range, is
 			err = g.log.RunInLane(ctx, storeID+"\x00encoding", addBlock)
 		}
 	}
+	g.metrics.encodedEvents.Add(float64(builder.GetSeq() - target.StartSeq))
 	return builder.Finish()
 }
 
-func (u *catchUp) readForEncoding(ctx context.Context, afterSeq uint64) (eventlog.Block, error) {
-	f := u.connection.feed
+func (f *feed) readForEncoding(ctx context.Context, afterSeq uint64) (eventlog.Block, error) {
 	f.mutex.Lock()
 	action, block := f.state.Read(eventlog.Cursor{Seq: afterSeq})
 	f.mutex.Unlock()
@@ -118,7 +130,7 @@ func (u *catchUp) sendFromStream(ctx context.Context, cursor eventlog.Cursor) (e
 	if u.streams.IsCrowded() {
 		// An envelope costs a write and a Progress whatever its size, but a device applies it in one step.
 		u.mutex.Lock()
-		maxSize = u.window.GetEnvelopeSize(time.Duration(c.minRoundTrip.Load()))
+		maxSize = u.window.GetEnvelopeSize(u.getRoundTrip())
 		u.mutex.Unlock()
 	}
 	send := func() (size int) {

@@ -53,13 +53,13 @@ func TestCatchUpUsesStoredBlocksWithoutCache(t *testing.T) {
 }
 
 func TestReturningDevicesShareEncodings(t *testing.T) {
-	const deviceCount, eventCount = 9, 17_000
+	const deviceCount, eventCount = 17, 18_000
 	f := startFixture(t, Config{})
 	f.backend.commit(true, f.backend.newRecords(eventCount, 8)...)
 	// Without Progress, each gets two envelopes and remains a reader.
 	var devices []*testDevice
 	for index := range deviceCount {
-		devices = append(devices, f.connectStructured(f.backend.cursors[index*401]))
+		devices = append(devices, f.connectStructured(f.backend.cursors[index*201]))
 	}
 	startSeqs := map[uint64]int{}
 	for _, device := range devices {

@@ -68,6 +68,7 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	if s.steering = newSteering(b, func() *gateway.Gateway { return s.gateway }); !config.DisablesSteering {
 		config.Gateway.Steering, config.Gateway.HasReachableURLs = s.steering, config.SteersDevices
 	}
+	config.Gateway.FetchStream = registerStreamProcedure(b.calls, func() *gateway.Gateway { return s.gateway })
 	config.Gateway.GetTimeoutExtension = func() time.Duration { return b.health.verdict.Load().TimeoutExtension }
 	s.gateway, s.snapshots = gateway.New(b, config.Gateway), newViewSnapshots(b, marks)
 	s.stores = httpapi.New(httpapi.Config{

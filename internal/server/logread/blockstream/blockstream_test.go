@@ -151,7 +151,7 @@ func TestReadersGetWholeCommitsDespiteEvictionsAndFailedEncodings(t *testing.T) 
 	rapid.Check(t, func(t *rapid.T) {
 		n := newTestNode(t)
 		var readers []*testReader
-		for _, seq := range rapid.SliceOfN(rapid.Uint64Range(0, n.log.getHeadSeq()-1), 1, 12).Draw(t, "seqs") {
+		for _, seq := range rapid.SliceOfN(rapid.Uint64Range(0, n.log.getHeadSeq()-1), 1, 2*minCrowdSize).Draw(t, "seqs") {
 			readers = append(readers, &testReader{Reader: n.cache.NewReader("store"), seq: seq})
 		}
 		for range 30 {
@@ -169,7 +169,7 @@ func TestReadersGetWholeCommitsDespiteEvictionsAndFailedEncodings(t *testing.T) 
 }
 
 func TestCrowdEncodesEachEventOnce(t *testing.T) {
-	const readerCount = 20
+	const readerCount = 2 * minCrowdSize
 	n := newTestNode(t)
 	var readers []*testReader
 	missingCount := 0
@@ -200,4 +200,33 @@ func TestReaderStopsEncodingAfterAnEviction(t *testing.T) {
 	n.cache.Resize(64 << 20)
 	n.finish([]*testReader{r})
 	require.Equal(t, alignment, n.encodedCount)
+}
+
+func TestExportedStreamServesAnotherNode(t *testing.T) {
+	owner, other, target := newTestNode(t), newTestNode(t), Range{alignment, 2 * alignment}
+	_, _, isAccepted := owner.cache.Export("store", target)
+	require.False(t, isAccepted, "the log has no reader")
+	defer owner.cache.NewReader("store").Close()
+	_, _, isAccepted = owner.cache.Export("store", Range{1, alignment})
+	require.False(t, isAccepted, "the range is not aligned")
+
+	_, encoder, _ := owner.cache.Export("store", target)
+	envelope, secondEncoder, isAccepted := owner.cache.Export("store", target)
+	require.True(t, envelope == nil && secondEncoder == nil && isAccepted)
+	encoder.FinishEncoding(owner.encode(target, len(owner.log.blocks)))
+	encoder.Close()
+	envelope, _, _ = owner.cache.Export("store", target)
+
+	for _, invalid := range [][]byte{nil, envelope[:len(envelope)-1], envelope[1:], slices.Concat(envelope, envelope)} {
+		_, _, err := ParseStream(invalid, target.StartSeq)
+		require.ErrorIs(t, err, eventlog.ErrCorrupt)
+	}
+	stream, end, err := ParseStream(envelope, target.StartSeq)
+	require.NoError(t, err)
+	require.Equal(t, owner.log.cursors[target.EndSeq], end)
+	r := &testReader{Reader: other.cache.NewReader("store"), seq: target.StartSeq}
+	require.Equal(t, &target, r.Plan(other.now, r.seq, other.log.getHeadSeq(), true).Target)
+	r.FinishEncoding(stream)
+	other.finish([]*testReader{r})
+	require.EqualValues(t, other.log.getHeadSeq()-target.EndSeq, other.encodedCount)
 }

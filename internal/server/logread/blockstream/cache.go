@@ -18,8 +18,10 @@ const (
 type Range struct{ StartSeq, EndSeq uint64 }
 
 type entry struct {
+	// EndSeq is targetEndSeq during the encoding, and then the end of stream.
 	Range
-	log *logState
+	targetEndSeq uint64
+	log          *logState
 	// stream is nil during the encoding, and after a failure or an eviction.
 	stream *Stream
 	// encoded is closed, and set to nil, at the end of the encoding.

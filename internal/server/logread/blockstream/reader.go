@@ -11,13 +11,15 @@ const (
 	// alignment, in events, gives 53 B for each event of a depot. A quarter of it gives 59, and four times as many 49.
 	alignment = 1 << 14
 	// minEventCount excludes the ranges that end before a stream has learned much.
-	minEventCount = 100
+	// In a crowd, the later readers would pass through every short stream that the first ones leave at the head.
+	minEventCount, minCrowdEventCount = 100, 1000
 	// maxOversize bounds the bytes before a reader's cursor, and the parts of a block, that it gets in one envelope.
 	maxOversize = 448 << 10
 	// minCrowdSize is the number of readers of a log from which all of them get streams.
-	minCrowdSize = 8
-	// unalignedInterval bounds the encodings of a log that serve one cursor best.
-	unalignedInterval = time.Second
+	minCrowdSize = 16
+	// These bound the encodings of a log that serve one cursor best.
+	unalignedInterval       = time.Second
+	maxUnalignedReaderCount = 4
 )
 
 // Reader is the position of one connection in the streams of a log. While IsInStream, the
@@ -88,14 +90,18 @@ func (r *Reader) Plan(now time.Time, seq, headSeq uint64, isWorthEncoding bool) 
 	defer r.cache.mutex.Unlock()
 	best := r.log.findEntry(seq, true)
 	if target, isFound := r.chooseTarget(now, Range{seq, headSeq}, best, isWorthEncoding); isFound {
-		r.encoding = &entry{Range: target, log: r.log, encoded: make(chan struct{})}
-		r.log.entries = append(r.log.entries, r.encoding)
+		r.startEncoding(target)
 		return Step{Target: &target}
 	}
 	if best == nil {
 		return Step{}
 	}
 	return Step{Encoded: best.encoded}
+}
+
+func (r *Reader) startEncoding(target Range) {
+	r.encoding = &entry{Range: target, targetEndSeq: target.EndSeq, log: r.log, encoded: make(chan struct{})}
+	r.log.entries = append(r.log.entries, r.encoding)
 }
 
 // Join enters a stream with the events after seq, if that takes fewer bytes than stored blocks. It returns IsInStream.
@@ -130,7 +136,10 @@ func (r *Reader) chooseTarget(now time.Time, missing Range, best *entry, isWorth
 	log, seq, missingCount := r.log, missing.StartSeq, missing.EndSeq-missing.StartSeq
 	isCrowded := log.readerCount >= minCrowdSize
 	isServed := best != nil && (isCrowded || seq-best.StartSeq < minEventCount)
-	if isServed || !isCrowded && !isWorthEncoding || missingCount < minEventCount || r.hasLostStream || r.cache.maxSize < minCacheSize {
+	if isCrowded {
+		isWorthEncoding = missingCount >= minCrowdEventCount
+	}
+	if isServed || !isWorthEncoding || missingCount < minEventCount || r.hasLostStream || r.cache.maxSize < minCacheSize {
 		return Range{}, false
 	}
 	startAt := func(startSeq uint64) Range {
@@ -139,8 +148,8 @@ func (r *Reader) chooseTarget(now time.Time, missing Range, best *entry, isWorth
 	if seq == r.endSeq {
 		return startAt(seq), true // The other readers of the previous stream continue here too.
 	}
-	// A crowd with long backlogs soon needs every aligned stream.
-	if (!isCrowded || missingCount <= alignment) && now.Sub(log.unalignedTime) >= unalignedInterval {
+	// Several readers with long backlogs soon need every aligned stream.
+	if (log.readerCount <= maxUnalignedReaderCount || missingCount <= alignment/2) && now.Sub(log.unalignedTime) >= unalignedInterval {
 		log.unalignedTime = now
 		return startAt(seq), true
 	}
