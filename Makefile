@@ -5,12 +5,13 @@ NODE_MODULES := node_modules/.installed
 SQLITE_ADDON := node_modules/.sqlite-built
 # Outside the npm workspace, whose packages would otherwise all run on its newer Node.js.
 LIVESTORE_MODULES := sdk/livestore/node_modules/.installed
+EXPO_MODULES := examples/expo-crew/node_modules/.installed
 
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
 
-.PHONY: build build-nats build-typescript build-livestore sqlite-addon bench-interfaces demo generate clean
-.PHONY: test test-go test-typescript test-install test-known-bugs simulate lint lint-go lint-platforms lint-repro lint-shell lint-typescript
+.PHONY: build build-nats build-typescript build-livestore build-expo sqlite-addon bench-interfaces demo generate clean
+.PHONY: test test-go test-typescript test-react-native test-install test-known-bugs simulate lint lint-go lint-platforms lint-repro lint-shell lint-typescript
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness
@@ -26,6 +27,9 @@ build-typescript: $(NODE_MODULES)
 build-livestore: build-typescript $(LIVESTORE_MODULES)
 	cd sdk/livestore && npm run build
 
+build-expo: build-typescript $(EXPO_MODULES)
+	cd examples/expo-crew && npm run copy-sdk
+
 # Flags go into BENCH_FLAGS, such as --scale=10; see docs/benchmarks.md.
 bench-interfaces: build build-typescript $(SQLITE_ADDON)
 	npm run build:bench -w sdk/client
@@ -34,7 +38,7 @@ bench-interfaces: build build-typescript $(SQLITE_ADDON)
 demo: build build-typescript
 	scripts/demo.sh
 
-test: test-go test-typescript
+test: test-go test-typescript test-react-native
 
 # The harness's fault run includes TypeScript devices.
 test-go: build-typescript $(SQLITE_ADDON)
@@ -43,6 +47,9 @@ test-go: build-typescript $(SQLITE_ADDON)
 test-typescript: build build-livestore $(SQLITE_ADDON)
 	npm test
 	cd sdk/livestore && npm test
+
+test-react-native: build build-expo
+	cd examples/expo-crew && npm test
 
 simulate: build
 	bin/lineal-harness simulate --seeds 2000
@@ -78,9 +85,10 @@ lint-repro: $(NODE_MODULES)
 	git grep -lzE '^#!(/usr)?/bin/(env )?(ba)?sh' repro | xargs -0r shellcheck
 	! gofmt -l repro | grep .
 
-lint-typescript: build-livestore
+lint-typescript: build-livestore build-expo
 	npm run lint
 	cd sdk/livestore && npm run typecheck
+	cd examples/expo-crew && npm run typecheck
 
 generate: $(TOOLS)/buf $(NODE_MODULES)
 	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto
@@ -90,7 +98,7 @@ generate: $(TOOLS)/buf $(NODE_MODULES)
 	$(TOOLS)/buf generate --template sdk/client/buf.gen.yaml
 
 clean:
-	rm -rf bin .demo $(TOOLS) node_modules sdk/*/node_modules sdk/*/dist examples/dispatch-board/dist
+	rm -rf bin .demo $(TOOLS) node_modules sdk/*/node_modules sdk/*/dist examples/*/node_modules examples/*/dist
 
 $(NODE_MODULES): package-lock.json
 	npm ci
@@ -105,6 +113,10 @@ $(SQLITE_ADDON): $(NODE_MODULES)
 # The script of the package node downloads its binary from the npm registry.
 $(LIVESTORE_MODULES): sdk/livestore/package-lock.json | $(NODE_MODULES)
 	cd sdk/livestore && npm ci --ignore-scripts && npm rebuild node
+	touch $@
+
+$(EXPO_MODULES): examples/expo-crew/package-lock.json | $(NODE_MODULES)
+	cd examples/expo-crew && npm ci --ignore-scripts --loglevel=error && npm rebuild node
 	touch $@
 
 $(TOOLS)/golangci-lint:

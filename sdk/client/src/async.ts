@@ -5,6 +5,27 @@ export type Timer = ReturnType<typeof setTimeout>;
 /** A longer delay would make setTimeout fire at once. */
 export const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
+/** Returns a controller whose signal has a reason, which React Native's lacked until recently. */
+export function createController(): AbortController {
+  const controller = new AbortController();
+  const { signal, abort } = controller;
+  if (Reflect.has(signal, "reason")) return controller;
+  controller.abort = (reason = createAbortError()) => {
+    if (!signal.aborted) Object.assign(signal, { reason });
+    abort.call(controller);
+  };
+  return controller;
+}
+
+function createAbortError(): Error {
+  return Object.assign(new Error("The operation was aborted"), { name: "AbortError" });
+}
+
+/** An aborted signal of the app may lack a reason. */
+function getAbortReason(signal: AbortSignal): unknown {
+  return signal.reason ?? createAbortError();
+}
+
 const abortCallbacks = new WeakMap<AbortSignal, Set<() => void>>();
 
 function runAbortCallbacks(this: AbortSignal): void {
@@ -26,19 +47,19 @@ function addAbortCallback(signal: AbortSignal, callback: () => void): () => void
 export function raceSignal<Result>(promise: Promise<Result>, signal: AbortSignal | undefined): Promise<Result> {
   if (!signal) return promise;
   return new Promise((resolve, reject) => {
-    const onAbort = () => reject(signal.reason);
+    const onAbort = () => reject(getAbortReason(signal));
     if (signal.aborted) onAbort();
     promise.then(resolve, reject).finally(addAbortCallback(signal, onAbort));
   });
 }
 
 export function throwIfAborted(signal: AbortSignal | undefined): void {
-  if (signal?.aborted) throw signal.reason;
+  if (signal?.aborted) throw getAbortReason(signal);
 }
 
 /** Returns a controller that aborts with any of parents. Abort it after use, to unregister it from them. */
 export function deriveController(...parents: (AbortSignal | undefined)[]): AbortController {
-  const controller = new AbortController();
+  const controller = createController();
   for (const parent of parents) {
     if (!parent || controller.signal.aborted) continue;
     const onAbort = () => controller.abort(parent.reason);
@@ -77,7 +98,7 @@ export async function runConcurrently<Input>(
 ): Promise<void> {
   const [iterator, group] = [inputs[Symbol.iterator](), deriveController(signal)];
   // Node.js warns about a signal with more than 10 listeners.
-  const controllers = Array.from({ length: concurrency }, () => new AbortController());
+  const controllers = Array.from({ length: concurrency }, () => createController());
   group.signal.addEventListener("abort", () => {
     for (const controller of controllers) controller.abort(group.signal.reason);
   });
@@ -94,12 +115,15 @@ export async function runConcurrently<Input>(
 /** How long the SDK works before it lets the page handle input and render. */
 export const TIME_SLICE_MS = 8;
 
+export const IS_REACT_NATIVE = globalThis.navigator?.product === "ReactNative";
+
 let taskChannel: MessageChannel | undefined;
 const taskCallbacks: (() => void)[] = [];
 
 /** Resolves in a new task. It avoids setTimeout, which background tabs delay by a second or more. */
 export function yieldToEventLoop(): Promise<void> {
   return new Promise((resolve) => {
+    if (IS_REACT_NATIVE) return scheduleNativeTask(resolve);
     const { setImmediate } = globalThis as { setImmediate?: (callback: () => void) => void };
     if (setImmediate) return setImmediate(resolve);
     taskChannel ??= new MessageChannel();
@@ -107,6 +131,32 @@ export function yieldToEventLoop(): Promise<void> {
     taskCallbacks.push(resolve);
     taskChannel.port2.postMessage(0);
   });
+}
+
+/**
+ * React Native's setImmediate is a microtask. Its timers wait for the next frame, and on Android for the foreground.
+ * An idle callback has neither delay, but a busy app can starve it.
+ */
+function scheduleNativeTask(callback: () => void): void {
+  const timer = setTimeout(callback, 0);
+  globalThis.requestIdleCallback?.(() => {
+    clearTimeout(timer);
+    callback();
+  });
+}
+
+/** Divides a long computation into tasks: `if (slicer.isExpired) await slicer.yieldTask()`. */
+export class TimeSlicer {
+  #deadline = performance.now() + TIME_SLICE_MS;
+
+  get isExpired(): boolean {
+    return performance.now() >= this.#deadline;
+  }
+
+  async yieldTask(): Promise<void> {
+    await yieldToEventLoop();
+    this.#deadline = performance.now() + TIME_SLICE_MS;
+  }
 }
 
 /** Runs a callback of the app. An exception is reported as uncaught and does not disturb the caller. */

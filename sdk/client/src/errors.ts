@@ -2,6 +2,8 @@
 export type ErrorCode =
   /** A malformed event, option or cursor. */
   | "invalid"
+  /** The runtime lacks a function that the SDK needs. */
+  | "unsupported"
   /** An event exceeds a limit. */
   | "too_large"
   /** A cursor is not in the server's history. */

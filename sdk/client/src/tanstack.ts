@@ -1,7 +1,7 @@
 // A TanStack DB collection of a store's view, for joins and aggregates.
 import type { CollectionConfig } from "@tanstack/db";
 import type { Store } from "./api.js";
-import { runCallback } from "./async.js";
+import { createController, runCallback } from "./async.js";
 import type { EntryWithPrefix } from "./types.js";
 
 export interface ViewRow<Value> {
@@ -22,7 +22,7 @@ export function viewCollectionOptions<Events, Values, Prefix extends string>(
     sync: {
       rowUpdateMode: "full",
       sync({ begin, write, commit, markReady }) {
-        const controller = new AbortController();
+        const controller = createController();
         const copyChanges = async () => {
           for await (const changes of store.watchKeys(prefix, { signal: controller.signal })) {
             if (controller.signal.aborted) return;

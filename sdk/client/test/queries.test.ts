@@ -45,11 +45,16 @@ test("an index and a feed follow a rebase, and the index is rebuilt after a rest
 });
 
 test("an index and a watch follow a snapshot", async () => {
-  const [storeId, node] = [createStoreId(), getNode()];
+  const [storeId, node, storage] = [createStoreId(), getNode(), sqliteFileStorage(createTemporaryPath())];
   await seedNotes(node, storeId, 900);
-  await publishSnapshot(node.url, storeId);
-  const reduce = vi.fn(createApp(1).reduce);
-  const store = await openDevice(storeId, node.url, { reduce, indexes, minSnapshotBacklog: 100, startOffline: true });
+  const previous = await openDevice(storeId, node.url, { storage, reduce() {} });
+  await previous.waitUntilSynced();
+  await previous.close();
+  // Unlike a catch-up, a rebuild reads no event while it looks for a snapshot.
+  await publishSnapshot(node.url, storeId, { reducerVersion: 2 });
+  const reduce = vi.fn(createApp(2).reduce);
+  const options = { storage, reduce, reducerVersion: 2, indexes, minSnapshotBacklog: 100, startOffline: true };
+  const store = await openDevice(storeId, node.url, options);
   const counts = store.watch((view) => view.countIndex(NOTES_BY_INDEX));
   expect((await counts.next()).value).toBe(0);
   store.goOnline();

@@ -1,8 +1,9 @@
-const encoder = new TextEncoder();
-// By default a decoder would remove U+FEFF from the start of an ID.
-const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+// Each is created at its first use, so that an open can name the one that is missing.
+let encoder: TextEncoder | undefined;
+let decoder: TextDecoder | undefined;
 
 export function encodeText(text: string): Uint8Array {
+  encoder ??= new TextEncoder();
   return encoder.encode(text);
 }
 
@@ -24,6 +25,8 @@ export function decodeText(bytes: Uint8Array, startOffset = 0, endOffset = bytes
       codes[index] = bytes[startOffset + index] as number;
     if (index === size) return String.fromCharCode(...codes);
   }
+  // By default a decoder would remove U+FEFF from the start of an ID.
+  decoder ??= new TextDecoder("utf-8", { ignoreBOM: true });
   return decoder.decode(bytes.subarray(startOffset, endOffset));
 }
 

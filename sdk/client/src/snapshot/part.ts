@@ -1,8 +1,9 @@
 // The parts of a snapshot (docs/snapshot-format.md); a port of Go's internal/protocol/viewsnapshot.
 import { LinealError, wrapError } from "../errors.js";
-import { areBytesEqual, concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
+import { areBytesEqual, decodeText, encodeText } from "../eventlog/bytes.js";
 import { hashBytes } from "../eventlog/cursor.js";
 import { formatJson, parseJson } from "../eventlog/json.js";
+import { platform } from "../platform.js";
 import { ByteReader, ByteWriter } from "../structure/buffers.js";
 import { StructureDecoder } from "../structure/decoder.js";
 import { sortKeys } from "../syncstate/keys.js";
@@ -20,11 +21,6 @@ export type Entry = readonly [key: string, value: Json];
 export interface Part {
   readonly bytes: Uint8Array;
   readonly entries: readonly Entry[];
-}
-
-/** A page without https and React Native lack these APIs. */
-export function canDecodeParts(): boolean {
-  return Boolean(globalThis.DecompressionStream && globalThis.crypto?.subtle);
 }
 
 /** Returns the size of text in UTF-8. */
@@ -78,30 +74,16 @@ export function* splitView(view: ReadonlyMap<string, Json>): Generator<Part, voi
 }
 
 export async function computePartId(bytes: Uint8Array): Promise<string> {
-  const digest = await crypto.subtle.digest("SHA-256", bytes as Uint8Array<ArrayBuffer>);
+  const digest = await platform.computeSha256(bytes as Uint8Array<ArrayBuffer>);
   return Array.from(new Uint8Array(digest), (byte) => byte.toString(16).padStart(2, "0")).join("");
-}
-
-async function decompressGzip(data: Uint8Array): Promise<Uint8Array> {
-  const { readable, writable } = new DecompressionStream("gzip");
-  const [reader, writer] = [readable.getReader(), writable.getWriter()];
-  // The reader gets the same error.
-  Promise.all([writer.write(data as Uint8Array<ArrayBuffer>), writer.close()]).catch(() => {});
-  const chunks: Uint8Array[] = [];
-  for (let size = 0; size <= MAX_CONTENT_SIZE;) {
-    const { value } = await reader.read();
-    if (!value) return concatenateBytes(chunks);
-    chunks.push(value);
-    size += value.length;
-  }
-  await reader.cancel();
-  throw new Error(`it has more than ${MAX_PART_SIZE} bytes of entries`);
 }
 
 /** Returns the entries in the gzip data of part id. A damaged part or a value that is not JSON gives the code `invalid`. */
 export async function decodePart(id: string, data: Uint8Array): Promise<Entry[]> {
   try {
-    const content = new ByteReader(await decompressGzip(data));
+    const plain = await platform.decompressGzip(data as Uint8Array<ArrayBuffer>, MAX_CONTENT_SIZE);
+    if (!plain) throw new Error(`it has more than ${MAX_PART_SIZE} bytes of entries`);
+    const content = new ByteReader(plain);
     const size = content.readUvarint();
     if (size > MAX_PART_SIZE) throw new Error(`it has ${size} bytes of entries, maximum ${MAX_PART_SIZE}`);
     const bytes = new StructureDecoder().decodeMessage(content.bytes.subarray(content.offset), size);

@@ -1,11 +1,12 @@
 import { base64Encode } from "@bufbuild/protobuf/wire";
 import type { StoreOptions } from "../api.js";
 import { LinealError } from "../errors.js";
+import { platform } from "../platform.js";
 import type { Identity } from "../storage/saved-state.js";
 
 /** Returns 72 random bits as 12 characters. */
 export function createRandomId(): string {
-  return base64Encode(crypto.getRandomValues(new Uint8Array(9)), "url");
+  return base64Encode(platform.getRandomValues(new Uint8Array(9)), "url");
 }
 
 /** Throws unless the storage belongs to this store and client. Its events could otherwise pass for another user's. */

@@ -1,7 +1,9 @@
 import type { Store, StoreOptions } from "../api.js";
+import { createController, IS_REACT_NATIVE } from "../async.js";
 import { wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
+import { createMissingError, platform } from "../platform.js";
 import { QueryEngine, validateIndexes } from "../query/engine.js";
 import type { Batch, Database } from "../storage/database.js";
 import { encodeInitialRows, type Identity, SavedState } from "../storage/saved-state.js";
@@ -43,6 +45,11 @@ async function openRuntime(options: StoreOptions): Promise<{ runtime: DeviceRunt
   if (options.minSnapshotBacklog !== Infinity)
     validatePositiveInteger("minSnapshotBacklog", options.minSnapshotBacklog ?? 1);
   validateContactInterval(options.contactIntervalMs ?? 0);
+  const { isViewShared = options.minSnapshotBacklog !== undefined, minSnapshotBacklog } = options;
+  if (IS_REACT_NATIVE && isViewShared && minSnapshotBacklog !== Infinity && !platform.canDecodeSnapshots())
+    throw createMissingError("DecompressionStream or crypto.subtle, which snapshots need");
+  // The first commit would otherwise be the first to fail.
+  createRandomId();
   const indexes = validateIndexes(options.indexes);
   const endpoint = new Endpoint(storeId, options.server);
   const { initialRows, start } = await parseStart(options, reducerVersion).catch((error) => {
@@ -58,7 +65,7 @@ async function openRuntime(options: StoreOptions): Promise<{ runtime: DeviceRunt
           return callback(...values);
         }
       : callback;
-  const term = new AbortController();
+  const term = createController();
   try {
     database = await options.storage.open(initialRows);
     await database.tabs?.announceVersion(reducerVersion);

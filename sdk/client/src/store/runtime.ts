@@ -1,6 +1,7 @@
 import type { StoreOptions } from "../api.js";
 import {
   awaitWithTimeout,
+  createController,
   deriveController,
   Notifier,
   raceSignal,
@@ -12,7 +13,7 @@ import { LinealError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
-import { canDecodeParts } from "../snapshot/part.js";
+import { platform } from "../platform.js";
 import { RemoteSnapshots } from "../snapshot/remote.js";
 import { DownloadRows } from "../storage/download-rows.js";
 import {
@@ -77,8 +78,8 @@ export class DeviceRuntime {
   );
   readonly #expiry = new StatusExpiry(() => this.#publishStatus(false));
   readonly #receipts = new Receipts();
-  readonly #stopController = new AbortController();
-  #haltController = new AbortController();
+  readonly #stopController = createController();
+  #haltController = createController();
   /** The position at which this tab last gave up the ownership because its reducer failed. */
   #yieldedSeq: number | undefined;
   readonly #tabs: Tabs;
@@ -86,7 +87,7 @@ export class DeviceRuntime {
   /** Ends this tab's ownership, or its wait for it. */
   #term: AbortController | undefined;
   /** Ends the sync of the current term, whose last checkpoint is then a recovery. */
-  #recoveryRequest = new AbortController();
+  #recoveryRequest = createController();
   /** Resolves once the current term has ended and the storage is reloaded. */
   #termEnd: Promise<void> | undefined;
   #isOwnerSilent = false;
@@ -291,7 +292,7 @@ export class DeviceRuntime {
     this.#termEnd = ownedTerm && this.#runOwnedTerm(ownedTerm);
     await this.#termEnd;
     while (!this.stopSignal.aborted) {
-      const [term, isOwnerSilent] = [new AbortController(), this.#isOwnerSilent];
+      const [term, isOwnerSilent] = [createController(), this.#isOwnerSilent];
       [this.#term, this.#isOwnerSilent] = [term, false];
       const { tabs } = this.saver.state.database;
       this.#tabs.startPolling();
@@ -308,7 +309,7 @@ export class DeviceRuntime {
   async #runOwnedTerm(term: AbortController): Promise<void> {
     [this.#term, this.#hasYielded] = [term, false];
     if (term.signal.aborted) return;
-    this.#recoveryRequest = new AbortController();
+    this.#recoveryRequest = createController();
     const { signal } = deriveController(this.stopSignal, term.signal, this.#recoveryRequest.signal);
     const callbackTerm = deriveController(term.signal);
     const callbacks = new CallbackQueue(this.options, this.replica, callbackTerm.signal, () => {
@@ -402,7 +403,7 @@ export class DeviceRuntime {
     const { reduce, minSnapshotBacklog = DEFAULT_MIN_SNAPSHOT_BACKLOG } = this.options;
     const { isViewShared = this.options.minSnapshotBacklog !== undefined } = this.options;
     const rows = new DownloadRows((task) => this.saver.runExclusively(task));
-    const minBacklog = reduce && isViewShared && canDecodeParts() ? minSnapshotBacklog : Infinity;
+    const minBacklog = reduce && isViewShared && platform.canDecodeSnapshots() ? minSnapshotBacklog : Infinity;
     return new SnapshotLoader(this.replica, this.rebuilder, new RemoteSnapshots(this.endpoint), rows, minBacklog);
   }
 
@@ -575,7 +576,7 @@ export class DeviceRuntime {
     if (status.lastError?.code === "history_mismatch") this.#isHistoryLost = true;
     else if (status.state === "catching_up" || isAtHead(status.state)) this.#isHistoryLost = false;
     if (status.state === "stopped") this.#haltController.abort(status.lastError);
-    else if (this.haltSignal.aborted) this.#haltController = new AbortController();
+    else if (this.haltSignal.aborted) this.#haltController = createController();
     return true;
   }
 

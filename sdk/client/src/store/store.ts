@@ -255,6 +255,18 @@ export class LocalStore implements Store {
     );
   }
 
+  /** This and the next member serve the React Native entry point. */
+  get isClosed(): boolean {
+    return this.#runtime.isClosed;
+  }
+
+  /** Resolves once the view is stored. */
+  async saveCheckpoint(): Promise<void> {
+    const { saver } = this.#runtime;
+    await (this.isClosed ? this.close() : saver.saveCheckpoint());
+    if (saver.error) throw saver.error;
+  }
+
   close(): Promise<void> {
     return this.#runtime.close();
   }

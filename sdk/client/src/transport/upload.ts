@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import { awaitWithTimeout, sleep } from "../async.js";
+import { awaitWithTimeout, createController, sleep } from "../async.js";
 import { type HttpAttempt, SILENCE_TIMEOUT_MS } from "./http.js";
 
 /** Polls take bandwidth from the upload, so they start this long after its last progress. */
@@ -13,12 +13,12 @@ const LATE_POLL_MS = 600;
 export async function sendUpload(attempt: HttpAttempt): Promise<Response> {
   const headers = { ...attempt.init.headers, "Lineal-Upload-Id": randomUUID() };
   const response = attempt.send(attempt.path, { ...attempt.init, headers });
-  const polling = new AbortController();
+  const polling = createController();
   const polls = new Set<AbortController>();
   let [receivedSize, progressTime, reportProgress] = [0, performance.now(), () => {}];
 
   async function sendPoll(): Promise<void> {
-    const poll = new AbortController();
+    const poll = createController();
     polls.add(poll);
     try {
       const sent = attempt.send("/healthz", { headers, signal: poll.signal });

@@ -1,3 +1,4 @@
+import { base64Decode } from "@bufbuild/protobuf/wire";
 import { advanceOverRecords } from "../../src/eventlog/batch.js";
 import { concatenateBytes } from "../../src/eventlog/bytes.js";
 import { type Cursor, getHash, getStartCursor } from "../../src/eventlog/cursor.js";
@@ -152,7 +153,7 @@ export class ScriptedServer {
       case "error":
         return { $case: "error", value: { ...failure, redirectUrl: "" } };
       case "raw":
-        return ServerMessage.decode(Buffer.from(command.words.join(""), "base64")).body;
+        return ServerMessage.decode(base64Decode(command.words.join(""))).body;
       default:
         this.#addChange(command);
         return undefined;
