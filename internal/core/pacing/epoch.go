@@ -17,7 +17,7 @@ const (
 
 const (
 	// With idle processors, the length is at most the devices' round trip by roundTripDivisor, or maxNearLength.
-	roundTripDivisor = 3
+	roundTripDivisor = 2
 	maxNearLength    = 4 * time.Millisecond
 	// Processors count as scarce if live work takes maxLiveShare of all cores or the loop maxLoopShare of one,
 	// and from maxContendedShare if other work makes this process wait for maxSchedulingWait.

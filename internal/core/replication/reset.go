@@ -18,7 +18,8 @@ import (
 //     So if the source is lost meanwhile, the group stops again and can be reset from the next best replica.
 //  3. Until its first commit, the source lets the other voters copy its data although they are a lost
 //     majority. It stores that, so the reset survives a restart.
-//  4. A replica that is told of a later epoch than its own counts as lost.
+//  4. A replica that is told of a later epoch than its own counts as lost. The map records the epoch, and a starting
+//     node asks other nodes for their maps, so replicas that were all given up do not resume their history together.
 
 const (
 	// ResetGap is the distance between the first terms of two epochs.
