@@ -210,6 +210,12 @@ func (e *Engine) ReportUnreachable(now time.Time, nodeID uint64) {
 	e.Leader.ReportUnreachable(nodeID)
 }
 
+// EndEpoch reports that the Relay has all messages that the devices have sent in an epoch of length.
+func (e *Engine) EndEpoch(now time.Time, length time.Duration) {
+	e.Relay.EndEpoch(length)
+	e.Leader.EndEpoch(now)
+}
+
 // Complete reports that a task has run. After an error the node must stop.
 func (e *Engine) Complete(now time.Time, task *replication.Task) error {
 	return e.Host.Complete(now, task)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/peerwire"
 )
 
 const testEpochLength = 16 * time.Millisecond
@@ -37,6 +39,14 @@ func TestPartitionsProposeOneCommitForEachStoreWhenTheEpochEnds(t *testing.T) {
 	require.Equal(t, []int{4, 4, 4}, f.commitSizes, "without other relays there is no grace period")
 }
 
+func TestPolledInputMayFollowTheEndOfItsEpoch(t *testing.T) {
+	f := newRoundFixture(t, 1, true)
+	f.waitedLength = testEpochLength
+	f.EndEpoch(f.now)
+	f.pushEvent(0, 1)
+	require.Equal(t, []int{1}, f.commitSizes)
+}
+
 func TestRoundEndsWithoutTheEndOfAnEpoch(t *testing.T) {
 	f := newRoundFixture(t, 1, true)
 	f.pushEvent(0, 1)
@@ -46,25 +56,38 @@ func TestRoundEndsWithoutTheEndOfAnEpoch(t *testing.T) {
 	require.Equal(t, []int{1}, f.commitSizes)
 }
 
-func TestRoundWaitsForTheBatchOfAnotherRelay(t *testing.T) {
+func TestRoundWaitsOnlyUntilAnotherRelayEndsItsEpoch(t *testing.T) {
 	f := newRoundFixture(t, 2, false)
 	f.waitedLength = testEpochLength
-	for epoch := range 5 {
-		f.commitSizes = nil
-		end := f.now.Add(testEpochLength)
-		f.EndEpoch(end)
+	endRelayEpoch := func() {
+		f.Receive(f.now, 1, &peerwire.RelayBatch{EndedEpochLengthNs: int64(testEpochLength)})
+		f.Flush(f.now)
+	}
+	endRelayEpoch()
+	for epoch := range 6 {
+		f.commitSizes, f.now = nil, f.now.Add(testEpochLength)
+		f.EndEpoch(f.now)
 		for id := range uint64(2) {
-			f.now = end.Add(time.Duration(id+1) * 500 * time.Microsecond)
 			f.pushEvent(id, 1)
 		}
 		require.Empty(t, f.commitSizes)
-		if epoch > 0 {
-			require.Equal(t, end.Add(testEpochLength/graceDivisor), f.Deadline())
+		if epoch < 5 {
+			endRelayEpoch()
+		} else {
+			require.Equal(t, f.now.Add(getRelayGrace(testEpochLength)), f.Deadline(), "the relay has stopped")
+			f.Flush(f.Deadline())
 		}
-		f.Flush(f.Deadline())
 		require.Equal(t, []int{1, 1}, f.commitSizes)
-		f.now = end
 	}
+}
+
+func TestLateBatchOfAnUnexpectedRelayIsProposedAtOnce(t *testing.T) {
+	f := newRoundFixture(t, 1, false)
+	f.EndEpoch(f.now)
+	f.Flush(f.now)
+	f.waitedLength, f.now = testEpochLength, f.now.Add(time.Millisecond)
+	f.pushEvent(0, 1)
+	require.Equal(t, []int{1}, f.commitSizes)
 }
 
 func TestRoundWaitsForALookupOnlyDuringTheGracePeriod(t *testing.T) {
@@ -75,7 +98,7 @@ func TestRoundWaitsForALookupOnlyDuringTheGracePeriod(t *testing.T) {
 	f.EndEpoch(f.now)
 	f.Flush(f.now)
 	require.Empty(t, f.commitSizes)
-	f.Flush(f.now.Add(testEpochLength / graceDivisor))
+	f.Flush(f.now.Add(testEpochLength / readGraceDivisor))
 	require.Equal(t, []int{1}, f.commitSizes)
 }
 
@@ -91,6 +114,6 @@ func TestNoInputWaitsForTwoEpochsWhateverTheClocks(t *testing.T) {
 				f.EndEpoch(f.now)
 			}
 		}
-		require.LessOrEqual(t, f.waitedLength+f.now.Sub(start), max(f.waitedLength, testEpochLength)*5/4)
+		require.LessOrEqual(t, f.waitedLength+f.now.Sub(start), max(f.waitedLength, testEpochLength)*5/4+timerJitter)
 	}
 }

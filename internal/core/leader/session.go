@@ -21,6 +21,9 @@ type session struct {
 	outbox                          []*peerwire.LeaderMessage
 	receiptIDs, committedReceiptIDs []uint64
 	isDirty                         bool
+	// epochEndTime is when the relay last ended an epoch, which had epochLength.
+	epochEndTime time.Time
+	epochLength  time.Duration
 
 	// The keys are the relay's IDs.
 	attachments   map[uint64]*attachment
@@ -61,6 +64,9 @@ func (l *Leader) Receive(now time.Time, from uint64, batch *peerwire.RelayBatch)
 		source.receivedNumber++
 	}
 	source.receiveTime = now
+	if length := batch.GetEndedEpochLengthNs(); length != 0 {
+		source.epochEndTime, source.epochLength = now, time.Duration(length)
+	}
 	if len(batch.GetMessages()) == 0 {
 		l.markSessionDirty(source)
 	}

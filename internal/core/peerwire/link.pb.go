@@ -102,10 +102,12 @@ type RelayBatch struct {
 	// copy of an earlier link's batches is never executed again.
 	SessionId uint64 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// Consecutive from 1.
-	Number        uint64          `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Messages      []*RelayMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Number   uint64          `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Messages []*RelayMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
+	// If not 0, the sender has ended an epoch of this length, and has no more input from it.
+	EndedEpochLengthNs int64 `protobuf:"varint,100,opt,name=ended_epoch_length_ns,json=endedEpochLengthNs,proto3" json:"ended_epoch_length_ns,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RelayBatch) Reset() {
@@ -164,6 +166,13 @@ func (x *RelayBatch) GetMessages() []*RelayMessage {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *RelayBatch) GetEndedEpochLengthNs() int64 {
+	if x != nil {
+		return x.EndedEpochLengthNs
+	}
+	return 0
 }
 
 type LeaderBatch struct {
@@ -1596,14 +1605,15 @@ var File_lineal_peer_v1_link_proto protoreflect.FileDescriptor
 
 const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19lineal/peer/v1/link.proto\x12\x0elineal.peer.v1\x1a\x14lineal/v1/sync.proto\"\x96\x01\n" +
+	"\x19lineal/peer/v1/link.proto\x12\x0elineal.peer.v1\x1a\x14lineal/v1/sync.proto\"\xc9\x01\n" +
 	"\n" +
 	"RelayBatch\x12\x17\n" +
 	"\alink_id\x18\x01 \x01(\x04R\x06linkId\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x128\n" +
-	"\bmessages\x18\x04 \x03(\v2\x1c.lineal.peer.v1.RelayMessageR\bmessages\"\xef\x01\n" +
+	"\bmessages\x18\x04 \x03(\v2\x1c.lineal.peer.v1.RelayMessageR\bmessages\x121\n" +
+	"\x15ended_epoch_length_ns\x18d \x01(\x03R\x12endedEpochLengthNs\"\xef\x01\n" +
 	"\vLeaderBatch\x12\x17\n" +
 	"\alink_id\x18\x01 \x01(\x04R\x06linkId\x12\x1d\n" +
 	"\n" +

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/ordered"
@@ -19,6 +20,9 @@ const (
 	abandonDelay = 800 * time.Millisecond // they leave for one without waiting for their answers
 	linkTimeout  = 2 * time.Second
 
+	// reportedEpochCount counts the epochs whose ends a leader learns after an input, since it expects more.
+	reportedEpochCount = 3
+
 	// unusedLinkTimeout closes a link without subscriptions and requests.
 	unusedLinkTimeout = 30 * time.Second
 )
@@ -31,6 +35,9 @@ type link struct {
 	sentNumber, receivedNumber uint64
 	outbox                     []*peerwire.RelayMessage
 	isDirty, needsPing         bool
+	// activeEpochCount is the number of epochs whose ends the link still reports. endedEpochLength is for the next flush.
+	activeEpochCount int
+	endedEpochLength time.Duration
 
 	routes        map[uint64]*route        // by attachment ID
 	subscriptions map[uint64]*subscription // by subscription ID
@@ -77,6 +84,23 @@ func (r *Relay) markDirty(target *link) {
 	}
 }
 
+// EndEpoch tells the leaders that have recently had input from this node's devices that an epoch of length has no more.
+func (r *Relay) EndEpoch(length time.Duration) {
+	r.activeLinks = slices.DeleteFunc(r.activeLinks, func(active *link) bool {
+		active.activeEpochCount, active.endedEpochLength = active.activeEpochCount-1, length
+		r.markDirty(active)
+		return active.activeEpochCount == 0
+	})
+}
+
+// recordEpochInput follows a message that has waited for the end of an epoch.
+func (r *Relay) recordEpochInput(target *link) {
+	if target.activeEpochCount == 0 {
+		r.activeLinks = append(r.activeLinks, target)
+	}
+	target.activeEpochCount = reportedEpochCount
+}
+
 func (r *Relay) flushLink(now time.Time, target *link) {
 	if r.links[target.nodeID] != target {
 		return
@@ -86,7 +110,7 @@ func (r *Relay) flushLink(now time.Time, target *link) {
 		messages, target.outbox = peerwire.SplitBatch(target.outbox)
 		r.sendBatch(now, target, messages)
 	}
-	if target.needsPing {
+	if target.needsPing || target.endedEpochLength != 0 {
 		target.needsPing = false
 		r.sendBatch(now, target, nil)
 	}
@@ -99,9 +123,11 @@ func (r *Relay) sendBatch(now time.Time, target *link, messages []*peerwire.Rela
 	if target.sendTime = now; target.waitStartTime.IsZero() {
 		target.waitStartTime = now
 	}
-	r.cluster.SendToLeader(target.nodeID, &peerwire.RelayBatch{
-		LinkId: target.id, SessionId: target.sessionID, Number: target.sentNumber, Messages: messages,
-	})
+	batch := &peerwire.RelayBatch{LinkId: target.id, SessionId: target.sessionID, Number: target.sentNumber, Messages: messages}
+	if len(target.outbox) == 0 || target.sessionID == 0 {
+		batch.EndedEpochLengthNs, target.endedEpochLength = int64(target.endedEpochLength), 0
+	}
+	r.cluster.SendToLeader(target.nodeID, batch)
 }
 
 // Receive handles a batch from the leader on another node, or on this one.

@@ -38,10 +38,10 @@ type network struct {
 	relay       *relay.Relay
 	leaders     map[uint64]*leader.Leader
 
-	leaderID, term, lastIndex         uint64
-	unapplied                         []*raftpb.Entry
-	isLogStalled                      bool
-	entryCount, batchCount, readCount int
+	leaderID, term, lastIndex                        uint64
+	unapplied                                        []*raftpb.Entry
+	isLogStalled                                     bool
+	entryCount, batchCount, readCount, epochEndCount int
 
 	// lossRate, copyRate and delayRate apply to each message.
 	lossRate, copyRate, delayRate float64
@@ -140,7 +140,9 @@ func (n *network) Locate(partition uint64) {
 func (*network) DescribeOutage(uint64) string { return "no leader is reachable" }
 
 func (n *network) SendToLeader(nodeID uint64, batch *peerwire.RelayBatch) {
-	n.batchCount++
+	if n.batchCount++; batch.GetEndedEpochLengthNs() != 0 {
+		n.epochEndCount++
+	}
 	n.transmit(func() { n.leaders[nodeID].Receive(n.now, 3, batch) })
 }
 

@@ -65,11 +65,11 @@ type Relay struct {
 	subscriptions   map[string]*subscription
 	requests        map[uint64]*request
 
-	links            map[uint64]*link // by node ID
-	dirtyLinks       []*link
-	linkCheckTime    time.Time
-	searchTime       time.Time
-	linkFailureCount uint64
+	links                   map[uint64]*link // by node ID
+	dirtyLinks, activeLinks []*link
+	linkCheckTime           time.Time
+	searchTime              time.Time
+	linkFailureCount        uint64
 }
 
 // New returns a Relay whose IDs start after firstID, which must be random, so that
@@ -194,6 +194,9 @@ func (s *subscription) forgetLeader() {
 // the message, because a reset will follow. onReceipt may be nil.
 func (r *Relay) Send(storeID string, connection backend.Connection, message *wire.ClientMessage, onReceipt backend.ReceiptFunc) {
 	if current := r.subscriptions[storeID]; current != nil && current.isEstablished {
+		if connection.EpochLength != 0 {
+			r.recordEpochInput(current.route.link)
+		}
 		r.send(current.route.link, &peerwire.RelayMessage{Id: current.id, ReceiptId: r.requestReceipt(current.route, onReceipt), Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
 			ConnectionId: connection.ID, ClientId: connection.ClientID, Message: message,
 			RoundTripNs: int64(connection.RoundTrip), EpochLengthNs: int64(connection.EpochLength),

@@ -321,3 +321,23 @@ func TestRouteRecoversBetweenRequestsThatFail(t *testing.T) {
 	n.lossRate = 0
 	require.NoError(t, retryFor(time.Second).err)
 }
+
+func TestOnlyLinksWithRecentInputReportTheEndsOfEpochs(t *testing.T) {
+	const epochLength = 4 * stepDuration
+	n := newNetwork(t, 1)
+	n.subscribe(testStoreID)
+	n.run(settleDuration)
+	runEpochs := func() {
+		for range 10 {
+			n.relay.EndEpoch(epochLength)
+			n.run(epochLength)
+		}
+	}
+	runEpochs()
+	require.Zero(t, n.epochEndCount)
+	push := &wire.Push{Chain: 1, Versions: []*wire.Version{{Record: encodeEvent("p.1", 1)}}}
+	n.relay.Send(testStoreID, backend.Connection{ID: 1, ClientID: "device", EpochLength: epochLength}, &wire.ClientMessage{Body: &wire.ClientMessage_Push{Push: push}}, nil)
+	runEpochs()
+	require.Equal(t, 3, n.epochEndCount)
+	require.EqualValues(t, 1, n.readHead().Seq)
+}

@@ -36,7 +36,7 @@ func (n *nodeProcess) scheduleEpochEnd() {
 	length := n.epochs.GetLength()
 	n.schedule(pacing.GetEpochDelay(n.readClock(), cmp.Or(length, pacing.Period)), func() {
 		if n.readInputs(length); length > 0 {
-			n.state.Leader.EndEpoch(n.readClock())
+			n.state.EndEpoch(n.readClock(), length)
 			n.requestFlush()
 		}
 		n.scheduleEpochEnd()

@@ -35,6 +35,6 @@ func (l *loop) runEpochs(poller *rawsocket.Poller) {
 		}
 		l.inbox.beginPoll(length)
 		poller.Poll()
-		l.inbox.endPoll(l.engine.Leader.EndEpoch)
+		l.inbox.endPoll(func(now time.Time) { l.engine.EndEpoch(now, length) })
 	}
 }
