@@ -72,7 +72,6 @@ type connection struct {
 	writeErr error
 	// writableTypes is nil if the token may write all types.
 	writableTypes *auth.EventTypes
-	expiryTimer   *time.Timer
 	// expiresAt, shareName and tenant are those of the current token.
 	expiresAt         time.Time
 	shareName, tenant string
@@ -92,7 +91,9 @@ type connection struct {
 	minRoundTrip           atomic.Int64
 	// idleDeadline is in nanoseconds after Gateway.startTime, or 0 outside a read.
 	idleDeadline atomic.Int64
-	// transferDeadline postpones it while a ping may wait behind a large message.
+	// tokenDeadline is the expiry in the same form, or 0.
+	tokenDeadline atomic.Int64
+	// transferDeadline postpones idleDeadline while a ping may wait behind a large message.
 	transferDeadline atomic.Int64
 }
 
@@ -146,9 +147,6 @@ func (c *connection) fail(err error) {
 // finish releases the connection. Only the reader calls it.
 func (c *connection) finish(err error) {
 	c.fail(err)
-	if c.expiryTimer != nil {
-		c.expiryTimer.Stop()
-	}
 	if f := c.feed; f != nil {
 		f.mutex.Lock()
 		f.state.Remove(c.id)

@@ -1,6 +1,10 @@
 package gateway
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/wistera/lineal/internal/base/growstack"
+)
 
 // backlogPerWorker is the number of waiting feeds that justifies waking another thread.
 const backlogPerWorker = 32
@@ -18,7 +22,10 @@ type flushQueue struct {
 
 func (q *flushQueue) addFeed(due *feed) {
 	if due.isCostly.Load() {
-		go due.flush()
+		go func() {
+			growstack.Grow()
+			due.flush()
+		}()
 		return
 	}
 	q.mutex.Lock()
@@ -31,6 +38,7 @@ func (q *flushQueue) addFeed(due *feed) {
 }
 
 func (q *flushQueue) runWorker() {
+	growstack.Grow()
 	for due := q.takeFeed(); due != nil; due = q.takeFeed() {
 		due.flush()
 	}

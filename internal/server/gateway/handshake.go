@@ -185,13 +185,13 @@ func (c *connection) acceptToken(token, storeID string) (lifetime time.Duration,
 	}
 	c.setWriteRights(grant, storeID)
 	c.expiresAt, c.shareName = grant.ExpiresAt, grant.GetShareName()
-	if c.expiryTimer != nil {
-		c.expiryTimer.Stop()
-	}
 	if grant.ExpiresAt.IsZero() {
+		c.tokenDeadline.Store(0)
 		return 0, nil
 	}
 	lifetime = max(time.Until(grant.ExpiresAt), time.Millisecond)
-	c.expiryTimer = time.AfterFunc(lifetime, func() { c.fail(errTokenExpired) })
+	elapsed := time.Since(c.gateway.startTime)
+	c.tokenDeadline.Store(int64(elapsed + lifetime))
+	c.scheduleExpiry(elapsed)
 	return lifetime, nil
 }

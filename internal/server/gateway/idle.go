@@ -40,12 +40,25 @@ func (c *connection) allowForTransfer(size int) {
 	}
 }
 
-// closeIdleConnections returns false once the gateway has no connections and accepts none.
+// scheduleExpiry starts a timer if the token expires before the sweep after the next. The runtime
+// would scan a permanent timer for each connection many times a second.
+func (c *connection) scheduleExpiry(elapsed time.Duration) {
+	if deadline := c.tokenDeadline.Load(); deadline != 0 && time.Duration(deadline)-elapsed <= 2*idleSweepInterval {
+		time.AfterFunc(time.Duration(deadline)-elapsed, func() {
+			if c.tokenDeadline.Load() == deadline {
+				c.fail(errTokenExpired)
+			}
+		})
+	}
+}
+
+// closeIdleConnections also schedules the expiry of tokens. It returns false once the gateway has no connections and accepts none.
 func (g *Gateway) closeIdleConnections(now time.Time) (shouldRepeat bool) {
 	var expired []*connection
 	elapsed := int64(now.Sub(g.startTime))
 	g.mutex.Lock()
 	for current := range g.connections {
+		current.scheduleExpiry(time.Duration(elapsed))
 		if deadline := current.idleDeadline.Load(); deadline != 0 && max(deadline, current.transferDeadline.Load()) < elapsed {
 			expired = append(expired, current)
 		}

@@ -5,6 +5,8 @@ package rawsocket
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/wistera/lineal/internal/base/growstack"
 )
 
 // blockedHandlerTimeout is how long Poll waits for the last handlers, which may have blocked.
@@ -36,6 +38,7 @@ func (p *Poller) startBatch(sockets []*Socket) *batch {
 
 func (b *batch) runWorker() {
 	b.hasSpareWorker.Store(false)
+	growstack.Grow()
 	socketCount := int64(len(b.sockets))
 	for number := b.startedCount.Add(1); number <= socketCount; number = b.startedCount.Add(1) {
 		if number == socketCount {
