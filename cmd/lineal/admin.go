@@ -32,6 +32,9 @@ type adminCommand struct {
 	SetQuota             setQuotaCommand     `cmd:"" help:"Limit the bytes of a store, or of the stores with a prefix. Pushes beyond it are refused, and stay pending on their devices."`
 	RemoveQuota          removeQuotaCommand  `cmd:"" help:"Remove a quota."`
 	ListQuotas           listQuotasCommand   `cmd:"" help:"List the quotas, and the bytes that each prefix uses."`
+	SetSchema            setSchemaCommand    `cmd:"" help:"Set the rules for the new events of the stores with a prefix: JSON Schemas, fields that must equal a claim of the token, and a lowest reducer version."`
+	RemoveSchema         removeSchemaCommand `cmd:"" help:"Remove the schema of a prefix."`
+	ListSchemas          listSchemasCommand  `cmd:"" help:"Print the schemas as JSON."`
 	AcceptDataLoss       acceptLossCommand   `cmd:"" help:"Resume the partitions that have stopped because they have lost data."`
 	TrustSequenceNumbers trustNumbersCommand `cmd:"" help:"Accept base_seq and after_seq again where a restore or an accepted loss has cut the history."`
 	AssertDiskCurrent    assertDiskCommand   `cmd:"" help:"Let the running nodes resume without those that cannot be started."`

@@ -21,6 +21,7 @@ type delta struct {
 	Groups          []assignment `json:"groups,omitempty"`
 	Sets            *replicaSets `json:"sets,omitempty"`
 	Quotas          *Quotas      `json:"quotas,omitempty"`
+	Schemas         *Schemas     `json:"schemas,omitempty"`
 	HasRestoreEnded bool         `json:"has_restore_ended,omitempty"`
 }
 
@@ -35,6 +36,9 @@ func (m *Map) buildDelta(baseVersion uint64) *delta {
 	}
 	if m.sets.getVersion() > baseVersion {
 		d.Sets = m.sets
+	}
+	if m.Schemas().Version > baseVersion {
+		d.Schemas = m.schemas
 	}
 	for _, node := range m.nodes {
 		if node.Version > baseVersion {
@@ -59,13 +63,16 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 	next.UpgradeID = d.UpgradeID
 	if replication.HasResetBetween(m.Version, d.Version) {
 		// d has every node. The reset may have lost a join that m includes.
-		next.nodes, next.quotas, next.sets = nil, nil, nil
+		next.nodes, next.quotas, next.sets, next.schemas = nil, nil, nil, nil
 	}
 	if d.Sets.getVersion() > next.sets.getVersion() {
 		next.sets = d.Sets
 	}
 	if d.Quotas.getVersion() > next.quotas.getVersion() {
 		next.quotas = d.Quotas
+	}
+	if d.Schemas != nil && d.Schemas.Version > next.Schemas().Version {
+		next.schemas = d.Schemas
 	}
 	for _, node := range d.Nodes {
 		next.setNode(node)
@@ -88,7 +95,7 @@ func (m *Map) applyDelta(d *delta) (*Map, error) {
 func (m *Map) clone(version uint64) *Map {
 	return &Map{
 		Creation: m.Creation, Version: version, UpgradeID: m.UpgradeID, nodes: slices.Clone(m.nodes), groups: slices.Clone(m.groups),
-		sets: m.sets, quotas: m.quotas, hasRestoreEnded: m.hasRestoreEnded,
+		sets: m.sets, quotas: m.quotas, schemas: m.schemas, hasRestoreEnded: m.hasRestoreEnded,
 	}
 }
 
@@ -100,6 +107,9 @@ func (m *Map) renumber(version uint64) *Map {
 	}
 	if m.sets != nil {
 		next.sets = &replicaSets{version, m.sets.List}
+	}
+	if m.schemas != nil {
+		next.schemas = &Schemas{version, m.schemas.List}
 	}
 	for index := range next.nodes {
 		next.nodes[index].Version = version

@@ -102,6 +102,7 @@ type Map struct {
 	groups          []assignment
 	sets            *replicaSets
 	quotas          *Quotas
+	schemas         *Schemas
 	hasRestoreEnded bool
 }
 

@@ -93,6 +93,9 @@ const (
 	// ActionSetQuota and ActionRemoveQuota concern Request.Quota.
 	ActionSetQuota    Action = "set-quota"
 	ActionRemoveQuota Action = "remove-quota"
+	// ActionSetSchema and ActionRemoveSchema concern Request.Schema.
+	ActionSetSchema    Action = "set-schema"
+	ActionRemoveSchema Action = "remove-schema"
 	// ActionDescribe changes nothing.
 	ActionDescribe Action = "describe"
 )
@@ -101,6 +104,7 @@ const (
 type Request struct {
 	Action Action `json:"action"`
 	Quota  Quota  `json:"quota,omitzero"`
+	Schema Schema `json:"schema,omitzero"`
 	// Node needs only an ID, except for ActionJoin.
 	Node Node `json:"node"`
 	// BaseVersion is the version of the Map that the caller has read. The request changes no node that has a later

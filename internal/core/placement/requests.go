@@ -25,6 +25,9 @@ func (c *controller) handleRequest(now time.Duration, next *Map, request Request
 	if request.Action == ActionSetQuota || request.Action == ActionRemoveQuota {
 		return c.changeQuota(next, request)
 	}
+	if request.Action == ActionSetSchema || request.Action == ActionRemoveSchema {
+		return changeSchema(next, request)
+	}
 	node, err := c.changeNode(now, next, request)
 	if err != nil {
 		c.raiseNodeVersion(now, next, node.ID)

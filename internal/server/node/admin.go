@@ -116,6 +116,10 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	for _, action := range []placement.Action{placement.ActionSetQuota, placement.ActionRemoveQuota} {
 		route(http.MethodPost, string(action), a.newQuotaHandler(action))
 	}
+	route(http.MethodGet, "schemas", a.serveSchemaList)
+	for _, action := range []placement.Action{placement.ActionSetSchema, placement.ActionRemoveSchema} {
+		route(http.MethodPost, string(action), a.newSchemaHandler(action))
+	}
 	route(http.MethodPost, "delete-store", acceptChange(a.serveStoreDeletion))
 	route(http.MethodGet, "backup", a.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, refuseParameters(stores.NewBackupHandler(a.backend.ReadBackupPage)))

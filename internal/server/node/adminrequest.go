@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxAdminBodySize = 64 << 10
+	// maxAdminBodySize fits the largest schema with whitespace.
+	maxAdminBodySize = 2 << 20
 	// closeDetectionDelay lets the HTTP server read the end of a connection that directly follows a request.
 	closeDetectionDelay = 100 * time.Millisecond
 )
