@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,19 +12,21 @@ import (
 )
 
 type tokenCommand struct {
-	JWT              jwtFlags      `embed:""`
-	Right            string        `enum:"read,write,admin" default:"read" env:"-" help:"Right to grant: read, write (includes read) or admin (includes write, as any client)."`
-	Store            []string      `sep:"none" env:"-" help:"Store to grant the right on. Repeatable."`
-	StorePrefix      []string      `sep:"none" env:"-" help:"Grant the right on the stores with this prefix. Repeatable."`
-	AllStores        bool          `env:"-" help:"Grant the right on every store. With --right=admin, this includes the cluster's administration."`
-	ClientID         []string      `sep:"none" env:"-" help:"Client ID that the bearer may write as. Repeatable."`
-	ClientIDPrefix   []string      `sep:"none" env:"-" help:"Let the bearer write as the client IDs with this prefix. Repeatable."`
-	AllClients       bool          `env:"-" help:"Let the bearer write as any client."`
-	EventType        []string      `sep:"none" env:"-" help:"With --right=write, permit only events of this type. Repeatable."`
-	EventTypePrefix  []string      `sep:"none" env:"-" help:"With --right=write, permit only the event types with this prefix. Repeatable."`
-	PublishSnapshots bool          `env:"-" help:"Also permit publishing snapshots of the view, as a snapshot worker does."`
-	Subject          string        `env:"-" help:"The \"sub\" claim."`
-	Lifetime         time.Duration `default:"1h" env:"-" help:"Time until the token expires."`
+	JWT              jwtFlags          `embed:""`
+	Right            string            `enum:"read,write,admin" default:"read" env:"-" help:"Right to grant: read, write (includes read) or admin (includes write, as any client)."`
+	Store            []string          `sep:"none" env:"-" help:"Store to grant the right on. Repeatable."`
+	StorePrefix      []string          `sep:"none" env:"-" help:"Grant the right on the stores with this prefix. Repeatable."`
+	AllStores        bool              `env:"-" help:"Grant the right on every store. With --right=admin, this includes the cluster's administration."`
+	ClientID         []string          `sep:"none" env:"-" help:"Client ID that the bearer may write as. Repeatable."`
+	ClientIDPrefix   []string          `sep:"none" env:"-" help:"Let the bearer write as the client IDs with this prefix. Repeatable."`
+	AllClients       bool              `env:"-" help:"Let the bearer write as any client."`
+	EventType        []string          `sep:"none" env:"-" help:"With --right=write, permit only events of this type. Repeatable."`
+	EventTypePrefix  []string          `sep:"none" env:"-" help:"With --right=write, permit only the event types with this prefix. Repeatable."`
+	PublishSnapshots bool              `env:"-" help:"Also permit publishing snapshots of the view, as a snapshot worker does."`
+	ReadMetrics      bool              `env:"-" help:"Permit reading /metrics. Such a token needs no store."`
+	Claim            map[string]string `mapsep:"none" env:"-" placeholder:"NAME=TEXT" help:"A further claim, for a schema that binds a field to it. Repeatable."`
+	Subject          string            `env:"-" help:"The \"sub\" claim."`
+	Lifetime         time.Duration     `default:"1h" env:"-" help:"Time until the token expires."`
 }
 
 func (c *tokenCommand) Run(context.Context) error {
@@ -36,7 +39,7 @@ func (c *tokenCommand) Run(context.Context) error {
 	switch {
 	case len(config.Secret) == 0:
 		return errors.New("a token needs --jwt-secret-file or LINEAL_JWT_SECRET")
-	case len(c.Store)+len(c.StorePrefix) == 0 && !c.AllStores:
+	case len(c.Store)+len(c.StorePrefix) == 0 && !c.AllStores && !c.ReadMetrics:
 		return errors.New("a token needs --store, --store-prefix or --all-stores")
 	case slices.Contains(c.StorePrefix, ""):
 		// An unset shell variable must not widen a token.
@@ -56,7 +59,10 @@ func (c *tokenCommand) Run(context.Context) error {
 		right = auth.Read
 	}
 	grant := auth.Grant{Subject: c.Subject, ExpiresAt: time.Now().Add(c.Lifetime)}
-	grant.ClientIDs, grant.ClientIDPrefixes = c.ClientID, c.ClientIDPrefix
+	grant.ClientIDs, grant.ClientIDPrefixes, grant.CanReadMetrics = c.ClientID, c.ClientIDPrefix, c.ReadMetrics
+	if len(c.Claim) > 0 {
+		grant.Claims, _ = json.Marshal(c.Claim) // Strings cannot fail.
+	}
 	if c.AllClients {
 		grant.ClientIDPrefixes = []string{""}
 	}

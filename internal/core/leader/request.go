@@ -69,7 +69,7 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 			target.partition.appends[added.origin.ID] = added
 			request := message.Decode()
 			l.setImportTimes(now, &request)
-			if request.StoreRefusal = l.findRefusal(target); request.StoreRefusal.Code == "" {
+			if request.StoreRefusal = l.findRefusal(target); request.StoreRefusal.Code == "" && !request.IsLookup {
 				l.prepareWrite(now, target, message)
 			}
 			l.startSequencer(target).Append(now, added.origin, request)

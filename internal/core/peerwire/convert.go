@@ -13,7 +13,7 @@ func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request 
 	message := &Append{
 		Records: request.Records, BaseSeq: request.BaseSeq, Refusal: request.Refusal,
 		WaitForTurn: request.WaitForTurn, Turn: request.Turn, RequiresTurn: request.RequiresTurn,
-		ChecksCut: request.ChecksCut, IsRestore: request.IsRestore,
+		ChecksCut: request.ChecksCut, IsRestore: request.IsRestore, IsLookup: request.IsLookup,
 	}
 	if request.Import != nil {
 		message.Import = wire.EncodeBlockWithMetadata(*request.Import)
@@ -40,7 +40,7 @@ func NewDeleteStoreRequest(storeID string) *Request {
 func (a *Append) Decode() sequencer.AppendRequest {
 	request := sequencer.AppendRequest{
 		Records: a.GetRecords(), BaseSeq: a.GetBaseSeq(), Refusal: a.GetRefusal(),
-		WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn(), RequiresTurn: a.GetRequiresTurn(), IsRestore: a.GetIsRestore(),
+		WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn(), RequiresTurn: a.GetRequiresTurn(), IsRestore: a.GetIsRestore(), IsLookup: a.GetIsLookup(),
 	}
 	if a.GetImport() != nil {
 		request.Import = new(a.GetImport().Decode())

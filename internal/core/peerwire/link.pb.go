@@ -1351,6 +1351,7 @@ type Append struct {
 	Refusal       string                 `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	ChecksCut     bool                   `protobuf:"varint,40,opt,name=checks_cut,json=checksCut,proto3" json:"checks_cut,omitempty"`
 	IsRestore     bool                   `protobuf:"varint,41,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
+	IsLookup      bool                   `protobuf:"varint,180,opt,name=is_lookup,json=isLookup,proto3" json:"is_lookup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1444,6 +1445,13 @@ func (x *Append) GetChecksCut() bool {
 func (x *Append) GetIsRestore() bool {
 	if x != nil {
 		return x.IsRestore
+	}
+	return false
+}
+
+func (x *Append) GetIsLookup() bool {
+	if x != nil {
+		return x.IsLookup
 	}
 	return false
 }
@@ -1705,7 +1713,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\tepoch_key\x18( \x01(\fR\bepochKey\x12\x1c\n" +
 	"\acut_seq\x18) \x01(\x04H\x00R\x06cutSeq\x88\x01\x01B\n" +
 	"\n" +
-	"\b_cut_seq\"\xa2\x02\n" +
+	"\b_cut_seq\"\xc0\x02\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
@@ -1717,7 +1725,8 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"checks_cut\x18( \x01(\bR\tchecksCut\x12\x1d\n" +
 	"\n" +
-	"is_restore\x18) \x01(\bR\tisRestoreJ\x04\b\a\x10\b\"\xdb\x01\n" +
+	"is_restore\x18) \x01(\bR\tisRestore\x12\x1c\n" +
+	"\tis_lookup\x18\xb4\x01 \x01(\bR\bisLookupJ\x04\b\a\x10\b\"\xdb\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x19\n" +

@@ -42,6 +42,8 @@ type appender struct {
 func (a *appender) executeAppend(now time.Time, pending *pendingAppend) {
 	switch refusal := pending.request.StoreRefusal; {
 	case a.rejectDuplicateRecords(pending.from, pending.records):
+	case pending.request.IsLookup:
+		a.log.reply(pending.from, AppendResult{Status: AppendRefused})
 	case refusal.Code != "":
 		a.turns.removeTurn(a.turns.redeemTurn(now, pending.request.Turn, a.links.byClient.getLink(now, pending.records[0].ClientID)))
 		a.log.reply(pending.from, AppendResult{Status: AppendRefused, Code: refusal.Code, Message: refusal.Message})

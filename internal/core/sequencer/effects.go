@@ -35,6 +35,8 @@ type AppendRequest struct {
 	RequiresTurn bool
 	// Refusal, if not empty, is the reason why Records holds tombstones for forbidden events.
 	Refusal string
+	// IsLookup commits nothing: the result is AppendDuplicate, or else AppendRefused.
+	IsLookup bool
 	// StoreRefusal is set by the leader. It does not apply to a request with duplicates, whose author must learn their outcomes.
 	StoreRefusal Refusal
 	// ChecksCut refuses a BaseSeq beyond the store's cut. IsRestore exempts the request from recording that cut.

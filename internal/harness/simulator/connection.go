@@ -160,7 +160,7 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 		}
 		if c.forbiddenType != "" {
 			c.recordForbiddenVersions(message)
-			wire.RefuseVersions(message, c.checkType)
+			wire.RefuseVersions(message, func(event *eventlog.Event) error { return c.checkType(event.Type) })
 		}
 		if push := message.GetPush(); push != nil {
 			push.Order = c.hello.GetOrder()

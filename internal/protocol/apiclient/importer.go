@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -216,7 +217,8 @@ func (i *Importer) sendRequests(requests <-chan importRequest) error {
 // sendUntilRefusal bisects a request with a repeated event ID, because the node refuses that event's whole block.
 func (i *Importer) sendUntilRefusal(request importRequest) (err error) {
 	err = i.sendRequest(request)
-	if !apiwire.HasCode(err, wire.CodeInvalidRequest) && !apiwire.HasCode(err, wire.CodeEventIDConflict) && !apiwire.HasCode(err, wire.CodeEventDropped) {
+	refusalCodes := []string{wire.CodeInvalidRequest, wire.CodeSchemaViolation, wire.CodeEventIDConflict, wire.CodeEventDropped}
+	if !slices.ContainsFunc(refusalCodes, func(code string) bool { return apiwire.HasCode(err, code) }) {
 		return err
 	}
 	if request.endSeq == request.startSeq+1 {

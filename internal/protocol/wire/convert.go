@@ -29,6 +29,7 @@ const (
 	CodeEventIDConflict = "event_id_conflict"
 	CodeEventDropped    = "event_dropped"
 	CodeEventRefused    = "event_refused"
+	CodeSchemaViolation = "schema_violation"
 	CodeRightsChanged   = "rights_changed"
 	CodeRateLimited     = "rate_limited"
 	CodeOverloaded      = "overloaded"

@@ -2,17 +2,17 @@ package wire
 
 import "github.com/wistera/lineal/internal/protocol/eventlog"
 
-// EarlierRefusal is the reason for a stored refusal, which does not record the type.
-const EarlierRefusal = "the token of an earlier attempt had no right to write the event's type"
+// EarlierRefusal is the reason for a stored refusal, which does not record its cause.
+const EarlierRefusal = "an earlier attempt lacked the right to write the event's type, or violated the store's schema"
 
-// RefuseVersions turns each atomic group of a Push or Replay into tombstones if checkType
+// RefuseVersions turns each atomic group of a Push or Replay into tombstones if checkEvent
 // fails for one of its events. message must have passed ValidateMessage.
-func RefuseVersions(message *ClientMessage, checkType func(eventType string) error) {
+func RefuseVersions(message *ClientMessage, checkEvent func(*eventlog.Event) error) {
 	versions, groupStart := message.getVersions(), 0
 	var reason error
 	for offset, version := range versions {
 		if record := version.decodeValidRecord(); reason == nil && !record.IsTombstone() {
-			reason = checkType(record.Type)
+			reason = checkEvent(&record.Event)
 		}
 		if version.HasSuccessor() && offset < len(versions)-1 {
 			continue

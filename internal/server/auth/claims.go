@@ -1,6 +1,7 @@
 package auth
 
 import (
+	jsonv1 "encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -17,6 +18,7 @@ const maxClaimTimeS = 1 << 53
 type claims struct {
 	jwt.RegisteredClaims
 	Permissions Permissions `json:"lineal"`
+	text        []byte
 }
 
 var claimDecoders = json.WithUnmarshalers(json.JoinUnmarshalers(
@@ -27,6 +29,7 @@ var claimDecoders = json.WithUnmarshalers(json.JoinUnmarshalers(
 // case, merge repeated members, and turn null into the empty string, which is a prefix of every name.
 func (c *claims) UnmarshalJSON(data []byte) error {
 	type plainClaims claims
+	c.text = slices.Clone(data)
 	return json.Unmarshal(data, (*plainClaims)(c), claimDecoders)
 }
 
@@ -55,4 +58,25 @@ func decodeAudience(data []byte, audience *jwt.ClaimStrings) error {
 		return errors.New("expected a string or a list of at least one string")
 	}
 	return nil
+}
+
+// addClaims returns c with the members of the JSON object added.
+func (c *claims) addClaims(added []byte) (jwt.Claims, error) {
+	if added == nil {
+		return c, nil
+	}
+	var result jwt.MapClaims
+	if err := json.Unmarshal(added, &result); err != nil {
+		return nil, fmt.Errorf("further claims: %w", err)
+	}
+	for _, name := range []string{"iss", "sub", "aud", "exp", "nbf", "iat", "lineal"} {
+		if _, isAdded := result[name]; isAdded {
+			return nil, fmt.Errorf("claim %q is reserved, and cannot be a further claim", name)
+		}
+	}
+	text, err := jsonv1.Marshal(c)
+	if err == nil {
+		err = json.Unmarshal(text, &result) // It merges the members.
+	}
+	return result, err
 }

@@ -63,6 +63,7 @@ type Permissions struct {
 	// ClientIDs and ClientIDPrefixes list the clients that the bearer may write as.
 	ClientIDs        []string `json:"client_ids,omitempty"`
 	ClientIDPrefixes []string `json:"client_id_prefixes,omitempty"`
+	CanReadMetrics   bool     `json:"read_metrics,omitempty"`
 }
 
 // AllPermissions returns the permissions of a cluster administrator.
@@ -71,7 +72,7 @@ func AllPermissions() Permissions {
 }
 
 func (p *Permissions) validate() error {
-	if len(p.Rules) == 0 {
+	if len(p.Rules) == 0 && !p.CanReadMetrics {
 		return errors.New(`claim "lineal" has no rules`)
 	}
 	for index, rule := range p.Rules {
@@ -94,6 +95,8 @@ type Grant struct {
 	Subject string
 	// ExpiresAt is zero if authentication is disabled.
 	ExpiresAt time.Time
+	// Claims is the token's JSON object of all claims, or nil. Mint takes only the further ones.
+	Claims    []byte
 	shareName string
 }
 
@@ -164,6 +167,14 @@ func (g *Grant) CheckClusterAdmin() error {
 	// Only the empty prefix matches the empty store ID.
 	if !g.hasRight(Admin, "") {
 		return fmt.Errorf("token has no admin right on all stores: %w", ErrForbidden)
+	}
+	return nil
+}
+
+// CheckMetrics returns an ErrForbidden unless g may read a node's metrics.
+func (g *Grant) CheckMetrics() error {
+	if !g.CanReadMetrics && !g.hasRight(Admin, "") {
+		return fmt.Errorf("token has neither read_metrics nor the admin right on all stores: %w", ErrForbidden)
 	}
 	return nil
 }

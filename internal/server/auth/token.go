@@ -155,7 +155,9 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, ErrUnauthenticated)
 	}
-	return newGrant(content.Permissions, content.Subject, content.ExpiresAt.Time), nil
+	grant := newGrant(content.Permissions, content.Subject, content.ExpiresAt.Time)
+	grant.Claims = content.text
+	return grant, nil
 }
 
 func (c *claims) isExpired() bool { return c.ExpiresAt != nil && !time.Now().Before(c.ExpiresAt.Time) }
@@ -219,5 +221,9 @@ func Mint(config Config, grant Grant) (string, error) {
 	if config.Audience != "" {
 		content.Audience = jwt.ClaimStrings{config.Audience}
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, content).SignedString(config.Secret)
+	merged, err := content.addClaims(grant.Claims)
+	if err != nil {
+		return "", err
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, merged).SignedString(config.Secret)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/schemas"
 )
 
 // Defaults of Config.
@@ -23,6 +24,8 @@ const (
 type Config struct {
 	// Authenticator checks the tokens of devices. By default none is needed.
 	Authenticator *auth.Authenticator
+	// Schemas has the rules for events. By default there are none.
+	Schemas *schemas.Registry
 	// Steering redirects devices. By default none is redirected.
 	Steering Steering
 	// HasReachableURLs lets Steering name any node to a device, and not only those that its app lists.

@@ -72,6 +72,7 @@ type connection struct {
 	writeErr error
 	// writableTypes is nil if the token may write all types.
 	writableTypes *auth.EventTypes
+	claims        []byte
 	// expiresAt, shareName and tenant are those of the current token.
 	expiresAt         time.Time
 	shareName, tenant string
@@ -151,6 +152,7 @@ func (c *connection) finish(err error) {
 		f.mutex.Lock()
 		f.state.Remove(c.id)
 		f.mutex.Unlock()
+		f.arrivals.removeClient(c.clientID)
 		if current := c.catchUp.Load(); current != nil {
 			current.cancel()
 		}

@@ -34,6 +34,7 @@ type feed struct {
 
 	freshMarks, polledMarks markCache
 	headRequests            headRequests
+	arrivals                arrivalLog
 	// refusedBlock is the latest block of the log that a Follower could not admit, without its Data.
 	refusedBlock atomic.Pointer[eventlog.Block]
 
@@ -74,7 +75,7 @@ func (g *Gateway) acquireFeed(storeID string) *feed {
 	if f == nil {
 		f = &feed{gateway: g, storeID: storeID, state: delivery.NewFeed(time.Now(), storeID, g.streams), tailMemory: g.memory.tails.NewReservation(storeID)}
 		f.inbox.memory.reservation = g.memory.updates.NewReservation(storeID)
-		g.feeds[storeID] = f
+		g.feeds[storeID], f.state.OnConfirmed = f, f.observeDelivery
 		f.unsubscribe = g.backend.Subscribe(storeID, f)
 	}
 	f.referenceCount++

@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 type metrics struct {
+	socketPushDuration, httpPushDuration prometheus.Observer
+
 	refusals         *prometheus.CounterVec
 	flushDuration    prometheus.Histogram
 	sentBytes        prometheus.Counter
@@ -39,7 +43,12 @@ func newMetrics(g *Gateway) *metrics {
 	addGauge("queued_bytes", "Data that waits for slow connections.", func() float64 { return float64(g.queuedSize.Load()) })
 	g.scheduler.RegisterMetrics(g.config.Registerer)
 	g.admission.RegisterMetrics(g.config.Registerer)
+	pushDurations := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "lineal_push_delivery_seconds", Buckets: prometheus.ExponentialBuckets(0.0005, math.Sqrt2, 36),
+		Help: "Time from a push's arrival until this node sends its last event to the store's devices, or answers over HTTP. It includes admission and the rebase queue.",
+	}, []string{"transport"})
 	return &metrics{
+		socketPushDuration: pushDurations.WithLabelValues("websocket"), httpPushDuration: pushDurations.WithLabelValues("http"),
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "refusals_total", Help: "Connections and pushes that the gateway refused or ended, by reason.",
 		}, []string{"reason"}),

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// forbiddenRetryAfter is when a device with a read-only token may push again.
+	// forbiddenRetryAfter is when a device with a read-only token, or an outdated app, may push again.
 	forbiddenRetryAfter = 5 * time.Second
 	// maxLivePushCount is the most events of a returning device that count as live work.
 	// All at once, the backlogs of a storm would delay the live writers of every busy store.
@@ -62,17 +62,22 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 		c.refuseChain(wire.CodeForbidden, c.writeErr.Error(), forbiddenRetryAfter)
 		return nil
 	}
+	schema, code, reason := c.findSchema()
+	if reason != nil {
+		c.gateway.metrics.refusals.WithLabelValues(code).Inc()
+		c.refuseChain(code, reason.Error(), forbiddenRetryAfter)
+		return nil
+	}
 	if err := wire.ValidateMessage(c.clientID, message); err != nil {
 		return err
 	}
-	if c.writableTypes != nil {
-		wire.RefuseVersions(message, c.writableTypes.CheckType)
-	}
+	c.refuseVersions(message, schema)
 	if c.deferral != nil && c.deferral.chain != chain {
 		c.endDeferral()
 	}
 	if push := message.GetPush(); push != nil {
 		push.Order = c.order
+		c.feed.arrivals.addPush(time.Since(c.gateway.startTime), c.clientID, push)
 		c.handlePush(message, push)
 		return nil
 	}

@@ -11,7 +11,7 @@ import (
 func (c *connection) setWriteRights(grant *auth.Grant, storeID string) {
 	previousTypes := c.writableTypes
 	c.writeErr, c.writableTypes = grant.CheckWrite(storeID, c.clientID), grant.FindWritableTypes(storeID)
-	c.tenant = grant.FindTenant(storeID)
+	c.tenant, c.claims = grant.FindTenant(storeID), grant.Claims
 	if c.deferral != nil && c.writeErr != nil || (c.hasForwarded || c.deferral != nil) && !reflect.DeepEqual(previousTypes, c.writableTypes) {
 		c.refuseChain(wire.CodeRightsChanged, "the new token may write other event types", 0)
 	}

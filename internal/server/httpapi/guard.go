@@ -40,10 +40,15 @@ func GuardOrigin(policy *auth.OriginPolicy, next http.Handler) http.Handler {
 
 // RequireAdmin passes to next only the requests with the admin right on all stores, and ends them when their token expires.
 func RequireAdmin(authenticator *auth.Authenticator, next http.Handler) http.Handler {
+	return RequireGrant(authenticator, (*auth.Grant).CheckClusterAdmin, next)
+}
+
+// RequireGrant is RequireAdmin for the tokens that checkGrant accepts.
+func RequireGrant(authenticator *auth.Authenticator, checkGrant func(*auth.Grant) error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		grant, err := authenticator.AuthenticateRequest(request)
-		if err == nil {
-			err = grant.CheckClusterAdmin()
+		if logSubject(request, grant); err == nil {
+			err = checkGrant(grant)
 		}
 		if err != nil {
 			WriteError(response, err)

@@ -17,6 +17,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/schemas"
 )
 
 const (
@@ -47,6 +48,8 @@ type blockImport struct {
 	storeID      string
 	maxBlockSize int
 	isRestore    bool
+	// schema, if it is not nil, applies to the events that the store lacks.
+	schema *schemas.Schema
 	// reservation is nil if the caller has the whole input in reserved memory.
 	reservation *memory.Reservation
 	// head is the latest confirmed position that the import knows.
@@ -60,6 +63,9 @@ func (s *Server) serveImport(ctx context.Context, current *exchange) error {
 		return err
 	}
 	pipeline := &blockImport{Server: s, storeID: current.storeID, head: head, maxBlockSize: apiwire.MaxImportBlockSize, reservation: &current.requestMemory}
+	if pipeline.schema, err = s.config.Gateway.FindSchema(current.storeID); err != nil {
+		return err
+	}
 	if err := pipeline.importBlocks(ctx, bufio.NewReader(current.request.Body)); err != nil {
 		return err
 	}
@@ -87,10 +93,10 @@ func (i *blockImport) importBlocks(ctx context.Context, body *bufio.Reader) erro
 		if err := i.importValidators.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		next := &importedBlock{Block: block, validation: make(chan error, 1)}
+		next, headSeq := &importedBlock{Block: block, validation: make(chan error, 1)}, i.head.Seq
 		go func() {
 			defer i.importValidators.Release(1)
-			next.validation <- validateBlock(block)
+			next.validation <- validateBlock(block, i.schema, headSeq)
 		}()
 		i.validating = append(i.validating, next)
 		if err := i.drainWindows(ctx, importWindowCount); err != nil {
@@ -147,7 +153,7 @@ func (i *blockImport) drainWindows(ctx context.Context, maxCount int) error {
 	return nil
 }
 
-func validateBlock(block eventlog.Block) error {
+func validateBlock(block eventlog.Block, schema *schemas.Schema, headSeq uint64) error {
 	block, err := block.Decompress()
 	if err != nil {
 		return fmt.Errorf("%w: %w", err, eventlog.ErrInvalid)
@@ -156,6 +162,11 @@ func validateBlock(block eventlog.Block) error {
 	for ; reader.Next(); seq++ {
 		if err := reader.Record.Validate(); err != nil {
 			return fmt.Errorf("seq %d: %w", seq+1, err)
+		}
+		if schema != nil && seq >= headSeq {
+			if err := schema.CheckImportedEvent(&reader.Record.Event); err != nil {
+				return newViolationError(reader.Record.ID, err)
+			}
 		}
 	}
 	if reader.Err() != nil || seq != block.End.Seq {

@@ -54,6 +54,7 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 	if err != nil {
 		return err
 	}
+	arrivalTime := time.Now()
 	if err := current.grant.CheckWrite(current.storeID, push.ClientID); err != nil {
 		return err
 	}
@@ -99,11 +100,15 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 	if err := s.refuseForbiddenEvents(ctx, pending, push.Events, current.grant.FindWritableTypes(current.storeID)); err != nil {
 		return err
 	}
+	if err := s.checkSchema(ctx, pending, push.Events); err != nil {
+		return err
+	}
 	for len(pending.newIndexes) > 0 {
 		if err := s.appendNewEvents(ctx, pending); err != nil {
 			return err
 		}
 	}
+	s.config.Gateway.ObserveHTTPPush(time.Since(arrivalTime))
 	WriteJSON(current.response, apiwire.PushResponse{Results: pending.results})
 	return nil
 }

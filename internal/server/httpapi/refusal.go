@@ -37,17 +37,23 @@ func (s *Server) refuseForbiddenEvents(ctx context.Context, push *pendingPush, e
 			return fmt.Errorf("push to store %q: %w", push.storeID, err)
 		case result.Status == sequencer.AppendCommitted:
 			return newRefusalError(events[push.newIndexes[offsets[0]]].ID, request.Refusal)
-		case result.Status != sequencer.AppendDuplicate:
-			return s.describeRejection(ctx, push.storeID, 0, result)
 		}
-		for index, duplicate := range result.Duplicates {
-			result.Duplicates[index].Index = offsets[duplicate.Index]
-		}
-		if err := s.resolveDuplicates(ctx, push, result.Duplicates); err != nil {
+		if err := s.resolveRefusedDuplicates(ctx, push, result, offsets); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// resolveRefusedDuplicates takes the result of a request with the events at offsets in push.newIndexes.
+func (s *Server) resolveRefusedDuplicates(ctx context.Context, push *pendingPush, result sequencer.AppendResult, offsets []int) error {
+	if result.Status != sequencer.AppendDuplicate {
+		return s.describeRejection(ctx, push.storeID, 0, result)
+	}
+	for index, duplicate := range result.Duplicates {
+		result.Duplicates[index].Index = offsets[duplicate.Index]
+	}
+	return s.resolveDuplicates(ctx, push, result.Duplicates)
 }
 
 func newRefusalError(eventID, reason string) error {

@@ -17,6 +17,8 @@ import (
 const (
 	// maxAdminBodySize fits the largest schema with whitespace.
 	maxAdminBodySize = 2 << 20
+	// maxLoggedBodySize fits the store or node that a request concerns.
+	maxLoggedBodySize = 1 << 10
 	// closeDetectionDelay lets the HTTP server read the end of a connection that directly follows a request.
 	closeDetectionDelay = 100 * time.Millisecond
 )
@@ -40,6 +42,7 @@ func decodeAdminBody(request *http.Request, result any) error {
 		return fmt.Errorf("the request body exceeds %d bytes: %w", maxAdminBodySize, eventlog.ErrTooLarge)
 	}
 	if err == nil && len(bytes.TrimSpace(body)) > 0 {
+		httpapi.AddLogAttributes(request, "body", string(body[:min(len(body), maxLoggedBodySize)]))
 		err = json.Unmarshal(body, result, json.RejectUnknownMembers(true))
 	}
 	if err != nil {

@@ -16,12 +16,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/httpapi"
 	"github.com/wistera/lineal/internal/server/rawsocket"
+	"github.com/wistera/lineal/internal/server/schemas"
 	"github.com/wistera/lineal/internal/server/statuspage"
 )
 
@@ -60,6 +62,7 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	}
 	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, b.logger
 	config.Gateway.Registerer, config.Gateway.Memory = registry, account
+	config.Gateway.Schemas = schemas.NewRegistry(func() placement.Schemas { return b.placement.Load().Schemas() })
 	config.Gateway.ReadMarks = marks.readMarks
 	config.Gateway.GetPeerCount = func() int { return int(b.nodeCount.Load()) }
 	s := &clientServer{environment: b.environment, authenticator: authenticator, mux: http.NewServeMux()}
@@ -78,7 +81,7 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 
 	metricsHandler := promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
 	if !config.HasPublicMetrics {
-		metricsHandler = httpapi.RequireAdmin(authenticator, metricsHandler)
+		metricsHandler = httpapi.RequireGrant(authenticator, (*auth.Grant).CheckMetrics, metricsHandler)
 	}
 	mux := s.mux
 	mux.Handle(wire.Path, s.gateway)
@@ -101,8 +104,8 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 
 // addOperatorRoutes must be called before serve.
 func (s *clientServer) addOperatorRoutes(serveInit http.HandlerFunc, admin adminAPI) {
-	s.mux.Handle("POST "+InitPath, httpapi.RequireAdmin(s.authenticator, refuseParameters(serveInit)))
-	adminHandler := httpapi.RequireAdmin(s.authenticator, admin.newHandler(s.stores))
+	s.mux.Handle("POST "+InitPath, httpapi.LogAdminRequests(s.logger, httpapi.RequireAdmin(s.authenticator, refuseParameters(serveInit))))
+	adminHandler := httpapi.LogAdminRequests(s.logger, httpapi.RequireAdmin(s.authenticator, admin.newHandler(s.stores)))
 	s.mux.Handle(AdminPrefix, adminHandler)
 	s.mux.Handle(profilePrefix, adminHandler)
 	s.mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, request *http.Request) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,6 +58,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	defer cancel()
 	collected, _ := runOnLoop(ctx, c.loop, func(time.Time) []prometheus.Metric { return c.collectEngine() }) // /healthz reports a stalled loop.
+	c.collectCertificates(output)
 	counters, disk := &c.loop.transport.Counters, c.status.measureDisk()
 	for _, metric := range append(collected,
 		newCounter("peer_sent_bytes", "Bytes sent to other nodes.", counters.SentBytes.Load()),
@@ -72,6 +74,19 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		newGauge("memory_budget_bytes", "The configured memory budget.", c.config.MemoryBudget),
 	) {
 		output <- metric
+	}
+}
+
+var certificateExpiry = prometheus.NewDesc("lineal_certificate_expiry_timestamp_seconds", "Expiry of the certificate that this node shows to clients or to peers.", []string{"port"}, nil)
+
+func (c stateCollector) collectCertificates(output chan<- prometheus.Metric) {
+	for port, config := range map[string]*tls.Config{"clients": c.config.TLS, "peers": c.config.PeerTLS} {
+		if config == nil || config.GetCertificate == nil {
+			continue
+		}
+		if certificate, err := config.GetCertificate(nil); err == nil {
+			output <- prometheus.MustNewConstMetric(certificateExpiry, prometheus.GaugeValue, float64(certificate.Leaf.NotAfter.Unix()), port)
+		}
 	}
 }
 
@@ -109,6 +124,8 @@ func (c stateCollector) collectEngine() []prometheus.Metric {
 		newGauge("recovering_replicas", "Replicas on this node that may not vote yet.", replicas.Recovering),
 		newGauge("conflicting_replicas", "Replicas on this node that have stopped because their history differs from that of their peers.", replicas.Conflicting),
 		newGauge("degraded_partitions", "Led partitions with a replica that is missing, unreachable or recovering.", replicas.Degraded),
+		newGauge("rebuilds", "Replicas that this node is rebuilding as their leader.", replicas.rebuildCount),
+		newGauge("rebuild_unsent_bytes", "Events that those rebuilds are yet to send, before compression.", replicas.unsentSize),
 		newGauge("replication_lag_entries", "Largest number of Raft entries that a replica on this node holds but has not applied.", replicas.MaxLag),
 	}
 }

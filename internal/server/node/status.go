@@ -61,6 +61,8 @@ type ReplicaCounts struct {
 	Recovering int `json:"recovering"`
 	// returning counts the recovering replicas that are catching up with a leader, other than those of a move.
 	returning int
+	// rebuildCount counts the replicas that this node rebuilds as their leader, which lack unsentSize bytes of events.
+	rebuildCount, unsentSize uint64
 	// lacksContact: the node has neither a replica nor contact with the controller, so nothing shows that its peers can reach it.
 	lacksContact bool
 	// Degraded replicas lead a group that has a missing, unreachable or lagging member, or unreadable stores.
@@ -188,6 +190,10 @@ func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (cou
 		}
 		if counts != before {
 			troubled = append(troubled, group)
+		}
+		for _, rebuild := range group.Rebuilds {
+			counts.rebuildCount++
+			counts.unsentSize += rebuild.TotalBytes - min(rebuild.SentBytes, rebuild.TotalBytes)
 		}
 		counts.MaxLag = max(counts.MaxLag, group.LastIndex-min(group.AppliedIndex, group.LastIndex))
 	}

@@ -89,6 +89,9 @@ type session struct {
 
 // Feed is one node's copy of a store's live state, and the sessions that follow it.
 type Feed struct {
+	// OnConfirmed, if it is not nil, gets each newly confirmed event during its flush.
+	OnConfirmed func(now time.Time, key eventlog.EventKey)
+
 	queue   tentative.Queue
 	isStale bool
 	// hasUpdates covers the time since the latest full flush.
@@ -325,6 +328,9 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 func (f *Feed) apply(now time.Time, update *wire.Update) error {
 	start := f.queue.Head
 	confirmed, err := f.queue.Apply(update, make([]eventlog.Record, 0, typicalRecordCount))
+	for index := 0; index < len(confirmed) && f.OnConfirmed != nil; index++ {
+		f.OnConfirmed(now, confirmed[index].Key())
+	}
 	switch {
 	case err != nil:
 		return err
