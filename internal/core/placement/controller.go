@@ -286,7 +286,7 @@ func (c *controller) planChanges(now time.Duration) {
 			c.contactSilentNodes(now)
 		}
 	}
-	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 || changes.Quotas != nil || changes.Sets != nil ||
+	if changes := next.buildDelta(c.current.Version); len(changes.Nodes)+len(changes.Groups) > 0 || changes.Quotas != nil || changes.Sets != nil || changes.Schemas != nil ||
 		next.hasRestoreEnded != c.current.hasRestoreEnded || next.UpgradeID != c.current.UpgradeID {
 		c.proposed = next
 	}
