@@ -51,7 +51,7 @@ func (c *adminCommand) waitForMapVersion(ctx context.Context, version uint64) er
 		}
 		var nodeIDs []uint64
 		for _, member := range status.Nodes {
-			if member.State != placement.NodeRemoved && (member.Status == nil || member.Status.MapVersion < version) {
+			if member.State != placement.NodeRemoved && (member.Status == nil || member.MapVersion < version) {
 				nodeIDs = append(nodeIDs, member.NodeID)
 			}
 		}
