@@ -7,7 +7,8 @@
  * scope that a replay with this result saw, in that order (P6), and at most once (P3). The
  * absence of invalid end states shows that every event gets an outcome (P7).
  * An atomic group counts as one event with the union of its scopes.
- * chain.pml and lazy.pml have chains of several events. Timers are left to the simulator.
+ * chain.pml and lazy.pml have chains of several events. Timers are left to the simulator:
+ * an event may wait outside the queue for any time, which covers the delay limits, the window and the phases of a backlog.
  *
  * Each IGNORE_ macro removes one rule, and the check must then fail.
  */

@@ -22,15 +22,13 @@ type scheduler struct {
 	searchTime time.Time // of the last search for blocking chains
 	// keepAliveTime is that of the next round of sendKeepAlives.
 	keepAliveTime time.Time
-	// See recordBacklog.
-	backlogStartTime, backlogTime time.Time
-	maxBacklogWait                time.Duration
+	phase         backlogPhase
 }
 
 // admitWaitingChains proposes the waiting items that conflict with nothing, and
 // moves the others into the window as far as it has room.
 func (s *scheduler) admitWaitingChains(now time.Time) {
-	s.recordBacklog(now)
+	s.advanceBacklogPhase(now)
 	var admitted []*chain
 	wasQueueEmpty := len(s.queue.items) == 0
 	for index, c := range s.queue.waiting {
@@ -42,9 +40,9 @@ func (s *scheduler) admitWaitingChains(now time.Time) {
 		case c.queuedCount == len(c.items) || (c.queuedCount == 0 && !s.log.canPropose()):
 		case s.index.awaitLogCheck(c) || s.sendLogOffer(now, c) || s.rejectChain(c):
 		case c.isEvicted || (!c.isAppend && !c.isLagging && s.links.isOnProbation(now, c.link)) ||
-			(!c.isAppend && !s.isWithinDelayLimit(now, c) && !s.isUncontended(c, wasQueueEmpty)):
+			(!c.isAppend && !s.isWithinDelayLimit(now, c) && !s.isUncontended(now, c, wasQueueEmpty)):
 			s.deferChain(now, c)
-		case s.queue.hasWindowRoom():
+		case s.queue.hasWindowRoom() && s.phase.admitsChain(c):
 			s.enqueueEntry(now, c)
 			// With a long backlog it must not keep the first claim on the window.
 			admitted, s.queue.waiting[index], c.ticket = append(admitted, c), nil, s.queue.takeTicket()
@@ -86,18 +84,20 @@ func (s *scheduler) rejectChain(c *chain) bool {
 // enqueueEntry moves waiting items of c into the queue, as one entry, until
 // the window is full. It completes an append or an atomic group.
 func (s *scheduler) enqueueEntry(now time.Time, c *chain) {
-	if c.isDeferred = false; c.queuedCount == 0 {
+	if c.deferralTime = (time.Time{}); c.queuedCount == 0 {
 		c.entryTime, c.timeoutFactor = now, 0
 	}
 	c.timeoutFactor = max(c.timeoutFactor, s.getTimeoutFactor(now, c))
+	maxSize := s.getEntrySize(c)
 	var last *item
 	for c.queuedCount < len(c.items) {
-		hasRoom := c.queuedSize < s.queue.congestion.scaleSize(s.config.ChainWindowSize) && !s.queue.isFull()
+		hasRoom := c.queuedSize < maxSize && !s.queue.isFull()
 		if !hasRoom && (!c.isAppend || last == nil) && c.isGroupStart(c.queuedCount) {
 			break
 		}
 		last = s.queue.enqueueItem(c)
 		last.enqueueTime = now
+		s.phase.admittedSize += len(last.record.Bytes)
 	}
 	if last != nil {
 		last.endsEntry = true

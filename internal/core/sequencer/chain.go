@@ -99,8 +99,10 @@ type chain struct {
 	entryTime       time.Time // when it last went from no queued items to some
 	// isEvicted keeps the chain out of the queue until it answers.
 	isEvicted bool
-	// isDeferred marks a chain that is too slow to enter now. It gets probes.
-	isDeferred bool
+	// deferralTime is since when the chain has been too slow to enter, or zero. It gets probes meanwhile.
+	deferralTime time.Time
+	// slowEndIndex is 0, or the end of the items that the current slow phase serves; see backlog.go.
+	slowEndIndex uint64
 	// isContended caches a search of the queue until the next answer; see isUncontended.
 	isContended bool
 

@@ -19,7 +19,7 @@ const (
 type Config struct {
 	Policy Policy
 	// WindowEntryCount and WindowSize (bytes) bound the part of the queue that gets
-	// offers. Beyond it, the pushes of a device merge into one entry.
+	// offers. Beyond it, the pushes of a device merge into one entry. congestion.go scales the size.
 	WindowEntryCount, WindowSize int
 	// ChainWindowSize bounds one device's share of the window, in bytes.
 	ChainWindowSize int

@@ -27,6 +27,9 @@ const (
 	// while commits have an excess of minQueueDelay, and not at all beyond maxCommitDelay.
 	slowGrowth    = 0.25
 	minQueueDelay = 25 * time.Millisecond
+	// A constant delay between the nodes lengthens each round without loading anything. So the window
+	// may have WindowSize for each delayPerWindow of the fastest recent commit, up to maxWindowShare times.
+	delayPerWindow, maxWindowShare = 40 * time.Millisecond, 3
 )
 
 // congestionControl scales WindowSize, ChainWindowSize and StagingSize.
@@ -58,7 +61,14 @@ func (c *congestionControl) hasLongQueue() bool {
 	return c.isCongested && c.commitDelay > max(maxCommitDelay, c.baseline/2)
 }
 
-func (c *congestionControl) scaleSize(size int) int { return max(int(c.share*float64(size)), 1) }
+// scaleSize takes ChainWindowSize or StagingSize, which never grow.
+func (c *congestionControl) scaleSize(size int) int {
+	return max(int(min(c.share, 1)*float64(size)), 1)
+}
+
+func (q *rebaseQueue) getWindowSize() int {
+	return max(int(q.congestion.share*float64(q.config.WindowSize)), 1)
+}
 
 // recordProposal takes the size of a published event, in bytes.
 func (c *congestionControl) recordProposal(size, windowSize int) {
@@ -69,7 +79,8 @@ func (c *congestionControl) recordProposal(size, windowSize int) {
 	case c.isCongested && c.commitDelay >= max(minQueueDelay, c.baseline/4):
 		growth *= slowGrowth
 	}
-	c.share, c.hasProposed = min(c.share+growth, 1), true
+	maxShare := min(max(float64(c.baseline)/float64(delayPerWindow), 1), maxWindowShare)
+	c.share, c.hasProposed = min(c.share+growth, maxShare), true
 }
 
 func (c *congestionControl) recordLatency(now time.Time, latency time.Duration) {
@@ -84,7 +95,7 @@ func (c *congestionControl) recordLatency(now time.Time, latency time.Duration) 
 // controlCongestion reduces the window after a stall, and at most once per commit for a queue on the network.
 func (q *rebaseQueue) controlCongestion(now time.Time) {
 	c := &q.congestion
-	if c.hasProposed || c.progressTime.IsZero() || 2*q.size < c.scaleSize(q.config.WindowSize) {
+	if c.hasProposed || c.progressTime.IsZero() || 2*q.size < q.getWindowSize() {
 		c.progressTime, c.hasProposed = now, false
 	}
 	proposalTime := c.confirmedTime

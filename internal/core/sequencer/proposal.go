@@ -1,6 +1,10 @@
 package sequencer
 
-import "github.com/wistera/lineal/internal/base/planted"
+import (
+	"time"
+
+	"github.com/wistera/lineal/internal/base/planted"
+)
 
 // proposeUnblockedItems is the fast path: no queue, no offer, no second round trip.
 func (t *chainTable) proposeUnblockedItems(c *chain) {
@@ -93,7 +97,7 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 	t.removeUnproposed(first)
 	c.link.recordProgress()
 	if len(c.items) == 0 {
-		c.isEvicted, c.isDeferred = false, false
+		c.isEvicted, c.deferralTime = false, time.Time{}
 		if c.isAppend {
 			delete(t.byOrigin, c.origin)
 		}

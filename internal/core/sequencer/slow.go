@@ -28,12 +28,6 @@ const (
 	outlierThresholdFactor, outlierAverageFactor, outlierWaitFactor = 3, 1.3, 0.125
 	// toleratedMissCount is the number of consecutive timeouts that a poor link may have by chance.
 	toleratedMissCount = 2
-	// A store has a backlog while WindowSize is unproposed, and backlogQueuedShare of that is queued.
-	backlogQueuedShare = 0.7
-	// A backlog may be permanent, so a slow link waits for only backlogWait plus backlogWaitFactor times the others' wait.
-	backlogWait, backlogWaitFactor = 4 * time.Second, 1.5
-	// However long the others wait, slow links stay out for only backlogWait of each backlogPeriod.
-	backlogPeriod = 5 * time.Second
 )
 
 // estimateDelay returns the present time for c to answer an offer. An unanswered offer
@@ -83,38 +77,22 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 	return max(limit, threshold)
 }
 
-// recordBacklog keeps slow chains out for the next threshold. A store commits at most one
-// window per round, so with their round trips it would hardly exceed the rate of new events.
-func (s *scheduler) recordBacklog(now time.Time) {
-	windowSize := s.queue.congestion.scaleSize(s.config.WindowSize)
-	if s.chains.unproposedSize < windowSize || float64(s.queue.size) < backlogQueuedShare*float64(windowSize) {
-		return
-	}
-	if typical := s.queue.items[len(s.queue.items)/2]; typical.turn == nil {
-		if now.Sub(s.backlogTime) > backlogPeriod-backlogWait {
-			s.backlogStartTime = now
-		}
-		s.backlogTime, s.maxBacklogWait = now, backlogWait+scaleDuration(now.Sub(typical.pushTime), backlogWaitFactor)
-	}
-}
-
 // isWithinDelayLimit reports whether the store may wait for c now.
 func (s *scheduler) isWithinDelayLimit(now time.Time, c *chain) bool {
 	threshold := s.links.getSlowThreshold(now)
 	// While an answer is later than the last one was, the prediction is only a lower bound.
 	isStalled := c.getUnansweredTime(now) > max(c.link.sample, threshold)
-	limit := c.getDelayLimit(now, threshold, s.config)
-	isDraining := now.Sub(s.backlogTime) < threshold && now.Sub(s.backlogStartTime)%backlogPeriod < backlogWait
-	if isDraining && now.Sub(c.items[c.queuedCount].pushTime) < s.maxBacklogWait {
-		limit = min(limit, scaleDuration(threshold, minUnitFactor))
-	}
+	limit := s.phase.restrictDelayLimit(now, c, c.getDelayLimit(now, threshold, s.config), threshold)
 	return !isStalled && c.predictDelay(now, threshold, s.config.MaxTimeout) <= limit
 }
 
 // isUncontended reports whether c is unlikely to delay anybody, as no other chain has queued in its scope.
-func (s *scheduler) isUncontended(c *chain, wasQueueEmpty bool) bool {
+func (s *scheduler) isUncontended(now time.Time, c *chain, wasQueueEmpty bool) bool {
 	if c.link.hasRepeatedTimeouts() {
 		return false // The queue may be empty because it has just been evicted.
+	}
+	if c.items[c.queuedCount].scope.IsWholeStore() && (s.phase.isSlow() || s.phase.isFast(now, s.links.getSlowThreshold(now))) {
+		return false // The backlog is about to fill the queue again.
 	}
 	if !wasQueueEmpty && !c.isContended {
 		c.isContended = slices.ContainsFunc(c.items[c.queuedCount:], func(waiting *item) bool {
@@ -133,10 +111,14 @@ func (s *scheduler) getTimeoutFactor(now time.Time, c *chain) float64 {
 	return s.config.TimeoutFactor * float64(delay) / float64(threshold)
 }
 
+func (c *chain) isDeferred() bool { return !c.deferralTime.IsZero() }
+
 // deferChain keeps c outside the queue and its measurement fresh. Probes leave half of
 // MaxOfferCount for the offers that follow its admission.
 func (s *scheduler) deferChain(now time.Time, c *chain) {
-	c.isDeferred = true
+	if !c.isDeferred() {
+		c.deferralTime = now
+	}
 	if 2*len(c.offers) >= s.config.MaxOfferCount {
 		return
 	}

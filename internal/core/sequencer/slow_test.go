@@ -38,47 +38,6 @@ func TestFaultyDeviceGetsBoundedShare(t *testing.T) {
 	require.Less(t, blockedCount, stepCount/4)
 }
 
-func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
-	for _, test := range []struct{ backlogDuration, eventAge, slowEventAge, expectedWait time.Duration }{
-		{2 * time.Second, 0, 0, 2 * time.Second},
-		{time.Hour, 0, 0, backlogWait},
-		{time.Hour, 10 * time.Second, 10 * time.Second, backlogWait},
-		{time.Hour, 0, 3 * time.Second, backlogWait - 3*time.Second},
-	} {
-		s := newTestStore()
-		s.runLine(t, "configure window-size=1")
-		s.runLine(t, "add-fast-links")
-		for _, name := range []string{"first", "a", "b"} {
-			s.runLine(t, fmt.Sprintf("push client=%s events=(%[1]s)", name))
-		}
-		// A window of two events, one for each fast writer, is never empty.
-		s.sequencer.config.WindowSize, s.sequencer.config.ChainWindowSize = 2*s.sequencer.queue.size, 1
-		s.runLine(t, "push client=slow rtt=160 events=(slow)")
-		slow, start := s.sequencer.chains.byOrigin[s.getOrigin("slow")], s.now
-		for _, pushed := range s.sequencer.chains.unproposed {
-			pushed.pushTime = start.Add(-test.eventAge)
-		}
-		slow.items[0].pushTime = start.Add(-test.slowEventAge)
-		for step := 1; slow.queuedCount == 0 && s.now.Sub(start) < time.Minute; step++ {
-			s.runLine(t, "sleep ms=20")
-			name := []string{"b", "a"}[step%2]
-			fast := s.sequencer.chains.byOrigin[s.getOrigin(name)]
-			for len(fast.items) < 4 && s.now.Sub(start) < test.backlogDuration {
-				s.runLine(t, fmt.Sprintf("push client=%s events=(e%d) index=%[2]d", name, fast.getNextIndex()))
-				fast.items[len(fast.items)-1].pushTime = s.now.Add(-test.eventAge)
-			}
-			if len(fast.offers) > 0 {
-				s.runLine(t, fmt.Sprintf("replay client=%s", name))
-			}
-			if step%8 == 0 {
-				s.runLine(t, "replay client=slow")
-			}
-		}
-		expected := start.Add(test.expectedWait)
-		require.WithinRange(t, s.now, expected, expected.Add(500*time.Millisecond), "%+v", test)
-	}
-}
-
 func TestRepeatedlyEvictedLinkKeepsTimeToAnswerAfterCommonDelay(t *testing.T) {
 	s := newTestStore()
 	s.runLine(t, "push client=a events=(a1)")

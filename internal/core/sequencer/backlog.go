@@ -1,0 +1,132 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+)
+
+// A store commits at most one window per round. With the round trips of slow links it would hardly
+// exceed the rate of new events, and at its full rate those links fall behind the log and cannot
+// answer at all. So a backlog alternates between two phases. The fast phase admits only fast links.
+// The slow phase admits the chains that the fast one has deferred, and only those if their links must catch up.
+// journal/queue-overload.md has the measurements.
+const (
+	// A store has a backlog while WindowSize is unproposed, and backlogQueuedShare of that is queued.
+	backlogQueuedShare = 0.7
+	// maxBacklogGap is the time without a backlog after which the fast phase starts again.
+	maxBacklogGap = time.Second
+	// A fast phase has windowsPerPhase windows, which the waiting chains share equally, and lasts at most maxFastPhase.
+	// It continues until a chain that answers has been deferred for minDeferral.
+	windowsPerPhase            = 7
+	maxFastPhase, maxSlowPhase = 5 * time.Second, 4 * time.Second
+	minDeferral                = 1500 * time.Millisecond
+	// A slow phase is exclusive if minLateShare of the deferred chains are late, and the backlog is too long to end by itself sooner.
+	minLateShare, minExclusiveWindowCount = 0.4, 3
+	// maxDeferral is the time after which a chain that no slow phase has served may enter in a fast one.
+	maxDeferral = 12 * time.Second
+)
+
+// backlogPhase is the current phase of a store's backlog.
+type backlogPhase struct {
+	// backlogTime is when the store last had a backlog.
+	backlogTime, startTime time.Time
+	admittedSize           int
+	// slowChains is nil except in a slow phase.
+	slowChains []*chain
+	// isExclusive keeps the other chains out of a slow phase.
+	isExclusive bool
+}
+
+func (p *backlogPhase) isSlow() bool { return p.slowChains != nil }
+
+// isFast reports whether the store has had a backlog within threshold, outside a slow phase.
+func (p *backlogPhase) isFast(now time.Time, threshold time.Duration) bool {
+	return !p.isSlow() && now.Sub(p.backlogTime) < threshold
+}
+
+// advanceBacklogPhase precedes the admissions of a Flush.
+func (s *scheduler) advanceBacklogPhase(now time.Time) {
+	p := &s.phase
+	if p.isSlow() {
+		isAwaited := func(c *chain) bool { return c.belongsToSlowPhase() && c.isAnswering(now) }
+		if now.Sub(p.startTime) >= maxSlowPhase || !slices.ContainsFunc(p.slowChains, isAwaited) {
+			for _, c := range p.slowChains {
+				c.slowEndIndex = 0
+			}
+			*p = backlogPhase{backlogTime: now, startTime: now}
+		}
+	} else if s.hasBacklog() {
+		if now.Sub(p.backlogTime) > maxBacklogGap {
+			*p = backlogPhase{startTime: now}
+		}
+		p.backlogTime = now
+		isOverdue := func(c *chain) bool {
+			return c.isDeferred() && now.Sub(c.deferralTime) >= minDeferral && c.isAnswering(now)
+		}
+		if (now.Sub(p.startTime) >= maxFastPhase || p.admittedSize >= windowsPerPhase*s.config.WindowSize) && slices.ContainsFunc(s.queue.waiting, isOverdue) {
+			s.beginSlowPhase(now)
+		}
+	}
+	if p.isSlow() {
+		s.output.setDeadline(p.startTime.Add(maxSlowPhase))
+	}
+}
+
+func (s *scheduler) hasBacklog() bool {
+	windowSize := s.queue.getWindowSize()
+	return s.chains.unproposedSize >= windowSize && float64(s.queue.size) >= backlogQueuedShare*float64(windowSize)
+}
+
+func (s *scheduler) beginSlowPhase(now time.Time) {
+	p, lateCount := &s.phase, 0
+	for _, c := range s.queue.waiting {
+		if c.isDeferred() {
+			c.slowEndIndex, p.slowChains = c.getNextIndex(), append(p.slowChains, c)
+			if c.isLate(now, s.links.getSlowThreshold(now)) {
+				lateCount++
+			}
+		}
+	}
+	// If delay has caused the backlog, the links have room, and a pause would only cost throughput.
+	hasLateLinks := float64(lateCount) >= minLateShare*float64(len(p.slowChains))
+	p.startTime, p.isExclusive = now, hasLateLinks && s.chains.unproposedSize >= minExclusiveWindowCount*s.queue.getWindowSize()
+}
+
+// isLate reports whether the delay of c suggests that its link is behind the log.
+func (c *chain) isLate(now time.Time, threshold time.Duration) bool {
+	return c.estimateDelay(now) > outlierThresholdFactor*threshold
+}
+
+// belongsToSlowPhase reports whether c still has an item that was deferred when the current slow phase began.
+func (c *chain) belongsToSlowPhase() bool { return len(c.items) > 0 && c.firstIndex < c.slowEndIndex }
+
+// isAnswering reports whether c answers its offers, however late. No phase waits for a silent or faulty device.
+func (c *chain) isAnswering(now time.Time) bool {
+	return !c.isLagging && !c.isClosed && !c.link.hasRepeatedTimeouts() && c.getUnansweredTime(now) < c.link.sample+sampleLifetime
+}
+
+// admitsChain reports whether the phase lets c use the window. An append needs no device's link.
+func (p *backlogPhase) admitsChain(c *chain) bool {
+	return !p.isExclusive || c.belongsToSlowPhase() || c.isAppend
+}
+
+// restrictDelayLimit takes the result of getDelayLimit.
+func (p *backlogPhase) restrictDelayLimit(now time.Time, c *chain, limit, threshold time.Duration) time.Duration {
+	switch {
+	case p.isExclusive && c.isLate(now, threshold) && now.Sub(p.startTime) < min(2*c.estimateDelay(now), maxSlowPhase/2):
+		// The link is still behind the log, and would lengthen the round of all that have caught up.
+		return 0
+	case p.isFast(now, threshold) && !(c.isDeferred() && now.Sub(c.deferralTime) >= maxDeferral):
+		return min(limit, scaleDuration(threshold, minUnitFactor))
+	}
+	return limit
+}
+
+// getEntrySize returns the queued bytes up to which c may enter. With more, an event would wait for a long turn of every backlog.
+func (s *scheduler) getEntrySize(c *chain) int {
+	size := s.config.ChainWindowSize
+	if len(s.queue.waiting) > windowsPerPhase && !c.belongsToSlowPhase() {
+		size = min(size, windowsPerPhase*s.config.WindowSize/len(s.queue.waiting))
+	}
+	return s.queue.congestion.scaleSize(size)
+}

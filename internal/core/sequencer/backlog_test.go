@@ -1,0 +1,132 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const backlogStep = 20 * time.Millisecond
+
+// backlogTest has a window of two events, which two fast writers keep full, and one waiting event of a slow link.
+type backlogTest struct {
+	*testStore
+	t         *testing.T
+	slow      *chain
+	startTime time.Time
+	stepCount int
+	// fastCommitTime is when the last event of a fast writer committed, and longestPause the longest time between two.
+	fastCommitTime time.Time
+	longestPause   time.Duration
+}
+
+func newBacklogTest(t *testing.T, eventAge time.Duration) *backlogTest {
+	s := newTestStore()
+	s.runLine(t, "configure window-size=1")
+	s.runLine(t, "add-fast-links")
+	for _, name := range []string{"first", "a", "b"} {
+		s.runLine(t, fmt.Sprintf("push client=%s events=(%[1]s)", name))
+	}
+	s.sequencer.config.WindowSize, s.sequencer.config.ChainWindowSize = 2*s.sequencer.queue.size, 1
+	s.runLine(t, "push client=slow rtt=160 events=(slow)")
+	for _, pushed := range s.sequencer.chains.unproposed {
+		pushed.pushTime = s.now.Add(-eventAge)
+	}
+	return &backlogTest{testStore: s, t: t, slow: s.sequencer.chains.byOrigin[s.getOrigin("slow")], startTime: s.now, fastCommitTime: s.now}
+}
+
+func (b *backlogTest) getElapsedTime() time.Duration { return b.now.Sub(b.startTime) }
+
+// advanceStep lets one fast writer push, if hasLoad, and answer. The slow link answers an offer after slowDelay.
+func (b *backlogTest) advanceStep(hasLoad bool, slowDelay time.Duration) {
+	b.stepCount++
+	b.runLine(b.t, fmt.Sprint("sleep ms=", backlogStep.Milliseconds()))
+	name := []string{"b", "a"}[b.stepCount%2]
+	fast := b.sequencer.chains.byOrigin[b.getOrigin(name)]
+	for len(fast.items) < 4 && hasLoad {
+		b.runLine(b.t, fmt.Sprintf("push client=%s events=(e%d) index=%[2]d", name, fast.getNextIndex()))
+	}
+	if firstIndex := fast.firstIndex; len(fast.offers) > 0 {
+		if b.runLine(b.t, "replay client="+name); fast.firstIndex > firstIndex {
+			b.longestPause, b.fastCommitTime = max(b.longestPause, b.now.Sub(b.fastCommitTime)), b.now
+		}
+	}
+	if len(b.slow.offers) > 0 && b.slow.getUnansweredTime(b.now) >= slowDelay {
+		b.runLine(b.t, "replay client=slow")
+	}
+}
+
+func TestSlowLinkWaitsForBacklogWithinBound(t *testing.T) {
+	for _, test := range []struct{ backlogDuration, eventAge, expectedWait time.Duration }{
+		{time.Second, 0, time.Second},
+		{time.Hour, 0, minDeferral},
+		{time.Hour, 10 * time.Second, minDeferral},
+	} {
+		b := newBacklogTest(t, test.eventAge)
+		// An old event would enter before the first backlog is recorded.
+		for ; b.slow.queuedCount == 0 && b.getElapsedTime() < time.Minute; b.advanceStep(b.getElapsedTime() < test.backlogDuration, 160*time.Millisecond) {
+			b.slow.items[0].pushTime = b.startTime.Add(-min(test.eventAge, time.Duration(b.stepCount)*time.Second))
+		}
+		expected := b.startTime.Add(test.expectedWait)
+		require.WithinRange(t, b.now, expected, expected.Add(500*time.Millisecond), "%+v", test)
+	}
+}
+
+func TestLinkThatLagsAtTheFullRateCommitsInTheSlowPhase(t *testing.T) {
+	b := newBacklogTest(t, 0)
+	// Each fast commit takes the link 1.5 steps.
+	for lag := time.Duration(0); len(b.slow.items) > 0; {
+		b.advanceStep(true, 160*time.Millisecond+lag)
+		if lag = max(lag-backlogStep, 0); b.fastCommitTime.Equal(b.now) {
+			lag += backlogStep * 3 / 2
+		}
+		require.Less(t, b.getElapsedTime(), maxFastPhase+maxSlowPhase)
+	}
+	require.Zero(t, b.config.Counters.EvictionCount)
+	for range 4 {
+		b.advanceStep(true, 0)
+	}
+	require.Equal(t, b.now, b.fastCommitTime, "the phase must end with the commit")
+	require.Greater(t, b.longestPause, 160*time.Millisecond)
+}
+
+func TestSilentDeviceCausesNoSlowPhase(t *testing.T) {
+	b := newBacklogTest(t, 0)
+	for b.getElapsedTime() < 2*maxDeferral {
+		b.advanceStep(true, time.Hour)
+	}
+	require.LessOrEqual(t, b.longestPause, 2*backlogStep)
+}
+
+func TestDistantLinkCommitsAndPausesTheBacklogWithinBound(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Second, 3 * time.Second, 6 * time.Second} {
+		b := newBacklogTest(t, 0)
+		for len(b.slow.items) > 0 || b.fastCommitTime.Before(b.now) {
+			b.advanceStep(true, roundTrip)
+			require.Less(t, b.getElapsedTime(), maxDeferral+(maxWaitFactor+2)*roundTrip, "round trip %v", roundTrip)
+		}
+		require.LessOrEqual(t, b.longestPause, maxSlowPhase+roundTrip, "round trip %v", roundTrip)
+	}
+}
+
+func TestLiveEventWaitsForFewWindowsBehindManyBacklogs(t *testing.T) {
+	const deviceCount, windowEventCount = 140, 40
+	s := newTestStore()
+	s.config.WindowSize = windowEventCount * len(parseEvent("d100", "e.100"))
+	s.startTerm(1)
+	s.runLine(t, "append client=first events=(e)")
+	events := "e.100"
+	for counter := 101; counter < 100+windowEventCount; counter++ {
+		events += fmt.Sprint(",e.", counter)
+	}
+	for index := range deviceCount {
+		s.runLine(t, fmt.Sprintf("push client=d%d events=(%s)", 100+index, events))
+	}
+	s.runLine(t, "push client=live events=(e)")
+	for live := s.sequencer.chains.byOrigin[s.getOrigin("live")]; live.queuedCount == 0 && len(live.items) > 0; {
+		require.Less(t, s.head.Seq, uint64((windowsPerPhase+5)*windowEventCount))
+		s.runRound(t, time.Millisecond)
+	}
+}
