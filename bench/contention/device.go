@@ -49,6 +49,7 @@ type device struct {
 	// returnTime is the end of its offline period, until it has caught up at liveTime.
 	returnTime, liveTime  time.Duration
 	hasWaited, hasOutcome bool
+	outcomeTime           time.Duration // of its latest outcome
 	// origin.NodeID modulo the device count is index, and origin.ID counts its connections.
 	origin       sequencer.Origin
 	isSubscribed bool
@@ -217,9 +218,7 @@ func (d *device) flush() {
 		return
 	}
 	for len(d.pending) > 0 && (d.pending[0].isDropped || (d.pending[0].seq != 0 && d.pending[0].seq <= d.snapshot.headSeq)) {
-		if d.pending[0].isMeasured {
-			m.latencies.outcome.Add(toMilliseconds(m.now - d.pending[0].commitTime))
-		}
+		d.recordOutcome(d.pending[0])
 		d.resolvedSize += len(d.pending[0].version)
 		d.pending, d.sentCount = d.pending[1:], max(d.sentCount-1, 0)
 		d.hasOutcome = d.hasOutcome || (m.now >= m.store.Workload.Warmup && m.now < m.store.Workload.Duration)

@@ -20,6 +20,9 @@ import (
 	"github.com/wistera/lineal/internal/harness/workload"
 )
 
+// burstStart is also where the rates of outcomes begin.
+const burstStart = 10 * time.Second
+
 type options struct {
 	Workload         string            `arg:"" help:"Workload file. Readers and faults are ignored."`
 	Group            int               `help:"Index of the group."`
@@ -28,6 +31,7 @@ type options struct {
 	Seeds            []int64           `name:"seed" default:"0" help:"Comma-separated seeds, which run concurrently; 0 is the workload's seed."`
 	JobCount         int               `help:"Replaces the number of jobs; fewer jobs give more conflicts."`
 	Duration         time.Duration     `help:"Replaces the workload's duration."`
+	BurstFactor      float64           `default:"1" help:"Factor for the rate from 10 s until the end of the load."`
 	EventCost        time.Duration     `help:"CPU time of a device for each event that it receives or replays."`
 	Pause            time.Duration     `help:"Time for which all devices stop, every 10 s."`
 	FlushInterval    time.Duration     `default:"20ms" help:"Interval of the fan-out."`
@@ -49,14 +53,14 @@ func main() {
 	}
 	command.FatalIfErrorf(group.Wait())
 
-	fmt.Printf("%-22s %9s %9s\n", "figure", "median", "maximum")
+	fmt.Printf("%-24s %9s %9s\n", "figure", "median", "maximum")
 	for index, first := range runs[0] {
 		var values []float64
 		for _, figures := range runs {
 			values = append(values, figures[index].value)
 		}
 		slices.Sort(values)
-		fmt.Printf("%-22s %9.1f %9.1f\n", first.name, values[len(values)/2], slices.Max(values))
+		fmt.Printf("%-24s %9.2f %9.2f\n", first.name, values[len(values)/2], slices.Max(values))
 	}
 }
 
@@ -85,6 +89,9 @@ func loadModel(options options, seed int64) (*model, error) {
 	group := w.Groups[options.Group]
 	if len(group.OfflineRules) == 0 {
 		group.PreloadEvents = workload.NewConstant(0)
+	}
+	if options.BurstFactor > 1 {
+		group.Bursts = []workload.Burst{{Start: burstStart, End: cmp.Or(options.Duration, w.Duration), Factor: options.BurstFactor}}
 	}
 	w.Seed, w.Duration, group.JobCount = cmp.Or(seed, w.Seed), cmp.Or(options.Duration, w.Duration), cmp.Or(options.JobCount, group.JobCount)
 	return newModel(app.NewStore(workload.NewGenerator(w).NewStore(options.Group, 0), "store", options.ConflictScope), config, options), nil

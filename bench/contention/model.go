@@ -87,6 +87,7 @@ func newModel(store *app.Store, config sequencer.Config, options options) *model
 		actor:    new(history.Recorder).OpenStore(store.ID, history.Preload{}).AddDevice("all", "all", 0),
 		snapshot: &snapshot{term: 1}, config: config, term: 1, hasLeader: true,
 	}
+	m.latencies.outcomeCounts = make([]int, max(store.Workload.Duration, burstStart+report.WindowDuration)/report.WindowDuration)
 	m.app = store.NewDevice(store.PreloadCount, m.actor)
 	m.sequencer = sequencer.New(config, 1, head)
 	for index := range store.Group.DeviceCount {

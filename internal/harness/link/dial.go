@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// dialRatePerCore, in dials per second, takes about a tenth of the core.
-	dialRatePerCore, dialBurstPerCore = 100, 500
+	// dialRatePerCore, in dials per second, takes about a fifth of the core with TLS.
+	dialRatePerCore, dialBurstPerCore = 200, 500
 	// shortageCost is the number of dials whose time the kernel takes to find no free port.
 	shortageCost               = 20
 	minDialDelay, maxDialDelay = 50 * time.Millisecond, 2 * time.Second

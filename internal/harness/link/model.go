@@ -83,13 +83,21 @@ func (m *Model) GetRoundTrip(at time.Duration) time.Duration {
 // IsDown reports whether the link is offline or in an outage.
 func (m *Model) IsDown(at time.Duration) bool { return m.downtime.findNext(at).Start <= at }
 
-// GetLongestUptime returns the longest part of a period in which the link was not down.
-func (m *Model) GetLongestUptime(start, end time.Duration) (uptime time.Duration) {
+// HasBeenDown reports whether an outage or an offline period has begun by the given time.
+func (m *Model) HasBeenDown(at time.Duration) bool {
+	return len(m.downtime) > 0 && m.downtime[0].Start <= at
+}
+
+// GetWorkingTime returns how much of a period the link was neither down nor stalled.
+func (m *Model) GetWorkingTime(start, end time.Duration) (workingTime time.Duration) {
 	for start < end {
-		down := m.downtime.findNext(start)
-		uptime, start = max(uptime, min(down.Start, end)-start), down.End
+		next := m.downtime.findNext(start)
+		if stall := m.stalls.findNext(start); stall.Start < next.Start {
+			next = stall
+		}
+		workingTime, start = workingTime+max(min(next.Start, end)-start, 0), next.End
 	}
-	return uptime
+	return workingTime
 }
 
 // GetFloor returns the arrival time of an empty message that is ready at the given

@@ -104,8 +104,10 @@ type Group struct {
 
 	StarvedWriterCount int     `json:"starved_writer_count"`
 	LongestAckGapMs    float64 `json:"longest_ack_gap_ms"`
-	// LongestOutcomeGapMs is the longest time in which a device had a link, pending events and no outcome. A download after an offline period is exempt.
+	// LongestOutcomeGapMs is the longest time in which a device had a working link, pending events and no outcome. A download after an offline period is exempt.
 	LongestOutcomeGapMs float64 `json:"longest_outcome_gap_ms"`
+	// ConnectedOutcomeGapMs covers only the devices that have had no outage, and so no backlog to download.
+	ConnectedOutcomeGapMs float64 `json:"connected_outcome_gap_ms"`
 	// AckGaps lists the longest gaps of the group's store 0, by start.
 	AckGaps []AckGap `json:"ack_gaps,omitempty"`
 	Counts
@@ -172,6 +174,7 @@ func (g *Group) Merge(other *Group) {
 	g.StarvedWriterCount += other.StarvedWriterCount
 	g.LongestAckGapMs = max(g.LongestAckGapMs, other.LongestAckGapMs)
 	g.LongestOutcomeGapMs = max(g.LongestOutcomeGapMs, other.LongestOutcomeGapMs)
+	g.ConnectedOutcomeGapMs = max(g.ConnectedOutcomeGapMs, other.ConnectedOutcomeGapMs)
 	g.AckGaps = append(g.AckGaps, other.AckGaps...)
 	g.Counts.Merge(other.Counts)
 	g.LinkBytes += other.LinkBytes

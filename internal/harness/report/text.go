@@ -114,8 +114,8 @@ func formatNetworks(reportNetworks []string) string {
 func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks []string) {
 	fmt.Fprintf(text, "\nGroup %s: %.0f events/s scheduled, %.0f confirmed, %.0f resolved; %d dropped, %d rewritten\n",
 		name, g.ScheduledPerS, g.ConfirmedPerS, g.ResolvedPerS, g.DroppedCount, g.RewrittenCount)
-	fmt.Fprintf(text, "  %d starved writers, longest acknowledgement gap %.0f ms, longest outcome gap %.0f ms, %.0f B per delivery\n",
-		g.StarvedWriterCount, g.LongestAckGapMs, g.LongestOutcomeGapMs, g.BytesPerDelivery)
+	fmt.Fprintf(text, "  %d starved writers, longest acknowledgement gap %.0f ms, longest outcome gap %.0f ms (%.0f without an outage), %.0f B per delivery\n",
+		g.StarvedWriterCount, g.LongestAckGapMs, g.LongestOutcomeGapMs, g.ConnectedOutcomeGapMs, g.BytesPerDelivery)
 	if g.SnapshotCount > 0 {
 		fmt.Fprintf(text, "  devices installed %d snapshots\n", g.SnapshotCount)
 	}

@@ -46,7 +46,7 @@ type device struct {
 	// firstWaitTime is when the first event of the measured interval could reach the cluster.
 	firstWaitTime time.Duration
 	// outcomeTime is that of the latest outcome.
-	outcomeTime, longestOutcomeGap time.Duration
+	outcomeTime, longestOutcomeGap, connectedOutcomeGap time.Duration
 	// hasOutcome describes the measured interval.
 	hasOutcome bool
 	isLagging  bool
@@ -252,7 +252,10 @@ func (d *device) endOutcomeGap(now time.Duration) {
 		}
 	}
 	if d.outcomeTime = now; start < now-d.longestOutcomeGap {
-		d.longestOutcomeGap = max(d.longestOutcomeGap, d.model.GetLongestUptime(start, now))
+		d.longestOutcomeGap = max(d.longestOutcomeGap, d.model.GetWorkingTime(start, now))
+		if !d.model.HasBeenDown(now) {
+			d.connectedOutcomeGap = d.longestOutcomeGap
+		}
 	}
 }
 

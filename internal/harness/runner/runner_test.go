@@ -244,4 +244,5 @@ func TestOutcomeGapExcludesTimeWithoutEventsOrLink(t *testing.T) {
 	d.catchUps[0].downloadEndTime = 19 * time.Second
 	d.endOutcomeGap(23 * time.Second)
 	require.Equal(t, 4*time.Second, d.longestOutcomeGap, "it counts from the end of the download")
+	require.Equal(t, 3*time.Second, d.connectedOutcomeGap)
 }

@@ -3,6 +3,7 @@ package runner
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sort"
@@ -153,8 +154,8 @@ func (c *Config) listStores(w *workload.Workload) (stores []costedStore) {
 
 // processPlan holds the stores of one process.
 type processPlan struct {
-	stores                         []costedStore
-	isSingleThreaded, isBackground bool
+	stores                      []costedStore
+	hasFewThreads, isBackground bool
 }
 
 // divideAmongProcesses takes one generator's stores, by descending load. It returns at least one plan.
@@ -180,8 +181,8 @@ func (c *Config) divideAmongProcesses(stores []costedStore, maxConnectionCount f
 			continue
 		}
 		// A device of a small store is in no core's cache, and a single thread spares it the moves between cores.
-		isSingleThreaded, partCount, getWeight := minLoad == 0 && c.GeneratorIndex != nil, 1, countConnections
-		if isSingleThreaded {
+		hasFewThreads, partCount, getWeight := minLoad == 0 && c.GeneratorIndex != nil, 1, countConnections
+		if hasFewThreads {
 			partCount, getWeight = int(c.scaleLoad(sumWeights(class, getLoad))/c.interpolate(singleThreadLoad, leanSingleThreadLoad))+1, getLoad
 		}
 		parts := divideStores(class, partCount, getWeight)
@@ -189,7 +190,7 @@ func (c *Config) divideAmongProcesses(stores []costedStore, maxConnectionCount f
 			parts = divideStores(class, len(parts)+1, getWeight)
 		}
 		for _, part := range parts {
-			plans = append(plans, processPlan{part, isSingleThreaded, minLoad == mediumStoreLoad && c.GeneratorIndex != nil && len(part[0].Group.OfflineRules) > 0})
+			plans = append(plans, processPlan{part, hasFewThreads, minLoad == mediumStoreLoad && c.GeneratorIndex != nil && len(part[0].Group.OfflineRules) > 0})
 		}
 	}
 	return plans
@@ -221,8 +222,9 @@ func (c *Config) listAssignments(w *workload.Workload, placement *Placement, des
 				Groups: c.listGroups(w), Index: index, Count: c.GeneratorCount, ProcessIndex: processIndex, StoreCount: len(plan.stores),
 				EstimatedCores: c.scaleLoad(sumWeights(plan.stores, getLoad)) / 1e6, CoreCount: runtime.GOMAXPROCS(0),
 			}, HeapSize: sumWeights(plan.stores, c.estimateHeapSize), IsBackground: plan.isBackground}
-			if plan.isSingleThreaded {
-				added.Share.CoreCount = 1
+			if plan.hasFewThreads {
+				// A second thread takes the handshakes of a failover, which would stop the loop of so many lean devices.
+				added.Share.CoreCount = min(int(math.Round(c.interpolate(1, 2))), added.Share.CoreCount)
 			}
 			added.LoopCount = c.countLoops(sumWeights(plan.stores, getLoad), added.Share.CoreCount)
 			for _, store := range plan.stores {

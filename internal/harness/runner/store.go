@@ -216,6 +216,7 @@ func (s *storeRun) addTraffic(group *report.Group, sign int64) {
 func (s *storeRun) addResults(group *report.Group) {
 	for _, d := range s.devices {
 		group.LongestOutcomeGapMs = max(group.LongestOutcomeGapMs, toMilliseconds(d.longestOutcomeGap))
+		group.ConnectedOutcomeGapMs = max(group.ConnectedOutcomeGapMs, toMilliseconds(d.connectedOutcomeGap))
 		if group.SnapshotCount += d.snapshotCount; d.isStarved() {
 			group.StarvedWriterCount++
 			slog.Warn("writer had no outcome in the measured interval", "device", d.String(), "network", d.Network.Name, "outages", d.model.Outages)
