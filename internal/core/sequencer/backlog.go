@@ -116,7 +116,7 @@ func (p *backlogPhase) restrictDelayLimit(now time.Time, c *chain, limit, thresh
 	case p.isExclusive && c.isLate(now, threshold) && now.Sub(p.startTime) < min(2*c.estimateDelay(now), maxSlowPhase/2):
 		// The link is still behind the log, and would lengthen the round of all that have caught up.
 		return 0
-	case p.isFast(now, threshold) && !(c.isDeferred() && now.Sub(c.deferralTime) >= maxDeferral):
+	case p.isFast(now, threshold) && (!c.isDeferred() || now.Sub(c.deferralTime) < maxDeferral):
 		return min(limit, scaleDuration(threshold, minUnitFactor))
 	}
 	return limit
