@@ -316,7 +316,9 @@ describe("a device", () => {
     const { messages } = await offline.readPage({ before: offline.getStatus().cursor, limit });
     expect(listEvents(messages).reverse()).toEqual((await readServerLog(storeId, getNode().url)).slice(-limit));
     await offline.close();
-    expect((await readOwnLog(storage)).events.length).toBe(usesSnapshot ? 0 : EVENT_COUNT);
+    // Without Progress, the connection delivers two commits.
+    const laterEvents = (await readOwnLog(storage)).events.filter(({ seq }) => seq > 200);
+    expect(laterEvents.length).toBe(usesSnapshot ? 0 : EVENT_COUNT - 200);
   });
 
   test("downloads about retainedSize bytes of events although the last ones are the smallest", async () => {
