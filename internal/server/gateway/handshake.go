@@ -120,7 +120,7 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	}
 	var proof eventlog.SignedCursor
 	_ = proof.UnmarshalBinary(hello.GetSignedHead()) // A missing or malformed one proves nothing.
-	if err := g.log.CheckProof(ctx, g.backend, storeID, proof, g.log.Verify(ctx, storeID, cursor, head)); err != nil {
+	if err := g.log.CheckProof(ctx, g.backend, storeID, proof, g.log.VerifyOnly(ctx, storeID, cursor, head)); err != nil {
 		return err
 	}
 	failedSeq := hello.GetReport().GetFailedSeq()

@@ -63,7 +63,7 @@ func (f *feed) fetchStream(ctx context.Context, target blockstream.Range) *block
 		f.mutex.Lock()
 		head := f.state.Head()
 		f.mutex.Unlock()
-		err = g.log.Verify(ctx, f.storeID, end, head)
+		err = g.log.VerifyOnly(ctx, f.storeID, end, head)
 	}
 	if err != nil {
 		return nil

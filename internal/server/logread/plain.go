@@ -1,6 +1,8 @@
 package logread
 
 import (
+	"sync"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -38,4 +40,26 @@ func (r *Reader) Decompress(storeID string, block eventlog.Block) (eventlog.Bloc
 		r.plainBlocks.Add(key, plain)
 	}
 	return plain, err
+}
+
+// cursorFinder returns the cursor of seq, which lies in block.
+type cursorFinder func(storeID string, block eventlog.Block, seq uint64) (eventlog.Cursor, error)
+
+func (r *Reader) findCursorInCache(storeID string, block eventlog.Block, seq uint64) (_ eventlog.Cursor, err error) {
+	if block, err = r.Decompress(storeID, block); err == nil {
+		block, err = block.SliceAfter(seq)
+	}
+	return block.Start, err
+}
+
+var plainBuffers = sync.Pool{New: func() any { return new([maxCachedPlainSize]byte) }}
+
+// findCursorInBuffer allocates nothing. A block for each device of a storm would start a garbage collection.
+func findCursorInBuffer(_ string, block eventlog.Block, seq uint64) (_ eventlog.Cursor, err error) {
+	buffer := plainBuffers.Get().(*[maxCachedPlainSize]byte)
+	defer plainBuffers.Put(buffer)
+	if block, err = block.DecompressInto(buffer[:]); err == nil {
+		block, err = block.SliceAfter(seq)
+	}
+	return block.Start, err
 }

@@ -115,6 +115,10 @@ func (r *Reader) ReadBefore(ctx context.Context, storeID string, seq uint64) (ev
 // Resolve returns the cursor of seq. head is any confirmed position of the store.
 // The error wraps eventlog.ErrHistoryMismatch only if a fresh head is before seq.
 func (r *Reader) Resolve(ctx context.Context, storeID string, seq uint64, head eventlog.Cursor) (eventlog.Cursor, error) {
+	return r.resolve(ctx, storeID, seq, head, r.findCursorInCache)
+}
+
+func (r *Reader) resolve(ctx context.Context, storeID string, seq uint64, head eventlog.Cursor, findCursor cursorFinder) (eventlog.Cursor, error) {
 	if seq == 0 {
 		return eventlog.StartCursor(storeID), nil
 	}
@@ -146,19 +150,26 @@ func (r *Reader) Resolve(ctx context.Context, storeID string, seq uint64, head e
 	}
 	defer r.decoders.Release(1)
 	reservation.Resize(cap(block.Data) + block.PlainSize)
-	if block, err = r.Decompress(storeID, block); err == nil {
-		block, err = block.SliceAfter(seq)
-	}
+	cursor, err := findCursor(storeID, block, seq)
 	if err != nil {
 		return eventlog.Cursor{}, fmt.Errorf("resolve seq %d of store %q: %w", seq, storeID, err)
 	}
-	return block.Start, nil
+	return cursor, nil
 }
 
 // Verify returns an error that wraps eventlog.ErrHistoryMismatch if cursor is not
 // in the store's history. head is as in Resolve.
 func (r *Reader) Verify(ctx context.Context, storeID string, cursor, head eventlog.Cursor) error {
-	expected, err := r.Resolve(ctx, storeID, cursor.Seq, head)
+	return r.verify(ctx, storeID, cursor, head, r.findCursorInCache)
+}
+
+// VerifyOnly is Verify for a caller that does not decode the events after cursor.
+func (r *Reader) VerifyOnly(ctx context.Context, storeID string, cursor, head eventlog.Cursor) error {
+	return r.verify(ctx, storeID, cursor, head, findCursorInBuffer)
+}
+
+func (r *Reader) verify(ctx context.Context, storeID string, cursor, head eventlog.Cursor, findCursor cursorFinder) error {
+	expected, err := r.resolve(ctx, storeID, cursor.Seq, head, findCursor)
 	if err == nil && cursor != expected {
 		return fmt.Errorf("cursor at seq %d is from another history than that of store %q: %w", cursor.Seq, storeID, eventlog.ErrHistoryMismatch)
 	}
