@@ -24,7 +24,7 @@ const (
 	maxLiveShare      = 0.45
 	maxLoopShare      = 0.6
 	maxContendedShare = 0.15
-	maxSchedulingWait = 1800 * time.Microsecond
+	maxSchedulingWait = 1400 * time.Microsecond
 	// That wait has one sample in each period, so its average is longer and its samples are capped.
 	schedulingPeriodCount = 10
 	// minQueueDelay is above the jitter of an idle node's timers and wake-ups.
