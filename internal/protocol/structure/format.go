@@ -3,7 +3,7 @@
 // Each record becomes a template, which is a list of instructions, and the operands of
 // those instructions. Templates, JSON keys and values are sent once and then named by
 // index. Everything is learned from the data, and any input is restored byte for byte.
-// docs/encoding.md specifies the format.
+// spec/encoding.md specifies the format.
 //
 // The package does no I/O. Its types are not safe for concurrent use.
 package structure

@@ -102,7 +102,7 @@ func TestVectors(t *testing.T) {
 
 var randomVectorsPath = flag.String("random-vectors", "", "write vectors with full tables and with mutations to this file, for the TypeScript decoder")
 
-// TestMutatedMessages is also the first half of the differential test in docs/encoding.md.
+// TestMutatedMessages is also the first half of the differential test in spec/encoding.md.
 func TestMutatedMessages(t *testing.T) {
 	g := newGenerator(4, 20_000)
 	var vectors []vector

@@ -1,4 +1,4 @@
-// The constants of the structured encoding, which docs/encoding.md specifies.
+// The constants of the structured encoding, which spec/encoding.md specifies.
 
 export const STRUCTURE_VERSION = 1;
 
