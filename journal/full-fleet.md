@@ -69,3 +69,7 @@ Open:
 Key scope at c84d3e7 and store scope at 036bde9 passed. The slice had predicted 55 to 68 s for 99% and a depot p99 of 200 ms; the full size took 111 s and 604 ms.
 In key scope, transcoding was 11% of a node, and the budget's fast start stalled links in the first seconds. 036bde9 changed both, and store scope then had a
 first window of 852 ms for crews instead of 1,880. Key scope was not repeated.
+
+## With epochs, replica sets and admission
+
+**Questions that one machine cannot answer.** First, on 12 nodes and 12 generators at the fleet's density: does a node with few peers carry its share through a tunnel, and do the scripts work? Then at full size: do 200,000 stores and 1.5 million connections pass, with the storm, the kill and the power loss?
