@@ -1,0 +1,57 @@
+# The rebase queue under overload
+
+## Problem
+At four times its rate, a depot in store scope should keep its throughput, and every connected device should get an outcome in each 15 s.
+Poor links had none for 40 s, and a constant delay between the nodes capped the throughput ([K18](k018-store-scope-livelock.md)).
+
+Unless noted, figures are from `bench/contention workloads/depot.json --duration 40s --event-cost 5us --burst-factor 4`, as medians of three to five seeds.
+The **gap** is the longest time in which a device had a working link, pending events and no outcome, among devices without a recent outage.
+It is a maximum, and moves by 4 s between variants that differ in nothing that matters.
+
+## Cause
+A trace of one poor link showed its delay rising from 0.2 to 5 s and staying there. With only fast links admitted, the store commits 5,000 to 8,000 events/s.
+At 77 bytes each, a 3 Mbit/s link carries 4,870. The second in five that was open to slow links did not help, since they were seconds behind and the log
+kept growing. No admission rule can serve them unless the store slows down.
+
+## Options
+| Each on top of the previous | Events/s | Gap, s | Slow writers' p50, s |
+|---|---|---|---|
+| Before | 3,670 | 39 | 32 |
+| 4 s for fast links, then 2 s for slow ones alone | 4,570 | 54 | 37 |
+| Waiting chains share eight windows equally | 4,290 | 53 | 32 |
+| The slow phase lasts until its chains have committed, at most 5 s after 3 s | 3,710 | 18 | 3.7 |
+| The fast phase ends after seven windows or 5 s, and the slow one after 4 s | 3,810 | 16 | 4.4 |
+| It serves only the events that waited at its start | 3,700 | 14 | 4.4 |
+| One entry for each slow chain instead (not kept) | 3,510 | 18 | 6.7 |
+| After 1.5 s it waits only for chains that were deferred for 7 s (not kept) | 3,650 | 16 | 5.2 |
+
+Wrong guess: that a fixed pause of 2 s would do. It ended while the slow links' window was in its second round, the next fast window
+filled their links, and they were evicted. The store was faster than before and the slow links worse off.
+
+Equal shares cost 6% of the throughput, because a window then has more devices that can stall. They shorten a live event's wait behind 300 backlogs
+from 50 windows to 7. Keeping a link out of the slow phase until it has caught up gave 3,640 events/s against 3,430.
+
+## What the pause cost elsewhere
+The first version paused the fast links in every slow phase. Where delay causes the backlog, the links have room, and the pause only wastes rounds.
+It now needs 40% of the deferred chains to be late, and a backlog of three windows: a test of the recovery showed a pause of 2.7 s for the last 2,200 events.
+
+The window also grows with a constant delay of commits. Twice the window had [gained little before](k018-store-scope-livelock.md), and harms slow devices,
+so the signal is the fastest commit of 5 to 10 s, which neither slow devices nor a queue on the network raise.
+
+Events/s, and the p99 of all devices in seconds, on seeds 21 to 23. The rate is the normal one except in the first two rows.
+
+| Case | Before | Always pausing | Pausing for late links | With the larger window |
+|---|---|---|---|---|
+| Four times the rate | 3,680, 46 | 3,530, 40 | 3,530, 42 | |
+| Twice the rate | 3,390, 15 | 3,180, 18 | 3,420, 13 | |
+| 80 ms on each hop, flushes every 50 ms | 1,940, 11 | 1,870, 19 | 1,920, 9.0 | 1,970, 4.6 |
+| 150 ms on each hop | 1,810, 18 | 1,580, 34 | 1,700, 26 | 2,040, 7.7 |
+| That, and 40 µs for each event | 1,630, 29 | | | 1,950, 11 |
+| 100 µs for each event | 1,740, 30 | 1,620, 33 | | 1,740, 29 |
+
+A silent leader, a delayed majority and `bad_links.json` kept their p99. At four times the rate the fast links pay: their p50 rises from 11 to 17 s,
+and the worst 5 s have 2,000 to 2,900 outcomes a second instead of 2,700 to 3,100.
+
+## What remains
+A poor link after an outage still waits up to 40 s. It needs the whole log, and gains only 1,300 events/s on a store that commits 3,550. So an outage
+of 5 s takes 14 s to make up, and one of 25 s could not be made up in 15 s even if the store stopped. The leader does not hear from such a device.
