@@ -109,7 +109,7 @@ func (c *Controller) findResource(work Work) *resource {
 	}
 	found, isFound := c.windows.Load(work.LeaderID)
 	if !isFound {
-		found, _ = c.windows.LoadOrStore(work.LeaderID, &resource{capacity: &window{getEpochLength: c.load.GetEpochLength}})
+		found, _ = c.windows.LoadOrStore(work.LeaderID, &resource{capacity: &window{getEpochLength: c.load.GetEpochLength, limit: minWindow, usualRates: usualRates{}}})
 	}
 	return found.(*resource)
 }
@@ -212,7 +212,7 @@ func (c *Controller) run(rates *pacing.BudgetController) {
 			load.SchedulingDelay, load.IsBudgetExhausted = totalDelay/time.Duration(tickCount), 2*exhaustedCount >= tickCount
 			rates.Update(load)
 			totalDelay, tickCount, exhaustedCount, periodStartTime = 0, 0, 0, time.Now()
-			// Grants that never end expire only when their resource is locked.
+			// Pauses end, and grants expire, only when their resource is locked.
 			for _, stored := range c.windows.Range {
 				r := stored.(*resource)
 				r.unlock(r.lock())

@@ -12,7 +12,7 @@ import (
 	"github.com/wistera/lineal/internal/core/sequencer"
 )
 
-const testDuration = 6 * time.Second
+const testDuration, maxBystanderDelay = 6 * time.Second, 100 * time.Millisecond
 
 func TestSaturatedStoresDoNotDelayOthers(t *testing.T) {
 	for seed := range uint64(6) {
@@ -24,11 +24,45 @@ func TestSaturatedStoresDoNotDelayOthers(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			cause := s.startClients(clientGroup{work: newPush("cause", 10+random.IntN(40)), storeCount: 10 + random.IntN(50), clientCount: 20, leader: leader})
 			s.clients.Wait()
-			require.Less(t, bystanders.getDelay(0.99), 3*targetDelay, "seed %d", seed)
+			require.Less(t, bystanders.getDelay(0.99), maxBystanderDelay, "seed %d", seed)
 			require.Greater(t, (cause.cost + bystanders.cost).Seconds(), 0.9*leader.speed*testDuration.Seconds(), "seed %d", seed)
-			require.Greater(t, cause.getDelay(0.5), 3*targetDelay, "the load must be an overload")
+			require.Greater(t, cause.getDelay(0.5), maxBystanderDelay, "the load must be an overload")
 		})
 	}
+}
+
+func TestSmallPushesDoNotQueueBehindLargeOnes(t *testing.T) {
+	runSimulation(t, time.Second, testDuration, func(t *testing.T, s *simulation) {
+		leader, large := &testLeader{speed: 1}, Work{Class: ClassPush, StoreID: "large", Cost: EstimatePushCost(1, 1<<20)}
+		s.startClients(clientGroup{work: large, storeCount: 100, clientCount: 1, leader: leader})
+		small := s.startClients(clientGroup{work: newPush("small", 1), storeCount: 50, clientCount: 1, pause: time.Second, leader: leader})
+		s.clients.Wait()
+		require.Less(t, small.getDelay(1), maxBystanderDelay)
+	})
+}
+
+func TestLargeStoreKeepsItsUsualRateWhileManySmallOnesBurst(t *testing.T) {
+	runSimulation(t, 8*time.Second, 3*testDuration, func(t *testing.T, s *simulation) {
+		leader := &testLeader{speed: 1, latency: 2 * time.Millisecond}
+		large := s.startClients(clientGroup{work: newPush("large", 1), storeCount: 1, clientCount: 300, pause: 150 * time.Millisecond, leader: leader})
+		time.Sleep(10 * time.Second)
+		cause := s.startClients(clientGroup{work: newPush("cause", 40), storeCount: 200, clientCount: 2, leader: leader})
+		s.clients.Wait()
+		require.Less(t, large.getDelay(0.99), maxBystanderDelay)
+		require.Greater(t, large.cost, 20*cause.cost/200, "the store must be far above an equal share")
+	})
+}
+
+func TestUsualRateDoesNotCoverABurst(t *testing.T) {
+	runSimulation(t, 10*time.Second, 3*testDuration, func(t *testing.T, s *simulation) {
+		leader := &testLeader{speed: 1, latency: 2 * time.Millisecond}
+		bystanders := s.startClients(clientGroup{work: newPush("bystander", 1), storeCount: 100, clientCount: 1, pause: time.Second, leader: leader})
+		s.startClients(clientGroup{work: newPush("cause", 1), storeCount: 5, clientCount: 20, pause: 100 * time.Millisecond, leader: leader})
+		time.Sleep(8 * time.Second)
+		s.startClients(clientGroup{work: newPush("cause", 10), storeCount: 5, clientCount: 200, leader: leader})
+		s.clients.Wait()
+		require.Less(t, bystanders.getDelay(0.99), maxBystanderDelay)
+	})
 }
 
 func TestSharesAreEqualWhateverTheNumberAndSizeOfRequests(t *testing.T) {
@@ -151,7 +185,7 @@ func TestLatencyWithoutAQueueDoesNotLimitThroughput(t *testing.T) {
 			leader.latency = latency
 			leader.mutex.Unlock()
 			s.clients.Wait()
-			require.Less(t, busy.getDelay(0.9), latency+targetDelay, "latency %v", latency)
+			require.Less(t, busy.getDelay(0.9), latency+maxBystanderDelay/2, "latency %v", latency)
 		})
 	}
 }
@@ -168,8 +202,10 @@ func TestDelayDoesNotDriftInALongOverloadFromSeveralNodes(t *testing.T) {
 			time.Sleep(3300 * time.Millisecond)
 		}
 		s.clients.Wait()
-		require.Less(t, bystanders.getDelay(0.99), 3*targetDelay)
-		require.InEpsilon(t, results[0].cost, results[2].cost, 0.3)
+		require.Less(t, bystanders.getDelay(0.99), maxBystanderDelay)
+		for _, served := range results {
+			require.Greater(t, served.cost.Seconds(), leader.speed*testDuration.Seconds()/8, "no node may be displaced")
+		}
 	})
 }
 

@@ -49,12 +49,12 @@ func refillBudget(r *resource, rate float64) (waiterCount int) {
 	return r.waiterCount
 }
 
-func (b *budget) hasRoom(time.Time, usage) bool                         { return b.credit > 0 }
-func (b *budget) canBypass(time.Time, usage, *flow, time.Duration) bool { return false }
-func (b *budget) startPeriod(time.Time, bool, bool)                     {}
+func (b *budget) hasRoom(time.Time, usage, int) bool               { return b.credit > 0 }
+func (b *budget) chooseBypass(time.Time, usage, *flow, Work) *flow { return nil }
+func (b *budget) startPeriod(time.Time, bool, bool)                {}
 
-func (b *budget) recordStart(cost time.Duration) time.Duration {
-	cost = cmp.Or(cost, b.meanCost)
+func (b *budget) recordStart(work Work) time.Duration {
+	cost := cmp.Or(work.Cost, b.meanCost)
 	b.credit -= cost
 	return cost
 }

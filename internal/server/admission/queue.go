@@ -66,6 +66,10 @@ func (f *flow) findFirstWaiter() *waiter {
 }
 
 func (f *flow) addWaiter(added *waiter) {
+	// Costly work forfeits its credit, or cheap work would wait behind that of every new flow.
+	for current := f; current.parent != nil && current.heapIndex < 0; current = current.parent {
+		current.tag = max(current.tag, current.parent.virtualTime+min(added.work.Cost-flowCredit, 0))
+	}
 	f.waiters = append(f.waiters, added)
 	f.addCost(0)
 }
@@ -86,7 +90,7 @@ func (f *flow) serveWaiter(served *waiter) {
 	f.removeWaiter(served)
 }
 
-// addCost charges the leaf f and its ancestors, and restores the order of their heaps.
+// addCost charges f and its ancestors, and restores the order of their heaps.
 func (f *flow) addCost(cost time.Duration) {
 	for ; f.parent != nil; f = f.parent {
 		parent, isQueued := f.parent, f.heapIndex >= 0

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -14,11 +15,11 @@ const period = time.Second
 
 // capacity decides how much work a resource admits. The resource's mutex guards it.
 type capacity interface {
-	hasRoom(now time.Time, used usage) bool
-	// canBypass reports whether work with cost may start although the resource is full.
-	canBypass(now time.Time, used usage, leaf *flow, cost time.Duration) bool
-	// recordStart returns cost, or an estimate in place of 0.
-	recordStart(cost time.Duration) time.Duration
+	hasRoom(now time.Time, used usage, waiterCount int) bool
+	// chooseBypass returns nil, or leaf or an ancestor if work may start at its expense although the resource is full.
+	chooseBypass(now time.Time, used usage, leaf *flow, work Work) (charged *flow)
+	// recordStart returns work.Cost, or an estimate in place of 0.
+	recordStart(work Work) time.Duration
 	recordEnd(now time.Time, ended Grant, cost time.Duration)
 	startPeriod(now time.Time, wasContended, hasWaiters bool)
 }
@@ -52,6 +53,8 @@ type Grant struct {
 	work         Work
 	startTime    time.Time
 	periodNumber int
+	// usedCost is that of all running work at startTime, with this.
+	usedCost time.Duration
 	// wasAlone means that only sparse work was running at startTime.
 	isSparse, wasAlone, isCommitted bool
 }
@@ -99,39 +102,39 @@ func (r *resource) lock() (now time.Time) {
 func (r *resource) unlock(now time.Time) {
 	for r.waiterCount > 0 {
 		first := r.root.findFirstWaiter()
-		isSparse := r.capacity.canBypass(now, r.used, first.leaf, first.work.Cost)
-		if !isSparse && !r.capacity.hasRoom(now, r.used) {
+		charged := r.capacity.chooseBypass(now, r.used, first.leaf, first.work)
+		if charged == nil && !r.capacity.hasRoom(now, r.used, r.waiterCount) {
 			break
 		}
 		first.leaf.serveWaiter(first)
 		r.waiterCount--
-		first.grant = r.startWork(now, first.work, first.leaf, isSparse)
+		first.grant = r.startWork(now, first.work, cmp.Or(charged, first.leaf), charged != nil)
 		close(first.admitted)
 	}
 	r.mutex.Unlock()
 }
 
-// startWork charges leaf, unless that is nil.
-func (r *resource) startWork(now time.Time, work Work, leaf *flow, isSparse bool) Grant {
+// startWork charges a flow, unless that is nil.
+func (r *resource) startWork(now time.Time, work Work, charged *flow, isSparse bool) Grant {
 	grant := Grant{resource: r, work: work, startTime: now, periodNumber: r.periodNumber, isSparse: isSparse, wasAlone: !isSparse && r.used.cost == r.used.sparseCost}
-	grant.work.Cost = r.capacity.recordStart(work.Cost)
+	grant.work.Cost = r.capacity.recordStart(work)
 	r.used.add(grant, 1)
 	r.currentUsed.add(grant, 1)
-	if leaf != nil {
-		leaf.addCost(grant.work.Cost)
+	if grant.usedCost = r.used.cost; charged != nil {
+		charged.addCost(grant.work.Cost)
 	}
 	return grant
 }
 
 // tryStart requires the mutex. If work must wait, it returns its flow.
 func (r *resource) tryStart(now time.Time, work Work) (grant Grant, blocked *flow) {
-	if r.waiterCount == 0 && r.capacity.hasRoom(now, r.used) {
+	if r.waiterCount == 0 && r.capacity.hasRoom(now, r.used, r.waiterCount) {
 		return r.startWork(now, work, nil, false), nil
 	}
 	leaf := r.root.openLeaf(work)
 	r.isContended = true
-	if isSparse := !leaf.parent.hasWaiters() && r.capacity.canBypass(now, r.used, leaf, work.Cost); isSparse || work.IsBlocking {
-		return r.startWork(now, work, leaf, isSparse), nil
+	if charged := r.capacity.chooseBypass(now, r.used, leaf, work); charged != nil || work.IsBlocking {
+		return r.startWork(now, work, cmp.Or(charged, leaf), charged != nil), nil
 	}
 	return Grant{}, leaf
 }

@@ -166,7 +166,7 @@ func (c *connection) startDeferral(isBacklog bool) {
 	go func() {
 		c.pushMutex.Lock()
 		defer c.pushMutex.Unlock()
-		for ; c.deferral == started; isBacklog = false {
+		for c.deferral == started {
 			c.forwardBatch(ctx, started, isBacklog)
 		}
 	}()
@@ -174,11 +174,9 @@ func (c *connection) startDeferral(isBacklog bool) {
 
 // forwardBatch releases c.pushMutex while it waits. ctx ends together with current.
 func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBacklog bool) {
-	g, pushCount := c.gateway, 1
-	if !isBacklog {
-		clientCount := max(g.admission.CountWaitingClients(c.describeWork(0, 0)), fullBatchClientCount)
-		pushCount = current.pushes.SplitBatch(max(maxBatchSize*fullBatchClientCount/clientCount, minBatchSize))
-	}
+	g := c.gateway
+	clientCount := max(g.admission.CountWaitingClients(c.describeWork(0, 0)), fullBatchClientCount)
+	pushCount := current.pushes.SplitBatch(max(maxBatchSize*fullBatchClientCount/clientCount, minBatchSize))
 	batch := &wire.Push{Chain: current.chain}
 	for _, push := range current.pushes[:pushCount] {
 		batch.Versions = append(batch.Versions, push.GetVersions()...)
