@@ -126,7 +126,8 @@ func (c *checker) checkAuthors() {
 	}
 }
 
-// checkCommitTimes requires one committed_at for each event from all replicas and the backup, which never decreases.
+// checkCommitTimes requires one committed_at for each event from all replicas and restores, which never decreases.
+// A read from a time must start at the first event that is not earlier.
 func (c *checker) checkCommitTimes() {
 	commitTimes := map[uint64]string{}
 	for reader, delivery := range c.selectRecords(kindDelivery) {
@@ -144,6 +145,14 @@ func (c *checker) checkCommitTimes() {
 			c.report("commit time", &observer{Name: "log"}, record{}, "seq=%d has committed_at=%q, before %v", seq, commitTimes[seq], previous)
 		}
 		previous = current
+	}
+	for reader, read := range c.selectRecords(kindSince) {
+		since, _ := time.Parse(time.RFC3339, read.Text)
+		skipped, _ := time.Parse(time.RFC3339, commitTimes[read.Seq])
+		first, _ := time.Parse(time.RFC3339, commitTimes[read.Seq+1])
+		if !skipped.Before(since) || read.Result != "0" && first.Before(since) {
+			c.report("commit time", reader, read, "since=%s starts after seq=%d, between %v and %v", read.Text, read.Seq, skipped, first)
+		}
 	}
 }
 

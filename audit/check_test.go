@@ -85,6 +85,8 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"rights: no token permits its type", []eventSummary{buildEvent(1, "a", typeForbidden)}, nil},
 		{"commit time: another reader got", nil, []record{{Kind: kindDelivery, Event: first, Text: "2027-01-02T00:00:00Z"}, {Kind: kindDelivery, Event: first}}},
 		{"commit time: before 2027", nil, []record{{Kind: kindDelivery, Event: first, Text: "2027-01-02T00:00:00Z"}, {Kind: kindDelivery, Event: second, Text: "2027-01-01T00:00:00Z"}}},
+		{"commit time: starts after seq=1", nil, []record{{Kind: kindDelivery, Event: first, Text: "2027-01-02T00:00:00Z"}, {Kind: kindSince, Seq: 1, Result: "0", Text: "2027-01-02T00:00:00Z"}}},
+		{"commit time: starts after seq=0", nil, []record{{Kind: kindDelivery, Event: first, Text: "2027-01-02T00:00:00Z"}, {Kind: kindSince, Result: "1", Text: "2027-01-03T00:00:00Z"}}},
 		{"feed: head_seq=1 follows 2", nil, []record{{Kind: kindFeed, Seq: 2}, {Kind: kindFeed, Seq: 1}}},
 		{"feed: ended at head_seq=2 of 3", nil, []record{{Kind: kindFeed, Seq: 2}}},
 		{"list: 2 times", nil, []record{{Kind: kindList, Result: "2"}}},

@@ -120,7 +120,11 @@ func (r *run) startClusterReaders(ctx context.Context) {
 	list, feed := r.newStoreReader("list"), r.newStoreReader("feed")
 	r.readers.Go(func() { list.listStores(r.followContext) })
 	r.readers.Go(func() { feed.followFeed(r.followContext, ctx, r.histories) })
+	exporter := r.newFleetExporter()
+	r.startAfterUpgrade(func() { exporter.exportWithRestarts(r.followContext, ctx, r.histories) })
 	h := r.histories[0]
+	timeReader := r.newActor(h, &observer{Name: "since"})
+	r.startAfterUpgrade(func() { timeReader.readSinceTimes(r.followContext) })
 	reader := r.newActor(h, &observer{Name: typeScriptPrefix + "reader", IsComplete: true})
 	r.startAfterUpgrade(func() {
 		reader.followWithTypeScript(r.followContext, ctx, r.buildDeviceConfig(h, reader.Name, profileDefault))

@@ -52,13 +52,13 @@ type cluster struct {
 	links [][]link
 }
 
-func startCluster(ctx context.Context, binary, directory string, nodeCount int) (*cluster, error) {
+func startCluster(ctx context.Context, binary, directory string, nodeCount int, flags ...string) (*cluster, error) {
 	port, err := ports.Reserve(devPortCount)
 	if err != nil {
 		return nil, err
 	}
 	c := &cluster{directory: directory}
-	c.dev, err = startProcess(directory+".log", binary, "dev", "--nodes", strconv.Itoa(nodeCount), "--data-dir", directory, "--port", strconv.Itoa(port))
+	c.dev, err = startProcess(directory+".log", append([]string{binary, "dev", "--nodes", strconv.Itoa(nodeCount), "--data-dir", directory, "--port", strconv.Itoa(port)}, flags...)...)
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +118,7 @@ func startProcess(logPath string, command ...string) (*exec.Cmd, error) {
 	return process, process.Start()
 }
 
+// stop may be repeated.
 func (c *cluster) stop() {
 	for _, node := range c.Nodes {
 		node.detachTracer()

@@ -92,6 +92,13 @@ func (r *run) runFaultStep(ctx context.Context, random *rand.Rand, permutation [
 	case "storm":
 		r.faultCounts[action]++
 		r.startStorm(ctx)
+	case bucketUp, bucketDown, bucketFlaky:
+		r.faultCounts[action]++
+		r.archive.setBucketState(action)
+	case "lag":
+		sleep(ctx, maxArchiveLag-time.Since(r.archive.upTime))
+	case "disaster":
+		return r.archive.recordDisaster(r.directory)
 	case "watch":
 		return r.startStalenessWatch(ctx, c.listURLs(indexes))
 	case "stale":

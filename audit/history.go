@@ -29,6 +29,7 @@ const (
 	kindDeletion recordKind = "deletion" // Result, the expected status of a request for a store that is deleted halfway
 	kindFeed     recordKind = "feed"     // Seq, the store's head in the change feed
 	kindList     recordKind = "list"     // Result, how often a list that began at Start has the store
+	kindSince    recordKind = "since"    // Seq, after which a read from the time in Text began; its event count in Result
 	kindStale    recordKind = "stale"    // the end of the liveness of a stream whose node was isolated at Start
 	kindStatus   recordKind = "status"   // Result, a device's new state or resultMoved; its node's URL in Text
 	kindProbe    recordKind = "probe"    // Result of a write from Start, which had to be resultAccepted

@@ -38,7 +38,7 @@ type options struct {
 	binary, directory     string
 	scripts               []string
 	keepsDirectory        bool
-	isSecure              bool
+	isSecure, hasArchive  bool
 	nodeFlags             []string
 	sdkDirectory          string
 	probeTimeout          time.Duration
@@ -69,6 +69,7 @@ type run struct {
 	histories                    []*history
 	bulkHistory, overloadHistory *history
 	overload                     *overload
+	archive                      *archiveState // nil without an archive
 	stalenessWatch               *stalenessWatch
 	devices                      []*deviceSupervisor
 	probes                       []*availabilityProbe
@@ -104,6 +105,16 @@ func runAudit(ctx context.Context, options options) (histories []*history, err e
 		return nil, err
 	}
 	r := &run{options: options, executable: executable, random: rand.New(rand.NewPCG(options.seed, 0)), faultCounts: map[string]int{}}
+	if options.hasArchive || options.usesAction(bucketDown, bucketFlaky, "disaster") {
+		if options.oldBinary != "" {
+			return nil, errors.New("the nodes of -upgrade-from have no archive")
+		}
+		r.archive, options.nodeFlags = &archiveState{}, append([]string{"--archive", archiveURL}, options.nodeFlags...)
+		if r.archive.bucket, err = startBucket(); err != nil {
+			return nil, err
+		}
+		defer r.archive.bucket.Close()
+	}
 	if r.cluster, err = startCluster(ctx, cmp.Or(r.oldBinary, r.binary), filepath.Join(r.directory, "cluster"), r.nodeCount); err != nil {
 		return nil, err
 	}
@@ -112,6 +123,11 @@ func runAudit(ctx context.Context, options options) (histories []*history, err e
 	defer cancel()
 	if err := r.cluster.configure(ctx, options); err != nil {
 		return nil, err
+	}
+	if r.archive != nil {
+		if err := r.waitForFirstUpload(ctx); err != nil {
+			return nil, err
+		}
 	}
 	err = r.runPhases(ctx)
 	encoded, encodeErr := json.Marshal(r.histories)
@@ -180,7 +196,7 @@ func (r *run) runPhases(parentContext context.Context) error {
 	if err := r.drainDevices(ctx); err != nil {
 		return err
 	}
-	return errors.Join(r.snapshotWorkerError, r.readReplicas(parentContext), r.readBackup(parentContext, backupStart))
+	return errors.Join(r.snapshotWorkerError, r.readReplicas(parentContext), r.readBackup(parentContext, backupStart), r.readArchives(parentContext))
 }
 
 func (r *run) waitForUpgrade() { <-r.oldNodesContext.Done() }
@@ -205,25 +221,4 @@ func (r *run) drainDevices(ctx context.Context) error {
 		group.Go(func() error { return device.runProcess(ctx, 0, uint64(len(device.history.Log))) })
 	}
 	return group.Wait()
-}
-
-// readBackup restores the backup into a new cluster. It counts as a read that
-// began with the backup.
-func (r *run) readBackup(ctx context.Context, backupStart time.Time) error {
-	restored, err := startCluster(ctx, r.binary, filepath.Join(r.directory, "restored"), 1)
-	if err != nil {
-		return err
-	}
-	defer restored.stop()
-	if err := restored.runLineal(ctx, r.binary, restored.urls, "restore", filepath.Join(r.directory, "backup")); err != nil {
-		return err
-	}
-	for _, history := range r.histories {
-		observer := &observer{Name: "backup"}
-		r.newActor(history, observer).readLog(ctx, restored.urls, "")
-		for index := range observer.Records {
-			observer.Records[index].Start = backupStart
-		}
-	}
-	return nil
 }

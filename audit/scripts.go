@@ -104,6 +104,17 @@ var overloadScripts = []string{
 	"storm sleep terminate:0 start:0 storm kill:1 sleep start:1 heal",
 }
 
+// In archiveScripts, "disaster" copies the bucket, as if all nodes were destroyed then. "lag" waits until
+// the bucket has worked for maxArchiveLag, so that the copy must have all older events.
+var archiveScripts = []string{
+	"bucketdown expire kill:0 sleep start:0 expire bucketup sleep disaster heal lag disaster",
+	"bucketflaky sleep pause:0 expire resume:0 expire disaster kill:1 wipe:1 start:1 heal expire bucketup",
+	"lag kill:0 sleep start:0 heal kill:1 sleep start:1 heal pause:2 expire disaster resume:2 heal",
+	"lag expire kill:012 start:012 heal kill:0 rollback:0 start:0 heal disaster",
+	// A deposed leader still reaches the bucket.
+	"bucketflaky cut:0-r expire sleep reconnect heal cut:1-02 expire disaster reset bucketup heal",
+}
+
 // membershipScripts need a spare node. "join" gives the machine of a removed node a new ID.
 var membershipScripts = []string{
 	"drain:0 sleep kill:1 sleep start:1 remove:0 join:0 heal",
@@ -122,6 +133,8 @@ var systemScripts = []string{
 	"failsync:0 sleep sleep sleep detach:0 supervise:0",
 	"fill:0 sleep sleep sleep sleep free:0 sleep supervise:0",
 	"shift:0 sleep sleep shift:1 sleep sleep kill:0 start:0 heal kill:1 start:1 heal",
+	// Leadership moves between clocks that differ.
+	"shift:012 sleep pause:0 expire resume:0 heal shift:0 pause:1 expire resume:1 heal kill:012 start:012 heal",
 }
 
 // selectScripts returns the scripts of a value of the flag -faults.
@@ -139,6 +152,8 @@ func selectScripts(faultClass string, nodeCount int) ([]string, error) {
 		return outageScripts, nil
 	case "overload":
 		return overloadScripts, nil
+	case "archive":
+		return archiveScripts, nil
 	case "system":
 		return systemScripts, nil
 	case "membership":
@@ -149,7 +164,7 @@ func selectScripts(faultClass string, nodeCount int) ([]string, error) {
 	case "all":
 		return slices.Concat(scripts, networkScripts, outageScripts, overloadScripts), nil
 	}
-	return nil, fmt.Errorf("faults=%q: expected nodes, network, outage, overload, all, membership or system", faultClass)
+	return nil, fmt.Errorf("faults=%q: expected nodes, network, outage, overload, all, archive, membership or system", faultClass)
 }
 
 // generateUpgradeScript stops all nodes and starts them with the new binary. Node 0 then returns on a copy from before.
