@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -23,7 +24,7 @@ type clusterFlags struct {
 	PeerListen     string            `placeholder:"HOST:PORT" help:"Address to bind for other nodes (default: --peer-address)."`
 	PeerDial       map[uint64]string `mapsep:"," placeholder:"ID=HOST:PORT,..." help:"Addresses that this node dials instead of those that the cluster knows."`
 	FailureDomain  string            `placeholder:"NAME" help:"Name shared by the nodes that may fail together, such as a machine or a zone. No two replicas of a partition share one (default: from --peers, else this node alone)."`
-	PartitionCount int               `default:"1024" help:"Number of partitions. It is fixed when the cluster is created."`
+	PartitionCount *int              `placeholder:"COUNT" help:"Number of partitions. It is fixed when the cluster is created, so choose at least 4 for each node that it may grow to (default: 16 for each initial node, from 96 to 1024)."`
 	ReplicaCount   int               `default:"3" help:"Copies of each partition, at most one on each node: 1, 3 or 5. It is fixed when the cluster is created."`
 	RebuildDelay   time.Duration     `default:"5m" help:"Silence after which a node's replicas are rebuilt on other nodes."`
 	SlowNodeDelay  time.Duration     `default:"50ms" help:"Delay of processors, disk or network below which a node never counts as slow. Above it, a node that is four times slower than its peers gives up its work."`
@@ -32,7 +33,8 @@ type clusterFlags struct {
 
 func (f *clusterFlags) applyTo(config *node.Config) error {
 	config.NodeID, config.PeerAddress, config.FailureDomain = f.NodeID, cmp.Or(f.PeerAddress, f.Peers.findAddress(f.NodeID)), f.FailureDomain
-	config.InitialNodes, config.PartitionCount, config.ReplicaCount = f.Peers, f.PartitionCount, f.ReplicaCount
+	config.InitialNodes, config.ReplicaCount = f.Peers, f.ReplicaCount
+	config.PartitionCount = *cmp.Or(f.PartitionCount, new(placement.GetDefaultPartitionCount(len(f.Peers))))
 	config.MinOutlierDelay = f.SlowNodeDelay
 	config.SeedAddresses, config.DialAddresses, config.RebuildDelay = f.Join, f.PeerDial, f.RebuildDelay
 	// An advertised URL is the operator's statement that devices can reach this node directly.
@@ -45,8 +47,8 @@ func (f *clusterFlags) applyTo(config *node.Config) error {
 	switch {
 	case f.SlowNodeDelay <= 0:
 		return fmt.Errorf("--slow-node-delay is %v, but must be positive", f.SlowNodeDelay)
-	case f.PartitionCount < 1 || f.ReplicaCount < 1 || f.RebuildDelay <= 0:
-		return fmt.Errorf("--partition-count is %d, --replica-count %d and --rebuild-delay %v, but each must be positive", f.PartitionCount, f.ReplicaCount, f.RebuildDelay)
+	case config.PartitionCount < 1 || f.ReplicaCount < 1 || f.RebuildDelay <= 0:
+		return fmt.Errorf("--partition-count is %d, --replica-count %d and --rebuild-delay %v, but each must be positive", config.PartitionCount, f.ReplicaCount, f.RebuildDelay)
 	case len(f.Peers) > 0 && f.NodeID == 0:
 		return errors.New("--peers needs --node-id, to say which of them this node is")
 	case len(f.Peers) > 0 && f.Peers.findAddress(f.NodeID) == "":

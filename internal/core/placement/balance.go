@@ -5,11 +5,13 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/wistera/lineal/internal/core/replication"
 )
 
 const (
-	// hotGroupLoad is the load, in bytes per second, from which a group is placed by load and not by count.
-	hotGroupLoad = 64 << 10
+	// A group is placed by load and not by count from hotGroupLoad bytes per second, and hotGroupFactor times the median.
+	hotGroupLoad, hotGroupFactor = 64 << 10, 2
 	// loadCooldown is the least time between two moves of a group for its load.
 	loadCooldown = time.Minute
 	// A replica moves for its load after minLoadDuration, plus a second for each loadCopyRate bytes of it, up
@@ -128,7 +130,7 @@ func (b balancer) balanceLoad(now time.Duration, nodes []*plannedNode) {
 		bestGain := 0.0
 		for _, group := range source.roles[b.role].groups {
 			load := group.health.load
-			if load < hotGroupLoad || now < max(group.health.cooldownTime, group.health.quietTime+b.getMinLoadDuration(group)) || !b.canMove(group, source) {
+			if !group.isHot || now < max(group.health.cooldownTime, group.health.quietTime+b.getMinLoadDuration(group)) || !b.canMove(group, source) {
 				continue
 			}
 			for _, destination := range nodes {
@@ -189,17 +191,21 @@ func (b balancer) balanceCount(nodes []*plannedNode, mean float64) {
 	}
 }
 
-// moveCheapestGroup moves the coldest of the groups that need the fewest copies.
+// moveCheapestGroup moves one of the cold groups that need the fewest copies. A hash chooses
+// among them, so that destination gets its share of the stores and their devices.
 func (b balancer) moveCheapestGroup(source, destination *plannedNode) bool {
 	var best *plannedGroup
 	bestCopyCount := 0
+	hashGroup := func(group *plannedGroup) uint64 {
+		return replication.HashGroupAndNode(uint64(group.index), destination.ID)
+	}
 	for _, group := range source.roles[b.role].groups {
 		copyCount := 0
 		if b.countCopies != nil {
 			copyCount = b.countCopies(group, destination)
 		}
-		isCheaper := best == nil || cmp.Or(cmp.Compare(copyCount, bestCopyCount), cmp.Compare(group.health.load, best.health.load)) < 0
-		if group.health.load < hotGroupLoad && isCheaper && b.canAccept(group, source, destination) && b.canMove(group, source) {
+		isCheaper := best == nil || cmp.Or(cmp.Compare(copyCount, bestCopyCount), cmp.Compare(hashGroup(group), hashGroup(best))) < 0
+		if !group.isHot && isCheaper && b.canAccept(group, source, destination) && b.canMove(group, source) {
 			best, bestCopyCount = group, copyCount
 		}
 	}

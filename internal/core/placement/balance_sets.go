@@ -170,7 +170,7 @@ func (p *planner) isSuitable(node *plannedNode, group *plannedGroup) bool {
 // getGatherLimit returns the number of incoming moves up to which destination takes a replica of group. A move
 // that only saves peers, as after an upgrade, runs alone. Half of the slots always stay free for repairs.
 func getGatherLimit(group *plannedGroup, source, destination *plannedNode) int {
-	if group.health.load < hotGroupLoad && math.Ceil(1.05*destination.getCount(replicaRole)) >= source.getCount(replicaRole) {
+	if !group.isHot && math.Ceil(1.05*destination.getCount(replicaRole)) >= source.getCount(replicaRole) {
 		return 1
 	}
 	return maxMovesPerNode / 2

@@ -178,7 +178,7 @@ func TestFleetPlacement(t *testing.T) {
 			for index := range f.loads {
 				f.loads[index] = uint64(f.random.ExpFloat64() * 4000)
 			}
-			for _, index := range f.random.Perm(DefaultPartitionCount)[:40] {
+			for _, index := range f.random.Perm(MaxDefaultPartitionCount)[:40] {
 				f.loads[index] = depotLoad
 			}
 			f.settle("start")

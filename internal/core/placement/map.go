@@ -24,8 +24,10 @@ import (
 )
 
 const (
-	// DefaultPartitionCount gives each of 300 nodes about ten replicas, and costs three nodes little.
-	DefaultPartitionCount = 1024
+	// A new cluster has partitionsPerNode partitions for each node, within these bounds. Each busy partition costs a
+	// Raft entry in every epoch, and the lower bound lets three nodes grow to about thirty: journal/replica-sets.md.
+	partitionsPerNode                                  = 16
+	minDefaultPartitionCount, MaxDefaultPartitionCount = 96, 1024
 	// MaxPartitionCount bounds the memory and the timer scans of a node that holds every partition.
 	MaxPartitionCount = 1 << 14
 	// DefaultReplicaCount tolerates the loss of one node.
@@ -131,9 +133,14 @@ func (a assignment) getDestination() []uint64 {
 	return a.Replicas
 }
 
+// GetDefaultPartitionCount returns the number of partitions for a cluster that starts with nodeCount nodes.
+func GetDefaultPartitionCount(nodeCount int) int {
+	return min(max(partitionsPerNode*nodeCount, minDefaultPartitionCount), MaxDefaultPartitionCount)
+}
+
 // NewInitialMap returns the map of a new cluster, without its ClusterID. A count of 0 selects the default.
 func NewInitialMap(nodes []Node, partitionCount, replicaCount int) (*Map, error) {
-	partitionCount, replicaCount = cmp.Or(partitionCount, DefaultPartitionCount), cmp.Or(replicaCount, DefaultReplicaCount)
+	partitionCount, replicaCount = cmp.Or(partitionCount, GetDefaultPartitionCount(len(nodes))), cmp.Or(replicaCount, DefaultReplicaCount)
 	switch {
 	case partitionCount < 1 || partitionCount > MaxPartitionCount:
 		return nil, fmt.Errorf("partition count %d is outside the range 1 to %d: %w", partitionCount, MaxPartitionCount, ErrInvalid)

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -20,7 +21,7 @@ func buildMap(t testing.TB, nodeCount, domainCount, partitionCount int) *Map {
 	for nodeID := range uint64(nodeCount) {
 		nodes = append(nodes, buildNode(nodeID+1, domainCount))
 	}
-	m, err := NewInitialMap(nodes, partitionCount, 0)
+	m, err := NewInitialMap(nodes, cmp.Or(partitionCount, MaxDefaultPartitionCount), 0)
 	require.NoError(t, err)
 	return m
 }
@@ -33,7 +34,7 @@ func TestPartitionVector(t *testing.T) {
 func TestInitialMapIsBalanced(t *testing.T) {
 	for _, nodeCount := range []int{1, 2, 3, 5, 32, 300} {
 		m := buildMap(t, nodeCount, nodeCount, 0)
-		mean := float64(min(nodeCount, DefaultReplicaCount)*(DefaultPartitionCount+1)) / float64(nodeCount)
+		mean := float64(min(nodeCount, DefaultReplicaCount)*(MaxDefaultPartitionCount+1)) / float64(nodeCount)
 		for _, node := range m.Nodes() {
 			require.InDelta(t, mean, len(m.ListGroups(node.ID)), 1, "node %d of %d", node.ID, nodeCount)
 		}

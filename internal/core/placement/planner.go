@@ -80,8 +80,8 @@ type plannedGroup struct {
 	replicas []*plannedNode
 	set      *plannedSet
 	// leader is nil without a recent report.
-	leader   *plannedNode
-	isMoving bool
+	leader          *plannedNode
+	isMoving, isHot bool
 }
 
 func (c *controller) newPlanner(now time.Duration, next *Map) *planner {
@@ -95,10 +95,15 @@ func (c *controller) newPlanner(now time.Duration, next *Map) *planner {
 			isAvailable: isUsable && health.reportTime-health.availableTime >= 2*next.getReportInterval(),
 		})
 	}
-	groups := make([]plannedGroup, len(next.groups))
+	groups, loads := make([]plannedGroup, len(next.groups)), make([]float64, len(next.groups))
+	for index := range loads {
+		loads[index] = c.groups[index].load
+	}
+	slices.Sort(loads)
+	hotLoad := max(hotGroupLoad, hotGroupFactor*loads[(len(loads)-1)/2])
 	for index, assigned := range next.groups {
 		group := &groups[index]
-		*group = plannedGroup{index: index, health: &c.groups[index], isMoving: assigned.Target != nil}
+		*group = plannedGroup{index: index, health: &c.groups[index], isMoving: assigned.Target != nil, isHot: c.groups[index].load >= hotLoad}
 		for _, nodeID := range assigned.getDestination() {
 			node := p.getNode(nodeID)
 			group.replicas = append(group.replicas, node)
@@ -272,7 +277,7 @@ func (p *planner) findDestination(group *plannedGroup, source *plannedNode, isCa
 	mayShare := source != nil && source.isLeaving() && group.sharesDomain(source, source)
 	compareNodes := func(a, b *plannedNode) int {
 		order := cmp.Compare(len(a.roles[replicaRole].groups), len(b.roles[replicaRole].groups))
-		if group.health.load >= hotGroupLoad {
+		if group.isHot {
 			order = cmp.Or(cmp.Compare(a.roles[replicaRole].load, b.roles[replicaRole].load), order)
 		}
 		order = cmp.Or(cmp.Compare(p.measureExcess(a, group), p.measureExcess(b, group)), order)

@@ -17,7 +17,7 @@ var largeNodeCount = flag.Int("nodes", 40, "cluster size for TestLargeCluster; 3
 func TestLargeCluster(t *testing.T) {
 	t.Parallel()
 	nodeCount := *largeNodeCount
-	partitionCount := min(4*nodeCount, placement.DefaultPartitionCount)
+	partitionCount := min(4*nodeCount, placement.MaxDefaultPartitionCount)
 	c := startCluster(t, 1, clusterSize{nodeCount: nodeCount * 4 / 5, partitionCount: partitionCount, domainCount: 5})
 	stopWrites := c.StartWrites(20*time.Millisecond, c.groups...)
 	settle := func(step string) *placement.ClusterStatus {

@@ -147,3 +147,32 @@ func TestNeighborhoodsAreSymmetricDuringADrain(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyClusterWithFewPartitionsUsesAnAddedNode(t *testing.T) {
+	f := newFleet(t, 1, buildMap(t, 3, 4, GetDefaultPartitionCount(3)))
+	for index := range f.loads {
+		f.loads[index] = 4 * hotGroupLoad
+	}
+	f.run(2 * time.Minute)
+	f.submit(ActionJoin, buildNode(4, 4))
+	f.settle("join")
+}
+
+func TestReturningNodeLeadsItsShareOfTheBusyPartitions(t *testing.T) {
+	f := newFleet(t, 1, buildMap(t, 3, 3, 300))
+	for index := range 150 {
+		f.loads[2*index] = hotGroupLoad / 10
+	}
+	f.run(time.Minute)
+	f.isDown[1] = true
+	f.run(30 * time.Second)
+	f.isDown[1] = false
+	f.run(time.Minute)
+	busyCount := 0
+	for index, leaderID := range f.leaders {
+		if leaderID == 1 && f.loads[index] > 0 {
+			busyCount++
+		}
+	}
+	require.InDelta(t, 50, busyCount, 15)
+}

@@ -48,7 +48,7 @@ func (s Settings) describeInitialCluster() string {
 		peers = fmt.Appendf(peers, "%d %q %q ", node.ID, node.PeerAddress, node.FailureDomain)
 	}
 	description := fmt.Sprintf("--partition-count %d, --replica-count %d and %d --peers with the hash %08x",
-		cmp.Or(s.PartitionCount, placement.DefaultPartitionCount), cmp.Or(s.ReplicaCount, placement.DefaultReplicaCount), len(s.InitialNodes), uint32(xxh3.Hash(peers)))
+		cmp.Or(s.PartitionCount, placement.GetDefaultPartitionCount(len(s.InitialNodes))), cmp.Or(s.ReplicaCount, placement.DefaultReplicaCount), len(s.InitialNodes), uint32(xxh3.Hash(peers)))
 	if s.ClusterID != "" {
 		description += ", and --cluster-id"
 	}

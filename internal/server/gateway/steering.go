@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/pacing"
@@ -23,8 +24,10 @@ const (
 	maxSmallStoreSize = 64
 	// moveRatePerCore lets the handshakes of moves use about a tenth of the target's processors.
 	moveRatePerCore = 100
-	// These bound the connections that one call of SteerDevices examines, and those that it moves.
-	maxExaminedCount, maxSteeredCount = 1 << 13, 1 << 10
+	// One call of SteerDevices examines minExaminedCount connections, and examinedCountPerMove
+	// more for each that the previous call has moved. It moves at most maxSteeredCount.
+	minExaminedCount, examinedCountPerMove = 512, 16
+	maxSteeredCount                        = 1 << 10
 	// A device that stays is asked again after steeringRepeatInterval, which doubles up to maxSteeringRepeatCount times.
 	steeringRepeatInterval = 30 * time.Second
 	maxSteeringRepeatCount = 7
@@ -134,9 +137,11 @@ type storeMove struct {
 }
 
 // SteerDevices moves live devices to the nodes that Steering.FindMoveTarget names, as far as those agree.
-func (g *Gateway) SteerDevices(ctx context.Context) {
+// It takes its previous result.
+func (g *Gateway) SteerDevices(ctx context.Context, previousCount int) (movedCount int) {
 	var calls sync.WaitGroup
-	for nodeID, moves := range g.planMoves(time.Now()) {
+	var totalCount atomic.Int64
+	for nodeID, moves := range g.planMoves(time.Now(), minExaminedCount+examinedCountPerMove*previousCount) {
 		calls.Go(func() {
 			requests := make([]MoveRequest, len(moves))
 			for index, move := range moves {
@@ -146,14 +151,16 @@ func (g *Gateway) SteerDevices(ctx context.Context) {
 			for index, count := range counts[:min(len(counts), len(moves))] {
 				move := moves[index]
 				g.scheduleMoves(move.connections[:min(count, len(move.connections))], move.url)
+				totalCount.Add(int64(count))
 			}
 		})
 	}
 	calls.Wait()
+	return int(totalCount.Load())
 }
 
 // planMoves returns the moves by target node. The order of a map makes each call examine other connections.
-func (g *Gateway) planMoves(now time.Time) map[uint64][]*storeMove {
+func (g *Gateway) planMoves(now time.Time, maxExaminedCount int) map[uint64][]*storeMove {
 	movesByNode, movesByFeed := map[uint64][]*storeMove{}, map[*feed]*storeMove{}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

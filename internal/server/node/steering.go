@@ -70,11 +70,11 @@ func newSteering(b *Backend, getGateway func() *gateway.Gateway) *steering {
 
 // steerPeriodically runs until the node stops.
 func (s *steering) steerPeriodically() {
-	for !s.config.DisablesSteering && s.sleep(gateway.SteeringPeriod) {
+	for movedCount := 0; !s.config.DisablesSteering && s.sleep(gateway.SteeringPeriod); {
 		leaderIDs, err := runOnLoop(s.ctx, s.loop, func(time.Time) map[uint64]uint64 { return s.loop.engine.Relay.ListLeaders() })
 		if err == nil {
 			s.recordLeaders(time.Now(), leaderIDs)
-			s.getGateway().SteerDevices(s.ctx)
+			movedCount = s.getGateway().SteerDevices(s.ctx, movedCount)
 		}
 	}
 }

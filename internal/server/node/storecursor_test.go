@@ -52,7 +52,7 @@ func TestCursorOfALargeClusterFitsARequestLine(t *testing.T) {
 		leaders = append(leaders, partitionPosition{LeaderID: random.Uint64(), ChangeID: 1_800_000_000_000_000 + random.Uint64N(1_000_000), IsListed: true})
 	}
 	cursor := storeCursor{IsFeed: true}
-	for partition := range placement.DefaultPartitionCount {
+	for partition := range placement.MaxDefaultPartitionCount {
 		position := leaders[random.IntN(nodeCount)]
 		for partition < maxPartlyListedCount && len(position.AfterStoreID) < eventlog.MaxNameSize {
 			position.IsListed, position.AfterStoreID = false, position.AfterStoreID+string(rune('!'+random.IntN(94)))
