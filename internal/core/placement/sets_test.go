@@ -34,7 +34,7 @@ func TestWeight(t *testing.T) {
 func TestNewClusterHasTheMostSetsAndMovesNothing(t *testing.T) {
 	for _, nodeCount := range []int{3, 5, 6, 7, 11, 12, 96} {
 		for _, domainCount := range []int{3, 4, nodeCount} {
-			f := newFleet(t, 1, buildMap(t, nodeCount, domainCount, 0))
+			f := newFleet(t, 1, buildMap(t, nodeCount, domainCount, GetDefaultPartitionCount(nodeCount)))
 			f.run(time.Minute)
 			require.EqualValues(t, 1, f.current.Version, "%d nodes in %d domains", nodeCount, domainCount)
 			f.requireCompleteSets(nodeCount / 3)
@@ -50,7 +50,7 @@ func TestSetsFormAgainAfterALoss(t *testing.T) {
 	for _, domainCount := range []int{3, 12} {
 		for _, isReplaced := range []bool{false, true} {
 			t.Run(fmt.Sprintf("domains=%d,isReplaced=%v", domainCount, isReplaced), func(t *testing.T) {
-				f := newFleet(t, 1, buildMap(t, 12, domainCount, 0))
+				f := newFleet(t, 1, buildMap(t, 12, domainCount, 192))
 				heldCount := len(f.current.ListGroups(5))
 				f.isDown[5] = true
 				f.run(10 * time.Minute)
@@ -68,7 +68,7 @@ func TestSetsFormAgainAfterALoss(t *testing.T) {
 }
 
 func TestSpareNodeTakesOverWithOneCopyOfEachReplica(t *testing.T) {
-	f := newFleet(t, 1, buildMap(t, 12, 3, 0))
+	f := newFleet(t, 1, buildMap(t, 12, 3, 192))
 	heldCount := len(f.current.ListGroups(5))
 	f.isDown[5] = true
 	f.run(30 * time.Second)
@@ -80,7 +80,7 @@ func TestSpareNodeTakesOverWithOneCopyOfEachReplica(t *testing.T) {
 
 func TestClusterWithoutSetsConvergesWithOneMoveToEachNode(t *testing.T) {
 	for _, domainCount := range []int{3, 13} {
-		old, replicaCounts := buildMap(t, 13, domainCount, 0), map[uint64]int{}
+		old, replicaCounts := buildMap(t, 13, domainCount, 256), map[uint64]int{}
 		old.sets = nil
 		for index := range old.groups {
 			old.groups[index].SetID, old.groups[index].Replicas = 0, old.chooseInitialReplicas(index, old.nodes, replicaCounts)
@@ -91,7 +91,7 @@ func TestClusterWithoutSetsConvergesWithOneMoveToEachNode(t *testing.T) {
 		movingCount := len(slices.DeleteFunc(slices.Clone(f.current.groups), func(group assignment) bool { return group.Target == nil }))
 		require.Positive(t, movingCount)
 		require.LessOrEqual(t, movingCount, 2*len(old.nodes))
-		f.run(30 * time.Minute)
+		f.run(10 * time.Minute)
 		f.requireCompleteSets(4)
 		t.Logf("%d domains: %d copies", domainCount, f.copyCount)
 		require.Less(t, f.copyCount, 2*len(old.groups))
