@@ -1,3 +1,6 @@
+/** Hermes has no JIT compiler, so it gains from native calls where compiled loops are faster elsewhere. */
+export const IS_INTERPRETED = "HermesInternal" in globalThis;
+
 // Each is created at its first use, so that an open can name the one that is missing.
 let encoder: TextEncoder | undefined;
 let decoder: TextDecoder | undefined;
@@ -11,7 +14,7 @@ export function encodeText(text: string): Uint8Array {
  * Up to this size, ASCII is decoded by a loop. In Chromium a call of TextDecoder costs more,
  * and each result is an external string, which lengthens the pauses of the garbage collector.
  */
-const MAX_INLINE_TEXT_SIZE = 1024;
+const MAX_INLINE_TEXT_SIZE = IS_INTERPRETED ? 24 : 1024;
 /** One reusable array for each size. */
 const codeArrays: number[][] = [];
 
@@ -31,12 +34,10 @@ export function decodeText(bytes: Uint8Array, startOffset = 0, endOffset = bytes
 }
 
 export function concatenateBytes(parts: readonly Uint8Array[]): Uint8Array {
-  const result = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));
-  let offset = 0;
-  for (const part of parts) {
-    result.set(part, offset);
-    offset += part.length;
-  }
+  const sizes = parts.map((part) => part.length);
+  const result = new Uint8Array(sizes.reduce((sum, size) => sum + size, 0));
+  for (let index = 0, offset = 0; index < sizes.length; offset += sizes[index++] as number)
+    result.set(parts[index] as Uint8Array, offset);
   return result;
 }
 

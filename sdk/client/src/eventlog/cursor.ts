@@ -1,6 +1,7 @@
 import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
 import { LinealError } from "../errors.js";
 import { encodeText } from "./bytes.js";
+import { extendCrcs } from "./crc.js";
 
 const FORMAT_VERSION = 1;
 const TOKEN_SIZE = 17;
@@ -14,47 +15,10 @@ export interface Cursor {
   readonly low: number;
 }
 
-/** Returns 8 tables of 256 entries. Table n is for a byte that n more bytes follow. */
-function buildCrcTables(polynomial: number): Int32Array {
-  return Int32Array.from({ length: 8 * 256 }, (_, index) => {
-    let crc = index & 0xff;
-    for (let bit = 0; bit < 8 + 8 * (index >> 8); bit++) crc = (crc >>> 1) ^ (crc & 1 ? polynomial : 0);
-    return crc;
-  });
-}
-
-/** Returns the share of the 4 bytes of word, the last of which belongs to the table at offset. */
-function lookUpWord(tables: Int32Array, offset: number, word: number): number {
-  return (
-    (tables[offset + 768 + (word & 0xff)] as number) ^
-    (tables[offset + 512 + ((word >>> 8) & 0xff)] as number) ^
-    (tables[offset + 256 + ((word >>> 16) & 0xff)] as number) ^
-    (tables[offset + (word >>> 24)] as number)
-  );
-}
-
-const castagnoliTables = buildCrcTables(0x82f63b78);
-const ieeeTables = buildCrcTables(0xedb88320);
-
 /** Returns the position after records, which holds eventCount records. */
 export function advanceCursor(cursor: Cursor, records: Uint8Array, eventCount: number): Cursor {
-  // One loop lets the processor overlap the two dependency chains.
-  let high = ~cursor.high;
-  let low = ~cursor.low;
-  const view = new DataView(records.buffer, records.byteOffset, records.length);
-  let index = 0;
-  for (; index + 8 <= records.length; index += 8) {
-    const first = view.getInt32(index, true);
-    const second = view.getInt32(index + 4, true);
-    high = lookUpWord(castagnoliTables, 1024, high ^ first) ^ lookUpWord(castagnoliTables, 0, second);
-    low = lookUpWord(ieeeTables, 1024, low ^ first) ^ lookUpWord(ieeeTables, 0, second);
-  }
-  for (; index < records.length; index++) {
-    const byte = records[index] as number;
-    high = (castagnoliTables[(high ^ byte) & 0xff] as number) ^ (high >>> 8);
-    low = (ieeeTables[(low ^ byte) & 0xff] as number) ^ (low >>> 8);
-  }
-  return { seq: cursor.seq + eventCount, high: ~high >>> 0, low: ~low >>> 0 };
+  const { high, low } = extendCrcs(cursor, records);
+  return { seq: cursor.seq + eventCount, high, low };
 }
 
 /** Returns the position at seq 0 whose hash covers only bytes. */

@@ -1,11 +1,14 @@
 // Decodes the text of many small payloads with one call. In Chromium each result of TextDecoder is an
 // external string, and one for each event slows a catch-up and doubles the garbage collector's pauses.
-import { decodeText } from "./bytes.js";
+import { decodeText, IS_INTERPRETED } from "./bytes.js";
 import type { LogRecord } from "./record.js";
 
-/** On Node.js a call of TextDecoder is cheap, and groups slow a catch-up of non-ASCII text by an eighth. */
-export const SHOULD_GROUP_PAYLOADS = !(globalThis as { process?: { versions?: { node?: string } } }).process?.versions
-  ?.node;
+/**
+ * On Node.js a call of TextDecoder is cheap, and groups slow a catch-up of non-ASCII text by an eighth.
+ * On Hermes, decodeRecords has decoded the payloads.
+ */
+export const SHOULD_GROUP_PAYLOADS =
+  !IS_INTERPRETED && !(globalThis as { process?: { versions?: { node?: string } } }).process?.versions?.node;
 
 const MAX_RECORD_SIZE = 4 << 10;
 /** Holds records with zeros in place of all but their payloads. Valid JSON has no zero byte. */

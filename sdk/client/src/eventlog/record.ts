@@ -1,7 +1,7 @@
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { LinealError } from "../errors.js";
 import type { Json, LogEvent } from "../types.js";
-import { decodeText } from "./bytes.js";
+import { decodeText, IS_INTERPRETED } from "./bytes.js";
 import { parseJson } from "./json.js";
 import type { Scope } from "./scope.js";
 
@@ -49,6 +49,7 @@ export class LogRecord {
   /** Returns this record as event seq of the log. */
   withSeq(seq: number): LogRecord {
     const record = new LogRecord(seq, this.clientId, this.id, this.type, this.conflictKeys, this.bytes, this.dataSize);
+    record.#dataJson = this.#dataJson;
     record.#event = this.#event && record.#createEvent(this.#event.dataJson, this.#event.data);
     return record;
   }
@@ -79,10 +80,10 @@ export function createRecord(fields: RecordFields, seq = 0): LogRecord {
 }
 
 /** Decodes concatenated records. They are numbered from afterSeq + 1 if it is given, and else have seq 0. */
-export function decodeRecords(bytes: Uint8Array, afterSeq?: number): LogRecord[] {
-  const reader = new RecordReader(bytes);
+export function decodeRecords(bytes: Uint8Array, afterSeq?: number, isInterpreted = IS_INTERPRETED): LogRecord[] {
+  const reader = new RecordReader(bytes, isInterpreted ? new RecordReader(bytes).decodeFields() : undefined);
   const records: LogRecord[] = [];
-  while (reader.offset < bytes.length) {
+  while (reader.offset < reader.size) {
     records.push(reader.readRecord(afterSeq === undefined ? 0 : afterSeq + records.length + 1));
   }
   return records;
@@ -95,8 +96,51 @@ export function decodeRecord(bytes: Uint8Array, seq = 0): LogRecord {
 
 class RecordReader {
   offset = 0;
+  readonly size: number;
+  #fieldIndex = 0;
 
-  constructor(readonly bytes: Uint8Array) {}
+  /** fields is the result of decodeFields. */
+  constructor(
+    readonly bytes: Uint8Array,
+    readonly fields?: readonly string[] | undefined,
+  ) {
+    this.size = bytes.length;
+  }
+
+  /**
+   * Returns the strings and payloads of all records, unless one has a NUL. It needs one call of TextDecoder, on a copy
+   * with NULs in place of the lengths. V8 would keep all of that text for each result; Hermes copies them.
+   */
+  decodeFields(): string[] | undefined {
+    const masked = this.bytes.slice();
+    /** The start and the end of each field. */
+    const offsets: number[] = [];
+    let maskedOffset = 0;
+    while (this.offset < this.size) {
+      // The scope's tag follows three fields, and adds the keys and the payload.
+      for (let index = 0, fieldCount = 4; index < fieldCount; index++) {
+        if (index === 3) fieldCount += Math.max(this.#readLength() - 1, 0);
+        const size = this.#readLength();
+        while (maskedOffset < this.offset) masked[maskedOffset++] = 0;
+        offsets.push(maskedOffset, maskedOffset + size);
+        this.offset = maskedOffset += size;
+      }
+    }
+    const text = decodeText(masked);
+    const isAscii = text.length === this.size;
+    const fields: string[] = [];
+    // shift is the number of bytes so far that are not the first of a code unit.
+    for (let index = 0, shift = 0; index < offsets.length; index += 2) {
+      const startOffset = offsets[index] as number;
+      const endOffset = offsets[index + 1] as number;
+      const endIndex = isAscii ? endOffset : text.indexOf("\0", startOffset - shift);
+      const field = text.slice(startOffset - shift, endIndex < 0 ? undefined : endIndex);
+      if (field.length < endOffset - startOffset && this.bytes.subarray(startOffset, endOffset).includes(0)) return;
+      shift += endOffset - startOffset - field.length;
+      fields.push(field);
+    }
+    return fields;
+  }
 
   readRecord(seq: number): LogRecord {
     const startOffset = this.offset;
@@ -109,7 +153,17 @@ class RecordReader {
     const dataSize = this.#readLength();
     this.offset += dataSize;
     const scope = scopeTag === 0 ? null : Object.freeze(keys);
-    return new LogRecord(seq, clientId, id, type, scope, this.bytes.subarray(startOffset, this.offset), dataSize);
+    const record = new LogRecord(
+      seq,
+      clientId,
+      id,
+      type,
+      scope,
+      this.bytes.subarray(startOffset, this.offset),
+      dataSize,
+    );
+    if (this.fields) record.setDataJson(this.fields[this.#fieldIndex++] as string);
+    return record;
   }
 
   /** Reads a varint that is minimal and does not exceed the number of remaining bytes. */
@@ -118,7 +172,7 @@ class RecordReader {
       const byte = this.bytes[this.offset++];
       if (byte === undefined || (byte === 0 && shift > 0)) break;
       length |= (byte & 0x7f) << shift;
-      if (length > this.bytes.length - this.offset) break;
+      if (length > this.size - this.offset) break;
       if (byte < 0x80) return length;
     }
     throw new LinealError(
@@ -131,6 +185,6 @@ class RecordReader {
     const size = this.#readLength();
     const startOffset = this.offset;
     this.offset += size;
-    return decodeText(this.bytes, startOffset, this.offset);
+    return this.fields ? (this.fields[this.#fieldIndex++] as string) : decodeText(this.bytes, startOffset, this.offset);
   }
 }

@@ -1,4 +1,5 @@
 // The parts of a snapshot (docs/snapshot-format.md); a port of Go's internal/protocol/viewsnapshot.
+import { TimeSlicer } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
 import { areBytesEqual, decodeText, encodeText } from "../eventlog/bytes.js";
 import { hashBytes } from "../eventlog/cursor.js";
@@ -13,6 +14,7 @@ const MAX_PART_SIZE = 5 << 20;
 const MAX_CONTENT_SIZE = MAX_PART_SIZE + MAX_PART_SIZE / 256;
 const FULL_PART_SIZE = 2 << 20;
 const MEAN_PART_SIZE = 1 << 20;
+const ENTRIES_PER_CLOCK_READ = 16;
 const NON_ASCII_PATTERN = /[\u0080-\uffff]/;
 const LONE_SURROGATE_PATTERN = /[\ud800-\udfff]/u;
 
@@ -86,12 +88,20 @@ export async function decodePart(id: string, data: Uint8Array): Promise<Entry[]>
     const content = new ByteReader(plain);
     const size = content.readUvarint();
     if (size > MAX_PART_SIZE) throw new Error(`it has ${size} bytes of entries, maximum ${MAX_PART_SIZE}`);
-    const bytes = new StructureDecoder().decodeMessage(content.bytes.subarray(content.offset), size);
+    const [steps, slicer] = [
+      new StructureDecoder().decodeInSteps(content.bytes.subarray(content.offset), size),
+      new TimeSlicer(),
+    ];
+    let step = steps.next();
+    for (; !step.done; step = steps.next()) if (slicer.isExpired) await slicer.yieldTask();
+    const bytes = step.value;
     const actualId = await computePartId(bytes);
     if (actualId !== id) throw new Error(`its SHA-256 is ${actualId}`);
     const entries: Entry[] = [];
-    for (const reader = new ByteReader(bytes); !reader.isAtEnd;)
+    for (const reader = new ByteReader(bytes); !reader.isAtEnd;) {
+      if (entries.length % ENTRIES_PER_CLOCK_READ === 0 && slicer.isExpired) await slicer.yieldTask();
       entries.push([readString(reader), parseJson(readString(reader))]);
+    }
     return entries;
   } catch (error) {
     throw wrapError("invalid", `decode snapshot part ${id}`, error);

@@ -1,5 +1,3 @@
-import type { TableLimit } from "./format.js";
-
 /** Consumes a range of bytes, and throws a RangeError at its end. */
 export class ByteReader {
   constructor(
@@ -21,20 +19,22 @@ export class ByteReader {
   }
 
   readUvarint(): number {
-    let value = this.bytes[this.skipBytes(1)] as number;
-    if (value < 0x80) return value;
-    value -= 0x80;
-    for (let weight = 0x80; weight < 2 ** 56; weight *= 0x80) {
-      const byte = this.bytes[this.skipBytes(1)] as number;
+    const { bytes, endOffset } = this;
+    let { offset } = this;
+    for (let value = 0, weight = 1; offset < endOffset && weight < 2 ** 56; weight *= 0x80) {
+      const byte = bytes[offset++] as number;
       value += (byte & 0x7f) * weight;
-      if (byte < 0x80 && value < 2 ** 53) return value;
+      if (byte >= 0x80) continue;
+      if (value >= 2 ** 53) break;
+      this.offset = offset;
+      return value;
     }
-    throw new RangeError(`the varint before byte ${this.offset} exceeds 53 bits`);
+    throw new RangeError(`the varint before byte ${offset} exceeds its section or 53 bits`);
   }
 
   readVarint(): number {
     const value = this.readUvarint();
-    return value % 2 === 0 ? value / 2 : -(value + 1) / 2;
+    return (value & 1) === 0 ? value / 2 : -(value + 1) / 2;
   }
 
   /** Reads a size, an index or an argument. */
@@ -97,40 +97,5 @@ export class ByteWriter {
   writeLatin1(text: string): void {
     const offset = this.reserveBytes(text.length);
     for (let index = 0; index < text.length; index++) this.bytes[offset + index] = text.charCodeAt(index);
-  }
-}
-
-/** An append-only list of byte strings. */
-export class ByteTable {
-  readonly #data = new ByteWriter();
-  /** The start of each entry, and the end of the last. */
-  readonly #offsets = [0];
-
-  constructor(readonly limit: TableLimit) {}
-
-  get entryCount(): number {
-    return this.#offsets.length - 1;
-  }
-
-  /** Returns the index of the new entry, or -1 if it would exceed the limit. */
-  addEntry(source: Uint8Array, startOffset: number, endOffset: number): number {
-    const size = this.#data.size + endOffset - startOffset;
-    if (this.entryCount >= this.limit.entryCount || size > this.limit.size) return -1;
-    this.#data.writeRange(source, startOffset, endOffset);
-    return this.#offsets.push(size) - 2;
-  }
-
-  readEntry(index: number): ByteReader {
-    return new ByteReader(this.#data.bytes, this.#getOffset(index), this.#offsets[index + 1]);
-  }
-
-  copyEntry(index: number, output: ByteWriter): void {
-    output.writeRange(this.#data.bytes, this.#getOffset(index), this.#offsets[index + 1] as number);
-  }
-
-  #getOffset(index: number): number {
-    if (index < 0 || index >= this.entryCount)
-      throw new RangeError(`a table of ${this.entryCount} has no entry ${index}`);
-    return this.#offsets[index] as number;
   }
 }

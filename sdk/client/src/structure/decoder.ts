@@ -1,23 +1,59 @@
+// An interpreter such as Hermes takes as long to copy four bytes in a loop as for one native copy of any field. So the
+// tables, the message and the output share one array, within which copyWithin needs no subarray; see
+// journal/react-native.md.
 import { wrapError } from "../errors.js";
-import { ByteReader, ByteTable, ByteWriter } from "./buffers.js";
+import { IS_INTERPRETED } from "../eventlog/bytes.js";
+import { ByteReader } from "./buffers.js";
 import * as format from "./format.js";
 
 const REGISTER_ROW_COUNT = 512;
 const REGISTER_COLUMN_COUNT = 128;
-const HYPHEN = 0x2d;
-const POINT = 0x2e;
-const ZERO = 0x30;
-/** Has a bit for each byte of a UUID that follows a hyphen. */
-const UUID_HYPHEN_MASK = 0b101_0101_0000;
-const ALPHABET_CODES = format.ALPHABETS.map((alphabet) => Uint8Array.from(alphabet, (text) => text.charCodeAt(0)));
+const [MINUS, HYPHEN, POINT, ZERO] = [0x2d, 0x2d, 0x2e, 0x30];
+/** Has a bit for each pair of bytes of a UUID that follows a hyphen. */
+const UUID_HYPHEN_MASK = 0b11_1100;
+const ALPHABET_CODES = format.ALPHABETS.map((alphabet) => Array.from(alphabet, (text) => text.charCodeAt(0)));
+/** The two hex digits of each byte, by packing. */
+const HEX_PAIRS = ALPHABET_CODES.slice(0, format.PACKING_LOWER_HEX).map((codes) =>
+  Array.from(
+    { length: codes.length ** 2 },
+    (_, byte) => ((codes[byte >> 4] as number) << 8) | (codes[byte & 15] as number),
+  ),
+);
+const MAX_TABLE_SIZE = format.AUTHOR_LIMIT.size + format.FIELD_LIMIT.size + format.VALUE_LIMIT.size;
+/** A decoder keeps no more memory than this beyond its tables between two messages. */
+const MAX_SPARE_SIZE = 2 << 20;
+const MAX_LOOP_COPY_SIZE = IS_INTERPRETED ? 1 : 24;
+/** The output of one step of decodeInSteps. */
+const STEP_SIZE = 32 << 10;
 const EMPTY_READER = new ByteReader(new Uint8Array());
+
+// Locals are faster than the members of a module in Metro's bundles.
+const { OP_LENGTH_PREFIX, OP_UVARINT, OP_KNOWN_AUTHOR, OP_CURRENT_AUTHOR, OP_BYTES, OP_NEW_VALUE, OP_CONSTANT } =
+  format;
+const { OP_REFERENCE, OP_NUMBER, OP_FIELD_DELTA, OP_AUTHOR_DELTA, OP_AUTHOR_INCREMENT, MAX_NUMBER } = format;
+const { FIRST_PATTERN_ARGUMENT } = format;
+
+/** An append-only list of ranges of the decoder's memory. */
+class Table {
+  /** The start and the end of each entry. */
+  readonly offsets: number[] = [];
+  size = 0;
+
+  constructor(readonly limit: format.TableLimit) {}
+}
 
 /** Decodes the structured messages of one stream, in order. It is unusable after an error. */
 export class StructureDecoder {
-  readonly #authors = new ByteTable(format.AUTHOR_LIMIT);
-  readonly #fields = new ByteTable(format.FIELD_LIMIT);
-  readonly #templates = new ByteTable(format.TEMPLATE_LIMIT);
-  readonly #values = new ByteTable(format.VALUE_LIMIT);
+  /** Holds the tables' bytes, room for new ones, the message and the output. Writes beyond its end have no effect. */
+  #memory = new Uint8Array();
+  #view = new DataView(this.#memory.buffer);
+  #tableEndOffset = 0;
+  readonly #authors = new Table(format.AUTHOR_LIMIT);
+  readonly #fields = new Table(format.FIELD_LIMIT);
+  readonly #values = new Table(format.VALUE_LIMIT);
+  /** The opcode, field and argument of each instruction. */
+  readonly #templates: number[][] = [];
+  #templateSize = 0;
   readonly #fieldRegisters = new Float64Array(format.FIELD_LIMIT.entryCount);
   readonly #authorRegisters = new Float64Array(REGISTER_ROW_COUNT * REGISTER_COLUMN_COUNT);
   #authorRow = 0;
@@ -25,196 +61,269 @@ export class StructureDecoder {
   #text = EMPTY_READER;
   #numbers = EMPTY_READER;
   #binary = EMPTY_READER;
-  #plain = new ByteWriter(0);
-  #markOffset = 0;
-  /** The current author's position in #plain. */
+  /** The current author's position in the output. */
   #authorStartOffset = 0;
   #authorEndOffset = 0;
 
   constructor() {
-    this.#fields.addEntry(EMPTY_READER.bytes, 0, 0);
+    this.#addEntry(this.#fields, 0, 0);
   }
 
   /** Takes time and memory that are linear in message.length and plainSize, which the caller must bound. */
   decodeMessage(message: Uint8Array, plainSize: number): Uint8Array {
-    this.#plain = new ByteWriter(plainSize);
+    for (const steps = this.decodeInSteps(message, plainSize); ;) {
+      const step = steps.next();
+      if (step.done) return step.value;
+    }
+  }
+
+  /** Is decodeMessage with a pause after each few milliseconds of an interpreter's work. */
+  *decodeInSteps(message: Uint8Array, plainSize: number): Generator<void, Uint8Array> {
+    const messageOffset = Math.min(this.#tableEndOffset + message.length + plainSize, MAX_TABLE_SIZE);
+    const startOffset = messageOffset + message.length;
+    const endOffset = startOffset + plainSize;
+    if (this.#memory.length < endOffset) this.#resizeMemory(endOffset + (endOffset >> 2));
+    this.#memory.set(message, messageOffset);
     this.#authorStartOffset = this.#authorEndOffset = 0;
+    let offset = startOffset;
     try {
-      this.#binary = new ByteReader(message);
+      this.#binary = new ByteReader(this.#memory, messageOffset, startOffset);
       const templates = this.#binary.readRange();
       this.#text = this.#binary.readRange();
       this.#numbers = this.#binary.readRange();
-      while (!this.#numbers.isAtEnd) this.#decodeItem(templates, plainSize);
-      if (this.#plain.size < plainSize) throw new RangeError("the output is incomplete");
+      for (; !this.#numbers.isAtEnd; yield) offset = this.#decodeItems(templates, offset, endOffset);
+      if (offset < endOffset) throw new RangeError("the output is incomplete");
       if (!templates.isAtEnd || !this.#text.isAtEnd || !this.#binary.isAtEnd)
         throw new RangeError("a section has unused bytes");
-      return this.#plain.bytes;
     } catch (error) {
-      throw wrapError(
-        "corrupt",
-        `decode byte ${this.#plain.size} of a structured message with plain_size=${plainSize}`,
-        error,
-      );
+      const operation = `decode a structured message with plain_size=${plainSize} after byte ${offset - startOffset}`;
+      throw wrapError("corrupt", operation, error);
     }
+    const plain = this.#memory.slice(startOffset, endOffset);
+    this.#text = this.#numbers = this.#binary = EMPTY_READER;
+    if (this.#memory.length > MAX_TABLE_SIZE + MAX_SPARE_SIZE) this.#resizeMemory(this.#tableEndOffset);
+    return plain;
   }
 
-  #decodeItem(templates: ByteReader, plainSize: number): void {
-    const code = this.#numbers.readOperand();
-    if (code === format.ITEM_FIELD) {
-      const offset = this.#text.skipBytes(this.#numbers.readOperand());
-      this.#fields.addEntry(this.#text.bytes, offset, this.#text.offset);
-      return;
-    }
-    const isNew = code === format.ITEM_NEW_TEMPLATE;
-    const template = isNew ? templates.readRange() : this.#templates.readEntry(code - format.ITEM_FIRST_TEMPLATE);
-    if (isNew) this.#templates.addEntry(template.bytes, template.offset, template.endOffset);
-    const plain = this.#plain;
-    this.#markOffset = plain.size;
-    while (!template.isAtEnd) {
-      const startOffset = plain.size;
-      const opcode = template.readOperand();
-      const field = template.readOperand();
-      if (field > 0) this.#fields.copyEntry(field, plain);
-      this.#runInstruction(opcode, field, template.readOperand());
-      // Each instruction must produce output, so plainSize bounds their number.
-      if (plain.size === startOffset || plain.size > plainSize) {
-        throw new RangeError(`opcode ${opcode} produced ${plain.size - startOffset} bytes`);
+  #resizeMemory(size: number): void {
+    const tables = this.#memory.subarray(0, this.#tableEndOffset);
+    this.#memory = new Uint8Array(size);
+    this.#memory.set(tables);
+    this.#view = new DataView(this.#memory.buffer);
+  }
+
+  /** This and the other methods that write take the end of the output, and return the new one. */
+  #decodeItems(templates: ByteReader, offset: number, endOffset: number): number {
+    const numbers = this.#numbers;
+    for (const stepEndOffset = offset + STEP_SIZE; offset < stepEndOffset && !numbers.isAtEnd;) {
+      const code = numbers.readOperand();
+      if (code === format.ITEM_FIELD) {
+        const textOffset = this.#text.skipBytes(numbers.readOperand());
+        this.#addEntry(this.#fields, textOffset, this.#text.offset);
+        continue;
       }
+      const template =
+        code === format.ITEM_NEW_TEMPLATE
+          ? this.#addTemplate(templates.readRange())
+          : this.#templates[code - format.ITEM_FIRST_TEMPLATE];
+      if (!template) throw new RangeError(`template ${code - format.ITEM_FIRST_TEMPLATE} is unknown`);
+      offset = this.#runTemplate(template, offset, endOffset);
     }
+    return offset;
   }
 
-  #runInstruction(opcode: number, field: number, argument: number): void {
-    const plain = this.#plain;
-    const register = this.#authorRow * REGISTER_COLUMN_COUNT + (field % REGISTER_COLUMN_COUNT);
-    const previous = this.#authorRegisters[register] as number;
-    if (opcode >= format.OP_NUMBER) {
-      const number = this.#readNumber(opcode, this.#fieldRegisters[field] as number, previous);
-      this.#fieldRegisters[field] = this.#authorRegisters[register] = number;
-      this.#writeNumber(number, argument);
-    } else if (opcode > format.OP_NEW_VALUE) {
-      let index = argument;
-      if (opcode === format.OP_AUTHOR_VALUE) index += previous;
-      else if (opcode !== format.OP_CONSTANT) index = this.#values.entryCount - 1 - this.#numbers.readOperand();
-      this.#values.copyEntry(index, plain);
-      this.#authorRegisters[register] = index;
-    } else if (opcode === format.OP_NEW_VALUE) {
-      this.#authorRegisters[register] = this.#writeNewValue(argument);
-    } else if (opcode === format.OP_LENGTH_PREFIX) {
-      this.#insertLengthPrefix();
-    } else if (opcode === format.OP_UVARINT) {
-      plain.writeUvarint(argument);
-      this.#markOffset = plain.size;
-    } else if (opcode === format.OP_CURRENT_AUTHOR) {
-      plain.writeRange(plain.bytes, this.#authorStartOffset, this.#authorEndOffset);
-    } else if (opcode === format.OP_BYTES) {
-      this.#copyText(this.#numbers.readOperand());
-    } else {
-      this.#writeAuthor(opcode === format.OP_KNOWN_AUTHOR);
+  #addTemplate(reader: ByteReader): number[] {
+    const template: number[] = [];
+    const size = this.#templateSize + reader.endOffset - reader.offset;
+    while (!reader.isAtEnd) template.push(reader.readOperand(), reader.readOperand(), reader.readOperand());
+    if (this.#templates.length < format.TEMPLATE_LIMIT.entryCount && size <= format.TEMPLATE_LIMIT.size) {
+      this.#templates.push(template);
+      this.#templateSize = size;
     }
+    return template;
   }
 
-  #copyText(size: number): void {
-    const offset = this.#text.skipBytes(size);
-    this.#plain.writeRange(this.#text.bytes, offset, offset + size);
+  /** Returns the index of the new entry, or -1 if it would exceed the limit. */
+  #addEntry(table: Table, startOffset: number, endOffset: number): number {
+    const { offsets, limit } = table;
+    const size = table.size + endOffset - startOffset;
+    if (offsets.length >= 2 * limit.entryCount || size > limit.size) return -1;
+    table.size = size;
+    const offset = this.#tableEndOffset;
+    this.#tableEndOffset = this.#copyRange(offset, startOffset, endOffset);
+    return offsets.push(offset, this.#tableEndOffset) / 2 - 1;
   }
 
-  #insertLengthPrefix(): void {
-    const plain = this.#plain;
-    const size = plain.size - this.#markOffset;
-    const prefixSize = Math.ceil((32 - Math.clz32(size | 1)) / 7);
-    const endOffset = plain.reserveBytes(prefixSize);
-    plain.bytes.copyWithin(this.#markOffset + prefixSize, this.#markOffset, endOffset);
-    plain.size = this.#markOffset;
-    plain.writeUvarint(size);
-    this.#markOffset = plain.size = endOffset + prefixSize;
+  #copyRange(offset: number, startOffset: number, endOffset: number): number {
+    const memory = this.#memory;
+    if (endOffset - startOffset > MAX_LOOP_COPY_SIZE) {
+      memory.copyWithin(offset, startOffset, endOffset);
+      return offset + endOffset - startOffset;
+    }
+    while (startOffset < endOffset) memory[offset++] = memory[startOffset++] as number;
+    return offset;
   }
 
-  #writeAuthor(isKnown: boolean): void {
-    const plain = this.#plain;
-    const startOffset = plain.size;
+  #copyEntry(offset: number, offsets: readonly number[], index: number): number {
+    if (index < 0 || 2 * index >= offsets.length)
+      throw new RangeError(`a table of ${offsets.length / 2} has no entry ${index}`);
+    return this.#copyRange(offset, offsets[2 * index] as number, offsets[2 * index + 1] as number);
+  }
+
+  #copyText(offset: number, size: number): number {
+    const textOffset = this.#text.skipBytes(size);
+    return this.#copyRange(offset, textOffset, textOffset + size);
+  }
+
+  #runTemplate(template: readonly number[], offset: number, endOffset: number): number {
+    const numbers = this.#numbers;
+    const fields = this.#fields.offsets;
+    const values = this.#values.offsets;
+    const authorRegisters = this.#authorRegisters;
+    let rowIndex = this.#authorRow * REGISTER_COLUMN_COUNT;
+    let markOffset = offset;
+    for (let index = 0, length = template.length; index < length; index += 3) {
+      const startOffset = offset;
+      const opcode = template[index] as number;
+      const field = template[index + 1] as number;
+      const argument = template[index + 2] as number;
+      const register = rowIndex + (field & (REGISTER_COLUMN_COUNT - 1));
+      if (field > 0) offset = this.#copyEntry(offset, fields, field);
+      if (opcode >= OP_NUMBER) {
+        let number: number;
+        if (opcode === OP_NUMBER) number = numbers.readVarint();
+        else if (opcode === OP_FIELD_DELTA) number = (this.#fieldRegisters[field] as number) + numbers.readVarint();
+        else if (opcode === OP_AUTHOR_DELTA) number = (authorRegisters[register] as number) + numbers.readVarint();
+        else if (opcode === OP_AUTHOR_INCREMENT) number = (authorRegisters[register] as number) + 1;
+        else throw new RangeError(`opcode ${opcode} is unknown`);
+        this.#fieldRegisters[field] = authorRegisters[register] = number;
+        offset = this.#writeNumber(offset, number, argument);
+      } else if (opcode > OP_NEW_VALUE) {
+        let valueIndex = argument;
+        if (opcode === OP_REFERENCE) valueIndex = values.length / 2 - 1 - numbers.readOperand();
+        else if (opcode !== OP_CONSTANT) valueIndex += authorRegisters[register] as number;
+        offset = this.#copyEntry(offset, values, valueIndex);
+        authorRegisters[register] = valueIndex;
+      } else if (opcode === OP_NEW_VALUE) {
+        const valueOffset = offset;
+        offset = this.#writeNewValue(offset, argument);
+        const isListed = offset - valueOffset <= format.MAX_VALUE_SIZE;
+        authorRegisters[register] = isListed ? this.#addEntry(this.#values, valueOffset, offset) : -1;
+      } else if (opcode === OP_LENGTH_PREFIX) {
+        markOffset = offset = this.#insertLengthPrefix(offset, markOffset);
+      } else if (opcode === OP_UVARINT) {
+        markOffset = offset = this.#writeUvarint(offset, argument);
+      } else if (opcode === OP_CURRENT_AUTHOR) {
+        offset = this.#copyRange(offset, this.#authorStartOffset, this.#authorEndOffset);
+      } else if (opcode === OP_BYTES) {
+        offset = this.#copyText(offset, numbers.readOperand());
+      } else {
+        markOffset = offset = this.#writeAuthor(offset, markOffset, opcode === OP_KNOWN_AUTHOR);
+        rowIndex = this.#authorRow * REGISTER_COLUMN_COUNT;
+      }
+      // Each instruction must produce output, so plainSize bounds their number.
+      if (offset === startOffset || offset > endOffset)
+        throw new RangeError(`opcode ${opcode} produced ${offset - startOffset} bytes`);
+    }
+    return offset;
+  }
+
+  #writeUvarint(offset: number, value: number): number {
+    const memory = this.#memory;
+    for (; value >= 0x80; value >>>= 7) memory[offset++] = value | 0x80;
+    memory[offset] = value;
+    return offset + 1;
+  }
+
+  #insertLengthPrefix(offset: number, markOffset: number): number {
+    let prefixSize = 1;
+    for (let rest = offset - markOffset; rest >= 0x80; rest >>>= 7) prefixSize++;
+    this.#memory.copyWithin(markOffset + prefixSize, markOffset, offset);
+    this.#writeUvarint(markOffset, offset - markOffset);
+    return offset + prefixSize;
+  }
+
+  #writeAuthor(startOffset: number, markOffset: number, isKnown: boolean): number {
     const operand = this.#numbers.readOperand();
-    if (isKnown) this.#authors.copyEntry(operand, plain);
-    else this.#copyText(operand);
-    const index = isKnown ? operand : this.#authors.addEntry(plain.bytes, startOffset, plain.size);
-    const size = plain.size - startOffset;
-    this.#authorRow = Math.max(index, 0) % REGISTER_ROW_COUNT;
-    this.#insertLengthPrefix();
-    this.#authorStartOffset = plain.size - size;
-    this.#authorEndOffset = plain.size;
+    const offset = isKnown
+      ? this.#copyEntry(startOffset, this.#authors.offsets, operand)
+      : this.#copyText(startOffset, operand);
+    const index = isKnown ? operand : this.#addEntry(this.#authors, startOffset, offset);
+    this.#authorRow = index < 0 ? 0 : index & (REGISTER_ROW_COUNT - 1);
+    this.#authorEndOffset = this.#insertLengthPrefix(offset, markOffset);
+    this.#authorStartOffset = this.#authorEndOffset - (offset - startOffset);
+    return this.#authorEndOffset;
   }
 
-  /** Returns the index of the value, or -1. */
-  #writeNewValue(packing: number): number {
-    const plain = this.#plain;
-    const startOffset = plain.size;
+  #writeNewValue(offset: number, packing: number): number {
+    if (packing === format.PACKING_TEXT) {
+      const text = this.#text;
+      const endOffset = this.#copyText(offset, this.#memory.indexOf(0, text.offset) - text.offset);
+      text.skipBytes(1);
+      return endOffset;
+    }
+    if (packing < format.PACKING_LOWER_HEX) return this.#writeUuid(offset, HEX_PAIRS[packing] as number[]);
     const alphabet = ALPHABET_CODES[packing];
     if (!alphabet) throw new RangeError(`packing ${packing} is unknown`);
-    if (packing === format.PACKING_TEXT) {
-      this.#copyText(this.#text.bytes.indexOf(0, this.#text.offset) - this.#text.offset);
-      this.#text.skipBytes(1);
-    } else if (packing < format.PACKING_LOWER_HEX) {
-      this.#writeUuid(alphabet);
-    } else {
-      this.#writeSymbols(alphabet, format.getSymbolWidth(packing), this.#numbers.readOperand());
-    }
-    if (plain.size - startOffset > format.MAX_VALUE_SIZE) return -1;
-    return this.#values.addEntry(plain.bytes, startOffset, plain.size);
+    return this.#writeSymbols(offset, alphabet, format.getSymbolWidth(packing), this.#numbers.readOperand());
   }
 
-  #writeUuid(alphabet: Uint8Array): void {
-    const sourceOffset = this.#binary.skipBytes(16);
-    let offset = this.#plain.reserveBytes(36);
-    const bytes = this.#plain.bytes;
-    for (let index = 0; index < 16; index++) {
-      const byte = this.#binary.bytes[sourceOffset + index] as number;
-      if ((UUID_HYPHEN_MASK >> index) & 1) bytes[offset++] = HYPHEN;
-      bytes[offset++] = alphabet[byte >> 4] as number;
-      bytes[offset++] = alphabet[byte & 15] as number;
+  /** A DataView throws a RangeError beyond the memory's end. */
+  #writeUuid(offset: number, hexPairs: readonly number[]): number {
+    const memory = this.#memory;
+    const view = this.#view;
+    let sourceOffset = this.#binary.skipBytes(16);
+    for (let mask = UUID_HYPHEN_MASK | 0x100; mask > 1; mask >>= 1, offset += 4, sourceOffset += 2) {
+      if (mask & 1) memory[offset++] = HYPHEN;
+      const first = hexPairs[memory[sourceOffset] as number] as number;
+      view.setInt32(offset, (first << 16) | (hexPairs[memory[sourceOffset + 1] as number] as number));
     }
+    return offset;
   }
 
-  #writeSymbols(alphabet: Uint8Array, width: number, symbolCount: number): void {
+  #writeSymbols(offset: number, alphabet: readonly number[], width: number, symbolCount: number): number {
+    const memory = this.#memory;
+    const mask = alphabet.length - 1;
     let sourceOffset = this.#binary.skipBytes(Math.ceil((symbolCount * width) / 8));
-    const offset = this.#plain.reserveBytes(symbolCount);
-    for (let index = 0, bits = 0, bitCount = 0; index < symbolCount; index++) {
+    for (let endOffset = offset + symbolCount, bits = 0, bitCount = 0; offset < endOffset; offset++) {
       if (bitCount < width) {
-        bits = (bits << 8) | (this.#binary.bytes[sourceOffset++] as number);
+        bits = (bits << 8) | (memory[sourceOffset++] as number);
         bitCount += 8;
       }
       bitCount -= width;
-      this.#plain.bytes[offset + index] = alphabet[(bits >> bitCount) & (alphabet.length - 1)] as number;
+      memory[offset] = alphabet[(bits >> bitCount) & mask] as number;
     }
+    return offset;
   }
 
-  #readNumber(opcode: number, fieldRegister: number, authorRegister: number): number {
-    if (opcode === format.OP_NUMBER) return this.#numbers.readVarint();
-    if (opcode === format.OP_FIELD_DELTA) return fieldRegister + this.#numbers.readVarint();
-    if (opcode === format.OP_AUTHOR_DELTA) return authorRegister + this.#numbers.readVarint();
-    if (opcode === format.OP_AUTHOR_INCREMENT) return authorRegister + 1;
-    throw new RangeError(`opcode ${opcode} is unknown`);
-  }
-
-  #writeNumber(number: number, argument: number): void {
-    const plain = this.#plain;
-    let magnitude = Math.abs(number);
-    if (magnitude > format.MAX_NUMBER) throw new RangeError(`the number ${number} has more than 15 digits`);
-    if (number < 0) plain.writeByte(HYPHEN);
-    const startOffset = plain.size;
-    if (argument >= format.FIRST_PATTERN_ARGUMENT) {
-      this.#fields.copyEntry(argument - format.FIRST_PATTERN_ARGUMENT, plain);
-    } else {
-      let digitCount = 1;
-      for (let bound = 10; bound <= magnitude || digitCount <= argument; bound *= 10) digitCount++;
-      for (; digitCount > 0; digitCount--) {
-        if (digitCount === argument) plain.writeByte(POINT);
-        plain.writeByte(ZERO);
-      }
-    }
-    for (let offset = plain.size - 1; offset >= startOffset && magnitude > 0; offset--) {
-      if (plain.bytes[offset] !== ZERO) continue;
-      const quotient = Math.floor(magnitude / 10);
-      plain.bytes[offset] = ZERO + (magnitude - 10 * quotient);
+  #writeNumber(startOffset: number, number: number, argument: number): number {
+    const memory = this.#memory;
+    let magnitude = number < 0 ? -number : number;
+    if (magnitude > MAX_NUMBER) throw new RangeError(`the number ${number} has more than 15 digits`);
+    if (number < 0) memory[startOffset++] = MINUS;
+    if (argument >= FIRST_PATTERN_ARGUMENT) return this.#fillPattern(startOffset, magnitude, argument);
+    let digitCount = 1;
+    for (let bound = 10; bound <= magnitude || digitCount <= argument; bound *= 10) digitCount++;
+    const endOffset = startOffset + digitCount + (argument > 0 ? 1 : 0);
+    const pointOffset = argument > 0 ? endOffset - argument - 1 : -1;
+    for (let offset = endOffset - 1; offset >= startOffset; offset--) {
+      if (offset === pointOffset) memory[offset--] = POINT;
+      const quotient = magnitude < 2 ** 31 ? (magnitude / 10) | 0 : Math.floor(magnitude / 10);
+      memory[offset] = ZERO + (magnitude - 10 * quotient);
       magnitude = quotient;
     }
+    return endOffset;
+  }
+
+  #fillPattern(startOffset: number, magnitude: number, argument: number): number {
+    const memory = this.#memory;
+    const endOffset = this.#copyEntry(startOffset, this.#fields.offsets, argument - FIRST_PATTERN_ARGUMENT);
+    for (let offset = endOffset - 1; offset >= startOffset && magnitude > 0; offset--) {
+      if (memory[offset] !== ZERO) continue;
+      const quotient = Math.floor(magnitude / 10);
+      memory[offset] = ZERO + (magnitude - 10 * quotient);
+      magnitude = quotient;
+    }
+    return endOffset;
   }
 }

@@ -162,8 +162,13 @@ export class Layer implements Transaction, Source {
 
   /** Moves the writes of the bottom layer to its stored values, and returns them. */
   mergeIntoStored(): ViewChanges {
-    const changes = Array.from(this.#latest.entries.values(), ({ key, value }) => [key, value] as const);
-    this.stored.applyChanges(changes);
+    const { stored } = this;
+    const changes: [string, Json | undefined][] = [];
+    // On Hermes, an iterator of a Map costs eight times as much as forEach.
+    this.#latest.entries.forEach(({ key, value }) => {
+      changes.push([key, value]);
+      stored.setValue(key, value);
+    });
     this.clear();
     return changes;
   }
