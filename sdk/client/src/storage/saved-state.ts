@@ -16,6 +16,7 @@
 //
 // A checkpoint thus costs a few rows however many keys it changes, and another tab
 // follows by reading the rows that it has not seen. journal/typescript-sdk.md gives the reasons.
+import { TimeSlicer } from "../async.js";
 import { getMessage } from "../errors.js";
 import { decodeBatch, type RecordBatch } from "../eventlog/batch.js";
 import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
@@ -381,13 +382,19 @@ export class SavedState {
     for (const { value } of rows.device ?? []) this.#identity = { ...this.#identity, ...JSON.parse(value as string) };
     const view = await this.#indexes.view.decodeRows(rows.view);
     const legacy = parseLists<RecoveryState>("recovery", () => 1).at(-1);
+    const confirmed: RecordBatch[] = [];
+    const slicer = new TimeSlicer();
+    for (const row of rows.confirmed ?? []) {
+      if (slicer.isExpired) await slicer.yieldTask();
+      confirmed.push(...this.#decodeConfirmedRow(row));
+    }
     return {
       identity: this.#identity,
       pending: (rows.pending ?? []).flatMap(decodePendingRow),
       view,
       rebuild: await this.#indexes.rebuild.decodeRows(rows.rebuild),
       claimedVersion: Number(rows.versions?.at(-1)?.value) || undefined,
-      confirmed: (rows.confirmed ?? []).flatMap((row) => this.#decodeConfirmedRow(row)),
+      confirmed,
       outcomes: parseLists<SavedOutcome>("outcomes", weighRow),
       drops: parseLists<Drop>("drops", (_, list) => list.length),
       own: this.#indexes.own.decodeRows(rows.own),

@@ -1,0 +1,63 @@
+import { expect, test } from "vitest";
+import type { Json } from "../src/index.js";
+import type { Batch, Row } from "../src/storage/database.js";
+import { applyViewRows, ViewLog } from "../src/storage/view-log.js";
+import { StoredView } from "../src/syncstate/stored-view.js";
+import { Random } from "./support/query-model.js";
+
+const SLACK_SIZE = 4000;
+const KEY_COUNT = 600;
+const VALUE_SIZE = 200;
+
+const createTab = () => ({ log: new ViewLog<number>("view", SLACK_SIZE), view: new StoredView() });
+
+test.for([1, 2, 3, 4])(
+  "readers get the view through rolling copies, failed writes and takeovers, seed %d",
+  async (seed) => {
+    const random = new Random(seed);
+    let rows: Row[] = [];
+    let [owner, follower, completedCount] = [createTab(), createTab(), 0];
+    const readRows = async (tab: typeof owner) => {
+      applyViewRows(tab.view, await tab.log.decodeRows(rows.filter(({ key }) => key > tab.log.lastKey)));
+      expect(Object.fromEntries(tab.view.values)).toEqual(Object.fromEntries(owner.view.values));
+      return tab;
+    };
+    const changeKeys = (changes: Map<string, Json | undefined>, changeCount: number) => {
+      for (let index = 0; index < changeCount; index++) {
+        const value = random.drawInteger(4) === 0 ? undefined : `${random.drawInteger(1e6)}`.padEnd(VALUE_SIZE);
+        changes.set(`key/${random.drawInteger(KEY_COUNT)}`, value);
+      }
+      owner.view.applyChanges(changes);
+    };
+    for (let step = 0; step < 1200; step++) {
+      const changes = new Map<string, Json | undefined>();
+      changeKeys(changes, step === 0 ? 2 * KEY_COUNT : random.drawInteger(12));
+      const encodeBatch = async () => {
+        const batch: Batch = { append: {}, deleteThrough: {}, readAfter: {} };
+        await owner.log.addUpdate(
+          batch,
+          { view: owner.view.values, viewChanges: step > 0 ? changes : undefined },
+          step,
+        );
+        return batch;
+      };
+      if (step > 0 && random.drawInteger(100) === 0) {
+        const backup = owner.log.clone();
+        await encodeBatch();
+        owner.log = backup;
+      }
+      const { append, deleteThrough } = await encodeBatch();
+      for (const value of append.view ?? []) rows.push({ key: (rows.at(-1)?.key ?? 0) + 1, value });
+      // A crash may omit a deletion.
+      if (random.drawInteger(5) > 0) rows = rows.filter(({ key }) => key > (deleteThrough.view ?? 0));
+      if (step > 0) {
+        expect(append.view?.join("").length).toBeLessThan((KEY_COUNT * VALUE_SIZE) / 4);
+        if (deleteThrough.view) completedCount++;
+      }
+      if (deleteThrough.view || random.drawInteger(50) === 0) await readRows(createTab());
+      if (random.drawInteger(step % 400 < 200 ? 5 : 150) === 0) await readRows(follower);
+      if (random.drawInteger(150) === 0) [owner, follower] = [await readRows(follower), owner];
+    }
+    expect(completedCount).toBeGreaterThan(5);
+  },
+);
