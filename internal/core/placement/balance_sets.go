@@ -32,12 +32,15 @@ func (p *planner) updateSets() {
 		previousSetIDs[nodeID] = p.next.sets.List[index].ID
 	}
 	var members []Node
+	var silentIDs []uint64
 	for _, node := range p.nodes {
 		if !node.isLeaving() && (previousSetIDs[node.ID] != 0 || node.isAvailable || len(node.roles[replicaRole].groups) > 0) {
-			members = append(members, node.Node)
+			if members = append(members, node.Node); !node.isLive {
+				silentIDs = append(silentIDs, node.ID)
+			}
 		}
 	}
-	drafts := p.next.formSets(members)
+	drafts := p.next.formSets(members, silentIDs)
 	if drafts == nil {
 		whole := p.addSet(0, 1, members)
 		for _, group := range p.groups {

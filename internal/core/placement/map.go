@@ -176,7 +176,7 @@ func countDomains(nodes []Node) int {
 
 // placeInitialReplicas gives each group to the set with the fewest for its weight.
 func (m *Map) placeInitialReplicas() {
-	sets := m.formSets(m.nodes)
+	sets := m.formSets(m.nodes, nil)
 	if sets == nil {
 		sets = []draftSet{{nodes: m.nodes}}
 	}

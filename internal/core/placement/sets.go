@@ -131,7 +131,7 @@ type setBuilder struct {
 
 // formSets divides nodes into as many sets as their failure domains allow, and changes as few of the existing
 // ones as it can. It returns nil, and changes nothing, if nodes has fewer domains than a group has replicas.
-func (m *Map) formSets(nodes []Node) []draftSet {
+func (m *Map) formSets(nodes []Node, silentIDs []uint64) []draftSet {
 	if countDomains(nodes) < m.ReplicaCount {
 		return nil
 	}
@@ -149,7 +149,7 @@ func (m *Map) formSets(nodes []Node) []draftSet {
 	}
 	b.sets = b.sets[:len(b.sets)-1]
 	for _, node := range b.unassigned {
-		b.addLeftoverNode(node)
+		b.addLeftoverNode(node, silentIDs)
 	}
 	list := make([]replicaSet, len(b.sets))
 	for index, set := range b.sets {
@@ -250,13 +250,16 @@ func (b *setBuilder) findNextMember(setIndex int) (best Node, donorIndex int, is
 	return best, donorIndex, isFound
 }
 
-// addLeftoverNode chooses the set in which node takes the most load, then the one that moves the least data, then the smallest.
-func (b *setBuilder) addLeftoverNode(node Node) {
+// addLeftoverNode chooses a set in which node can replace a silent one, then that in which
+// it takes the most load, then the one that moves the least data, then the smallest.
+func (b *setBuilder) addLeftoverNode(node Node, silentIDs []uint64) {
 	bestIndex, bestRank := 0, []int(nil)
 	for index, set := range b.sets {
 		gain := computeWeight(append(slices.Clip(set.nodes), node), b.replicaCount) - computeWeight(set.nodes, b.replicaCount)
+		liveNodes := slices.DeleteFunc(slices.Clone(set.nodes), func(member Node) bool { return slices.Contains(silentIDs, member.ID) })
+		replacedCount := min(countDomains(append(liveNodes, node)), b.replicaCount) - min(countDomains(liveNodes), b.replicaCount)
 		// Rounding makes equal fractions compare as equal.
-		rank := []int{int(gain*1000 + 0.5), b.countSharedGroups(node, set.nodes), -len(set.nodes)}
+		rank := []int{replacedCount, int(gain*1000 + 0.5), b.countSharedGroups(node, set.nodes), -len(set.nodes)}
 		if slices.Compare(rank, bestRank) > 0 {
 			bestIndex, bestRank = index, rank
 		}

@@ -75,7 +75,7 @@ func TestSpareNodeTakesOverWithOneCopyOfEachReplica(t *testing.T) {
 	f.submit(ActionJoin, buildNode(14, 3))
 	f.settle("replace")
 	f.requireCompleteSets(4)
-	require.LessOrEqual(t, f.copyCount, heldCount*3/2)
+	require.Equal(t, heldCount, f.copyCount)
 }
 
 func TestClusterWithoutSetsConvergesWithOneMoveToEachNode(t *testing.T) {
