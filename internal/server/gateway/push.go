@@ -23,7 +23,7 @@ const (
 	// A deferred connection forwards maxBatchSize bytes at a time. If more than fullBatchClientCount
 	// clients of its store wait, it forwards less, so that each gets an outcome in good time.
 	minBatchSize, maxBatchSize = 2 << 10, 16 << 10
-	fullBatchClientCount       = 8
+	fullBatchClientCount       = 4
 	// The device hears of a deferral after noticeDelay, and again well within its timeout of a push.
 	noticeDelay, noticeInterval = 50 * time.Millisecond, 4 * time.Second
 	// overflowRetryAfter is the least delay for a chain that exceeds the memory for deferred pushes.
