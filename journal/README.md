@@ -450,3 +450,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K445](k445-livestore-conflict-rollback-strands-commits.md) | fixed | A conflict with the resolution `ROLLBACK` strands a LiveStore device's commits |
 | [K446](k446-livestore-leader-close-repeats-commit.md) | fixed | A LiveStore tab's commit was logged twice when the leader's tab closed |
 | [K447](k447-livestore-write-through-query.md) | fixed | A LiveStore materializer that writes through `query` strands its device's commits |
+| [K455](k455-recursive-schema-exhausts-node.md) | fixed | A recursive schema let one small event exhaust a node |

@@ -37,7 +37,7 @@ func (b binding) checkData(data any, claims []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w, and must equal the token's claim %q", err, b.claimName)
 	}
-	expected, err := decodeValue(claims, MaxValueCount)
+	expected, _, err := decodeValue(claims, MaxValueCount)
 	if err == nil {
 		expected, err = findValue(expected, b.claim)
 	}

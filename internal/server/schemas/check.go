@@ -48,14 +48,17 @@ func (s *Schema) checkData(event *eventlog.Event) (data any, rules *typeRules, e
 		}
 		return nil, nil, err
 	}
-	if data, err = decodeValue(event.Data, MaxValueCount); err != nil {
-		return nil, nil, fmt.Errorf("data of type %q cannot be checked against its schema: %.*s", event.Type, maxRuleTextLength, err.Error())
+	data, valueCount, err := decodeValue(event.Data, MaxValueCount)
+	if err == nil {
+		err = s.steps.validate(rules.validator, data, valueCount)
 	}
-	err = rules.validator.Validate(data)
 	if failure, isViolation := errors.AsType[*jsonschema.ValidationError](err); isViolation {
 		return nil, nil, describeFailure(event, failure)
 	}
-	return data, rules, err
+	if err != nil {
+		return nil, nil, fmt.Errorf("data of type %q cannot be checked against its schema: %.*s", event.Type, maxRuleTextLength, err.Error())
+	}
+	return data, rules, nil
 }
 
 // describeFailure reports the first rule that is violated by itself. An alternative of anyOf or oneOf is not.

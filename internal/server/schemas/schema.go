@@ -41,6 +41,7 @@ type Schema struct {
 
 	types             map[string]*typeRules
 	refusesOtherTypes bool
+	steps             stepLimiter
 }
 
 type typeRules struct {
@@ -69,6 +70,7 @@ func compileDocument(text []byte) (*Schema, error) {
 		return nil, errors.New("it has no types, claims or min_reducer_version")
 	}
 	schema := &Schema{MinReducerVersion: parsed.MinReducerVersion, types: map[string]*typeRules{}, refusesOtherTypes: parsed.RefusesOtherTypes}
+	schema.steps.isInstalled = map[*jsonschema.Schema]bool{}
 	compiler := jsonschema.NewCompiler()
 	compiler.DefaultDraft(jsonschema.Draft2020)
 	compiler.AssertFormat()
@@ -84,6 +86,9 @@ func compileDocument(text []byte) (*Schema, error) {
 		err := errors.Join(eventlog.ValidateName("type", eventType), addResource(compiler, location, parsed.Types[eventType]))
 		if err == nil {
 			rules.validator, err = compiler.Compile(location)
+		}
+		if err == nil {
+			err = schema.steps.install(rules.validator)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("type %.256q: %w", eventType, err)
@@ -107,7 +112,7 @@ func compileDocument(text []byte) (*Schema, error) {
 }
 
 func addResource(compiler *jsonschema.Compiler, location string, text jsontext.Value) error {
-	value, err := decodeValue(text, MaxDocumentSize)
+	value, _, err := decodeValue(text, MaxDocumentSize)
 	if err != nil {
 		return err
 	}

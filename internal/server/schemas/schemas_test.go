@@ -85,14 +85,16 @@ func TestCompileNamesTheCause(t *testing.T) {
 		`{"types":{"":true}}`:                 "type is empty",
 		`{"types":{"t":{"type":"text"}}}`:     `type "t"`,
 		`{"types":{"t":{"pattern":"(?=a)"}}}`: `type "t"`,
-		`{"types":{"t":{"$ref":"shared#/a"}},"shared":{}}`:             "shared#/a",
-		`{"types":{"t":{"$ref":"file://` + path + `"}}}`:               "loads no other document",
-		`{"types":{"t":{"$ref":"https://schemas.invalid/a.json"}}}`:    "loads no other document",
-		`{"types":{"t":{"$schema":"https://schemas.invalid/a.json"}}}`: "loads no other document",
-		`{"types":{"t":true},"claims":{"u":{"/by":"sub"}}}`:            `type "u", which types lacks`,
-		`{"types":{"t":true},"claims":{"t":{"by":"sub"}}}`:             "no JSON pointer",
-		`{"types":{"t":true},"claims":{"t":{"/by":""}}}`:               "expected a name",
-		`{"min_reducer_version":-1}`:                                   "min_reducer_version",
+		`{"types":{"t":{"$ref":"shared#/a"}},"shared":{}}`:                    "shared#/a",
+		`{"types":{"t":{"$ref":"file://` + path + `"}}}`:                      "loads no other document",
+		`{"types":{"t":{"$ref":"https://schemas.invalid/a.json"}}}`:           "loads no other document",
+		`{"types":{"t":{"$schema":"https://schemas.invalid/a.json"}}}`:        "loads no other document",
+		`{"types":{"t":true},"claims":{"u":{"/by":"sub"}}}`:                   `type "u", which types lacks`,
+		`{"types":{"t":true},"claims":{"t":{"by":"sub"}}}`:                    "no JSON pointer",
+		`{"types":{"t":true},"claims":{"t":{"/by":""}}}`:                      "expected a name",
+		`{"types":{"t":{"allOf":[{"$ref":"#"}]}}}`:                            "leads back",
+		`{"types":{"t":{"$dynamicAnchor":"a","items":{"$dynamicRef":"#a"}}}}`: "not supported",
+		`{"min_reducer_version":-1}`:                                          "min_reducer_version",
 	} {
 		_, err := Compile([]byte(text))
 		assert.ErrorIs(t, err, eventlog.ErrInvalid, text)
@@ -122,4 +124,22 @@ func TestRegistryUsesTheLongestPrefixOfTheCurrentVersion(t *testing.T) {
 
 	current = placement.Schemas{Version: 2, List: []placement.Schema{{Document: `{"min_reducer_version":3}`}}}
 	assert.Equal(t, []uint64{3, 3}, []uint64{getVersion("a/b"), getVersion("b")})
+}
+
+func TestRecursiveSchemaTakesBoundedSteps(t *testing.T) {
+	const children = `"children":{"items":{"$ref":"#"}}`
+	schema, err := Compile([]byte(`{"types":{
+		"tagged":{"$defs":{"b":{"properties":{"kind":{"enum":["b",{}]},` + children + `}}},
+			"oneOf":[{"properties":{"kind":{"const":"a"},` + children + `}},{"$ref":"#/$defs/b"},{"properties":{"kind":{"const":"c"},` + children + `}}]},
+		"untagged":{"not":{"not":{"allOf":[{"properties":{` + children + `}},{"additionalProperties":{"items":{"$ref":"#"}}}]}}}}}`))
+	require.NoError(t, err)
+	check := func(eventType string, depth int, leafKind string) error {
+		data := strings.Repeat(`{"kind":"b","children":[`, depth) + `{"kind":"` + leafKind + `"}` + strings.Repeat("]}", depth)
+		return schema.CheckEvent(&eventlog.Event{Type: eventType, Data: []byte(data)}, nil)
+	}
+	assert.NoError(t, check("tagged", 31, "c"))
+	assert.ErrorContains(t, check("tagged", 31, "d"), `the rule "oneOf"`)
+	assert.NoError(t, check("untagged", 4, "c"))
+	assert.ErrorContains(t, check("untagged", 31, "c"), "steps")
+	assert.NoError(t, check("untagged", 4, "c"))
 }

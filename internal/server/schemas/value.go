@@ -15,6 +15,8 @@ import (
 const (
 	maxNumberLength = 400
 	maxExponent     = 400
+	// A long number counts as several values.
+	digitsPerValue = 32
 )
 
 // valueDecoder builds the values that the validator takes. Unlike json.Unmarshal, it keeps numbers
@@ -27,13 +29,14 @@ type valueDecoder struct {
 
 var valueDecoders = sync.Pool{New: func() any { return new(valueDecoder) }}
 
-func decodeValue(text []byte, maxValueCount int) (any, error) {
+func decodeValue(text []byte, maxValueCount int) (value any, valueCount int, err error) {
 	d := valueDecoders.Get().(*valueDecoder)
 	defer valueDecoders.Put(d)
 	// The decoder reads a bytes.Buffer in place.
 	d.source, d.valueCount, d.maxValueCount = *bytes.NewBuffer(text), 0, maxValueCount
 	d.Reset(&d.source, jsontext.AllowInvalidUTF8(true))
-	return d.readValue()
+	value, err = d.readValue()
+	return value, d.valueCount, err
 }
 
 func (d *valueDecoder) readValue() (any, error) {
@@ -52,7 +55,7 @@ func (d *valueDecoder) readValue() (any, error) {
 	case '"':
 		return token.String(), nil
 	case '0':
-		return parseNumber(token.String())
+		return d.parseNumber(token.String())
 	case 'n':
 		return nil, nil
 	}
@@ -86,7 +89,7 @@ func (d *valueDecoder) readArray() (any, error) {
 	return elements, err
 }
 
-func parseNumber(text string) (any, error) {
+func (d *valueDecoder) parseNumber(text string) (any, error) {
 	exponent, err := 0, error(nil)
 	if index := strings.IndexAny(text, "eE"); index >= 0 {
 		exponent, err = strconv.Atoi(text[index+1:])
@@ -94,5 +97,6 @@ func parseNumber(text string) (any, error) {
 	if err != nil || len(text) > maxNumberLength || exponent > maxExponent || exponent < -maxExponent {
 		return nil, fmt.Errorf("number %.32s exceeds %d characters or an exponent of %d", text, maxNumberLength, maxExponent)
 	}
+	d.valueCount += (len(text) + max(exponent, -exponent)) / digitsPerValue
 	return json.Number(text), nil
 }
