@@ -116,17 +116,16 @@ func TestLargeReplayPassesAndDelaysItsStoresNextPush(t *testing.T) {
 	device := f.connect(startCursor, "")
 	f.backend.withholdsReceipts.Store(true)
 	replay := &wire.Replay{Chain: 1, Versions: newPush(f.backend.newRecords(1, 400<<10)...).GetPush().GetVersions()}
-	for range 2 {
+	// The window forgets a replay after a second, so a slow run may need further ones.
+	for replayCount, isAdmitted := 0, true; replayCount < 2 || isAdmitted; replayCount++ {
 		f.backend.lastReplay.Store(nil)
 		device.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}})
 		f.waitUntil(func() bool { return f.backend.lastReplay.Load() != nil })
+		var grant admission.Grant
+		if grant, isAdmitted = f.gateway.admission.TryAdmit(f.gateway.DescribePush("", testStoreID, "other", 1000, 0)); isAdmitted {
+			grant.Finish(0)
+		}
 	}
-	// The window forgets the replays after a second, so a slow run may need several attempts.
-	f.waitUntil(func() bool {
-		device.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}})
-		_, isAdmitted := f.gateway.admission.TryAdmit(f.gateway.DescribePush("", testStoreID, "other", 0, 0))
-		return !isAdmitted
-	})
 }
 
 func TestOnlyLargePushesWaitForStorageAndThenProceed(t *testing.T) {

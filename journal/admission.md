@@ -1,0 +1,70 @@
+# One admission control
+
+`internal/server/admission` replaced the catch-up lane, the connection gate, the window for large pushes, the admission of uploads and the truncation of chains.
+
+Unless a table says otherwise, three nodes shared two cores, the generator had five others, and `workloads/overload.json` ran with TLS, tokens, key scope and 2% SDK devices. The machine had a load of 40 to 250 on its other cores, and each figure is one run. Later runs kept their data in memory, because the shared disk stalled. Capacity was about 8,000 events/s in key scope and 5,000 in store scope.
+
+## Whose collapse
+
+At 0f65a294 and 56,000 events/s, throughput did not collapse: 15,000 to 19,000 events/s, twice the capacity, because long queues make large batches. The generator used 3.5 of its 5 cores. So the 520 events/s of an earlier run were probably its generator's. But the other stores waited for 4 to 13 s, and that was the server's queue: a commit took 2 s on average, a leader had 23 MB of unapplied entries, and a disk task took 29 ms. Nothing bounded that work but memory.
+
+The generator's lag reached 1.2 s, from collections of the 4 GB that the backlog takes. It now runs stores with large bursts in their own process, and the other stores' lag stays below 30 ms.
+
+## The signal
+
+| Option | Verdict |
+|---|---|
+| A rate that follows the scheduler's delays | Not built. In the 100 ms that a measurement takes, eight times the capacity is 0.8 s of work. It also sees neither disks nor a remote leader |
+| A window that the store's updates release, as for large pushes | Updates omit lazy events and duplicates, and carry other nodes' pushes |
+| **A window for each leader, released by receipts** | It clocks itself, and covers every queue up to the commit |
+
+A receipt does not wait for the rebase queue, whose delay is that of devices. The first version came before a push's lookup, and so let retries pass unmetered.
+
+## Steps
+
+| Change | Offered | Bystanders' excess p50; p99 of each window, in ms | Events/s |
+|---|---|---|---|
+| Before | 56,000 | 1,750 to 2,900; 4,400 to 13,000 | 15,000 to 19,000 |
+| Window and fair queue | 56,000 | 330 to 430; 2,800 to 4,300 | 22,000 |
+| Virtual time advances by itself only after it stood still | 28,000 | 160 to 200; 520 to 640 | 22,000 |
+| With epochs | 48,000 | 430 to 470; 1,200 | 24,000 |
+| The target ignores epochs beyond 32 ms; a separate generator | 48,000 | 240 to 370; 730 to 1,000 | 25,000 |
+| A late receipt counts less | 48,000 | 120 to 150; 390 to 430 | 28,000 |
+| An explicit window that grows by 25%, or 10%, after a late receipt | 40,000 | 85; 320 to 410, or 73; 380 to 420 | 22,000, or 21,000 |
+| A target of 15 ms plus an epoch instead of 30 | 40,000 | 60; 205 to 280 | 18,500 |
+| **50 ms whatever the epoch, and usual rates** | 36,000 | 70; 280 to 300 | 22,000 |
+| The same in store scope (before: 2,300 to 4,100; 10,000 to 15,000) | 36,000 | 107; 310 | 21,000 |
+
+Wrong guesses:
+
+- **Virtual time** advanced by 2 ms each second, against starvation. A fair share was 3 ms a second, so the heavy stores soon had as much credit as the light ones.
+- **The target grew with the epoch,** which grows with the queues. Both settled at 64 to 128 ms.
+- **"Admit what completed within the target delay"** is Little's law, but only for smooth receipts. They come in bursts, and a late burst admitted another of its size: the mean delay was 250 ms at a target of 62.
+- **A target of 20 ms plus an epoch** cut capacity. `lan.json` at 40,000 events/s on three cores had short epochs, needs about 25 ms for its batches, and had a p99 of 644 ms against 96 without a window. With 50 ms and usual rates, it had 127 ms against 129 at 36,000.
+- **Equal shares are not enough.** The largest bystanders pushed 77 events/s singly, which costs more than an equal share. In simulated time, a burst of 200 small stores gave one with 2,000 events/s a p99 of 6.2 s. A store now keeps twice its usual rate. That history is local to a node and a leader, so a store loses it when its leader fails.
+- **The shortest receipt** is no measure of the delay without queues, since a push that enters the rebase queue gets its receipt at once. Only commits count.
+
+## What remains of the tail
+
+In a trace, nearly every receipt later than 150 ms overlapped a garbage collection. One takes 100 to 170 ms of processor time and 200 to 350 ms on two saturated cores, about every 4 s on each node. The same collections give a steady 12,000 events/s a p99 of 150 to 170 ms. The live heap grows from 60 to 250 MB under overload, half of it the storage engine's buffers.
+
+## Deferring instead of refusing
+
+A refusal ends the chain, and a device of 0.3.0 then uploads up to 256 KiB again. So the node holds the pushes, within its share of memory, and splits them into batches. A replay must not wait behind them, or the rebase queue evicts the device. Forwarding them with the replay would let a contended store bypass admission. So the replay passes, its versions replace the held ones, and those become speculative. The simulator does this in a third of its seeds.
+
+## HTTP
+
+Three nodes on three busy cores, with their data in memory. A probe pushes single events to other stores.
+
+| Load | Before: events/s; probe p50, p99 | After |
+|---|---|---|
+| 300 writers, 100 events each | 54,000; 539 ms, 1,024 ms | 60,000; 67 ms, 200 ms |
+| 100 writers of 1 MB | 22; **6 ms, 124 ms** | 28 to 38; **55 to 122 ms, 1.2 to 1.7 s** |
+
+The second row is a loss. Each node now has a window for each leader, so three times as many large pushes run at once, and the pauses aim at 50 ms instead of an idle disk. Its p99 is from the first two seconds; later receipts took at most 280 ms. Without the pauses, the p50 was 300 ms. At first it was 880 ms, because one large push put its tenant so far ahead that the tenant's small pushes could not pass.
+
+On a shared disk with stalls, the first row gave 46,000 to 51,000 events/s against 87,000: the window takes a disk's variance for a queue.
+
+## Size
+
+The files that hold or call this logic had 1,990 lines, and now have about 2,700. The configured rates with their waivers, the wait for compactions and the memory uses for waiting HTTP pushes remain. Each fixes a bug that a queue does not: only the leader can verify a turn, and a waiter holds memory.
