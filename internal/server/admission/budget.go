@@ -61,7 +61,7 @@ func (b *budget) recordStart(work Work) time.Duration {
 
 func (b *budget) recordEnd(_ time.Time, ended Grant, cost time.Duration) {
 	cost = max(cost, minCost)
-	b.credit += ended.work.Cost - cost
+	b.credit += ended.cost - cost
 	b.meanCost += (cost - b.meanCost) / averagedTaskCount
 }
 

@@ -28,8 +28,8 @@ type capacity interface {
 type usage struct{ cost, sparseCost time.Duration }
 
 func (u *usage) add(grant Grant, sign int) {
-	if u.cost += time.Duration(sign) * grant.work.Cost; grant.isSparse {
-		u.sparseCost += time.Duration(sign) * grant.work.Cost
+	if u.cost += time.Duration(sign) * grant.cost; grant.isSparse {
+		u.sparseCost += time.Duration(sign) * grant.cost
 	}
 }
 
@@ -50,9 +50,11 @@ type resource struct {
 // Grant is admitted work. Exactly one call of Finish should follow.
 type Grant struct {
 	resource     *resource
-	work         Work
+	cost         time.Duration
 	startTime    time.Time
 	periodNumber int
+	// charged is nil for work that found the resource free.
+	charged *flow
 	// usedCost is that of all running work at startTime, with this.
 	usedCost time.Duration
 	// wasAlone means that only sparse work was running at startTime.
@@ -70,8 +72,8 @@ func (g Grant) Finish(cost time.Duration) {
 	if g.periodNumber == r.periodNumber {
 		r.currentUsed.add(g, -1)
 	}
-	if r.capacity.recordEnd(now, g, cost); r.isContended && cost != g.work.Cost {
-		r.root.openLeaf(g.work).addCost(cost - g.work.Cost)
+	if r.capacity.recordEnd(now, g, cost); g.charged != nil && cost != g.cost {
+		g.charged.addCost(cost - g.cost)
 	}
 }
 
@@ -80,7 +82,7 @@ func (g Grant) RecordReceipt(receipt sequencer.Receipt) {
 	if g.isCommitted = receipt == sequencer.ReceiptCommitted; receipt == sequencer.ReceiptLost {
 		g.Finish(0)
 	} else {
-		g.Finish(g.work.Cost)
+		g.Finish(g.cost)
 	}
 }
 
@@ -116,12 +118,12 @@ func (r *resource) unlock(now time.Time) {
 
 // startWork charges a flow, unless that is nil.
 func (r *resource) startWork(now time.Time, work Work, charged *flow, isSparse bool) Grant {
-	grant := Grant{resource: r, work: work, startTime: now, periodNumber: r.periodNumber, isSparse: isSparse, wasAlone: !isSparse && r.used.cost == r.used.sparseCost}
-	grant.work.Cost = r.capacity.recordStart(work)
+	grant := Grant{resource: r, charged: charged, startTime: now, periodNumber: r.periodNumber, isSparse: isSparse, wasAlone: !isSparse && r.used.cost == r.used.sparseCost}
+	grant.cost = r.capacity.recordStart(work)
 	r.used.add(grant, 1)
 	r.currentUsed.add(grant, 1)
 	if grant.usedCost = r.used.cost; charged != nil {
-		charged.addCost(grant.work.Cost)
+		charged.addCost(grant.cost)
 	}
 	return grant
 }

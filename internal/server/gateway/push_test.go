@@ -52,6 +52,12 @@ func countWaiters(t *testing.T, registry *prometheus.Registry, class admission.C
 	return -1
 }
 
+func (b *testBackend) listRecords() [][]byte {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.records
+}
+
 func (d *testDevice) waitForDeferral() *wire.Deferral {
 	return d.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetDeferral() != nil }).GetDeferral()
 }
@@ -84,7 +90,7 @@ func TestDeferredPushesCommitInOrderAndLetPingsAndReplaysPass(t *testing.T) {
 	release()
 	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 40 })
 	records[35] = records[41]
-	require.Equal(t, records[:40], f.backend.records)
+	require.Equal(t, records[:40], f.backend.listRecords())
 	require.Zero(t, f.backend.disconnectCount.Load())
 }
 
@@ -96,7 +102,7 @@ func TestNewChainReplacesTheDeferredOne(t *testing.T) {
 	device.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetDeferral().GetChain() == 2 })
 	release()
 	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 1 })
-	require.Equal(t, records[1:], f.backend.records)
+	require.Equal(t, records[1:], f.backend.listRecords())
 }
 
 func TestDeferredPushesAreBoundedByMemory(t *testing.T) {
