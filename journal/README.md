@@ -450,4 +450,8 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K445](k445-livestore-conflict-rollback-strands-commits.md) | fixed | A conflict with the resolution `ROLLBACK` strands a LiveStore device's commits |
 | [K446](k446-livestore-leader-close-repeats-commit.md) | fixed | A LiveStore tab's commit was logged twice when the leader's tab closed |
 | [K447](k447-livestore-write-through-query.md) | fixed | A LiveStore materializer that writes through `query` strands its device's commits |
+| [K448](k448-deletion-loses-latest-events.md) | fixed | A store that was deleted under load was revived without its last events |
+| [K449](k449-revival-accepts-writes-first.md) | fixed | A revived store accepted a push before it had its history |
+| [K450](k450-revival-cuts-other-stores.md) | fixed | The revival of one store cut its whole partition |
+| [K451](k451-missing-archive-reports-no-lag.md) | fixed | The status called a deleted archive current |
 | [K455](k455-recursive-schema-exhausts-node.md) | fixed | A recursive schema let one small event exhaust a node |

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -285,4 +286,66 @@ func TestStatusNamesNodesWithAnotherArchive(t *testing.T) {
 	}})
 	f.waitForOutput("Node 2 writes another archive", "status")
 	f.waitForOutput("Node 3 runs without --archive", "status")
+}
+
+func TestBusyStoreIsDeletedAndRevivedWithoutALoss(t *testing.T) {
+	f, directory := startDirectoryArchive(t, 3, archive.Config{Interval: time.Hour})
+	f.waitForOutput("is intact", "verify", directory)
+	neighborID := "neighbor"
+	for placement.FindPartition(neighborID, 4) != placement.FindPartition("crew", 4) {
+		neighborID += "+"
+	}
+	var mutex sync.Mutex
+	acknowledgedIDs := map[uint64]string{}
+	waitForMoreEvents := func() {
+		mutex.Lock()
+		minCount := len(acknowledgedIDs) + 50
+		mutex.Unlock()
+		waitUntil(t, func(t *assert.CollectT) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			assert.GreaterOrEqual(t, len(acknowledgedIDs), minCount)
+		})
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer cancel()
+	for writer := range 4 {
+		writers.Go(func() {
+			for counter := 0; ctx.Err() == nil; counter++ {
+				event := eventlog.Event{ClientID: "c", ID: fmt.Sprintf("w%d.%d", writer, counter), Type: "t", Data: []byte("1"), ConflictKeys: eventlog.Scope{}}
+				result, err := f.Node(writer%3).Backend.StartAppend(ctx, "crew", sequencer.AppendRequest{Records: eventlog.AppendRecord(nil, &event)})()
+				if err == nil && result.Status == sequencer.AppendCommitted {
+					mutex.Lock()
+					assert.NotContains(t, acknowledgedIDs, result.FirstSeq)
+					acknowledgedIDs[result.FirstSeq] = event.ID
+					mutex.Unlock()
+				}
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	for range 3 {
+		waitForMoreEvents()
+		if output := f.mustRun("", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m"); strings.Contains(output, "may lack") {
+			t.Skipf("the upload has exceeded its timeout on this machine: %s", output)
+		}
+		f.mustRun("", "restore", directory, "--store=crew", "--retry-timeout=1m")
+	}
+	waitForMoreEvents()
+	cancel()
+	writers.Wait()
+	lines := strings.Split(f.mustRun("", "export", "crew"), "\n")
+	for seq, eventID := range acknowledgedIDs {
+		require.Contains(t, lines[seq-1], strconv.Quote(eventID))
+	}
+
+	// Only the revived store is cut.
+	f.mustRun("", "push", neighborID, "--type=t", "--data=1")
+	f.mustRun("", "push", neighborID, "--type=t", "--data=2", "--base-seq=1")
+	lastSeq := fmt.Sprint("--base-seq=", len(lines)-1)
+	f.requireFailure("cursor_required", "", "push", "crew", "--type=t", "--data=1", lastSeq)
+	f.mustRun("", "admin", "trust-sequence-numbers", "--retry-timeout=1m")
+	f.mustRun("", "push", "crew", "--type=t", "--data=1", lastSeq)
 }

@@ -79,5 +79,9 @@ func (j *restoreJob) restoreStore(ctx context.Context, client *apiclient.Client,
 	case !result.IsChanged:
 		return j.printResult(result, fmt.Sprintf("Store %q already has the %s, and keeps any later ones: a restore rolls nothing back. --as makes a copy.\n", request.TargetID, content))
 	}
-	return j.printResult(result, fmt.Sprintf("Restored %s as %q in %v.\n", content, request.TargetID, time.Since(j.startTime).Round(time.Millisecond)))
+	text := fmt.Sprintf("Restored %s as %q in %v.\n", content, request.TargetID, time.Since(j.startTime).Round(time.Millisecond))
+	if request.TargetID == request.StoreID {
+		text += "Its later positions need cursors, and so do those of its partition unless it was deleted; see lineal admin trust-sequence-numbers --help\n"
+	}
+	return j.printResult(result, text)
 }

@@ -98,7 +98,11 @@ func DecodeCommand(data []byte) (Command, error) {
 		case operationClearValues:
 			command.ClearsValues = true
 		case operationSetValue:
-			command.Values = append(command.Values, Value{name, decoder.readBytes()})
+			value := Value{Key: name}
+			if data := decoder.readBytes(); len(data) > 0 {
+				value.Data = data
+			}
+			command.Values = append(command.Values, value)
 		default:
 			decoder.fail()
 		}

@@ -9,8 +9,21 @@ import (
 
 // The values of a partition.
 const (
-	epochValueKey  = "epoch"
-	cutValuePrefix = "cut/" // store
+	epochValueKey    = "epoch"
+	cutValuePrefix   = "cut/"   // store
+	phaseValuePrefix = "phase/" // store
+)
+
+// StorePhase is the progress of an operator's command that takes several steps.
+type StorePhase uint64
+
+const (
+	// PhaseOpen is the normal state.
+	PhaseOpen StorePhase = iota
+	// PhaseDeleting refuses commits, so that the archive can get all events before the deletion.
+	PhaseDeleting
+	// PhaseRestoring makes a revived store count as deleted, except for its restore.
+	PhaseRestoring
 )
 
 // CutMode says where a partition's stores are cut. Beyond its cut, a store's sequence numbers may have named other events.
@@ -36,10 +49,35 @@ type Epoch struct {
 	LostSeq     uint64
 }
 
-// History is the epoch of a partition, and the cuts that were recorded under CutAtHead.
+// History is the epoch of a partition, the cuts that were recorded under CutAtHead or by a revival, and the stores that are not open.
 type History struct {
 	Epoch
 	CutSeqs map[string]uint64
+	Phases  map[string]StorePhase
+}
+
+func newHistory() History {
+	return History{CutSeqs: map[string]uint64{}, Phases: map[string]StorePhase{}}
+}
+
+// NewPhaseValue returns the entry of Command.Values that stores the phase of a store.
+func NewPhaseValue(storeID string, phase StorePhase) Value {
+	if phase == PhaseOpen {
+		return Value{Key: phaseValuePrefix + storeID}
+	}
+	return Value{phaseValuePrefix + storeID, appendUints(nil, uint64(phase))}
+}
+
+// ReadPhase returns the applied phase of a store.
+func (db *DB) ReadPhase(group uint64, storeID string) (StorePhase, error) {
+	return readState(db, group, func(reader stateReader) (StorePhase, error) {
+		history, key := newHistory(), phaseValuePrefix+storeID
+		data, err := readValue(reader, append(reader.space.buildKey(tableValue), key...))
+		if data != nil {
+			err = history.addValue(Value{key, data})
+		}
+		return history.Phases[storeID], err
+	})
 }
 
 // FindCut returns the last sequence number of a store that has never named another event.
@@ -68,6 +106,8 @@ func (h *History) addValue(value Value) error {
 	decoder := decoder{data: value.Data}
 	if storeID, isCut := strings.CutPrefix(value.Key, cutValuePrefix); isCut {
 		h.CutSeqs[storeID] = decoder.readUint()
+	} else if storeID, isPhase := strings.CutPrefix(value.Key, phaseValuePrefix); isPhase {
+		h.Phases[storeID] = StorePhase(decoder.readUint())
 	} else {
 		copy(h.Key[:], decoder.readBytes())
 		h.LostStoreID = string(decoder.readBytes())
@@ -82,7 +122,7 @@ func (db *DB) ReadHistory(group uint64) (History, error) {
 }
 
 func (r stateReader) readHistory() (History, error) {
-	history := History{CutSeqs: map[string]uint64{}}
+	history := newHistory()
 	values, err := r.readValues()
 	for index := 0; index < len(values) && err == nil; index++ {
 		err = history.addValue(values[index])
@@ -101,13 +141,13 @@ func (r stateReader) readEpoch() (Epoch, error) {
 
 // FindCut is History.FindCut in the view.
 func (s *Snapshot) FindCut(storeID string, headSeq uint64) (cutSeq uint64, isCut bool, _ error) {
-	history := History{CutSeqs: map[string]uint64{}}
+	history := newHistory()
 	for _, key := range []string{epochValueKey, cutValuePrefix + storeID} {
 		data, err := readValue(s.reader, append(s.reader.space.buildKey(tableValue), key...))
 		if data != nil {
 			err = history.addValue(Value{key, data})
 		}
-		if err != nil || history.CutMode == CutNone {
+		if err != nil {
 			return headSeq, false, s.wrapError(err)
 		}
 	}

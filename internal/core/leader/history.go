@@ -2,6 +2,8 @@ package leader
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/ordered"
@@ -113,10 +115,19 @@ func (l *Leader) sendEpochKey(subscriber *subscription) {
 
 // storeEpoch also discards the recorded cuts if the mode has no use for them.
 func (l *Leader) storeEpoch(now time.Time, owner *partition) *entry {
+	if owner.history.CutMode == storage.CutAtStart {
+		return l.discardCuts(now, owner)
+	}
+	return l.queueValue(now, owner, storage.NewEpochValue(owner.history.Epoch))
+}
+
+// discardCuts replaces all values of a partition with its epoch and its phases.
+func (l *Leader) discardCuts(now time.Time, owner *partition) *entry {
 	open := l.queueValue(now, owner, storage.NewEpochValue(owner.history.Epoch))
-	if command := &open.command; owner.history.CutMode != storage.CutAtHead {
-		owner.history.CutSeqs = map[string]uint64{}
-		command.ClearsValues, command.Values = true, command.Values[len(command.Values)-1:]
+	command := &open.command
+	owner.history.CutSeqs, command.ClearsValues, command.Values = map[string]uint64{}, true, command.Values[len(command.Values)-1:]
+	for _, storeID := range slices.Sorted(maps.Keys(owner.history.Phases)) {
+		command.Values = append(command.Values, storage.NewPhaseValue(storeID, owner.history.Phases[storeID]))
 	}
 	return open
 }
@@ -131,7 +142,8 @@ func (l *Leader) queueValue(now time.Time, owner *partition, value storage.Value
 
 // lowerCut returns nil if the store is already cut at cutSeq or before.
 func (l *Leader) lowerCut(now time.Time, owner *partition, storeID string, cutSeq uint64) *entry {
-	if recorded, isRecorded := owner.history.CutSeqs[storeID]; owner.history.CutMode != storage.CutAtHead || isRecorded && recorded <= cutSeq {
+	recordsCut := owner.history.CutMode == storage.CutAtHead || owner.history.CutMode == storage.CutNone && owner.isRestoring(storeID)
+	if recorded, isRecorded := owner.history.CutSeqs[storeID]; !recordsCut || isRecorded && recorded <= cutSeq {
 		return nil
 	}
 	owner.history.CutSeqs[storeID] = cutSeq
@@ -142,7 +154,7 @@ func (l *Leader) lowerCut(now time.Time, owner *partition, storeID string, cutSe
 func (l *Leader) prepareWrite(now time.Time, target *store, message *peerwire.Append) {
 	if owner := target.partition; !message.GetIsRestore() {
 		l.lowerCut(now, owner, target.id, target.head.Seq)
-	} else if message.GetImport() != nil && owner.history.CutMode == storage.CutNone {
+	} else if message.GetImport() != nil && owner.history.CutMode == storage.CutNone && !owner.isRestoring(target.id) {
 		l.startEpoch(now, owner, storage.CutAtHead)
 	}
 }
@@ -174,17 +186,15 @@ func (l *Leader) changeHistory(now time.Time, added *request, change *peerwire.H
 	case peerwire.HistoryChange_KIND_CUT_PARTITION:
 		open = l.startEpoch(now, owner, storage.CutAtHead)
 	case peerwire.HistoryChange_KIND_CUT_STORE:
-		if history.CutMode == storage.CutNone {
+		if history.CutMode == storage.CutNone && !owner.isRestoring(added.storeID) {
 			l.startEpoch(now, owner, storage.CutAtHead)
 		}
 		open = l.lowerCut(now, owner, added.storeID, change.GetSeq())
-	case peerwire.HistoryChange_KIND_REVIVE_STORE:
-		// One entry has both, so that no store shrinks within an epoch, and no old position proves a loss.
-		open = l.startEpoch(now, owner, storage.CutAtHead)
-		open.command.RevivedStores = append(open.command.RevivedStores, added.storeID)
-		open.resultCount++
+	case peerwire.HistoryChange_KIND_REVIVE_STORE, peerwire.HistoryChange_KIND_END_REVIVAL, peerwire.HistoryChange_KIND_BEGIN_DELETION:
+		open = l.changePhase(now, owner, added.storeID, change)
 	case peerwire.HistoryChange_KIND_LIFT_CUTS:
 		history.CutMode = storage.CutNone
+		open = l.discardCuts(now, owner)
 	default:
 	}
 	if open == nil {

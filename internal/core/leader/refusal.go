@@ -6,6 +6,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 // The least delays that a device is asked to keep after an overload, and after a refusal that may need an operator.
@@ -21,6 +22,9 @@ func (l *Leader) findRefusal(target *store) sequencer.Refusal {
 		// The message names no store, which may be another tenant's.
 		message := fmt.Sprintf("partition %d has lost acknowledged events, and refuses pushes until an operator runs: lineal admin accept-data-loss", owner.id)
 		return sequencer.Refusal{Code: wire.CodeUnavailable, Message: message}
+	}
+	if target.partition.getPhase(target.id) == storage.PhaseDeleting {
+		return sequencer.Refusal{Code: wire.CodeUnavailable, Message: "the store is being deleted; if that was interrupted, an operator must repeat: lineal admin delete-store"}
 	}
 	size := target.size
 	if target.sequencer != nil {

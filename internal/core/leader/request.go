@@ -7,6 +7,7 @@ import (
 	"github.com/wistera/lineal/internal/base/ordered"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 const overloadMessage = "the leader has too many unconfirmed events for this store"
@@ -16,6 +17,7 @@ type request struct {
 	id         uint64
 	attachment *attachment
 	storeID    string
+	isRestore  bool
 	// origin identifies an append to its Sequencer. Its NodeID is 0, so that the end
 	// of a node's subscription does not withdraw that node's appends.
 	origin sequencer.Origin
@@ -38,7 +40,7 @@ func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, 
 		return
 	}
 	attached.requestCount++
-	added := &request{id: id, attachment: attached, storeID: message.GetStoreId()}
+	added := &request{id: id, attachment: attached, storeID: message.GetStoreId(), isRestore: message.GetIsRestore()}
 	attached.requests[id], attached.session.requests[id] = added, added
 	switch body := message.GetBody().(type) {
 	case *peerwire.Request_Append:
@@ -46,7 +48,9 @@ func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, 
 	case *peerwire.Request_ReadHead:
 		l.queueRead(added)
 	case *peerwire.Request_DeleteStore:
-		l.queueDeletion(now, owner, added.storeID)
+		if l.queueDeletion(now, owner, added.storeID); owner.getPhase(added.storeID) == storage.PhaseDeleting {
+			l.setPhase(now, owner, added.storeID, storage.PhaseOpen)
+		}
 	case *peerwire.Request_ChangeHistory:
 		l.changeHistory(now, added, body.ChangeHistory)
 	}
@@ -62,6 +66,8 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 	target.awaitHead(now, added, func(now time.Time) {
 		switch cutSeq, isCut := target.partition.history.FindCut(target.id, target.head.Seq); {
 		case !added.isPending():
+		case target.partition.isRestoring(target.id) && !message.GetIsRestore():
+			l.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
 		case isCut && message.GetChecksCut() && message.GetBaseSeq() > cutSeq:
 			l.answerAppend(added, sequencer.AppendResult{Status: sequencer.AppendBaseBeyondCut, HeadSeq: cutSeq})
 		default:
@@ -161,6 +167,8 @@ func (l *Leader) CompleteRead(partition, readID uint64) {
 func (l *Leader) answerHeadRead(owner *partition, read *request) {
 	if target := l.getStore(owner, read.storeID); !target.hasHead {
 		target.headWaiters = append(target.headWaiters, headWaiter{read, func(time.Time) { l.answerHeadRead(owner, read) }})
+	} else if read.isPending() && owner.isRestoring(target.id) && !read.isRestore {
+		l.answerRequest(read, &peerwire.Response{IsStoreDeleted: true})
 	} else if read.isPending() {
 		key := owner.history.Key
 		response := &peerwire.Response{HeadSeq: target.head.Seq, HeadHash: target.head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex, EpochKey: key[:]}

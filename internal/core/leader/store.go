@@ -9,6 +9,7 @@ import (
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 // store is the state of a store that has subscribers or recent pushes.
@@ -94,6 +95,9 @@ func (l *Leader) subscribe(attached *attachment, id uint64, storeID string) {
 	}
 	added.store.subscriptions = append(added.store.subscriptions, added)
 	attached.subscriptions[id], attached.session.subscriptions[id] = added, added
+	if attached.partition.isRestoring(storeID) {
+		l.refuseSubscriptions(added.store)
+	}
 }
 
 func (l *Leader) unsubscribe(removed *subscription) {
@@ -208,6 +212,10 @@ func (l *Leader) flushStore(now time.Time, target *store) {
 }
 
 func (l *Leader) dispatchEffects(now time.Time, target *store, effects sequencer.Effects) {
+	if target.partition.getPhase(target.id) == storage.PhaseDeleting {
+		// These were queued before the phase. The deletion answers them.
+		effects.Commits = nil
+	}
 	for _, commit := range effects.Commits {
 		l.setCommitTimes(now, target, &commit.Block)
 		l.queueCommit(now, target, commit)
@@ -239,6 +247,9 @@ func (l *Leader) sendResets(target *store) {
 	if target.partition.isClosing() {
 		return
 	}
+	if target.partition.isRestoring(target.id) {
+		l.refuseSubscriptions(target)
+	}
 	var reset *wire.Update
 	for _, subscriber := range target.subscriptions {
 		if subscriber.hasReset {
@@ -269,10 +280,7 @@ func (l *Leader) discardSequencer(target *store) {
 func (l *Leader) closeDeletedStore(owner *partition, storeID string) {
 	if deleted := owner.stores[storeID]; deleted != nil {
 		l.removeStore(deleted)
-		for _, subscriber := range slices.Clone(deleted.subscriptions) {
-			l.unsubscribe(subscriber)
-			l.send(subscriber.attachment.session, &peerwire.LeaderMessage{Id: subscriber.id, Body: &peerwire.LeaderMessage_StoreDeleted{StoreDeleted: &peerwire.Empty{}}})
-		}
+		l.refuseSubscriptions(deleted)
 	}
 	l.refuseRequests(owner, storeID)
 }

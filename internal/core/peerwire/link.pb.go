@@ -41,8 +41,11 @@ const (
 	// Also cuts the request's store at seq or before.
 	HistoryChange_KIND_CUT_STORE HistoryChange_Kind = 4
 	HistoryChange_KIND_LIFT_CUTS HistoryChange_Kind = 5
-	// Cuts the partition, and turns the request's store into an empty one if it is deleted.
+	// These change the storage.StorePhase of the request's store. A revival needs the current epoch_key, and empties a deleted store.
 	HistoryChange_KIND_REVIVE_STORE HistoryChange_Kind = 150
+	// Also cuts the store at seq.
+	HistoryChange_KIND_END_REVIVAL    HistoryChange_Kind = 151
+	HistoryChange_KIND_BEGIN_DELETION HistoryChange_Kind = 152
 )
 
 // Enum value maps for HistoryChange_Kind.
@@ -55,15 +58,19 @@ var (
 		4:   "KIND_CUT_STORE",
 		5:   "KIND_LIFT_CUTS",
 		150: "KIND_REVIVE_STORE",
+		151: "KIND_END_REVIVAL",
+		152: "KIND_BEGIN_DELETION",
 	}
 	HistoryChange_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":   0,
-		"KIND_REPORT_LOSS":   1,
-		"KIND_ACCEPT_LOSS":   2,
-		"KIND_CUT_PARTITION": 3,
-		"KIND_CUT_STORE":     4,
-		"KIND_LIFT_CUTS":     5,
-		"KIND_REVIVE_STORE":  150,
+		"KIND_UNSPECIFIED":    0,
+		"KIND_REPORT_LOSS":    1,
+		"KIND_ACCEPT_LOSS":    2,
+		"KIND_CUT_PARTITION":  3,
+		"KIND_CUT_STORE":      4,
+		"KIND_LIFT_CUTS":      5,
+		"KIND_REVIVE_STORE":   150,
+		"KIND_END_REVIVAL":    151,
+		"KIND_BEGIN_DELETION": 152,
 	}
 )
 
@@ -1047,7 +1054,9 @@ type Request struct {
 	//	*Request_ChangeHistory
 	Body isRequest_Body `protobuf_oneof:"body"`
 	// Routes a request that has no store_id. The relay does not send it.
-	Partition     *uint64 `protobuf:"varint,10,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	Partition *uint64 `protobuf:"varint,10,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	// Lets read_head pass a store whose revival has not ended.
+	IsRestore     bool `protobuf:"varint,150,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1153,13 @@ func (x *Request) GetPartition() uint64 {
 		return *x.Partition
 	}
 	return 0
+}
+
+func (x *Request) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
+	}
+	return false
 }
 
 type isRequest_Body interface {
@@ -1677,7 +1693,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x0fepoch_length_ns\x18\x05 \x01(\x03R\repochLengthNs\"g\n" +
 	"\fDeviceOutput\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x122\n" +
-	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\xee\x02\n" +
+	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\x8e\x03\n" +
 	"\aRequest\x12#\n" +
 	"\rattachment_id\x18\x01 \x01(\x04R\fattachmentId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\tR\astoreId\x120\n" +
@@ -1686,14 +1702,16 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\fdelete_store\x18\x05 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\vdeleteStore\x12F\n" +
 	"\x0echange_history\x18( \x01(\v2\x1d.lineal.peer.v1.HistoryChangeH\x00R\rchangeHistory\x12!\n" +
 	"\tpartition\x18\n" +
-	" \x01(\x04H\x01R\tpartition\x88\x01\x01B\x06\n" +
+	" \x01(\x04H\x01R\tpartition\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"is_restore\x18\x96\x01 \x01(\bR\tisRestoreB\x06\n" +
 	"\x04bodyB\f\n" +
 	"\n" +
-	"_partition\"\x99\x02\n" +
+	"_partition\"\xca\x02\n" +
 	"\rHistoryChange\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".lineal.peer.v1.HistoryChange.KindR\x04kind\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
-	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\xa0\x01\n" +
+	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\xd1\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10KIND_REPORT_LOSS\x10\x01\x12\x14\n" +
@@ -1701,7 +1719,9 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x12KIND_CUT_PARTITION\x10\x03\x12\x12\n" +
 	"\x0eKIND_CUT_STORE\x10\x04\x12\x12\n" +
 	"\x0eKIND_LIFT_CUTS\x10\x05\x12\x16\n" +
-	"\x11KIND_REVIVE_STORE\x10\x96\x01\"\xbe\x02\n" +
+	"\x11KIND_REVIVE_STORE\x10\x96\x01\x12\x15\n" +
+	"\x10KIND_END_REVIVAL\x10\x97\x01\x12\x18\n" +
+	"\x13KIND_BEGIN_DELETION\x10\x98\x01\"\xbe\x02\n" +
 	"\bResponse\x12(\n" +
 	"\x10is_store_deleted\x18\x01 \x01(\bR\x0eisStoreDeleted\x12A\n" +
 	"\rappend_result\x18\x02 \x01(\v2\x1c.lineal.peer.v1.AppendResultR\fappendResult\x12\x19\n" +

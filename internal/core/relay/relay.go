@@ -267,7 +267,7 @@ func (r *Relay) sendRequest(sent *request, onReceipt backend.ReceiptFunc) {
 	route.requestCount++
 	sent.number = route.requestCount
 	r.send(route.link, &peerwire.RelayMessage{Id: sent.id, ReceiptId: r.requestReceipt(route, onReceipt), Body: &peerwire.RelayMessage_Request{Request: &peerwire.Request{
-		AttachmentId: route.attachmentID, StoreId: sent.message.GetStoreId(), Body: sent.message.GetBody(),
+		AttachmentId: route.attachmentID, StoreId: sent.message.GetStoreId(), Body: sent.message.GetBody(), IsRestore: sent.message.GetIsRestore(),
 	}}})
 }
 

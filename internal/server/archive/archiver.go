@@ -80,7 +80,7 @@ type Archiver struct {
 	uploadSlots, repackSlots         chan struct{}
 	warnings                         rate.Sometimes
 
-	// claimLock guards claimErr and claimTime.
+	// claimLock guards claimErr and claimTime. A change of archiveID needs both locks.
 	claimLock chan struct{}
 	claimErr  error
 	claimTime time.Time
@@ -153,8 +153,8 @@ func (a *Archiver) claim(ctx context.Context) error {
 		return err
 	}
 	defer release()
-	if a.claimTime.IsZero() || a.claimErr != nil && callTime.Sub(a.claimTime) >= a.getMinRetryDelay() {
-		description, err := claimArchive(ctx, a.config.Bucket, a.config.Cluster)
+	if age := callTime.Sub(a.claimTime); age >= a.config.Interval || a.claimErr != nil && age >= a.getMinRetryDelay() {
+		description, err := claimArchive(ctx, a.config.Bucket, a.config.Cluster, a.archiveID)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

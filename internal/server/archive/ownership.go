@@ -19,9 +19,10 @@ const (
 )
 
 // claimArchive returns the description of the archive of cluster, which it creates in an empty bucket.
-func claimArchive(ctx context.Context, bucket objectstore.Bucket, cluster backupwire.Source) (description *Description, err error) {
+// If this process has used the archive with knownID before, a missing one is an error, because a volume may be unmounted.
+func claimArchive(ctx context.Context, bucket objectstore.Bucket, cluster backupwire.Source, knownID string) (description *Description, err error) {
 	err = repeatAfterConflicts(func() error {
-		if description, err = ReadDescription(ctx, bucket); !errors.Is(err, objectstore.ErrNotFound) {
+		if description, err = ReadDescription(ctx, bucket); !errors.Is(err, objectstore.ErrNotFound) || knownID != "" {
 			return err
 		}
 		if err := checkNoObjects(ctx, bucket, partitionsPrefix, err); err != nil {
@@ -37,6 +38,8 @@ func claimArchive(ctx context.Context, bucket objectstore.Bucket, cluster backup
 		return nil, fmt.Errorf("%s holds a backup, so %w; choose an empty location", bucket.Locate(""), ErrNotOwner)
 	case description.Source != cluster:
 		return nil, newOwnerError(bucket, description.ClusterID)
+	case description.ID == knownID:
+		return description, nil
 	}
 	return description, checkConditionalWrites(ctx, bucket)
 }

@@ -318,6 +318,31 @@ func TestWriterDeletesNothingAfterAnUnknownOutcome(t *testing.T) {
 	})
 }
 
+func TestIdlePartitionNoticesAnOlderOrMissingArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.objects.observeChange = nil
+		replaceObjects := func(objects map[string][]byte) (previous map[string][]byte) {
+			time.Sleep(time.Minute + time.Second)
+			w.objects.mutex.Lock()
+			defer w.objects.mutex.Unlock()
+			if previous = maps.Clone(w.objects.objects); objects != nil {
+				w.objects.objects = objects
+			}
+			return previous
+		}
+		w.electLeader()
+		older := replaceObjects(nil)
+		w.commitEvents("crew", 3, 1)
+		replaceObjects(older)
+		time.Sleep(5 * time.Minute)
+		w.requireComplete(false)
+		replaceObjects(map[string][]byte{})
+		time.Sleep(5 * time.Minute)
+		assert.Contains(t, w.leader.Load().archiver.GetStatus().Error, DescriptionKey+": the object is missing")
+	})
+}
+
 func TestLostObjectsAreNamedAndNothingElseIsDeleted(t *testing.T) {
 	for _, lostKey := range []string{DescriptionKey, partitionObjects{}.buildManifestKey(), "pack"} {
 		synctest.Test(t, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 const (
 	// A single failure is usually a change of leadership, which the status should not report.
 	minReportedFailureCount = 3
+	idleCheckIntervalCount  = 16
 	// garbageInterval bounds the life of a pack whose upload has ended after its writer.
 	garbageInterval = 6 * time.Hour
 	maxRepackDelay  = 10 * time.Minute
@@ -58,6 +59,7 @@ type partitionTask struct {
 
 	// writer is nil after a failure. stopRepacks waits for its repacks, which isRepackDue wakes.
 	writer      *writer
+	checkTime   time.Time
 	stopRepacks func()
 	isRepackDue chan struct{}
 }
@@ -150,7 +152,15 @@ func (t *partitionTask) attemptUpload() time.Duration {
 }
 
 func (t *partitionTask) uploadOnce(startTime time.Time) (storeErr, err error) {
+	if t.writer != nil && time.Since(t.checkTime) >= idleCheckIntervalCount*t.config.Interval {
+		// Without changes, nothing else would show that the archive is gone or replaced.
+		if err := cmp.Or(t.claim(t.ctx), t.writer.checkManifest(t.ctx)); err != nil {
+			return nil, err
+		}
+		t.checkTime = time.Now()
+	}
 	if t.writer == nil {
+		t.checkTime = time.Now()
 		if err := t.claim(t.ctx); err != nil {
 			return nil, err
 		}

@@ -148,6 +148,16 @@ func (w *writer) getManifest() (_ *backupwire.Manifest, hasEnded bool) {
 	return w.manifest, w.hasEnded
 }
 
+// checkManifest fails unless the stored manifest is this writer's.
+func (w *writer) checkManifest(ctx context.Context) error {
+	defer w.acquireLock()()
+	_, version, err := w.readManifest(ctx)
+	if err == nil && version != w.version {
+		return errWriterEnded
+	}
+	return err
+}
+
 // changeManifest calls change with the lock.
 func (w *writer) changeManifest(ctx context.Context, change func(next *backupwire.Manifest)) error {
 	defer w.acquireLock()()

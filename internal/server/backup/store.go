@@ -50,12 +50,19 @@ func VerifyStore(ctx context.Context, source *Source, request StoreRequest, opti
 // RestoreStore is Restore for one store, which should have passed VerifyStore. Unlike that, it revives a deleted store of the same ID.
 func RestoreStore(ctx context.Context, client *apiclient.Client, source *Source, request StoreRequest, options Options) (Report, error) {
 	job := newRestoration(client, options)
-	if cmp.Or(request.TargetID, request.StoreID) == request.StoreID {
-		if err := client.CallJSON(ctx, http.MethodPost, backupwire.RevivalPath, map[string]string{"store_id": request.StoreID}, nil); err != nil {
-			return job.report, err
+	callRevival := func(path string) error {
+		if cmp.Or(request.TargetID, request.StoreID) != request.StoreID {
+			return nil
 		}
+		return client.CallJSON(ctx, http.MethodPost, path, map[string]string{"store_id": request.StoreID}, nil)
 	}
-	err := job.restorePages(ctx, source.readSelection(ctx, request, new(archive.StoreInfo)))
+	err := callRevival(backupwire.RevivalPath)
+	if err == nil {
+		err = job.restorePages(ctx, source.readSelection(ctx, request, new(archive.StoreInfo)))
+	}
+	if err == nil && job.report.ConflictCount+job.report.SkippedStoreCount == 0 {
+		err = callRevival(backupwire.RevivalEndPath)
+	}
 	return job.report, err
 }
 

@@ -42,6 +42,8 @@ func (s *Server) NewBackupHandler(readPage func(context.Context, *backupwire.Pag
 
 // RestoreTarget is what a restore needs from its node besides the Backend.
 type RestoreTarget struct {
+	// ReadHistory also passes a store whose revival has not ended.
+	ReadHistory func(ctx context.Context, storeID string) (backend.History, error)
 	DeleteStore func(ctx context.Context, storeID string) error
 	// CutStore makes a store refuse the sequence numbers beyond seq.
 	CutStore func(ctx context.Context, storeID string, seq uint64) error
@@ -155,7 +157,7 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	if err := eventlog.ValidateName("store ID", storeID); err != nil {
 		return false, err
 	}
-	history, err := r.readHistory(ctx, storeID)
+	history, err := r.target.ReadHistory(ctx, storeID)
 	switch head := history.Head; {
 	case fragment.GetIsDeleted() && errors.Is(err, backend.ErrStoreDeleted):
 		return false, nil

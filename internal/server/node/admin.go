@@ -111,6 +111,7 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	route(http.MethodPost, "trust-sequence-numbers", acceptChange(a.serveCutRemoval))
 	route(http.MethodPost, "restore/start", acceptChange(a.serveRestoreStart))
 	route(http.MethodPost, "restore/revive", acceptChange(a.serveStoreRevival))
+	route(http.MethodPost, "restore/end-revival", acceptChange(a.serveRevivalEnd))
 	route(http.MethodPost, "restore/end", acceptChange(a.serveRestoreEnd))
 	route(http.MethodPost, "mark-event", a.serveEventMark)
 	for _, action := range []placement.Action{placement.ActionSetQuota, placement.ActionRemoveQuota} {
@@ -124,7 +125,7 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	route(http.MethodGet, "backup", a.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, refuseParameters(stores.NewBackupHandler(a.backend.ReadBackupPage)))
 	mux.Handle("POST "+backupwire.RestorePath, refuseParameters(stores.NewRestoreHandler(httpapi.RestoreTarget{
-		DeleteStore: a.backend.DeleteStore, CutStore: a.backend.cutStore, IsReleaseBehind: func() bool { return a.disk.db.IsReleaseBehind() },
+		ReadHistory: a.backend.readRestoredHistory, DeleteStore: a.backend.DeleteStore, CutStore: a.backend.cutStore, IsReleaseBehind: func() bool { return a.disk.db.IsReleaseBehind() },
 	})))
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))

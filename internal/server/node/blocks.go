@@ -10,6 +10,7 @@ import (
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/logread"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 const (
@@ -116,7 +117,12 @@ func (b *Backend) ReadLocalHead(ctx context.Context, storeID string) (eventlog.C
 	if err := b.checkReplica(ctx, storeID); err != nil {
 		return eventlog.Cursor{}, err
 	}
-	return b.replicas.readHead(storeID)
+	head, err := b.replicas.readHead(storeID)
+	// The phase comes second, because it precedes the revival in the log.
+	if phase, _ := b.replicas.disk.db.ReadPhase(b.placement.Load().FindPartition(storeID), storeID); phase == storage.PhaseRestoring {
+		return eventlog.Cursor{}, fmt.Errorf("store %q: %w", storeID, backend.ErrStoreDeleted)
+	}
+	return head, err
 }
 
 // ReadLocalBlocks is ReadBlocks on this node's own replica. At its head it returns no blocks.

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
@@ -45,6 +43,12 @@ func (a adminAPI) serveStoreDeletion(request *http.Request, deletion StoreDeleti
 	}
 	if a.config.Archive.Bucket != nil {
 		result.ArchiveGraceSeconds = cmp.Or(a.config.Archive.GracePeriod, archive.DefaultGracePeriod).Seconds()
+		// From here on the store refuses pushes, so the deletion must end even if its caller leaves.
+		ctx = context.WithoutCancel(ctx)
+		err := a.backend.changePhase(ctx, deletion.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_BEGIN_DELETION})
+		if err != nil && !errors.Is(err, backend.ErrStoreDeleted) {
+			return nil, err
+		}
 		// A deletion may be needed to free a disk, so an outage of the archive does not prevent it.
 		if err := a.archive.flushStore(ctx, deletion.StoreID); err != nil {
 			result.ArchiveError = err.Error()
@@ -65,37 +69,6 @@ func (a adminAPI) evictFromAllNodes(ctx context.Context, storeID string) error {
 		_, err := a.evictStore(ctx, member.ID, storeID)
 		return err
 	})...)
-}
-
-// serveStoreRevival needs every node, because a cache or a replica that has missed the deletion
-// would serve the former events under sequence numbers that may get other ones.
-func (a adminAPI) serveStoreRevival(request *http.Request, revival StoreDeletion) (any, error) {
-	ctx, storeID := request.Context(), revival.StoreID
-	if err := eventlog.ValidateName("store_id", storeID); err != nil {
-		return nil, err
-	}
-	if _, err := a.backend.ReadHead(ctx, storeID); !errors.Is(err, backend.ErrStoreDeleted) {
-		return struct{}{}, err
-	}
-	err := a.evictFromAllNodes(ctx, storeID)
-	for _, replica := range a.cluster.DescribeStore(ctx, storeID).Copies {
-		if !replica.IsDeleted {
-			err = errors.Join(err, fmt.Errorf("node %d has not confirmed the deletion", replica.NodeID))
-		}
-	}
-	if err != nil {
-		return nil, callError(fmt.Sprintf("store %q is deleted, and its revival needs all nodes; start them, or restore it --as another store: %v", storeID, err))
-	}
-	if _, err := a.backend.startRequest(ctx, peerwire.NewHistoryRequest(storeID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_REVIVE_STORE}))(); err != nil {
-		return nil, err
-	}
-	a.logger.Warn("an operator revived a deleted store", "store", storeID)
-	// A follower refuses reads until it has applied the revival.
-	isDeleted := func(replica StoreReplica) bool { return replica.IsDeleted }
-	for start := time.Now(); time.Since(start) < barrierReadTimeout && slices.ContainsFunc(a.cluster.DescribeStore(ctx, storeID).Copies, isDeleted); {
-		a.sleep(barrierPollInterval)
-	}
-	return struct{}{}, nil
 }
 
 // eraseDeletedData removes the events of deleted stores from this node's files.

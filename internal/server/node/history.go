@@ -27,7 +27,11 @@ const (
 
 // ReadHistory implements backend.Backend.
 func (b *Backend) ReadHistory(ctx context.Context, storeID string) (backend.History, error) {
-	response, err := b.startRequest(ctx, peerwire.NewReadHeadRequest(storeID))()
+	return b.requestHistory(ctx, peerwire.NewReadHeadRequest(storeID))
+}
+
+func (b *Backend) requestHistory(ctx context.Context, request *peerwire.Request) (backend.History, error) {
+	response, err := b.startRequest(ctx, request)()
 	if err != nil {
 		return backend.History{}, err
 	}

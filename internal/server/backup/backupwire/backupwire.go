@@ -23,7 +23,9 @@ const (
 	// RestorePath answers the POST of a Page, with one fragment for each store, with a RestoreResult.
 	RestorePath = "/v1/admin/restore"
 	// RevivalPath takes the POST of {"store_id": "…"}, and turns that store into an empty one if it is deleted.
-	RevivalPath = "/v1/admin/restore/revive"
+	// For clients it stays deleted until the same POST to RevivalEndPath.
+	RevivalPath    = "/v1/admin/restore/revive"
+	RevivalEndPath = "/v1/admin/restore/end-revival"
 	// ContentType is the media type of those messages.
 	ContentType = "application/vnd.lineal.backup.v1"
 )

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+func (b *Backend) changePhase(ctx context.Context, storeID string, change *peerwire.HistoryChange) error {
+	_, err := b.startRequest(ctx, peerwire.NewHistoryRequest(storeID, change))()
+	return err
+}
+
+// readRestoredHistory is ReadHistory that also passes a store whose revival has not ended.
+func (b *Backend) readRestoredHistory(ctx context.Context, storeID string) (backend.History, error) {
+	request := peerwire.NewReadHeadRequest(storeID)
+	request.IsRestore = true
+	return b.requestHistory(ctx, request)
+}
+
+// serveStoreRevival needs every node, because a cache or a replica that has missed the deletion
+// would serve the former events under sequence numbers that may get other ones.
+func (a adminAPI) serveStoreRevival(request *http.Request, revival StoreDeletion) (any, error) {
+	ctx, storeID := request.Context(), revival.StoreID
+	if err := eventlog.ValidateName("store_id", storeID); err != nil {
+		return nil, err
+	}
+	epoch, err := a.backend.startRequest(ctx, peerwire.NewReadBarrierRequest(a.placement.Load().FindPartition(storeID)))()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := a.backend.readRestoredHistory(ctx, storeID); !errors.Is(err, backend.ErrStoreDeleted) {
+		return struct{}{}, err
+	}
+	err = a.evictFromAllNodes(ctx, storeID)
+	for _, replica := range a.cluster.DescribeStore(ctx, storeID).Copies {
+		if !replica.IsDeleted {
+			err = errors.Join(err, fmt.Errorf("node %d has not confirmed the deletion", replica.NodeID))
+		}
+	}
+	if err != nil {
+		return nil, callError(fmt.Sprintf("store %q is deleted, and its revival needs all nodes; start them, or restore it --as another store: %v", storeID, err))
+	}
+	if err = a.backend.changePhase(ctx, storeID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_REVIVE_STORE, EpochKey: epoch.GetEpochKey()}); err == nil {
+		_, err = a.backend.readRestoredHistory(ctx, storeID)
+	}
+	if err != nil {
+		// A concurrent read of the deleted store, or a new epoch, gives ErrStoreDeleted, and a repetition succeeds.
+		return nil, callError(fmt.Sprintf("revive store %q: %v", storeID, err))
+	}
+	a.logger.Warn("an operator revives a deleted store", "store", storeID)
+	// A follower refuses reads until it has applied the revival.
+	isDeleted := func(replica StoreReplica) bool { return replica.IsDeleted }
+	for start := time.Now(); time.Since(start) < barrierReadTimeout && slices.ContainsFunc(a.cluster.DescribeStore(ctx, storeID).Copies, isDeleted); {
+		a.sleep(barrierPollInterval)
+	}
+	return struct{}{}, nil
+}
+
+// serveRevivalEnd admits clients to a revived store. It does nothing to another one.
+func (a adminAPI) serveRevivalEnd(request *http.Request, revival StoreDeletion) (any, error) {
+	if err := eventlog.ValidateName("store_id", revival.StoreID); err != nil {
+		return nil, err
+	}
+	history, err := a.backend.readRestoredHistory(request.Context(), revival.StoreID)
+	if err != nil {
+		return nil, err
+	}
+	return struct{}{}, a.backend.changePhase(request.Context(), revival.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_END_REVIVAL, Seq: history.Head.Seq})
+}
