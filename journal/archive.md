@@ -44,6 +44,36 @@ A deletion is a time in the store's head. After the grace period, an upload rais
 
 `minio-go` adds 3.1 MB to an empty program with `net/http`, and has no cgo. `aws-sdk-go-v2/config` was not measured: the module proxy did not serve one of its dependencies.
 
+## Measurements
+
+The S3 server is `bench/s3server`, with 30 ms of delay.
+
+**Cost to the main job.** `scripts/bench-archive.sh on|off PORT WORKLOAD …` with `--duration 55s --warmup 15s --sdk-share 0.1`, three nodes, three alternating runs on a quiet 32-core machine, with the three rows side by side. The fleet is `fleet_steady.json --scale 0.02 --conflict-scope keys --secure --report-networks office,lte`. No repack falls into these runs.
+
+| Load | Cores, off | Cores, on | Crews' excess p99 in ms, off | On |
+|---|---|---|---|---|
+| Fleet on 6 cores | 2.58, 2.45, 2.51 | 2.85, 2.71, 2.56 | 30.6, 30.9, 31.1 | 35.2, 32.2, 31.6 |
+| Fleet on 2 cores | 1.74, 1.78, 1.87 | 1.90, 1.82, 1.74 | 161, 165, 253 | 836, 221, 145 |
+| `small_stores.json` on 4 cores | 3.30, 3.21, 3.16 | 3.35, 3.36, 3.23 | 209, 40, 38 | 93, 63, 49 |
+
+The medians of CPU time rise by 8.2%, 2.5% and 4.1%. That of p99 rises by 4% with idle cores, and by 34% and 56% near saturation, where the runs of each kind differ more than that. The host delayed the first run with an archive for 34 CPU seconds, against 1 to 4 in the others. A profile has 4.4% of the samples in the archive and its HTTP client: 1.0% joins and compresses blocks, 0.8% reads them, and 2.1% is the requests.
+
+**Loss in a disaster.** Three nodes with 1,024 partitions took 700 pushes a second, half of them to stores with one event. One node was killed, and the others 0, 1.5, 4 and 9 s later. After `dev --from`, the oldest missing event was 14.8, 14.9, 14.9 and 14.9 s old, out of about 30,000 in each run.
+
+**Restore.** 200,000 stores with 5 events each verify and restore in 11 s on a busy machine. The time still grows with the history.
+
+**Requests.** With the fleet's 200 stores in each partition and an interval of 250 ms, at most 2,000 uploads took 4,518 writes and 2,340 reads, and wrote 129 MB for an archive of 39 MB. In a model of 200,000 uploads, a partition has at most 35 runs, and repacks rewrite each byte 5.5 times.
+
+## Checks and wrong guesses
+
+The simulation runs the real storage and uploader with lost, late and slow requests, deposed leaders, foreign clusters, losses and takeovers, and reads the whole archive after each change of the bucket. 400 seeds pass. A second test crashes the leader in each of the 71 requests of a script, in three ways.
+
+- It found that a deletion was dated at the start of its upload, so a slow bucket shortened the grace period.
+- Of nine planted bugs, 40 seeds caught six. The others (a deletion after an unknown outcome, a comparison without tombstones, an ignored epoch) got tests of their own.
+- Every upload first waited for admission. At up to 0.5 s each, that would have doubled the loss under overload, so only large ones wait now.
+- A revival that leaves the store open, and a deletion after a plain upload, both lost events: K448 to K450.
+- A revival breaks "a deletion wins" in the merge of damaged replicas, which now orders the two by their indexes.
+
 ## Later: eviction, and serving from the heads
 
 Not built yet. The format already has what they need.
