@@ -37,6 +37,10 @@ const (
 	shorteningPeriodCount  = 5
 	averagedPeriodCount    = 3
 
+	// Each replica set has its own rounds, so a node counts its load once for each, up to maxSetCount.
+	// Otherwise more nodes would only shorten the epochs of the same work: journal/replica-sets.md.
+	maxSetCount = 4
+
 	// marginFactor is about the ratio of the p99 latency to the length.
 	marginFactor = 8
 )
@@ -61,7 +65,7 @@ func (c *EpochController) GetLength() time.Duration { return c.length }
 // Update takes the latest period.
 func (c *EpochController) Update(load Load) {
 	liveCoreCount := load.LiveTime.Seconds() / load.Duration.Seconds()
-	c.liveCoreCount += (liveCoreCount - c.liveCoreCount) / averagedPeriodCount
+	c.liveCoreCount += (liveCoreCount*float64(min(max(load.SetCount, 1), maxSetCount)) - c.liveCoreCount) / averagedPeriodCount
 	c.liveShare += (liveCoreCount/float64(load.CoreCount) - c.liveShare) / averagedPeriodCount
 	c.loopShare += (load.LoopTime.Seconds()/load.Duration.Seconds() - c.loopShare) / averagedPeriodCount
 	// The cap keeps one stall from being taken for load.

@@ -13,7 +13,7 @@ const distantRoundTrip = 60 * time.Millisecond
 // machine is a fluid model of a node that writes to each of its sockets once in an epoch.
 type machine struct {
 	EpochController
-	coreCount                  int
+	coreCount, setCount        int
 	roundTrip, schedulingDelay time.Duration
 	// linkCapacity is in packets per second.
 	linkCapacity, queuedCount float64
@@ -27,7 +27,7 @@ func (m *machine) run(duration time.Duration, socketCount, eventCoreCount float6
 		m.queuedCount = min(max(m.queuedCount+packetCount-m.linkCapacity*Period.Seconds(), 0), m.linkCapacity)
 		delay := time.Duration(m.queuedCount / m.linkCapacity * float64(time.Second))
 		liveTime := min(time.Duration(packetCount*float64(writeCost)+eventCoreCount*float64(Period)), time.Duration(m.coreCount)*Period)
-		m.Update(Load{Duration: Period, CoreCount: m.coreCount, LiveTime: liveTime, SchedulingDelay: m.schedulingDelay, NetworkDelay: delay, DeviceRoundTrip: m.roundTrip})
+		m.Update(Load{Duration: Period, CoreCount: m.coreCount, SetCount: m.setCount, LiveTime: liveTime, SchedulingDelay: m.schedulingDelay, NetworkDelay: delay, DeviceRoundTrip: m.roundTrip})
 		lengths, delays = append(lengths, m.GetLength()), append(delays, delay)
 	}
 	return lengths, delays
@@ -52,6 +52,14 @@ func TestLengthSettlesAtTheLatencyThatTheLoadJustifies(t *testing.T) {
 		require.Equal(t, []time.Duration{test.expectedLength}, slices.Compact(lengths), name)
 		m.run(5*time.Second, 1, 0)
 		require.Zero(t, m.GetLength(), name)
+	}
+}
+
+func TestSameLoadOnMoreSetsHasTheSameLength(t *testing.T) {
+	for _, setCount := range []int{1, 2, 4} {
+		m := machine{coreCount: 8, setCount: setCount, roundTrip: distantRoundTrip, linkCapacity: 1e9}
+		m.run(5*time.Second, 1000/float64(setCount), 0.2/float64(setCount))
+		require.Equal(t, BusyEpochLength, m.GetLength(), "%d sets", setCount)
 	}
 }
 

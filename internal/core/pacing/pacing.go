@@ -14,6 +14,8 @@ const Period = 100 * time.Millisecond
 type Load struct {
 	Duration  time.Duration
 	CoreCount int
+	// SetCount is the number of replica sets in the cluster, or 0.
+	SetCount int
 	// LiveTime is the sum of the durations of reads from devices, iterations of the node's loop and flushes.
 	// It includes their preemptions. LoopTime is the part of the iterations.
 	LiveTime, LoopTime time.Duration

@@ -47,6 +47,9 @@ func (s *replicaSets) indexNodes() map[uint64]int {
 	return setIndexes
 }
 
+// CountSets returns the number of replica sets.
+func (m *Map) CountSets() int { return len(m.sets.getList()) }
+
 // FindSetID returns the replica set of a node, or 0 if it is in none.
 func (m *Map) FindSetID(nodeID uint64) uint64 {
 	for _, set := range m.sets.getList() {

@@ -36,6 +36,7 @@ type environment struct {
 func (e *environment) publishPlacement(current *placement.Map) {
 	e.placement.Store(current)
 	e.nodeCount.Store(int64(len(current.Nodes())))
+	e.scheduler.SetReplicaSetCount(current.CountSets())
 }
 
 func (e *environment) getEpochStart(partition uint64) uint64 {

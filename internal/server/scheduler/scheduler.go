@@ -40,6 +40,7 @@ type State struct {
 
 // Scheduler is the scheduler of one node.
 type Scheduler struct {
+	setCount atomic.Int64
 	// These are in nanoseconds.
 	deviceRoundTrip, epochLength atomic.Int64
 	// These are sums over the current period. loopDelayIntegral is in square microseconds.
@@ -75,6 +76,9 @@ func (s *Scheduler) SetPeers(peers Peers) {
 	defer s.mutex.Unlock()
 	s.peers = peers
 }
+
+// SetReplicaSetCount sets pacing.Load.SetCount.
+func (s *Scheduler) SetReplicaSetCount(setCount int) { s.setCount.Store(int64(setCount)) }
 
 // Observe makes the Scheduler call observe with the load of each period. observe must not block.
 func (s *Scheduler) Observe(observe func(pacing.Load)) {
@@ -186,7 +190,7 @@ func (s *Scheduler) finishPeriod(duration, cpuTime, schedulingDelay time.Duratio
 	}
 	loopTime := time.Duration(s.loopTime.Swap(0))
 	s.load = pacing.Load{
-		Duration: duration, CoreCount: runtime.GOMAXPROCS(0), CPUTime: cpuTime,
+		Duration: duration, CoreCount: runtime.GOMAXPROCS(0), SetCount: int(s.setCount.Load()), CPUTime: cpuTime,
 		LiveTime: time.Duration(s.liveTime.Swap(0)) + loopTime, LoopTime: loopTime,
 		SchedulingDelay: schedulingDelay,
 		LoopDelay:       time.Duration(s.loopDelayIntegral.Swap(0)/duration.Microseconds()) * time.Microsecond,
