@@ -1,5 +1,7 @@
 # One interval and one budget
 
+The interval was replaced by [epochs](epochs.md).
+
 ## Problem
 About 30 mechanisms reacted to load, each with its own signal. The leader held pushes by the latency of its entries, which its own
 spacing of iterations raised and which counted a distant replica as congestion. The gateway lengthened flushes by their share of the
