@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/parallel"
@@ -91,10 +93,15 @@ func (c *Cluster) readBatches(ctx context.Context, options ExportOptions) iter.S
 				return
 			}
 		}
+		// The feed does not name a store that a restore has lost. A restore begins with an outage.
+		var areCursorsVerified atomic.Bool
 		feedCursor := options.After
-		pages := c.readStorePages(ctx, apiwire.StoreChangesPath, options.StoreListOptions, apiwire.MaxBatchStoreCount, func(error) {})
+		pages := c.readStorePages(ctx, apiwire.StoreChangesPath, options.StoreListOptions, apiwire.MaxBatchStoreCount, func(error) { areCursorsVerified.Store(false) })
 		for page, err := range readAheadItems(ctx, pages) {
-			for e.addPage(page); err == nil && len(e.ranges) > 0; {
+			if e.addPage(page); !areCursorsVerified.Swap(true) {
+				e.addVerifications(options.StoreListOptions)
+			}
+			for err == nil && len(e.ranges) > 0 {
 				var stores []StoreEvents
 				if stores, err = e.readStores(ctx); err == nil && len(e.ranges) == 0 {
 					feedCursor = page.Cursor
@@ -131,6 +138,19 @@ func (e *export) addPage(page StorePage) {
 		case head.HeadSeq < cursor.Seq:
 			// The store is deleted or restored, or the page is older than the cursor. The read tells which.
 			e.ranges = append(e.ranges, added)
+		}
+	}
+}
+
+// addVerifications adds an empty range for each other store with a cursor.
+func (e *export) addVerifications(selection StoreListOptions) {
+	isAdded := make(map[string]bool, len(e.ranges))
+	for _, added := range e.ranges {
+		isAdded[added.StoreID] = true
+	}
+	for storeID, cursor := range e.cursors {
+		if !isAdded[storeID] && strings.HasPrefix(storeID, selection.Prefix) && selection.Shard.Contains(storeID) {
+			e.ranges = append(e.ranges, apiwire.StoreRange{StoreID: storeID, Cursor: &cursor, UntilSeq: &cursor.Seq})
 		}
 	}
 }

@@ -7,14 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // A restore from before a store's first event leaves a cluster like this one.
-func TestKnownBugExportNamesAStoreThatTheClusterLacks(t *testing.T) {
-	knownbug.ExpectFailure(t, "K453")
+func TestExportNamesAStoreThatTheClusterLacks(t *testing.T) {
 	nodes := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true})
 	cluster, err := client.NewCluster(client.Server{URLs: nodes.URLs()})
 	require.NoError(t, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -139,4 +143,22 @@ func TestSetSchemaNamesTheCauseOfARefusal(t *testing.T) {
 		f.requireFailure(expected, "", "admin", "set-schema", "--store-prefix=", "schema.json")
 	}
 	f.requireFailure("--store-prefix", "", "admin", "set-schema", "schema.json")
+}
+
+func TestNodeThatMissedASchemaCommitsNoViolation(t *testing.T) {
+	f := startSchemaFixture(t)
+	f.Stop(2)
+	f.setSchema("crew", claimSchema)
+	api, err := apiclient.New(apiclient.Config{URLs: []string{f.URL(2)}, Token: func(context.Context) (string, error) { return f.userToken, nil }})
+	require.NoError(t, err)
+	f.Restart(2)
+	var pushes sync.WaitGroup
+	for index := range 8 {
+		pushes.Go(func() {
+			event := eventlog.Event{ID: "a", Type: "claimed", Data: []byte("null"), ConflictKeys: []string{}}
+			_, err := api.Push(t.Context(), fmt.Sprint("crew-", index), apiwire.Push{ClientID: "c", Events: []eventlog.Event{event}})
+			assert.ErrorContains(t, err, "schema_violation")
+		})
+	}
+	pushes.Wait()
 }

@@ -48,6 +48,8 @@ type Connection struct {
 	ClientID string
 	// RoundTrip is the latest measurement by heartbeat, or 0.
 	RoundTrip time.Duration
+	// MapVersion is as in sequencer.AppendRequest.
+	MapVersion uint64
 	// EpochLength is that of the epoch at whose end the message was read, or 0. Backend.Send sets it.
 	EpochLength time.Duration
 }

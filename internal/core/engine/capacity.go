@@ -117,3 +117,5 @@ func (m *UsageMeter) MeasureGroups(groups []uint64, quotas *placement.Quotas) ma
 	m.estimates = estimates
 	return usages
 }
+
+func (c collaborator) GetSchemaVersion() uint64 { return c.Placement().Schemas().Version }

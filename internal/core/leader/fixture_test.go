@@ -87,3 +87,5 @@ func (f *fixture) pushEvent(id uint64, dataSize int) {
 	}}})
 	f.Flush(f.now)
 }
+
+func (*fixture) GetSchemaVersion() uint64 { return 0 }

@@ -37,6 +37,8 @@ type Cluster interface {
 	IsCongested(partition uint64) bool
 	// CheckCapacity returns why a store with the given storage.Head.QuotaSize may not grow, or the zero value.
 	CheckCapacity(partition uint64, storeID string, size uint64) sequencer.Refusal
+	// GetSchemaVersion returns the version of the placement map that last changed a schema, or 0.
+	GetSchemaVersion() uint64
 	// Resign ends this node's term, in which err has occurred. It keeps the replica.
 	Resign(partition, term uint64, err error)
 	// ReportDamage reports a read that has found damage. It returns whether the replica is

@@ -33,11 +33,18 @@ func (l *Leader) findRefusal(target *store) sequencer.Refusal {
 	return l.config.Cluster.CheckCapacity(target.partition.id, target.id, size)
 }
 
-// restartChain ends the chain of a refused push. Its device keeps the events pending, and reports refusal.
-func (l *Leader) restartChain(source *subscription, origin sequencer.Origin, push *wire.Push, refusal sequencer.Refusal, minDelay time.Duration) {
+var outdatedSchemaRefusal = sequencer.Refusal{Code: wire.CodeUnavailable, Message: "the node has not received the latest schemas yet"}
+
+// usesOutdatedSchemas reports whether a node has checked events against the schemas of an earlier map, as after a pause or a restart.
+func (l *Leader) usesOutdatedSchemas(mapVersion uint64) bool {
+	return mapVersion != 0 && mapVersion < l.config.Cluster.GetSchemaVersion()
+}
+
+// restartChain ends the chain of a refused message. Its device keeps the events pending, and reports refusal.
+func (l *Leader) restartChain(source *subscription, origin sequencer.Origin, chain uint64, refusal sequencer.Refusal, minDelay time.Duration) {
 	l.disconnectOrigin(source.store, origin)
 	delay := minDelay + time.Duration(l.config.Random.Int64N(int64(minDelay)))
 	l.sendToDevice(source, origin.ID, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{
-		Chain: push.GetChain(), RetryAfterMs: uint32(delay.Milliseconds()), Code: refusal.Code, Message: refusal.Message,
+		Chain: chain, RetryAfterMs: uint32(delay.Milliseconds()), Code: refusal.Code, Message: refusal.Message,
 	}}})
 }

@@ -75,7 +75,10 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 			target.partition.appends[added.origin.ID] = added
 			request := message.Decode()
 			l.setImportTimes(now, &request)
-			if request.StoreRefusal = l.findRefusal(target); request.StoreRefusal.Code == "" && !request.IsLookup {
+			if request.StoreRefusal = l.findRefusal(target); l.usesOutdatedSchemas(message.GetMapVersion()) {
+				request.StoreRefusal = outdatedSchemaRefusal
+			}
+			if request.StoreRefusal.Code == "" && !request.IsLookup {
 				l.prepareWrite(now, target, message)
 			}
 			l.startSequencer(target).Append(now, added.origin, request)

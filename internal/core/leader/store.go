@@ -126,8 +126,12 @@ func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *
 	if target.partition.isClosing() {
 		return
 	}
+	if message := input.GetMessage(); l.usesOutdatedSchemas(input.GetMapVersion()) {
+		l.restartChain(source, origin, max(message.GetPush().GetChain(), message.GetReplay().GetChain()), outdatedSchemaRefusal, overloadRetryDelay)
+		return
+	}
 	if push := input.GetMessage().GetPush(); push != nil && !l.admitPush(target, push) {
-		l.restartChain(source, origin, push, sequencer.Refusal{Code: wire.CodeOverloaded, Message: overloadMessage}, overloadRetryDelay)
+		l.restartChain(source, origin, push.GetChain(), sequencer.Refusal{Code: wire.CodeOverloaded, Message: overloadMessage}, overloadRetryDelay)
 		return
 	}
 	if target.hasHead {
@@ -145,7 +149,7 @@ func (l *Leader) sequenceDeviceInput(now time.Time, source *subscription, input 
 	origin := source.getOrigin(input.GetConnectionId())
 	if push := input.GetMessage().GetPush(); len(push.GetVersions()) > 0 {
 		if refusal := l.findRefusal(source.store); refusal.Code != "" {
-			l.restartChain(source, origin, push, refusal, refusalRetryDelay)
+			l.restartChain(source, origin, push.GetChain(), refusal, refusalRetryDelay)
 			l.markStoreDirty(source.store)
 			return
 		}

@@ -13,7 +13,7 @@ func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request 
 	message := &Append{
 		Records: request.Records, BaseSeq: request.BaseSeq, Refusal: request.Refusal,
 		WaitForTurn: request.WaitForTurn, Turn: request.Turn, RequiresTurn: request.RequiresTurn,
-		ChecksCut: request.ChecksCut, IsRestore: request.IsRestore, IsLookup: request.IsLookup,
+		ChecksCut: request.ChecksCut, IsRestore: request.IsRestore, IsLookup: request.IsLookup, MapVersion: request.MapVersion,
 	}
 	if request.Import != nil {
 		message.Import = wire.EncodeBlockWithMetadata(*request.Import)

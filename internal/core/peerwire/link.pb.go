@@ -921,6 +921,8 @@ type DeviceInput struct {
 	Message      *wire.ClientMessage    `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	// The length of the epoch for whose end the message has waited on the sending node, or 0.
 	EpochLengthNs int64 `protobuf:"varint,5,opt,name=epoch_length_ns,json=epochLengthNs,proto3" json:"epoch_length_ns,omitempty"`
+	// The placement map whose schemas the sending node has checked the events against, or 0.
+	MapVersion    uint64 `protobuf:"varint,180,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +988,13 @@ func (x *DeviceInput) GetMessage() *wire.ClientMessage {
 func (x *DeviceInput) GetEpochLengthNs() int64 {
 	if x != nil {
 		return x.EpochLengthNs
+	}
+	return 0
+}
+
+func (x *DeviceInput) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
 	}
 	return 0
 }
@@ -1357,17 +1366,19 @@ func (x *Response) GetCutSeq() uint64 {
 
 // See sequencer.AppendRequest.
 type Append struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []byte                 `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
-	BaseSeq       uint64                 `protobuf:"varint,2,opt,name=base_seq,json=baseSeq,proto3" json:"base_seq,omitempty"`
-	Import        *wire.Block            `protobuf:"bytes,3,opt,name=import,proto3" json:"import,omitempty"`
-	WaitForTurn   bool                   `protobuf:"varint,4,opt,name=wait_for_turn,json=waitForTurn,proto3" json:"wait_for_turn,omitempty"`
-	Turn          string                 `protobuf:"bytes,5,opt,name=turn,proto3" json:"turn,omitempty"`
-	RequiresTurn  bool                   `protobuf:"varint,6,opt,name=requires_turn,json=requiresTurn,proto3" json:"requires_turn,omitempty"`
-	Refusal       string                 `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	ChecksCut     bool                   `protobuf:"varint,40,opt,name=checks_cut,json=checksCut,proto3" json:"checks_cut,omitempty"`
-	IsRestore     bool                   `protobuf:"varint,41,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
-	IsLookup      bool                   `protobuf:"varint,180,opt,name=is_lookup,json=isLookup,proto3" json:"is_lookup,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Records      []byte                 `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
+	BaseSeq      uint64                 `protobuf:"varint,2,opt,name=base_seq,json=baseSeq,proto3" json:"base_seq,omitempty"`
+	Import       *wire.Block            `protobuf:"bytes,3,opt,name=import,proto3" json:"import,omitempty"`
+	WaitForTurn  bool                   `protobuf:"varint,4,opt,name=wait_for_turn,json=waitForTurn,proto3" json:"wait_for_turn,omitempty"`
+	Turn         string                 `protobuf:"bytes,5,opt,name=turn,proto3" json:"turn,omitempty"`
+	RequiresTurn bool                   `protobuf:"varint,6,opt,name=requires_turn,json=requiresTurn,proto3" json:"requires_turn,omitempty"`
+	Refusal      string                 `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	ChecksCut    bool                   `protobuf:"varint,40,opt,name=checks_cut,json=checksCut,proto3" json:"checks_cut,omitempty"`
+	IsRestore    bool                   `protobuf:"varint,41,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
+	IsLookup     bool                   `protobuf:"varint,180,opt,name=is_lookup,json=isLookup,proto3" json:"is_lookup,omitempty"`
+	// As in DeviceInput.
+	MapVersion    uint64 `protobuf:"varint,181,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1470,6 +1481,13 @@ func (x *Append) GetIsLookup() bool {
 		return x.IsLookup
 	}
 	return false
+}
+
+func (x *Append) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
 }
 
 // See sequencer.AppendResult.
@@ -1684,13 +1702,15 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"K\n" +
 	"\tSubscribe\x12#\n" +
 	"\rattachment_id\x18\x01 \x01(\x04R\fattachmentId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xcf\x01\n" +
+	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xf1\x01\n" +
 	"\vDeviceInput\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x122\n" +
 	"\amessage\x18\x04 \x01(\v2\x18.lineal.v1.ClientMessageR\amessage\x12&\n" +
-	"\x0fepoch_length_ns\x18\x05 \x01(\x03R\repochLengthNs\"g\n" +
+	"\x0fepoch_length_ns\x18\x05 \x01(\x03R\repochLengthNs\x12 \n" +
+	"\vmap_version\x18\xb4\x01 \x01(\x04R\n" +
+	"mapVersion\"g\n" +
 	"\fDeviceOutput\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x122\n" +
 	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\x8e\x03\n" +
@@ -1733,7 +1753,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\tepoch_key\x18( \x01(\fR\bepochKey\x12\x1c\n" +
 	"\acut_seq\x18) \x01(\x04H\x00R\x06cutSeq\x88\x01\x01B\n" +
 	"\n" +
-	"\b_cut_seq\"\xc0\x02\n" +
+	"\b_cut_seq\"\xe2\x02\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
@@ -1746,7 +1766,9 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"checks_cut\x18( \x01(\bR\tchecksCut\x12\x1d\n" +
 	"\n" +
 	"is_restore\x18) \x01(\bR\tisRestore\x12\x1c\n" +
-	"\tis_lookup\x18\xb4\x01 \x01(\bR\bisLookupJ\x04\b\a\x10\b\"\xdb\x01\n" +
+	"\tis_lookup\x18\xb4\x01 \x01(\bR\bisLookup\x12 \n" +
+	"\vmap_version\x18\xb5\x01 \x01(\x04R\n" +
+	"mapVersionJ\x04\b\a\x10\b\"\xdb\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x19\n" +

@@ -238,3 +238,5 @@ func encodeEvent(eventID string, dataSize int) []byte {
 func (n *network) submitAppend(storeID, eventID string) *answer {
 	return n.submit(peerwire.NewAppendRequest(storeID, sequencer.AppendRequest{Records: encodeEvent(eventID, 1)}))
 }
+
+func (leaderSide) GetSchemaVersion() uint64 { return 0 }

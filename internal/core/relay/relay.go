@@ -199,7 +199,7 @@ func (r *Relay) Send(storeID string, connection backend.Connection, message *wir
 		}
 		r.send(current.route.link, &peerwire.RelayMessage{Id: current.id, ReceiptId: r.requestReceipt(current.route, onReceipt), Body: &peerwire.RelayMessage_DeviceInput{DeviceInput: &peerwire.DeviceInput{
 			ConnectionId: connection.ID, ClientId: connection.ClientID, Message: message,
-			RoundTripNs: int64(connection.RoundTrip), EpochLengthNs: int64(connection.EpochLength),
+			RoundTripNs: int64(connection.RoundTrip), EpochLengthNs: int64(connection.EpochLength), MapVersion: connection.MapVersion,
 		}}})
 	} else if onReceipt != nil {
 		onReceipt(sequencer.ReceiptLost)

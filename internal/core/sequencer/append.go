@@ -42,7 +42,7 @@ type appender struct {
 func (a *appender) executeAppend(now time.Time, pending *pendingAppend) {
 	switch refusal := pending.request.StoreRefusal; {
 	case a.rejectDuplicateRecords(pending.from, pending.records):
-	case pending.request.IsLookup:
+	case pending.request.IsLookup && refusal.Code == "":
 		a.log.reply(pending.from, AppendResult{Status: AppendRefused})
 	case refusal.Code != "":
 		a.turns.removeTurn(a.turns.redeemTurn(now, pending.request.Turn, a.links.byClient.getLink(now, pending.records[0].ClientID)))

@@ -35,7 +35,9 @@ type AppendRequest struct {
 	RequiresTurn bool
 	// Refusal, if not empty, is the reason why Records holds tombstones for forbidden events.
 	Refusal string
-	// IsLookup commits nothing: the result is AppendDuplicate, or else AppendRefused.
+	// MapVersion names the placement map whose schemas the events have passed, or is 0 if none applies.
+	MapVersion uint64
+	// IsLookup commits nothing: the result is AppendDuplicate, or else AppendRefused with the code of StoreRefusal, if any.
 	IsLookup bool
 	// StoreRefusal is set by the leader. It does not apply to a request with duplicates, whose author must learn their outcomes.
 	StoreRefusal Refusal

@@ -73,6 +73,8 @@ type connection struct {
 	// writableTypes is nil if the token may write all types.
 	writableTypes *auth.EventTypes
 	claims        []byte
+	// mapVersion is that of the schemas which the oldest unforwarded push has passed.
+	mapVersion uint64
 	// expiresAt, shareName and tenant are those of the current token.
 	expiresAt         time.Time
 	shareName, tenant string

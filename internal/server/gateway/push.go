@@ -145,7 +145,7 @@ func (c *connection) sendToLeader(message *wire.ClientMessage, onReceipt backend
 		return
 	}
 	c.hasForwarded = true
-	c.gateway.backend.Send(c.feed.storeID, backend.Connection{ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip}, message, onReceipt)
+	c.gateway.backend.Send(c.feed.storeID, backend.Connection{ID: c.id, ClientID: c.clientID, RoundTrip: c.roundTrip, MapVersion: c.mapVersion}, message, onReceipt)
 }
 
 func (c *connection) startDeferral(isBacklog bool) {

@@ -8,14 +8,17 @@ import (
 	"github.com/wistera/lineal/internal/server/schemas"
 )
 
-// FindSchema returns the schema of a store, or nil.
-func (g *Gateway) FindSchema(storeID string) (*schemas.Schema, error) {
+// FindSchema is schemas.Registry.FindSchema.
+func (g *Gateway) FindSchema(storeID string) (_ *schemas.Schema, mapVersion uint64, _ error) {
 	return g.config.Schemas.FindSchema(storeID)
 }
 
 // findSchema returns the store's schema, if any, or the code and the reason for which the device's events stay pending.
 func (c *connection) findSchema() (schema *schemas.Schema, code string, reason error) {
-	schema, err := c.gateway.FindSchema(c.feed.storeID)
+	schema, mapVersion, err := c.gateway.FindSchema(c.feed.storeID)
+	if c.deferral == nil || c.deferral.chain != c.lastChain {
+		c.mapVersion = mapVersion
+	}
 	if err != nil || schema == nil {
 		return nil, wire.CodeUnavailable, err
 	}

@@ -49,7 +49,8 @@ type blockImport struct {
 	maxBlockSize int
 	isRestore    bool
 	// schema, if it is not nil, applies to the events that the store lacks.
-	schema *schemas.Schema
+	schema     *schemas.Schema
+	mapVersion uint64
 	// reservation is nil if the caller has the whole input in reserved memory.
 	reservation *memory.Reservation
 	// head is the latest confirmed position that the import knows.
@@ -63,7 +64,7 @@ func (s *Server) serveImport(ctx context.Context, current *exchange) error {
 		return err
 	}
 	pipeline := &blockImport{Server: s, storeID: current.storeID, head: head, maxBlockSize: apiwire.MaxImportBlockSize, reservation: &current.requestMemory}
-	if pipeline.schema, err = s.config.Gateway.FindSchema(current.storeID); err != nil {
+	if pipeline.schema, pipeline.mapVersion, err = s.config.Gateway.FindSchema(current.storeID); err != nil {
 		return err
 	}
 	if err := pipeline.importBlocks(ctx, bufio.NewReader(current.request.Body)); err != nil {
@@ -203,7 +204,7 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.storeID, err)
 	}
 	appendContext, cancel := context.WithCancel(ctx)
-	wait := i.startAppend(appendContext, i.storeID, sequencer.AppendRequest{Import: &block.Block, IsRestore: i.isRestore}, grant)
+	wait := i.startAppend(appendContext, i.storeID, sequencer.AppendRequest{Import: &block.Block, IsRestore: i.isRestore, MapVersion: i.mapVersion}, grant)
 	block.waitForAppend = func() (sequencer.AppendResult, error) {
 		// The timeout starts late, because a slow upload delays this call.
 		defer cancel()

@@ -14,8 +14,8 @@ import (
 // checkSchema returns nil only if every event that violates the store's schema is already committed.
 // It stores no refusal, so the author may correct the event and keep its ID.
 func (s *Server) checkSchema(ctx context.Context, push *pendingPush, events []eventlog.Event) error {
-	schema, err := s.config.Gateway.FindSchema(push.storeID)
-	if schema == nil {
+	schema, mapVersion, err := s.config.Gateway.FindSchema(push.storeID)
+	if push.request.MapVersion = mapVersion; schema == nil {
 		return err
 	}
 	violations := map[int]error{}
@@ -25,7 +25,7 @@ func (s *Server) checkSchema(ctx context.Context, push *pendingPush, events []ev
 		}
 	}
 	for {
-		request := sequencer.AppendRequest{IsLookup: true}
+		request := sequencer.AppendRequest{IsLookup: true, MapVersion: mapVersion}
 		var offsets []int // in push.newIndexes
 		for offset, index := range push.newIndexes {
 			if violations[index] != nil {
@@ -39,7 +39,7 @@ func (s *Server) checkSchema(ctx context.Context, push *pendingPush, events []ev
 		if err != nil {
 			return fmt.Errorf("push to store %q: %w", push.storeID, err)
 		}
-		if index := push.newIndexes[offsets[0]]; result.Status == sequencer.AppendRefused {
+		if index := push.newIndexes[offsets[0]]; result.Status == sequencer.AppendRefused && result.Code == "" {
 			return newViolationError(events[index].ID, violations[index])
 		}
 		if err := s.resolveRefusedDuplicates(ctx, push, result, offsets); err != nil {

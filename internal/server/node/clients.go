@@ -62,7 +62,10 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	}
 	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, b.logger
 	config.Gateway.Registerer, config.Gateway.Memory = registry, account
-	config.Gateway.Schemas = schemas.NewRegistry(func() placement.Schemas { return b.placement.Load().Schemas() })
+	config.Gateway.Schemas = schemas.NewRegistry(func() (placement.Schemas, uint64) {
+		current := b.placement.Load()
+		return current.Schemas(), current.Version
+	})
 	config.Gateway.ReadMarks = marks.readMarks
 	config.Gateway.GetPeerCount = func() int { return int(b.nodeCount.Load()) }
 	s := &clientServer{environment: b.environment, authenticator: authenticator, mux: http.NewServeMux()}

@@ -24,8 +24,9 @@ type environment struct {
 	lastID  atomic.Uint64
 	startID string
 
-	placement atomic.Pointer[placement.Map]
-	nodeCount atomic.Int64
+	placement        atomic.Pointer[placement.Map]
+	storedMapVersion atomic.Uint64
+	nodeCount        atomic.Int64
 	// epochStarts holds, by partition, the first term after its latest known reset.
 	epochStarts sync.Map
 	health      *healthState
@@ -35,6 +36,7 @@ type environment struct {
 
 func (e *environment) publishPlacement(current *placement.Map) {
 	e.placement.Store(current)
+	e.storedMapVersion.CompareAndSwap(0, current.Version) // The first map is from the disk.
 	e.nodeCount.Store(int64(len(current.Nodes())))
 	e.scheduler.SetReplicaSetCount(current.CountSets())
 }

@@ -134,6 +134,7 @@ func (m *Membership) storePlacements() {
 		if err := engine.StorePlacement(m.disk.db, current); err != nil {
 			m.logger.Error("cannot store the placement", "error", err)
 		} else {
+			m.storedMapVersion.Store(current.Version)
 			m.recordPeers(current)
 			m.loop.inbox.add(func(time.Time) { m.loop.engine.Manager.ReportMapStored(current) })
 		}

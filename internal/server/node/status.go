@@ -44,7 +44,7 @@ type Status struct {
 	// TroubledReplicas lists the replicas that are counted as leaderless, recovering or degraded.
 	TroubledReplicas []replication.GroupStatus `json:"troubled_replicas"`
 	BusiestStores    []leader.StoreActivity    `json:"busiest_stores"`
-	// MapVersion is the version of the placement map, with the quotas and schemas, that this node applies.
+	// MapVersion is the version of the placement map, with the quotas and schemas, that this node applies even after a restart.
 	MapVersion uint64 `json:"map_version"`
 	// QuotaRefusals describes the quotas for which this node has recently refused pushes.
 	QuotaRefusals []string `json:"quota_refusals,omitempty"`
@@ -145,7 +145,7 @@ func (s *StatusReporter) describeEngine(now time.Time) Status {
 	host := s.loop.engine.DescribeReplicas()
 	status := Status{Counters: host.Counters, BusiestStores: s.loop.engine.Leader.ListBusiestStores(now, maxBusyStoreCount)}
 	status.HistoryStatus = s.loop.engine.Leader.DescribeHistories()
-	status.QuotaRefusals, status.MapVersion = s.loop.engine.ListQuotaRefusals(), s.placement.Load().Version
+	status.QuotaRefusals, status.MapVersion = s.loop.engine.ListQuotaRefusals(), s.storedMapVersion.Load()
 	status.Replicas, status.TroubledReplicas = s.classifyReplicas(host.Groups)
 	status.HasOutdatedMap = s.loop.engine.Manager.HasOutdatedMap()
 	isStalled := map[uint64]bool{}

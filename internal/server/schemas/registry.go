@@ -11,7 +11,7 @@ import (
 
 // Registry finds the schema of a store in a node's current placement map. It is safe for concurrent use.
 type Registry struct {
-	getSchemas func() placement.Schemas
+	getSchemas func() (_ placement.Schemas, mapVersion uint64)
 	compiled   atomic.Pointer[compiledSet]
 }
 
@@ -23,17 +23,22 @@ type compiledSet struct {
 }
 
 // NewRegistry returns a Registry for the results of getSchemas.
-func NewRegistry(getSchemas func() placement.Schemas) *Registry {
+func NewRegistry(getSchemas func() (_ placement.Schemas, mapVersion uint64)) *Registry {
 	return &Registry{getSchemas: getSchemas}
 }
 
 // FindSchema returns the schema with the longest prefix of storeID, or nil. A nil Registry has none.
-// After an error, no event of the store may be accepted or refused.
-func (r *Registry) FindSchema(storeID string) (*Schema, error) {
+// The leader needs mapVersion with the events. After an error, none may be accepted or refused.
+func (r *Registry) FindSchema(storeID string) (_ *Schema, mapVersion uint64, _ error) {
 	if r == nil {
-		return nil, nil
+		return nil, 0, nil
 	}
-	current := r.getSchemas()
+	current, mapVersion := r.getSchemas()
+	schema, err := r.findSchema(current, storeID)
+	return schema, mapVersion, err
+}
+
+func (r *Registry) findSchema(current placement.Schemas, storeID string) (*Schema, error) {
 	if len(current.List) == 0 {
 		return nil, nil
 	}

@@ -108,9 +108,9 @@ func TestRegistryUsesTheLongestPrefixOfTheCurrentVersion(t *testing.T) {
 	current := placement.Schemas{Version: 1, List: []placement.Schema{
 		{StorePrefix: "a", Document: `{"min_reducer_version":1}`}, {StorePrefix: "a/b", Document: `{"min_reducer_version":2}`}, {StorePrefix: "broken", Document: "{}"},
 	}}
-	registry := NewRegistry(func() placement.Schemas { return current })
+	registry := NewRegistry(func() (placement.Schemas, uint64) { return current, current.Version })
 	getVersion := func(storeID string) uint64 {
-		schema, err := registry.FindSchema(storeID)
+		schema, _, err := registry.FindSchema(storeID)
 		require.NoError(t, err)
 		if schema == nil {
 			return 0
@@ -118,7 +118,7 @@ func TestRegistryUsesTheLongestPrefixOfTheCurrentVersion(t *testing.T) {
 		return schema.MinReducerVersion
 	}
 	assert.Equal(t, []uint64{1, 2, 0}, []uint64{getVersion("a/c"), getVersion("a/b/c"), getVersion("b")})
-	_, err := registry.FindSchema("broken")
+	_, _, err := registry.FindSchema("broken")
 	require.Error(t, err)
 	assert.NotErrorIs(t, err, eventlog.ErrInvalid)
 
