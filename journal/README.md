@@ -454,4 +454,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K449](k449-revival-accepts-writes-first.md) | fixed | A revived store accepted a push before it had its history |
 | [K450](k450-revival-cuts-other-stores.md) | fixed | The revival of one store cut its whole partition |
 | [K451](k451-missing-archive-reports-no-lag.md) | fixed | The status called a deleted archive current |
+| [K452](k452-returning-node-skips-schema.md) | fixed | A node that had missed a schema committed violating events |
+| [K453](k453-export-misses-lost-store.md) | fixed | An export did not report a store that a restore had lost entirely |
+| [K454](k454-batch-read-serves-deleted-store.md) | **open** | An isolated node serves a deleted store to a batched read |
 | [K455](k455-recursive-schema-exhausts-node.md) | fixed | A recursive schema let one small event exhaust a node |

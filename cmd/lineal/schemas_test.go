@@ -149,7 +149,7 @@ func TestNodeThatMissedASchemaCommitsNoViolation(t *testing.T) {
 	f := startSchemaFixture(t)
 	f.Stop(2)
 	f.setSchema("crew", claimSchema)
-	api, err := apiclient.New(apiclient.Config{URLs: []string{f.URL(2)}, Token: func(context.Context) (string, error) { return f.userToken, nil }})
+	api, err := apiclient.New(apiclient.Config{URLs: []string{f.URL(2)}, GetToken: func(context.Context) (string, error) { return f.userToken, nil }})
 	require.NoError(t, err)
 	f.Restart(2)
 	var pushes sync.WaitGroup
