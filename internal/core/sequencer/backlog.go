@@ -22,6 +22,8 @@ const (
 	minDeferral                = 1500 * time.Millisecond
 	// A slow phase is exclusive if minLateShare of the deferred chains are late, and the backlog is too long to end by itself sooner.
 	minLateShare, minExclusiveWindowCount = 0.4, 3
+	// One late chain is enough once it has been deferred for stragglerDeferral.
+	stragglerDeferral = 5 * time.Second
 	// maxDeferral is the time after which a chain that no slow phase has served may enter in a fast one.
 	maxDeferral = 12 * time.Second
 )
@@ -78,17 +80,18 @@ func (s *scheduler) hasBacklog() bool {
 }
 
 func (s *scheduler) beginSlowPhase(now time.Time) {
-	p, lateCount := &s.phase, 0
+	p, lateCount, hasStraggler := &s.phase, 0, false
 	for _, c := range s.queue.waiting {
 		if c.isDeferred() {
 			c.slowEndIndex, p.slowChains = c.getNextIndex(), append(p.slowChains, c)
 			if c.isLate(now, s.links.getSlowThreshold(now)) {
 				lateCount++
+				hasStraggler = hasStraggler || (c.isAnswering(now) && now.Sub(c.deferralTime) >= stragglerDeferral)
 			}
 		}
 	}
 	// If delay has caused the backlog, the links have room, and a pause would only cost throughput.
-	hasLateLinks := float64(lateCount) >= minLateShare*float64(len(p.slowChains))
+	hasLateLinks := hasStraggler || float64(lateCount) >= minLateShare*float64(len(p.slowChains))
 	p.startTime, p.isExclusive = now, hasLateLinks && s.chains.unproposedSize >= minExclusiveWindowCount*s.queue.getWindowSize()
 }
 
@@ -100,9 +103,15 @@ func (c *chain) isLate(now time.Time, threshold time.Duration) bool {
 // belongsToSlowPhase reports whether c still has an item that was deferred when the current slow phase began.
 func (c *chain) belongsToSlowPhase() bool { return len(c.items) > 0 && c.firstIndex < c.slowEndIndex }
 
-// isAnswering reports whether c answers its offers, however late. No phase waits for a silent or faulty device.
+// keepsPosition exempts c from a demotion, after which it might miss its slow phase.
+func (c *chain) keepsPosition(now time.Time, threshold time.Duration) bool {
+	return c.belongsToSlowPhase() && !c.isStalled(now, threshold)
+}
+
+// isAnswering reports whether c answers its offers, however late, or will once it has read the blocks that
+// it gets for being behind. No phase waits for a silent or faulty device.
 func (c *chain) isAnswering(now time.Time) bool {
-	return !c.isLagging && !c.isClosed && !c.link.hasRepeatedTimeouts() && c.getUnansweredTime(now) < c.link.sample+sampleLifetime
+	return !c.isClosed && !c.link.hasRepeatedTimeouts() && (c.isLagging || c.getUnansweredTime(now) < c.link.sample+sampleLifetime)
 }
 
 // admitsChain reports whether the phase lets c use the window. An append needs no device's link.

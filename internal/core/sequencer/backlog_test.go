@@ -130,3 +130,33 @@ func TestLiveEventWaitsForFewWindowsBehindManyBacklogs(t *testing.T) {
 		s.runRound(t, time.Millisecond)
 	}
 }
+
+func TestDeviceThatReadsBlocksGetsAPause(t *testing.T) {
+	b := newBacklogTest(t, 0)
+	for b.slow.isLagging = true; !b.sequencer.scheduler.phase.isExclusive; b.advanceStep(true, time.Hour) {
+		require.Less(t, b.getElapsedTime(), maxFastPhase)
+	}
+	for len(b.slow.items) > 0 {
+		b.advanceStep(true, 0)
+		require.Less(t, b.getElapsedTime(), maxFastPhase+maxSlowPhase)
+	}
+}
+
+func TestEvictionDemotesNoChainOfTheSlowPhase(t *testing.T) {
+	for _, isInSlowPhase := range []bool{false, true} {
+		s := newTestStore()
+		s.runLine(t, "add-fast-links")
+		s.runLine(t, "push client=first events=(first)")
+		s.runLine(t, "push client=silent events=(silent)")
+		s.runLine(t, "push client=slow rtt=160 events=(slow) wait-ms=5000")
+		s.runLine(t, "push client=fast events=(fast)")
+		s.runLine(t, "sleep ms=160")
+		s.runLine(t, "replay client=slow")
+		if isInSlowPhase {
+			s.sequencer.chains.byOrigin[s.getOrigin("slow")].slowEndIndex = 1
+		}
+		s.runLine(t, "sleep ms=200")
+		require.EqualValues(t, 1, s.config.Counters.EvictionCount)
+		require.Equal(t, isInSlowPhase, s.sequencer.chains.byOrigin[s.getOrigin("slow")].items[0].demotionCount == 0)
+	}
+}

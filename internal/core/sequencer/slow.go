@@ -43,6 +43,11 @@ func (c *chain) getUnansweredTime(now time.Time) time.Duration {
 	return now.Sub(c.offers[0].sendTime)
 }
 
+// isStalled reports that an answer is later than the last one was, so that a prediction is only a lower bound.
+func (c *chain) isStalled(now time.Time, threshold time.Duration) bool {
+	return c.getUnansweredTime(now) > max(c.link.sample, threshold)
+}
+
 // predictDelay returns how long the store would wait for c, which is slow if that exceeds
 // threshold. Repeated timeouts show that its measurements are too low.
 func (c *chain) predictDelay(now time.Time, threshold, maxTimeout time.Duration) time.Duration {
@@ -80,10 +85,8 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 // isWithinDelayLimit reports whether the store may wait for c now.
 func (s *scheduler) isWithinDelayLimit(now time.Time, c *chain) bool {
 	threshold := s.links.getSlowThreshold(now)
-	// While an answer is later than the last one was, the prediction is only a lower bound.
-	isStalled := c.getUnansweredTime(now) > max(c.link.sample, threshold)
 	limit := s.phase.restrictDelayLimit(now, c, c.getDelayLimit(now, threshold, s.config), threshold)
-	return !isStalled && c.predictDelay(now, threshold, s.config.MaxTimeout) <= limit
+	return !c.isStalled(now, threshold) && c.predictDelay(now, threshold, s.config.MaxTimeout) <= limit
 }
 
 // isUncontended reports whether c is unlikely to delay anybody, as no other chain has queued in its scope.
@@ -141,7 +144,7 @@ func (s *scheduler) demoteSlowChains(now time.Time) {
 		if !wasInvalidated || queued.isRemoved || queued.demotionCount >= s.config.MaxDemotionCount {
 			continue
 		}
-		if c := queued.chain; c.predictDelay(now, threshold, s.config.MaxTimeout) > threshold {
+		if c := queued.chain; c.predictDelay(now, threshold, s.config.MaxTimeout) > threshold && !c.keepsPosition(now, threshold) {
 			queued.demotionCount++
 			s.queue.releaseItems(c, slices.Index(c.items, queued))
 			s.queue.markWaiting(c)
