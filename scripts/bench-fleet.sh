@@ -9,11 +9,12 @@
 #   preload INDEX [FLAG...]     imports the stores of that generator
 #   run INDEX TIME [FLAG...]    runs that generator, with time 0 at TIME in RFC 3339
 #   leader STORE                prints the index of the node that leads STORE, such as depot-0
+#   metrics INDEX               prints the metrics of that node
+#   profile INDEX [SECONDS]     prints a CPU profile of that node, of 10 s by default
 #   status                      prints the state of the cluster
 # Variables, with their defaults:
 #   NODE_HOSTS                  the host of each node, separated by spaces; nodes on one host share a failure domain
-#   DEPOT_GENERATOR_COUNT=50    the first generators run the depots
-#   OTHER_GENERATOR_COUNT=50    the others run OTHER_GROUPS=regional,branch,crew
+#   GENERATORS='depot:50 regional:40 branch,crew:72'   the groups and the number of generators of each kind, by INDEX
 #   WORKLOAD=workloads/fleet.json SCALE=1 SCOPE=keys SDK_SHARE=0.05
 #   CREDENTIALS=bin/credentials DATA_DIRECTORY=lineal-data OUTPUT_DIRECTORY=.
 #   LISTEN_HOST=0.0.0.0 BASE_PORT=7400   node INDEX listens on BASE_PORT plus twice INDEX, and on the next port
@@ -47,10 +48,16 @@ run_harness() {
 
 # run_generator FLAG...
 run_generator() {
-	local groups=depot generator_count=${DEPOT_GENERATOR_COUNT:-50} generator_index=$index
-	if ((index >= generator_count)); then
-		groups=${OTHER_GROUPS:-regional,branch,crew} generator_index=$((index - generator_count)) generator_count=${OTHER_GENERATOR_COUNT:-50}
-	fi
+	local kind groups='' generator_count generator_index=$index
+	for kind in ${GENERATORS:-depot:50 regional:40 branch,crew:72}; do
+		generator_count=${kind#*:}
+		if ((generator_index < generator_count)); then
+			groups=${kind%:*}
+			break
+		fi
+		generator_index=$((generator_index - generator_count))
+	done
+	[[ -n $groups ]] || { echo "GENERATORS has no generator $index" >&2 && exit 2; }
 	run_harness run "${WORKLOAD:-workloads/fleet.json}" --scale "${SCALE:-1}" --conflict-scope "$scope" --store-prefix "$scope-" --secure \
 		--sdk-share "${SDK_SHARE:-0.05}" --report-networks office,lte --placement "$output_directory/placement.json" \
 		--groups "$groups" --generator-count "$generator_count" --generator-index "$generator_index" "$@"
@@ -78,10 +85,12 @@ init) run_lineal init --retry-timeout 2m ;;
 placement) run_harness placement "$output_directory/placement.json" ;;
 preload) run_generator --preload-only "${@:3}" ;;
 run) run_generator --start-time "$3" --report "$output_directory/$scope.$index.json.gz" "${@:4}" ;;
-leader) run_lineal status "$scope-$2" --json | sed -n 's/^ *"leader": \([0-9]*\).*/\1/p' | awk '{ print $1 - 1; exit }' ;;
+leader) (run_harness get "/v1/admin/stores/$scope-$2") | grep -o '"leader": *[1-9][0-9]*' | awk -F : 'NR == 1 { print $2 - 1 }' ;;
+metrics) urls=("${urls[index]}") && run_harness get /metrics ;;
+profile) urls=("${urls[index]}") && run_harness get "/debug/pprof/profile?seconds=${3:-10}" ;;
 status) run_lineal status ;;
 *)
-	sed -n '3,19s/^# //p' scripts/bench-fleet.sh >&2
+	sed -n '3,20s/^# //p' scripts/bench-fleet.sh >&2
 	exit 2
 	;;
 esac

@@ -76,7 +76,7 @@ func TestGeneratorsOfSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	output, err = runHarness(t, "merge", paths[1])
 	require.NoError(t, err, output)
 	require.Contains(t, output, "generators [0] for depot,crew are missing")
-	require.Contains(t, output, "PASSED for 6 of 11 stores")
+	require.Contains(t, output, "PASSED for 5 of 11 stores")
 
 	output, err = runHarness(t, "merge", paths[1], "--fault-periods", "10-20s")
 	require.Error(t, err)

@@ -103,7 +103,7 @@ func (d *Device) startCandidate(attempt *failover.Attempt) {
 
 func (c *connection) createHello(token string) {
 	d := c.device
-	c.hello, c.helloTime = d.machine.NewHello(token), d.now
+	c.hello, c.helloTime = d.machine.NewHello(token), d.realNow
 	c.hello.SignedHead = d.signedHead
 	d.planner.CompleteHello(c.attempt, c.hello)
 }
@@ -122,7 +122,7 @@ func (c *connection) open(opened *socket, token string) {
 // Run is the link.Task for arrived bytes.
 func (c *connection) Run() {
 	if c.device.IsBusy() {
-		go c.handleInput()
+		c.device.config.Loop.Go(c.handleInput)
 	} else {
 		c.handleInput()
 	}
@@ -167,7 +167,7 @@ func (c *connection) handleMessage(data []byte) error {
 			d.markBusy()
 			d.deliverConfirmed(d.machine.TakeConfirmed())
 		}
-		d.freshness.Receive(convertTime(d.now), messages[index])
+		d.freshness.Receive(convertTime(d.realNow), messages[index])
 		err = d.machine.Receive(d.now, messages[index])
 	}
 	d.flush()

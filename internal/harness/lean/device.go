@@ -34,6 +34,8 @@ import (
 const (
 	// After a block, or a step of slowStepDuration such as a long replay, a device leaves the loop for busyPeriod.
 	slowStepDuration, busyPeriod = 500 * time.Microsecond, 500 * time.Millisecond
+	// minLaggingDelay spaces the timers that come early because the clock of the timeouts is slow.
+	minLaggingDelay = 100 * time.Millisecond
 	// activeSilence is the silence up to which a connection survives GoOnline.
 	activeSilence  = 2 * time.Second
 	reducerVersion = 1
@@ -73,10 +75,11 @@ type Device struct {
 	isOffline bool
 	// isStopped is set by Close, and by an error that the SDK leaves to the app.
 	isStopped bool
-	// now is the start of the current step. busyEndTime is when isBusy ends.
-	now, busyEndTime time.Time
-	// timerTime is when the earliest timer is due, or zero.
-	timerTime time.Time
+	// realNow is the start of the current step. now is that on the clock of the timeouts, which omits the generator's own lag.
+	realNow, now time.Time
+	// busyEndTime is the real time at which isBusy ends, and timerTime that at which the earliest timer is due, or zero.
+	busyEndTime time.Time
+	timerTime   time.Time
 
 	machine   *syncstate.Machine
 	planner   *failover.Planner
@@ -108,7 +111,8 @@ func Open(config Config) *Device {
 		d.config.TLSConfig = new(tlssession.Cache).CloneConfig(config.TLSConfig)
 	}
 	d.machine = syncstate.New(syncstate.Config{
-		StoreID: config.StoreID, ClientID: config.ClientID, Reduce: config.Reduce, Rebase: config.Rebase, DecodeCache: config.DecodeCache, GetTime: readClock,
+		StoreID: config.StoreID, ClientID: config.ClientID, Reduce: config.Reduce, Rebase: config.Rebase, DecodeCache: config.DecodeCache,
+		GetTime: func() time.Time { return d.now.Add(time.Since(d.realNow)) },
 	}, syncstate.State{Cursor: config.Start})
 	d.planner = failover.New(failover.Config{URLs: urls, LastURL: config.LastURL, Random: mathrand.Float64, CheckRedirect: checkRedirect})
 	d.planner.ContactInterval = config.ContactInterval
@@ -200,27 +204,40 @@ func (d *Device) Status() Status {
 // beginStep locks the device for one input.
 func (d *Device) beginStep() {
 	d.mutex.Lock()
-	d.now = readClock()
+	d.realNow = readClock()
+	if now := d.config.Loop.GetDeviceTime(d.realNow); now.After(d.now) {
+		d.now = now
+	}
 }
 
 // endStep carries out the planner's actions, sets the timer and unlocks the device.
 func (d *Device) endStep() {
 	dueTime := deadline.Earliest(d.advancePlanner(), d.machine.Deadline())
-	// A deadline that moves later leaves the timer alone: an early call is cheaper than an update for every frame.
-	if !dueTime.IsZero() && (d.timerTime.IsZero() || dueTime.Before(d.timerTime)) {
-		d.timerTime = dueTime
-		d.config.Loop.Schedule((*deviceTimer)(d), dueTime)
+	if !dueTime.IsZero() {
+		d.scheduleTimer(dueTime.Sub(d.now))
 	}
-	if time.Since(d.now) >= slowStepDuration {
+	if time.Since(d.realNow) >= slowStepDuration && !d.config.Loop.IsBatching {
 		d.markBusy()
-	} else if d.isBusy.Load() && d.now.After(d.busyEndTime) {
+	} else if d.isBusy.Load() && d.realNow.After(d.busyEndTime) {
 		d.isBusy.Store(false)
 	}
 	d.mutex.Unlock()
 }
 
+func (d *Device) scheduleTimer(delay time.Duration) {
+	// A deadline that moves later leaves the timer alone: an early call is cheaper than an update for every frame.
+	if !d.timerTime.IsZero() && !d.realNow.Add(delay).Before(d.timerTime) {
+		return
+	}
+	if d.timerTime.IsZero() && delay < minLaggingDelay && link.IsLagging() {
+		delay = minLaggingDelay
+	}
+	d.timerTime = d.realNow.Add(delay)
+	d.config.Loop.Schedule((*deviceTimer)(d), d.timerTime)
+}
+
 func (d *Device) markBusy() {
-	d.busyEndTime = d.now.Add(busyPeriod)
+	d.busyEndTime = d.realNow.Add(busyPeriod)
 	d.isBusy.Store(true)
 }
 
@@ -229,14 +246,14 @@ type deviceTimer Device
 
 func (t *deviceTimer) Run() {
 	if d := (*Device)(t); d.IsBusy() {
-		go d.handleTimer()
+		d.config.Loop.Go(d.handleTimer)
 	} else {
 		d.handleTimer()
 	}
 }
 
 func (d *Device) handleTimer() {
-	if d.beginStep(); d.timerTime.IsZero() || d.now.Before(d.timerTime) {
+	if d.beginStep(); d.timerTime.IsZero() || d.realNow.Before(d.timerTime) {
 		d.mutex.Unlock() // An earlier timer has replaced this one.
 		return
 	}
@@ -253,7 +270,7 @@ func (d *Device) flush() {
 		return
 	}
 	effects, status := d.machine.Flush(d.now), d.machine.Status()
-	messages := append(effects.Messages, d.freshness.Flush(convertTime(d.now), status.Cursor.Seq)...)
+	messages := append(effects.Messages, d.freshness.Flush(convertTime(d.realNow), status.Cursor.Seq)...)
 	if primary := d.primary; primary != nil {
 		if status.PushError != nil && d.updateReportedError(status.PushError) {
 			messages = append(messages, d.newReport())

@@ -16,6 +16,8 @@ import (
 const (
 	// dialRatePerCore, in dials per second, takes about a fifth of the core with TLS.
 	dialRatePerCore, dialBurstPerCore = 200, 500
+	// laggingCost is the number of dials that one counts as while the process lags.
+	laggingCost = 10
 	// shortageCost is the number of dials whose time the kernel takes to find no free port.
 	shortageCost               = 20
 	minDialDelay, maxDialDelay = 50 * time.Millisecond, 2 * time.Second
@@ -39,11 +41,18 @@ var sockets = socketDialer{
 // CountDelayedDials returns how many dials of this process have waited for its processors, a port or a descriptor.
 func CountDelayedDials() int64 { return sockets.delayedCount.Load() }
 
+func getDialCost() int {
+	if IsLagging() {
+		return laggingCost
+	}
+	return 1
+}
+
 // openSocket exempts the first attempt from the rate limit unless isLimited. Waiting dials
 // retry at random, since a queue would admit only those that are about to time out.
 func (d *socketDialer) openSocket(ctx context.Context, network, address string, isLimited bool) (socket net.Conn, err error) {
 	for delay := minDialDelay; ; delay, isLimited = min(2*delay, maxDialDelay), true {
-		if !isLimited || d.limiter.Allow() {
+		if !isLimited || d.limiter.AllowN(time.Now(), getDialCost()) {
 			if socket, err = d.dial(ctx, network, address); !errors.Is(err, syscall.EADDRNOTAVAIL) && !errors.Is(err, syscall.EMFILE) {
 				return socket, err
 			}

@@ -12,7 +12,9 @@ import (
 const (
 	// tickInterval is the resolution of the emulation, and of the runtime's own timers.
 	tickInterval = time.Millisecond
-	slotCount    = 2048
+	// batchingTickInterval saves most wake-ups, which are costly on a virtual machine. It adds 1 ms to each crossing of a link.
+	batchingTickInterval = 3 * time.Millisecond
+	slotCount            = 2048
 	// A loop is behind once a tick has taken maxTickDuration. It checks that after each tasksPerCheck tasks.
 	maxTickDuration, tasksPerCheck = 3 * time.Millisecond, 16
 )
@@ -27,6 +29,11 @@ type Task interface{ Run() }
 // frame. Its goroutine runs only while it has work. Its mutex is locked after a link's.
 // The zero value is ready for use. A Loop is safe for concurrent use.
 type Loop struct {
+	// IsBatching suits thousands of mostly idle devices, and must be set before the first use. The loop then
+	// ticks less often, and keeps its tasks when it is behind, since a goroutine for each would cost more still.
+	IsBatching bool
+
+	clock               lagClock
 	mutex               sync.Mutex
 	isRunning, isClosed bool
 	selector            selector
@@ -113,8 +120,13 @@ func (l *Loop) start() {
 }
 
 func (l *Loop) run() {
-	for {
+	interval := tickInterval
+	if l.IsBatching {
+		interval = batchingTickInterval
+	}
+	for isFirst := true; ; isFirst = false {
 		start := time.Now()
+		l.clock.beginTick(start.Sub(processStart), isFirst)
 		l.events = l.selector.listReadable(l.events[:0])
 		if !l.collectWork() {
 			return
@@ -132,7 +144,7 @@ func (l *Loop) run() {
 		clear(l.events)
 		duration := time.Since(start)
 		l.isBehind.Store(duration > maxTickDuration && hasSeveralThreads)
-		sleep(tickInterval - duration)
+		sleep(interval - duration)
 	}
 }
 
@@ -143,7 +155,7 @@ func (l *Loop) checkDelay(start time.Time, taskIndex int) {
 }
 
 // IsBehind reports that the current or the previous tick has taken too long, and that a task should leave its work to another thread.
-func (l *Loop) IsBehind() bool { return l.isBehind.Load() }
+func (l *Loop) IsBehind() bool { return !l.IsBatching && l.isBehind.Load() }
 
 // sleep blocks the thread if other threads can run the goroutines. A timer of the runtime would wake a second thread in each tick.
 func sleep(duration time.Duration) {

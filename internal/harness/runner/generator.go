@@ -71,6 +71,9 @@ func newGenerator(r *run, work assignment) *generator {
 	g.locator = &locator{topology: r.topology, endpoint: r.endpoint, nodeIndex: (g.share.Index + g.share.ProcessIndex) % len(r.endpoint.URLs)}
 	g.locator.forgetLocations()
 	g.loops = make([]link.Loop, work.LoopCount)
+	for index := range g.loops {
+		g.loops[index].IsBatching = work.IsBatching
+	}
 	g.report.Run.StoreCount, g.report.Run.DeviceCount = g.share.StoreCount, g.share.DeviceCount
 	for _, index := range work.Stores {
 		g.sources = append(g.sources, g.source.NewStore(index.Group, index.Store))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net/http"
 	"strings"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/harness/report"
-	"github.com/wistera/lineal/internal/server/auth"
 )
 
 const cpuMetric, residentSizeMetric = "process_cpu_seconds_total", "process_resident_memory_bytes"
@@ -25,18 +23,7 @@ type nodeMetrics struct{ counters, gauges map[string]float64 }
 func (r *run) scrapeMetrics(ctx context.Context, index int) (metrics nodeMetrics, err error) {
 	ctx, cancel := context.WithTimeout(ctx, remoteSampleInterval)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.config.URLs[index]+"/metrics", nil)
-	if err != nil {
-		return metrics, err
-	}
-	if getToken := r.endpoint.newTokenSource(auth.AllPermissions()); getToken != nil {
-		token, err := getToken(ctx)
-		if err != nil {
-			return metrics, err
-		}
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	response, err := r.endpoint.httpClient.Do(request)
+	response, err := r.endpoint.requestPath(ctx, index, "/metrics")
 	if err != nil {
 		return metrics, err
 	}

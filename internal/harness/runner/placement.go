@@ -93,14 +93,22 @@ func (p *Placement) divideStores(stores []costedStore, storePrefix string, partC
 	type class struct{ setIndex, groupIndex int }
 	type position struct {
 		class
-		storeIndex, rank int
+		storeIndex int
+		// rank is first a hash, and then the position within the class.
+		rank uint64
 	}
-	sets, storeCounts, positions := p.ListSets(), map[class]int{}, make([]position, len(stores))
+	sets, storeCounts, positions := p.ListSets(), map[class]uint64{}, make([]position, len(stores))
 	for index, store := range stores {
-		setIndex, _ := slices.BinarySearchFunc(sets, p.findReplicas(storePrefix+store.Name()), slices.Compare)
-		storeClass := class{setIndex, store.GroupIndex}
-		positions[index] = position{storeClass, index, storeCounts[storeClass]}
-		storeCounts[storeClass]++
+		storeID := storePrefix + store.Name()
+		setIndex, _ := slices.BinarySearchFunc(sets, p.findReplicas(storeID), slices.Compare)
+		positions[index] = position{class{setIndex, store.GroupIndex}, index, xxh3.HashString(storeID)}
+	}
+	// In the order of their loads, one part of a set would get the many devices of all its quiet stores.
+	slices.SortFunc(positions, func(a, b position) int { return cmp.Compare(a.rank, b.rank) })
+	for index := range positions {
+		at := &positions[index]
+		at.rank = storeCounts[at.class]
+		storeCounts[at.class]++
 	}
 	// The groups of a set are interleaved, so that every part of it gets its share of a storm and of the connections.
 	getFraction := func(at position) float64 { return (float64(at.rank) + 0.5) / float64(storeCounts[at.class]) }

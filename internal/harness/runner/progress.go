@@ -141,6 +141,7 @@ type progressLog struct {
 	totalCounts  [phaseCount]int64
 	previous     *progress
 	previousTime time.Time
+	machine      machineCounters
 }
 
 func (r *run) newProgressLog(load load, clock *link.Clock) *progressLog {
@@ -172,15 +173,16 @@ func (r *run) newProgressLog(load load, clock *link.Clock) *progressLog {
 }
 
 func (l *progressLog) start(ctx context.Context) (stop func()) {
-	l.previous, l.previousTime = l.load.readProgress(), time.Now()
+	l.previous, l.previousTime, l.machine = l.load.readProgress(), time.Now(), readMachineCounters()
 	return repeatPeriodically(ctx, progressInterval, func() {
 		current, elapsed := l.load.readProgress(), time.Since(l.previousTime)
+		machine := readMachineCounters()
 		if current.Phase == running {
-			l.logLoad(current)
+			l.logLoad(current, machine.listRates(l.machine, elapsed))
 		} else {
 			l.logPhase(current, elapsed)
 		}
-		l.previous, l.previousTime = current, l.previousTime.Add(elapsed)
+		l.previous, l.previousTime, l.machine = current, l.previousTime.Add(elapsed), machine
 	})
 }
 
@@ -203,11 +205,12 @@ func (l *progressLog) logPhase(p *progress, elapsed time.Duration) {
 	}
 }
 
-func (l *progressLog) logLoad(p *progress) {
+func (l *progressLog) logLoad(p *progress, machineRates []any) {
 	attributes := []any{
 		"time_s", max(0, math.Round(l.clock.Now().Seconds())), "live", fmt.Sprintf("%d/%d", p.LiveCount, l.totalCounts[connecting]), "pending", p.PendingCount,
 		"cores", fmt.Sprintf("%.1f", p.CPUCores), "peak_mib", p.PeakSize >> 20,
 	}
+	attributes = append(attributes, machineRates...)
 	for _, name := range slices.Sorted(maps.Keys(p.Recent)) {
 		if recent := p.Recent[name]; recent.ScheduledCount > 0 {
 			attributes = append(attributes, name+"_excess_p99_ms", math.Round(recent.ExcessMs.Quantile(0.99)), name+"_lag_ms", math.Round(recent.MaxLagMs))

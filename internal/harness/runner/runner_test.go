@@ -81,6 +81,9 @@ func TestPlacementGivesEachGeneratorFewNodesAndAnEqualLoad(t *testing.T) {
 	for _, part := range divide(50, "depot") {
 		require.Len(t, part, 1)
 	}
+	for _, part := range divide(72, "branch", "crew") {
+		require.InEpsilon(t, (1070*33+198_680*7)/72, sumWeights(part, countConnections), 0.1)
+	}
 	isAssigned, loads := map[string]bool{}, []float64{}
 	for _, part := range divide(48, "regional", "branch", "crew") {
 		firstIDs, regionalCount := map[uint64]bool{}, 0

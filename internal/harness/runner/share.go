@@ -56,6 +56,8 @@ type assignment struct {
 	ProcessCount int
 	// IsBackground makes the process yield to the others, because a catch-up takes all the time that it gets.
 	IsBackground bool
+	// IsBatching is that of link.Loop.
+	IsBatching bool
 }
 
 type storeIndex struct{ Group, Store int }
@@ -223,6 +225,7 @@ func (c *Config) listAssignments(w *workload.Workload, placement *Placement, des
 				EstimatedCores: c.scaleLoad(sumWeights(plan.stores, getLoad)) / 1e6, CoreCount: runtime.GOMAXPROCS(0),
 			}, HeapSize: sumWeights(plan.stores, c.estimateHeapSize), IsBackground: plan.isBackground}
 			if plan.hasFewThreads {
+				added.IsBatching = c.SDKShare < 0.5
 				// A second thread takes the handshakes of a failover, which would stop the loop of so many lean devices.
 				added.Share.CoreCount = min(int(math.Round(c.interpolate(1, 2))), added.Share.CoreCount)
 			}

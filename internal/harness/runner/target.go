@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -90,6 +92,42 @@ func (e *endpoint) newTokenSource(permissions auth.Permissions) func(context.Con
 func (e *endpoint) newServer(storeID, clientID string, deviceLink *link.Link) client.Server {
 	permissions := auth.Permissions{Rules: []auth.Rule{{Right: auth.Write, Store: storeID}}, ClientIDs: []string{clientID}}
 	return client.Server{URLs: e.URLs, Token: e.newTokenSource(permissions), Dial: deviceLink.Dial, TLSConfig: e.tlsConfig}
+}
+
+// requestPath sends a GET to the node at index, as an administrator.
+func (e *endpoint) requestPath(ctx context.Context, index int, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.URLs[index]+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if getToken := e.newTokenSource(auth.AllPermissions()); getToken != nil {
+		token, err := getToken(ctx)
+		if err != nil {
+			return nil, err
+		}
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	return e.httpClient.Do(request)
+}
+
+// CopyResponse writes the body of the first node's response for path to output.
+func CopyResponse(ctx context.Context, target *Target, path string, output io.Writer) error {
+	if len(target.URLs) == 0 {
+		return errors.New("--urls is required")
+	}
+	e, err := newEndpoint(target)
+	if err != nil {
+		return err
+	}
+	response, err := e.requestPath(ctx, 0, path)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if _, err = io.Copy(output, response.Body); err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("GET %s%s: %s", target.URLs[0], path, response.Status)
+	}
+	return err
 }
 
 func (e *endpoint) waitUntilReady(ctx context.Context) error {
