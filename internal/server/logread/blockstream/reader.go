@@ -36,6 +36,7 @@ type Reader struct {
 	encoding *entry
 	// hasLostStream means that the cache is too small for its readers, and that encoding more would thrash it.
 	hasLostStream bool
+	hasPlanned    bool
 }
 
 // NewReader returns a reader of the log that key names. The confirmed events of a key must never change. Close must follow.
@@ -88,6 +89,7 @@ type Step struct {
 func (r *Reader) Plan(now time.Time, seq, headSeq uint64, isWorthEncoding bool) Step {
 	r.cache.mutex.Lock()
 	defer r.cache.mutex.Unlock()
+	defer func() { r.hasPlanned = true }()
 	best := r.log.findEntry(seq, true)
 	if target, isFound := r.chooseTarget(now, Range{seq, headSeq}, best, isWorthEncoding); isFound {
 		r.startEncoding(target)
@@ -148,8 +150,9 @@ func (r *Reader) chooseTarget(now time.Time, missing Range, best *entry, isWorth
 	if seq == r.endSeq {
 		return startAt(seq), true // The other readers of the previous stream continue here too.
 	}
-	// Several readers with long backlogs soon need every aligned stream.
-	if (log.readerCount <= maxUnalignedReaderCount || missingCount <= alignment/2) && now.Sub(log.unalignedTime) >= unalignedInterval {
+	// Several readers with long backlogs soon need every aligned stream. Those that return after a failover have similar cursors.
+	isRecentCursor := !r.hasPlanned && missingCount <= alignment/2
+	if (log.readerCount <= maxUnalignedReaderCount || isRecentCursor) && now.Sub(log.unalignedTime) >= unalignedInterval {
 		log.unalignedTime = now
 		return startAt(seq), true
 	}
