@@ -46,6 +46,8 @@ func EstimateCost(size int) time.Duration { return time.Duration(size) * byteCos
 // BudgetController searches for the highest budget that does not delay live work.
 type BudgetController struct {
 	coreCount, value, gain float64
+	// usableCoreCount is below coreCount while other processes take the cores.
+	usableCoreCount float64
 
 	// safeValue is the budget after the latest reduction for the network's delay.
 	safeValue float64
@@ -56,7 +58,7 @@ type BudgetController struct {
 
 // NewBudgetController returns that of an idle node.
 func NewBudgetController(coreCount int) *BudgetController {
-	return &BudgetController{coreCount: float64(coreCount), value: 2 * minShare * float64(coreCount), gain: initialBudgetGain}
+	return &BudgetController{coreCount: float64(coreCount), usableCoreCount: float64(coreCount), value: 2 * minShare * float64(coreCount), gain: initialBudgetGain}
 }
 
 // GetBudget returns the number of cores that background work may use.
@@ -67,7 +69,8 @@ func (c *BudgetController) Update(load Load) {
 	schedulingDelay := min(load.SchedulingDelay, maxSchedulingDelay)
 	pressure := float64(schedulingDelay) / float64(targetSchedulingDelay)
 	networkDelay := load.NetworkDelay - pingWakeUpCount*schedulingDelay
-	assuredFactor := assuredShare * c.coreCount / c.value
+	c.updateUsableCoreCount(load)
+	assuredFactor := assuredShare * c.usableCoreCount / c.value
 	if pressure > 1 || networkDelay > maxNetworkDelay/2 || assuredFactor < 1 {
 		c.gain = budgetGain
 	}
@@ -87,6 +90,23 @@ func (c *BudgetController) Update(load Load) {
 	case c.slowPeriodCount > 0 && c.value >= c.safeValue:
 		factor = min(factor, networkIncrease)
 	}
-	c.value = max(c.value*factor, minShare*c.coreCount)
+	c.value = max(c.value*factor, minShare*c.usableCoreCount)
 	c.previousNetworkDelay, c.slowPeriodCount = networkDelay, max(c.slowPeriodCount-1, 0)
 }
+
+// GetUsableCoreCount returns the cores to which assured shares refer.
+func (c *BudgetController) GetUsableCoreCount() float64 { return c.usableCoreCount }
+
+// updateUsableCoreCount takes a long wait for a processor to mean that the process gets no more than it
+// uses. Several nodes on the same cores would otherwise assure background work more than all of them.
+func (c *BudgetController) updateUsableCoreCount(load Load) {
+	if usedCoreCount := load.CPUTime.Seconds() / load.Duration.Seconds(); load.SchedulingDelay > 2*targetSchedulingDelay && load.CPUTime > 0 {
+		c.usableCoreCount += (min(max(usedCoreCount, minUsableCoreCount), c.coreCount) - c.usableCoreCount) * contentionGain
+	} else {
+		c.usableCoreCount = min(c.usableCoreCount*recoveryFactor, c.coreCount)
+	}
+}
+
+// usableCoreCount follows contention within a few periods, and doubles in 2.5 s without it.
+// With less than minUsableCoreCount, a storm takes minutes: journal/storm-admission.md.
+const minUsableCoreCount, contentionGain, recoveryFactor = 2, 0.6, 1.03

@@ -57,3 +57,19 @@ func TestBudgetKeepsNetworkQueueShort(t *testing.T) {
 		require.Less(t, slices.Max(delays[periodCount/10:]), 3*maxNetworkDelay, name)
 	}
 }
+
+func TestAssuredShareIsOfTheCoresThatTheProcessGets(t *testing.T) {
+	const coreCount = 8
+	for usedCoreCount, expectedCoreCount := range map[float64]float64{0.2: minUsableCoreCount, 3: 3, coreCount: coreCount} {
+		controller := NewBudgetController(coreCount)
+		load := Load{Duration: Period, CPUTime: time.Duration(usedCoreCount * float64(Period)), SchedulingDelay: maxSchedulingDelay, IsBudgetExhausted: true}
+		for range periodCount {
+			controller.Update(load)
+		}
+		require.InEpsilon(t, assuredShare*expectedCoreCount, controller.GetBudget(), 0.05)
+		for range periodCount {
+			controller.Update(Load{Duration: Period})
+		}
+		require.EqualValues(t, coreCount, controller.GetUsableCoreCount())
+	}
+}

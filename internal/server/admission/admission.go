@@ -43,6 +43,9 @@ const (
 	// A budget that is idle admits this much processor time for each core at once.
 	handshakeBurst, backgroundBurst = 200 * time.Millisecond, 6 * time.Millisecond
 
+	// A returning device adds 2 ms to its handshake, for the check of its cursor, and counts threefold.
+	returningDeviceCost, returningDeviceDivisor = 6 * time.Millisecond, 8
+
 	// maxStepCost keeps a wait for the disk from being charged as processor time.
 	maxStepCost = 5 * time.Millisecond
 	// maxChargeDelay lets paced work notice that it has become urgent, as a compaction does before writes stall.
@@ -90,7 +93,7 @@ type Controller struct {
 func New(load Load, coreCount int) *Controller {
 	c := &Controller{load: load, wakeUp: make(chan struct{}, 1), closed: make(chan struct{})}
 	rates := pacing.NewBudgetController(coreCount)
-	c.handshakes = newBudgetResource(HandshakeShare*float64(coreCount), rates.GetBudget(), handshakeBurst*time.Duration(coreCount))
+	c.handshakes = newBudgetResource(0, HandshakeShare*float64(coreCount), handshakeBurst*time.Duration(coreCount))
 	c.background = newBudgetResource(0, rates.GetBudget(), backgroundBurst*time.Duration(coreCount))
 	c.metrics = newMetrics()
 	go c.run(rates)
@@ -164,6 +167,14 @@ func (c *Controller) Charge(ctx context.Context, name string, duration time.Dura
 	}
 }
 
+// ChargeReturningDevice follows the handshake of a device with a long backlog. It slows the handshakes of a storm
+// to the pace of the catch-up that its devices wait for anyway, and soon takes the burst that is meant for a failover.
+func (c *Controller) ChargeReturningDevice() {
+	defer c.handshakes.unlock(c.handshakes.lock())
+	b := c.handshakes.capacity.(*budget)
+	b.credit -= returningDeviceCost + max(b.credit, 0)/returningDeviceDivisor
+}
+
 // GetDelay estimates the wait of new work in class, which is not ClassPush.
 func (c *Controller) GetDelay(class Class) time.Duration {
 	r := c.findResource(Work{Class: class})
@@ -218,6 +229,6 @@ func (c *Controller) run(rates *pacing.BudgetController) {
 				r.unlock(r.lock())
 			}
 		}
-		hasWaiters = refillBudget(c.handshakes, rates.GetBudget())+refillBudget(c.background, rates.GetBudget()) > 0
+		hasWaiters = refillBudget(c.handshakes, max(rates.GetBudget(), HandshakeShare*rates.GetUsableCoreCount()))+refillBudget(c.background, rates.GetBudget()) > 0
 	}
 }

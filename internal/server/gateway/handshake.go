@@ -128,6 +128,9 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err := c.joinFeed(cursor, tokenLifetime, failedSeq != 0); err != nil {
 		return err
 	}
+	if c.backlogEndSeq > 0 {
+		g.admission.ChargeReturningDevice()
+	}
 	if c.allowMoves(moveTime); failedSeq != 0 {
 		go c.sendMarks(failedSeq, false) // The reader must answer pings while this waits for a leader.
 	}
