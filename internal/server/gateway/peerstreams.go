@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// peerStreamTimeout covers the owner's queue of encodings in a storm. It also ends the
-	// wait of two nodes that disagree on the owner.
-	peerStreamTimeout                      = 10 * time.Second
-	minPeerStreamDelay, maxPeerStreamDelay = 50 * time.Millisecond, 250 * time.Millisecond
+	// peerStreamTimeout covers the owner's queue of encodings on saturated processors, where
+	// a second encoding would cost most. It is below a device's timeout for a block.
+	peerStreamTimeout                      = time.Minute
+	minPeerStreamDelay, maxPeerStreamDelay = 50 * time.Millisecond, 500 * time.Millisecond
 )
 
 var errStreamDeclined = errors.New("this node has no reader of the store, or no memory for its streams")

@@ -8,6 +8,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
+	"github.com/wistera/lineal/internal/server/logread"
 	"github.com/wistera/lineal/internal/server/logread/blockstream"
 )
 
@@ -27,8 +28,10 @@ const (
 	encodingReadTimeout = time.Second
 	// maxUrgentEncodingDelay bounds the wait of recent events for a stream that is encoded in the lane.
 	maxUrgentEncodingDelay = 100 * time.Millisecond
-	// The lane charges 3 ns for a byte. Encoding a plain one takes 12, and sending one with TLS takes 1.
-	encodingCostFactor, sendCostDivisor = 4, 3
+	// encodingTenant gives the encodings a share of their own, since all readers of a store wait for them. No token has this prefix.
+	encodingTenant = "\x00encoding"
+	// encodingCostFactor is the cost of encoding a plain byte, relative to that of decoding one.
+	encodingCostFactor = 4
 )
 
 // seekStream reports whether the events after afterSeq come from a shared stream. It may encode that, or wait for it.
@@ -40,8 +43,9 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 	u.mutex.Lock()
 	linkRate := u.window.GetRate()
 	u.mutex.Unlock()
-	// Behind a busy lane every link seems slow.
-	isThrottled := afterSeq < c.backlogEndSeq && c.gateway.admission.GetDelay(admission.ClassCatchUp) > maxLoneLaneDelay
+	// Behind a busy lane every link seems slow, and waiting handshakes announce a crowd.
+	isThrottled := afterSeq < c.backlogEndSeq &&
+		max(c.gateway.admission.GetDelay(admission.ClassCatchUp), c.gateway.admission.GetDelay(admission.ClassHandshake)) > maxLoneLaneDelay
 	// The first Progress shows the link's rate, and by then whether the device is the first of a storm.
 	isTooEarly := linkRate == 0 && headSeq-afterSeq > maxImmediateBacklogCount
 	isWorthEncoding := linkRate <= maxLoneLinkRate && headSeq-afterSeq <= maxLoneBacklogCount && !isThrottled && !isTooEarly
@@ -50,8 +54,10 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 	case step.Target != nil:
 		var stream *blockstream.Stream
 		isUrgent := u.isUrgent(afterSeq)
-		if !isUrgent && u.streams.IsCrowded() {
+		if !isUrgent {
+			u.streams.SetRemote(true)
 			stream = c.feed.fetchStream(ctx, *step.Target)
+			u.streams.SetRemote(false)
 		}
 		if stream == nil {
 			stream = c.feed.encodeStream(ctx, *step.Target, isUrgent)
@@ -104,8 +110,7 @@ func (f *feed) encodeStream(ctx context.Context, target blockstream.Range, isUrg
 		if isUrgent {
 			_, err = addBlock()
 		} else {
-			// Under the store's own ID, each block would wait behind all its readers.
-			err = g.log.RunInLane(ctx, storeID+"\x00encoding", addBlock)
+			err = g.log.RunInLane(admission.WithTenant(ctx, encodingTenant), storeID, addBlock)
 		}
 	}
 	g.metrics.encodedEvents.Add(float64(builder.GetSeq() - target.StartSeq))
@@ -149,6 +154,6 @@ func (u *catchUp) sendFromStream(ctx context.Context, cursor eventlog.Cursor) (e
 		u.chargeAllowance(send())
 		return cursor, nil
 	}
-	err := c.gateway.log.RunInLane(ctx, c.feed.storeID, func() (int, error) { return send() / sendCostDivisor, nil })
+	err := c.gateway.log.RunInLane(ctx, c.feed.storeID, func() (int, error) { return send() / logread.SendCostDivisor, nil })
 	return cursor, err
 }

@@ -30,6 +30,8 @@ const (
 	// readTimeout bounds a shared read, which outlives the caller that started it. A source
 	// gives up much sooner unless a large block is arriving over a slow link.
 	readTimeout = time.Minute
+	// SendCostDivisor is the cost of decoding a byte, which RunInLane charges, relative to that of sending one with TLS.
+	SendCostDivisor = 3
 	// minBlockCacheDivisor sets the share of the cache that streams leave to the stored blocks.
 	minBlockCacheDivisor = 4
 )
@@ -209,7 +211,7 @@ func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, max
 		if isDecoded {
 			return len(block.Data) + block.PlainSize, err
 		}
-		return len(block.Data), err
+		return len(block.Data) / SendCostDivisor, err
 	})
 	return block, err
 }

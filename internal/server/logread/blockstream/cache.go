@@ -27,6 +27,8 @@ type entry struct {
 	// encoded is closed, and set to nil, at the end of the encoding.
 	encoded chan struct{}
 	element *list.Element
+	// isRemote means that the encoding is expected from another node.
+	isRemote bool
 }
 
 type logState struct {

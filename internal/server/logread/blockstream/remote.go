@@ -37,7 +37,15 @@ func (c *Cache) Export(key any, target Range) (envelope []byte, encoder *Reader,
 	if found := log.entries[index].stream; found != nil {
 		return found.envelope, nil, true
 	}
-	return nil, nil, true
+	// Two nodes that disagree on the owner would wait for each other.
+	return nil, nil, !log.entries[index].isRemote
+}
+
+// SetRemote records whether r is waiting for another node to encode Step.Target.
+func (r *Reader) SetRemote(isRemote bool) {
+	r.cache.mutex.Lock()
+	defer r.cache.mutex.Unlock()
+	r.encoding.isRemote = isRemote
 }
 
 // ParseStream is the inverse of Export, for a stream that starts after firstSeq.
