@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/raft/v3/confchange"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/wistera/lineal/internal/core/replication/replicationpb"
 	"github.com/wistera/lineal/internal/storage"
@@ -44,6 +46,34 @@ func (r *replica) stopIfAppendConflicts(m *replicationpb.RaftMessage) bool {
 		entry = storage.EntryID{Index: index, Term: m.Entries[index-m.Index-1].Term}
 	}
 	return r.stopIfContradicted(entry)
+}
+
+// stopIfChangeConflicts reports whether it has stopped r, because Raft would panic on the committed change in entry. Two
+// histories with equal terms pass the checks above, so such a change can follow a membership that r has never had.
+func (r *replica) stopIfChangeConflicts(entry *raftpb.Entry) bool {
+	err := checkChange(r.log.confState, decodeMembershipChange(entry))
+	if err != nil {
+		r.stopDiverged(fmt.Errorf("the membership change at index %d of group %d is impossible (%w): %w", entry.GetIndex(), r.group, err, errDiverged))
+	}
+	return err != nil
+}
+
+// checkChange applies change to a copy of state, as reconfiguration.applyChange would.
+func checkChange(state *raftpb.ConfState, change *raftpb.ConfChangeV2) (err error) {
+	changer := confchange.Changer{Tracker: tracker.MakeProgressTracker(1, 0)}
+	copied := &changer.Tracker
+	copied.Config, copied.Progress, err = confchange.Restore(changer, state)
+	if err == nil && (change.LeaveJoint() || (isPromotion(change) && len(state.GetVotersOutgoing()) > 0)) {
+		copied.Config, copied.Progress, err = changer.LeaveJoint()
+	}
+	switch autoLeave, isEntering := change.EnterJoint(); {
+	case err != nil || change.LeaveJoint():
+	case isEntering:
+		_, _, err = changer.EnterJoint(autoLeave, change.GetChanges()...)
+	default:
+		_, _, err = changer.Simple(change.GetChanges()...)
+	}
+	return err
 }
 
 func (r *replica) stopDiverged(cause error) {

@@ -203,7 +203,7 @@ func (r *replica) processReady(ready raft.Ready) {
 	}
 	r.host.taskQueues.queueWrite(write)
 	r.host.taskQueues.queueApplies(r, ready.CommittedEntries)
-	if r.leader != nil {
+	if r.leader != nil && !r.isClosed {
 		r.leader.confirmReads(ready.ReadStates)
 	}
 }

@@ -163,6 +163,9 @@ func (q *taskQueues) queueApplies(r *replica, entries []*raftpb.Entry) {
 		item := r.pendingApplies[len(r.pendingApplies)-1]
 		item.entries = append(item.entries, entry)
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			if r.stopIfChangeConflicts(entry) {
+				return
+			}
 			item.confState = r.reconfiguration.applyChange(entry)
 		}
 		r.members.entry = getEntryID(entry)
