@@ -209,6 +209,21 @@ func TestManyDevicesMoveOnlyForALongDelayAndWhileThereIsRoom(t *testing.T) {
 	require.Equal(t, health.Slow, slow.getState())
 }
 
+func TestStallsOfAFewSecondsMoveNoCrowdOfDevices(t *testing.T) {
+	c := startCluster(1, 3, func(n *testNode) { n.deviceCount = 11_000 })
+	stalling := c.nodes[0]
+	for range 3 {
+		stalling.diskDelay = time.Second
+		c.run(4 * time.Second)
+		require.Equal(t, health.Slow, stalling.getState())
+		stalling.diskDelay = 2 * ms
+		c.run(10 * time.Second)
+	}
+	require.Zero(t, stalling.monitor.Verdict().EvictionCount)
+	stalling.diskDelay = time.Second
+	c.runUntilState(stalling, health.Evicted, 15*time.Second)
+}
+
 func TestBusyPeersRaiseTheThresholdForEveryResource(t *testing.T) {
 	c := startCluster(1, 6, nil)
 	for _, n := range c.nodes {

@@ -17,6 +17,8 @@ const (
 	totalFactor = 2
 	// Moving devices loads the other nodes. So it needs a mean delay of Config.MinOutlierDelay for each deviceCountStep of them.
 	deviceCountStep = 4000
+	// It also takes moveTimePerDevice, and is worth that only for a fault that has lasted as long. The first promptDeviceCount are free.
+	moveTimePerDevice, promptDeviceCount = time.Millisecond, 1000
 	// A score rises by scoreIncrement in a tick with an outlier, and falls by 1 in any other.
 	// So it reaches slowScore after 2 s, or later if more than a third of the ticks have one.
 	scoreIncrement = 2
@@ -40,6 +42,8 @@ type judgment struct {
 	Verdict
 	// isSlow holds from when a score reaches slowScore until all are 0.
 	isSlow bool
+	// fastTime is the latest tick without isSlow.
+	fastTime time.Duration
 	// meanDelay is the highest recent mean of a resource with outliers.
 	meanDelay time.Duration
 	// wasEvicted holds from an eviction until the end of its probation.
@@ -98,7 +102,9 @@ func (m *Monitor) updateScores() (hasStall bool) {
 		}
 		highestScore, hasStall = max(highestScore, best.score), hasStall || isStalled
 	}
-	j.isSlow = highestScore >= slowScore || (j.isSlow && highestScore > 0)
+	if j.isSlow = highestScore >= slowScore || (j.isSlow && highestScore > 0); !j.isSlow {
+		j.fastTime = m.now
+	}
 	return hasStall
 }
 
@@ -122,7 +128,8 @@ func scoreGauges(gauges []*gauge, threshold time.Duration) (best gauge) {
 
 func (m *Monitor) chooseState() State {
 	j := &m.judgment
-	isMoveWorthwhile := j.meanDelay*deviceCountStep >= m.config.MinOutlierDelay*time.Duration(m.deviceCount)
+	isMoveWorthwhile := j.meanDelay*deviceCountStep >= m.config.MinOutlierDelay*time.Duration(m.deviceCount) &&
+		m.now-j.fastTime >= moveTimePerDevice*time.Duration(m.deviceCount-promptDeviceCount)
 	switch {
 	case m.isCutOff():
 		return CutOff

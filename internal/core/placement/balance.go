@@ -37,8 +37,8 @@ type balancer struct {
 	canMove   func(group *plannedGroup, source *plannedNode) bool
 	canAccept func(group *plannedGroup, source, destination *plannedNode) bool
 	move      func(group *plannedGroup, source, destination *plannedNode)
-	// countCopies, if not nil, returns the replicas that such a move copies.
-	countCopies func(group *plannedGroup, destination *plannedNode) int
+	// getCost, if not nil, ranks the moves for count.
+	getCost func(group *plannedGroup, destination *plannedNode) int
 }
 
 func (p *planner) balanceReplicas() {
@@ -70,8 +70,8 @@ func (p *planner) balanceReplicas() {
 
 // balanceLeaders returns the nodes that have transfers to make.
 func (p *planner) balanceLeaders() []*plannedNode {
-	p.balance(balancer{
-		role: leaderRole, loadTolerance: 1.25, minLoadGap: 4 * hotGroupLoad, countTolerance: 0.1,
+	b := balancer{
+		role: leaderRole, loadTolerance: 1.25, minLoadGap: 4 * hotGroupLoad,
 		canMove: func(group *plannedGroup, source *plannedNode) bool {
 			return !group.isMoving && !group.health.isDegraded && len(source.transfers) < maxTransfersPerNode
 		},
@@ -84,7 +84,20 @@ func (p *planner) balanceLeaders() []*plannedNode {
 			group.isMoving = true
 			source.transfers = append(source.transfers, transfer{Group: p.next.getGroupID(group.index), To: destination.ID})
 		},
-	}, p.nodes)
+		getCost: func(group *plannedGroup, destination *plannedNode) int {
+			if group.health.formerLeader == destination.ID {
+				return 0
+			}
+			return 1
+		},
+	}
+	// Devices follow their leader, so the counts in a set differ by at most one.
+	for _, set := range p.sets {
+		p.balance(b, set.members)
+	}
+	// This pass covers the groups that are not within one set.
+	b.countTolerance = 0.1
+	p.balance(b, p.nodes)
 	return slices.DeleteFunc(slices.Clone(p.nodes), func(node *plannedNode) bool { return len(node.transfers) == 0 })
 }
 
@@ -191,22 +204,22 @@ func (b balancer) balanceCount(nodes []*plannedNode, mean float64) {
 	}
 }
 
-// moveCheapestGroup moves one of the cold groups that need the fewest copies. A hash chooses
+// moveCheapestGroup moves one of the cold groups with the lowest cost. A hash chooses
 // among them, so that destination gets its share of the stores and their devices.
 func (b balancer) moveCheapestGroup(source, destination *plannedNode) bool {
 	var best *plannedGroup
-	bestCopyCount := 0
+	bestCost := 0
 	hashGroup := func(group *plannedGroup) uint64 {
 		return replication.HashGroupAndNode(uint64(group.index), destination.ID)
 	}
 	for _, group := range source.roles[b.role].groups {
-		copyCount := 0
-		if b.countCopies != nil {
-			copyCount = b.countCopies(group, destination)
+		cost := 0
+		if b.getCost != nil {
+			cost = b.getCost(group, destination)
 		}
-		isCheaper := best == nil || cmp.Or(cmp.Compare(copyCount, bestCopyCount), cmp.Compare(hashGroup(group), hashGroup(best))) < 0
+		isCheaper := best == nil || cmp.Or(cmp.Compare(cost, bestCost), cmp.Compare(hashGroup(group), hashGroup(best))) < 0
 		if !group.isHot && isCheaper && b.canAccept(group, source, destination) && b.canMove(group, source) {
-			best, bestCopyCount = group, copyCount
+			best, bestCost = group, cost
 		}
 	}
 	if best != nil {

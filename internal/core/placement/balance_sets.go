@@ -126,7 +126,7 @@ func (p *planner) balanceSets() {
 			return destination.isAvailable && destination.set.arrivingCount < maxArrivingGroupCount &&
 				!slices.ContainsFunc(destination.set.members, func(member *plannedNode) bool { return p.measureExcess(member, group) > 0 })
 		},
-		countCopies: func(group *plannedGroup, destination *plannedNode) int {
+		getCost: func(group *plannedGroup, destination *plannedNode) int {
 			return len(group.replicas) - group.countReplicasIn(destination.set)
 		},
 		move: func(group *plannedGroup, _, destination *plannedNode) { p.assignGroup(group, destination.set) },

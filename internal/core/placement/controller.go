@@ -64,13 +64,14 @@ type nodeHealth struct {
 }
 
 type groupHealth struct {
-	leader        uint64
-	reportTime    time.Duration
-	load, size    float64
-	isDegraded    bool
-	neededNodes   []uint64
-	incomingNodes []uint64
-	awaitedNodes  []uint64
+	// formerLeader preceded leader. The group's devices may still be there.
+	leader, formerLeader uint64
+	reportTime           time.Duration
+	load, size           float64
+	isDegraded           bool
+	neededNodes          []uint64
+	incomingNodes        []uint64
+	awaitedNodes         []uint64
 	// reset is the latest that the map lacks, or nil.
 	reset *resetReport
 	// arrivedVersion is the version of the map whose target the group has reached.
@@ -189,6 +190,9 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 		group.size = float64(led.DiskSize)
 		if led.Load < hotGroupLoad/8 {
 			group.quietTime = now
+		}
+		if group.leader != from {
+			group.formerLeader = group.leader
 		}
 		group.leader, group.reportTime, group.isDegraded, group.neededNodes = from, now, led.IsDegraded, led.NeededNodes
 		group.incomingNodes, group.awaitedNodes = led.IncomingNodes, led.AwaitedNodes

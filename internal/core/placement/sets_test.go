@@ -176,3 +176,24 @@ func TestReturningNodeLeadsItsShareOfTheBusyPartitions(t *testing.T) {
 	}
 	require.InDelta(t, 50, busyCount, 15)
 }
+
+func TestLeadershipsAreEvenAndReturnToTheirNode(t *testing.T) {
+	f := newFleet(t, 1, buildMap(t, 12, 12, 120))
+	f.run(time.Minute)
+	status := f.controller.describeCluster(f.now, f.current)
+	for _, node := range status.Nodes {
+		require.InDelta(t, 10, node.LeaderCount, 1)
+	}
+	previous := slices.Clone(f.leaders)
+	f.isDown[5] = true
+	f.run(8 * time.Second)
+	f.isDown[5] = false
+	f.run(time.Minute)
+	changedCount := 0
+	for index, leaderID := range f.leaders {
+		if leaderID != previous[index] {
+			changedCount++
+		}
+	}
+	require.LessOrEqual(t, changedCount, 3)
+}

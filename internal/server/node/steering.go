@@ -22,6 +22,9 @@ const (
 	// leaderSettleDuration is how long a node must have led before devices follow it. It outlasts the
 	// reconnects after a failure, and the controller's next plan for the leaders.
 	leaderSettleDuration = 5 * time.Second
+	// A node that has given up its leaderships usually gets them back within returnDuration of its
+	// recovery. Until then, its devices follow only a leader that has lasted for slowSettleDuration.
+	returnDuration, slowSettleDuration = 20 * time.Second, time.Minute
 )
 
 type peerLane struct {
@@ -44,6 +47,8 @@ type steering struct {
 	grantMoves   procedure[[]gateway.MoveRequest, []int]
 	// leaders is indexed by partition.
 	leaders atomic.Pointer[map[uint64]observedLeader]
+	// avoidanceTime is when this node last avoided leaderships. Only steerPeriodically and its calls use it.
+	avoidanceTime time.Time
 
 	mutex sync.Mutex
 	lanes map[uint64]*peerLane
@@ -80,6 +85,9 @@ func (s *steering) steerPeriodically() {
 }
 
 func (s *steering) recordLeaders(now time.Time, leaderIDs map[uint64]uint64) {
+	if s.health.verdict.Load().AvoidsLeadership {
+		s.avoidanceTime = now
+	}
 	previous, leaders := *s.leaders.Load(), make(map[uint64]observedLeader, len(leaderIDs))
 	for partition, nodeID := range leaderIDs {
 		if leaders[partition] = previous[partition]; previous[partition].nodeID != nodeID {
@@ -157,7 +165,11 @@ func (s *steering) FindMoveTarget(now time.Time, storeID string, isSmall bool) (
 	current := s.placement.Load()
 	partition := current.FindPartition(storeID)
 	leader, isReplica := (*s.leaders.Load())[partition], current.IsSettledOn(partition, s.config.NodeID)
-	if leader.nodeID == 0 || leader.nodeID == s.config.NodeID || now.Sub(leader.startTime) < leaderSettleDuration || (isReplica && !isSmall) {
+	settleDuration := leaderSettleDuration
+	if now.Sub(s.avoidanceTime) < returnDuration {
+		settleDuration = slowSettleDuration
+	}
+	if leader.nodeID == 0 || leader.nodeID == s.config.NodeID || now.Sub(leader.startTime) < settleDuration || (isReplica && !isSmall) {
 		return target
 	}
 	targets := s.listOtherTargets(storeID, func(string) bool { return true })

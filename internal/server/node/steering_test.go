@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +26,20 @@ func TestSteeringAvoidsSilentNodes(t *testing.T) {
 	}
 	s.health.publishVerdict(&health.Verdict{State: health.CutOff, SilentPeers: []uint64{1, 2, 3}})
 	require.NotEmpty(t, s.FindOtherURL("store", allowAll))
+}
+
+func TestDevicesFollowOnlyASettledLeaderAndLeaveASlowNodeLater(t *testing.T) {
+	replicas, err := placement.NewInitialMap([]placement.Node{{ID: 1, URL: "http://a"}, {ID: 2, URL: "http://b/"}, {ID: 3, URL: "http://c"}}, 1, 3)
+	require.NoError(t, err)
+	for avoidsLeadership, settleDuration := range map[bool]time.Duration{false: leaderSettleDuration, true: slowSettleDuration} {
+		s := &steering{environment: &environment{config: Config{NodeID: 1, URL: "http://a"}, health: newHealthState()}}
+		s.placement.Store(replicas)
+		s.leaders.Store(&map[uint64]observedLeader{})
+		s.health.publishVerdict(&health.Verdict{AvoidsLeadership: avoidsLeadership})
+		for start, elapsed := time.Now(), time.Duration(0); elapsed <= settleDuration; elapsed += time.Second {
+			s.recordLeaders(start.Add(elapsed), map[uint64]uint64{0: 2})
+			require.Equal(t, elapsed == settleDuration, s.FindMoveTarget(start.Add(elapsed), "store", true).URL == "http://b")
+			require.Zero(t, s.FindMoveTarget(start.Add(elapsed), "store", false), "a large store stays on its replicas")
+		}
+	}
 }
