@@ -24,7 +24,9 @@ import (
 	"github.com/wistera/lineal/internal/harness/testbucket"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/archive"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/node"
 	"github.com/wistera/lineal/internal/server/objectstore"
 )
@@ -348,4 +350,26 @@ func TestBusyStoreIsDeletedAndRevivedWithoutALoss(t *testing.T) {
 	f.requireFailure("cursor_required", "", "push", "crew", "--type=t", "--data=1", lastSeq)
 	f.mustRun("", "admin", "trust-sequence-numbers", "--retry-timeout=1m")
 	f.mustRun("", "push", "crew", "--type=t", "--data=1", lastSeq)
+}
+
+func TestInterruptedRevivalStaysClosedAndShowsInTheStatus(t *testing.T) {
+	f := startClientFixture(t, nil)
+	f.mustRun(formatLines(1, 5), "import", "crew")
+	f.mustRun("", "backup", "nightly")
+	for _, arguments := range [][]string{{"admin", "delete-store", "crew", "--yes", "--retry-timeout=1m"}, {"restore", "nightly", "--store=crew"}} {
+		f.mustRun("", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m")
+		response, err := http.Post(f.URL(0)+backupwire.RevivalPath, "application/json", strings.NewReader(`{"store_id": "crew"}`))
+		require.NoError(t, err)
+		response.Body.Close()
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		f.CutPower(0)
+		f.Restart(0)
+		f.requireFailure("store_deleted", "", "push", "crew", "--type=t", "--data=1")
+		f.requireFailure("store_deleted", "", "export", "crew")
+		f.waitForStop(f.openDevice(arguments[0]), wire.CodeStoreDeleted, 0)
+		f.waitForOutput("until its restore ends", "status")
+		f.mustRun("", arguments...)
+		assert.NotContains(t, f.mustRun("", "status", "--retry-timeout=1m"), "until its")
+	}
+	f.requireStored("crew", formatLines(1, 5))
 }

@@ -35,6 +35,9 @@ type HistoryStatus struct {
 	ProvenLosses []ProvenLoss `json:"proven_losses,omitempty"`
 	// CutPartitionCount counts the partitions that refuse sequence numbers beyond a cut.
 	CutPartitionCount int `json:"cut_partition_count,omitempty"`
+	// These list the stores whose deletion or revival has begun and not ended.
+	DeletingStoreIDs  []string `json:"deleting_store_ids,omitempty"`
+	RestoringStoreIDs []string `json:"restoring_store_ids,omitempty"`
 }
 
 // DescribeHistories returns the current status.
@@ -48,6 +51,13 @@ func (l *Leader) DescribeHistories() (status HistoryStatus) {
 		}
 		if led.history.CutMode != storage.CutNone {
 			status.CutPartitionCount++
+		}
+		for _, storeID := range slices.Sorted(maps.Keys(led.history.Phases)) {
+			if led.isRestoring(storeID) {
+				status.RestoringStoreIDs = append(status.RestoringStoreIDs, storeID)
+			} else {
+				status.DeletingStoreIDs = append(status.DeletingStoreIDs, storeID)
+			}
 		}
 	}
 	return status

@@ -48,7 +48,7 @@ func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, 
 	case *peerwire.Request_ReadHead:
 		l.queueRead(added)
 	case *peerwire.Request_DeleteStore:
-		if l.queueDeletion(now, owner, added.storeID); owner.getPhase(added.storeID) == storage.PhaseDeleting {
+		if l.queueDeletion(now, owner, added.storeID); owner.getPhase(added.storeID) != storage.PhaseOpen {
 			l.setPhase(now, owner, added.storeID, storage.PhaseOpen)
 		}
 	case *peerwire.Request_ChangeHistory:

@@ -127,7 +127,14 @@ func (s *ClusterStatus) explainHistories() {
 		if member.Status != nil {
 			s.ProvenLosses = append(s.ProvenLosses, member.ProvenLosses...)
 			s.CutPartitionCount += member.CutPartitionCount
+			s.DeletingStoreIDs, s.RestoringStoreIDs = append(s.DeletingStoreIDs, member.DeletingStoreIDs...), append(s.RestoringStoreIDs, member.RestoringStoreIDs...)
 		}
+	}
+	for _, storeID := range s.DeletingStoreIDs {
+		s.Problems = append(s.Problems, fmt.Sprintf("Store %q refuses pushes until its deletion ends. If that was interrupted, repeat: lineal admin delete-store", storeID))
+	}
+	for _, storeID := range s.RestoringStoreIDs {
+		s.Problems = append(s.Problems, fmt.Sprintf("Store %q counts as deleted until its restore ends. If that was interrupted, repeat: lineal restore --store", storeID))
 	}
 	if len(s.ProvenLosses) == 0 {
 		return
