@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -20,6 +22,9 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
+	"github.com/wistera/lineal/internal/server/archive"
+	"github.com/wistera/lineal/internal/server/backup"
+	"github.com/wistera/lineal/internal/server/objectstore"
 )
 
 const firstRelease = "4a471a4"
@@ -174,4 +179,34 @@ func TestDatabaseFromBeforeTheUpgradeIsSetAsideAfterIt(t *testing.T) {
 	waitUntil(t, func(t *assert.CollectT) { assert.DirExists(t, filepath.Join(directory, "db.damaged")) })
 	waitUntilReady(t, nodes[0].URL)
 	f.checkReleasedData(nodes[0].URL)
+}
+
+func TestAnyDamageToAReleasedBackupNamesItsFile(t *testing.T) {
+	f := startClientFixture(t, nil)
+	f.extractReleasedData(firstRelease)
+	bucket := objectstore.OpenDirectory(filepath.Join(f.directory, "backup"))
+	source, err := backup.OpenSource(t.Context(), bucket)
+	require.NoError(t, err)
+	smallest := slices.MinFunc(source.Files, func(a, b archive.File) int { return cmp.Compare(a.SizeBytes, b.SizeBytes) })
+	source.Files, source.Totals = []archive.File{smallest}, smallest.Totals
+	verifyBackup := func() error {
+		inventory, err := backup.Verify(t.Context(), source, backup.Options{Parallelism: 1, EventCounter: new(atomic.Uint64)})
+		return cmp.Or(err, inventory.Check())
+	}
+	require.NoError(t, verifyBackup())
+	path := bucket.Locate(smallest.Name)
+	original, err := os.ReadFile(path)
+	require.NoError(t, err)
+	variants := [][]byte{append(slices.Clone(original), 'x')}
+	for offset := range original {
+		flipped := slices.Clone(original)
+		flipped[offset] ^= 1
+		variants = append(variants, flipped, original[:offset])
+	}
+	for _, damaged := range variants {
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		require.ErrorContains(t, verifyBackup(), path, "%q", damaged)
+	}
+	require.NoError(t, os.Remove(path))
+	require.ErrorContains(t, verifyBackup(), path)
 }
