@@ -15,6 +15,9 @@ import {
 /** "LNJS". The files of the Go SDK have another schema and another ID. */
 const APPLICATION_ID = 0x4c4e4a53;
 
+/** A driver converts the rows of one statement in one task. */
+const PAGE_ROW_COUNT = 32;
+
 export type SqliteRow = Record<string, unknown>;
 
 /** One connection to a SQLite database, which nothing else uses. Calls are sequential. */
@@ -117,11 +120,18 @@ class SqliteDatabase implements Database {
       for (const value of append[name] ?? []) await this.#execute(`INSERT INTO "${name}" (value) VALUES (?)`, value);
       if (deletedKey) await this.#execute(`DELETE FROM "${name}" WHERE key <= ?`, deletedKey);
       if (knownKey === undefined) continue;
-      const rows = await this.#execute(`SELECT key, value FROM "${name}" WHERE key > ? ORDER BY key`, knownKey);
-      result[name] = rows.map(({ key, value }) => ({
-        key: Number(key),
-        value: typeof value === "string" ? value : new Uint8Array(value as ArrayBuffer),
-      }));
+      const rows: Row[] = [];
+      const sql = `SELECT key, value FROM "${name}" WHERE key > ? ORDER BY key LIMIT ${PAGE_ROW_COUNT}`;
+      for (let rowCount = PAGE_ROW_COUNT; rowCount === PAGE_ROW_COUNT;) {
+        const page = await this.#execute(sql, rows.at(-1)?.key ?? knownKey);
+        for (const { key, value } of page)
+          rows.push({
+            key: Number(key),
+            value: typeof value === "string" ? value : new Uint8Array(value as ArrayBuffer),
+          });
+        rowCount = page.length;
+      }
+      result[name] = rows;
     }
     return result;
   }

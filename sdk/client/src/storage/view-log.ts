@@ -42,6 +42,14 @@ export function weighRow(value: RowValue): number {
   return value.length + ROW_OVERHEAD_SIZE;
 }
 
+function listEntries(changes: ViewChanges): Entry[] {
+  if (!(changes instanceof Map)) return [...changes];
+  const entries: Entry[] = [];
+  // On Hermes, an iterator of a Map costs eight times as much as forEach.
+  changes.forEach((value, key) => void entries.push([key, value]));
+  return entries;
+}
+
 export function applyViewRows(view: StoredView, rows: readonly ViewRow<unknown>[]): void {
   for (const { copyIndex, changes } of rows) {
     if (copyIndex === 0) view.clear();
@@ -122,7 +130,7 @@ export class ViewLog<Header> {
     const isDue = !this.#rollingCopy && this.#totalWeight > 2 * this.#copyWeight + this.slackSize;
     if (isDue && viewChanges && view instanceof Map && this.#copyWeight > this.slackSize) this.#startRollingCopy(view);
     const [rolling, isCopy] = [this.#rollingCopy, !viewChanges || (isDue && !this.#rollingCopy)];
-    const entries = [...(isCopy ? view : (viewChanges ?? []))];
+    const entries = listEntries(isCopy ? view : (viewChanges ?? []));
     const rows = rolling ? await this.#continueRollingCopy(rolling) : [];
     const isComplete = rolling !== undefined && rolling.copiedCount === rolling.keyCount;
     const weights = isComplete ? ([this.#totalWeight - rolling.supersededWeight, rolling.weight] as const) : undefined;
