@@ -18,12 +18,14 @@ import type { BoardConfig } from "../src/config.js";
 const SERVER_PATH = fileURLToPath(new URL("../dist/server.js", import.meta.url));
 const [BOILER, METER, LIFT] = ["Repair the boiler", "Replace a meter", "Inspect the lift"];
 
-async function startBoard(nodeCount: number) {
+async function startBoard(nodeCount: number, ...boardFlags: string[]) {
   const url = await findUnusedUrl();
   const nodes = await TestNode.startCluster(nodeCount, `--allowed-origins=${url}`);
   for (const node of nodes) onTestFinished(() => node.destroy());
   const flags = [`--port=${new URL(url).port}`, ...nodes.map((node) => `--node-url=${node.url}`)];
-  const server = spawn(process.execPath, [SERVER_PATH, ...flags], { stdio: ["ignore", "pipe", "inherit"] });
+  const server = spawn(process.execPath, [SERVER_PATH, ...flags, ...boardFlags], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
   onTestFinished(() => void server.kill());
   const [output] = await Promise.race([once(server.stdout, "data"), once(server, "exit")]);
   expect(String(output)).toContain(url);
@@ -311,6 +313,20 @@ describe.skipIf(shouldSkipBrowserTests())("the dispatch board", () => {
     await blocker.evaluate((state) => Object.assign(state, { isBlocking: false }));
     await alice.expectLatestRows(`5 Alice added “${"🔧".repeat(80)}”`);
     expect(await input.inputValue()).toBe("Next job");
+  });
+
+  test("a depot's columns count all jobs and show 50 at a time", async () => {
+    const { openPage } = await startBoard(1, "--depot", "--job-count=400", "--event-rate=0");
+    const dispatcher = new Panel(await openPage(), "Dispatcher");
+    const column = dispatcher.root.getByRole("region", { name: "Open" });
+    const readColumn = async () => [
+      await column.locator("h3").textContent(),
+      await column.getByRole("article").count(),
+    ];
+    await expect.poll(readColumn).toEqual(["Open 390", 50]);
+    await column.getByRole("button", { name: "Show more" }).click();
+    await column.getByRole("button", { name: "Claim" }).first().click();
+    await expect.poll(readColumn).toEqual(["Open 389", 100]);
   });
 
   test("right-to-left titles do not reorder the text around them", async () => {

@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import type { Json } from "../src/index.js";
 import type { Batch, Row } from "../src/storage/database.js";
-import { applyViewRows, ViewLog } from "../src/storage/view-log.js";
+import { applyViewRows, ViewLog, weighRow } from "../src/storage/view-log.js";
 import { StoredView } from "../src/syncstate/stored-view.js";
 import { Random } from "./support/query-model.js";
 
@@ -16,6 +16,7 @@ test.for([1, 2, 3, 4])(
   async (seed) => {
     const random = new Random(seed);
     let rows: Row[] = [];
+    let supersededKey = 0;
     let [owner, follower, completedCount] = [createTab(), createTab(), 0];
     const readRows = async (tab: typeof owner) => {
       applyViewRows(tab.view, await tab.log.decodeRows(rows.filter(({ key }) => key > tab.log.lastKey)));
@@ -33,7 +34,11 @@ test.for([1, 2, 3, 4])(
       const changes = new Map<string, Json | undefined>();
       changeKeys(changes, step === 0 ? 2 * KEY_COUNT : random.drawInteger(12));
       const encodeBatch = async () => {
-        const batch: Batch = { append: {}, deleteThrough: {}, readAfter: {} };
+        const batch: Batch = {
+          append: { pending: random.drawInteger(4) < seed - 1 ? ["commit"] : [] },
+          deleteThrough: {},
+          readAfter: {},
+        };
         await owner.log.addUpdate(
           batch,
           { view: owner.view.values, viewChanges: step > 0 ? changes : undefined },
@@ -50,14 +55,31 @@ test.for([1, 2, 3, 4])(
       for (const value of append.view ?? []) rows.push({ key: (rows.at(-1)?.key ?? 0) + 1, value });
       // A crash may omit a deletion.
       if (random.drawInteger(5) > 0) rows = rows.filter(({ key }) => key > (deleteThrough.view ?? 0));
-      if (step > 0) {
-        expect(append.view?.join("").length).toBeLessThan((KEY_COUNT * VALUE_SIZE) / 4);
-        if (deleteThrough.view) completedCount++;
-      }
+      const text = append.view?.join("") ?? "";
+      if (deleteThrough.view) supersededKey = deleteThrough.view;
+      if (text.includes('"weights"')) completedCount++;
+      const neededRows = rows.filter(({ key }) => key > supersededKey);
+      expect(neededRows.reduce((weight, { value }) => weight + weighRow(value), 0)).toBeLessThan(
+        8 * KEY_COUNT * VALUE_SIZE,
+      );
       if (deleteThrough.view || random.drawInteger(50) === 0) await readRows(createTab());
       if (random.drawInteger(step % 400 < 200 ? 5 : 150) === 0) await readRows(follower);
       if (random.drawInteger(150) === 0) [owner, follower] = [await readRows(follower), owner];
     }
-    expect(completedCount).toBeGreaterThan(5);
+    expect(completedCount).toBeGreaterThan(0);
   },
 );
+
+test("a small checkpoint after a large one stays small", async () => {
+  const { log, view } = createTab();
+  const saveKeys = async (startIndex: number, keyCount: number) => {
+    const viewChanges = Array.from({ length: keyCount }, (_, index) => [`key/${startIndex + index}`, 0] as const);
+    view.applyChanges(viewChanges);
+    return log.addUpdate({ append: {}, deleteThrough: {}, readAfter: {} }, { view: view.values, viewChanges }, 0);
+  };
+  const largeSize = await saveKeys(0, 50_000);
+  for (const startIndex of [0, 50_000]) {
+    for (let index = 0; index < 3; index++) expect(await saveKeys(index, 1)).toBeLessThan(largeSize / 10);
+    await saveKeys(startIndex, 50_000);
+  }
+});

@@ -13,8 +13,12 @@ const VIEW_ROW_SIZE = 1 << 19;
 const ROW_OVERHEAD_SIZE = 1024;
 /** The view log is rewritten when it exceeds twice the size of its last full copy by this much. */
 const VIEW_SLACK_SIZE = 1 << 20;
-/** A rolling copy ends once the changes beside it have this share of the last copy's size. */
-const ROLLING_CHANGE_SHARE = 0.5;
+/** A rolling copy ends once the changes beside it have this share of the weight that it supersedes. */
+const ROLLING_CHANGE_SHARE = 0.25;
+/** A log of up to this multiple of the slack is copied at once. */
+const MAX_SMALL_LOG_RATIO = 4;
+/** A checkpoint copies at most this many keys for each that it changes, or one row's, whatever its predecessors wrote. */
+const MAX_COPIES_PER_CHANGE = 4;
 
 type Entry = readonly [key: string, value?: Json | undefined];
 
@@ -96,6 +100,8 @@ interface RollingCopy {
   /** The last key and the total weight of the rows that it supersedes. */
   readonly supersededKey: number;
   readonly supersededWeight: number;
+  /** Ends the limit on each checkpoint's part, under which a few large values could outgrow the log. */
+  overdueWeight?: number;
   copiedCount: number;
   weight: number;
 }
@@ -105,7 +111,8 @@ export class ViewLog<Header> {
   lastKey = 0;
   #totalWeight = 0;
   #copyWeight = 0;
-
+  /** Whether the last rolling copy is incomplete. If it was abandoned, the next copy is made at once, or short sessions would finish none. */
+  #hasPartialCopy = false;
   #rollingCopy: RollingCopy | undefined;
 
   constructor(
@@ -117,6 +124,7 @@ export class ViewLog<Header> {
   clone(): ViewLog<Header> {
     const copy = new ViewLog<Header>(this.name, this.slackSize);
     [copy.lastKey, copy.#totalWeight, copy.#copyWeight] = [this.lastKey, this.#totalWeight, this.#copyWeight];
+    copy.#hasPartialCopy = this.#hasPartialCopy;
     return copy;
   }
 
@@ -128,10 +136,13 @@ export class ViewLog<Header> {
   ): Promise<number> {
     if (!viewChanges || this.#rollingCopy?.view !== view) this.#rollingCopy = undefined;
     const isDue = !this.#rollingCopy && this.#totalWeight > 2 * this.#copyWeight + this.slackSize;
-    if (isDue && viewChanges && view instanceof Map && this.#copyWeight > this.slackSize) this.#startRollingCopy(view);
+    const mayRoll = !this.#hasPartialCopy && this.#totalWeight > MAX_SMALL_LOG_RATIO * this.slackSize;
+    if (isDue && mayRoll && viewChanges && view instanceof Map) this.#startRollingCopy(view);
     const [rolling, isCopy] = [this.#rollingCopy, !viewChanges || (isDue && !this.#rollingCopy)];
     const entries = listEntries(isCopy ? view : (viewChanges ?? []));
-    const rows = rolling ? await this.#continueRollingCopy(rolling) : [];
+    // A commit waits for the whole transaction.
+    const maxCount = append.pending?.length ? 0 : Math.max(MAX_COPIES_PER_CHANGE * entries.length, VIEW_ROW_KEY_COUNT);
+    const rows = rolling ? await this.#continueRollingCopy(rolling, maxCount) : [];
     const isComplete = rolling !== undefined && rolling.copiedCount === rolling.keyCount;
     const weights = isComplete ? ([this.#totalWeight - rolling.supersededWeight, rolling.weight] as const) : undefined;
     if (isCopy) deleteThrough[this.name] = this.lastKey;
@@ -160,11 +171,17 @@ export class ViewLog<Header> {
   }
 
   /** Returns and records the rows that keep rolling in step with the changes so far. */
-  async #continueRollingCopy(rolling: RollingCopy): Promise<string[]> {
+  async #continueRollingCopy(rolling: RollingCopy, maxCount: number): Promise<string[]> {
     const changeWeight = this.#totalWeight - rolling.supersededWeight - rolling.weight;
-    const share = Math.min(changeWeight / (ROLLING_CHANGE_SHARE * this.#copyWeight), 1);
+    const share = Math.min(changeWeight / (ROLLING_CHANGE_SHARE * rolling.supersededWeight), 1);
+    if (share === 1) rolling.overdueWeight ??= 2 * this.#totalWeight;
+    const isOverdue = this.#totalWeight - rolling.weight > (rolling.overdueWeight ?? Infinity);
     const entries: Entry[] = [];
-    for (; rolling.copiedCount < share * rolling.keyCount; rolling.copiedCount++) {
+    for (
+      ;
+      rolling.copiedCount < share * rolling.keyCount && (isOverdue || entries.length < maxCount);
+      rolling.copiedCount++
+    ) {
       const { value } = rolling.iterator.next();
       if (value) entries.push(value);
     }
@@ -172,7 +189,7 @@ export class ViewLog<Header> {
     if (entries.length === 0 && !startsRollingCopy) return [];
     const rows = await encodeViewRows(entries, false, undefined, { startsRollingCopy });
     for (const value of rows) {
-      this.#recordRow({ key: this.lastKey + 1, value }, {});
+      this.#recordRow({ key: this.lastKey + 1, value }, { startsRollingCopy });
       rolling.weight += weighRow(value);
     }
     return rows;
@@ -194,8 +211,9 @@ export class ViewLog<Header> {
     return decoded;
   }
 
-  #recordRow({ key, value }: Row, { copyIndex, weights }: Pick<ViewRow<Header>, "copyIndex" | "weights">): void {
+  #recordRow({ key, value }: Row, { copyIndex, startsRollingCopy, weights }: Partial<ViewRow<Header>>): void {
     this.lastKey = key;
+    if (startsRollingCopy || weights || copyIndex === 0) this.#hasPartialCopy = Boolean(startsRollingCopy);
     if (weights) [this.#totalWeight, this.#copyWeight] = weights;
     this.#totalWeight = (copyIndex === 0 ? 0 : this.#totalWeight) + weighRow(value);
     if (copyIndex !== undefined) this.#copyWeight = this.#totalWeight;
