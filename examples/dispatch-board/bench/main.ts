@@ -15,6 +15,14 @@ declare const devices: [Device];
 /** Runs in the page. A user adds a job about ten times a second. */
 async function measurePage(durationMs: number) {
   const [{ store }] = devices;
+  const commitJob = async () => {
+    const data = { jobId: crypto.randomUUID(), by: "Dispatcher", title: "Call back", createdAt: Date.now() };
+    const commitTime = performance.now();
+    await store.commit({ type: "job_created", data, conflictKeys: [`job/${data.jobId}`] });
+    return performance.now() - commitTime;
+  };
+  // It waits for the checkpoint of the whole catch-up.
+  const firstCommitMs = await commitJob();
   const [frameTimes, commitTimes, lags] = [[] as number[], [] as number[], [] as number[]];
   const [startTime, startSeq] = [performance.now(), store.getStatus().seq];
   let [previousTime, updateCount] = [startTime, 0];
@@ -27,10 +35,7 @@ async function measurePage(durationMs: number) {
   });
   while (performance.now() < startTime + durationMs) {
     await new Promise((resolve) => setTimeout(resolve, 200 * Math.random()));
-    const data = { jobId: crypto.randomUUID(), by: "Dispatcher", title: "Call back", createdAt: Date.now() };
-    const commitTime = performance.now();
-    await store.commit({ type: "job_created", data, conflictKeys: [`job/${data.jobId}`] });
-    commitTimes.push(performance.now() - commitTime);
+    commitTimes.push(await commitJob());
     lags.push(store.getStatus().lag);
   }
   const getRate = (count: number) => Math.round((10_000 * count) / (performance.now() - startTime)) / 10;
@@ -45,6 +50,7 @@ async function measurePage(durationMs: number) {
     events_per_s: getRate(store.getStatus().seq - startSeq),
     frame_ms: summarize(frameTimes),
     commit_ms: summarize(commitTimes),
+    first_commit_ms: firstCommitMs,
     lag_events: summarize(lags),
   };
 }
@@ -92,8 +98,6 @@ try {
     return (performance.now() - startTime) / 1000;
   };
   const firstLoadSeconds = await measureLoad();
-  // The checkpoint of the catch-up is stored meanwhile.
-  await page.waitForTimeout(3000);
   const result = await page.evaluate(measurePage, 1000 * Number(values.seconds));
   const reloadSeconds = await measureLoad();
   const { shown, expected } = await page.evaluate(readColumns);
