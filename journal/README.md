@@ -22,7 +22,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K16](k016-livestore-erases-pending-events.md) | fixed | `reportsBackendIdMismatch` erased pending events |
 | [K17](k017-late-commit-omitted.md) | fixed | A later recovery snapshot silently omits a commit of the old storage |
 | [K18](k018-store-scope-livelock.md) | **partly fixed** | In store scope, a depot committed almost nothing while its nodes lacked bandwidth |
-| [K19](k019-overload-of-the-nodes.md) | **open** | The full fleet has never passed, and overloaded nodes starve devices |
+| [K19](k019-overload-of-the-nodes.md) | fixed | Overloaded nodes starved devices |
 | [K20](k020-running-majority-waits.md) | **open** | A partition with a running majority waits for a missing node |
 | [K21](k021-leader-change-restarts-slow-wait.md) | fixed | Each leader change restarted a slow link's wait |
 | [K22](k022-http-writers-on-a-delayed-node.md) | **partly fixed** | HTTP writers that keep using a delayed node wait over 30 s on a contended store |

@@ -44,6 +44,24 @@ Wrong guesses:
 - **Equal shares are not enough.** The largest bystanders pushed 77 events/s singly, which costs more than an equal share. In simulated time, a burst of 200 small stores gave one with 2,000 events/s a p99 of 6.2 s. A store now keeps twice its usual rate. That history is local to a node and a leader, so a store loses it when its leader fails.
 - **The shortest receipt** is no measure of the delay without queues, since a push that enters the rebase queue gets its receipt at once. Only commits count.
 
+## Result
+
+`scripts/bench-overload.sh` on a quiet machine of 32 cores, with the data on its disk: three alternating runs of 0f65a294 and 76a41cde, which also has epochs and steering. The nodes shared two cores and the generator had six, of which it used at most 4.4. The factors refer to 8,000 events/s, or 5,000 in store scope. The newer version carried 12,000 with a p99 under 100 ms in two of the three runs, so its own factors are a third lower.
+
+| Load | Bystanders' worst excess p99 of each run, in ms: before | After | Lowest events/s in a window: before, after |
+|---|---|---|---|
+| Twice the capacity | 3,312; 772; 548 | 314; 185; 306 | 12,300; 14,100 |
+| Eight times | 15,168; 7,776; 6,368 | 227; 290; 258 | 9,000; 15,500 |
+| Four times, store scope | 5,280; 1,224; 1,368 | 298; 362; 255 | 9,000; 14,900 |
+| Four times, the window of a kill | 20,096; 17,536; 17,792 | 1,208; 924; 868 | 7,500; 15,300 |
+| Its other windows | 19,840; 13,504; 13,120 | 201; 195; 195 | 10,100; 17,700 |
+
+So the bystanders' p99 is at most 250 ms in 31 of the 45 windows of overload without a kill, and their median 40 to 90 ms. Where the backlog ended within the run, the next window had a p99 of 46 to 48 ms. The fullest node had 0.7 to 1.2 GB instead of 0.8 to 1.6.
+
+With 512 MiB for each node, a burst of `small_stores.json` at 68,000 events/s took them to 463 to 476 MiB in four runs on busy cores, against 513 to 601 MiB before.
+
+A depot whose nodes all got 60 ms of disk delay had a p99 of 147 to 157 ms, and 143 to 153 ms without a window.
+
 ## What remains of the tail
 
 In a trace, nearly every receipt later than 150 ms overlapped a garbage collection. One takes 100 to 170 ms of processor time and 200 to 350 ms on two saturated cores, about every 4 s on each node. The same collections give a steady 12,000 events/s a p99 of 150 to 170 ms. The live heap grows from 60 to 250 MB under overload, half of it the storage engine's buffers.

@@ -1,6 +1,6 @@
-# K19: the full fleet has never passed, and overloaded nodes starve devices
+# K19: overloaded nodes starved devices
 
-Status: open
+Status: fixed
 
 **Found** in the runs of [the full fleet](full-fleet.md). The full size needs separate machines and was not run again. This attempt confined three nodes to one core, with Go devices that commit whole-store events. The machine had a load average of 70 to 130, so the generator was delayed too, and equal runs differ by a factor of several.
 
@@ -20,6 +20,10 @@ A quiet machine of 32 cores did not confirm that. In three alternating runs of t
 - The guess was that the devices of a lagging node count as slow beside those of the leader's node. A threshold of 4 s while the links between the nodes are slow gave waits of 18 and 21 s in two runs. Versions that derived it from the timeout extension gave 60 to 96 s in four, against 60 and 65 s in two simultaneous runs without it. It was not kept.
 - The guess was that the congestion window shrinks although the processors, not the links, are short. Without the signal of slow links, a device still waited for 55 s.
 
-**Next.** Refuse new pushes while commits take seconds, so that the admitted ones finish within the offers' timeouts.
+**Fix.** [Admission control](admission.md) bounds the delay of the admitted pushes, so that they finish within the offers' timeouts, and serves the waiting clients of a store in turn.
 
-`repro/overload/starvation-on-confined-nodes` is expected to fail on a busy machine.
+**Tests.** `TestSaturatedStoresDoNotDelayOthers` and `TestClientOfASaturatedStorePassesItsBacklogs`.
+
+**Rerun.** `repro/overload/starvation-on-confined-nodes` held in three runs at a load of 80 to 220, with 8,500 to 11,900 events/s. The longest waits were 4.1 and 4.2 s in a crew, and 17.6 and 16.4 s in the depot; an earlier version had 5.5 and 29.8 s. The depot's waits are in admission: it gets the share of one store, about 250 events/s for 100 devices.
+
+**Not covered.** This does not show that [the full fleet](full-fleet.md) passes.
