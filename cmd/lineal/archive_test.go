@@ -373,3 +373,38 @@ func TestInterruptedRevivalStaysClosedAndShowsInTheStatus(t *testing.T) {
 	}
 	f.requireStored("crew", formatLines(1, 5))
 }
+
+func TestInterruptedDeletionShowsInTheStatusAndFailsARestore(t *testing.T) {
+	t.Parallel()
+	server := testbucket.StartServer(t)
+	f := startArchivingCluster(t, 1, archive.Config{Bucket: server.OpenBucket(t, "production")})
+	// A deletion then waits for its upload until a timeout. An attempt that misses that period takes another store.
+	server.InjectFaults(func(*http.Request) testbucket.Fault { return testbucket.Fault{Status: http.StatusForbidden} })
+	var storeID string
+	for attempt, status := 0, ""; !strings.Contains(status, "until its deletion ends"); attempt++ {
+		require.Less(t, attempt, 20)
+		storeID = fmt.Sprint("crew-", attempt)
+		f.mustRun(formatLines(1, 5), "import", storeID)
+		f.mustRun("", "backup", storeID)
+		hasEnded := make(chan struct{})
+		go func() {
+			defer close(hasEnded)
+			if response, err := http.Post(f.URL(0)+"/v1/admin/delete-store", "application/json", strings.NewReader(`{"store_id": "`+storeID+`"}`)); err == nil {
+				response.Body.Close()
+			}
+		}()
+		time.Sleep(time.Second)
+		f.CutPower(0)
+		<-hasEnded
+		f.Restart(0)
+		f.WaitUntilReady()
+		_, _ = f.run("", "export", storeID) // The leader has read the phases when it answers.
+		output, err := f.run("", "status")
+		status = fmt.Sprint(output, err)
+	}
+	f.requireFailure("repeat lineal admin delete-store", "", "restore", storeID, "--store", storeID)
+	f.mustRun("", "admin", "delete-store", storeID, "--yes", "--retry-timeout=1m")
+	f.mustRun("", "restore", storeID, "--store", storeID)
+	f.requireStored(storeID, formatLines(1, 5))
+	f.mustRun("", "push", storeID, "--type=t", "--data=1")
+}

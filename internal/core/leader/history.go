@@ -200,7 +200,13 @@ func (l *Leader) changeHistory(now time.Time, added *request, change *peerwire.H
 			l.startEpoch(now, owner, storage.CutAtHead)
 		}
 		open = l.lowerCut(now, owner, added.storeID, change.GetSeq())
-	case peerwire.HistoryChange_KIND_REVIVE_STORE, peerwire.HistoryChange_KIND_END_REVIVAL, peerwire.HistoryChange_KIND_BEGIN_DELETION:
+	case peerwire.HistoryChange_KIND_REVIVE_STORE, peerwire.HistoryChange_KIND_END_REVIVAL,
+		peerwire.HistoryChange_KIND_BEGIN_DELETION, peerwire.HistoryChange_KIND_END_DELETION:
+		if change.GetKind() == peerwire.HistoryChange_KIND_END_REVIVAL && owner.getPhase(added.storeID) == storage.PhaseDeleting {
+			// The store cannot open again, because its sequencer may hold commits that the phase has discarded.
+			l.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
+			return
+		}
 		open = l.changePhase(now, owner, added.storeID, change)
 	case peerwire.HistoryChange_KIND_LIFT_CUTS:
 		history.CutMode = storage.CutNone

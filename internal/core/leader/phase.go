@@ -34,6 +34,11 @@ func (l *Leader) changePhase(now time.Time, owner *partition, storeID string, ch
 	switch kind, phase := change.GetKind(), owner.getPhase(storeID); {
 	case kind == peerwire.HistoryChange_KIND_BEGIN_DELETION && phase == storage.PhaseOpen:
 		return l.setPhase(now, owner, storeID, storage.PhaseDeleting)
+	case kind == peerwire.HistoryChange_KIND_END_DELETION && phase == storage.PhaseDeleting,
+		// An unfinished revival has no events of clients to upload.
+		kind == peerwire.HistoryChange_KIND_BEGIN_DELETION && phase == storage.PhaseRestoring:
+		l.queueDeletion(now, owner, storeID)
+		return l.setPhase(now, owner, storeID, storage.PhaseOpen)
 	case kind == peerwire.HistoryChange_KIND_END_REVIVAL && phase == storage.PhaseRestoring:
 		l.lowerCut(now, owner, storeID, change.GetSeq())
 		return l.setPhase(now, owner, storeID, storage.PhaseOpen)

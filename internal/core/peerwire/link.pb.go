@@ -46,6 +46,8 @@ const (
 	// Also cuts the store at seq.
 	HistoryChange_KIND_END_REVIVAL    HistoryChange_Kind = 151
 	HistoryChange_KIND_BEGIN_DELETION HistoryChange_Kind = 152
+	// Does nothing once another request has ended the deletion.
+	HistoryChange_KIND_END_DELETION HistoryChange_Kind = 153
 )
 
 // Enum value maps for HistoryChange_Kind.
@@ -60,6 +62,7 @@ var (
 		150: "KIND_REVIVE_STORE",
 		151: "KIND_END_REVIVAL",
 		152: "KIND_BEGIN_DELETION",
+		153: "KIND_END_DELETION",
 	}
 	HistoryChange_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -71,6 +74,7 @@ var (
 		"KIND_REVIVE_STORE":   150,
 		"KIND_END_REVIVAL":    151,
 		"KIND_BEGIN_DELETION": 152,
+		"KIND_END_DELETION":   153,
 	}
 )
 
@@ -1727,11 +1731,11 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"is_restore\x18\x96\x01 \x01(\bR\tisRestoreB\x06\n" +
 	"\x04bodyB\f\n" +
 	"\n" +
-	"_partition\"\xca\x02\n" +
+	"_partition\"\xe2\x02\n" +
 	"\rHistoryChange\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".lineal.peer.v1.HistoryChange.KindR\x04kind\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
-	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\xd1\x01\n" +
+	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\xe9\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10KIND_REPORT_LOSS\x10\x01\x12\x14\n" +
@@ -1741,7 +1745,8 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x0eKIND_LIFT_CUTS\x10\x05\x12\x16\n" +
 	"\x11KIND_REVIVE_STORE\x10\x96\x01\x12\x15\n" +
 	"\x10KIND_END_REVIVAL\x10\x97\x01\x12\x18\n" +
-	"\x13KIND_BEGIN_DELETION\x10\x98\x01\"\xbe\x02\n" +
+	"\x13KIND_BEGIN_DELETION\x10\x98\x01\x12\x16\n" +
+	"\x11KIND_END_DELETION\x10\x99\x01\"\xbe\x02\n" +
 	"\bResponse\x12(\n" +
 	"\x10is_store_deleted\x18\x01 \x01(\bR\x0eisStoreDeleted\x12A\n" +
 	"\rappend_result\x18\x02 \x01(\v2\x1c.lineal.peer.v1.AppendResultR\fappendResult\x12\x19\n" +

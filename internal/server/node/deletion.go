@@ -53,8 +53,12 @@ func (a adminAPI) serveStoreDeletion(request *http.Request, deletion StoreDeleti
 		if err := a.archive.flushStore(ctx, deletion.StoreID); err != nil {
 			result.ArchiveError = err.Error()
 		}
-	}
-	if err := a.backend.DeleteStore(ctx, deletion.StoreID); err != nil {
+		// Meanwhile a copy of the request may have deleted the store, and a restore may have revived it.
+		err = a.backend.changePhase(ctx, deletion.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_END_DELETION})
+		if err != nil && !errors.Is(err, backend.ErrStoreDeleted) {
+			return nil, err
+		}
+	} else if err := a.backend.DeleteStore(ctx, deletion.StoreID); err != nil {
 		return nil, err
 	}
 	a.logger.Warn("an operator deleted a store", "store", deletion.StoreID)

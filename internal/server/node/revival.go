@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -64,7 +65,7 @@ func (a adminAPI) serveStoreRevival(request *http.Request, revival StoreDeletion
 	return struct{}{}, nil
 }
 
-// serveRevivalEnd admits clients to a revived store. It does nothing to another one.
+// serveRevivalEnd admits clients to a revived store. It does nothing to an open one.
 func (a adminAPI) serveRevivalEnd(request *http.Request, revival StoreDeletion) (any, error) {
 	if err := eventlog.ValidateName("store_id", revival.StoreID); err != nil {
 		return nil, err
@@ -73,5 +74,10 @@ func (a adminAPI) serveRevivalEnd(request *http.Request, revival StoreDeletion) 
 	if err != nil {
 		return nil, err
 	}
-	return struct{}{}, a.backend.changePhase(request.Context(), revival.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_END_REVIVAL, Seq: history.Head.Seq})
+	err = a.backend.changePhase(request.Context(), revival.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_END_REVIVAL, Seq: history.Head.Seq})
+	if errors.Is(err, backend.ErrStoreDeleted) {
+		message := fmt.Sprintf("store %q refuses pushes, because its deletion has begun and not ended; repeat lineal admin delete-store, and then this restore", revival.StoreID)
+		return nil, &apiwire.Error{Status: http.StatusConflict, Code: apiwire.CodeStateChanged, Message: message}
+	}
+	return struct{}{}, err
 }
