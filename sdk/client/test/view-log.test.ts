@@ -83,3 +83,23 @@ test("a small checkpoint after a large one stays small", async () => {
     await saveKeys(startIndex, 50_000);
   }
 });
+
+test("the log stays bounded if every checkpoint shares its transaction with a commit", async () => {
+  const { log, view } = createTab();
+  const rowWeights: number[] = [];
+  let [deletedKey, peakWeight] = [0, 0];
+  for (let step = 0; step < 3000; step++) {
+    const viewChanges = Array.from({ length: 10 }, (_, index) => [
+      `key/${(10 * step + index) % KEY_COUNT}`,
+      `${step}`.padEnd(VALUE_SIZE),
+    ]) as [string, Json][];
+    view.applyChanges(viewChanges);
+    const batch: Batch = { append: { pending: ["commit"] }, deleteThrough: {}, readAfter: {} };
+    await log.addUpdate(batch, { view: view.values, viewChanges }, step);
+    rowWeights.push(...(batch.append.view ?? []).map(weighRow));
+    const storedWeight = rowWeights.slice(deletedKey).reduce((sum, weight) => sum + weight, 0);
+    peakWeight = Math.max(peakWeight, storedWeight);
+    deletedKey = batch.deleteThrough.view ?? deletedKey;
+  }
+  expect(peakWeight).toBeLessThan(10 * KEY_COUNT * VALUE_SIZE);
+});

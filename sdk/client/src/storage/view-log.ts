@@ -15,6 +15,11 @@ const ROW_OVERHEAD_SIZE = 1024;
 const VIEW_SLACK_SIZE = 1 << 20;
 /** A rolling copy ends once the changes beside it have this share of the weight that it supersedes. */
 const ROLLING_CHANGE_SHARE = 0.25;
+/**
+ * A rolling copy that is behind ends at once when the log has grown by this factor. Its product with
+ * 1 + ROLLING_CHANGE_SHARE must be below 2, or each copy could leave a larger log than it supersedes.
+ */
+const OVERDUE_GROWTH_FACTOR = 1.4;
 /** A log of up to this multiple of the slack is copied at once. */
 const MAX_SMALL_LOG_RATIO = 4;
 /** A checkpoint copies at most this many keys for each that it changes, or one row's, whatever its predecessors wrote. */
@@ -174,7 +179,7 @@ export class ViewLog<Header> {
   async #continueRollingCopy(rolling: RollingCopy, maxCount: number): Promise<string[]> {
     const changeWeight = this.#totalWeight - rolling.supersededWeight - rolling.weight;
     const share = Math.min(changeWeight / (ROLLING_CHANGE_SHARE * rolling.supersededWeight), 1);
-    if (share === 1) rolling.overdueWeight ??= 2 * this.#totalWeight;
+    if (share === 1) rolling.overdueWeight ??= OVERDUE_GROWTH_FACTOR * this.#totalWeight;
     const isOverdue = this.#totalWeight - rolling.weight > (rolling.overdueWeight ?? Infinity);
     const entries: Entry[] = [];
     for (

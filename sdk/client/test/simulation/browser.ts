@@ -8,7 +8,7 @@ import { Process, type Scheduler } from "./scheduler.js";
 export type Sdk = typeof import("../../src/index.js");
 export type SdkLoader = (globals: object) => Sdk;
 /** Replaces text in a file below src. */
-export type PlantedBug = readonly [path: string, text: string, replacement: string];
+export type SourceEdit = readonly [path: string, text: string, replacement: string];
 
 const GLOBAL_NAMES = `globalThis, indexedDB, IDBKeyRange, navigator, BroadcastChannel, performance, Date, Math, crypto,
   setTimeout, clearTimeout, setInterval, clearInterval`;
@@ -16,19 +16,23 @@ const EPOCH_MS = 1_800_000_000_000;
 /** Larger requests only make a value incompressible. */
 const MAX_RANDOM_SIZE = 64;
 
-export async function compileSdk(bug?: PlantedBug): Promise<SdkLoader> {
+export async function compileSdk(...edits: readonly SourceEdit[]): Promise<SdkLoader> {
   const resolveSource = (path: string) => fileURLToPath(new URL(`../../src/${path}`, import.meta.url));
-  const plantBug: Plugin["setup"] = ({ onLoad }) =>
+  const applyEdits: Plugin["setup"] = ({ onLoad }) =>
     onLoad({ filter: /\.ts$/ }, ({ path }) => {
-      if (!bug || path !== resolveSource(bug[0])) return undefined;
-      const source = readFileSync(path, "utf8");
-      if (!source.includes(bug[1])) throw new Error(`${bug[0]} no longer has the text "${bug[1]}"`);
-      return { contents: source.replace(bug[1], bug[2]), loader: "ts" };
+      let contents: string | undefined;
+      for (const [editedPath, text, replacement] of edits) {
+        if (path !== resolveSource(editedPath)) continue;
+        contents ??= readFileSync(path, "utf8");
+        if (!contents.includes(text)) throw new Error(`${editedPath} no longer has the text "${text}"`);
+        contents = contents.replace(text, replacement);
+      }
+      return contents === undefined ? undefined : { contents, loader: "ts" };
     });
   const { outputFiles } = await build({
     entryPoints: [resolveSource("index.ts")],
     alias: { "#socket": resolveSource("transport/socket-standard.ts") },
-    plugins: [{ name: "planted-bug", setup: plantBug }],
+    plugins: [{ name: "source-edits", setup: applyEdits }],
     bundle: true,
     globalName: "sdk",
     write: false,

@@ -1,13 +1,13 @@
 // docs/sdk-tests.md describes the simulation.
 import { expect, test } from "vitest";
-import { compileSdk, type PlantedBug, type SdkLoader } from "./browser.js";
+import { compileSdk, type SdkLoader, type SourceEdit } from "./browser.js";
 import { runSimulation } from "./simulation.js";
 
 const FIRST_SEED = Number(process.env.FIRST_SEED ?? 1);
 const SEED_COUNT = Number(process.env.SEED_COUNT ?? 100);
 const PLANTED_BUG_SEED_COUNT = 300;
 
-const PLANTED_BUGS: Record<string, PlantedBug> = {
+const PLANTED_BUGS: Record<string, SourceEdit> = {
   "no fence stops a former owner's checkpoint": [
     "storage/indexeddb.ts",
     "? this.tabs.runOwnerTransaction(writes, reads)",
@@ -33,6 +33,13 @@ const PLANTED_BUGS: Record<string, PlantedBug> = {
   ],
 };
 
+/** With these limits, the small views of a run get rolling copies that span several checkpoints. */
+const SMALL_VIEW_LOG_LIMITS: SourceEdit[] = [
+  ["storage/view-log.ts", "VIEW_SLACK_SIZE = 1 << 20", "VIEW_SLACK_SIZE = 1000"],
+  ["storage/view-log.ts", "IS_INTERPRETED ? 1024 : 2048", "4"],
+  ["storage/view-log.ts", "ROLLING_CHANGE_SHARE = 0.25", "ROLLING_CHANGE_SHARE = 0.5"],
+];
+
 /** Returns the first failure with its seed, or undefined. */
 async function findFailure(loadSdk: SdkLoader, seedCount: number): Promise<string | undefined> {
   for (let seed = FIRST_SEED; seed < FIRST_SEED + seedCount; seed++) {
@@ -47,6 +54,18 @@ test(
   async () => expect(await findFailure(await compileSdk(), SEED_COUNT)).toBeUndefined(),
   120_000 + 1000 * SEED_COUNT,
 );
+
+test(
+  "simulated tabs keep their promises during rolling copies of the view",
+  async () => expect(await findFailure(await compileSdk(...SMALL_VIEW_LOG_LIMITS), SEED_COUNT / 2)).toBeUndefined(),
+  120_000 + 1000 * SEED_COUNT,
+);
+
+test("the simulation finds that a rolling copy omits a key", async () => {
+  const bug: SourceEdit = ["storage/view-log.ts", "keyCount: view.size,", "keyCount: Math.max(view.size - 8, 0),"];
+  const loadSdk = await compileSdk(...SMALL_VIEW_LOG_LIMITS, bug);
+  expect(await findFailure(loadSdk, PLANTED_BUG_SEED_COUNT)).toMatch(/the confirmed view at seq \d+ is wrong/);
+});
 
 test("a seed determines its run", async () => {
   const loadSdk = await compileSdk();
