@@ -52,6 +52,12 @@ Events/s, and the p99 of all devices in seconds, on seeds 21 to 23. The rate is 
 A silent leader, a delayed majority and `bad_links.json` kept their p99. At four times the rate the fast links pay: their p50 rises from 11 to 17 s,
 and the worst 5 s have 2,000 to 2,900 outcomes a second instead of 2,700 to 3,100.
 
+## What the model missed
+The first run on real processes, with 300 devices and a burst of 20 s, still had a gap of 26 s, against 22 s before. A trace with 60 devices showed a poor link's entry
+of 350 events demoted four times in a row, each time behind other slow entries. Real connections also fall back to blocks, and then answer no offer. So a slow phase
+now demotes only stalled chains, waits for those that read blocks, and pauses for one late chain that has been deferred for 5 s.
+In the model, at 67 bytes for each event, the first change alone took the gap from 14.2 to 11.8 s and the rate from 3,760 to 3,860. Smaller entries in the slow phase gave 13.2 s and 3,500, and were not kept.
+
 ## What remains
 A poor link after an outage still waits up to 40 s. It needs the whole log, and gains only 1,300 events/s on a store that commits 3,550. So an outage
 of 5 s takes 14 s to make up, and one of 25 s could not be made up in 15 s even if the store stopped. The leader does not hear from such a device.

@@ -41,3 +41,15 @@ now matters more, because one or two machines have all devices of a failed node.
 
 Nine single-threaded processes for 28,500 lean devices took 1.3 cores, against 0.78 for two with three threads in another run, presumably for their loops' ticks.
 They now take 2.3 times the load each, and have two threads, since the handshakes of a failover stopped a single one for 0.8 s.
+
+## A trial on separate machines
+At 12% of the fleet, with up to half of the processor time stolen, two of six generators collapsed for good: 10 s of lag, 11 GiB and up to 200,000 delayed dials.
+
+| Cause | Change |
+|---|---|
+| Devices took the generator's lag for silent nodes, and their handshakes kept it from catching up. The limit on dials alone allowed for a whole core | The clock of a lean device's timeouts advances at most 50 ms in a tick, and a lagging process dials at a tenth of the rate |
+| A loop that was behind started a goroutine for each task, which costs most when the processors are short | Not for small stores. Their loops also tick every 3 ms, as a third of the machines' time was in the kernel |
+| They had 33,800 devices, and others 25,000. I had cut each set in the order of the stores' loads, so one part got all the quiet stores | The order of a hash. The storm gets machines of its own |
+
+These were tested together, with one core starved by 14 busy loops for 22 s. The old generator (5,700 devices) had 9,750 delayed dials, lost a third of its connections and
+recovered in 20 s. The new one (8,200 devices) had 98, lost 6% and recovered in about 10 s. They have not yet run on separate machines.
