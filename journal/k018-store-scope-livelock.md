@@ -20,10 +20,13 @@ Status: partly fixed
 | 300 ms of delay on each node | 22,500 | 2,600 after 45 s |
 | The devices' process stopped for 180 of every 200 ms | 43,200 | 1,600 after 45 s |
 
-**Still open.** The backlog grows for as long as a delay or slow devices last, because a store commits at most one window per round. With that delay it committed about 800 events/s, and with those devices about 100. Every writer had an outcome in each run.
+**Second fix.** A backlog now alternates between fast and slow links, and the window grows with a constant delay of commits: see [the queue under overload](queue-overload.md).
+At four times a depot's rate, the longest wait of a connected device fell from 22 to 17 s on real processes, and from about 38 s to 12 to 17 s in virtual time.
 
-A larger window does not end that. In `bench/contention`, twice the window changed the backlog after 20 s from 9,900 to 7,600 events at 150 ms for each hop, from 34,100 to 28,200 at 600 ms, and from 27,000 to 26,200 with devices that need 200 µs for each event. It was not kept: [with such devices it doubled the fast links' p99](queue-tail.md#what-failed).
+**Still open.** The backlog grows while devices are too slow to replay the window, and on real processes also with 100 ms of delay on every node (1,430 events/s instead of 730 before).
 
-**Tests.** The three tests of the window in `sequencer/congestion_test.go` fail if it keeps its full size. `stalled_upload.txt` covers both SDKs. `TestBacklogShrinksUnderLoadAfterADisturbance` guards the recovery in virtual time. `TestKnownBugBacklogGrowsWhileRoundsAreSlow` is expected to fail.
+A larger window alone had not helped. In `bench/contention`, twice the window changed the backlog after 20 s from 9,900 to 7,600 events at 150 ms for each hop, from 34,100 to 28,200 at 600 ms, and from 27,000 to 26,200 with devices that need 200 µs for each event. It was not kept: [with such devices it doubled the fast links' p99](queue-tail.md#what-failed).
+
+**Tests.** The three tests of the window in `sequencer/congestion_test.go` fail if it keeps its full size. `stalled_upload.txt` covers both SDKs. `TestBacklogShrinksUnderLoadAfterADisturbance` guards the recovery in virtual time. `sequencer/backlog_test.go` covers the phases, and `TestWindowGrowsWithAConstantDelayOfCommits` the growth.
 
 **Cost.** After a stall or a congested election, the window takes several rounds to regain its size. Devices of earlier releases still upload their whole window after each election.

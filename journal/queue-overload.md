@@ -58,6 +58,26 @@ of 350 events demoted four times in a row, each time behind other slow entries. 
 now demotes only stalled chains, waits for those that read blocks, and pauses for one late chain that has been deferred for 5 s.
 In the model, at 67 bytes for each event, the first change alone took the gap from 14.2 to 11.8 s and the rate from 3,760 to 3,860. Smaller entries in the slow phase gave 13.2 s and 3,500, and were not kept.
 
+## On real processes
+One run each on a shared machine, with lean devices. All passed the checker.
+
+| `depot.json` with TLS, four times the rate for 20 s, seed 31 | Outcomes a second in each 5 s of the backlog | Gap without an outage, s | With, s | p50, s |
+|---|---|---|---|---|
+| Before | 1,820 to 5,220 | 21.8 | 43 | 6.8 |
+| The first version | 3,750 to 5,490 | 26.1 | 35 | 6.2 |
+| With the corrections | 3,120 to 4,920 | 17.5 | 28 | 8.5 |
+
+So the throughput holds, and the 15 s are missed by the worst device. The last run's generator lagged by 217 ms at p99, and the others by about 50.
+
+| Delay on every node, for 40 s | Before: events/s, p50 in s | After | The generator's lag p99 after, ms |
+|---|---|---|---|
+| 100 ms, 300 devices | About 730, 18.8 | About 1,430, 7.3 | 684 |
+| 100 ms, 60 devices | About 1,750, 3.5 | About 1,500, 5.0 | 173 |
+| 200 ms, 60 devices, without the limit on pushes in flight, two runs | About 1,800, 2.7 | About 1,350, 7.0; 1,900, 1.8 | 604; 48 |
+
+The larger window triples each replay, and the generator's devices share few cores. Where that made them lag, it lost part or all of its gain.
+In the second row the queue stayed below its window while pushes waited for admission; I did not separate the two.
+
 ## What remains
 A poor link after an outage still waits up to 40 s. It needs the whole log, and gains only 1,300 events/s on a store that commits 3,550. So an outage
 of 5 s takes 14 s to make up, and one of 25 s could not be made up in 15 s even if the store stopped. The leader does not hear from such a device.
