@@ -12,7 +12,7 @@ type memoryRange struct{ address, size uintptr }
 type writeState [5]memoryRange
 
 // Prefetch loads what the next TryWrite reads into the processor's cache, without waiting for it. A
-// connection's state is cold at each flush, and these misses would be a fifth of the cost of a write through
+// connection's state is cold at each flush, and these misses would be up to an eighth of the cost of a write through
 // TLS (journal/cost-of-an-epoch.md). Calling it before the write to another socket hides them.
 func (w *Writer) Prefetch() {
 	if w.secure != nil {
