@@ -62,6 +62,19 @@ With 512 MiB for each node, a burst of `small_stores.json` at 68,000 events/s to
 
 A depot whose nodes all got 60 ms of disk delay had a p99 of 147 to 157 ms, and 143 to 153 ms without a window.
 
+## A longer delay is no overload
+
+The window first throttled a steady depot whenever its commits became slow: `degraded_node.json` had a worst window of 2.0 s with a slow disk, against 0.22 s before. `baseDelay` follows only after 2 to 3 s, and never follows a delay that varies. My run with 60 ms on all disks had hidden this, because the store's usual rate covers 125 ms.
+
+A fault does not raise the rate of pushes, and an overload does. So a node now admits 1.5 times its usual rate, plus 5% of its cores, whatever the delay. It stops after 4 s of waiters, or a leader slower than that rate would delay its other stores by 1 s for ever.
+
+| A shortened `degraded_node.json`, one simultaneous run each on busy cores | Before | After |
+|---|---|---|
+| Sum of all waits for admission | 505 s | 2 s |
+| Worst excess p99: slow disk; limited bandwidth; limited processors | 620; 1,012; 2,672 ms | 258; 1,592; 1,064 ms |
+
+The table under "Result" precedes this change. A leader that cannot carry the assured rate of its gateways delays its other stores by up to 1.5 s in the first seconds.
+
 ## What remains of the tail
 
 In a trace, nearly every receipt later than 150 ms overlapped a garbage collection. One takes 100 to 170 ms of processor time and 200 to 350 ms on two saturated cores, about every 4 s on each node. The same collections give a steady 12,000 events/s a p99 of 150 to 170 ms. The live heap grows from 60 to 250 MB under overload, half of it the storage engine's buffers.

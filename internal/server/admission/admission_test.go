@@ -98,7 +98,8 @@ func TestSharesAreEqualWhateverTheNumberAndSizeOfRequests(t *testing.T) {
 }
 
 func TestClientOfASaturatedStorePassesItsBacklogs(t *testing.T) {
-	runSimulation(t, 2*time.Second, testDuration, func(t *testing.T, s *simulation) {
+	// The leader is slower than the assured rate, which ends within the warm-up.
+	runSimulation(t, 2*maxAssuredPeriodCount*period, testDuration, func(t *testing.T, s *simulation) {
 		leader, light := &testLeader{speed: 0.2}, newPush("store", 1)
 		light.ClientID = "light"
 		heavy := s.startClients(clientGroup{work: newPush("store", 50), storeCount: 1, clientCount: 100, leader: leader})
@@ -137,6 +138,17 @@ func TestEndlessNewStoresDoNotStarveAnOldOne(t *testing.T) {
 		old := s.startClients(clientGroup{work: Work{Class: ClassHandshake, StoreID: "old", Cost: time.Millisecond}, storeCount: 1, clientCount: 1})
 		s.clients.Wait()
 		require.Less(t, old.getDelay(1), 2*period)
+	})
+}
+
+func TestReconnectLoopsDoNotDelayANewClientOfTheirStore(t *testing.T) {
+	runSimulation(t, 3*time.Second, testDuration, func(t *testing.T, s *simulation) {
+		attempt := Work{Class: ClassHandshake, Cost: time.Millisecond}
+		loops := s.startClients(clientGroup{work: attempt, storeCount: 1, clientCount: 500})
+		attempt.ClientID = "new"
+		single := s.startClients(clientGroup{work: attempt, storeCount: 1, clientCount: 1, pause: 2 * time.Second})
+		s.clients.Wait()
+		require.Less(t, single.getDelay(1), loops.getDelay(0.5)/10)
 	})
 }
 
@@ -186,6 +198,21 @@ func TestLatencyWithoutAQueueDoesNotLimitThroughput(t *testing.T) {
 			leader.mutex.Unlock()
 			s.clients.Wait()
 			require.Less(t, busy.getDelay(0.9), latency+maxBystanderDelay/2, "latency %v", latency)
+		})
+	}
+}
+
+func TestSuddenLatencyAddsNoQueueToASteadyLoad(t *testing.T) {
+	for _, latency := range []time.Duration{100 * time.Millisecond, 450 * time.Millisecond} {
+		runSimulation(t, 5*time.Second, testDuration, func(t *testing.T, s *simulation) {
+			leader := &testLeader{speed: 2, latency: 2 * time.Millisecond}
+			steady := s.startClients(clientGroup{work: newPush("", 1), storeCount: 1, clientCount: 10_000, pause: 3 * time.Second, leader: leader})
+			time.Sleep(5 * time.Second)
+			leader.mutex.Lock()
+			leader.latency = latency
+			leader.mutex.Unlock()
+			s.clients.Wait()
+			require.Less(t, steady.getDelay(0.999), latency+maxBystanderDelay/5, "latency %v", latency)
 		})
 	}
 }

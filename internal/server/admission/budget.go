@@ -53,7 +53,7 @@ func (b *budget) hasRoom(time.Time, usage, int) bool               { return b.cr
 func (b *budget) chooseBypass(time.Time, usage, *flow, Work) *flow { return nil }
 func (b *budget) startPeriod(time.Time, bool, bool)                {}
 
-func (b *budget) recordStart(work Work) time.Duration {
+func (b *budget) recordStart(_ time.Time, work Work) time.Duration {
 	cost := cmp.Or(work.Cost, b.meanCost)
 	b.credit -= cost
 	return cost

@@ -19,7 +19,7 @@ type capacity interface {
 	// chooseBypass returns nil, or leaf or an ancestor if work may start at its expense although the resource is full.
 	chooseBypass(now time.Time, used usage, leaf *flow, work Work) (charged *flow)
 	// recordStart returns work.Cost, or an estimate in place of 0.
-	recordStart(work Work) time.Duration
+	recordStart(now time.Time, work Work) time.Duration
 	recordEnd(now time.Time, ended Grant, cost time.Duration)
 	startPeriod(now time.Time, wasContended, hasWaiters bool)
 }
@@ -119,7 +119,7 @@ func (r *resource) unlock(now time.Time) {
 // startWork charges a flow, unless that is nil.
 func (r *resource) startWork(now time.Time, work Work, charged *flow, isSparse bool) Grant {
 	grant := Grant{resource: r, charged: charged, startTime: now, periodNumber: r.periodNumber, isSparse: isSparse, wasAlone: !isSparse && r.used.cost == r.used.sparseCost}
-	grant.cost = r.capacity.recordStart(work)
+	grant.cost = r.capacity.recordStart(now, work)
 	r.used.add(grant, 1)
 	r.currentUsed.add(grant, 1)
 	if grant.usedCost = r.used.cost; charged != nil {

@@ -24,6 +24,8 @@ const (
 	// A pause needs more waiters than one import or one writer causes, whose pushes may be slow by their size alone.
 	minPausedWaiterCount = 4
 	maxPause             = 500 * time.Millisecond
+	// A queue that outlasts the assured rate for maxAssuredPeriodCount is an overload, and loses that rate.
+	maxAssuredPeriodCount = 4
 	// maxBaseDelayAgeS bounds how long a full window can hide that the delay without queues has fallen.
 	maxBaseDelayAgeS = 8
 )
@@ -33,8 +35,11 @@ const (
 // longer, whichever processor, loop, disk or link they wait for.
 type window struct {
 	getEpochLength func() time.Duration
+	assured        *assuredRate
 	limit          time.Duration
 	usualRates     usualRates
+	// backlogPeriodCount counts the consecutive periods that have ended with waiters.
+	backlogPeriodCount int
 	// lateTime is that of the latest receipt beyond the target delay.
 	lateTime time.Time
 	// A push that exceeds limit is followed by a pause, so that the mean cost in flight is limit.
@@ -46,8 +51,9 @@ type window struct {
 	baseDelay time.Duration
 	// minDelay is the shortest delay of a commit in the current period beyond an epoch, or 0.
 	minDelay time.Duration
-	// isProbing admits one push at a time until one has measured baseDelay.
+	// isProbing admits only the assured rate, or one push at a time, from probeTime until one has measured baseDelay.
 	isProbing bool
+	probeTime time.Time
 }
 
 // getTarget ignores the epochs beyond their target length. Those follow from queues, and would prolong them.
@@ -56,10 +62,9 @@ func (w *window) getTarget() time.Duration {
 }
 
 func (w *window) hasRoom(now time.Time, used usage, waiterCount int) bool {
-	if waiterCount >= minPausedWaiterCount && now.Before(w.pauseEndTime) {
-		return false
-	}
-	return used.cost == used.sparseCost || !w.isProbing && used.cost < w.limit
+	isPaused := waiterCount >= minPausedWaiterCount && now.Before(w.pauseEndTime)
+	return !isPaused && (used.cost == used.sparseCost || !w.isProbing && used.cost < w.limit) ||
+		w.assured.hasRoom(now, used.cost) && w.backlogPeriodCount < maxAssuredPeriodCount
 }
 
 // chooseBypass keeps stores below their share or their usual rate from waiting for the next receipt, or behind one large push.
@@ -78,7 +83,8 @@ func (w *window) chooseBypass(now time.Time, used usage, leaf *flow, work Work) 
 	return nil
 }
 
-func (w *window) recordStart(work Work) time.Duration {
+func (w *window) recordStart(now time.Time, work Work) time.Duration {
+	w.assured.charge(now, work.Cost)
 	w.usualRates.open(work.StoreID).cost += work.Cost
 	return work.Cost
 }
@@ -113,7 +119,7 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 	if delay = max(delay-w.getEpochLength(), 1); w.minDelay == 0 || delay < w.minDelay {
 		w.minDelay, w.baseDelay = delay, min(w.baseDelay, delay)
 	}
-	if w.isProbing && ended.wasAlone {
+	if w.isProbing && (ended.wasAlone || ended.startTime.Sub(w.probeTime) > w.getTarget()) {
 		w.baseDelay, w.isProbing = w.minDelay, false
 	}
 }
@@ -123,6 +129,9 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 func (w *window) startPeriod(now time.Time, wasContended, hasWaiters bool) {
 	if w.usualRates.finishPeriod(hasWaiters); !wasContended {
 		w.baseDelay = w.minDelay
+	}
+	if w.probeTime, w.backlogPeriodCount = now, w.backlogPeriodCount+1; !hasWaiters {
+		w.backlogPeriodCount = 0
 	}
 	isConfirmed := w.minDelay <= w.baseDelay*9/8 && now.Unix()%maxBaseDelayAgeS != 0
 	w.isProbing, w.minDelay = hasWaiters && w.minDelay > minQueueDelay && !isConfirmed, 0

@@ -208,6 +208,8 @@ func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBack
 		grant.Finish(work.Cost)
 		onReceipt = c.admitBlocking(work)
 	}
+	// The wait may have outlasted the time for which a push keeps a device with batches live.
+	c.advanceContact(time.Now(), true)
 	for index, push := range current.pushes[:pushCount] {
 		var onPushReceipt backend.ReceiptFunc
 		if index == pushCount-1 {
