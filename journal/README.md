@@ -459,5 +459,6 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K454](k454-batch-read-serves-deleted-store.md) | **open** | An isolated node serves a deleted store to a batched read |
 | [K455](k455-recursive-schema-exhausts-node.md) | fixed | A recursive schema let one small event exhaust a node |
 | [K456](k456-membership-change-of-another-history.md) | fixed | A node panicked on a membership change of another history |
+| [K457](k457-deferred-background-device.md) | fixed | A device with batches got no outcome of a deferred push |
 | [K458](k458-late-deletion-after-a-revival.md) | fixed | A late copy of a deletion deleted a revived store |
 | [K460](k460-view-log-grows-under-constant-commits.md) | fixed | The view log grew without bound under constant commits |

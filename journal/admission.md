@@ -98,4 +98,4 @@ On a shared disk with stalls, the first row gave 46,000 to 51,000 events/s again
 
 ## Size
 
-The files that hold or call this logic had 1,990 lines, and now have about 2,700. The configured rates with their waivers, the wait for compactions and the memory uses for waiting HTTP pushes remain. Each fixes a bug that a queue does not: only the leader can verify a turn, and a waiter holds memory.
+The files that hold or call this logic had 1,990 lines, and now have about 2,800. The configured rates with their waivers, the wait for compactions and the memory uses for waiting HTTP pushes remain. Each fixes a bug that a queue does not: only the leader can verify a turn, and a waiter holds memory.
