@@ -24,7 +24,7 @@ A `Move` of 0.3.0 costs up to five attempts at any URL. So a move for steering i
 | Small stores on their leader | 808, 720, 668 | 1,246, 1,175, 1,155 |
 | All stores on their leader | 784, 687, 621 | |
 
-The gain is 1 to 7%, far less than I expected: most of the cost is the writes to devices, which do not change. Gathering the large stores too would save another 3 to 7%, at about the same p99 on loopback. I kept the limit, because loopback has no link to saturate.
+The gain is 1 to 7%, and up to 14% for [crews alone](contact-interval.md). That is far less than I expected: most of the cost is the writes to devices, which do not change. Gathering the large stores too would save another 3 to 7%, at about the same p99 on loopback. I kept the limit, because loopback has no link to saturate.
 
 ## Cost in faults
 Four faults of `degraded_node.json`, shortened, in one run without TLS. The depot's worst windows were 0.25 s for the kill, 0.99 s for the silent node, 1.18 s for the delay and 0.96 s for the cut. [Quiet stores](contact-interval.md#kills) has the crews.
