@@ -137,7 +137,9 @@ func TestArchiveOutageShowsAndConverges(t *testing.T) {
 
 	server.InjectFaults(func(*http.Request) testbucket.Fault { return testbucket.Fault{Status: http.StatusForbidden} })
 	f.mustRun(formatLines(1, 20), "import", "crew")
-	f.waitForOutput("cannot update the archive for 1 partitions", "status")
+	// The count of failing partitions varies, because idle ones reread the archive.
+	f.waitForOutput("Access Denied", "status")
+	assert.Contains(t, f.mustRun("", "status"), "cannot update the archive for")
 	assert.Contains(t, f.mustRun("", "admin", "delete-store", "other", "--yes", "--retry-timeout=1m"), "is deleted")
 	readLag := func() (lag float64) {
 		response, err := http.Get(f.URL(0) + "/metrics")
