@@ -45,6 +45,8 @@ const (
 
 	// A returning device adds 2 ms to its handshake, for the check of its cursor, and counts threefold.
 	returningDeviceCost, returningDeviceDivisor = 6 * time.Millisecond, 8
+	// maxReturningDelay bounds their debt, which delays every store. After a failover, thousands are charged at once.
+	maxReturningDelay = 500 * time.Millisecond
 
 	// maxStepCost keeps a wait for the disk from being charged as processor time.
 	maxStepCost = 5 * time.Millisecond
@@ -173,7 +175,8 @@ func (c *Controller) Charge(ctx context.Context, name string, duration time.Dura
 func (c *Controller) ChargeReturningDevice() {
 	defer c.handshakes.unlock(c.handshakes.lock())
 	b := c.handshakes.capacity.(*budget)
-	b.credit -= returningDeviceCost + max(b.credit, 0)/returningDeviceDivisor
+	minCredit := min(b.credit, -time.Duration(b.rate*float64(maxReturningDelay)))
+	b.credit = max(b.credit-returningDeviceCost-max(b.credit, 0)/returningDeviceDivisor, minCredit)
 }
 
 // GetDelay estimates the wait of new work in class, which is not ClassPush.

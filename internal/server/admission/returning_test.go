@@ -29,3 +29,16 @@ func TestFailoverGetsTheBurstAndAStormDoesNot(t *testing.T) {
 	require.Less(t, connectDevices(func(index int) bool { return index < 2 }), 200*time.Millisecond)
 	require.InEpsilon(t, deviceCount*(cost+returningDeviceCost)/(HandshakeShare*coreCount), connectDevices(func(int) bool { return true }), 0.1)
 }
+
+func TestDevicesThatAreChargedAtOnceDelayOthersOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, start := New(congestedNode{}, 1), time.Now()
+		defer controller.Close()
+		for range 2000 {
+			controller.ChargeReturningDevice()
+		}
+		_, err := controller.Admit(t.Context(), Work{Class: ClassHandshake, StoreID: "other"})
+		require.NoError(t, err)
+		require.InEpsilon(t, maxReturningDelay, time.Since(start), 0.1)
+	})
+}
