@@ -73,7 +73,9 @@ A fault does not raise the rate of pushes, and an overload does. So a node now a
 | Sum of all waits for admission | 505 s | 2 s |
 | Worst excess p99: slow disk; limited bandwidth; limited processors | 620; 1,012; 2,672 ms | 258; 1,592; 1,064 ms |
 
-The table under "Result" precedes this change. A leader that cannot carry the assured rate of its gateways delays its other stores by up to 1.5 s in the first seconds.
+On quiet cores, those windows had 215, 1,176 and 282 ms, without waits for admission.
+
+The table under "Result" precedes this change. One later run at five times the capacity gave the bystanders 374, 318 and 137 ms. A leader that cannot carry the assured rate of its gateways delays its other stores by up to 1.5 s in the first seconds.
 
 ## What remains of the tail
 
