@@ -461,4 +461,5 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K456](k456-membership-change-of-another-history.md) | fixed | A node panicked on a membership change of another history |
 | [K457](k457-deferred-background-device.md) | fixed | A device with batches got no outcome of a deferred push |
 | [K458](k458-late-deletion-after-a-revival.md) | fixed | A late copy of a deletion deleted a revived store |
+| [K459](k459-storm-blocks-all-handshakes.md) | fixed | A storm during a failover made an idle node refuse the devices of every store |
 | [K460](k460-view-log-grows-under-constant-commits.md) | fixed | The view log grew without bound under constant commits |
