@@ -1,11 +1,3 @@
-// Package checker judges a recorded history against the promises P1 to P7 and the
-// workload's conflict rule.
-//
-// It shares no logic with the server or the client. The reference for a store is
-// the longest log that a replica returned after the faults ended; every record is
-// compared with it. No check depends on clocks, so histories from any number of
-// machines can be merged. The cost is linear in the events and the recorded runs,
-// and independent of the number of deliveries.
 package checker
 
 import (

@@ -4,6 +4,11 @@
 // The package makes no judgement: package checker does. It uses eventlog.Event as
 // plain data and shares no hashing or scope logic with the server or the client.
 // Times are relative to time 0 of the run. The recorders are safe for concurrent use.
+//
+// A history file holds JSON values, plain or compressed with zstd: the header
+// {"format": "lineal-history", "version": 2}, then one object for each store, by
+// ascending ID. Version 1, which has no atomic commits, is read too. This file defines
+// the fields, and digest.go the hashes.
 package history
 
 import (
