@@ -463,3 +463,5 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K458](k458-late-deletion-after-a-revival.md) | fixed | A late copy of a deletion deleted a revived store |
 | [K459](k459-storm-blocks-all-handshakes.md) | fixed | A storm during a failover made an idle node refuse the devices of every store |
 | [K460](k460-view-log-grows-under-constant-commits.md) | fixed | The view log grew without bound under constant commits |
+| [K461](k461-older-tab-follows-newer-view.md) | fixed | An older tab switched to a newer reducer's view |
+| [K462](k462-owner-never-replaces-reserve.md) | fixed | Other tabs could not commit after the quota had room again |

@@ -343,6 +343,24 @@ describeBrowsers(({ browserName, loadPage }) => {
       expect(await resumePage()).toBeGreaterThan(resumeTime - 200);
     });
 
+  test("another tab can commit again after a former owner has deleted the reserve", async () => {
+    const storeId = createStoreId();
+    const [owner, other] = [await openTab(storeId), await openTab(storeId)];
+    await owner.evaluate(() => tab.commitRandomNotes(1, 0));
+    await owner.evaluate(async (name) => {
+      const request = indexedDB.open(name);
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      const transaction = request.result.transaction("reserve", "readwrite");
+      transaction.objectStore("reserve").clear();
+      await new Promise((resolve) => (transaction.oncomplete = resolve));
+      request.result.close();
+    }, storeId);
+    expect(await other.evaluate(() => tab.commitRandomNotes(1, 0).catch(String))).toMatch(/quota/);
+    await expect.poll(() => getState(other)).toMatchObject({ error: "" });
+    await other.evaluate(() => tab.commitRandomNotes(1, 0));
+    expect(await getState(other)).toMatchObject({ pendingCount: 2, isOwner: false });
+  });
+
   // Firefox runs other tasks during a synchronous request.
   if (browserName === "chromium")
     expectFailure("K25", "a tab that is stopped inside a transaction blocks no other tab's commit", async () => {

@@ -2,8 +2,9 @@ import { execFileSync } from "node:child_process";
 import { fileURLToPath } from "node:url";
 import { expect, test } from "vitest";
 import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
-import { readServerLog, shareNode } from "./support/fixture.js";
+import { readServerLog, shareNode, startProxy } from "./support/fixture.js";
 import { createStoreId, LINEAL_PATH } from "./support/server.js";
+import { countRows, refuseAdditions } from "./support/tab-state.js";
 
 const getNode = shareNode("--allowed-origins=*");
 const NEWER_VERSION = { state: "stopped", errorCode: "newer_version", isOwner: false };
@@ -61,6 +62,21 @@ describeBrowsers(
       await waitForSummary(await openTab(storeId, 2), { state: "live", isOwner: false, count: 10 });
       const listSeqs = () => Promise.all([owner, newer].map((page) => page.evaluate(() => versionedTab.confirmedSeqs)));
       await expect.poll(async () => (await listSeqs()).flat()).toEqual([1, 2, 3, 4, 5]);
+    });
+
+    test("an older tab that opens at a full quota during a rebuild keeps its view, and stops", async () => {
+      const { storeId, owner } = await openOwner(1);
+      await owner.evaluate(() => versionedTab.store.close());
+      const proxy = await startProxy(getNode().url);
+      proxy.discardsDownstream = true;
+      const [newer, older] = [await loadPage(), await loadPage()];
+      await newer.evaluate((parameters) => versionedTab.open(...parameters, 2, -1), [storeId, proxy.url] as const);
+      await expect.poll(() => newer.evaluate(countRows, [storeId, "versions"] as const)).toBe(1);
+      await refuseAdditions(older);
+      await older.evaluate((parameters) => versionedTab.open(...parameters, 1, -1), [storeId, proxy.url] as const);
+      proxy.heal();
+      await waitForOwner(newer, 6);
+      await waitForSummary(older, { ...NEWER_VERSION, isViewOutdated: false, count: 2 });
     });
 
     test("a hanging onConfirmed of the owner delays no other tab, and the next owner gets its events", async () => {

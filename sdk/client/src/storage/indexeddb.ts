@@ -208,6 +208,8 @@ class IndexedDatabase implements Database {
     const deleteProbe: Operation = [RESERVE_STORE_NAME, (store) => store.delete(PROBE_KEY)];
     // Chromium measures the site's usage again only after a transaction has succeeded.
     if (size > 0) await this.#freeSpace([deleteProbe]).then(compactStorage);
+    // A former owner may have deleted the reserve for a checkpoint, before it learned of this term.
+    this.#reserveTermSignal = undefined;
     await this.#requireReserve();
     if (size === 0) return;
     const bytes = createIncompressibleBytes(size);

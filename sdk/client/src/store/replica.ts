@@ -95,6 +95,10 @@ export class Replica {
     this.machine = new Machine(config, { cursor: getStartCursor(config.storeId), view: this.#view, pending: [] });
   }
 
+  get viewVersion(): number {
+    return this.#viewVersion;
+  }
+
   get isViewOutdated(): boolean {
     return this.#viewVersion !== this.reducerVersion;
   }

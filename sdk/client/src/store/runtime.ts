@@ -131,6 +131,7 @@ export class DeviceRuntime {
       onFailure: (error) => this.#stop(error),
       onDiskFull: () => this.#publishStatus(false),
       onQuotaExceeded: () => this.#tabs.send({ kind: "quota" }),
+      onSpaceCheckFailed: () => this.#tabs.send({ kind: "space_check" }),
     });
     this.#tabs = new Tabs(state.database.tabs, {
       isOwner,
@@ -151,6 +152,10 @@ export class DeviceRuntime {
         });
       },
       onQuotaExceeded: () => this.saver.requestSpace(),
+      onSpaceCheckFailed: () => {
+        // With an error, the owner repeats the check by itself.
+        if (this.#syncer && !this.saver.quotaError) this.saver.checkSpace(0);
+      },
       onPing: (canSenderConnect) => {
         this.#shareLinkState(true);
         if (canSenderConnect && this.#syncer && !this.#hasServer) this.#yieldOwnership();

@@ -34,6 +34,8 @@ export interface SaverHost {
   onDiskFull(): void;
   /** Must make the owner call requestSpace, because a commit of this tab has not fit. */
   onQuotaExceeded(): void;
+  /** Must make the owner call checkSpace, because only it replaces a missing reserve. */
+  onSpaceCheckFailed(): void;
 }
 
 /**
@@ -55,6 +57,8 @@ export class Saver {
   #isClaimDue = false;
   /** Whether a tab with a newer reducer has opened the storage. */
   #isSuperseded = false;
+  /** The version of the view at the open. A later one is the work of a newer tab, whether or not that has answered a claim. */
+  readonly #initialViewVersion: number;
   #deferredCheckpoint: SavedCheckpoint | undefined;
   /** Whether the next transaction retries the deferred checkpoint. */
   #isRetryDue = false;
@@ -74,6 +78,7 @@ export class Saver {
     readonly replica: Replica,
     readonly host: SaverHost,
   ) {
+    this.#initialViewVersion = replica.viewVersion;
     state.database.onStateChanged = () => this.refresh();
   }
 
@@ -210,6 +215,8 @@ export class Saver {
       const isOwner = this.host.isOwner() || this.#isSuperseded;
       rows = await this.state.runTransaction(commits, checkpoint, isOwner, claimedVersion);
       newerVersion = await findNewerVersion(this.state.database, rows.pending, this.replica.reducerVersion);
+      const viewVersion = rows.view.at(-1)?.header?.reducerVersion ?? 0;
+      if (viewVersion > this.#initialViewVersion) newerVersion = Math.max(viewVersion, newerVersion);
       newerVersion = Math.max(rows.claimedVersion ?? 0, newerVersion);
     } catch (cause) {
       if (cause instanceof QuotaError) {
@@ -293,6 +300,7 @@ export class Saver {
       await (needsSpace && mayDiscard ? this.#discardOwnEvents() : this.saveCheckpoint(true));
     }
     await this.checkSpace(QUOTA_PROBE_SIZE);
+    if (this.quotaError && !this.host.isOwner()) this.host.onSpaceCheckFailed();
     this.#quotaTimer = undefined;
     if ((this.quotaError || this.#isSpaceRequested) && !this.error) this.#scheduleRetry();
   }

@@ -55,6 +55,7 @@ type TabMessage =
   | { kind: "outcomes"; outcomes: SavedOutcome[] }
   | OwnerRequest
   | { kind: "quota" }
+  | { kind: "space_check" }
   | HeadMessage
   | { kind: "network" };
 
@@ -78,6 +79,8 @@ export interface TabHost {
   onOutcomes(outcomes: readonly SavedOutcome[]): void;
   /** Reports that a commit of another tab has not fit. */
   onQuotaExceeded(): void;
+  /** Reports that another tab still finds no space for commits. */
+  onSpaceCheckFailed(): void;
   onHeadMessage(message: HeadMessage): void;
   onNetworkAvailable(): void;
   onRequest(request: OwnerRequest): void;
@@ -200,6 +203,9 @@ export class Tabs {
         break;
       case "quota":
         this.host.onQuotaExceeded();
+        break;
+      case "space_check":
+        this.host.onSpaceCheckFailed();
         break;
       case "head":
         this.host.onHeadMessage(message);
