@@ -465,3 +465,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K460](k460-view-log-grows-under-constant-commits.md) | fixed | The view log grew without bound under constant commits |
 | [K461](k461-older-tab-follows-newer-view.md) | fixed | An older tab switched to a newer reducer's view |
 | [K462](k462-owner-never-replaces-reserve.md) | fixed | Other tabs could not commit after the quota had room again |
+| [K463](k463-checkpoint-keeps-confirmed-commit-pending.md) | fixed | A checkpoint stored a commit both in the view and as pending |

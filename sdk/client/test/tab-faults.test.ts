@@ -3,9 +3,10 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { setTimeout } from "node:timers/promises";
 import { expect, onTestFinished, test } from "vitest";
+import type { NewEvent } from "../src/index.js";
 import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
 import { openDevice, readServerLog, shareNode, startOwnNode } from "./support/fixture.js";
-import { createNotes } from "./support/jobs.js";
+import { createNotes, type Events } from "./support/jobs.js";
 import { expectFailure } from "./support/known-bug.js";
 import { createStoreId, listenOnLoopback } from "./support/server.js";
 import { countRows, getState, refuseAdditions, syncStore, waitForOutcomes } from "./support/tab-state.js";
@@ -342,6 +343,39 @@ describeBrowsers(({ browserName, loadPage }) => {
       // Browsers round the time.
       expect(await resumePage()).toBeGreaterThan(resumeTime - 200);
     });
+
+  test("the owner applies a commit once that a former owner has stored and pushed without a message", async () => {
+    const storeId = createStoreId();
+    const owner = await openTab(storeId, false);
+    await syncStore(owner);
+    const former = await loadPage();
+    await former.evaluate(() => {
+      BroadcastChannel.prototype.postMessage = () => {};
+    });
+    await openTab(storeId, true, former);
+    await owner.evaluate(() => {
+      tab.store.subscribe(() => {
+        if ((tab.store.query((view) => view.get("count")) ?? 0) > 1) document.title = "applied twice";
+      });
+    });
+    const { clientId, id } = await former.evaluate(
+      async (event) => {
+        const { id } = await tab.store.commit(event);
+        await tab.store.close();
+        return { clientId: tab.store.clientId, id };
+      },
+      createNotes(1)[0] as NewEvent<Events>,
+    );
+    const response = await fetch(`${getNode().url}/v1/stores/${encodeURIComponent(storeId)}/events`, {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body: JSON.stringify({ client_id: clientId, base_seq: 0, events: [{ id, type: "note", data: { index: 0 } }] }),
+    });
+    expect(response.status).toBe(200);
+    await expect.poll(() => owner.evaluate(countRows, [storeId, "pending"] as const)).toBe(0);
+    await expect.poll(() => getState(owner)).toMatchObject({ seq: 1, pendingCount: 0, eventCount: 1 });
+    expect(await owner.evaluate(() => document.title)).not.toBe("applied twice");
+  });
 
   test("another tab can commit again after a former owner has deleted the reserve", async () => {
     const storeId = createStoreId();

@@ -35,6 +35,7 @@ import {
   type Database,
   LOG_NAMES,
   type LogName,
+  OwnershipLostError,
   QuotaError,
   type Row,
   type RowValue,
@@ -138,6 +139,8 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly snapshotSeq?: number | undefined;
   /** Omits the rows that the server or the owner's messages can replace, and may use the reserve of the quota. */
   readonly isMinimal?: boolean;
+  /** Is set if the view has new events of this client that were never pending in this tab, and recognizes those. */
+  readonly isConfirmedUnread?: ((id: string) => boolean) | undefined;
 }
 
 function mergeViewUpdates(first: ViewUpdate | undefined, second: ViewUpdate): ViewUpdate {
@@ -155,6 +158,7 @@ export function mergeCheckpoints(first: SavedCheckpoint, second: SavedCheckpoint
     rebuild: second.rebuild ? { ...second.rebuild, ...mergeViewUpdates(first.rebuild, second.rebuild) } : first.rebuild,
     outcomes: [...first.outcomes, ...second.outcomes],
     recovered: second.recovered ? mergeViewUpdates(first.recovered, second.recovered) : first.recovered,
+    isConfirmedUnread: second.isConfirmedUnread ?? first.isConfirmedUnread,
     confirmed: undefined,
     isMinimal: true,
   };
@@ -293,6 +297,7 @@ export class SavedState {
     }
     const restoreIndexes = checkpoint && this.database.checkSpace && this.#backUpIndexes();
     if (checkpoint) await this.#addCheckpoint(batch, checkpoint);
+    if (checkpoint?.isConfirmedUnread && this.database.tabs) await this.#checkUnreadRows(checkpoint.isConfirmedUnread);
     for (const name of isOwner ? (["device", "pending", "versions"] as const) : STATE_LOG_NAMES)
       batch.readAfter[name] = this.#indexes[name].lastKey;
     const rows = await this.database.runBatch(batch).catch((error) => {
@@ -302,6 +307,17 @@ export class SavedState {
     return this.#decodeRows(rows).catch((cause) => {
       throw new Error(`a stored row is damaged: ${getMessage(cause)}`, { cause });
     });
+  }
+
+  /**
+   * Throws if another tab has acted as the owner and pushed a commit whose row this one has not read. A checkpoint
+   * would store that event both in the view and as pending. The row precedes the push, so this read finds it.
+   */
+  async #checkUnreadRows(isConfirmedUnread: (id: string) => boolean): Promise<void> {
+    const readAfter = { pending: this.#indexes.pending.lastKey };
+    const { pending = [] } = await this.database.runBatch({ append: {}, deleteThrough: {}, readAfter });
+    if (pending.flatMap(decodePendingRow).some(({ record }) => isConfirmedUnread(record.id)))
+      throw new OwnershipLostError();
   }
 
   #backUpIndexes(): () => void {

@@ -71,6 +71,8 @@ export class Replica {
   #unsettled = new IdList();
   /** The confirmed events of this client that were never pending here, as another owner's are. */
   #unlistedIds = new IdList();
+  /** Whether #unlistedIds has grown since the last checkpoint. */
+  #hasNewUnlistedIds = false;
   #drops: readonly Drop[] = [];
   readonly #deferred = new Map<string, Resolution>();
   /** The outcomes from the owner's messages, until their events leave pending. */
@@ -378,8 +380,11 @@ export class Replica {
   applyEffects({ confirmed, ownEvents, checkpoint }: Effects, hasOutcomeCallback = false): void {
     if (this.machine.isWelcomed) this.setStoreDeleted(false);
     this.own.add(ownEvents);
-    for (const { bytes, isFromOtherStorage } of ownEvents)
-      if (isFromOtherStorage) this.#unlistedIds.append(decodeRecord(bytes).id);
+    for (const { bytes, isFromOtherStorage } of ownEvents) {
+      if (!isFromOtherStorage) continue;
+      this.#unlistedIds.append(decodeRecord(bytes).id);
+      this.#hasNewUnlistedIds = true;
+    }
     this.#retainBatches(confirmed);
     this.#recordProgress();
     if (!checkpoint) return;
@@ -432,9 +437,11 @@ export class Replica {
     this.#unsaved = undefined;
     this.#savedSeq = unsaved.cursor.seq;
     const viewChanges = this.#isViewReplaced ? undefined : unsaved.viewChanges;
-    this.#isViewReplaced = false;
+    const isConfirmedUnread = this.#hasNewUnlistedIds ? (id: string) => this.isConfirmedUnread(id) : undefined;
+    this.#isViewReplaced = this.#hasNewUnlistedIds = false;
     return {
       ...unsaved,
+      isConfirmedUnread,
       view: this.#view.values,
       viewChanges,
       reducerVersion: this.#viewVersion,
