@@ -73,3 +73,18 @@ first window of 852 ms for crews instead of 1,880. Key scope was not repeated.
 ## With epochs, replica sets and admission
 
 **Questions that one machine cannot answer.** First, on 12 nodes and 12 generators at the fleet's density: does a node with few peers carry its share through a tunnel, and do the scripts work? Then at full size: do 200,000 stores and 1.5 million connections pass, with the storm, the kill and the power loss?
+
+
+### Two trials at 12%
+Both had 12 nodes, 120 partitions, 180,000 connections, key scope, TLS and tokens. That is 8% more for each node than the fleet on 108.
+
+The first, at ef1932f7, had three cores for each node, of which the hosts took 10 to 50%. It was stopped after 260 s without a verdict.
+
+| Seen | Change |
+|---|---|
+| Two of six generators collapsed for good: their own lag timed devices out, and the new dials added lag | Timeouts omit the generator's lag, and the storm has its own machines |
+| Nodes led 8 to 12 partitions, so some were at their limit of connections | Leaders are balanced within a set |
+| Stalls of 70 to 700 ms caused 17 verdicts of slowness in three minutes, and one eviction moved 11,000 devices | An eviction needs 1 s of slowness for each 1,000 devices |
+| Depots had an excess p99 of 0.2 to 4 s without a fault | Probably [admission](admission.md), which throttled a light load when commits became slower |
+
+The second, at 48311ef7, had four cores for each node. Its questions for the full size: do 36 replica sets behave like four, and do the metadata group, the placement and the health checks hold with 108 nodes?
