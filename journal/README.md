@@ -466,3 +466,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K461](k461-older-tab-follows-newer-view.md) | fixed | An older tab switched to a newer reducer's view |
 | [K462](k462-owner-never-replaces-reserve.md) | fixed | Other tabs could not commit after the quota had room again |
 | [K463](k463-checkpoint-keeps-confirmed-commit-pending.md) | fixed | A checkpoint stored a commit both in the view and as pending |
+| [K464](k464-term-begins-during-a-read.md) | fixed | A resumed owner applied the log to its successor's view |

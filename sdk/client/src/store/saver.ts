@@ -243,7 +243,9 @@ export class Saver {
     this.checkVersion(newerVersion);
     // A successor has pushed that commit during this tab's suspension, so the view would have it twice.
     const hasConfirmedRow = rows.pending.some(({ record }) => this.replica.isConfirmedUnread(record.id));
-    if (hasConfirmedRow && !isReload && !this.#isSuperseded) {
+    // The term has begun during this read, and a successor has already ended it. Its machine must not get that view.
+    const hasForeignCheckpoint = rows.view.length > 0 && this.host.isOwner();
+    if ((hasConfirmedRow || hasForeignCheckpoint) && !isReload && !this.#isSuperseded) {
       if (this.host.isOwner()) this.host.onOwnershipLost();
       this.#isReloadDue = true;
       return this.#saveChanges([], undefined, false);
