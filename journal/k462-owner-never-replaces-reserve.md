@@ -13,3 +13,5 @@ Status: fixed
 **Test.** "another tab can commit again after a former owner has deleted the reserve" in `tab-faults.test.ts` deletes the reserve itself, and fails without the fix. Both seeds pass.
 
 **Cost.** One message a second from each tab with a quota error.
+
+**Remains.** If no tab has noticed the missing reserve, the first commit of another tab is refused with the quota error, and the owner replaces the reserve a second later. One of about 600 later seeds failed with such a refusal.
