@@ -49,7 +49,7 @@ func (s *Schema) checkData(event *eventlog.Event) (data any, rules *typeRules, e
 		return nil, nil, err
 	}
 	data, valueCount, err := decodeValue(event.Data, MaxValueCount)
-	if err == nil {
+	if err == nil && !rules.precheck(data) {
 		err = s.steps.validate(rules.validator, data, valueCount)
 	}
 	if failure, isViolation := errors.AsType[*jsonschema.ValidationError](err); isViolation {

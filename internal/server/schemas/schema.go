@@ -45,6 +45,7 @@ type Schema struct {
 }
 
 type typeRules struct {
+	precheck  precheck
 	validator *jsonschema.Schema
 	bindings  []binding
 }
@@ -80,6 +81,7 @@ func compileDocument(text []byte) (*Schema, error) {
 			return nil, fmt.Errorf("shared: %w", err)
 		}
 	}
+	prechecks := precheckCache{}
 	for _, eventType := range slices.Sorted(maps.Keys(parsed.Types)) {
 		// Each type is a resource of its own, so that "#" means the same as in a file with only its schema.
 		rules, location := &typeRules{}, "lineal:///type-"+url.QueryEscape(eventType)
@@ -87,13 +89,16 @@ func compileDocument(text []byte) (*Schema, error) {
 		if err == nil {
 			rules.validator, err = compiler.Compile(location)
 		}
-		if err == nil {
-			err = schema.steps.install(rules.validator)
-		}
 		if err != nil {
 			return nil, fmt.Errorf("type %.256q: %w", eventType, err)
 		}
-		schema.types[eventType] = rules
+		rules.precheck, schema.types[eventType] = prechecks.compile(rules.validator), rules
+	}
+	// Types share subschemas, and a precheck must not call their hooks.
+	for _, eventType := range slices.Sorted(maps.Keys(schema.types)) {
+		if err := schema.steps.install(schema.types[eventType].validator); err != nil {
+			return nil, fmt.Errorf("type %.256q: %w", eventType, err)
+		}
 	}
 	for _, eventType := range slices.Sorted(maps.Keys(parsed.Claims)) {
 		// A misspelled type would silently bind nothing.
