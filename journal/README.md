@@ -456,7 +456,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K451](k451-missing-archive-reports-no-lag.md) | fixed | The status called a deleted archive current |
 | [K452](k452-returning-node-skips-schema.md) | fixed | A node that had missed a schema committed violating events |
 | [K453](k453-export-misses-lost-store.md) | fixed | An export did not report a store that a restore had lost entirely |
-| [K454](k454-batch-read-serves-deleted-store.md) | **open** | An isolated node serves a deleted store to a batched read |
+| [K454](k454-batch-read-serves-deleted-store.md) | fixed | An isolated node served a deleted store to a batched read |
 | [K455](k455-recursive-schema-exhausts-node.md) | fixed | A recursive schema let one small event exhaust a node |
 | [K456](k456-membership-change-of-another-history.md) | fixed | A node panicked on a membership change of another history |
 | [K457](k457-deferred-background-device.md) | fixed | A device with batches got no outcome of a deferred push |

@@ -13,7 +13,7 @@ The feed of changed stores carries no events, so an exporter made about one requ
 
 Workers divide the stores by a CRC of the ID, not by partition. That allows more workers than partitions, and a consumer can compute it for its saved cursors. The cost is that each worker polls every node.
 
-A read that includes all acknowledged events needs a read barrier for each partition, and a request touches all partitions. With the feed's `head_seq` as `until_seq`, a replica that has those events answers without one, since confirmed events never change. Errors always follow a barrier, so a lagging replica cannot report a mismatch.
+A read that includes all acknowledged events needs a read barrier for each partition, and a request touches all partitions. At first, a replica that had the events up to the feed's `head_seq` answered without one, since confirmed events never change. But they can be deleted ([K454](k454-batch-read-serves-deleted-store.md)), so only the check of a cursor now skips it. Errors always follow a barrier, so a lagging replica cannot report a mismatch.
 
 The response is JSON, so that any language can use it. Between nodes it travels as bytes, because `encoding/json` would reformat the payloads.
 

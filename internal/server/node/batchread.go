@@ -28,13 +28,13 @@ const (
 // batchReader serves the events of many stores in one request. It asks one replica of each partition.
 type batchReader struct {
 	*storeLister
-	calls      *peerCalls
+	backend    *Backend
 	readRanges procedure[batchCall, batchResult]
 }
 
 func newBatchReader(b *Backend, lister *storeLister) *batchReader {
 	replica := &batchReplica{Backend: b, log: lister.gateway.Log()}
-	return &batchReader{lister, b.calls, registerProcedure(b.calls, "read_ranges", replica.readRanges)}
+	return &batchReader{lister, b, registerProcedure(b.calls, "read_ranges", replica.readRanges)}
 }
 
 func (r *batchReader) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -96,13 +96,22 @@ type partitionRanges struct {
 	nodeIDs []uint64
 }
 
+// listReplicasByLag returns the leader first, because a follower reaches a read barrier up to 400 ms later.
+func (r *batchReader) listReplicasByLag(storeID string) []uint64 {
+	nodeIDs, leaderID := r.backend.calls.listReplicas(storeID), r.backend.FindLeaderID(storeID)
+	if index := slices.Index(nodeIDs, leaderID); index > 0 {
+		return slices.Insert(slices.Delete(nodeIDs, index, index+1), 0, leaderID)
+	}
+	return nodeIDs
+}
+
 // readPage omits the stores that do not fit into maxSize bytes, and those that no replica can serve now.
 func (r *batchReader) readPage(ctx context.Context, owner string, ranges []apiwire.StoreRange, maxSize int) ([]byte, error) {
 	current, pending := r.placement.Load(), map[uint64]*partitionRanges{}
 	for index := range ranges {
 		partition := current.FindPartition(ranges[index].StoreID)
 		if pending[partition] == nil {
-			pending[partition] = &partitionRanges{nodeIDs: r.calls.listReplicas(ranges[index].StoreID)}
+			pending[partition] = &partitionRanges{nodeIDs: r.listReplicasByLag(ranges[index].StoreID)}
 		}
 		pending[partition].indexes = append(pending[partition].indexes, index)
 	}

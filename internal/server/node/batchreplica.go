@@ -42,8 +42,8 @@ type batchResult struct {
 	Failure        string   `json:"failure"`
 }
 
-// batchReplica answers from this node's replicas. Confirmed events are immutable, so a range that ends
-// within the replica needs no contact with its leader. Any other answer follows a read barrier.
+// batchReplica answers from this node's replicas, after one read barrier for each partition, because a replica may
+// have missed a deletion. Only the successful check of an empty range needs none, so an export starts without a leader.
 type batchReplica struct {
 	*Backend
 	log *logread.Reader
@@ -128,7 +128,7 @@ func (a *batchAnswer) addRanges(ctx context.Context, ranges []apiwire.StoreRange
 
 func (a *batchAnswer) addRangeAt(current apiwire.StoreRange, barrier *barrierResult) error {
 	if barrier == nil {
-		if current.UntilSeq == nil || a.addRange(current, false) != nil {
+		if current.UntilSeq == nil || *current.UntilSeq > current.GetStart().Seq || a.addRange(current, false) != nil {
 			return errNeedsBarrier
 		}
 		return nil
