@@ -8,6 +8,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Prometheus cannot read the node's metrics.
+      - alert: LinealManyNodesDown
+        expr: count by (job) (up{job="lineal"} == 0) >= 3 or sum by (job) (up{job="lineal"}) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: A whole replica set may be down, which leaves no node to report its unavailable stores.
       - alert: LinealProvenLoss
         expr: lineal_proven_loss_partitions > 0
         labels: { severity: critical }
@@ -41,7 +47,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: The node or one of its links is slow, and the cluster works around it.
+          summary: The node is slow or cut off from its set, or one of its links is slow; lineal status names which.
       - alert: LinealDiskDamaged
         expr: increase(lineal_damaged_reads_total[1h]) > 0
         labels: { severity: warning }
@@ -53,7 +59,8 @@ groups:
         annotations:
           summary: The node's partitions refuse pushes.
       - alert: LinealDiskFillsWithinADay
-        expr: predict_linear(lineal_disk_free_bytes[6h], 86400) < lineal_disk_reserve_bytes
+        # A new node's first hour, with its rebuilds and imports, predicts nothing.
+        expr: predict_linear(lineal_disk_free_bytes[6h], 86400) < lineal_disk_reserve_bytes and lineal_disk_free_bytes offset 1h
         for: 30m
         labels: { severity: warning }
         annotations:
@@ -87,6 +94,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Recent events are not in the archive.
+      - alert: LinealArchiveFailing
+        expr: lineal_archive_failing_partitions > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Uploads or repacks keep failing; lineal status names the error.
       - alert: LinealCertificateExpires
         expr: lineal_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: warning }

@@ -75,13 +75,15 @@ tests:
         exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
   - interval: 1m
     input_series:
-      - { series: 'lineal_disk_free_bytes{job="lineal",instance="good"}', values: 100000-1x60 }
-      - { series: 'lineal_disk_reserve_bytes{job="lineal",instance="good"}', values: 1000x60 }
-      - { series: 'lineal_disk_free_bytes{job="lineal",instance="bad"}', values: 100000-100x60 }
-      - { series: 'lineal_disk_reserve_bytes{job="lineal",instance="bad"}', values: 1000x60 }
+      - { series: 'lineal_disk_free_bytes{job="lineal",instance="good"}', values: 100000-1x120 }
+      - { series: 'lineal_disk_reserve_bytes{job="lineal",instance="good"}', values: 1000x120 }
+      - { series: 'lineal_disk_free_bytes{job="lineal",instance="bad"}', values: 100000-100x120 }
+      - { series: 'lineal_disk_reserve_bytes{job="lineal",instance="bad"}', values: 1000x120 }
+      - { series: 'lineal_disk_free_bytes{job="lineal",instance="new"}', values: _x75 100000-100x45 }
+      - { series: 'lineal_disk_reserve_bytes{job="lineal",instance="new"}', values: _x75 1000x45 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="LinealDiskFillsWithinADay", alertstate="firing"})
-        eval_time: 1h
+        eval_time: 2h
         exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
   - interval: 1m
     input_series:
@@ -139,3 +141,23 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="LinealCertificateExpires", alertstate="firing"})
         eval_time: 1h
         exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'lineal_archive_failing_partitions{job="lineal",instance="good"}', values: 0x55 1x5 }
+      - { series: 'lineal_archive_failing_partitions{job="lineal",instance="bad"}', values: 1x60 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="LinealArchiveFailing", alertstate="firing"})
+        eval_time: 1h
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="lineal",instance="1"}', values: 0x60 }
+      - { series: 'up{job="lineal",instance="2"}', values: 0x60 }
+      - { series: 'up{job="lineal",instance="3"}', values: 1x30 0x29 }
+      - { series: 'up{job="lineal",instance="4"}', values: 1x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LinealManyNodesDown"})
+        eval_time: 30m
+      - expr: count(ALERTS{alertname="LinealManyNodesDown", alertstate="firing"})
+        eval_time: 1h
+        exp_samples: [{ labels: "{}", value: 1 }]
