@@ -1,5 +1,5 @@
 # Creates the cluster of kubernetes.yaml, once. It is a file of its own, so that applying
-# that one again never creates a second cluster. It has not run on a real cluster.
+# that one again never creates a second cluster.
 apiVersion: batch/v1
 kind: Job
 metadata:

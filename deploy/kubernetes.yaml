@@ -1,5 +1,5 @@
-# Three nodes in three zones, on Kubernetes 1.35 or later. docs/deployment.md has the two secrets
-# that they need, and kubernetes-init.yaml creates their cluster. This manifest has not run on a real cluster.
+# Three nodes in three zones, on Kubernetes 1.35 or later. docs/deployment.md has the secrets that
+# they need, and says what was tested. kubernetes-init.yaml creates their cluster, and kubernetes-growth.yaml adds nodes.
 apiVersion: v1
 kind: Service
 metadata:
@@ -34,7 +34,7 @@ metadata:
   name: lineal
 spec:
   serviceName: lineal-peers
-  # Do not scale this set: LINEAL_PEERS never changes. Further nodes join from a second one.
+  # Do not scale this set: LINEAL_PEERS never changes. Further nodes join from kubernetes-growth.yaml.
   replicas: 3
   ordinals: { start: 1 }
   # No node is ready alone, so they cannot start in order.
@@ -67,6 +67,8 @@ spec:
       containers:
         - name: lineal
           image: lineal:0.4.0
+          # LINEAL_ARCHIVE and its AWS_* variables
+          envFrom: [{ secretRef: { name: lineal-archive } }]
           env:
             - name: LINEAL_NODE_ID
               valueFrom:
@@ -109,9 +111,12 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /var/lib/lineal }
+            # lineal push copies a large pipe there.
+            - { name: tmp, mountPath: /tmp }
             - { name: peers, mountPath: /etc/lineal/peers, readOnly: true }
             - { name: tokens, mountPath: /etc/lineal/tokens, readOnly: true }
       volumes:
+        - { name: tmp, emptyDir: {} }
         - { name: peers, secret: { secretName: lineal-peers } }
         - { name: tokens, secret: { secretName: lineal-tokens } }
   volumeClaimTemplates:

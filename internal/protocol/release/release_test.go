@@ -13,7 +13,7 @@ func TestOtherFilesNameTheVersion(t *testing.T) {
 	for prefix, paths := range map[string][]string{
 		`"version": "`:        {"package.json", "sdk/client/package.json", "sdk/livestore/package.json"},
 		`"@lineal/client": "`: {"sdk/livestore/package.json", "examples/dispatch-board/package.json"},
-		"lineal:":             {"deploy/kubernetes.yaml", "docs/deployment.md"},
+		"lineal:":             {"deploy/kubernetes.yaml", "deploy/kubernetes-init.yaml", "deploy/kubernetes-growth.yaml", "docs/deployment.md"},
 		"lineal-client-":      {"docs/typescript-sdk.md", "docs/livestore.md"},
 		"\n## ":               {"CHANGELOG.md"},
 	} {
