@@ -7,13 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
+	"github.com/wistera/lineal/internal/server/logread"
 	"github.com/wistera/lineal/internal/server/logread/blockstream"
 )
 
@@ -22,14 +21,6 @@ const (
 	readRetryInterval = 200 * time.Millisecond
 	// readFailureTimeout is how long reads may fail before the device should try another node.
 	readFailureTimeout = 15 * time.Second
-
-	// Events that are confirmed while a device is connected, or shortly before, are
-	// live traffic even if blocks carry them. In the lane, a busy store could outrun
-	// its lagging devices for as long as the node is saturated.
-	maxShortBacklogCount = 8192
-	// The allowance for such blocks, in bytes per second and bytes, keeps an import in the lane.
-	urgentRate      = 1 << 20
-	urgentBurstSize = 2 << 20
 )
 
 // catchUp sends blocks to a lagging connection until it is live.
@@ -38,7 +29,7 @@ type catchUp struct {
 	cancel     context.CancelFunc
 	// wakeUp signals that the window may have opened or the socket's queue has emptied.
 	wakeUp    chan struct{}
-	allowance *rate.Limiter
+	allowance *logread.Allowance
 	streams   *blockstream.Reader
 
 	mutex  sync.Mutex
@@ -47,7 +38,7 @@ type catchUp struct {
 
 func (c *connection) startCatchUp(cursor eventlog.Cursor) {
 	ctx, cancel := context.WithCancel(admission.WithTenant(context.Background(), c.catchUpTenant))
-	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), allowance: rate.NewLimiter(urgentRate, urgentBurstSize)}
+	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), allowance: logread.NewAllowance()}
 	c.catchUp.Store(started)
 	c.device.appliedSeq.Store(cursor.Seq)
 	metrics, start := c.gateway.metrics, time.Now()
@@ -158,13 +149,9 @@ func (u *catchUp) getRoundTrip() time.Duration {
 	return time.Duration(u.connection.minRoundTrip.Load()) + u.connection.gateway.scheduler.GetEpochLength()/2
 }
 
-// isUrgent reports whether the events after afterSeq bypass the lane. chargeAllowance must then follow.
+// isUrgent reports whether the events after afterSeq bypass the lane. u.allowance.Charge must then follow.
 func (u *catchUp) isUrgent(afterSeq uint64) bool {
-	return afterSeq >= u.connection.backlogEndSeq && u.allowance.Tokens() > 0
-}
-
-func (u *catchUp) chargeAllowance(size int) {
-	u.allowance.ReserveN(time.Now(), min(size, urgentBurstSize))
+	return afterSeq >= u.connection.backlogEndSeq && u.allowance.HasRoom()
 }
 
 // waitForCapacity keeps at most one envelope of a connection in this process.
@@ -194,7 +181,7 @@ func (u *catchUp) waitForCapacity(ctx context.Context) error {
 func (u *catchUp) checkMove(afterSeq, headSeq uint64) error {
 	c, g := u.connection, u.connection.gateway
 	// On the next node, the events since this connection began would wait in the lane too.
-	isWorthwhile := afterSeq+max(maxShortBacklogCount, headSeq-c.backlogEndSeq) < c.backlogEndSeq
+	isWorthwhile := afterSeq+max(logread.MaxShortBacklogCount, headSeq-c.backlogEndSeq) < c.backlogEndSeq
 	if !c.steering.acceptsRedirect || !isWorthwhile {
 		return nil
 	}
@@ -215,7 +202,7 @@ func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Bloc
 	for {
 		block, err := read(ctx, storeID, afterSeq)
 		if isUrgent {
-			u.chargeAllowance(len(block.Data))
+			u.allowance.Charge(len(block.Data))
 		}
 		switch {
 		case err == nil || ctx.Err() != nil || errors.Is(err, backend.ErrStoreDeleted):

@@ -20,6 +20,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/auth"
+	"github.com/wistera/lineal/internal/server/logread"
 	"github.com/wistera/lineal/internal/server/rawsocket"
 )
 
@@ -71,10 +72,10 @@ func TestStalledDeviceFallsBackToCursor(t *testing.T) {
 func TestOnlyLongBacklogsWaitForLane(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	f := startFixture(t, Config{Registerer: registry})
-	f.backend.commit(false, f.backend.newRecords(maxShortBacklogCount+100, 1)...)
+	f.backend.commit(false, f.backend.newRecords(logread.MaxShortBacklogCount+100, 1)...)
 	defer f.exhaust(admission.ClassCatchUp)()
 
-	device := f.connect(f.backend.cursors[maxShortBacklogCount], "")
+	device := f.connect(f.backend.cursors[logread.MaxShortBacklogCount], "")
 	device.waitUntilLive()
 	f.backend.commit(true, f.backend.newRecords(100, 1)...)
 	device.waitUntilLive()
@@ -285,7 +286,7 @@ func (s fixedSteering) FindCatchUpURL(string, time.Duration, URLFilter) string {
 
 func TestOnlyLongBacklogsMoveWithConsent(t *testing.T) {
 	f := startFixture(t, Config{Steering: fixedSteering{catchUpURL: "http://idle.test"}})
-	f.backend.commit(false, f.backend.newRecords(maxShortBacklogCount+100, 1)...)
+	f.backend.commit(false, f.backend.newRecords(logread.MaxShortBacklogCount+100, 1)...)
 	f.connect(startCursor, "").waitUntilLive()
 	connectSteerable := func(cursor eventlog.Cursor) *testDevice {
 		device, hello := f.dial(), newHello(cursor, "")

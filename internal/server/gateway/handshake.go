@@ -11,6 +11,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
+	"github.com/wistera/lineal/internal/server/logread"
 )
 
 const (
@@ -151,7 +152,7 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 	now := time.Now()
 	f.state.SetHeadAge(c.gateway.getHeadAge(now))
 	f.state.Add(now, c.id, c, cursor, &wire.Welcome{TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), ReplicaUrls: c.listReplicaURLs()})
-	if headSeq := f.state.Head().Seq; headSeq > cursor.Seq+maxShortBacklogCount {
+	if headSeq := f.state.Head().Seq; !logread.IsShortBacklog(cursor.Seq, headSeq) {
 		c.backlogEndSeq = headSeq
 	}
 	switch {

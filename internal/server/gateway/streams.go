@@ -151,7 +151,7 @@ func (u *catchUp) sendFromStream(ctx context.Context, cursor eventlog.Cursor) (e
 		return len(envelope)
 	}
 	if u.isUrgent(cursor.Seq) {
-		u.chargeAllowance(send())
+		u.allowance.Charge(send())
 		return cursor, nil
 	}
 	err := c.gateway.log.RunInLane(ctx, c.feed.storeID, func() (int, error) { return send() / logread.SendCostDivisor, nil })

@@ -120,9 +120,9 @@ func (p *pageBuilder) admitBlock(block eventlog.Block) error {
 	return err
 }
 
-// readPlainBlock returns the uncompressed block that read finds at the cursor.
-func (p *pageBuilder) readPlainBlock(ctx context.Context, read blockReader) (eventlog.Block, error) {
-	block, err := read(ctx, p.storeID, p.cursor.Seq)
+// readPlainBlock returns the uncompressed block that continues the page at its cursor.
+func (p *pageBuilder) readPlainBlock(ctx context.Context) (eventlog.Block, error) {
+	block, err := p.log.ReadForPage(ctx, p.storeID, p.cursor.Seq, p.head.Seq, p.IsBackward)
 	if err == nil {
 		err = p.admitBlock(block)
 	}
@@ -133,7 +133,7 @@ func (p *pageBuilder) readPlainBlock(ctx context.Context, read blockReader) (eve
 }
 
 func (p *pageBuilder) addNextBlock(ctx context.Context) error {
-	block, err := p.readPlainBlock(ctx, p.log.ReadForDecoding)
+	block, err := p.readPlainBlock(ctx)
 	if err == nil {
 		block, err = block.ResumeAt(p.cursor)
 	}
@@ -154,7 +154,7 @@ func (p *pageBuilder) addBlock(block eventlog.Block) (err error) {
 }
 
 func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
-	block, err := p.readPlainBlock(ctx, p.log.ReadBefore)
+	block, err := p.readPlainBlock(ctx)
 	if err == nil {
 		block, err = block.SliceUntil(p.cursor.Seq)
 	}

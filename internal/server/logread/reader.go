@@ -51,6 +51,7 @@ type Reader struct {
 
 	source      Source
 	admission   *admission.Controller
+	allowances  requestAllowances
 	cache       cache
 	recent      cache // of CompressRecent
 	reads       singleflight.Group
@@ -65,7 +66,7 @@ type Reader struct {
 func New(source Source, controller *admission.Controller, account *memory.Account, cacheSize int) *Reader {
 	r := &Reader{
 		source: source, admission: controller, cache: cache{stores: map[string][]*cacheEntry{}}, recent: cache{stores: map[string][]*cacheEntry{}},
-		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		allowances: newRequestAllowances(), plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 		loadMemory: account.AddUse("log_reads", 0.25), excessMemory: account.AddUse("large_block_reads", 0.25),
 		checkMemory: account.AddUse("cursor_checks", 0.25), Encoders: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 	}
@@ -87,13 +88,8 @@ func (r *Reader) ReadAfter(ctx context.Context, storeID string, afterSeq uint64)
 	return r.readInLane(ctx, storeID, afterSeq+1, readAheadSize, false)
 }
 
-// ReadForDecoding is like ReadAfter, and also charges the caller's work on the uncompressed events.
-func (r *Reader) ReadForDecoding(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
-	return r.readInLane(ctx, storeID, afterSeq+1, readAheadSize, true)
-}
-
-// ReadIfAdmitted is like ReadForDecoding, but calls admit when the lane permits the read.
-// After an error from admit, it reads and charges nothing.
+// ReadIfAdmitted is like ReadAfter, but also charges the caller's work on the uncompressed events, and calls
+// admit when the lane permits the read. After an error from admit, it reads and charges nothing.
 func (r *Reader) ReadIfAdmitted(ctx context.Context, storeID string, afterSeq uint64, admit func() error) (block eventlog.Block, err error) {
 	err = r.RunInLane(ctx, storeID, func() (int, error) {
 		if err = admit(); err == nil {
@@ -109,7 +105,7 @@ func (r *Reader) ReadUrgently(ctx context.Context, storeID string, afterSeq uint
 	return r.read(ctx, storeID, afterSeq+1, readAheadSize)
 }
 
-// ReadBefore is like ReadForDecoding for the block that holds event seq, without read-ahead.
+// ReadBefore returns the block that holds event seq, without read-ahead, and charges the caller's work on its uncompressed events.
 func (r *Reader) ReadBefore(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error) {
 	return r.readInLane(ctx, storeID, seq, 0, true)
 }
