@@ -4,6 +4,7 @@
 // A request waits in one fair queue, in front of one resource:
 //
 //   - Pushes wait for the window of their store's leader, which bounds their delay up to the receipt.
+//     Those of large events first wait for a window of the whole node.
 //   - Handshakes wait for a budget of processor time, and catch-up and maintenance for a second
 //     one. The budgets get what live work leaves, and never less than a fixed share.
 //   - Replication and live delivery do not wait, and neither does work that others wait for.
@@ -65,6 +66,8 @@ type Work struct {
 	Cost time.Duration
 	// IsBlocking marks work that others wait for. It starts at once, and its store's next work pays for it.
 	IsBlocking bool
+	// IsLarge marks a push whose events have a mean size of at least MinLargeEventSize.
+	IsLarge bool
 }
 
 // EstimatePushCost returns the Work.Cost of eventCount events with size bytes.
@@ -81,9 +84,9 @@ type Load interface {
 
 // Controller is the admission control of one node.
 type Controller struct {
-	load                   Load
-	metrics                *metrics
-	handshakes, background *resource
+	load                          Load
+	metrics                       *metrics
+	handshakes, background, large *resource
 	// windows maps the ID of each leader to its *resource.
 	windows sync.Map
 	assured assuredRate
@@ -94,7 +97,7 @@ type Controller struct {
 
 // New returns the running Controller of a node with coreCount cores. Close must follow.
 func New(load Load, coreCount int) *Controller {
-	c := &Controller{load: load, wakeUp: make(chan struct{}, 1), closed: make(chan struct{})}
+	c := &Controller{load: load, large: &resource{capacity: largeCapacity{}}, wakeUp: make(chan struct{}, 1), closed: make(chan struct{})}
 	rates := pacing.NewBudgetController(coreCount)
 	c.handshakes = newBudgetResource(0, HandshakeShare*float64(coreCount), handshakeBurst*time.Duration(coreCount))
 	c.background = newBudgetResource(0, rates.GetBudget(), backgroundBurst*time.Duration(coreCount))
@@ -122,11 +125,16 @@ func (c *Controller) findResource(work Work) *resource {
 
 // TryAdmit admits work unless it would have to wait.
 func (c *Controller) TryAdmit(work Work) (grant Grant, isAdmitted bool) {
-	r := c.findResource(work)
-	now := r.lock()
-	defer r.unlock(now)
-	grant, blocked := r.tryStart(now, work)
-	return grant, blocked == nil
+	hold, isAdmitted := c.tryHoldLarge(work)
+	if !isAdmitted {
+		return Grant{}, false
+	}
+	if grant, isAdmitted = c.findResource(work).tryAdmit(work); !isAdmitted {
+		hold.release(false)
+		return Grant{}, false
+	}
+	grant.hold = hold
+	return grant, true
 }
 
 // Admit waits until work may start, or returns the cause of the end of ctx.
@@ -134,7 +142,20 @@ func (c *Controller) Admit(ctx context.Context, work Work) (Grant, error) {
 	if work.Tenant == "" {
 		work.Tenant, _ = ctx.Value(tenantKey{}).(string)
 	}
-	r := c.findResource(work)
+	hold, err := c.holdLarge(ctx, work)
+	if err != nil {
+		return Grant{}, err
+	}
+	grant, err := c.waitForResource(ctx, c.findResource(work), work)
+	if err != nil {
+		hold.release(false)
+		return Grant{}, err
+	}
+	grant.hold = hold
+	return grant, nil
+}
+
+func (c *Controller) waitForResource(ctx context.Context, r *resource, work Work) (Grant, error) {
 	grant, added := r.startOrQueue(work)
 	if added == nil {
 		return grant, nil
@@ -233,6 +254,7 @@ func (c *Controller) run(rates *pacing.BudgetController) {
 				r := stored.(*resource)
 				r.unlock(r.lock())
 			}
+			c.large.unlock(c.large.lock())
 		}
 		hasWaiters = refillBudget(c.handshakes, max(rates.GetBudget(), HandshakeShare*rates.GetUsableCoreCount()))+refillBudget(c.background, rates.GetBudget()) > 0
 	}

@@ -55,6 +55,8 @@ type Grant struct {
 	periodNumber int
 	// charged is nil for work that found the resource free.
 	charged *flow
+	// hold is nil unless the work is a push of large events.
+	hold *largeHold
 	// usedCost is that of all running work at startTime, with this.
 	usedCost time.Duration
 	// wasAlone means that only sparse work was running at startTime.
@@ -63,6 +65,8 @@ type Grant struct {
 
 // Finish reports that the work has ended and had cost, which is 0 if it was not executed.
 func (g Grant) Finish(cost time.Duration) {
+	// The next large push must find this one gone from its window.
+	defer g.hold.release(cost > 0)
 	r := g.resource
 	now := r.lock()
 	defer r.unlock(now)
@@ -139,6 +143,13 @@ func (r *resource) tryStart(now time.Time, work Work) (grant Grant, blocked *flo
 		return r.startWork(now, work, cmp.Or(charged, leaf), charged != nil), nil
 	}
 	return Grant{}, leaf
+}
+
+func (r *resource) tryAdmit(work Work) (grant Grant, isAdmitted bool) {
+	now := r.lock()
+	defer r.unlock(now)
+	grant, blocked := r.tryStart(now, work)
+	return grant, blocked == nil
 }
 
 // startOrQueue returns a waiter if work cannot start.

@@ -101,6 +101,7 @@ func (g *Gateway) DescribePush(tenant, storeID, clientID string, eventCount, siz
 	return admission.Work{
 		Class: admission.ClassPush, Tenant: tenant, StoreID: storeID, ClientID: clientID,
 		LeaderID: g.backend.FindLeaderID(storeID), Cost: admission.EstimatePushCost(eventCount, size),
+		IsLarge: size >= max(eventCount, 1)*admission.MinLargeEventSize,
 	}
 }
 
