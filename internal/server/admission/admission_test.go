@@ -311,3 +311,45 @@ func TestLateTickPausesBudgetWithoutStarvingIt(t *testing.T) {
 		require.Equal(t, tick.expectedCredit, b.credit, "tick %d", index)
 	}
 }
+
+func TestLargeEventsForSeveralLeadersLeaveTheirSharedLogMostlyIdle(t *testing.T) {
+	runSimulation(t, 2*time.Second, testDuration, func(t *testing.T, s *simulation) {
+		sharedLog, large := &testLeader{speed: 2}, Work{Class: ClassPush, Cost: EstimatePushCost(1, 1<<20), IsLarge: true}
+		var results []*result
+		for large.LeaderID = range 3 {
+			large.StoreID += "large"
+			results = append(results, s.startClients(clientGroup{work: large, storeCount: 12, clientCount: 1, leader: sharedLog}))
+		}
+		small := s.startClients(clientGroup{work: newPush("small", 1), storeCount: 50, clientCount: 1, pause: time.Second, leader: sharedLog})
+		s.clients.Wait()
+		require.Less(t, small.getDelay(0.5), time.Millisecond)
+		require.Less(t, small.getDelay(1), large.Cost)
+		for _, served := range results {
+			require.Greater(t, served.cost, testDuration/20)
+		}
+	})
+}
+
+func TestFewWritersOfLargeEventsGetNoPauses(t *testing.T) {
+	runSimulation(t, 2*time.Second, testDuration, func(t *testing.T, s *simulation) {
+		work := Work{Class: ClassPush, Cost: EstimatePushCost(1, 1<<20), IsLarge: true}
+		large := s.startClients(clientGroup{work: work, storeCount: 3, clientCount: 1, leader: &testLeader{speed: 1}})
+		s.clients.Wait()
+		require.Greater(t, large.cost, testDuration*9/10)
+	})
+}
+
+func TestLargeEventWithoutAReceiptDelaysOtherLeadersOnlyBriefly(t *testing.T) {
+	runSimulation(t, 0, testDuration, func(t *testing.T, s *simulation) {
+		work, start := Work{Class: ClassPush, Cost: EstimatePushCost(1, 1<<20), IsLarge: true}, time.Now()
+		_, isAdmitted := s.controller.TryAdmit(work)
+		require.True(t, isAdmitted)
+		work.LeaderID, work.IsBlocking = 2, true
+		_, isAdmitted = s.controller.TryAdmit(work)
+		require.True(t, isAdmitted)
+		work.LeaderID, work.IsBlocking = 3, false
+		_, err := s.controller.Admit(s.ctx, work)
+		require.NoError(t, err)
+		require.Equal(t, maxHoldTimeout, time.Since(start))
+	})
+}

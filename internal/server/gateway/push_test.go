@@ -123,12 +123,13 @@ func TestLargeReplayPassesAndDelaysItsStoresNextPush(t *testing.T) {
 	f.backend.withholdsReceipts.Store(true)
 	replay := &wire.Replay{Chain: 1, Versions: newPush(f.backend.newRecords(1, 400<<10)...).GetPush().GetVersions()}
 	// The window forgets a replay after a second, so a slow run may need further ones.
+	// The first probe exhausts the assured rate, so the next is admitted only by an empty window.
 	for replayCount, isAdmitted := 0, true; replayCount < 2 || isAdmitted; replayCount++ {
 		f.backend.lastReplay.Store(nil)
 		device.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}})
 		f.waitUntil(func() bool { return f.backend.lastReplay.Load() != nil })
 		var grant admission.Grant
-		if grant, isAdmitted = f.gateway.admission.TryAdmit(f.gateway.DescribePush("", testStoreID, "other", 1000, 0)); isAdmitted {
+		if grant, isAdmitted = f.gateway.admission.TryAdmit(f.gateway.DescribePush("", testStoreID, "other", 1_000_000, 0)); isAdmitted {
 			grant.Finish(0)
 		}
 	}
@@ -171,4 +172,54 @@ func TestRefusedDevicesReturnSpreadOut(t *testing.T) {
 	}
 	require.Greater(t, delay, 5*time.Second)
 	require.LessOrEqual(t, delay, maxRetryAfter)
+}
+
+func TestReconnectLoopLeavesAttemptsForOtherClients(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	f := startFixture(t, Config{Registerer: registry})
+	looping, fresh, release := f.dial(), f.dial(), f.exhaust(admission.ClassHandshake)
+	sendHello := func(device *testDevice, clientID string) {
+		hello := newHello(startCursor, "")
+		hello.GetHello().ClientId = clientID
+		device.send(hello)
+	}
+	waitForWaiters := func(count int) {
+		f.waitUntil(func() bool { return countWaiters(t, registry, admission.ClassHandshake) >= count })
+	}
+	// These are the earlier attempts of the loop.
+	earlier := admission.Work{Class: admission.ClassHandshake, StoreID: testStoreID, ClientID: "looping", Cost: 250 * helloCost, IsBlocking: true}
+	grant, _ := f.gateway.admission.TryAdmit(earlier)
+	grant.Finish(earlier.Cost)
+	// This waiter takes the whole budget, so only a client with unused credit is admitted.
+	go func() {
+		_, _ = f.gateway.admission.Admit(f.ctx, admission.Work{Class: admission.ClassHandshake, StoreID: testStoreID, ClientID: "costly", Cost: time.Hour})
+	}()
+	waitForWaiters(1)
+	sendHello(looping, "looping")
+	sendHello(fresh, "new")
+	waitForWaiters(3)
+	release()
+	require.NotNil(t, fresh.receive().GetWelcome())
+	looping.expectError(wire.CodeOverloaded)
+}
+
+func TestDeferredPushEndsThePauseOfADeviceWithBatches(t *testing.T) {
+	const intervalMs = 60_000
+	f := startFixture(t, Config{})
+	device, release := f.connect(startCursor, ""), f.exhaust(admission.ClassPush)
+	device.send(&wire.ClientMessage{Body: &wire.ClientMessage_ContactInterval{ContactInterval: &wire.ContactInterval{IntervalMs: intervalMs}}})
+	device.send(newPush(f.backend.newRecords(1, 10)...))
+	device.waitForDeferral()
+
+	// The push was received long ago.
+	feed := f.backend.getListener().(*feed)
+	feed.mutex.Lock()
+	feed.state.PostponePause(time.Now().Add(-time.Hour), f.backend.lastID.Load())
+	feed.mutex.Unlock()
+	device.receiveUntil(func(message *wire.ServerMessage) bool {
+		return message.GetHeartbeat().GetHeartbeatIntervalMs() == intervalMs
+	})
+
+	release()
+	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 1 })
 }
