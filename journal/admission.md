@@ -94,9 +94,42 @@ Three nodes on three busy cores, with their data in memory. A probe pushes singl
 | 300 writers, 100 events each | 54,000; 539 ms, 1,024 ms | 60,000; 67 ms, 200 ms |
 | 100 writers of 1 MB | 22; **6 ms, 124 ms** | 28 to 38; **55 to 122 ms, 1.2 to 1.7 s** |
 
-The second row is a loss. Each node now has a window for each leader, so three times as many large pushes run at once, and the pauses aim at 50 ms instead of an idle disk. Its p99 is from the first two seconds; later receipts took at most 280 ms. Without the pauses, the p50 was 300 ms. At first it was 880 ms, because one large push put its tenant so far ahead that the tenant's small pushes could not pass.
+The second row was a loss, until the window for [large events](#large-events). Each node has a window for each leader, so three times as many large pushes run at once, and the pauses aim at 50 ms instead of an idle disk. Its p99 is from the first two seconds; later receipts took at most 280 ms. Without the pauses, the p50 was 300 ms. At first it was 880 ms, because one large push put its tenant so far ahead that the tenant's small pushes could not pass.
 
 On a shared disk with stalls, the first row gave 46,000 to 51,000 events/s against 87,000: the window takes a disk's variance for a queue.
+
+## Large events
+
+The windows aim at 50 ms, so they admit large events until every push takes that long. They also cannot admit less than one push each, and three nodes with three leaders have nine. The nodes share their links and logs among all leaders, so small pushes pass the queue and then wait there.
+
+| Option | Verdict |
+|---|---|
+| A lower target | Not tried again: 20 ms cut the capacity of small events |
+| Longer pauses in each leader's window | Not built. The number of large pushes in flight would still grow with the leaders |
+| **One window of 512 KiB for the node, before the leader's** | The limits and pauses of 0.3.0, on the fair queue |
+
+It applies only if a push's events average 32 KiB, since those cannot be split. A push of many small events stays under the target of 50 ms. Replays and pushes with a turn bypass it. A push leaves it after at most 250 ms, so that a slow leader does not block the others.
+
+100 HTTP writers of 1 MB events, and a probe that pushes 50 small events a second to other stores. Three nodes on four quiet cores, with their data in memory; three alternating runs of 9 s:
+
+| Version | Probe p50, ms | Probe p99, ms | Large events/s |
+|---|---|---|---|
+| 0.3.0 | 4; 4; 3 | 30; 29; 23 | 44; 42; 46 |
+| Leaders' windows only | 444; 987; 38 | 2,029; 2,637; 207 | 65; 62; 70 |
+| With the node's window | 4; 3; 4 | 42; 64; 38 | 50; 52; 49 |
+
+The cost is a quarter of the large events' throughput. One run of a shortened `degraded_node.json` had a worst window of 217 ms with a slow disk (215 before), and no waits for admission.
+
+## Pages near the head
+
+In an audit on a busy machine, HTTP writers waited 4 to 12 s as `catch_up` for the page that must follow a turn, and the turn expired. Devices bypass that queue within 8,192 events of the head, at 1 MiB/s for each catch-up. `logread.Allowance` now holds this rule for both.
+
+- An allowance for each request would bound nothing, so each store has one on each node.
+- The whole log of a small store is near its head, so the node has a second one for all stores.
+- A read is charged 32 KiB while it runs. Otherwise any number of concurrent reads would pass the same check.
+- Only a read that finds the queue full uses the allowances.
+
+Other readers of the same store can still exhaust its allowance, and the writer then waits as before. Streams and block downloads do not use it.
 
 ## Size
 

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Each batch that the node forwards postpones the pause.
 
-**Rerun.** `repro/sdk/deferred-background-device-times-out` held. The test suite has no test for it.
+**Rerun.** `repro/sdk/deferred-background-device-times-out` held. `TestDeferredPushEndsThePauseOfADeviceWithBatches` is the regression test.
