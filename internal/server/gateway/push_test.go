@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,8 +33,21 @@ func (f *fixture) exhaust(class admission.Class) (release func()) {
 	}()
 	// This one is charged to the store, because the resource is full.
 	charged, _ := f.gateway.admission.TryAdmit(work)
+	var waiters sync.WaitGroup
+	if class == admission.ClassPush {
+		// After a second, the store's usual rate would cover small pushes. It does not apply while another tenant waits.
+		other := admission.Work{Class: class, Tenant: "other", StoreID: "other", Cost: time.Hour}
+		waiters.Go(func() {
+			if admitted, err := f.gateway.admission.Admit(ctx, other); err == nil {
+				<-ctx.Done()
+				admitted.Finish(0)
+			}
+		})
+		f.waitUntil(func() bool { return f.gateway.admission.CountWaitingClients(other) == 1 })
+	}
 	return func() {
 		cancel()
+		waiters.Wait()
 		<-isDone
 		charged.Finish(0)
 	}
