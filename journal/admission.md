@@ -131,6 +131,8 @@ In an audit on a busy machine, HTTP writers waited 4 to 12 s as `catch_up` for t
 
 Other readers of the same store can still exhaust its allowance, and the writer then waits as before. Streams and block downloads do not use it.
 
+`go run ./audit -seed 302 -secure -faults overload` then ran twice at the lowest priority, at a load of 120 to 200. The first run still failed its probe of 30 s, and its TypeScript devices lacked their SQLite binding. That writer's pages took at most 0.6 s each, but it waited 23 s for its turn, and then read small pages for 2.7 s. The second run had no violation, with a longest probe of 25 s. The wait for the turn was not traced.
+
 ## Size
 
 The files that hold or call this logic had 1,990 lines, and now have about 2,800. The configured rates with their waivers, the wait for compactions and the memory uses for waiting HTTP pushes remain. Each fixes a bug that a queue does not: only the leader can verify a turn, and a waiter holds memory.
