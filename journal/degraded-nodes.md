@@ -107,7 +107,7 @@ Commit 358632f moved the leaderships after 1.5 s of a CPU quota instead of 2.6 s
 
 ## Nine runs after these changes
 
-At 764b818, with seeds 201 to 203 on one machine and 211 to 216 on separate ones. [The manual](../docs/performance.md#a-dead-or-degraded-node) has the table. Only the faulty nodes were evicted.
+At 764b818, with seeds 201 to 203 on one machine and 211 to 216 on separate ones. `docs/performance.md` at 02d9d12f has the table. Only the faulty nodes were evicted.
 
 - The bandwidth cap is still the weakest case, with 1.66 s once in key scope. It hit a follower with 171 devices, about twice what the link carries. An earlier trace of that case had the verdict after 1.0 s, and `Move` arriving 0.4 to 0.9 s later. So for a follower, `Move` does wait behind the full link. A device that notices by itself that its node lags would need neither; that was not built.
 - The delay got worse in key scope, from 0.46 to 0.78 s. It was not traced. The guess is the early handover, after which the devices on the slow node subscribe again before they move.
