@@ -262,7 +262,7 @@ func TestLimitListenerClosesExcessSockets(t *testing.T) {
 	require.Error(t, err)
 
 	require.NoError(t, device.conn.CloseNow())
-	f.waitUntil(func() bool { return f.gateway.ConnectionCount() == 0 })
+	f.waitUntil(func() bool { return f.server.Listener.(*limitedListener).openCount.Load() == 0 })
 	f.connect(startCursor, "")
 }
 
