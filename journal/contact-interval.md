@@ -4,7 +4,7 @@
 A device that only receives notices a hung node when a heartbeat is overdue, which is after 5 s in a crew. The target is 2 s. An app in the background needs the opposite: as few packets as possible.
 
 ## Options
-1,000 crews of 7 lean devices with TLS, on three nodes with four cores of a quiet machine. One node is stopped for 9 s. Three rounds; writes and cores are from before the fault. The generator's limit on its own dials was lifted. Commit a204e2dd (branch `steering-experiments`) has the script and the prototype.
+1,000 crews of 7 lean devices with TLS, on three nodes with four cores of a quiet machine. One node is stopped for 9 s. Three rounds; writes and cores are from before the fault. The generator's limit on its own dials was lifted. Commit a8a82880 has the script and the prototype.
 
 | Design | Worst window's excess p99 on fast links, s | Writes to devices a second | Cores | Resident MiB |
 |---|---|---|---|---|

@@ -88,3 +88,36 @@ The first, at ef1932f7, had three cores for each node, of which the hosts took 1
 | Depots had an excess p99 of 0.2 to 4 s without a fault | Probably [admission](admission.md), which throttled a light load when commits became slower |
 
 The second, at 48311ef7, had four cores for each node. Its questions for the full size: do 36 replica sets behave like four, and do the metadata group, the placement and the health checks hold with 108 nodes?
+
+It passed for all 24,000 stores, on 13.0 of the nodes' cores. The storm's catch-up p99 was 34 s. The excess p99 on fast links, in ms:
+
+| | Crews | Branches | Depots | Regional stores |
+|---|---|---|---|---|
+| Outside the faults and the storm | 129 | 111 | 104 | 141 |
+| Whole run | 572 | 314 | 151 | 6,368 |
+| Worst window | 42,240 | 38,656 | 13,120 | 30,848 |
+
+The storm alone raised the crews' windows to 80 to 660 ms. The regional figure includes returning writers, which must download up to their conflict.
+
+**A lost node's devices are the tail.** After the kill they had a p99 of 8 to 9 s for 20 s, and after the power loss some waited for 73 s. Two causes are mixed. The two other nodes of the set had room for at most 3,000 of its 14,000 devices, and nodes counted up to 28,000 refusals. And the one or two generators with those devices delayed up to 39,000 dials.
+
+### Full size, without a verdict
+The same commit in key scope: 108 nodes with four cores and 1,080 partitions, and 148 generators (50 for depots, 40 for regional stores, 58 for the rest). About a third of the nodes lost 25 to 65% of their time to their hosts.
+
+The cluster carried the load for 600 s with the storm, the kill and the power loss, and no partition was unavailable at the end. **The run does not count:** 105 generators passed, 36 failed, and 7 had not finished when the machines were released.
+
+| Mistake | Effect |
+|---|---|
+| The certificate named only the trial's 12 hosts | The first preload went through those nodes, and was repeated |
+| Each generator recorded the placement just before its own preload, and nobody compared the digests | Partitions had already moved, so there were at least three placements. Some stores ran on two generators, and presumably others on none |
+| All machines were fetched in one request, which exceeded a size limit | Only 44 generators' files remain, and no node's log |
+
+The 12 failures of regional generators are six pairs with different digests. Each pair names the same store, with "no device committed the event". One of the 24 other failures was read, and had that violation too. The harness should refuse such a run at its start; today only `merge` does.
+
+What the progress lines and the remaining reports show:
+
+- Nodes used 0.6 to 1.8 cores each before the storm, typically 0.85.
+- The excess p99 in windows of 10 s was typically 100 to 500 ms, and several seconds in some sets. Generators often lagged by as much.
+- The storm's catch-up p99 was 41 to 205 s on the 40 generators, with a median of 82 s.
+- **Imports stall on a slow disk.** While the preloads saturated the hosts' disks, single depots fell from about 100,000 to under 5,000 events/s. On one such set, a node's pushes had waited 6 s each for admission, while its commits took 0.24 s.
+- Slow nodes gave up leaderships, which left 7,000 to 16,900 devices on a node. The limit is 16,928.

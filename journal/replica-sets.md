@@ -16,7 +16,7 @@ Replicas were placed at random, so a node shared partitions with almost every ot
 A node now sends steadily to its two peers, and once a second to the controller.
 
 ## Cost for each event
-`fleet_steady.json` at scale 0.02 in key scope, with TLS and lean devices, on six cores of a quiet machine. µs of CPU time in three alternating rounds. Commit a204e2dd (branch `steering-experiments`) has the script.
+`fleet_steady.json` at scale 0.02 in key scope, with TLS and lean devices, on six cores of a quiet machine. µs of CPU time in three alternating rounds. Commit a8a82880 has the script.
 
 | Cluster | µs | Crews' p50, ms |
 |---|---|---|
