@@ -61,7 +61,14 @@ func checkNoObjects(ctx context.Context, bucket objectstore.Bucket, prefix strin
 
 // checkConditionalWrites refuses a provider that ignores the conditions on which rule 1 depends.
 func checkConditionalWrites(ctx context.Context, bucket objectstore.Bucket) error {
-	if _, err := bucket.Replace(ctx, probeKey, []byte(rand.Text()), ""); err != nil && !errors.Is(err, objectstore.ErrConflict) {
+	// A conflict may come from a concurrent write that fails too, so only a read shows that the object exists.
+	err := repeatAfterConflicts(func() (err error) {
+		if _, _, err = bucket.Get(ctx, probeKey); errors.Is(err, objectstore.ErrNotFound) {
+			_, err = bucket.Replace(ctx, probeKey, []byte(rand.Text()), "")
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	for _, wrongVersion := range []string{"", "00000000000000000000000000000000"} {
