@@ -22,9 +22,8 @@ const (
 // stateMemory accounts for the state of the stores apart from their events. What no device or request
 // is using is a cache of the log, and gives way when the total exceeds its share.
 type stateMemory struct {
-	use                   *memory.Use
-	reservation           memory.Reservation
-	idleSize, minIdleSize int
+	reservation memory.Reservation
+	idleSize    int
 	// idleStores holds each *store whose idleSize is positive, the least recently flushed first.
 	idleStores list.List
 }
@@ -33,11 +32,6 @@ type stateMemory struct {
 type stateUsage struct {
 	size, idleSize int
 	element        *list.Element
-}
-
-func newStateMemory(account *memory.Account) stateMemory {
-	use := account.AddUse("store_state", 0.5)
-	return stateMemory{use: use, reservation: use.NewReservation(stateOwner), minIdleSize: use.GetMaxSize() / minIdleDivisor}
 }
 
 func (m *stateMemory) addSize(growth int) { m.reservation.Resize(m.reservation.Size() + growth) }
@@ -73,18 +67,28 @@ func (m *stateMemory) updateStore(target *store) {
 
 // releaseIdleState must precede the flush of the dirty stores, which discards those that it leaves idle.
 func (l *Leader) releaseIdleState() {
-	for m := &l.stateMemory; m.idleSize > m.minIdleSize && !m.use.HasRoom(stateOwner); {
+	for {
+		largest, idleSize := l.shards[0], 0
+		for _, s := range l.shards {
+			if idleSize += s.stateMemory.idleSize; s.stateMemory.idleSize > largest.stateMemory.idleSize {
+				largest = s
+			}
+		}
+		if idleSize <= l.minIdleSize || l.stateUse.HasRoom(stateOwner) {
+			return
+		}
+		m := &largest.stateMemory
 		oldest := m.idleStores.Front().Value.(*store)
 		oldest.sequencer.ReleaseIdleState()
 		m.setUsage(oldest, oldest.stateUsage.size-oldest.stateUsage.idleSize, 0)
-		l.markStoreDirty(oldest)
+		largest.markStoreDirty(oldest)
 	}
 }
 
 // removeStore ends the state of target, whose outstanding commits become irrelevant.
-func (l *Leader) removeStore(target *store) {
-	l.discardSequencer(target)
-	l.releaseReceipts(target, false)
-	l.stateMemory.setUsage(target, 0, 0)
+func (s *shard) removeStore(target *store) {
+	s.discardSequencer(target)
+	s.releaseReceipts(target, false)
+	s.stateMemory.setUsage(target, 0, 0)
 	delete(target.partition.stores, target.id)
 }
