@@ -1,6 +1,8 @@
 package pacing
 
-import "time"
+import ("time";"os")
+var isUnscaled = os.Getenv("EXP_UNSCALED") != ""
+var fixed, _ = time.ParseDuration(os.Getenv("EXP_EPOCH"))
 
 // The length of an epoch is 0, or MinEpochLength times a power of two. The ends of a long epoch
 // are thus also ends of the shorter ones, and nodes with different loads still share rounds.
@@ -64,6 +66,7 @@ func (c *EpochController) GetLength() time.Duration { return c.length }
 
 // Update takes the latest period.
 func (c *EpochController) Update(load Load) {
+	if isUnscaled { load.SetCount = 1 }
 	liveCoreCount := load.LiveTime.Seconds() / load.Duration.Seconds()
 	c.liveCoreCount += (liveCoreCount*float64(min(max(load.SetCount, 1), maxSetCount)) - c.liveCoreCount) / averagedPeriodCount
 	c.liveShare += (liveCoreCount/float64(load.CoreCount) - c.liveShare) / averagedPeriodCount
@@ -74,6 +77,7 @@ func (c *EpochController) Update(load Load) {
 
 	c.schedulingWait += (min(load.SchedulingDelay, 4*maxSchedulingWait) - c.schedulingWait) / schedulingPeriodCount
 
+	if fixed > 0 { c.length = fixed; return }
 	shorter := (c.length / 2).Truncate(MinEpochLength)
 	switch c.periodCount++; {
 	case c.periodCount >= lengtheningPeriodCount && c.isTooShort(c.length, 1, load.DeviceRoundTrip):

@@ -1,6 +1,7 @@
 package placement
 
 import (
+"os"
 	"cmp"
 	"slices"
 )
@@ -135,7 +136,7 @@ type setBuilder struct {
 // formSets divides nodes into as many sets as their failure domains allow, and changes as few of the existing
 // ones as it can. It returns nil, and changes nothing, if nodes has fewer domains than a group has replicas.
 func (m *Map) formSets(nodes []Node, silentIDs []uint64) []draftSet {
-	if countDomains(nodes) < m.ReplicaCount {
+	if os.Getenv("EXP_RANDOM") != "" || countDomains(nodes) < m.ReplicaCount {
 		return nil
 	}
 	b, lastID := m.newSetBuilder(nodes)

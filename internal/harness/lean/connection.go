@@ -191,6 +191,7 @@ func (c *connection) handleFirstEnvelope(messages []*wire.ServerMessage) error {
 	d.machine.Attach(c.hello)
 	d.primary, c.hello, c.acceptsStructure = c, nil, messages[0].GetWelcome().GetStructureVersion() == structure.Version
 	c.send(d.newReport())
+	d.openStandby(messages[0].GetWelcome())
 	return nil
 }
 

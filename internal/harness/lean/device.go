@@ -72,7 +72,7 @@ type Config struct {
 type Device struct {
 	mutex     sync.Mutex
 	isBusy    atomic.Bool
-	isOffline bool
+	isOffline, hasStandby bool
 	// isStopped is set by Close, and by an error that the SDK leaves to the app.
 	isStopped bool
 	// realNow is the start of the current step. now is that on the clock of the timeouts, which omits the generator's own lag.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// dialRatePerCore, in dials per second, takes about a fifth of the core with TLS.
-	dialRatePerCore, dialBurstPerCore = 200, 500
+	dialRatePerCore, dialBurstPerCore = 1000, 5000
 	// laggingCost is the number of dials that one counts as while the process lags.
 	laggingCost = 10
 	// shortageCost is the number of dials whose time the kernel takes to find no free port.

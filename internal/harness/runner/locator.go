@@ -1,6 +1,7 @@
 package runner
 
 import (
+"os"
 	"context"
 	"fmt"
 	"net/http"
@@ -102,6 +103,9 @@ const maxSteeredDeviceCount = 64
 // getLastURL returns the node that the device remembers from before the run, which is where steering would have put it.
 func (d *device) getLastURL() string {
 	s := d.store
+	if os.Getenv("EXP_SEED") == "spread" {
+		return s.endpoint.URLs[s.location[d.Index%len(s.location)]]
+	}
 	if s.onlineCount <= maxSteeredDeviceCount && !d.StartsOffline {
 		return s.endpoint.URLs[s.location[0]]
 	}
