@@ -63,15 +63,16 @@ func (r *run) startOverload(ctx context.Context, urls []string) {
 		}
 	}
 	fastWriter := addWriter("fast-writer")
+	// buildURL uses the writer's random source, so it precedes the writer's goroutine.
+	for range stalledStreamCount {
+		streamURL := fastWriter.buildURL("stream?after_seq=0")
+		o.clients.Go(func() { stallStream(loadContext, streamURL) })
+	}
 	o.clients.Go(func() {
 		for fastWriter.isActive(loadContext) {
 			fastWriter.pushUntilAccepted(finalContext, fastWriter.generateIndependentBatch(fastBatchEventCount, 0))
 		}
 	})
-	for range stalledStreamCount {
-		streamURL := fastWriter.buildURL("stream?after_seq=0")
-		o.clients.Go(func() { stallStream(loadContext, streamURL) })
-	}
 }
 
 // stopOverload first waits until a node has refused a push, because the script would otherwise test nothing.
