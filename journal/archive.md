@@ -74,15 +74,4 @@ The simulation runs the real storage and uploader with lost, late and slow reque
 - A revival that leaves the store open, and a deletion after a plain upload, both lost events: K448 to K450.
 - A revival breaks "a deletion wins" in the merge of damaged replicas, which now orders the two by their indexes.
 
-## Later: eviction, and serving from the heads
-
-Not built yet. The format already has what they need.
-
-| Need | Plan |
-|---|---|
-| Agreement on what is verified | After a repack, the leader reads back the extents up to a sealed boundary and checks the hash chain. It then proposes `evict(store, cursor, archive ID, timeline)`. The command sets the store's first local cursor on every replica, and a snapshot starts there (H5). Pack names are never replicated, because repacks change them; a cursor stays valid. |
-| Cold reads | Any node reads the manifest and the extents section, which is immutable and cacheable, then one range per pack. A missing pack means a newer manifest. Archived blocks are joined by size and not at the sealed boundaries, so the immutable block URLs must name cold blocks by the archive's own boundaries. |
-| A new timeline of an evicted store | It cannot be uploaded from seq 0. Its head gets a parent timeline and the fork's seq. |
-| Deduplication without the history | IDs with a counter: the watermarks (`w`) stay local and answer every new event; only a retry needs a page (`p`). Other IDs need the trie's hashes, 10 bytes an event. Both become further kinds of extent. Tombstones are already extents of their own. |
-| H3 | The heads sections alone give every store's cursor, cut and deletion: about 20 small reads a partition, whatever the history. With the watermark extents, a store accepts pushes. A takeover keeps the packs, which is why it needs the same partition count. Without a takeover, the cluster copies the history in the background. |
-| A damaged partition | Today an operator deletes its objects, and the leader uploads it again. With eviction, a missing manifest must stop the partition's cold reads instead. |
+Eviction, and a restore that serves from the heads, are in [eviction.md](eviction.md).

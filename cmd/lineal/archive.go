@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,10 +21,13 @@ type archiveFlags struct {
 	Archive            string        `placeholder:"URL" help:"Back up continuously to s3://BUCKET/PREFIX, with the AWS_* variables, or to file:///DIRECTORY. All nodes need the same one."`
 	ArchiveInterval    time.Duration `default:"15s" help:"Time between the uploads of a partition. A longer one costs fewer requests, and loses more in a disaster."`
 	ArchiveGracePeriod time.Duration `default:"168h" help:"Time for which a deleted store stays restorable from the archive."`
+	LocalHistorySize   *byteSize     `placeholder:"SIZE" help:"History that this node keeps, in bytes before compression. Older events are then only in the archive (default: all)."`
 }
 
 func (f *archiveFlags) buildConfig() (config archive.Config, err error) {
-	if f.Archive == "" {
+	if f.LocalHistorySize != nil && (f.Archive == "" || *f.LocalHistorySize <= 0) {
+		return config, errors.New("--local-history-size needs --archive, and must be positive")
+	} else if f.Archive == "" {
 		return config, nil
 	}
 	if f.ArchiveInterval < minArchiveInterval || f.ArchiveGracePeriod <= 0 {
@@ -80,5 +84,11 @@ func printArchiveStatus(output io.Writer, members []node.MemberStatus) {
 	}
 	if slowest != nil {
 		fmt.Fprintf(output, "\nArchive %s: at most %.0f s behind\n", slowest.URL, slowest.LagSeconds)
+	}
+	for _, member := range members {
+		if member.Status != nil && member.Eviction != nil {
+			fmt.Fprintf(output, "Node %d keeps %d MiB of history, for a --local-history-size of %d MiB\n",
+				member.NodeID, member.Eviction.LocalHistoryBytes>>20, member.Eviction.MaxLocalHistoryBytes>>20)
+		}
 	}
 }

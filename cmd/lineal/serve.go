@@ -159,6 +159,7 @@ func (c *serveCommand) buildConfig() (config node.Config, err error) {
 	if config.Archive, err = c.Archive.buildConfig(); err != nil {
 		return config, err
 	}
+	config.LocalHistorySize = int64(*cmp.Or(c.Archive.LocalHistorySize, new(byteSize)))
 	if config.Auth, err = security.Auth.loadAuthConfig(); err != nil {
 		return config, err
 	}

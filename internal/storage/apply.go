@@ -345,6 +345,7 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 }
 
 func (a *application) deleteStore(store *activeStore) {
+	a.db.deletionCounts[store.space.group]++
 	a.db.getBuffer(store.space.group).addStore(store)
 	a.dueGroups = append(a.dueGroups, store.space.group)
 	for _, table := range eventTables {

@@ -72,7 +72,7 @@ func addStoredAuthors(isAuthor map[string]bool, reader stateReader, storeID stri
 }
 
 // resolveAliases gives each query that has found an alias the outcome of the event under another client ID.
-func (db *DB) resolveAliases(group uint64, storeID string, queries []lookup.EventQuery) error {
+func (db *DB) resolveAliases(group uint64, storeID string, queries []lookup.EventQuery, mayWait bool) error {
 	authorsByPrefix := map[string][]string{}
 	var (
 		copies  lookup.Batch
@@ -103,11 +103,13 @@ func (db *DB) resolveAliases(group uint64, storeID string, queries []lookup.Even
 	if len(aliases) == 0 {
 		return nil
 	}
-	if err := db.RunLookup(group, storeID, &copies); err != nil {
+	if err := db.runLookup(group, storeID, &copies, mayWait); err != nil {
 		return err
 	}
 	for index, copied := range copies.Events {
-		if alias := aliases[index]; copied.IsFound && alias.Outcome.IsDropped() {
+		if alias := aliases[index]; copied.Err != nil {
+			alias.Err = copied.Err
+		} else if copied.IsFound && alias.Outcome.IsDropped() {
 			alias.IsFound, alias.Outcome = true, copied.Outcome
 		}
 	}

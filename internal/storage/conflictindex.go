@@ -2,7 +2,9 @@ package storage
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -45,6 +47,22 @@ func (r stateReader) readSpanProgress(storeID string) (spanProgress, error) {
 
 func (s space) buildShardKey(storeID string, shard, endSeq uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(s.buildKey(tableConflict, storeID), byte(shard)), endSeq)
+}
+
+func appendSpanEntry(page []byte, fingerprint uint32, distance uint64) []byte {
+	return append(binary.BigEndian.AppendUint32(page, fingerprint), byte(distance>>16), byte(distance>>8), byte(distance))
+}
+
+func decodeDistance(entry []byte) uint64 {
+	return uint64(binary.BigEndian.Uint32(entry[pageEntrySize-4:]) % (1 << distanceBitCount))
+}
+
+func decodeSpanPage(page []byte, endSeq uint64) (startSeq uint64, entries []byte, _ error) {
+	eventCount, headerSize := binary.Uvarint(page)
+	if headerSize <= 0 || eventCount > endSeq || (len(page)-headerSize)%pageEntrySize != 0 {
+		return 0, nil, fmt.Errorf("conflict index page that ends at seq %d is malformed: %w", endSeq, eventlog.ErrCorrupt)
+	}
+	return endSeq - eventCount, page[headerSize:], nil
 }
 
 // visitWrites passes the hash of each conflict key of the records of block to visit.
@@ -123,15 +141,15 @@ func (db *DB) indexDueSpan(store *activeStore) (isIndexed bool, err error) {
 	store.mutex.Unlock()
 	if isDue {
 		db.mergedSize += db.options.SpanSize
-		err = db.indexSpan(store, store.getOpenSpan())
+		err = db.indexSpan(store, store.getOpenSpan(), math.MaxUint64)
 	}
 	return isDue && err == nil, ignoreRemoval(err)
 }
 
-// indexSpan completes span from the log, without holding a lock, and adds it to the conflict index.
-func (db *DB) indexSpan(store *activeStore, span *openSpan) error {
+// indexSpan completes span from the log, at most up to maxSeq and without holding a lock, and adds it to the conflict index.
+func (db *DB) indexSpan(store *activeStore, span *openSpan, maxSeq uint64) error {
 	blocks := blockReader{db: db, group: store.space.group, storeID: store.id}
-	for !span.isFull(&db.options) {
+	for !span.isFull(&db.options) && span.end.seq < maxSeq {
 		block, err := blocks.readBlock(span.end.seq)
 		if err == nil && block.Start.Seq < span.end.seq {
 			block, err = block.SliceAfter(span.end.seq)
@@ -150,8 +168,7 @@ func (db *DB) indexSpan(store *activeStore, span *openSpan) error {
 		if *page == nil {
 			*page = appendUints(nil, end.seq-start.seq)
 		}
-		distance := end.seq - lastSeqs[hash]
-		*page = append(binary.BigEndian.AppendUint32(*page, uint32(hash)), byte(distance>>16), byte(distance>>8), byte(distance))
+		*page = appendSpanEntry(*page, uint32(hash), end.seq-lastSeqs[hash])
 	}
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()

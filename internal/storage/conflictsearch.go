@@ -2,14 +2,13 @@ package storage
 
 import (
 	"encoding/binary"
-	"fmt"
+	"errors"
 	"maps"
 	"math"
 	"slices"
 	"sort"
 
 	"github.com/wistera/lineal/internal/base/planted"
-	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
@@ -26,10 +25,24 @@ type conflictSearch struct {
 	queries map[uint64][]*lookup.ConflictQuery // by hash
 	// unresolvedSpans maps the end to the start of each span in which a query excludes a key's last event.
 	unresolvedSpans map[uint64]uint64
+	evictedSeq      uint64
 }
 
+// newSeqInterval returns the interval of one event, which is empty if seq is 0.
+func newSeqInterval(seq uint64) seqInterval { return seqInterval{max(seq, 1) - 1, seq} }
+
+// findConflicts never reads the archive.
 func (db *DB) findConflicts(group uint64, storeID string, queries []lookup.ConflictQuery) error {
-	search := conflictSearch{db, group, storeID, seqInterval{afterSeq: math.MaxUint64}, map[uint64][]*lookup.ConflictQuery{}, map[uint64]uint64{}}
+	err := db.searchConflicts(group, storeID, queries)
+	if errors.Is(err, errBlockEvicted) {
+		// An eviction has overtaken the search, so the index has those events now.
+		err = db.searchConflicts(group, storeID, queries)
+	}
+	return err
+}
+
+func (db *DB) searchConflicts(group uint64, storeID string, queries []lookup.ConflictQuery) error {
+	search := conflictSearch{db, group, storeID, seqInterval{afterSeq: math.MaxUint64}, map[uint64][]*lookup.ConflictQuery{}, map[uint64]uint64{}, 0}
 	for index := range queries {
 		query := &queries[index]
 		search.afterSeq, search.untilSeq = min(search.afterSeq, query.AfterSeq), max(search.untilSeq, query.UntilSeq)
@@ -58,6 +71,8 @@ func (c *conflictSearch) searchIndex(reader stateReader) (indexedSeq uint64, err
 	if err != nil || progress.seq <= c.afterSeq {
 		return progress.seq, err
 	}
+	eviction, err := reader.readEviction(c.storeID)
+	c.evictedSeq = eviction.seq
 	for hashes := slices.Sorted(maps.Keys(c.queries)); len(hashes) > 0 && err == nil; {
 		shard := hashes[0] >> fingerprintBitCount
 		count, _ := slices.BinarySearch(hashes, (shard+1)<<fingerprintBitCount)
@@ -72,11 +87,10 @@ func (c *conflictSearch) searchIndex(reader stateReader) (indexedSeq uint64, err
 }
 
 func (c *conflictSearch) searchPage(page []byte, endSeq uint64, hashes []uint64) error {
-	eventCount, headerSize := binary.Uvarint(page)
-	if headerSize <= 0 || eventCount > endSeq || (len(page)-headerSize)%pageEntrySize != 0 {
-		return fmt.Errorf("conflict index page that ends at seq %d is malformed: %w", endSeq, eventlog.ErrCorrupt)
+	startSeq, entries, err := decodeSpanPage(page, endSeq)
+	if err != nil {
+		return err
 	}
-	entries, startSeq := page[headerSize:], endSeq-eventCount
 	for _, hash := range hashes {
 		offset := pageEntrySize * sort.Search(len(entries)/pageEntrySize, func(index int) bool {
 			return binary.BigEndian.Uint32(entries[index*pageEntrySize:]) >= uint32(hash)
@@ -84,12 +98,19 @@ func (c *conflictSearch) searchPage(page []byte, endSeq uint64, hashes []uint64)
 		if offset == len(entries) || binary.BigEndian.Uint32(entries[offset:]) != uint32(hash) {
 			continue
 		}
-		seq := endSeq - uint64(binary.BigEndian.Uint32(entries[offset+pageEntrySize-4:])%(1<<distanceBitCount))
+		seq := endSeq - decodeDistance(entries[offset:])
 		for _, query := range c.queries[hash] {
 			if query.Covers(seq) {
 				query.ConflictSeq = max(query.ConflictSeq, seq)
 			} else if seq > query.AfterSeq && startSeq < query.UntilSeq {
-				c.unresolvedSpans[endSeq] = startSeq
+				// The excluded event hides earlier ones with its key. Any evicted one counts as a conflict, so that no push waits for the archive.
+				if hiddenSeq := query.Excluded.FindAbsent(min(seq, query.UntilSeq, c.evictedSeq)); hiddenSeq > max(startSeq, query.AfterSeq) {
+					query.ConflictSeq = max(query.ConflictSeq, hiddenSeq)
+				}
+				// A merge gives the pages of a span different starts.
+				if knownSeq, isKnown := c.unresolvedSpans[endSeq]; seq > c.evictedSeq && (!isKnown || startSeq < knownSeq) {
+					c.unresolvedSpans[endSeq] = max(startSeq, c.evictedSeq)
+				}
 			}
 		}
 	}

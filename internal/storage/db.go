@@ -86,6 +86,8 @@ type Options struct {
 	MaxBufferSize int
 	// ChunkSize is the size at which a snapshot chunk ends. The default is 1 MiB.
 	ChunkSize int
+	// ReadArchive reads evicted blocks. Without it, such a read fails.
+	ReadArchive ArchiveReader
 }
 
 // DB is the storage of one node.
@@ -100,11 +102,12 @@ type DB struct {
 	logBounds map[uint64]logBounds
 
 	// stateMutex serializes changes to the state machines.
-	stateMutex sync.Mutex
-	installers map[uint64]*Installer
-	buffers    map[uint64]*groupBuffer
-	usages     map[uint64]*usageCounter
-	trackers   map[uint64]*ChangeTracker
+	stateMutex     sync.Mutex
+	installers     map[uint64]*Installer
+	buffers        map[uint64]*groupBuffer
+	usages         map[uint64]*usageCounter
+	trackers       map[uint64]*ChangeTracker
+	deletionCounts map[uint64]uint64
 	// trackedKeySize is the size of the tombstones in trackers.
 	trackedKeySize int
 	bufferSize     int
@@ -165,6 +168,7 @@ func newDB(engine kv.Engine, options Options) *DB {
 			ReleaseTimeout:       options.ReleaseTimeout,
 			CheckpointInterval:   cmp.Or(options.CheckpointInterval, 8*time.Second),
 			MaxBufferSize:        cmp.Or(options.MaxBufferSize, 64<<20),
+			ReadArchive:          options.ReadArchive,
 			ChunkSize:            cmp.Or(options.ChunkSize, 1<<20),
 		},
 		logBounds:         map[uint64]logBounds{},
@@ -172,6 +176,7 @@ func newDB(engine kv.Engine, options Options) *DB {
 		buffers:           map[uint64]*groupBuffer{},
 		usages:            map[uint64]*usageCounter{},
 		trackers:          map[uint64]*ChangeTracker{},
+		deletionCounts:    map[uint64]uint64{},
 		generations:       map[uint64]uint32{},
 		replacementCounts: map[uint64]uint64{},
 		checkpointIndexes: map[uint64]uint64{},

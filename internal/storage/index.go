@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -98,7 +97,7 @@ func (m *memoryIndex) loadSource(key lookup.Source, isRequired bool) (*source, e
 	loaded := &source{key: key.Clone()}
 	if !m.isDiskEmpty {
 		var err error
-		if loaded.storedLimit, _, err = m.readNumber(m.buildSourceKey(tableWatermark, key)); err != nil {
+		if loaded.storedLimit, err = m.readNumber(m.buildSourceKey(tableWatermark, key)); err != nil {
 			return nil, err
 		}
 	}
@@ -115,13 +114,12 @@ func (m *memoryIndex) addSource(added *source) {
 	m.sources[added.key] = added
 }
 
-func (m *memoryIndex) readNumber(key []byte) (number uint64, isFound bool, err error) {
+func (m *memoryIndex) readNumber(key []byte) (uint64, error) {
 	value, err := readValue(m.reader, key)
 	if value == nil {
-		return 0, false, err
+		return 0, err
 	}
-	number, err = decodeNumber(value)
-	return number, true, err
+	return decodeNumber(value)
 }
 
 // decodeNumber returns 0 for a tombstone.
@@ -134,45 +132,29 @@ func decodeNumber(value []byte) (uint64, error) {
 	return number, decoder.finish("index value")
 }
 
-// find reads no key for a new event of a known source.
-func (m *memoryIndex) find(key eventlog.EventKey) (seq uint64, isFound bool, err error) {
+// find returns the events among which is that of key, which are none for a tombstone. It reads no key for a new event of a known source.
+func (m *memoryIndex) find(key eventlog.EventKey) (seqInterval, error) {
 	if sourceKey, counter, hasCounter := lookup.ParseEventKey(key); hasCounter {
 		source, err := m.loadSource(sourceKey, false)
 		if err != nil {
-			return 0, false, err
+			return seqInterval{}, err
 		}
 		if index, isFound := source.findPending(counter); isFound {
-			return source.pending[index].seq, true, nil
+			return newSeqInterval(source.pending[index].seq), nil
 		}
 		if counter >= source.storedLimit {
-			return 0, false, nil
+			return seqInterval{}, nil
 		}
 		page, err := readValue(m.reader, m.buildPageKey(sourceKey, counter))
 		if err != nil {
-			return 0, false, err
+			return seqInterval{}, err
 		}
-		if seq, isFound, err = scanPage(page, int(byte(counter))); isFound || err != nil {
-			return seq, isFound, err
+		if interval, isFound, err := scanPage(page, int(byte(counter))); isFound || err != nil {
+			return interval, err
 		}
 	}
-	return m.readNumber(m.buildOutcomeKey(key))
-}
-
-// scanPage returns the sequence number of the entry for lowByte, or else the last one. A
-// page is a list of entries in any order: the counter's low byte, and the difference
-// from the previous entry's sequence number as a signed varint.
-func scanPage(page []byte, lowByte int) (seq uint64, isFound bool, err error) {
-	for len(page) > 0 {
-		difference, size := binary.Varint(page[1:])
-		if size <= 0 {
-			return 0, false, fmt.Errorf("index page is malformed: %w", eventlog.ErrCorrupt)
-		}
-		if seq += uint64(difference); int(page[0]) == lowByte {
-			return seq, true, nil
-		}
-		page = page[1+size:]
-	}
-	return seq, false, nil
+	seq, err := m.readNumber(m.buildOutcomeKey(key))
+	return newSeqInterval(seq), err
 }
 
 // resolveSources loads what addPending and writeTombstone need.
@@ -244,11 +226,11 @@ func (m *memoryIndex) writePending(batch *batch, prefetched map[string][]byte) e
 					return err
 				}
 			}
-			lastSeq, _, err := scanPage(page, -1)
+			last, _, err := scanPage(page, -1)
 			if err != nil {
 				return err
 			}
-			for ; len(rest) > 0 && rest[0].counter>>pageShift == pageNumber; rest = rest[1:] {
+			for lastSeq := last.untilSeq; len(rest) > 0 && rest[0].counter>>pageShift == pageNumber; rest = rest[1:] {
 				page = binary.AppendVarint(append(page, byte(rest[0].counter)), int64(rest[0].seq-lastSeq))
 				lastSeq = rest[0].seq
 			}

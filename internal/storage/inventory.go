@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"errors"
+
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -11,6 +13,8 @@ const maxInventorySize = 512 << 10
 type sealedPrefix struct {
 	end       eventlog.Cursor
 	plainSize uint64
+	// evictedSeq is the last event of the prefix that is only a header.
+	evictedSeq uint64
 }
 
 // readSegmentEnd returns the cursor at which the segment with event seq ends, or the zero value.
@@ -31,16 +35,18 @@ func (i *Installer) BuildInventory() (inventory []byte) {
 	// An error shortens the inventory, and the snapshot then replaces what is unreadable.
 	_ = base.scanHeads("", func(storeID string, head headRecord) bool {
 		if head.sealedSeq > 0 {
-			storeIDs, prefixes[storeID] = append(storeIDs, storeID), sealedPrefix{eventlog.Cursor{Seq: head.sealedSeq}, head.LogSize - head.tailSize}
+			storeIDs, prefixes[storeID] = append(storeIDs, storeID), sealedPrefix{eventlog.Cursor{Seq: head.sealedSeq}, head.LogSize - head.tailSize, 0}
 		}
 		return true
 	})
 	i.offeredExtents = map[string][]extent{}
+	i.offeredEvictions = map[string]evictionRecord{}
 	for _, storeID := range storeIDs {
 		prefix := prefixes[storeID]
 		extents, extentErr := base.readExtents(storeID)
 		end, err := base.readSegmentEnd(storeID, prefix.end.Seq)
-		if extentErr != nil || err != nil || end.Seq != prefix.end.Seq {
+		eviction, evictionErr := base.readEviction(storeID)
+		if extentErr != nil || evictionErr != nil || err != nil || end.Seq != prefix.end.Seq {
 			continue
 		}
 		added := extent{storeID: storeID, space: base.space, endSeq: end.Seq}
@@ -50,8 +56,8 @@ func (i *Installer) BuildInventory() (inventory []byte) {
 		if added.startSeq < added.endSeq {
 			extents = append(extents, added)
 		}
-		i.offeredExtents[storeID] = extents
-		if inventory = appendUints(appendCursor(appendBytes(inventory, storeID), end), prefix.plainSize); len(inventory) >= maxInventorySize {
+		i.offeredExtents[storeID], i.offeredEvictions[storeID] = extents, eviction
+		if inventory = appendUints(appendCursor(appendBytes(inventory, storeID), end), prefix.plainSize, eviction.seq); len(inventory) >= maxInventorySize {
 			break
 		}
 	}
@@ -67,12 +73,21 @@ func (s *Snapshot) OmitBlocks(inventory []byte) error {
 	s.omittedSeqs = map[string]uint64{}
 	decoder := decoder{data: inventory}
 	for len(decoder.data) > 0 {
-		storeID, prefix := string(decoder.readBytes()), sealedPrefix{decoder.readCursor(), decoder.readUint()}
+		storeID, prefix := string(decoder.readBytes()), sealedPrefix{decoder.readCursor(), decoder.readUint(), decoder.readUint()}
 		head, err := s.reader.readHead(storeID)
 		if err != nil {
 			return s.wrapError(err)
 		}
 		if prefix.end.Seq == 0 || prefix.end.Seq > head.sealedSeq {
+			continue
+		}
+		eviction, evictionErr := s.reader.readEviction(storeID)
+		evictableSeq, err := s.reader.readEvictableSeq(storeID, head)
+		if err = errors.Join(evictionErr, err); err != nil {
+			return s.wrapError(err)
+		}
+		// The receiver's evicted blocks must stay a prefix of its log that the indexes of this replica cover.
+		if eviction.seq > prefix.end.Seq || prefix.evictedSeq > evictableSeq {
 			continue
 		}
 		if end, err := s.reader.readSegmentEnd(storeID, prefix.end.Seq); err != nil {

@@ -42,6 +42,7 @@ const (
 	tableID        = 'i' // store; or store, node number
 	tableConflict  = 'k' // store; or store, shard, last sequence number
 	tableSegment   = 'l' // store, last sequence number
+	tableEviction  = 'm' // store; after tableSegment, so that a snapshot's first chunk lacks it
 	tableOutcome   = 'o' // store, client, event ID
 	tablePage      = 'p' // store, client, ID prefix, page number
 	tableValue     = 'v' // key
@@ -49,7 +50,7 @@ const (
 )
 
 // eventTables lists the tables that the deletion of a store empties.
-var eventTables = []byte{tableExtent, tableID, tableConflict, tableSegment, tableOutcome, tablePage, tableWatermark}
+var eventTables = []byte{tableExtent, tableID, tableConflict, tableSegment, tableEviction, tableOutcome, tablePage, tableWatermark}
 
 // spacePrefixSize is the size of the prefix that the keys of a state machine share.
 const spacePrefixSize = 1 + 8 + 4

@@ -63,7 +63,7 @@ func (s *storeState) readFromEngine(db *DB, space space, storeID string) error {
 			seq = block.End.Seq
 		}
 	}
-	if head.LogSize >= uint64(db.options.SpanSize) {
+	if head.sealedSeq > 0 {
 		s.spans, err = reader.readSpanProgress(storeID)
 	}
 	return err

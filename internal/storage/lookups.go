@@ -25,20 +25,42 @@ func ignoreRemoval(err error) error {
 
 // RunLookup stores the results in batch. They may include the commits of an Apply that is in
 // progress. It also loads what Apply needs for the events, and delays no Apply while it reads.
-func (db *DB) RunLookup(group uint64, storeID string, batch *lookup.Batch) (err error) {
+func (db *DB) RunLookup(group uint64, storeID string, batch *lookup.Batch) error {
+	err := db.runLookup(group, storeID, batch, true)
+	for index := 0; index < len(batch.Events) && err == nil; index++ {
+		err = batch.Events[index].Err
+	}
+	return err
+}
+
+// RunLookupWithoutWait is RunLookup that never waits for the archive. A query that would has an Err, and the others are answered.
+func (db *DB) RunLookupWithoutWait(group uint64, storeID string, batch *lookup.Batch) error {
+	return db.runLookup(group, storeID, batch, false)
+}
+
+// logSearch holds the queries that the log must answer.
+type logSearch struct {
+	candidates []loggedQuery
+	evicted    []evictedQuery
+}
+
+func (db *DB) runLookup(group uint64, storeID string, batch *lookup.Batch, mayWait bool) (err error) {
 	if len(batch.Events) > 0 {
-		var candidates []loggedQuery
+		var search logSearch
 		for err = errStoreRemoved; errors.Is(err, errStoreRemoved); {
 			for index, query := range batch.Events {
 				batch.Events[index] = lookup.EventQuery{Key: query.Key, NeedsRecordHash: query.NeedsRecordHash}
 			}
-			candidates, err = readStateOnce(db, group, func(stateReader) ([]loggedQuery, error) { return db.findOutcomes(group, storeID, batch.Events) })
+			search, err = readStateOnce(db, group, func(stateReader) (logSearch, error) { return db.findOutcomes(group, storeID, batch.Events) })
 		}
 		if err == nil {
-			err = db.readRecords(group, storeID, batch.Events, candidates)
+			err = db.readRecords(group, storeID, batch.Events, &search)
 		}
 		if err == nil {
-			err = db.resolveAliases(group, storeID, batch.Events)
+			err = db.searchEvictedEvents(group, storeID, search.evicted, mayWait)
+		}
+		if err == nil {
+			err = db.resolveAliases(group, storeID, batch.Events, mayWait)
 		}
 	}
 	if err == nil && len(batch.Conflicts) > 0 {
@@ -64,14 +86,14 @@ type storedQuery struct {
 }
 
 // findOutcomes leaves the IDs that are indexed by their hashes to readRecords.
-func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQuery) (candidates []loggedQuery, _ error) {
+func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQuery) (rest logSearch, _ error) {
 	events := make([]indexedEvent, len(queries))
 	for index := range queries {
 		events[index] = newIndexedEvent(queries[index].Key, 0)
 	}
 	store, err := db.lockLoadedStore(group, storeID, events)
 	if err != nil {
-		return nil, err
+		return rest, err
 	}
 	for index := range events {
 		if event, query := &events[index], &queries[index]; event.hasCounter {
@@ -101,25 +123,27 @@ func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQ
 			stored = append(stored, storedQuery{keys.buildPageKey(event.sourceKey, event.counter), query})
 		}
 	}
-	if err := db.readOutcomes(stored); err != nil {
-		return nil, err
+	if rest.evicted, err = db.readOutcomes(stored); err != nil {
+		return rest, err
 	}
 	if err := db.findRefusals(&keys, queries); err != nil {
-		return nil, err
+		return rest, err
 	}
-	return db.finishSearch(store, search)
+	rest.candidates, err = db.finishSearch(store, search)
+	return rest, err
 }
 
-func (db *DB) readOutcomes(stored []storedQuery) error {
+// readOutcomes returns the queries whose events are somewhere in a run.
+func (db *DB) readOutcomes(stored []storedQuery) (evicted []evictedQuery, err error) {
 	if len(stored) == 0 {
-		return nil
+		return nil, nil
 	}
 	slices.SortFunc(stored, func(a, b storedQuery) int { return bytes.Compare(a.key, b.key) })
 	keys := make([][]byte, len(stored))
 	for index := range stored {
 		keys[index] = stored[index].key
 	}
-	return db.engine.GetSorted(keys, func(index int, value []byte) error {
+	err = db.engine.GetSorted(keys, func(index int, value []byte) error {
 		value, err := verifyValue(keys[index], value)
 		if err != nil {
 			return err
@@ -127,7 +151,11 @@ func (db *DB) readOutcomes(stored []storedQuery) error {
 		query, seq, isFound := stored[index].query, uint64(0), true
 		if keys[index][spacePrefixSize] == tablePage {
 			_, counter, _ := lookup.ParseEventKey(query.Key)
-			seq, isFound, err = scanPage(value, int(byte(counter)))
+			var interval seqInterval
+			interval, isFound, err = scanPage(value, int(byte(counter)))
+			if seq = interval.untilSeq; isFound && interval.afterSeq+1 < seq {
+				evicted, isFound = append(evicted, evictedQuery{interval, query}), false
+			}
 		} else {
 			seq, err = decodeNumber(value)
 		}
@@ -136,11 +164,13 @@ func (db *DB) readOutcomes(stored []storedQuery) error {
 		}
 		return err
 	})
+	return evicted, err
 }
 
-// readRecords answers the queries of candidates whose event has their key, and sets the record hashes of all queries.
-func (db *DB) readRecords(group uint64, storeID string, queries []lookup.EventQuery, candidates []loggedQuery) error {
-	rest, blocks := candidates, blockReader{db: db, group: group, storeID: storeID}
+// readRecords answers the queries of search.candidates whose event has their key, and sets the record hashes
+// of all queries. It adds those whose block is evicted to search.evicted.
+func (db *DB) readRecords(group uint64, storeID string, queries []lookup.EventQuery, search *logSearch) error {
+	rest, blocks := search.candidates, blockReader{db: db, group: group, storeID: storeID}
 	for index := range queries {
 		if query := &queries[index]; query.NeedsRecordHash && query.Outcome.Seq > 0 {
 			rest = append(rest, loggedQuery{query.Outcome.Seq, query})
@@ -149,7 +179,10 @@ func (db *DB) readRecords(group uint64, storeID string, queries []lookup.EventQu
 	slices.SortFunc(rest, func(a, b loggedQuery) int { return cmp.Compare(a.seq, b.seq) })
 	for len(rest) > 0 {
 		block, err := blocks.readBlock(rest[0].seq - 1)
-		if err != nil {
+		if errors.Is(err, errBlockEvicted) {
+			search.evicted, rest = append(search.evicted, evictedQuery{newSeqInterval(rest[0].seq), rest[0].query}), rest[1:]
+			continue
+		} else if err != nil {
 			return err
 		}
 		err = visitRecords(block, func(record eventlog.Record) {
@@ -178,8 +211,16 @@ type blockReader struct {
 
 const maxReadAheadSize = 512 << 10
 
-// readBlock returns the block with event afterSeq+1, which must have been applied.
-func (r *blockReader) readBlock(afterSeq uint64) (_ eventlog.Block, err error) {
+// readBlock returns the block with event afterSeq+1, which must have been applied. It does not read the archive.
+func (r *blockReader) readBlock(afterSeq uint64) (eventlog.Block, error) {
+	block, err := r.readStoredBlock(afterSeq)
+	if IsEvicted(block) {
+		return eventlog.Block{}, errBlockEvicted
+	}
+	return block, err
+}
+
+func (r *blockReader) readStoredBlock(afterSeq uint64) (_ eventlog.Block, err error) {
 	for len(r.blocks) > 1 && r.blocks[0].End.Seq <= afterSeq {
 		r.blocks = r.blocks[1:]
 	}
@@ -191,7 +232,7 @@ func (r *blockReader) readBlock(afterSeq uint64) (_ eventlog.Block, err error) {
 	default:
 		return r.blocks[0], nil
 	}
-	if r.blocks, err = r.db.ReadBlocks(r.group, r.storeID, afterSeq, r.readSize); err != nil {
+	if r.blocks, err = r.db.ReadStoredBlocks(r.group, r.storeID, afterSeq, r.readSize); err != nil {
 		return eventlog.Block{}, err
 	} else if len(r.blocks) > 0 {
 		return r.blocks[0], nil

@@ -112,6 +112,11 @@ func (db *DB) flushDueIndexes(store *activeStore) error {
 	if !isDue {
 		return nil
 	}
+	return db.flushIndexes(store)
+}
+
+// flushIndexes requires maintenanceMutex.
+func (db *DB) flushIndexes(store *activeStore) error {
 	if err := db.flushIDs(store); err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ import (
 //  3. The entries that those lack are replayed from the Raft logs: mergereplay.go.
 
 // storeTables lists the tables whose keys start with a store ID, in key order.
-var storeTables = []byte{tableDirty, tableHead, tableID, tableConflict, tableSegment, tableOutcome, tablePage, tableWatermark}
+var storeTables = []byte{tableDirty, tableHead, tableID, tableConflict, tableSegment, tableEviction, tableOutcome, tablePage, tableWatermark}
 
 // MergeRequest describes a merge.
 type MergeRequest struct {

@@ -114,6 +114,13 @@ func (m *merger) appendSegments(source *sourceReader, storeID string) (hasAppend
 	request.Ranges[0].Start = space{}.buildSegmentKey(storeID, head.Seq+1)[spacePrefixSize:]
 	isDamaged, err = source.scanPairs(request, func(_, value []byte) error {
 		stored, err := decodeSegment(value)
+		if err == nil && stored.isEvicted {
+			blocks, err := m.installer.db.fetchEvictedBlocks(m.Group, storeID, []eventlog.Block{stored.Block})
+			if err != nil {
+				return err
+			}
+			stored.Block = blocks[0]
+		}
 		if err == nil && (!stored.isSealed || stored.Start != head.Cursor) {
 			stored.Block, err = stored.ResumeAt(head.Cursor)
 		}

@@ -3,7 +3,7 @@ package storage
 import "github.com/wistera/lineal/internal/protocol/eventlog"
 
 // ReadSealedBlock returns the sealed block that holds event afterSeq+1, or the zero Block if the end of
-// that block is not known yet. It builds a block that maintenance has yet to seal, and stores nothing.
+// that block is not known yet. It builds a block that maintenance has yet to seal, and stores nothing. An evicted block is only its header.
 func (db *DB) ReadSealedBlock(group uint64, storeID string, afterSeq uint64) (eventlog.Block, error) {
 	found, err := readState(db, group, func(reader stateReader) (run, error) { return db.findRun(reader, storeID, afterSeq) })
 	if err != nil || !found.isComplete {

@@ -13,6 +13,8 @@ type segment struct {
 	eventlog.Block
 	// isSealed says that the segment is never rewritten.
 	isSealed bool
+	// isEvicted says that a sealed segment has no Data, and Metadata only if the archive's differs; see eviction.go.
+	isEvicted bool
 }
 
 // clone returns a copy of s that shares no memory with it.
@@ -23,7 +25,7 @@ func (s *segment) clone() segment {
 }
 
 func writeSegment(batch *batch, space space, storeID string, segment *segment) {
-	header := appendUints(appendBlockHeader(batch.header[:0], &segment.Block), encodeFlags(segment.isSealed))
+	header := appendUints(appendBlockHeader(batch.header[:0], &segment.Block), encodeFlags(segment.isSealed, segment.isEvicted))
 	batch.setWithHeader(space.buildSegmentKey(storeID, segment.End.Seq), header, segment.Data)
 }
 
@@ -31,7 +33,7 @@ func writeSegment(batch *batch, space space, storeID string, segment *segment) {
 func decodeSegment(value []byte) (segment, error) {
 	decoder := decoder{data: value}
 	result := segment{Block: decoder.readBlockHeader()}
-	decoder.readFlags(&result.isSealed)
+	decoder.readFlags(&result.isSealed, &result.isEvicted)
 	result.Data = decoder.readRest()
 	if result.End.Seq <= result.Start.Seq || !hasValidPlainSize(&result.Block) {
 		decoder.fail()
@@ -75,6 +77,15 @@ func (r stateReader) scanSegments(storeID string, afterSeq uint64, visit func(*s
 // afterSeq+1, or none if this replica lacks that event. Only a single block may
 // exceed maxSize bytes. Compressed blocks are returned as they are stored.
 func (db *DB) ReadBlocks(group uint64, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	blocks, err := db.ReadStoredBlocks(group, storeID, afterSeq, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	return db.fetchEvictedBlocks(group, storeID, blocks)
+}
+
+// ReadStoredBlocks is ReadBlocks that does not read the archive. If a block IsEvicted, all are.
+func (db *DB) ReadStoredBlocks(group uint64, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	return readState(db, group, func(reader stateReader) ([]eventlog.Block, error) {
 		head, buffered, isLoaded := db.readBuffered(group, storeID)
 		if isLoaded && afterSeq >= head.Seq {
@@ -117,7 +128,14 @@ type blockList struct {
 
 // add is a visitor for scanSegments. It never fails.
 func (l *blockList) add(current *segment) (shouldContinue bool, err error) {
-	l.remainingSize -= len(current.Data)
+	// A list does not mix the two kinds, so that a read of local blocks never needs the archive.
+	if len(l.blocks) > 0 && IsEvicted(l.blocks[0]) != current.isEvicted {
+		l.isFull = true
+		return false, nil
+	}
+	if l.remainingSize -= len(current.Data); current.isEvicted {
+		l.remainingSize -= current.PlainSize / evictedCompressionRatio
+	}
 	l.isFull = l.remainingSize <= 0
 	if len(l.blocks) > 0 {
 		if l.remainingSize < 0 {

@@ -131,6 +131,11 @@ func (s *Snapshot) appendPairs(chunk []byte, maxSize int) (_ []byte, isFull bool
 		switch table {
 		case tableExtent:
 			return true, nil
+		case tableEviction:
+			// The receiver keeps its own with its blocks.
+			if names, err := parseNames(key, 1); err != nil || s.omittedSeqs[names[0]] > 0 {
+				return true, err
+			}
 		case tableHead:
 			head, _ := decodeHead(value) // Only the progress depends on it.
 			s.totalSize += head.LogSize
@@ -181,7 +186,10 @@ func (s *Snapshot) ListStores(afterStoreID string, maxCount int) ([]StoreInfo, e
 // ReadBlocks is DB.ReadBlocks in the view.
 func (s *Snapshot) ReadBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	blocks, err := s.reader.readBlocks(storeID, afterSeq, maxSize)
-	return blocks, s.wrapError(err)
+	if err != nil {
+		return nil, s.wrapError(err)
+	}
+	return s.db.fetchEvictedBlocks(s.reader.space.group, storeID, blocks)
 }
 
 // ScanTombstones passes each dropped event of a store to visit, in ascending order,
@@ -237,7 +245,8 @@ type Installer struct {
 	// isMerge marks a result of MergeReplicas.
 	isMerge bool
 	// offeredExtents holds, by store, the blocks of BuildInventory.
-	offeredExtents map[string][]extent
+	offeredExtents   map[string][]extent
+	offeredEvictions map[string]evictionRecord
 	// DB.stateMutex guards the following fields.
 	keptExtents []extent
 	expected    chunkHeader
@@ -313,7 +322,11 @@ func (i *Installer) decodeChunk(chunk []byte, batch *batch) (decoded decodedChun
 		}
 		value := decoder.readBytes()
 		if suffix[0] == tableExtent {
-			extents := i.offeredExtents[string(bytes.TrimSuffix(suffix[1:], []byte{0}))]
+			storeID := string(bytes.TrimSuffix(suffix[1:], []byte{0}))
+			extents := i.offeredExtents[storeID]
+			if eviction := i.offeredEvictions[storeID]; eviction.seq > 0 {
+				batch.set(i.space.buildKey(tableEviction, storeID), eviction.encode())
+			}
 			if len(extents) == 0 {
 				return decoded, fmt.Errorf("chunk omits the blocks of store %q, which the inventory lacks: %w", suffix[1:], eventlog.ErrInvalid)
 			}

@@ -152,7 +152,7 @@ func (db *DB) mergeSegments(segments []segment, isSealed bool) (merged segment, 
 		db.mergeBuffer = records
 	}
 	if isSealed || len(records) >= minCompressedSize {
-		return segment{content.Compress(), isSealed}, content, nil
+		return segment{Block: content.Compress(), isSealed: isSealed}, content, nil
 	}
 	merged.Block, merged.Data = content, bytes.Clone(records)
 	return merged, content, nil

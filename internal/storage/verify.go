@@ -145,10 +145,11 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 			if block.Start != actual.Cursor {
 				return fmt.Errorf("block starts at %+v, expected %+v: %w", block.Start, actual.Cursor, eventlog.ErrCorrupt)
 			}
-			if err := verifyIndex(&index, block, head.indexedSeq, &ids); err != nil {
+			if actual.Advance(&block); IsEvicted(block) {
+				actual.CommitTimeMs = head.CommitTimeMs // A header has no commit times.
+			} else if err := verifyIndex(&index, block, head.indexedSeq, &ids); err != nil {
 				return err
 			}
-			actual.Advance(&block)
 		}
 		if err := v.finishStep(ctx, pause); err != nil {
 			return err
@@ -220,12 +221,12 @@ func verifyIndex(index *memoryIndex, block eventlog.Block, indexedSeq uint64, id
 		if event.hasCounter && event.seq > indexedSeq {
 			continue
 		}
-		seq, _, err := index.find(event.key)
+		interval, err := index.find(event.key)
 		if err != nil {
 			return err
 		}
-		if seq != event.seq {
-			return fmt.Errorf("index has seq %d for event %q of client %q, expected %d: %w", seq, event.key.ID, event.key.ClientID, event.seq, eventlog.ErrCorrupt)
+		if event.seq <= interval.afterSeq || event.seq > interval.untilSeq {
+			return fmt.Errorf("index has seq %d for event %q of client %q, expected %d: %w", interval.untilSeq, event.key.ID, event.key.ClientID, event.seq, eventlog.ErrCorrupt)
 		}
 	}
 	return nil

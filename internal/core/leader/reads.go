@@ -41,7 +41,7 @@ func (r *StoreRead) Run(db *storage.DB) {
 	case r.historyOwner != nil:
 		r.history, r.Err = db.ReadHistory(r.Partition)
 	case r.Lookup != nil:
-		r.Err = db.RunLookup(r.Partition, r.StoreID, r.Lookup)
+		r.Err = db.RunLookupWithoutWait(r.Partition, r.StoreID, r.Lookup)
 	default:
 		r.head, r.Err = db.ReadHead(r.Partition, r.StoreID)
 	}

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"cmp"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/base/planted"
@@ -91,7 +93,7 @@ func (x *logIndex) findOutcome(key eventlog.EventKey) (_ eventlog.Outcome, isFou
 	if result == nil || planted.IsActive(planted.NoDeduplicationAfterFailover) && x.log.term > 2 {
 		return eventlog.Outcome{}, false, nil
 	}
-	return result.Outcome, result.IsFound, x.lookups.err
+	return result.Outcome, result.IsFound, cmp.Or(x.lookups.err, result.Err)
 }
 
 // isExactDuplicate reports whether the log has the bytes of record. It is valid where findOutcome is.

@@ -112,6 +112,7 @@ func (n *node) run(db *storage.DB, member startup.Member) error {
 	w.processes = append(w.processes, p)
 	p.requestFlush()
 	p.scheduleMaintenance()
+	p.scheduleEviction()
 	n.recordPeers(member.Placement)
 	p.searchCluster(member)
 	if w.isLoaded() {

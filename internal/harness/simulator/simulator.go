@@ -64,6 +64,8 @@ type world struct {
 	stores  []*store
 	devices []*device
 	writers []writer
+	// archive is nil if the replicas keep all history.
+	archive *blockArchive
 	// isCalm is set once the faults have ended.
 	isCalm bool
 	// savedDevices holds earlier copies of devices' disks.
@@ -87,6 +89,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{trace: trace, result: Result{Seed: seed, Paths: map[string]bool{}}}
 	w.random = rand.New(rand.NewPCG(seed, xxhash.Sum64String("lineal simulator")))
 	w.scenario = w.drawScenario()
+	w.startArchive(seed)
 	return w
 }
 

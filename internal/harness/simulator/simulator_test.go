@@ -31,6 +31,7 @@ func TestFixedSeeds(t *testing.T) {
 		"append: turn granted", "append: import", "device: event dropped", "device: event refused", "stream: rollback",
 		"gateway: live session falls back to blocks", "replication: snapshot installed", "sequencer: eviction", "sequencer: late publication",
 		"sequencer: replacement", "sequencer: restart with duplicate", "storage: sealed block read",
+		"storage: evicted block read", "storage: lookup awaits the archive",
 		"device: atomic commit confirmed", "device: atomic commit dropped", "device: atomic commit refused",
 		"device: switch of connections", "device: connections overlap", "device: ping after a push",
 		"device: snapshot installed", "device: snapshot holds a pending event",

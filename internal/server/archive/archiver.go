@@ -45,6 +45,8 @@ type Config struct {
 	ListTerms func(context.Context) (map[uint64]uint64, error)
 	// ConfirmLeadership returns nil if term has lasted until after the call began, and DB has everything acknowledged before.
 	ConfirmLeadership func(ctx context.Context, partition, term uint64) error
+	// IsRestoring, if set, reports that the cluster does not have all of its history yet, so that no upload is complete.
+	IsRestoring func() bool
 	// ObserveError, if set, gets each failure, which may be damage to DB.
 	ObserveError func(partition uint64, err error)
 	// Pace, if set, waits until the processing of size bytes is admitted.

@@ -10,7 +10,8 @@
 //  3. A store's timeline grows only from a cursor that is in the Writer's own log. A contradiction within one
 //     epoch of the partition stops the Writer. In a later epoch it starts a new timeline, and the old one stays.
 //
-// Only the purge of a deleted store removes events. Readers write nothing; one that meets a deleted pack
+// Only the purge of a deleted store removes events, and a repack reads its packs back before it replaces any.
+// Readers write nothing; one that meets a deleted pack
 // reads the manifest again and resumes.
 package archive
 

@@ -39,6 +39,9 @@ type world struct {
 	goroutines sync.WaitGroup
 	replicas   []*replica
 
+	// evictsHistory makes every replica evict all that it can.
+	evictsHistory bool
+
 	clusterID string
 	log       []storage.Command
 	leader    atomic.Pointer[replica]
@@ -50,16 +53,18 @@ type world struct {
 	deletionTimes map[string]time.Time
 	archived      map[timelineKey]timelineContent
 	// These show that a run has reached the rare paths.
-	purgeCount, forkCount, finalPackCount int
+	purgeCount, forkCount, finalPackCount, coldReadCount int
 }
 
 type replica struct {
-	db       *storage.DB
+	engine *kv.Memory
+	db     *storage.DB
+	// log holds the commands that db has applied.
+	log      []storage.Command
 	archiver *Archiver
 	crash    context.CancelFunc
 	// isCopy makes a replica on old disks believe that it leads.
-	isCopy       bool
-	appliedCount int
+	isCopy bool
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -95,11 +100,39 @@ func (w *world) newBucket(sender *replica) fakeBucket {
 
 // startReplica starts a node with the entries of log. Unless isCopy, it deposes the leader, which keeps running.
 func (w *world) startReplica(clusterID string, log []storage.Command, isCopy bool) {
-	db, err := storage.Open(kv.NewMemory(), storage.Options{BlockSize: testLimits.block})
-	require.NoError(w.t, err)
+	w.startOnDisk(kv.NewMemory(), clusterID, log, isCopy)
+}
+
+// restartLeader cuts the leader's power, which loses a suffix of its writes, and starts it again.
+func (w *world) restartLeader() {
+	former := w.leader.Load()
+	former.crash()
+	w.startOnDisk(former.engine.Crash(w.random.IntN(former.engine.UnsyncedWriteCount()+1)), w.clusterID, w.log, false)
+}
+
+func (w *world) startOnDisk(engine *kv.Memory, clusterID string, log []storage.Command, isCopy bool) {
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &replica{db: db, crash: cancel, isCopy: isCopy}
-	w.applyCommands(started, log...)
+	started := &replica{engine: engine, crash: cancel, isCopy: isCopy}
+	reader := NewColdReader(w.newBucket(started), 0)
+	db, err := storage.Open(engine, storage.Options{BlockSize: testLimits.block, IndexFlushEventCount: 16, ReadArchive: reader.ReadForStorage})
+	require.NoError(w.t, err)
+	applied, err := db.ReadApplied(0)
+	require.NoError(w.t, err)
+	started.db, started.log = db, slices.Clone(log[:applied.Index])
+	w.applyCommands(started, log[applied.Index:]...)
+	w.goroutines.Go(func() {
+		defer reader.Close()
+		for evictor := (&Evictor{DB: db, Reader: reader, ClusterID: clusterID}); ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case <-time.After(DefaultInterval + 1234*time.Microsecond):
+				if w.evictsHistory {
+					_, err := evictor.EvictBlocks(ctx, []uint64{0}, 0)
+					assert.NotErrorAs(w.t, err, new(*storage.GroupError))
+				}
+			}
+		}
+	})
 	started.archiver = NewArchiver(Config{
 		Bucket: w.newBucket(started), Cluster: backupwire.Source{ClusterID: clusterID, PartitionCount: 1}, DB: db,
 		GracePeriod: testGracePeriod, Logger: slog.New(slog.DiscardHandler), limits: w.limits,
@@ -131,17 +164,19 @@ func (w *world) crashFormerLeaders() {
 func (w *world) applyCommands(target *replica, commands ...storage.Command) {
 	request := storage.ApplyRequest{}
 	for _, command := range commands {
-		target.appliedCount++
+		target.log = append(target.log, command)
 		command.Term = 1
-		request.Entries = append(request.Entries, &raftpb.Entry{Index: new(uint64(target.appliedCount)), Term: new(uint64(1)), Data: storage.EncodeCommand(command)})
+		request.Entries = append(request.Entries, &raftpb.Entry{Index: new(uint64(len(target.log))), Term: new(uint64(1)), Data: storage.EncodeCommand(command)})
 	}
 	results, err := target.db.Apply([]storage.ApplyRequest{request})
 	require.NoError(w.t, err)
 	for _, result := range results {
 		require.Contains(w.t, []storage.Status{storage.StatusCommitted, storage.StatusDeleted, storage.StatusRevived, storage.StatusValuesStored}, result.Status)
 	}
-	_, err = target.db.Maintain(time.Now())
-	require.NoError(w.t, err)
+	for hasMore := true; hasMore; {
+		hasMore, err = target.db.Maintain(time.Now())
+		require.NoError(w.t, err)
+	}
 }
 
 func (w *world) commitCommand(command storage.Command) {
@@ -278,12 +313,41 @@ func (w *world) checkInvariants(objects *objectMap) {
 	w.archived = current
 }
 
+// requireEvictedEvents requires that the archive has, at this moment, all that the replicas have evicted. A replica that
+// has missed a deletion is an exception after the purge.
+func (w *world) requireEvictedEvents() {
+	for _, checked := range w.replicas {
+		stores, err := checked.db.ListStores(0, "", 0)
+		require.NoError(w.t, err)
+		for _, store := range stores {
+			headers, err := checked.db.ReadStoredBlocks(0, store.ID, 0, 1<<30)
+			if require.NoError(w.t, err); len(headers) == 0 || !storage.IsEvicted(headers[0]) {
+				continue
+			}
+			w.objects.mutex.Lock()
+			reader := NewColdReader(fakeBucket{objectMap: &objectMap{objects: maps.Clone(w.objects.objects)}}, 0)
+			w.objects.mutex.Unlock()
+			_, err = reader.ReadBlocks(context.Background(), 0, store.ID, headers)
+			reader.Close()
+			w.mutex.Lock()
+			_, wasDeleted := w.deletionTimes[store.ID]
+			w.coldReadCount++
+			w.mutex.Unlock()
+			if checked == w.leader.Load() || !wasDeleted {
+				require.NoError(w.t, err, store.ID)
+			}
+		}
+	}
+}
+
 func (w *world) readLocalStore(view *storage.Snapshot, store storage.StoreInfo) timelineContent {
 	content := timelineContent{tombstones: map[eventlog.EventKey]bool{}}
-	blocks, err := view.ReadBlocks(store.ID, 0, 1<<30)
-	require.NoError(w.t, err)
-	for _, block := range blocks {
-		require.NoError(w.t, content.addBlock(store.ID, block, func(eventlog.Cursor, int64) {}))
+	for uint64(len(content.cursors)) < store.Head.Seq {
+		blocks, err := view.ReadBlocks(store.ID, uint64(len(content.cursors)), 1<<30)
+		require.NoError(w.t, err)
+		for _, block := range blocks {
+			require.NoError(w.t, content.addBlock(store.ID, block, func(eventlog.Cursor, int64) {}))
+		}
 	}
 	require.NoError(w.t, view.ScanTombstones(store.ID, func(key eventlog.EventKey) error {
 		content.tombstones[key] = true

@@ -2,9 +2,12 @@ package archive
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
 
@@ -52,6 +55,9 @@ func (w *writer) repackRuns(ctx context.Context) error {
 	}
 	builder.chargeWork()
 	run, err := builder.finishRun()
+	if err == nil {
+		err = w.verifyRepack(ctx, source, run)
+	}
 	if err != nil {
 		return err
 	}
@@ -71,6 +77,50 @@ func (w *writer) repackRuns(ctx context.Context) error {
 		}
 	}
 	return w.deleteGarbage(ctx, afterName)
+}
+
+// verifyRepack reads the new packs of run back, because the packs of source may have the only other copy of evicted events.
+func (w *writer) verifyRepack(ctx context.Context, source *catalog, run *backupwire.Run) error {
+	result, err := w.readCatalog(ctx, []*backupwire.Run{run}, true)
+	if err != nil {
+		return err
+	}
+	isNew := func(listed extent) bool {
+		return getBuildName(listed.pack.GetName()) == getBuildName(run.GetIndexPack())
+	}
+	reader := w.newExtentReader(result)
+	for _, extents := range result.extents {
+		reader.planReads(extents)
+	}
+	for _, storeID := range source.listStoreIDs() {
+		if !maps.Equal(findTimelineEnds(source.extents[storeID]), findTimelineEnds(result.extents[storeID])) {
+			return newDamageError(w.bucket, w.buildPackKey(run.GetIndexPack()), fmt.Errorf("it lacks events of store %q", storeID))
+		}
+		var previous extent
+		for _, listed := range result.extents[storeID] {
+			var blocks []eventlog.Block
+			if isNew(listed) && listed.hasTombstones() {
+				_, err = reader.readFragment(ctx, listed)
+			} else if isNew(listed) {
+				blocks, err = reader.readBlocks(ctx, listed)
+			}
+			if len(blocks) > 0 && previous.GetEndSeq() > 0 && previous.GetTimeline() == listed.GetTimeline() && blocks[0].Start.Seq != previous.GetEndSeq() {
+				err = reader.newExtentError(listed, fmt.Errorf("it does not continue store %q after seq %d", storeID, previous.GetEndSeq()))
+			}
+			if previous = listed; err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func findTimelineEnds(extents []extent) map[uint64]uint64 {
+	endSeqs := map[uint64]uint64{}
+	for _, listed := range extents {
+		endSeqs[listed.GetTimeline()] = max(endSeqs[listed.GetTimeline()], listed.GetEndSeq())
+	}
+	return endSeqs
 }
 
 // copyStores keeps the final packs that have no purged extent, and rewrites the others.

@@ -17,16 +17,20 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/objectstore"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 var seedCount = flag.Int("seeds", 12, "number of seeds of TestSimulation")
 
 // TestSimulation checks the invariants after every change of the bucket, and the convergence after the faults.
 func TestSimulation(t *testing.T) {
-	var purgeCount, forkCount, finalPackCount atomic.Int64
+	var purgeCount, forkCount, finalPackCount, coldReadCount atomic.Int64
 	t.Cleanup(func() {
 		assert.True(t, purgeCount.Load() > 0 && forkCount.Load() > 0 && finalPackCount.Load() > 0, "%d purges, %d forks, %d final packs", purgeCount.Load(), forkCount.Load(), finalPackCount.Load())
+		assert.Positive(t, coldReadCount.Load())
 	})
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -36,6 +40,7 @@ func TestSimulation(t *testing.T) {
 				w.mutex.Lock()
 				defer w.mutex.Unlock()
 				purgeCount.Add(int64(w.purgeCount))
+				coldReadCount.Add(int64(w.coldReadCount))
 				forkCount.Add(int64(w.forkCount))
 				finalPackCount.Add(int64(w.finalPackCount))
 			})
@@ -60,6 +65,7 @@ func simulateFaults(t *testing.T, seed uint64) *world {
 		}
 		return fateSuccess, delay, 0
 	}
+	w.evictsHistory = seed%4 >= 2
 	w.electLeader()
 	for range 250 {
 		storeID := fmt.Sprint("store-", w.random.IntN(6))
@@ -89,10 +95,20 @@ func simulateFaults(t *testing.T, seed uint64) *world {
 			w.goroutines.Go(w.readConcurrently)
 		case choice < 25:
 			w.commitEvents(storeID, 150, w.random.IntN(100))
+		case choice < 30 && w.evictsHistory:
+			w.restartLeader()
+		case choice < 32 && w.evictsHistory && losesData:
+			w.restoreFromLog(storeID)
+		case choice < 34 && w.evictsHistory && losesData:
+			// The leader's replica continues in a new epoch and cluster.
+			w.takeOver()
+			w.commitCommand(w.newEpochCommand())
+			w.restartLeader()
 		default:
 			w.commitEvents(storeID, w.random.IntN(4), w.random.IntN(3)/2)
 		}
 		time.Sleep(time.Duration(w.random.Int64N(int64(12 * time.Second))))
+		w.requireEvictedEvents()
 	}
 	isHealed.Store(true)
 	w.commitEvents("last", 1, 1)
@@ -105,6 +121,25 @@ func simulateFaults(t *testing.T, seed uint64) *world {
 	time.Sleep(2 * testGracePeriod)
 	w.requireNoGarbage()
 	return w
+}
+
+// restoreFromLog deletes and revives a store, which gets its former events again. Its deposed leader knows only of the deletion.
+func (w *world) restoreFromLog(storeID string) {
+	var commits []storage.Command
+	for _, command := range w.log {
+		if slices.Contains(command.DeletedStores, storeID) {
+			commits = nil
+		} else if len(command.Commits) > 0 && command.Commits[0].StoreID == storeID {
+			commits = append(commits, command)
+		}
+	}
+	w.deleteStore(storeID)
+	time.Sleep(time.Duration(w.random.Int64N(int64(testGracePeriod))))
+	w.electLeader()
+	w.reviveStore(storeID)
+	for _, command := range commits {
+		w.commitCommand(command)
+	}
 }
 
 func (w *world) readManifest() []byte {
@@ -191,6 +226,113 @@ func TestCrashAtEveryRequest(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestCrashAtEveryRequestOfAnEviction cuts the power in each request of a run with evictions, a repack and a purge.
+func TestCrashAtEveryRequestOfAnEviction(t *testing.T) {
+	runScript := func(t *testing.T, crashNumber int64) (requestCount int64) {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, uint64(crashNumber))
+			var counter atomic.Int64
+			var crashed atomic.Pointer[replica]
+			w.evictsHistory, w.chooseFate = true, func(sender *replica, _ string) (requestFate, time.Duration, time.Duration) {
+				if counter.Add(1) == crashNumber {
+					sender.crash()
+					crashed.Store(sender)
+					return fateLostResponse, 0, 0
+				}
+				return fateSuccess, 15 * time.Millisecond, 0
+			}
+			w.electLeader()
+			w.commitEvents("deleted", 30, 2)
+			for step := range 26 {
+				if time.Sleep(DefaultInterval); crashed.Load() == w.leader.Load() {
+					w.restartLeader()
+				}
+				if w.requireEvictedEvents(); step == 3 {
+					w.deleteStore("deleted")
+				} else if step < 20 {
+					w.commitEvents("kept", 5, step%2)
+				}
+			}
+			requestCount = counter.Swap(crashNumber)
+			w.restartLeader()
+			time.Sleep(2 * testGracePeriod)
+			w.requireComplete(false)
+			w.requireNoGarbage()
+			sizes, err := w.leader.Load().db.MeasureLocalHistory(0)
+			require.NoError(t, err)
+			require.Zero(t, sizes["kept"])
+			require.Positive(t, w.coldReadCount)
+		})
+		return requestCount
+	}
+	requestCount := runScript(t, 0)
+	t.Logf("the script has %d requests", requestCount)
+	for number := int64(1); number <= requestCount; number++ {
+		t.Run(fmt.Sprint(number), func(t *testing.T) {
+			t.Parallel()
+			runScript(t, number)
+		})
+	}
+}
+
+// TestRevivedStoreStaysLocalWhileADeposedLeaderCanPurgeIt has a new leader that can read the archive, but not write it.
+func TestRevivedStoreStaysLocalWhileADeposedLeaderCanPurgeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		var deposed atomic.Pointer[replica]
+		releaseTime := time.Now().Add(2 * time.Minute)
+		w.evictsHistory, w.chooseFate = true, func(sender *replica, description string) (requestFate, time.Duration, time.Duration) {
+			switch {
+			case deposed.Load() == nil || strings.HasPrefix(description, "read") || strings.HasSuffix(description, probeKey):
+				return fateSuccess, 0, 0
+			case sender != deposed.Load():
+				return fateLostRequest, 0, 0
+			}
+			// The deposed leader uploads the deletion only after the new one has tried to evict.
+			return fateSuccess, max(time.Until(releaseTime), 0), 0
+		}
+		w.electLeader()
+		w.commitEvents("crew", 100, 0)
+		time.Sleep(time.Minute)
+		deposed.Store(w.leader.Load())
+		w.deleteStore("crew")
+		w.electLeader()
+		w.reviveStore("crew")
+		w.commitCommand(w.log[1])
+		time.Sleep(3 * testGracePeriod)
+		w.requireEvictedEvents()
+		require.NotZero(t, w.openReader().stored.heads["crew"].GetMinTimeline())
+	})
+}
+
+func TestRepackKeepsItsSourcesIfItsResultIsDamaged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.electLeader()
+		leader := w.leader.Load()
+		time.Sleep(time.Second)
+		leader.crash()
+		synctest.Wait()
+		opened, err := leader.archiver.openWriter(t.Context(), 0, 1)
+		require.NoError(t, err)
+		for range minRepackedRunCount {
+			w.commitEvents("crew", 1, 0)
+			_, err = opened.uploadChanges(t.Context(), time.Now())
+			require.NoError(t, err)
+		}
+		opened.bucket = damagingBucket{opened.bucket}
+		require.ErrorIs(t, opened.repackRuns(t.Context()), eventlog.ErrCorrupt)
+		require.Len(t, w.openReader().manifest.GetRuns(), minRepackedRunCount)
+	})
+}
+
+// damagingBucket changes the first byte of each pack that it stores.
+type damagingBucket struct{ objectstore.Bucket }
+
+func (b damagingBucket) Put(ctx context.Context, key string, data []byte) error {
+	return b.Bucket.Put(ctx, key, append([]byte{^data[0]}, data[1:]...))
 }
 
 func TestUploadsTakeTwoRequestsForAnyNumberOfStores(t *testing.T) {

@@ -27,14 +27,15 @@ type upload struct {
 	builder   *runBuilder
 	runs      []*backupwire.Run
 	// stored is nil until a comparison needs the extents.
-	stored   *catalog
-	hasPurge bool
+	stored             *catalog
+	hasPurge, isBehind bool
 }
 
 // uploadChanges writes at most one run. If the result is nil and the backlog is empty, the archive has
 // everything that was applied before startTime. storeErr is a failure that has left one store in the backlog.
 func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeErr, _ error) {
 	manifest, hasEnded := w.getManifest()
+	isRestoring := w.config.IsRestoring != nil && w.config.IsRestoring()
 	changes, err := w.tracker.TakeChanges()
 	if hasEnded || errors.Is(err, storage.ErrTrackerEnded) || err == nil && changes.EpochKey != w.epochKey {
 		return nil, errWriterEnded
@@ -64,7 +65,8 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeE
 	}
 	// A map keeps its largest size, which here is that of all stores.
 	w.backlog = maps.Collect(maps.All(w.backlog))
-	if isBehind := len(w.backlog) > 0; len(builder.heads.Stores) == 0 && manifest.GetIsBehind() == isBehind && (isBehind || manifest.GetCompleteTimeMs() != 0) {
+	job.isBehind = len(w.backlog) > 0 || isRestoring
+	if len(builder.heads.Stores) == 0 && manifest.GetIsBehind() == job.isBehind && (job.isBehind || manifest.GetCompleteTimeMs() != 0) {
 		return storeErr, nil
 	}
 	return storeErr, job.commitRun()
@@ -85,7 +87,7 @@ func (u *upload) commitRun() (err error) {
 		if run != nil {
 			next.Runs, u.packs[run.GetIndexPack()] = append(next.Runs, run), u.builder.heads.Packs
 		}
-		if next.IsBehind = len(u.backlog) > 0; !next.IsBehind {
+		if next.IsBehind = u.isBehind; !next.IsBehind {
 			next.CompleteTimeMs = u.startTime.UnixMilli()
 		}
 	})

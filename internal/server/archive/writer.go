@@ -60,6 +60,14 @@ func (a *Archiver) openWriter(ctx context.Context, partition, term uint64) (_ *w
 		partitionObjects: partitionObjects{a.config.Bucket, partition}, Archiver: a, lock: make(chan struct{}, 1),
 		backlog: map[string]storage.StoreChange{}, retainedIDs: map[string]struct{}{}, activeBuilds: map[string]struct{}{},
 	}
+	a.mutex.Lock()
+	archiveID := a.archiveID
+	a.mutex.Unlock()
+	if storeID, expectedID, err := a.config.DB.FindEvictedStore(partition, archiveID); err != nil {
+		return nil, err
+	} else if storeID != "" {
+		return nil, storage.NewOtherArchiveError(storeID, expectedID, archiveID)
+	}
 	if w.manifest, w.version, err = w.readOrStartManifest(ctx, a.config.Cluster.ClusterID); err != nil {
 		return nil, err
 	} else if w.manifest.GetClusterId() != a.config.Cluster.ClusterID {
@@ -87,6 +95,11 @@ func (a *Archiver) openWriter(ctx context.Context, partition, term uint64) (_ *w
 	return w, nil
 }
 
+func computeEpochID(key eventlog.EpochKey) uint64 {
+	hash := sha256.Sum256(key[:])
+	return binary.LittleEndian.Uint64(hash[:])
+}
+
 // adoptEpoch puts all stores into the backlog, and the partition's epoch into the manifest.
 func (w *writer) adoptEpoch() error {
 	changes, err := w.tracker.TakeChanges()
@@ -95,8 +108,7 @@ func (w *writer) adoptEpoch() error {
 	} else if changes.EpochKey == (eventlog.EpochKey{}) {
 		return fmt.Errorf("partition %d has no epoch yet: %w", w.partition, errWriterEnded)
 	}
-	hash := sha256.Sum256(changes.EpochKey[:])
-	epochID, epochIDs := binary.LittleEndian.Uint64(hash[:]), w.manifest.GetEpochIds()
+	epochID, epochIDs := computeEpochID(changes.EpochKey), w.manifest.GetEpochIds()
 	if index := slices.Index(epochIDs, epochID); index < 0 {
 		w.manifest.Epoch, w.manifest.EpochIds = w.manifest.GetEpoch()+1, append(epochIDs[max(len(epochIDs)-maxEpochCount, 0):], epochID)
 	} else if index < len(epochIDs)-1 {

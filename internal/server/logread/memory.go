@@ -59,7 +59,7 @@ func (r *Reader) reserveLoad(ctx context.Context, storeID string) (_ context.Con
 	}, nil
 }
 
-// ReportWait tells the Reader that Source.ReadBlocks, which got ctx, is waiting for another node and has no
+// ReportWait tells the Reader that Source.ReadBlocks, which got ctx, is waiting for another node or the archive, and has no
 // buffer. The reads of unavailable stores would otherwise hold all memory for reads until their timeouts.
 func ReportWait(ctx context.Context) {
 	if load, isFound := ctx.Value(loadReservationKey{}).(*loadReservation); isFound {

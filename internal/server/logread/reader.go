@@ -7,6 +7,7 @@ package logread
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"strconv"
@@ -138,7 +139,13 @@ func (r *Reader) resolve(ctx context.Context, storeID string, seq uint64, head e
 	}
 	defer reservation.Release()
 	// The caller usually reads this block next.
-	block, err := r.read(ctx, storeID, seq+1, 0)
+	readContext, cancel := context.WithTimeout(ctx, stalledLoadDuration)
+	block, err := r.read(readContext, storeID, seq+1, 0)
+	if cancel(); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		// The load waits for the archive or another node, and the checks of other stores must not wait for it.
+		reservation.Release()
+		block, err = r.read(ctx, storeID, seq+1, 0)
+	}
 	if err != nil || block.Start.Seq == seq {
 		return block.Start, err
 	}

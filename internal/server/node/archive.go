@@ -51,6 +51,7 @@ func (u *archiveUploader) start() {
 	config.DB, config.Logger, config.ObserveError = u.replicas.disk.db, u.logger, u.reportLocalDamage
 	config.MemorySize = u.config.MemoryBudget / archiveMemoryDivisor
 	config.ListTerms, config.ConfirmLeadership = u.listTerms, u.confirmLeadership
+	config.IsRestoring = func() bool { return u.placement.Load().IsRestoring() }
 	config.Pace = func(ctx context.Context, size int) {
 		u.admission.Charge(ctx, "archive", time.Duration(size)*archiveByteCost)
 	}
@@ -60,14 +61,15 @@ func (u *archiveUploader) start() {
 }
 
 // reportLocalDamage keeps damage to the archive from starting the repair of a replica.
-func (u *archiveUploader) reportLocalDamage(partition uint64, err error) {
+func (b *Backend) reportLocalDamage(partition uint64, err error) {
 	if local, isLocal := errors.AsType[*storage.GroupError](err); isLocal {
-		u.replicas.reportDamage(partition, local)
+		b.replicas.reportDamage(partition, local)
 	}
 }
 
 func (u *archiveUploader) listTerms(ctx context.Context) (map[uint64]uint64, error) {
-	if u.placement.Load().IsRestoring() {
+	// A history that exceeds the disks must be evicted during its restore.
+	if u.placement.Load().IsRestoring() && u.config.LocalHistorySize == 0 {
 		return nil, nil
 	}
 	return runOnLoop(ctx, u.loop, func(time.Time) map[uint64]uint64 {
@@ -148,6 +150,9 @@ func describeArchiveProblems(members []MemberStatus) (problems []string) {
 	for _, member := range members {
 		report := func(format string, arguments ...any) {
 			problems = append(problems, fmt.Sprintf("Node %d ", member.NodeID)+fmt.Sprintf(format, arguments...))
+		}
+		if member.Eviction != nil && member.Eviction.Error != "" {
+			report("cannot evict old history, so its disk is filling: %.600s.", member.Eviction.Error)
 		}
 		switch status := member.Archive; {
 		case status == nil && hasArchive:

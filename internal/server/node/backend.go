@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 // requestTimeout bounds a request that does not wait for a turn. The relay fails
@@ -32,6 +34,7 @@ type Backend struct {
 	calls     *peerCalls
 	replicas  *replicaReader
 	pageReads singleflight.Group
+	eviction  *historyEviction
 	// leaderIDs holds the relay's leader of each partition.
 	leaderIDs sync.Map
 }
@@ -65,15 +68,27 @@ func (b *Backend) Disconnect(storeID string, connectionID uint64) {
 	b.loop.inbox.add(func(time.Time) { b.loop.engine.Relay.Disconnect(storeID, connectionID) })
 }
 
+const minArchivePollDelay, maxArchivePollDelay, maxArchiveWait = 20 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second
+
 // StartAppend implements backend.Backend.
 func (b *Backend) StartAppend(ctx context.Context, storeID string, request sequencer.AppendRequest) (wait func() (sequencer.AppendResult, error)) {
 	waitForResponse := b.startRequestWithReceipt(ctx, peerwire.NewAppendRequest(storeID, request), request.OnReceipt)
 	return func() (sequencer.AppendResult, error) {
-		response, err := waitForResponse()
-		if err != nil {
-			return sequencer.AppendResult{Status: sequencer.AppendUnavailable}, err
+		for start, delay := time.Now(), minArchivePollDelay; ; delay = min(2*delay, maxArchivePollDelay) {
+			response, err := waitForResponse()
+			if err != nil {
+				return sequencer.AppendResult{Status: sequencer.AppendUnavailable}, err
+			}
+			// A leader does not wait for evicted events, because the store's other pushes would wait too. The blocks of an import must stay in order.
+			result := response.GetAppendResult().Decode()
+			if !strings.HasSuffix(result.Message, lookup.ErrAwaitsArchive.Error()) || request.Import != nil || time.Since(start) >= maxArchiveWait {
+				return result, nil
+			}
+			if _, err := receiveResult(ctx, b.environment, time.After(delay)); err != nil {
+				return result, err
+			}
+			waitForResponse = b.startRequest(ctx, peerwire.NewAppendRequest(storeID, request))
 		}
-		return response.GetAppendResult().Decode(), nil
 	}
 }
 

@@ -28,8 +28,16 @@ const (
 // ReadBlocks implements backend.Backend. Any replica may answer, also one that is
 // recovering, because whatever a replica has applied is committed, unless checkEpoch refuses it.
 func (b *Backend) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	stored, err := b.readStoredBlocks(ctx, storeID, afterSeq, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	return b.eviction.fetchBlocks(ctx, storeID, stored)
+}
+
+func (b *Backend) readStoredBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	start := time.Now()
-	readLocal := func() ([]eventlog.Block, error) { return b.replicas.readBlocks(storeID, afterSeq, maxSize) }
+	readLocal := func() ([]eventlog.Block, error) { return b.replicas.readStoredBlocks(storeID, afterSeq, maxSize) }
 	for delay := minBlockReadDelay; ; delay = min(2*delay, maxBlockReadDelay) {
 		blocks, err := readLocal()
 		if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
@@ -105,6 +113,9 @@ func (b *Backend) FindSealedBlock(ctx context.Context, storeID string, seq uint6
 			blocks, err = b.readRemoteBlocks(ctx, nodeID, &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: seq - 1, ShouldSeal: true})
 		}
 		if len(blocks) > 0 && blocks[0].IsSealed {
+			if blocks, err = b.eviction.fetchBlocks(ctx, storeID, blocks[:1]); err != nil {
+				return eventlog.Block{}, err
+			}
 			return blocks[0], nil
 		}
 		failures = errors.Join(failures, err)
@@ -130,7 +141,11 @@ func (b *Backend) ReadLocalBlocks(ctx context.Context, storeID string, afterSeq 
 	if err := b.checkReplica(ctx, storeID); err != nil {
 		return nil, err
 	}
-	return b.replicas.readBlocks(storeID, afterSeq, maxSize)
+	stored, err := b.replicas.readStoredBlocks(storeID, afterSeq, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	return b.eviction.fetchBlocks(ctx, storeID, stored)
 }
 
 func (b *Backend) checkReplica(ctx context.Context, storeID string) error {

@@ -69,6 +69,8 @@ type Config struct {
 
 	// Archive, if it has a Bucket, gets the history of the partitions that the node leads. The node fills in the collaborators.
 	Archive archive.Config
+	// LocalHistorySize, if positive, bounds the records of the sealed blocks that the node keeps, in bytes before compression.
+	LocalHistorySize int64
 
 	// RebuildTimeout bounds how long a node with a damaged database waits for the others' consent to replace it. The default is a minute.
 	RebuildTimeout time.Duration

@@ -24,6 +24,7 @@ const (
 	appliedEventsDivisor = 32
 	keyIndexDivisor      = 32
 	inboxDivisor         = 32
+	coldCacheDivisor     = 32
 	peerQueueDivisor     = 16
 
 	memTableCount   = 4
@@ -57,7 +58,7 @@ func (c *Config) newMemoryAccount() *memory.Account {
 	account.AddFixedUse("loop_inbox", budget/inboxDivisor)
 	account.AddFixedUse("peer_queues", budget/peerQueueDivisor)
 	if c.Archive.Bucket != nil {
-		account.AddFixedUse("archive", budget/archiveMemoryDivisor)
+		account.AddFixedUse("archive", budget/archiveMemoryDivisor+budget/coldCacheDivisor)
 	}
 	return account
 }

@@ -39,6 +39,7 @@ type Node struct {
 
 	starter    *starter
 	archive    *archiveUploader
+	eviction   *historyEviction
 	memory     *memory.Account
 	disk       *disk
 	loop       *loop
@@ -79,6 +80,9 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := n.eviction.checkArchive(ctx, member.Placement.PartitionCount()); err != nil {
+		return nil, err
+	}
 	if err := n.openEngine(member); err != nil {
 		return nil, err
 	}
@@ -111,17 +115,18 @@ func (n *Node) createComponents() (err error) {
 	n.watermarks = &watermarkFile{environment: env, loop: n.loop}
 	n.readProbe = &readProbe{environment: env}
 	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership, n.watermarks)
-	n.archive = newArchiveUploader(n.Backend)
+	n.archive, n.eviction = newArchiveUploader(n.Backend), newHistoryEviction(n.Backend)
+	n.Backend.eviction = n.eviction
 	n.Status = &StatusReporter{
-		environment: env, archive: n.archive, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
+		environment: env, archive: n.archive, eviction: n.eviction, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
 	}
 	n.Cluster = newClusterInspector(env, n.loop, n.calls, n.Status, marks)
 	n.Maintenance = &Maintenance{environment: env, loop: n.loop, disk: n.disk, leadership: n.Leadership, canRebuild: n.Cluster.canRebuild}
 
-	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, n.health, memoryCollector{n.memory}, n.archive)
+	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, n.health, memoryCollector{n.memory}, n.archive, n.eviction)
 	n.clients.addOperatorRoutes(n.starter.serveInit, adminAPI{
 		environment: env, backend: n.Backend, archive: n.archive, disk: n.disk, marks: marks, status: n.Status, cluster: n.Cluster, membership: n.Membership, recovery: n.Recovery,
-		evictStore: registerProcedure(n.calls, "evict_store", n.clients.evictStore), evictAll: registerProcedure(n.calls, "evict_all", n.clients.evictAll),
+		evictStore: registerProcedure(n.calls, "evict_store", n.evictCachedStore), evictAll: registerProcedure(n.calls, "evict_all", n.clients.evictAll),
 	})
 	return nil
 }
@@ -171,6 +176,7 @@ func (n *Node) startGoroutines(member startup.Member) {
 	n.goroutines.Go(func() { n.loop.runEpochs(n.clients.gateway.Poller()) })
 	n.Maintenance.start()
 	n.archive.start()
+	n.eviction.start()
 	follower := &verdictFollower{health: n.health, gateway: n.clients.gateway, nodeCount: &n.nodeCount, logger: n.logger}
 	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })
 	n.goroutines.Go(func() { n.Membership.searchCluster(member) })

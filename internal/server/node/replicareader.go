@@ -53,6 +53,13 @@ func (r *replicaReader) readBlocks(storeID string, afterSeq uint64, maxSize int)
 	})
 }
 
+// readStoredBlocks is readBlocks that returns evicted blocks as headers.
+func (r *replicaReader) readStoredBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
+		return r.disk.db.ReadStoredBlocks(partition, storeID, afterSeq, maxSize)
+	})
+}
+
 // readSealedBlock returns no block unless this node knows the end of the one with event afterSeq+1.
 func (r *replicaReader) readSealedBlock(storeID string, afterSeq uint64) ([]eventlog.Block, error) {
 	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
@@ -79,6 +86,7 @@ func (r *replicaReader) runBlockRead(storeID string, read func(partition uint64)
 	return blocks, err
 }
 
+// serveBlocks leaves the archive to the caller, so that no call waits for it.
 func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.Reply) error {
 	if err := r.checkEpoch(r.placement.Load().FindPartition(call.GetStoreId()), call.GetMinAppliedTerm()); err != nil {
 		return err
@@ -88,7 +96,7 @@ func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.R
 	if call.GetShouldSeal() {
 		blocks, err = r.readSealedBlock(call.GetStoreId(), call.GetAfterSeq())
 	} else {
-		blocks, err = r.readBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), maxForwardedReadSize)))
+		blocks, err = r.readStoredBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), maxForwardedReadSize)))
 	}
 	for _, block := range blocks {
 		reply.Blocks, reply.IsSealed = append(reply.Blocks, wire.EncodeBlockWithMetadata(block)), append(reply.IsSealed, block.IsSealed)

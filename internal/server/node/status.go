@@ -50,6 +50,8 @@ type Status struct {
 	QuotaRefusals []string `json:"quota_refusals,omitempty"`
 	// Archive is nil on a node without one.
 	Archive *archive.Status `json:"archive,omitempty"`
+	// Eviction is nil on a node that keeps all history.
+	Eviction *EvictionStatus `json:"eviction,omitempty"`
 	leader.HistoryStatus
 }
 
@@ -114,6 +116,7 @@ type StatusReporter struct {
 	*environment
 	loop       *loop
 	archive    *archiveUploader
+	eviction   *historyEviction
 	disk       *disk
 	replicas   *replicaReader
 	leadership *Leadership
@@ -136,7 +139,7 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 	status.IsReady = s.judgeReadiness(status.Replicas) == nil
 	verdict := s.health.verdict.Load()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
-	status.Disk, status.Archive = s.measureDisk(), s.archive.getStatus()
+	status.Disk, status.Archive, status.Eviction = s.measureDisk(), s.archive.getStatus(), s.eviction.status.Load()
 	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource.IsDisk()
 	return status, nil
 }

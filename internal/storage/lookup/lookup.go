@@ -4,6 +4,7 @@
 package lookup
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -13,6 +14,9 @@ import (
 
 // maxCounterLength keeps every counter, plus one, within 64 bits.
 const maxCounterLength = 19
+
+// ErrAwaitsArchive is the cause of an EventQuery.Err while the events are being read, so that a repetition will soon succeed.
+var ErrAwaitsArchive = errors.New("the events are being loaded")
 
 // Batch holds queries about one store, and then their results. These reflect at least
 // the commits that were applied before the batch was made.
@@ -35,6 +39,8 @@ type EventQuery struct {
 	CounterLimit uint64
 	// IsAlias reports a stored alias. During a restore its outcome may be missing, and IsFound is then false.
 	IsAlias bool
+	// Err means that the answer needs evicted events that could not be read. Only CounterLimit is valid then.
+	Err error
 }
 
 // ConflictQuery asks for the latest event from AfterSeq+1 to UntilSeq, and not in
@@ -44,7 +50,8 @@ type ConflictQuery struct {
 	AfterSeq, UntilSeq uint64
 	Excluded           SeqSet
 
-	// ConflictSeq is the result, or 0. After a hash collision it is too high, never too low.
+	// ConflictSeq is the result, or 0. It is never too low. It is too high after
+	// a hash collision, and if an event in Excluded with one of Keys follows other events that are evicted.
 	ConflictSeq uint64
 }
 

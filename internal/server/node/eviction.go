@@ -1,0 +1,184 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/admission"
+	"github.com/wistera/lineal/internal/server/archive"
+	"github.com/wistera/lineal/internal/server/logread"
+	"github.com/wistera/lineal/internal/server/objectstore"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	// archiveURLName is the node value with the --archive of the previous start.
+	archiveURLName      = "archive_url"
+	archiveCheckTimeout = 30 * time.Second
+	// coldCachePeriod bounds the time for which a node that has missed a deletion keeps that store's events in memory.
+	coldCachePeriod = 10 * time.Minute
+	// The status reports a failure once it has lasted for minEvictionFailureCount rounds.
+	minEvictionFailureCount = 3
+)
+
+// EvictionStatus describes a node with Config.LocalHistorySize.
+type EvictionStatus struct {
+	LocalHistoryBytes    int64 `json:"local_history_bytes"`
+	MaxLocalHistoryBytes int64 `json:"max_local_history_bytes"`
+	// Error is set while evictions keep failing.
+	Error string `json:"error,omitempty"`
+}
+
+// historyEviction moves old blocks out of this node's replicas, and reads them from the archive.
+type historyEviction struct {
+	*Backend
+	// reader is nil without an archive. A snapshot brings evicted blocks to a node without Config.LocalHistorySize too.
+	reader  *archive.ColdReader
+	meter   objectstore.Meter
+	evictor archive.Evictor
+	status  atomic.Pointer[EvictionStatus]
+}
+
+// newHistoryEviction must precede the opening of the database.
+func newHistoryEviction(owner *Backend) *historyEviction {
+	e := &historyEviction{Backend: owner}
+	if e.meter.Bucket = e.config.Archive.Bucket; e.meter.Bucket != nil {
+		e.reader = archive.NewColdReader(&e.meter, int(e.config.MemoryBudget/coldCacheDivisor))
+		e.config.Storage.ReadArchive = e.reader.ReadForStorage
+	}
+	if e.config.LocalHistorySize > 0 {
+		e.status.Store(&EvictionStatus{MaxLocalHistoryBytes: e.config.LocalHistorySize})
+	}
+	return e
+}
+
+// checkArchive refuses a start without the archive that has the evicted events. An unchanged URL is accepted
+// without a request, because neither an outage of the archive nor damage to it may stop the node.
+func (e *historyEviction) checkArchive(ctx context.Context, partitionCount int) error {
+	db, url, archiveID := e.replicas.disk.db, "", ""
+	if e.reader != nil {
+		url = e.meter.Locate("")
+	}
+	previousURL, err := db.ReadNodeValue(archiveURLName)
+	if err != nil || url != "" && url == string(previousURL) {
+		return err
+	}
+	for partition := range uint64(partitionCount) {
+		// Damage here is left to the repair of the replica.
+		storeID, expectedID, _ := db.FindEvictedStore(partition, archiveID)
+		if storeID == "" {
+			continue
+		}
+		cause := errors.New("the node has no --archive")
+		if url != "" {
+			ctx, cancel := context.WithTimeout(ctx, archiveCheckTimeout)
+			description, err := archive.ReadDescription(ctx, &e.meter)
+			if cancel(); err != nil {
+				cause = err
+			} else if archiveID = description.ID; archiveID == expectedID {
+				continue
+			} else {
+				cause = fmt.Errorf("%s is the archive %s", url, archiveID)
+			}
+		}
+		// Only the text of cause is kept, because damage to the archive is not damage to the database.
+		return fmt.Errorf("old events of store %q are only in the archive %s, but %v; start the node with --archive %s, or with a copy of all its objects",
+			storeID, expectedID, cause.Error(), cmp.Or(string(previousURL), "URL"))
+	}
+	if url == "" {
+		return nil
+	}
+	return db.WriteNodeValue(archiveURLName, []byte(url))
+}
+
+// fetchBlocks returns blocks unchanged unless they are evicted. It holds nothing that other reads need while it waits.
+func (e *historyEviction) fetchBlocks(ctx context.Context, storeID string, blocks []eventlog.Block) ([]eventlog.Block, error) {
+	if len(blocks) == 0 || !storage.IsEvicted(blocks[0]) {
+		return blocks, nil
+	}
+	fetched, err := []eventlog.Block(nil), fmt.Errorf("node %d runs without --archive", e.config.NodeID)
+	if logread.ReportWait(ctx); e.reader != nil {
+		fetched, err = e.reader.ReadBlocks(ctx, e.placement.Load().FindPartition(storeID), storeID, blocks)
+	}
+	if err != nil {
+		return nil, callError(storage.NewArchiveError(storeID, blocks[0].Start.Seq, err).Error())
+	}
+	var cost time.Duration
+	for _, block := range fetched {
+		if !block.IsCompressed {
+			cost += time.Duration(block.PlainSize) * archiveByteCost
+		}
+	}
+	if cost > 0 {
+		if grant, err := e.admission.Admit(ctx, admission.Work{Class: admission.ClassCatchUp, StoreID: storeID, Cost: cost, IsBlocking: true}); err == nil {
+			defer grant.Finish(cost)
+		}
+	}
+	return storage.CompleteBlocks(blocks, fetched), nil
+}
+
+func (n *Node) evictCachedStore(ctx context.Context, storeID string) (struct{}, error) {
+	if n.eviction.reader != nil {
+		n.eviction.reader.EmptyCaches()
+	}
+	return n.clients.evictStore(ctx, storeID)
+}
+
+func (e *historyEviction) start() {
+	if e.reader == nil {
+		return
+	}
+	e.goroutines.Go(func() {
+		defer e.reader.Close()
+		for e.sleep(coldCachePeriod) {
+			e.reader.EmptyCaches()
+		}
+	})
+	if e.config.LocalHistorySize > 0 {
+		e.goroutines.Go(e.evictPeriodically)
+	}
+}
+
+func (e *historyEviction) evictPeriodically() {
+	evictor := &e.evictor
+	evictor.DB, evictor.Reader, evictor.ClusterID, evictor.ObserveError = e.replicas.disk.db, e.reader, e.placement.Load().ClusterID, e.reportLocalDamage
+	evictor.Pace = func(ctx context.Context, size int) {
+		e.admission.Charge(ctx, "eviction", time.Duration(size)*archiveByteCost)
+	}
+	for failureCount := 0; e.sleep(cmp.Or(e.config.Archive.Interval, archive.DefaultInterval)); {
+		groups, err := runOnLoop(e.ctx, e.loop, func(time.Time) []uint64 { return e.loop.engine.Host.ListGroups() })
+		if err != nil {
+			continue
+		}
+		status := &EvictionStatus{MaxLocalHistoryBytes: e.config.LocalHistorySize}
+		status.LocalHistoryBytes, err = evictor.EvictBlocks(e.ctx, groups, e.config.LocalHistorySize)
+		if failureCount++; err == nil || e.ctx.Err() != nil {
+			failureCount = 0
+		} else if failureCount >= minEvictionFailureCount {
+			status.Error = err.Error()
+		}
+		if e.status.Store(status); failureCount == minEvictionFailureCount {
+			e.logger.Warn("cannot evict old history", "error", err)
+		}
+	}
+}
+
+// Describe declares nothing, because a node without an archive has no metrics of it.
+func (*historyEviction) Describe(chan<- *prometheus.Desc) {}
+
+func (e *historyEviction) Collect(output chan<- prometheus.Metric) {
+	if e.reader != nil {
+		output <- newCounter("archive_cold_read_requests", "Requests that read evicted events, or read events back before their eviction.", e.meter.ReadCount.Load())
+	}
+	if status := e.status.Load(); status != nil {
+		output <- newGauge("local_history_bytes", "Size of the records that count against --local-history-size.", status.LocalHistoryBytes)
+		output <- newCounter("evicted_bytes", "Size of the records that have left this node for the archive.", uint64(e.evictor.EvictedSize.Load()))
+	}
+}
