@@ -140,7 +140,7 @@ func (c *reducerCall) Delete(key string) { c.getTransaction().Delete(key) }
 func (c *reducerCall) GetSeq() uint64 { return c.getTransaction().GetSeq() }
 
 func cloneEvent(event LogEvent) LogEvent {
-	event.Data, event.ConflictKeys = bytes.Clone(event.Data), slices.Clone(event.ConflictKeys)
+	event.Data, event.ConflictKeys, event.Topics = bytes.Clone(event.Data), slices.Clone(event.ConflictKeys), slices.Clone(event.Topics)
 	return event
 }
 

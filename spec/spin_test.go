@@ -38,6 +38,13 @@ func TestLazyPublicationModel(t *testing.T) {
 	}
 }
 
+func TestTopicsModel(t *testing.T) {
+	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "topics.pml") })
+	for _, rule := range []string{"BACKFILL", "POSITION", "QUEUED_DEPENDENCIES", "REPLAY_BASE", "SCOPE"} {
+		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "topics.pml", "IGNORE_"+rule) })
+	}
+}
+
 func requireModelHolds(t *testing.T, model string, macros ...string) {
 	output := searchModel(t, model, macros)
 	require.Contains(t, output, "errors: 0")

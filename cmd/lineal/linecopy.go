@@ -88,9 +88,10 @@ func (c *lineCopy) encodeBlock(block eventlog.Block) (encodedBlock, error) {
 	if c.hasCursors {
 		cursor = &eventlog.SignedCursor{Cursor: block.Start}
 	}
-	reader, times := eventlog.NewReader(block.Data), block.Metadata.ReadTimes()
+	reader, times, topics := eventlog.NewReader(block.Data), block.Metadata.ReadTimes(), block.Metadata.ReadTopics()
 	for seq := block.Start.Seq + 1; reader.Next(); seq++ {
 		commitTimeMs := times.Next()
+		reader.Record.Topics = topics.Next()
 		if cursor != nil {
 			*cursor = c.addSignature(cursor.Advance(reader.Record.Bytes, 1))
 		}

@@ -55,7 +55,7 @@ func splitBatches(lines lineIterator) batchIterator {
 				yield(nil, err)
 				return
 			}
-			eventSize := len(eventlog.NewRecord(&line.Event).Bytes)
+			eventSize := len(eventlog.NewRecord(&line.Event).Bytes) + line.GetTopicSize()
 			if len(events) == eventlog.MaxPushEventCount || size+eventSize > eventlog.MaxPushSize || (len(events) > 0 && line.ClientID != events[0].ClientID) {
 				if !yield(events, nil) {
 					return

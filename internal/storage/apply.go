@@ -332,8 +332,8 @@ func (a *application) applyCommit(store *activeStore, commit *eventlog.Commit, e
 	}
 	if block := &commit.Block; block.EventCount() > 0 {
 		store.appendBlock(block, uint64(a.db.options.BlockSize))
-		buffer.size += block.PlainSize
-		a.db.bufferSize += block.PlainSize
+		buffer.size += block.GetSize()
+		a.db.bufferSize += block.GetSize()
 		if block.IsCompressed {
 			// No checkpoint rewrites an imported block, so none would write its index.
 			store.renewalCount = maxRenewalCount

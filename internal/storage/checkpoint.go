@@ -76,7 +76,7 @@ func (db *DB) writeBuffered(batch *batch, store *activeStore) {
 // first commit that fills it, before a commit that would double it, and around imported
 // blocks. So every replica seals the same blocks, whenever it takes its checkpoints.
 func (s *activeStore) appendBlock(block *eventlog.Block, blockSize uint64) {
-	head, size := &s.head, uint64(block.PlainSize)
+	head, size := &s.head, uint64(block.GetSize())
 	if block.IsCompressed || head.openSize+size > 2*blockSize {
 		head.openSize = 0
 	}

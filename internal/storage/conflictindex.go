@@ -94,7 +94,7 @@ func (o *openSpan) isFull(options *Options) bool {
 func (o *openSpan) addBlock(block eventlog.Block) error {
 	err := visitWrites(block, func(hash, seq uint64) { o.lastSeqs[hash] = seq })
 	if err == nil {
-		o.end = spanProgress{block.End.Seq, o.end.logSize + uint64(block.PlainSize)}
+		o.end = spanProgress{block.End.Seq, o.end.logSize + uint64(block.GetSize())}
 	}
 	return err
 }

@@ -7,7 +7,7 @@ type Digest struct {
 	Applied EntryID
 	// StoreCount excludes deleted stores.
 	StoreCount, EventCount uint64
-	// LogSize is the uncompressed size of all records in bytes.
+	// LogSize is the uncompressed size of all records and topics in bytes.
 	LogSize uint64
 	// Hash covers the store heads, whose hashes cover the events, and the opaque values.
 	Hash uint64

@@ -125,7 +125,7 @@ func (db *DB) prepareRewrite(store *activeStore) (rewrite tailRewrite, err error
 	}
 	for len(commits) > 0 && !commits[0].isSealed {
 		for len(commits) > 0 && !open.isComplete && open.addSegment(&commits[0].segment, db.options.BlockSize) {
-			commits, restSize = commits[1:], restSize-uint64(commits[0].PlainSize)
+			commits, restSize = commits[1:], restSize-uint64(commits[0].GetSize())
 			// A run that starts within its block cannot find the boundary by its size.
 			open.isComplete = open.isComplete || len(commits) > 0 && !commits[0].continuesBlock
 		}

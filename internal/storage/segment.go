@@ -133,7 +133,7 @@ func (l *blockList) add(current *segment) (shouldContinue bool, err error) {
 		l.isFull = true
 		return false, nil
 	}
-	if l.remainingSize -= len(current.Data); current.isEvicted {
+	if l.remainingSize -= len(current.Data) + current.GetTopicSize(); current.isEvicted {
 		l.remainingSize -= current.PlainSize / evictedCompressionRatio
 	}
 	l.isFull = l.remainingSize <= 0
@@ -142,7 +142,7 @@ func (l *blockList) add(current *segment) (shouldContinue bool, err error) {
 			return false, nil
 		}
 		// Joining the segments of the tail saves the reader a message for each.
-		if last := &l.blocks[len(l.blocks)-1]; !current.IsCompressed && !last.IsCompressed && last.PlainSize+current.PlainSize <= eventlog.TargetBlockSize {
+		if last := &l.blocks[len(l.blocks)-1]; !current.IsCompressed && !last.IsCompressed && last.PlainSize+current.GetSize() <= eventlog.TargetBlockSize {
 			if !l.isJoined {
 				l.metadata.Add(last.Metadata, last.EventCount())
 				l.isJoined = true
@@ -166,16 +166,16 @@ func (l *blockList) finish() []eventlog.Block {
 	return l.blocks
 }
 
-// visitRecords decompresses and verifies block, and passes each record, with its Seq, to visit.
+// visitRecords decompresses and verifies block, and passes each record, with its Seq, to visit. The next record overwrites its Topics.
 func visitRecords(block eventlog.Block, visit func(eventlog.Record)) error {
 	block, err := block.Decompress()
 	if err != nil {
 		return err
 	}
-	reader, seq := eventlog.NewReader(block.Data), block.Start.Seq
+	reader, topics, seq := eventlog.NewReader(block.Data), block.Metadata.ReadTopics(), block.Start.Seq
 	for reader.Next() {
 		seq++
-		reader.Record.Seq = seq
+		reader.Record.Seq, reader.Record.Topics = seq, topics.Next()
 		visit(reader.Record)
 	}
 	if reader.Err() != nil || seq != block.End.Seq {

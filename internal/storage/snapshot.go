@@ -150,7 +150,7 @@ func (s *Snapshot) appendPairs(chunk []byte, maxSize int) (_ []byte, isFull bool
 				s.nextKey = space.buildSegmentKey(names[0], omittedSeq+1)
 				return false, nil
 			}
-			s.readSize += uint64(stored.PlainSize)
+			s.readSize += uint64(stored.GetSize())
 		}
 		chunk = appendBytes(appendBytes(chunk, key[spacePrefixSize:]), value)
 		return true, nil

@@ -25,7 +25,7 @@ type Head struct {
 	IsDeleted bool
 	// TombstoneCount counts the writes of tombstones; see eventlog.TombstoneTally.
 	TombstoneCount uint64
-	// LogSize is the uncompressed size of all records in bytes.
+	// LogSize is the uncompressed size of all records and topics in bytes.
 	LogSize uint64
 	// CommitTimeMs is the commit time of the last event in Unix milliseconds, or 0.
 	CommitTimeMs int64
@@ -33,7 +33,7 @@ type Head struct {
 
 // Advance moves h to the end of block, which starts at h.
 func (h *Head) Advance(block *eventlog.Block) {
-	h.Cursor, h.LogSize, h.CommitTimeMs = block.End, h.LogSize+uint64(block.PlainSize), block.Metadata.GetLastTimeMs()
+	h.Cursor, h.LogSize, h.CommitTimeMs = block.End, h.LogSize+uint64(block.GetSize()), block.Metadata.GetLastTimeMs()
 }
 
 // tombstoneQuotaSize is what a tombstone counts in Head.QuotaSize, in bytes.

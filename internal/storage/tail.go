@@ -53,7 +53,7 @@ type run struct {
 
 // addSegment finds the block boundaries that activeStore.appendBlock preserved. It reports whether added belongs to r.
 func (r *run) addSegment(added *segment, blockSize int) (isAdded bool) {
-	size := r.size + added.PlainSize
+	size := r.size + added.GetSize()
 	if isAdded = len(r.segments) == 0 || !added.isSealed && size <= 2*blockSize; isAdded {
 		r.segments, r.size = append(r.segments, *added), size
 	}
@@ -169,7 +169,7 @@ func joinSegments(buffer []byte, segments []segment) (eventlog.Block, error) {
 // replaceSegments writes merged, and deletes the segments of the engine that it covers. It requires s.mutex.
 func (s *activeStore) replaceSegments(batch *batch, stored []segment, merged *segment) {
 	if merged.isSealed {
-		s.head.sealedSeq, s.head.tailSize = merged.End.Seq, s.head.tailSize-uint64(merged.PlainSize)
+		s.head.sealedSeq, s.head.tailSize = merged.End.Seq, s.head.tailSize-uint64(merged.GetSize())
 	}
 	if len(stored) > 0 && stored[0].isSealed {
 		return

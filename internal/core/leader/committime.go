@@ -26,13 +26,15 @@ func (l *Leader) setImportTimes(now time.Time, request *sequencer.AppendRequest)
 }
 
 // setCommitTimes keeps the times of target from decreasing, whatever the clocks of its leaders show.
-func (l *Leader) setCommitTimes(now time.Time, target *store, block *eventlog.Block) {
-	switch {
+func (l *Leader) setCommitTimes(now time.Time, target *store, commit *eventlog.Commit) {
+	switch block := &commit.Block; {
 	case len(block.Metadata) > 0:
 		block.Metadata = block.Metadata.ClampTimes(target.proposedTimeMs, eventlog.MaxCommitTimeMs)
 		target.proposedTimeMs = block.Metadata.GetLastTimeMs()
 	case block.EventCount() > 0:
 		target.proposedTimeMs = max(target.proposedTimeMs, l.getWallTimeMs(now))
-		block.Metadata = eventlog.NewMetadata(block.EventCount(), target.proposedTimeMs)
+		var metadata eventlog.MetadataBuilder
+		metadata.AddRun(block.EventCount(), target.proposedTimeMs, commit.TopicLists)
+		block.Metadata = metadata.Build()
 	}
 }

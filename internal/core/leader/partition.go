@@ -176,7 +176,7 @@ func (l *Leader) getOpenEntry(now time.Time, owner *partition, size int, isUrgen
 }
 
 func (l *Leader) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
-	open := l.getOpenEntry(now, target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)), false)
+	open := l.getOpenEntry(now, target.partition, len(commit.Block.Data)+commit.Block.GetTopicSize()+commitOverhead*(1+len(commit.Tombstones)), false)
 	open.command.Commits = append(open.command.Commits, storage.StoreCommit{StoreID: target.id, Commit: commit})
 }
 
@@ -271,9 +271,9 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 	case storage.StatusCommitted:
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
 		if target := owner.stores[result.StoreID]; target != nil && target.sequencer != nil && !owner.isFailed {
-			target.sequencer.Confirm()
+			topicLists := target.sequencer.Confirm()
 			target.eventRate.add(now, result.Head.Seq-target.head.Seq)
-			target.confirmedMetadata.AddRun(int(result.Head.Seq-target.head.Seq), result.CommitTimeMs)
+			target.confirmedMetadata.AddRun(int(result.Head.Seq-target.head.Seq), result.CommitTimeMs, topicLists)
 			target.head, target.size = result.Head, result.QuotaSize
 			l.markStoreDirty(target)
 		}

@@ -221,7 +221,7 @@ func (l *Leader) dispatchEffects(now time.Time, target *store, effects sequencer
 		effects.Commits = nil
 	}
 	for _, commit := range effects.Commits {
-		l.setCommitTimes(now, target, &commit.Block)
+		l.setCommitTimes(now, target, &commit)
 		l.queueCommit(now, target, commit)
 	}
 	if effects.Lookup != nil {

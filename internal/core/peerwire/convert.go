@@ -11,7 +11,7 @@ import (
 // NewAppendRequest converts request without copying its events.
 func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request {
 	message := &Append{
-		Records: request.Records, BaseSeq: request.BaseSeq, Refusal: request.Refusal,
+		Records: request.Records, TopicLists: request.TopicLists, BaseSeq: request.BaseSeq, Refusal: request.Refusal,
 		WaitForTurn: request.WaitForTurn, Turn: request.Turn, RequiresTurn: request.RequiresTurn,
 		ChecksCut: request.ChecksCut, IsRestore: request.IsRestore, IsLookup: request.IsLookup, MapVersion: request.MapVersion,
 	}
@@ -39,7 +39,7 @@ func NewDeleteStoreRequest(storeID string) *Request {
 // Decode is the inverse of NewAppendRequest.
 func (a *Append) Decode() sequencer.AppendRequest {
 	request := sequencer.AppendRequest{
-		Records: a.GetRecords(), BaseSeq: a.GetBaseSeq(), Refusal: a.GetRefusal(),
+		Records: a.GetRecords(), TopicLists: a.GetTopicLists(), BaseSeq: a.GetBaseSeq(), Refusal: a.GetRefusal(),
 		WaitForTurn: a.GetWaitForTurn(), Turn: a.GetTurn(), RequiresTurn: a.GetRequiresTurn(), IsRestore: a.GetIsRestore(), IsLookup: a.GetIsLookup(),
 	}
 	if a.GetImport() != nil {

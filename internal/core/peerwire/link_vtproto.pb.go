@@ -1354,6 +1354,15 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.TopicLists) > 0 {
+		i -= len(m.TopicLists)
+		copy(dAtA[i:], m.TopicLists)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TopicLists)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.IsRestore {
 		i--
 		if m.IsRestore {
@@ -2217,6 +2226,10 @@ func (m *Append) SizeVT() (n int) {
 	}
 	if m.IsRestore {
 		n += 3
+	}
+	l = len(m.TopicLists)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsLookup {
 		n += 3
@@ -5331,6 +5344,40 @@ func (m *Append) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRestore = bool(v != 0)
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopicLists", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TopicLists = append(m.TopicLists[:0], dAtA[iNdEx:postIndex]...)
+			if m.TopicLists == nil {
+				m.TopicLists = []byte{}
+			}
+			iNdEx = postIndex
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLookup", wireType)

@@ -97,7 +97,7 @@ func (s *scheduler) enqueueEntry(now time.Time, c *chain) {
 		}
 		last = s.queue.enqueueItem(c)
 		last.enqueueTime = now
-		s.phase.admittedSize += len(last.record.Bytes)
+		s.phase.admittedSize += last.record.GetSize()
 	}
 	if last != nil {
 		last.endsEntry = true

@@ -49,7 +49,7 @@ func (t *chainTable) adoptItems(c *chain, pushed []*item) (rest []*item) {
 		return pushed
 	}
 	first := t.unproposed[pushed[0].record.Key()]
-	if first == nil || first.chain.isAppend {
+	if first == nil || first.chain.isAppend || first.chain.isFiltered != c.isFiltered {
 		return pushed
 	}
 	previous := first.chain
@@ -58,12 +58,12 @@ func (t *chainTable) adoptItems(c *chain, pushed []*item) (rest []*item) {
 		return pushed
 	}
 	for offset, adopted := range previous.items[:count] {
-		t.queue.addToWindow(adopted, -len(adopted.record.Bytes))
+		t.queue.addToWindow(adopted, -adopted.record.GetSize())
 		adopted.chain, adopted.wasAdopted = c, true
 		// The earlier base is no proof without the own events of the previous chain.
 		adopted.baseSeq, adopted.isSpeculative, adopted.check = pushed[offset].baseSeq, pushed[offset].isSpeculative, logCheck{}
-		t.queue.addToWindow(adopted, len(adopted.record.Bytes))
-		c.items, c.size = append(c.items, adopted), c.size+len(adopted.record.Bytes)
+		t.queue.addToWindow(adopted, adopted.record.GetSize())
+		c.items, c.size = append(c.items, adopted), c.size+adopted.record.GetSize()
 	}
 	previous.items, previous.queuedCount, previous.size = previous.items[count:], previous.queuedCount-count, previous.size-c.size
 	c.queuedCount, c.entryTime, c.timeoutFactor = count, c.activeTime, previous.timeoutFactor
@@ -80,7 +80,8 @@ func countAdoptableItems(queued, pushed []*item) (count int) {
 		earlier, later := queued[offset], pushed[offset]
 		isSameVersion := bytes.Equal(earlier.record.Bytes, later.record.Bytes) ||
 			(planted.IsActive(planted.AdoptChangedVersion) && earlier.record.Key() == later.record.Key())
-		if !isSameVersion || earlier.isFailure != later.isFailure || earlier.wasAdopted || earlier.hasSuccessor != later.hasSuccessor || earlier.refusal != later.refusal ||
+		if !isSameVersion || !slices.Equal(earlier.record.Topics, later.record.Topics) || earlier.isFailure != later.isFailure || earlier.wasAdopted ||
+			earlier.hasSuccessor != later.hasSuccessor || earlier.refusal != later.refusal ||
 			earlier.randomClientID != later.randomClientID || !earlier.scope.Covers(later.scope) {
 			break
 		}

@@ -20,9 +20,9 @@ type pendingAppend struct {
 
 func (p *pendingAppend) getSize() int {
 	if block := p.request.Import; block != nil {
-		return block.PlainSize
+		return block.GetSize()
 	}
-	return len(p.request.Records)
+	return len(p.request.Records) + len(p.request.TopicLists)
 }
 
 // appender executes HTTP pushes and imports.
@@ -57,8 +57,8 @@ func (a *appender) executeAppend(now time.Time, pending *pendingAppend) {
 func decodeRequest(request AppendRequest) (records []eventlog.Record, err error) {
 	if block := request.Import; block != nil {
 		records, err = block.AppendRecords(make([]eventlog.Record, 0, min(block.EventCount(), 1<<12)), block.Start.Seq)
-	} else {
-		records, err = eventlog.DecodeRecords(request.Records)
+	} else if records, err = eventlog.DecodeRecords(request.Records); err == nil {
+		err = eventlog.AttachTopics(records, request.TopicLists)
 	}
 	switch {
 	case err != nil:
@@ -114,7 +114,7 @@ func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 		held, turnScope = nil, nil
 	}
 	// The events that fill the store may be waiting for this turn. MaxProposedSize bounds the excess.
-	if (held == nil || !a.log.canPropose()) && !a.chains.reserveSize(len(request.Records)) {
+	if (held == nil || !a.log.canPropose()) && !a.chains.reserveSize(pending.getSize()) {
 		a.turns.removeTurn(held) // or its expiry would count against the client
 		a.log.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
 		return
@@ -142,7 +142,7 @@ func (a *appender) appendPush(now time.Time, pending *pendingAppend) {
 		c.isAppend = true
 		a.chains.addItems(c, items)
 	case !a.log.canPropose() && held == nil:
-		a.chains.unproposedSize += len(request.Records)
+		a.chains.unproposedSize += pending.getSize()
 		a.deferred = append(a.deferred, pending)
 	default:
 		a.proposeAppend(now, from, items)
@@ -170,7 +170,7 @@ func (a *appender) retryDeferredAppends(now time.Time) {
 	for len(a.deferred) > 0 && a.log.canPropose() {
 		retried := a.deferred[0]
 		a.deferred = slices.Delete(a.deferred, 0, 1)
-		a.chains.unproposedSize -= len(retried.request.Records)
+		a.chains.unproposedSize -= retried.getSize()
 		if !a.index.holdAppend(retried) {
 			a.executeAppend(now, retried)
 		}
@@ -181,7 +181,7 @@ func (a *appender) retryDeferredAppends(now time.Time) {
 func (a *appender) withdrawAppends(isMatch func(Origin) bool) {
 	a.deferred = slices.DeleteFunc(a.deferred, func(waiting *pendingAppend) bool {
 		if isMatch(waiting.from) {
-			a.chains.unproposedSize -= len(waiting.request.Records)
+			a.chains.unproposedSize -= waiting.getSize()
 		}
 		return isMatch(waiting.from)
 	})
@@ -199,7 +199,7 @@ func (a *appender) appendImport(now time.Time, from Origin, block eventlog.Block
 	case block.Start != a.log.proposedHead || isBlocked:
 		a.log.rejectAppend(from, "")
 		return
-	case !a.chains.reserveSize(block.PlainSize):
+	case !a.chains.reserveSize(block.GetSize()):
 		a.log.reply(from, AppendResult{Status: AppendUnavailable, Message: overloadMessage})
 		return
 	}
@@ -214,7 +214,7 @@ func (a *appender) appendImport(now time.Time, from Origin, block eventlog.Block
 	a.log.batches = append(a.log.batches, &batch{commit: commit, imported: keys})
 	a.output.effects.Commits = append(a.output.effects.Commits, commit)
 	a.log.proposedHead, a.log.reorderedSeq = block.End, block.End.Seq
-	a.log.proposedSize += block.PlainSize
+	a.log.proposedSize += block.GetSize()
 	a.index.recordImport(block.End.Seq)
 	a.index.watch.recordWrites(records)
 	a.log.replyAfterConfirmation(from, AppendResult{Status: AppendCommitted, FirstSeq: block.Start.Seq + 1, HeadSeq: block.End.Seq})

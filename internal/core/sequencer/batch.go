@@ -76,7 +76,7 @@ func (p *proposalLog) addItem(proposed *item) {
 		aliasKey := eventlog.NewAliasKey(formerKey)
 		open.commit.Tombstones, p.proposed[aliasKey] = append(open.commit.Tombstones, aliasKey), outcome
 	}
-	p.proposedSize += len(record.Bytes)
+	p.proposedSize += record.GetSize()
 }
 
 // canProposeNext reports whether the first item of c may be proposed now. An
@@ -90,11 +90,14 @@ func (p *proposalLog) closeBatch() {
 		open.isOpen = false
 		block := &open.commit.Block
 		block.End, block.Data = p.proposedHead, slices.Grow(block.Data, block.PlainSize)
+		var topics eventlog.TopicListBuilder
 		for _, proposed := range open.items {
 			if !proposed.record.IsTombstone() {
 				block.Data = append(block.Data, proposed.record.Bytes...)
+				topics.AddEvent(proposed.record.Topics)
 			}
 		}
+		open.commit.TopicLists = topics.Build()
 		p.output.effects.Commits = append(p.output.effects.Commits, open.commit)
 	}
 }

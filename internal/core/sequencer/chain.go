@@ -70,9 +70,10 @@ type chain struct {
 	origin Origin
 	link   *link
 	// order is nil unless the device has sent one.
-	order    *wire.ConnectionOrder
-	isAppend bool
-	isEnded  bool
+	order      *wire.ConnectionOrder
+	isAppend   bool
+	isEnded    bool
+	isFiltered bool // see filtered.go
 	// A chain whose connection has closed ends at expiryTime; see adoption.go.
 	isClosed   bool
 	expiryTime time.Time
@@ -181,7 +182,7 @@ func (t *chainTable) receivePush(now time.Time, from Origin, link *link, push *w
 	c := t.byOrigin[from]
 	if c == nil || push.GetChain() > c.number {
 		c = t.startChain(now, from, link, push.GetChain())
-		c.order, c.reportedWait = push.GetOrder(), t.acceptReportedWait(now, link, push)
+		c.order, c.isFiltered, c.reportedWait = push.GetOrder(), push.GetIsFiltered(), t.acceptReportedWait(now, link, push)
 	}
 	if c.isEnded || c.number != push.GetChain() {
 		return
@@ -203,7 +204,7 @@ func (t *chainTable) receivePush(now time.Time, from Origin, link *link, push *w
 			isSpeculative: push.GetIsSpeculative() && !pushed.isIndependent, refusal: pushed.refusal, isFailure: pushed.isFailure,
 			randomClientID: decodeRandomClientID(push.GetVersions()[offset], pushed.record.ID),
 		}
-		size += len(pushed.record.Bytes)
+		size += pushed.record.GetSize()
 	}
 	// Look for duplicates before checking the base: a retry has a stale base.
 	if items = t.resolveDuplicates(c, items); c.isEnded {
@@ -259,8 +260,8 @@ func (t *chainTable) addItems(c *chain, items []*item) {
 		}
 		t.addUnproposed(added)
 		c.items = append(c.items, added)
-		c.size += len(added.record.Bytes)
-		t.unproposedSize += len(added.record.Bytes)
+		c.size += added.record.GetSize()
+		t.unproposedSize += added.record.GetSize()
 	}
 	t.queue.markWaiting(c)
 }

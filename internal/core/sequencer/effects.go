@@ -22,6 +22,8 @@ type Origin struct {
 type AppendRequest struct {
 	// Records holds the events of a push. It is empty for an import.
 	Records []byte
+	// TopicLists has a list for each of Records, or is empty if they have no topics.
+	TopicLists []byte
 	// BaseSeq is the last event that the author of a push replayed.
 	BaseSeq uint64
 	// Import holds the events of an import, usually compressed. They commit only if

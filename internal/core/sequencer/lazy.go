@@ -56,10 +56,10 @@ func (q *rebaseQueue) publishDependencies(added *item) {
 		index, _ := slices.BinarySearchFunc(q.items, first, comparePositions)
 		for hasNext := first.ref == 0; hasNext; index++ {
 			member := q.items[index]
-			q.addToWindow(member, -len(member.record.Bytes))
+			q.addToWindow(member, -member.record.GetSize())
 			q.publishEnqueue(member)
 			q.config.Counters.LatePublicationCount++
-			q.addToWindow(member, len(member.record.Bytes))
+			q.addToWindow(member, member.record.GetSize())
 			hasNext = member.hasSuccessor
 		}
 	}

@@ -56,6 +56,10 @@ func (s *scheduler) sendOffer(now time.Time, c *chain) {
 	if c.isDeferred() {
 		s.queue.stageItems(c)
 	}
+	if c.isFiltered {
+		s.sendFilteredOffer(now, c, offset)
+		return
+	}
 	if offset < c.queuedCount && s.queue.byScope.wholeStoreCount == 0 {
 		minSeq = min(minSeq, s.log.head.Seq)
 		for _, queued := range c.items[offset:c.queuedCount] {
@@ -73,5 +77,12 @@ func (s *scheduler) addOffer(now time.Time, c *chain, message *wire.Offer) {
 	message.Chain, message.Number = c.number, c.lastOfferNumber
 	c.offers = append(c.offers, offer{message: message, sendTime: now})
 	s.config.Counters.OfferCount++
-	s.output.effects.Messages = append(s.output.effects.Messages, Message{c.origin, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: message}}})
+	sent := &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: message}}
+	if c.isFiltered {
+		// The gateway advances the device's cursor before each message. MinSeq may be an event that the device skips.
+		message.MinRevision = 0
+		s.log.sendAfterConfirmation(c.origin, sent)
+	} else {
+		s.output.effects.Messages = append(s.output.effects.Messages, Message{c.origin, sent})
+	}
 }

@@ -81,7 +81,7 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 	t.queue.unstageItem(first)
 	if first.isQueued() {
 		t.queue.window.recordProposal(first, t.config.WindowEntryCount)
-		t.queue.congestion.recordProposal(len(first.record.Bytes), t.config.WindowSize)
+		t.queue.congestion.recordProposal(first.record.GetSize(), t.config.WindowSize)
 		t.queue.releaseWindow(first)
 	}
 	if c.isAppend && c.firstIndex == 0 {
@@ -92,8 +92,8 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 	c.items[0] = nil
 	c.items = c.items[1:]
 	c.firstIndex++
-	c.size -= len(first.record.Bytes)
-	t.unproposedSize -= len(first.record.Bytes)
+	c.size -= first.record.GetSize()
+	t.unproposedSize -= first.record.GetSize()
 	t.removeUnproposed(first)
 	c.link.recordProgress()
 	if len(c.items) == 0 {

@@ -39,7 +39,12 @@ type rebaseQueue struct {
 // isBlocked reports that an event with scope may not pass them, and isDependent
 // that it depends on one.
 func (q *rebaseQueue) findQueueConflicts(scope eventlog.Scope, own *chain) (isBlocked, isDependent bool) {
-	isOutside := func(queued *item) bool { return queued.isUnproposedOutside(own) }
+	return q.findConflictsBefore(q.lastPosition+1, scope, own)
+}
+
+// findConflictsBefore is findQueueConflicts for the items ahead of position.
+func (q *rebaseQueue) findConflictsBefore(position uint64, scope eventlog.Scope, own *chain) (isBlocked, isDependent bool) {
+	isOutside := func(queued *item) bool { return queued.position < position && queued.isUnproposedOutside(own) }
 	// The scope of an append can have 65,536 keys, so it is never compared with an item's.
 	if slices.ContainsFunc(scope, func(key string) bool { return slices.ContainsFunc(q.byScope.findItems(key), isOutside) }) {
 		return true, true
@@ -73,11 +78,11 @@ func (q *rebaseQueue) enqueueItem(c *chain) *item {
 	} else {
 		q.publishDependencies(added)
 		q.publishEnqueue(added)
-		added.minRevision, added.minSeq = added.ref, q.findMinSeq(added.scope)
+		q.setReplayBounds(added, added.ref)
 	}
 	q.appendItem(added)
 	c.queuedCount++
-	q.addToWindow(added, len(added.record.Bytes))
+	q.addToWindow(added, added.record.GetSize())
 	if !added.isValid {
 		q.requestOffer(c)
 	}
@@ -116,7 +121,7 @@ func (q *rebaseQueue) addToWindow(queued *item, size int) {
 // releaseWindow returns the share of the window that queued holds.
 func (q *rebaseQueue) releaseWindow(queued *item) {
 	queued.chain.queuedCount--
-	q.addToWindow(queued, -len(queued.record.Bytes))
+	q.addToWindow(queued, -queued.record.GetSize())
 	if queued.endsEntry {
 		queued.endsEntry = false
 		q.entryCount--
@@ -170,8 +175,8 @@ func (q *rebaseQueue) invalidateDependents(author *chain, isChanged func(*item) 
 
 func (q *rebaseQueue) invalidateItem(queued *item) {
 	if queued.turn == nil && !queued.isProposed && !queued.isRemoved {
-		queued.isValid, queued.minRevision, queued.minSeq = false, q.revision, q.findMinSeq(queued.scope)
-		q.needsSearch = true
+		queued.isValid, q.needsSearch = false, true
+		q.setReplayBounds(queued, q.revision)
 		q.requestOffer(queued.chain)
 	}
 }

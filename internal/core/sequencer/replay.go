@@ -69,7 +69,7 @@ func (t *chainTable) decodeReplacements(c *chain, minIndex uint64, messages []*w
 			return nil, false
 		}
 		replacements[index] = replacement{offset, next}
-		growth += len(next.record.Bytes) - len(c.items[offset].record.Bytes)
+		growth += next.record.GetSize() - c.items[offset].record.GetSize()
 		minIndex, isGroupStart = next.index+1, !next.hasSuccessor
 	}
 	// Growth within the window is bounded too, because it is published at once.
@@ -136,7 +136,7 @@ func (c *chain) findDisplacedOffset(replacements []replacement) int {
 func (t *chainTable) replaceItem(replaced *item, version replacement) {
 	t.config.Counters.ReplacementCount++
 	t.queue.unstageItem(replaced)
-	c, growth := replaced.chain, len(version.record.Bytes)-len(replaced.record.Bytes)
+	c, growth := replaced.chain, version.record.GetSize()-replaced.record.GetSize()
 	c.size += growth
 	t.unproposedSize += growth
 	replaced.record, replaced.refusal, replaced.isFailure = version.record, version.refusal, version.isFailure

@@ -203,8 +203,8 @@ func (s *Sequencer) Append(now time.Time, from Origin, request AppendRequest) {
 	}
 }
 
-// Confirm reports that the oldest outstanding commit was applied.
-func (s *Sequencer) Confirm() {
+// Confirm reports that the oldest outstanding commit was applied, and returns its Commit.TopicLists.
+func (s *Sequencer) Confirm() (topicLists []byte) {
 	confirmed := s.log.batches[0]
 	s.log.batches[0] = nil
 	s.log.batches = s.log.batches[1:]
@@ -221,7 +221,7 @@ func (s *Sequencer) Confirm() {
 		if formerKey, hasFormerKey := done.getFormerKey(); hasFormerKey {
 			s.index.confirmOutcome(eventlog.NewAliasKey(formerKey), nil)
 		}
-		s.log.proposedSize -= len(done.record.Bytes)
+		s.log.proposedSize -= done.record.GetSize()
 		if done.isRemoved = done.isQueued(); done.ref != 0 {
 			s.queue.changes.AddConfirmQueued(done.ref)
 		} else if wasQueued && !done.record.IsTombstone() {
@@ -237,11 +237,12 @@ func (s *Sequencer) Confirm() {
 		for _, key := range confirmed.imported {
 			s.index.confirmOutcome(key, nil)
 		}
-		s.log.proposedSize -= confirmed.commit.Block.PlainSize
+		s.log.proposedSize -= confirmed.commit.Block.GetSize()
 		s.needsReset = true
 	}
 	s.output.effects.Messages = append(s.output.effects.Messages, confirmed.messages...)
 	s.output.effects.Replies = append(s.output.effects.Replies, confirmed.replies...)
+	return confirmed.commit.TopicLists
 }
 
 // holdMessage reports whether message must wait, or was refused because it cannot.

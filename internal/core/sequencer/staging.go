@@ -24,15 +24,15 @@ func (a *stagingArea) add(staged *item) {
 	}
 	a.lastRef++
 	a.items[a.lastRef], staged.stagedRef = staged, a.lastRef
-	a.size += len(staged.record.Bytes)
-	staged.chain.stagedSize += len(staged.record.Bytes)
+	a.size += staged.record.GetSize()
+	staged.chain.stagedSize += staged.record.GetSize()
 }
 
 func (a *stagingArea) remove(staged *item) {
 	delete(a.items, staged.stagedRef)
 	staged.stagedRef = 0
-	a.size -= len(staged.record.Bytes)
-	staged.chain.stagedSize -= len(staged.record.Bytes)
+	a.size -= staged.record.GetSize()
+	staged.chain.stagedSize -= staged.record.GetSize()
 }
 
 func (a *stagingArea) addSnapshot(changes *tentative.ChangeList) {
@@ -42,7 +42,7 @@ func (a *stagingArea) addSnapshot(changes *tentative.ChangeList) {
 }
 
 func (q *rebaseQueue) canStage(waiting *item) bool {
-	size := len(waiting.record.Bytes)
+	size := waiting.record.GetSize()
 	return waiting.chain.stagedSize+size <= q.config.ChainWindowSize && q.staged.size+size <= q.congestion.scaleSize(q.config.StagingSize)
 }
 

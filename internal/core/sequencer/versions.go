@@ -33,7 +33,7 @@ type version struct {
 func decodeVersions(messages []*wire.Version) ([]version, error) {
 	versions, groupStart := make([]version, len(messages)), 0
 	for offset, message := range messages {
-		record, err := eventlog.DecodeRecord(message.GetRecord())
+		record, err := message.DecodeRecord()
 		decoded := version{
 			index: message.GetChainIndex(), record: record, scope: record.ConflictKeys, refusal: message.GetRefusal(), isFailure: message.GetIsFailure(),
 			hasSuccessor: message.HasSuccessor() && !planted.IsActive(planted.SplitAtomicGroup),
@@ -73,7 +73,7 @@ func mergeGroup(group []version) error {
 		keys, hasWholeStore = append(keys, member.scope...), hasWholeStore || member.scope.IsWholeStore()
 		first.isIndependent = first.isIndependent && (member.isIndependent || planted.IsActive(planted.IgnoreSpeculativeMember))
 		member.scope = eventlog.Scope{}
-		size += len(member.record.Bytes)
+		size += member.record.GetSize()
 	}
 	slices.Sort(keys)
 	if first.scope = slices.Compact(keys); hasWholeStore || len(first.scope) > maxGroupKeyCount {

@@ -99,8 +99,8 @@ func (s *scheduler) sendKeepAlives(now time.Time) {
 }
 
 func (s *scheduler) sendKeepAlive(now time.Time, c *chain) {
-	// A lagging chain could not answer, and would then count as stalled.
-	if c.isAppend || c.isClosed || c.isLagging || c.isActive || len(c.offers) > 0 || len(c.items) == 0 {
+	// A lagging chain could not answer, and would then count as stalled. A filtered one is active while it waits for its offer.
+	if c.isAppend || c.isClosed || c.isLagging || (c.isActive && !c.isFiltered) || len(c.offers) > 0 || len(c.items) == 0 {
 		return
 	}
 	if now.Sub(c.lastOfferTime) >= keepAliveInterval && now.Sub(c.items[0].pushTime) >= keepAliveInterval {

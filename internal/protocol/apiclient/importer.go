@@ -33,6 +33,7 @@ type Importer struct {
 	records     []byte
 	recordCount int
 	metadata    eventlog.MetadataBuilder
+	topicSize   int
 	batch       []eventlog.Block
 	batchSize   int
 
@@ -77,7 +78,7 @@ func (i *Importer) Add(event *eventlog.Event) error { return i.AddWithTime(event
 func (i *Importer) AddWithTime(event *eventlog.Event, commitTimeMs int64) error {
 	if i.err == nil {
 		i.records = eventlog.AppendRecord(i.records, event)
-		i.countRecord(commitTimeMs)
+		i.countRecord(commitTimeMs, event)
 	}
 	return i.err
 }
@@ -91,7 +92,7 @@ func (i *Importer) AddRecords(records []byte, eventCount int) error {
 			break
 		}
 		i.records = append(i.records, reader.Record.Bytes...)
-		i.countRecord(ImportTime)
+		i.countRecord(ImportTime, &reader.Record.Event)
 	}
 	return i.err
 }
@@ -121,21 +122,21 @@ func (i *Importer) Close() (eventlog.Cursor, error) {
 	return i.cursor, i.err
 }
 
-func (i *Importer) countRecord(commitTimeMs int64) {
-	i.metadata.AddRun(1, commitTimeMs)
-	i.recordCount++
-	if len(i.records) >= eventlog.TargetBlockSize || i.cursor.Seq+uint64(i.recordCount) == i.existingHead.Seq {
+func (i *Importer) countRecord(commitTimeMs int64, event *eventlog.Event) {
+	i.metadata.AddEvent(commitTimeMs, event.Topics)
+	i.recordCount, i.topicSize = i.recordCount+1, i.topicSize+event.GetTopicSize()
+	if len(i.records)+i.topicSize >= eventlog.TargetBlockSize || i.cursor.Seq+uint64(i.recordCount) == i.existingHead.Seq {
 		i.sealBlock()
 	}
 }
 
 func (i *Importer) sealBlock() {
 	block := eventlog.NewBlock(i.cursor, i.records, i.recordCount)
-	block.Metadata = i.metadata.Build()
+	block.Metadata, i.topicSize = i.metadata.Build(), 0
 	i.cursor, i.records, i.recordCount = block.End, make([]byte, 0, eventlog.TargetBlockSize+eventlog.TargetBlockSize/16), 0
 	switch {
 	case block.End.Seq > i.existingHead.Seq:
-		if i.batch, i.batchSize = append(i.batch, block), i.batchSize+block.PlainSize; i.batchSize >= importBatchSize {
+		if i.batch, i.batchSize = append(i.batch, block), i.batchSize+block.GetSize(); i.batchSize >= importBatchSize {
 			i.submitBatch()
 		}
 	case block.End == i.existingHead:

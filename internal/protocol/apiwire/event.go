@@ -48,14 +48,10 @@ func AppendEvent(text []byte, event *eventlog.Event, commitTimeMs int64, cursor 
 	text = appendString(append(text, `,"type":`...), event.Type)
 	text = appendData(text, event.Data, framing)
 	if !event.ConflictKeys.IsWholeStore() {
-		text = append(text, `,"conflict_keys":[`...)
-		for index, key := range event.ConflictKeys {
-			if index > 0 {
-				text = append(text, ',')
-			}
-			text = appendString(text, key)
-		}
-		text = append(text, ']')
+		text = appendStrings(append(text, `,"conflict_keys":`...), event.ConflictKeys)
+	}
+	if len(event.Topics) > 0 {
+		text = appendStrings(append(text, `,"topics":`...), event.Topics)
 	}
 	if commitTimeMs != 0 {
 		text = append(appendTime(append(text, `,"committed_at":"`...), commitTimeMs), '"')
@@ -66,10 +62,22 @@ func AppendEvent(text []byte, event *eventlog.Event, commitTimeMs int64, cursor 
 	return append(text, '}')
 }
 
+func appendStrings(text []byte, values []string) []byte {
+	text = append(text, '[')
+	for index, value := range values {
+		if index > 0 {
+			text = append(text, ',')
+		}
+		text = appendString(text, value)
+	}
+	return append(text, ']')
+}
+
 // EstimateTextSize returns a size that the events of block, with their cursors, rarely exceed as text.
 func EstimateTextSize(block eventlog.Block) int {
 	const syntaxSize = 171
-	return block.PlainSize + syntaxSize*block.EventCount()
+	// The quotes and the comma at most double a topic with its length.
+	return block.PlainSize + 2*block.GetTopicSize() + syntaxSize*block.EventCount()
 }
 
 func appendCursor(text []byte, cursor eventlog.SignedCursor) []byte {
@@ -113,6 +121,8 @@ func decodeEvent(data []byte, isStrict bool) (event Event, err error) {
 			dataText, err = decodeString(value)
 		case "conflict_keys":
 			event.ConflictKeys, err = decodeList(value, eventlog.MaxKeyCount, decodeString)
+		case "topics":
+			event.Topics, err = decodeList(value, eventlog.MaxTopicCount, decodeString)
 		case "committed_at":
 			event.CommitTimeMs, err = decodeCommitTime(value)
 		case "cursor":

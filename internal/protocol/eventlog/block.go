@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -190,16 +191,17 @@ func (b Block) Split(maxSize int) iter.Seq[Block] {
 }
 
 // AppendRecords appends the records of b that follow event afterSeq to records,
-// with their sequence numbers.
+// with their sequence numbers and topics.
 func (b Block) AppendRecords(records []Record, afterSeq uint64) ([]Record, error) {
 	b, err := b.Decompress()
 	if err != nil {
 		return records, err
 	}
-	reader, seq := NewReader(b.Data), b.Start.Seq
+	reader, topics, seq := NewReader(b.Data), b.Metadata.ReadTopics(), b.Start.Seq
 	for reader.Next() {
+		eventTopics := topics.Next()
 		if seq++; seq > afterSeq {
-			reader.Record.Seq = seq
+			reader.Record.Seq, reader.Record.Topics = seq, slices.Clone(eventTopics)
 			records = append(records, reader.Record)
 		}
 	}

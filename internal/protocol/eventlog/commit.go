@@ -7,6 +7,9 @@ type Commit struct {
 	Block Block
 	// Tombstones lists the dropped events.
 	Tombstones []EventKey
+	// TopicLists belongs to the events of a Block without Metadata. It is not replicated: the leader
+	// puts it into the Metadata, together with the commit time.
+	TopicLists []byte
 }
 
 // Outcome is the final, committed result for an event ID.

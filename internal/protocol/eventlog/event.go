@@ -48,6 +48,9 @@ type Event struct {
 	// ConflictKeys is the conflict scope. Nil means the whole store; an empty,
 	// non-nil list means that the event depends on no other.
 	ConflictKeys Scope
+	// Topics names further subscriptions that select the event. It is not part of the record, so
+	// it is nil where an event was decoded from its record alone. See spec/topics.md.
+	Topics []string
 }
 
 // EventKey identifies an event within a store.
@@ -67,6 +70,9 @@ func (e *Event) Validate() error {
 	err := ValidateName("type", e.Type)
 	if err == nil {
 		err = validateData(e.Data)
+	}
+	if err == nil {
+		err = e.validateTopics()
 	}
 	if err != nil {
 		return fmt.Errorf("event %q: %w", e.ID, err)

@@ -15,17 +15,42 @@ const (
 
 var metadataChecksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// Metadata holds the commit times of a block's events. It is apart from the records, because devices hash those.
+// Metadata holds the commit times and topics of a block's events. It is apart from the records, because devices hash those.
 //
-// It is a list of runs of events with one time, followed by its little-endian CRC-32C. A run is its event count as a
-// uvarint, and the distance of its time from the previous run's as a varint. Times are Unix milliseconds, and
-// 0 if they are unknown. Empty Metadata means that all are unknown.
+// It is an optional topic section, a list of runs of events with one time, and the little-endian CRC-32C of both.
+// A run is its event count as a uvarint, and the distance of its time from the previous run's as a varint. Times are
+// Unix milliseconds, and 0 if they are unknown. The topic section is the byte 0, with which no run starts, the size of
+// its rest as a uvarint, and the topic list of each event. It is present only if an event has a topic.
+// Empty Metadata means that all times are unknown and no event has a topic.
 type Metadata []byte
 
-// NewMetadata returns the Metadata of eventCount events with one commit time.
+const topicSectionTag = 0
+
+// splitSections leaves a malformed topic section in runs, where it is a malformed run.
+func (m Metadata) splitSections() (topicLists, runs []byte) {
+	runs = m[:max(len(m)-metadataChecksumSize, 0)]
+	if len(runs) == 0 || runs[0] != topicSectionTag {
+		return nil, runs
+	}
+	reader := NewReader(runs[1:])
+	if topicLists = reader.readBytes(); len(topicLists) == 0 {
+		return nil, runs
+	}
+	return topicLists, reader.rest
+}
+
+func (m Metadata) getTopicLists() []byte {
+	topicLists, _ := m.splitSections()
+	return topicLists
+}
+
+// ReadTopics returns a reader that is positioned before the first event.
+func (m Metadata) ReadTopics() TopicReader { return NewTopicReader(m.getTopicLists()) }
+
+// NewMetadata returns the Metadata of eventCount events with one commit time and no topics.
 func NewMetadata(eventCount int, commitTimeMs int64) Metadata {
 	var builder MetadataBuilder
-	builder.AddRun(eventCount, commitTimeMs)
+	builder.AddRun(eventCount, commitTimeMs, nil)
 	return builder.Build()
 }
 
@@ -35,7 +60,7 @@ func (m Metadata) Verify(eventCount int) error {
 		return nil
 	}
 	reader, remainingCount := m.ReadTimes(), eventCount
-	if len(reader.rest) == 0 || crc32.Checksum(reader.rest, metadataChecksumTable) != binary.LittleEndian.Uint32(m[len(reader.rest):]) {
+	if size := len(m) - metadataChecksumSize; size <= 0 || crc32.Checksum(m[:size], metadataChecksumTable) != binary.LittleEndian.Uint32(m[size:]) {
 		return fmt.Errorf("metadata of %d bytes has a wrong checksum: %w", len(m), ErrCorrupt)
 	}
 	for remainingCount >= 0 && reader.readRun() {
@@ -44,7 +69,7 @@ func (m Metadata) Verify(eventCount int) error {
 	if remainingCount != 0 || len(reader.rest) > 0 {
 		return fmt.Errorf("metadata of %d bytes does not describe %d events: %w", len(m), eventCount, ErrCorrupt)
 	}
-	return nil
+	return verifyTopicLists(m.getTopicLists(), eventCount)
 }
 
 // Runs yields the event count and the commit time of each run.
@@ -79,11 +104,14 @@ func (m Metadata) Slice(startIndex, endIndex int) Metadata {
 	var builder MetadataBuilder
 	index := 0
 	for runCount, timeMs := range m.Runs() {
-		builder.AddRun(min(index+runCount, endIndex)-max(index, startIndex), timeMs)
+		builder.addTimes(min(index+runCount, endIndex)-max(index, startIndex), timeMs)
 		if index += runCount; index >= endIndex {
 			break
 		}
 	}
+	topics := m.ReadTopics()
+	topics.skipLists(startIndex)
+	builder.topics.addLists(topics.skipLists(endIndex-startIndex), min(index, endIndex)-startIndex)
 	return builder.Build()
 }
 
@@ -92,14 +120,16 @@ func (m Metadata) ClampTimes(minTimeMs, maxTimeMs int64) Metadata {
 	var builder MetadataBuilder
 	for runCount, timeMs := range m.Runs() {
 		minTimeMs = max(minTimeMs, min(timeMs, maxTimeMs))
-		builder.AddRun(runCount, minTimeMs)
+		builder.addTimes(runCount, minTimeMs)
 	}
+	builder.topics.lists = m.getTopicLists()
 	return builder.Build()
 }
 
 // ReadTimes returns a reader that is positioned before the first event.
 func (m Metadata) ReadTimes() TimeReader {
-	return TimeReader{rest: m[:max(len(m)-metadataChecksumSize, 0)]}
+	_, runs := m.splitSections()
+	return TimeReader{rest: runs}
 }
 
 // TimeReader iterates over the commit times of Metadata.
@@ -141,10 +171,22 @@ type MetadataBuilder struct {
 	openTimeMs int64
 	// hasInput is false while only empty Metadata was added.
 	hasInput bool
+	topics   TopicListBuilder
 }
 
-// AddRun appends eventCount events with one commit time.
-func (b *MetadataBuilder) AddRun(eventCount int, commitTimeMs int64) {
+// AddRun appends eventCount events with one commit time. topicLists is empty if they have no topics.
+func (b *MetadataBuilder) AddRun(eventCount int, commitTimeMs int64, topicLists []byte) {
+	b.addTimes(eventCount, commitTimeMs)
+	b.topics.addLists(topicLists, eventCount)
+}
+
+// AddEvent appends one event.
+func (b *MetadataBuilder) AddEvent(commitTimeMs int64, topics []string) {
+	b.addTimes(1, commitTimeMs)
+	b.topics.AddEvent(topics)
+}
+
+func (b *MetadataBuilder) addTimes(eventCount int, commitTimeMs int64) {
 	b.hasInput = b.hasInput || eventCount > 0
 	b.extend(eventCount, commitTimeMs)
 }
@@ -153,10 +195,14 @@ func (b *MetadataBuilder) AddRun(eventCount int, commitTimeMs int64) {
 func (b *MetadataBuilder) Add(metadata Metadata, eventCount int) {
 	if len(metadata) == 0 {
 		b.extend(eventCount, 0)
+	} else {
+		eventCount = 0
 	}
 	for runCount, timeMs := range metadata.Runs() {
-		b.AddRun(runCount, timeMs)
+		b.addTimes(runCount, timeMs)
+		eventCount += runCount
 	}
+	b.topics.addLists(metadata.getTopicLists(), eventCount)
 }
 
 func (b *MetadataBuilder) extend(eventCount int, timeMs int64) {
@@ -183,6 +229,10 @@ func (b *MetadataBuilder) closeRun() {
 func (b *MetadataBuilder) Build() (result Metadata) {
 	if b.hasInput {
 		b.closeRun()
+		if lists := b.topics.Build(); len(lists) > 0 {
+			section := make([]byte, 0, 1+binary.MaxVarintLen32+len(lists)+len(b.data)+metadataChecksumSize)
+			b.data = append(appendField(append(section, topicSectionTag), lists), b.data...)
+		}
 		result = binary.LittleEndian.AppendUint32(b.data, crc32.Checksum(b.data, metadataChecksumTable))
 	}
 	*b = MetadataBuilder{}

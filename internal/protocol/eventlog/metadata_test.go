@@ -59,7 +59,7 @@ func TestJoinedEmptyMetadataStaysEmpty(t *testing.T) {
 func TestClampTimes(t *testing.T) {
 	var builder MetadataBuilder
 	for _, timeMs := range []int64{0, 30, 20, 40, MaxCommitTimeMs, 45} {
-		builder.AddRun(1, timeMs)
+		builder.AddRun(1, timeMs, nil)
 	}
 	metadata := builder.Build()
 	require.Equal(t, []int64{10, 30, 30, 40, 50, 50}, listTimes(metadata.ClampTimes(10, 50), 6))

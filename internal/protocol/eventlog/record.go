@@ -3,6 +3,7 @@ package eventlog
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"unsafe"
 )
 
@@ -39,7 +40,7 @@ func NewRecord(event *Event) Record {
 	size := len(event.ClientID) + len(event.ID) + len(event.Type) + len(event.Data) + 16
 	reader := NewReader(AppendRecord(make([]byte, 0, size), event))
 	reader.Next()
-	reader.Record.Seq = event.Seq
+	reader.Record.Seq, reader.Record.Topics = event.Seq, slices.Clone(event.Topics)
 	return reader.Record
 }
 
@@ -90,7 +91,7 @@ func (r *Reader) Next() bool {
 	}
 	start, record := r.rest, &r.Record
 	record.ClientID, record.ID, record.Type = r.readString(), r.readString(), r.readString()
-	record.ConflictKeys = nil
+	record.ConflictKeys, record.Topics = nil, nil
 	if tag := r.readLength(); tag > 0 {
 		record.ConflictKeys = Scope{}
 		for index := 1; index < tag && r.err == nil; index++ {

@@ -8,10 +8,10 @@ const versionOverhead = 192
 // PushQueue holds the valid pushes of one chain that a node has received and not yet forwarded, oldest first.
 type PushQueue []*Push
 
-// MeasureVersions returns the number of versions and the size of their records.
+// MeasureVersions returns the number of versions and the size of their records and topics.
 func MeasureVersions(versions []*Version) (count, size int) {
 	for _, version := range versions {
-		size += len(version.GetRecord())
+		size += version.getSize()
 	}
 	return len(versions), size
 }
@@ -24,7 +24,7 @@ func (p *Push) EstimateMemory() int { return p.SizeVT() + versionOverhead*(1+len
 func (q *PushQueue) SplitBatch(maxSize int) (pushCount int) {
 	for index, push := range *q {
 		for offset, version := range push.GetVersions() {
-			if maxSize -= len(version.GetRecord()); maxSize > 0 || version.HasSuccessor() {
+			if maxSize -= version.getSize(); maxSize > 0 || version.HasSuccessor() {
 				continue
 			}
 			if rest := push.GetVersions()[offset+1:]; len(rest) > 0 {
@@ -32,7 +32,7 @@ func (q *PushQueue) SplitBatch(maxSize int) (pushCount int) {
 				push.Versions = push.GetVersions()[: offset+1 : offset+1]
 				*q = slices.Insert(*q, index+1, &Push{
 					Chain: push.GetChain(), BaseSeq: push.GetBaseSeq(), Versions: slices.Clone(rest),
-					IsSpeculative: push.GetIsSpeculative(), IsLagging: push.GetIsLagging(), Order: push.GetOrder(),
+					IsSpeculative: push.GetIsSpeculative(), IsLagging: push.GetIsLagging(), Order: push.GetOrder(), IsFiltered: push.GetIsFiltered(),
 				})
 			}
 			return index + 1

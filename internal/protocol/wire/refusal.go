@@ -8,11 +8,15 @@ const EarlierRefusal = "an earlier attempt lacked the right to write the event's
 // RefuseVersions turns each atomic group of a Push or Replay into tombstones if checkEvent
 // fails for one of its events. message must have passed ValidateMessage.
 func RefuseVersions(message *ClientMessage, checkEvent func(*eventlog.Event) error) {
+	refuseGroups(message, func(_ *Version, event *eventlog.Event) error { return checkEvent(event) })
+}
+
+func refuseGroups(message *ClientMessage, checkEvent func(*Version, *eventlog.Event) error) {
 	versions, groupStart := message.getVersions(), 0
 	var reason error
 	for offset, version := range versions {
 		if record := version.decodeValidRecord(); reason == nil && !record.IsTombstone() {
-			reason = checkEvent(&record.Event)
+			reason = checkEvent(version, &record.Event)
 		}
 		if version.HasSuccessor() && offset < len(versions)-1 {
 			continue
@@ -30,11 +34,11 @@ func RefuseVersions(message *ClientMessage, checkEvent func(*eventlog.Event) err
 func (v *Version) convertToRefusal(reason string) {
 	tombstone := v.decodeValidRecord().Event
 	tombstone.Type, tombstone.Data = "", nil
-	v.Record, v.Refusal, v.IsFailure = eventlog.AppendRecord(nil, &tombstone), reason, false
+	v.Record, v.Topics, v.Refusal, v.IsFailure = eventlog.AppendRecord(nil, &tombstone), nil, reason, false
 }
 
 func (v *Version) decodeValidRecord() eventlog.Record {
-	record, _ := eventlog.DecodeRecord(v.GetRecord()) // ValidateMessage has decoded it before.
+	record, _ := v.DecodeRecord() // ValidateMessage has decoded it before.
 	return record
 }
 

@@ -513,6 +513,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Move
 	//	*ServerMessage_Clock
 	//	*ServerMessage_Head
+	//	*ServerMessage_Excerpt
 	//	*ServerMessage_ContactInterval
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -691,6 +692,15 @@ func (x *ServerMessage) GetHead() *Head {
 	return nil
 }
 
+func (x *ServerMessage) GetExcerpt() *Frame {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Excerpt); ok {
+			return x.Excerpt
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetContactInterval() *ContactInterval {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_ContactInterval); ok {
@@ -764,6 +774,11 @@ type ServerMessage_Head struct {
 	Head *Head `protobuf:"bytes,31,opt,name=head,proto3,oneof"`
 }
 
+type ServerMessage_Excerpt struct {
+	// An encoded Update with Update.excerpt. A connection with a subscription gets these instead of frames and blocks.
+	Excerpt *Frame `protobuf:"bytes,170,opt,name=excerpt,proto3,oneof"`
+}
+
 type ServerMessage_ContactInterval struct {
 	ContactInterval *ContactInterval `protobuf:"bytes,110,opt,name=contact_interval,json=contactInterval,proto3,oneof"`
 }
@@ -797,6 +812,8 @@ func (*ServerMessage_Move) isServerMessage_Body() {}
 func (*ServerMessage_Clock) isServerMessage_Body() {}
 
 func (*ServerMessage_Head) isServerMessage_Body() {}
+
+func (*ServerMessage_Excerpt) isServerMessage_Body() {}
 
 func (*ServerMessage_ContactInterval) isServerMessage_Body() {}
 
@@ -884,8 +901,12 @@ type Hello struct {
 	AcceptsOptionalMove bool `protobuf:"varint,112,opt,name=accepts_optional_move,json=acceptsOptionalMove,proto3" json:"accepts_optional_move,omitempty"`
 	// If not 0, the same as a ContactInterval after Hello.
 	ContactIntervalMs uint32 `protobuf:"varint,113,opt,name=contact_interval_ms,json=contactIntervalMs,proto3" json:"contact_interval_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If present, the device follows only this part of the store, and cursor_hash is masked for it. See spec/topics.md.
+	Subscription *Subscription `protobuf:"bytes,170,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// If not 0, the connection is a backfill: it gets the excerpts up to exactly this event, and may not push.
+	BackfillEndSeq uint64 `protobuf:"varint,171,opt,name=backfill_end_seq,json=backfillEndSeq,proto3" json:"backfill_end_seq,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1030,6 +1051,173 @@ func (x *Hello) GetContactIntervalMs() uint32 {
 	return 0
 }
 
+func (x *Hello) GetSubscription() *Subscription {
+	if x != nil {
+		return x.Subscription
+	}
+	return nil
+}
+
+func (x *Hello) GetBackfillEndSeq() uint64 {
+	if x != nil {
+		return x.BackfillEndSeq
+	}
+	return 0
+}
+
+// Selects the whole-store events, those with a listed topic or conflict key, and those of the listed client IDs.
+type Subscription struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Prefixes      []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Authors       []string               `protobuf:"bytes,3,rep,name=authors,proto3" json:"authors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subscription) Reset() {
+	*x = Subscription{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscription) ProtoMessage() {}
+
+func (x *Subscription) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
+func (*Subscription) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Subscription) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Subscription) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *Subscription) GetAuthors() []string {
+	if x != nil {
+		return x.Authors
+	}
+	return nil
+}
+
+// Describes an Update that holds all selected events from start_seq + 1 to its head_seq, as at most one
+// CONFIRM_RECORDS. Its head_hash is masked.
+type Excerpt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the connection's previous excerpt, or Hello.cursor_seq.
+	StartSeq uint64 `protobuf:"varint,1,opt,name=start_seq,json=startSeq,proto3" json:"start_seq,omitempty"`
+	// For each record, the number of omitted events since its predecessor or start_seq.
+	SkipCounts []uint64 `protobuf:"varint,2,rep,packed,name=skip_counts,json=skipCounts,proto3" json:"skip_counts,omitempty"`
+	// The topic list of each record, or empty if none has a topic.
+	TopicLists []byte `protobuf:"bytes,3,opt,name=topic_lists,json=topicLists,proto3" json:"topic_lists,omitempty"`
+	// Covers both cursors, the records, their sequence numbers and their topics.
+	DeliveryHash uint64 `protobuf:"fixed64,4,opt,name=delivery_hash,json=deliveryHash,proto3" json:"delivery_hash,omitempty"`
+	// The connection is not live. The device answers with Progress, as for a Block.
+	IsCatchUp bool `protobuf:"varint,5,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
+	// As in Block.
+	IsPartial     bool `protobuf:"varint,6,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Excerpt) Reset() {
+	*x = Excerpt{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Excerpt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Excerpt) ProtoMessage() {}
+
+func (x *Excerpt) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Excerpt.ProtoReflect.Descriptor instead.
+func (*Excerpt) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Excerpt) GetStartSeq() uint64 {
+	if x != nil {
+		return x.StartSeq
+	}
+	return 0
+}
+
+func (x *Excerpt) GetSkipCounts() []uint64 {
+	if x != nil {
+		return x.SkipCounts
+	}
+	return nil
+}
+
+func (x *Excerpt) GetTopicLists() []byte {
+	if x != nil {
+		return x.TopicLists
+	}
+	return nil
+}
+
+func (x *Excerpt) GetDeliveryHash() uint64 {
+	if x != nil {
+		return x.DeliveryHash
+	}
+	return 0
+}
+
+func (x *Excerpt) GetIsCatchUp() bool {
+	if x != nil {
+		return x.IsCatchUp
+	}
+	return false
+}
+
+func (x *Excerpt) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 // From a device, asks how often the node writes to it. From a node, names the interval that holds from now on.
 // Below 5 s, the node adds empty envelopes, so that it is never silent for longer. From 5 s, it sends events and
 // heartbeats only once in each interval, unless the device has just sent a request. 0 restores the default.
@@ -1042,7 +1230,7 @@ type ContactInterval struct {
 
 func (x *ContactInterval) Reset() {
 	*x = ContactInterval{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1242,7 @@ func (x *ContactInterval) String() string {
 func (*ContactInterval) ProtoMessage() {}
 
 func (x *ContactInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1255,7 @@ func (x *ContactInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactInterval.ProtoReflect.Descriptor instead.
 func (*ContactInterval) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ContactInterval) GetIntervalMs() uint32 {
@@ -1091,7 +1279,7 @@ type ConnectionOrder struct {
 
 func (x *ConnectionOrder) Reset() {
 	*x = ConnectionOrder{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1291,7 @@ func (x *ConnectionOrder) String() string {
 func (*ConnectionOrder) ProtoMessage() {}
 
 func (x *ConnectionOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1304,7 @@ func (x *ConnectionOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionOrder.ProtoReflect.Descriptor instead.
 func (*ConnectionOrder) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConnectionOrder) GetInstanceId() uint32 {
@@ -1147,14 +1335,16 @@ type Welcome struct {
 	// The version of the structured encoding that both sides may send, or 0.
 	StructureVersion uint32 `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
 	// The nodes that hold the store. If the device has reached one under its URL, it tries the others first after a failure.
-	ReplicaUrls   []string `protobuf:"bytes,110,rep,name=replica_urls,json=replicaUrls,proto3" json:"replica_urls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaUrls []string `protobuf:"bytes,110,rep,name=replica_urls,json=replicaUrls,proto3" json:"replica_urls,omitempty"`
+	// The node applies Hello.subscription. A device that has sent one must disconnect without this.
+	HasSubscription bool `protobuf:"varint,170,opt,name=has_subscription,json=hasSubscription,proto3" json:"has_subscription,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1356,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1369,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Welcome) GetHeadSeq() uint64 {
@@ -1231,6 +1421,13 @@ func (x *Welcome) GetReplicaUrls() []string {
 	return nil
 }
 
+func (x *Welcome) GetHasSubscription() bool {
+	if x != nil {
+		return x.HasSubscription
+	}
+	return false
+}
+
 // Describes the device to operators. Each Report replaces the previous one.
 type Report struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1246,7 +1443,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1455,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1468,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetReducerVersion() uint64 {
@@ -1305,7 +1502,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1514,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1527,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Marks) GetSeqs() []uint64 {
@@ -1349,7 +1546,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1558,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1571,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -1393,7 +1590,7 @@ type TokenAccepted struct {
 
 func (x *TokenAccepted) Reset() {
 	*x = TokenAccepted{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1602,7 @@ func (x *TokenAccepted) String() string {
 func (*TokenAccepted) ProtoMessage() {}
 
 func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1615,7 @@ func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenAccepted.ProtoReflect.Descriptor instead.
 func (*TokenAccepted) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TokenAccepted) GetTokenLifetimeMs() uint64 {
@@ -1452,7 +1649,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1661,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1674,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Heartbeat) GetHeadSeq() uint64 {
@@ -1545,7 +1742,7 @@ type ClockRequest struct {
 
 func (x *ClockRequest) Reset() {
 	*x = ClockRequest{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1754,7 @@ func (x *ClockRequest) String() string {
 func (*ClockRequest) ProtoMessage() {}
 
 func (x *ClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1767,7 @@ func (x *ClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
 func (*ClockRequest) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
 }
 
 type Clock struct {
@@ -1583,7 +1780,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1792,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1805,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Clock) GetNodeTimeMs() uint64 {
@@ -1627,7 +1824,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1836,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1849,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
 }
 
 type Head struct {
@@ -1665,7 +1862,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1874,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1887,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Head) GetSeq() uint64 {
@@ -1709,7 +1906,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1918,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1931,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
 }
 
 type Pong struct {
@@ -1746,7 +1943,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1955,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1968,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Pong) GetPingId() uint64 {
@@ -1791,7 +1988,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2000,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2013,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Progress) GetSeq() uint64 {
@@ -1841,7 +2038,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +2050,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2063,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Move) GetRedirectUrl() string {
@@ -1897,7 +2094,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2106,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2119,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Error) GetCode() string {
@@ -1968,7 +2165,7 @@ type Block struct {
 	StructuredSize uint32 `protobuf:"varint,10,opt,name=structured_size,json=structuredSize,proto3" json:"structured_size,omitempty"`
 	// It may end inside an atomic commit, so its events apply only with the next block that lacks the flag, or frame.
 	IsPartial bool `protobuf:"varint,11,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
-	// The commit times, as docs/storage-format.md specifies. Devices do not receive them.
+	// The commit times and topics, as docs/storage-format.md specifies. Devices do not receive them.
 	Metadata      []byte `protobuf:"bytes,180,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1976,7 +2173,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2185,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2198,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Block) GetStartSeq() uint64 {
@@ -2089,7 +2286,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2298,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2311,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Frame) GetEncoding() Encoding {
@@ -2157,14 +2354,16 @@ type Update struct {
 	HeadHash uint64 `protobuf:"fixed64,4,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// As in Block, for the events that the changes confirm. It stays between nodes.
-	Metadata      []byte `protobuf:"bytes,180,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Metadata []byte `protobuf:"bytes,180,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// Present exactly in ServerMessage.excerpt.
+	Excerpt       *Excerpt `protobuf:"bytes,170,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2375,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2388,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Update) GetResetTerm() uint64 {
@@ -2234,6 +2433,13 @@ func (x *Update) GetMetadata() []byte {
 	return nil
 }
 
+func (x *Update) GetExcerpt() *Excerpt {
+	if x != nil {
+		return x.Excerpt
+	}
+	return nil
+}
+
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          ChangeKind             `protobuf:"varint,1,opt,name=kind,proto3,enum=lineal.v1.ChangeKind" json:"kind,omitempty"`
@@ -2247,7 +2453,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2465,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2478,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -2320,7 +2526,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2538,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2551,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Scope) GetIsKeyed() bool {
@@ -2381,14 +2587,16 @@ type Version struct {
 	// ID, which may still be the record's. All events with this value and the same event ID have one outcome.
 	RandomClientId string `protobuf:"bytes,6,opt,name=random_client_id,json=randomClientId,proto3" json:"random_client_id,omitempty"`
 	// Between nodes only: why a gateway has replaced the event with a tombstone.
-	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The topics of the event in record. A change of them is a changed version. A tombstone has none.
+	Topics        []string `protobuf:"bytes,170,rep,name=topics,proto3" json:"topics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2608,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2621,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Version) GetIndex() uint64 {
@@ -2465,6 +2673,13 @@ func (x *Version) GetRefusal() string {
 	return ""
 }
 
+func (x *Version) GetTopics() []string {
+	if x != nil {
+		return x.Topics
+	}
+	return nil
+}
+
 // Adds pending events to a chain. Each was replayed on the log up to base_seq
 // and on the latest versions of the chain's earlier events.
 type Push struct {
@@ -2483,14 +2698,16 @@ type Push struct {
 	// A new leader counts it towards the wait of a slow link.
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Between nodes only: Hello.order.
-	Order         *ConnectionOrder `protobuf:"bytes,13,opt,name=order,proto3" json:"order,omitempty"`
+	Order *ConnectionOrder `protobuf:"bytes,13,opt,name=order,proto3" json:"order,omitempty"`
+	// Between nodes only: the connection has a subscription, so its device never sees the queue.
+	IsFiltered    bool `protobuf:"varint,170,opt,name=is_filtered,json=isFiltered,proto3" json:"is_filtered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[29]
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2719,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[29]
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2732,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Push) GetChain() uint64 {
@@ -2567,6 +2784,13 @@ func (x *Push) GetOrder() *ConnectionOrder {
 	return nil
 }
 
+func (x *Push) GetIsFiltered() bool {
+	if x != nil {
+		return x.IsFiltered
+	}
+	return false
+}
+
 // Reports that the log has the chain's versions before end_index. They no longer count
 // against the chain's limits, and the chain continues on top of them.
 type Acknowledgement struct {
@@ -2579,7 +2803,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[30]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2815,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[30]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2828,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Acknowledgement) GetChain() uint64 {
@@ -2634,7 +2858,7 @@ type Deferral struct {
 
 func (x *Deferral) Reset() {
 	*x = Deferral{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2870,7 @@ func (x *Deferral) String() string {
 func (*Deferral) ProtoMessage() {}
 
 func (x *Deferral) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2883,7 @@ func (x *Deferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deferral.ProtoReflect.Descriptor instead.
 func (*Deferral) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Deferral) GetChain() uint64 {
@@ -2693,7 +2917,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[32]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2929,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[32]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2942,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -2783,7 +3007,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[33]
+	mi := &file_lineal_v1_sync_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +3019,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[33]
+	mi := &file_lineal_v1_sync_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +3032,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -2878,7 +3102,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[34]
+	mi := &file_lineal_v1_sync_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +3114,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[34]
+	mi := &file_lineal_v1_sync_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3127,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -2958,7 +3182,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[35]
+	mi := &file_lineal_v1_sync_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3194,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[35]
+	mi := &file_lineal_v1_sync_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3207,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{35}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -3015,7 +3239,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[36]
+	mi := &file_lineal_v1_sync_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3251,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[36]
+	mi := &file_lineal_v1_sync_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3264,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{36}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -3096,7 +3320,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\rclock_request\x18\x1e \x01(\v2\x17.lineal.v1.ClockRequestH\x00R\fclockRequest\x12;\n" +
 	"\fhead_request\x18\x1f \x01(\v2\x16.lineal.v1.HeadRequestH\x00R\vheadRequest\x12G\n" +
 	"\x10contact_interval\x18n \x01(\v2\x1a.lineal.v1.ContactIntervalH\x00R\x0fcontactIntervalB\x06\n" +
-	"\x04body\"\xaf\x06\n" +
+	"\x04body\"\xde\x06\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
 	"\x05frame\x18\x02 \x01(\v2\x10.lineal.v1.FrameH\x00R\x05frame\x12(\n" +
@@ -3112,14 +3336,15 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x05marks\x18\x0e \x01(\v2\x10.lineal.v1.MarksH\x00R\x05marks\x12%\n" +
 	"\x04move\x18\x14 \x01(\v2\x0f.lineal.v1.MoveH\x00R\x04move\x12(\n" +
 	"\x05clock\x18\x1e \x01(\v2\x10.lineal.v1.ClockH\x00R\x05clock\x12%\n" +
-	"\x04head\x18\x1f \x01(\v2\x0f.lineal.v1.HeadH\x00R\x04head\x12G\n" +
+	"\x04head\x18\x1f \x01(\v2\x0f.lineal.v1.HeadH\x00R\x04head\x12-\n" +
+	"\aexcerpt\x18\xaa\x01 \x01(\v2\x10.lineal.v1.FrameH\x00R\aexcerpt\x12G\n" +
 	"\x10contact_interval\x18n \x01(\v2\x1a.lineal.v1.ContactIntervalH\x00R\x0fcontactIntervalB\x06\n" +
 	"\x04body\"?\n" +
 	"\n" +
 	"Structured\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\x01 \x01(\rR\tplainSize\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x99\x05\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x82\x06\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -3141,14 +3366,30 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"url_hashes\x18n \x03(\aR\turlHashes\x127\n" +
 	"\x18accepts_only_listed_urls\x18o \x01(\bR\x15acceptsOnlyListedUrls\x122\n" +
 	"\x15accepts_optional_move\x18p \x01(\bR\x13acceptsOptionalMove\x12.\n" +
-	"\x13contact_interval_ms\x18q \x01(\rR\x11contactIntervalMs\"2\n" +
+	"\x13contact_interval_ms\x18q \x01(\rR\x11contactIntervalMs\x12<\n" +
+	"\fsubscription\x18\xaa\x01 \x01(\v2\x17.lineal.v1.SubscriptionR\fsubscription\x12)\n" +
+	"\x10backfill_end_seq\x18\xab\x01 \x01(\x04R\x0ebackfillEndSeq\"Z\n" +
+	"\fSubscription\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1a\n" +
+	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12\x18\n" +
+	"\aauthors\x18\x03 \x03(\tR\aauthors\"\xcc\x01\n" +
+	"\aExcerpt\x12\x1b\n" +
+	"\tstart_seq\x18\x01 \x01(\x04R\bstartSeq\x12\x1f\n" +
+	"\vskip_counts\x18\x02 \x03(\x04R\n" +
+	"skipCounts\x12\x1f\n" +
+	"\vtopic_lists\x18\x03 \x01(\fR\n" +
+	"topicLists\x12#\n" +
+	"\rdelivery_hash\x18\x04 \x01(\x06R\fdeliveryHash\x12\x1e\n" +
+	"\vis_catch_up\x18\x05 \x01(\bR\tisCatchUp\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"2\n" +
 	"\x0fContactInterval\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\rR\n" +
 	"intervalMs\"J\n" +
 	"\x0fConnectionOrder\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\aR\n" +
 	"instanceId\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\xa0\x02\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\xcc\x02\n" +
 	"\aWelcome\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
@@ -3157,7 +3398,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\faccepts_ping\x18\r \x01(\bR\vacceptsPing\x12+\n" +
 	"\x11structure_version\x18\n" +
 	" \x01(\rR\x10structureVersion\x12!\n" +
-	"\freplica_urls\x18n \x03(\tR\vreplicaUrls\"o\n" +
+	"\freplica_urls\x18n \x03(\tR\vreplicaUrls\x12*\n" +
+	"\x10has_subscription\x18\xaa\x01 \x01(\bR\x0fhasSubscription\"o\n" +
 	"\x06Report\x12'\n" +
 	"\x0freducer_version\x18\x01 \x01(\x04R\x0ereducerVersion\x12\x1d\n" +
 	"\n" +
@@ -3224,7 +3466,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"plain_size\x18\x02 \x01(\rR\tplainSize\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
 	"\x0fstructured_size\x18\n" +
-	" \x01(\rR\x0estructuredSize\"\xc5\x01\n" +
+	" \x01(\rR\x0estructuredSize\"\xf4\x01\n" +
 	"\x06Update\x12\x1d\n" +
 	"\n" +
 	"reset_term\x18\x01 \x01(\x04R\tresetTerm\x12+\n" +
@@ -3232,7 +3474,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\bhead_seq\x18\x03 \x01(\x04R\aheadSeq\x12\x1b\n" +
 	"\thead_hash\x18\x04 \x01(\x06R\bheadHash\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1b\n" +
-	"\bmetadata\x18\xb4\x01 \x01(\fR\bmetadata\"\x98\x01\n" +
+	"\bmetadata\x18\xb4\x01 \x01(\fR\bmetadata\x12-\n" +
+	"\aexcerpt\x18\xaa\x01 \x01(\v2\x12.lineal.v1.ExcerptR\aexcerpt\"\x98\x01\n" +
 	"\x06Change\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.lineal.v1.ChangeKindR\x04kind\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\x04R\x03ref\x12\x14\n" +
@@ -3241,7 +3484,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x01(\fR\arecords\"6\n" +
 	"\x05Scope\x12\x19\n" +
 	"\bis_keyed\x18\x01 \x01(\bR\aisKeyed\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"\xfa\x01\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\"\x93\x02\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x127\n" +
@@ -3250,7 +3493,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\n" +
 	"is_failure\x18\x05 \x01(\bR\tisFailure\x12(\n" +
 	"\x10random_client_id\x18\x06 \x01(\tR\x0erandomClientId\x12\x18\n" +
-	"\arefusal\x18\f \x01(\tR\arefusal\"\xf8\x01\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal\x12\x17\n" +
+	"\x06topics\x18\xaa\x01 \x03(\tR\x06topics\"\x9a\x02\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12.\n" +
@@ -3259,7 +3503,9 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\n" +
 	"is_lagging\x18\x05 \x01(\bR\tisLagging\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x120\n" +
-	"\x05order\x18\r \x01(\v2\x1a.lineal.v1.ConnectionOrderR\x05order\"D\n" +
+	"\x05order\x18\r \x01(\v2\x1a.lineal.v1.ConnectionOrderR\x05order\x12 \n" +
+	"\vis_filtered\x18\xaa\x01 \x01(\bR\n" +
+	"isFiltered\"D\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x1b\n" +
 	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"4\n" +
@@ -3333,7 +3579,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),           // 0: lineal.v1.Encoding
 	(ChangeKind)(0),         // 1: lineal.v1.ChangeKind
@@ -3343,85 +3589,90 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*ServerMessage)(nil),   // 5: lineal.v1.ServerMessage
 	(*Structured)(nil),      // 6: lineal.v1.Structured
 	(*Hello)(nil),           // 7: lineal.v1.Hello
-	(*ContactInterval)(nil), // 8: lineal.v1.ContactInterval
-	(*ConnectionOrder)(nil), // 9: lineal.v1.ConnectionOrder
-	(*Welcome)(nil),         // 10: lineal.v1.Welcome
-	(*Report)(nil),          // 11: lineal.v1.Report
-	(*Marks)(nil),           // 12: lineal.v1.Marks
-	(*RefreshToken)(nil),    // 13: lineal.v1.RefreshToken
-	(*TokenAccepted)(nil),   // 14: lineal.v1.TokenAccepted
-	(*Heartbeat)(nil),       // 15: lineal.v1.Heartbeat
-	(*ClockRequest)(nil),    // 16: lineal.v1.ClockRequest
-	(*Clock)(nil),           // 17: lineal.v1.Clock
-	(*HeadRequest)(nil),     // 18: lineal.v1.HeadRequest
-	(*Head)(nil),            // 19: lineal.v1.Head
-	(*Ping)(nil),            // 20: lineal.v1.Ping
-	(*Pong)(nil),            // 21: lineal.v1.Pong
-	(*Progress)(nil),        // 22: lineal.v1.Progress
-	(*Move)(nil),            // 23: lineal.v1.Move
-	(*Error)(nil),           // 24: lineal.v1.Error
-	(*Block)(nil),           // 25: lineal.v1.Block
-	(*Frame)(nil),           // 26: lineal.v1.Frame
-	(*Update)(nil),          // 27: lineal.v1.Update
-	(*Change)(nil),          // 28: lineal.v1.Change
-	(*Scope)(nil),           // 29: lineal.v1.Scope
-	(*Version)(nil),         // 30: lineal.v1.Version
-	(*Push)(nil),            // 31: lineal.v1.Push
-	(*Acknowledgement)(nil), // 32: lineal.v1.Acknowledgement
-	(*Deferral)(nil),        // 33: lineal.v1.Deferral
-	(*Offer)(nil),           // 34: lineal.v1.Offer
-	(*Replay)(nil),          // 35: lineal.v1.Replay
-	(*Restart)(nil),         // 36: lineal.v1.Restart
-	(*Duplicate)(nil),       // 37: lineal.v1.Duplicate
-	(*Dropped)(nil),         // 38: lineal.v1.Dropped
+	(*Subscription)(nil),    // 8: lineal.v1.Subscription
+	(*Excerpt)(nil),         // 9: lineal.v1.Excerpt
+	(*ContactInterval)(nil), // 10: lineal.v1.ContactInterval
+	(*ConnectionOrder)(nil), // 11: lineal.v1.ConnectionOrder
+	(*Welcome)(nil),         // 12: lineal.v1.Welcome
+	(*Report)(nil),          // 13: lineal.v1.Report
+	(*Marks)(nil),           // 14: lineal.v1.Marks
+	(*RefreshToken)(nil),    // 15: lineal.v1.RefreshToken
+	(*TokenAccepted)(nil),   // 16: lineal.v1.TokenAccepted
+	(*Heartbeat)(nil),       // 17: lineal.v1.Heartbeat
+	(*ClockRequest)(nil),    // 18: lineal.v1.ClockRequest
+	(*Clock)(nil),           // 19: lineal.v1.Clock
+	(*HeadRequest)(nil),     // 20: lineal.v1.HeadRequest
+	(*Head)(nil),            // 21: lineal.v1.Head
+	(*Ping)(nil),            // 22: lineal.v1.Ping
+	(*Pong)(nil),            // 23: lineal.v1.Pong
+	(*Progress)(nil),        // 24: lineal.v1.Progress
+	(*Move)(nil),            // 25: lineal.v1.Move
+	(*Error)(nil),           // 26: lineal.v1.Error
+	(*Block)(nil),           // 27: lineal.v1.Block
+	(*Frame)(nil),           // 28: lineal.v1.Frame
+	(*Update)(nil),          // 29: lineal.v1.Update
+	(*Change)(nil),          // 30: lineal.v1.Change
+	(*Scope)(nil),           // 31: lineal.v1.Scope
+	(*Version)(nil),         // 32: lineal.v1.Version
+	(*Push)(nil),            // 33: lineal.v1.Push
+	(*Acknowledgement)(nil), // 34: lineal.v1.Acknowledgement
+	(*Deferral)(nil),        // 35: lineal.v1.Deferral
+	(*Offer)(nil),           // 36: lineal.v1.Offer
+	(*Replay)(nil),          // 37: lineal.v1.Replay
+	(*Restart)(nil),         // 38: lineal.v1.Restart
+	(*Duplicate)(nil),       // 39: lineal.v1.Duplicate
+	(*Dropped)(nil),         // 40: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
 	7,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
-	31, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	35, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
-	21, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
-	13, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
-	22, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
+	33, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
+	37, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	23, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
+	15, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
+	24, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
 	6,  // 8: lineal.v1.ClientMessage.structured:type_name -> lineal.v1.Structured
-	11, // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
-	20, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
-	16, // 11: lineal.v1.ClientMessage.clock_request:type_name -> lineal.v1.ClockRequest
-	18, // 12: lineal.v1.ClientMessage.head_request:type_name -> lineal.v1.HeadRequest
-	8,  // 13: lineal.v1.ClientMessage.contact_interval:type_name -> lineal.v1.ContactInterval
-	10, // 14: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
-	26, // 15: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
-	25, // 16: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	34, // 17: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	36, // 18: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	38, // 19: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
-	15, // 20: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
-	24, // 21: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
-	14, // 22: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
-	32, // 23: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
-	33, // 24: lineal.v1.ServerMessage.deferral:type_name -> lineal.v1.Deferral
-	12, // 25: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
-	23, // 26: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
-	17, // 27: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
-	19, // 28: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
-	8,  // 29: lineal.v1.ServerMessage.contact_interval:type_name -> lineal.v1.ContactInterval
-	11, // 30: lineal.v1.Hello.report:type_name -> lineal.v1.Report
-	9,  // 31: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
-	0,  // 32: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 33: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	28, // 34: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	1,  // 35: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	29, // 36: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	30, // 37: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	9,  // 38: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
-	30, // 39: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	37, // 40: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	13, // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
+	22, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
+	18, // 11: lineal.v1.ClientMessage.clock_request:type_name -> lineal.v1.ClockRequest
+	20, // 12: lineal.v1.ClientMessage.head_request:type_name -> lineal.v1.HeadRequest
+	10, // 13: lineal.v1.ClientMessage.contact_interval:type_name -> lineal.v1.ContactInterval
+	12, // 14: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
+	28, // 15: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
+	27, // 16: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
+	36, // 17: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	38, // 18: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	40, // 19: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	17, // 20: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
+	26, // 21: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
+	16, // 22: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
+	34, // 23: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
+	35, // 24: lineal.v1.ServerMessage.deferral:type_name -> lineal.v1.Deferral
+	14, // 25: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
+	25, // 26: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
+	19, // 27: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
+	21, // 28: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
+	28, // 29: lineal.v1.ServerMessage.excerpt:type_name -> lineal.v1.Frame
+	10, // 30: lineal.v1.ServerMessage.contact_interval:type_name -> lineal.v1.ContactInterval
+	13, // 31: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	11, // 32: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
+	8,  // 33: lineal.v1.Hello.subscription:type_name -> lineal.v1.Subscription
+	0,  // 34: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 35: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	30, // 36: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	9,  // 37: lineal.v1.Update.excerpt:type_name -> lineal.v1.Excerpt
+	1,  // 38: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	31, // 39: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	32, // 40: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	11, // 41: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
+	32, // 42: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	39, // 43: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -3459,16 +3710,17 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Move)(nil),
 		(*ServerMessage_Clock)(nil),
 		(*ServerMessage_Head)(nil),
+		(*ServerMessage_Excerpt)(nil),
 		(*ServerMessage_ContactInterval)(nil),
 	}
-	file_lineal_v1_sync_proto_msgTypes[36].OneofWrappers = []any{}
+	file_lineal_v1_sync_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

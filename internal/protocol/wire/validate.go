@@ -15,7 +15,7 @@ func ValidateMessage(clientID string, message *ClientMessage) error {
 	}
 	size := 0
 	for _, version := range versions {
-		if size += len(version.GetRecord()); size > eventlog.MaxPushSize {
+		if size += version.getSize(); size > eventlog.MaxPushSize {
 			return fmt.Errorf("push has more than %d bytes: %w", eventlog.MaxPushSize, eventlog.ErrTooLarge)
 		}
 		if err := validateVersion(clientID, version); err != nil {
@@ -26,7 +26,7 @@ func ValidateMessage(clientID string, message *ClientMessage) error {
 }
 
 func validateVersion(clientID string, version *Version) error {
-	record, err := eventlog.DecodeRecord(version.GetRecord())
+	record, err := version.DecodeRecord()
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func validateVersion(clientID string, version *Version) error {
 	if err := version.GetOriginalScope().Decode().Validate(); err != nil {
 		return err
 	}
-	if record.IsTombstone() && record.Type == "" {
+	if record.IsTombstone() && record.Type == "" && len(record.Topics) == 0 {
 		return record.ValidateIdentity()
 	}
 	return record.Validate()

@@ -159,8 +159,12 @@ func validateBlock(block eventlog.Block, schema *schemas.Schema, headSeq uint64)
 	if err != nil {
 		return fmt.Errorf("%w: %w", err, eventlog.ErrInvalid)
 	}
-	reader, seq := eventlog.NewReader(block.Data), block.Start.Seq
+	if size := block.GetSize(); size > eventlog.MaxPlainSize {
+		return fmt.Errorf("block after seq %d has %d bytes of records and topics, maximum %d: %w", block.Start.Seq, size, eventlog.MaxPlainSize, eventlog.ErrTooLarge)
+	}
+	reader, topics, seq := eventlog.NewReader(block.Data), block.Metadata.ReadTopics(), block.Start.Seq
 	for ; reader.Next(); seq++ {
+		reader.Record.Topics = topics.Next()
 		if err := reader.Record.Validate(); err != nil {
 			return fmt.Errorf("seq %d: %w", seq+1, err)
 		}

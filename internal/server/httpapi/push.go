@@ -41,7 +41,7 @@ type pendingPush struct {
 	// size is that of records, in bytes.
 	size    int
 	request sequencer.AppendRequest
-	records [][]byte
+	records []eventlog.Record
 	results []apiwire.PushResult
 	// newIndexes lists the events without a result.
 	newIndexes []int
@@ -139,10 +139,10 @@ func newPendingPush(storeID string, push *apiwire.Push) (pending *pendingPush, s
 	pending = &pendingPush{storeID: storeID, request: request}
 	for index := range push.Events {
 		record := eventlog.NewRecord(&push.Events[index])
-		pending.records = append(pending.records, record.Bytes)
+		pending.records = append(pending.records, record)
 		pending.results = append(pending.results, apiwire.PushResult{ID: record.ID})
 		pending.newIndexes = append(pending.newIndexes, index)
-		size += len(record.Bytes)
+		size += record.GetSize()
 	}
 	return pending, size
 }
@@ -150,9 +150,12 @@ func newPendingPush(storeID string, push *apiwire.Push) (pending *pendingPush, s
 // appendNewEvents submits the events without a result. Unless it fails, one gets a result or the push loses its turn.
 func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 	request := push.request
+	var topics eventlog.TopicListBuilder
 	for _, index := range push.newIndexes {
-		request.Records = append(request.Records, push.records[index]...)
+		request.Records = append(request.Records, push.records[index].Bytes...)
+		topics.AddEvent(push.records[index].Topics)
 	}
+	request.TopicLists = topics.Build()
 	result, err := s.submitAppend(ctx, push, request, len(push.newIndexes))
 	if err != nil {
 		return fmt.Errorf("push to store %q: %w", push.storeID, err)
@@ -183,7 +186,7 @@ func (s *Server) submitAppend(ctx context.Context, push *pendingPush, request se
 	if request.Turn == "" {
 		g.WaitForStorage(ctx, len(request.Records))
 	}
-	work := g.DescribePush(push.exchange.grant.FindTenant(push.storeID), push.storeID, push.clientID, eventCount, len(request.Records))
+	work := g.DescribePush(push.exchange.grant.FindTenant(push.storeID), push.storeID, push.clientID, eventCount, len(request.Records)+len(request.TopicLists))
 	grant, isAdmitted := g.Admission().TryAdmit(work)
 	if !isAdmitted {
 		var err error
@@ -292,10 +295,11 @@ func (s *Server) compareWithLog(ctx context.Context, push *pendingPush, indexes 
 				return fmt.Errorf("read the committed version of event %q: %w", result.ID, err)
 			}
 		}
-		if !bytes.Equal(committed[result.Seq-committed[0].Seq].Bytes, push.records[index]) {
+		stored, pushed := &committed[result.Seq-committed[0].Seq], &push.records[index]
+		if !bytes.Equal(stored.Bytes, pushed.Bytes) || !slices.Equal(stored.Topics, pushed.Topics) {
 			return &apiwire.Error{
 				Status: http.StatusConflict, Code: wire.CodeEventIDConflict, ID: result.ID, Seq: result.Seq,
-				Message: fmt.Sprintf("event %q is committed at seq %d with another type, data or conflict_keys", result.ID, result.Seq),
+				Message: fmt.Sprintf("event %q is committed at seq %d with another type, data, conflict_keys or topics", result.ID, result.Seq),
 			}
 		}
 	}

@@ -140,8 +140,9 @@ func (s *blockScan) getCursor() eventlog.Cursor {
 // position after the last. It stops at the bound of r or when visit returns false.
 func (r *logRead) scanForward(block eventlog.Block, visit func(*blockScan) bool) (eventlog.Cursor, error) {
 	scan, times := &blockScan{Reader: eventlog.NewReader(block.Data), cursor: block.Start, unhashed: block.Data}, block.Metadata.ReadTimes()
+	topics := block.Metadata.ReadTopics()
 	for scan.Record.Seq = block.Start.Seq; !r.isComplete(scan.Record.Seq) && scan.Next(); {
-		scan.commitTimeMs = times.Next()
+		scan.commitTimeMs, scan.Record.Topics = times.Next(), topics.Next()
 		if scan.Record.Seq++; !visit(scan) {
 			break
 		}

@@ -73,7 +73,7 @@ func (c *cache) add(storeID string, block eventlog.Block, isReadAhead bool) {
 	entry := &cacheEntry{storeID: storeID, block: block, isUnused: isReadAhead}
 	entry.element = c.recency.PushFront(entry)
 	c.stores[storeID] = slices.Insert(entries, index, entry)
-	c.size += cap(block.Data) + entryOverhead
+	c.size += cap(block.Data) + cap(block.Metadata) + entryOverhead
 	c.evictExcess()
 }
 
@@ -111,7 +111,7 @@ func (c *cache) remove(entry *cacheEntry) {
 		c.pausedReadCount = readAheadPauseCount
 	}
 	c.recency.Remove(entry.element)
-	c.size -= cap(entry.block.Data) + entryOverhead
+	c.size -= cap(entry.block.Data) + cap(entry.block.Metadata) + entryOverhead
 	entries := c.stores[entry.storeID]
 	if len(entries) == 1 {
 		delete(c.stores, entry.storeID)

@@ -208,8 +208,9 @@ func (a *batchAnswer) readBlockAt(storeID string, cursor eventlog.Cursor) (event
 // addEvents appends the events of block up to endSeq that fit, and returns the position after them.
 func (a *batchAnswer) addEvents(block eventlog.Block, startSeq, endSeq uint64) eventlog.Cursor {
 	reader, times, size, seq := eventlog.NewReader(block.Data), block.Metadata.ReadTimes(), 0, block.Start.Seq
-	for ; seq < endSeq && reader.Next(); seq++ {
-		if a.isFull = !a.MayExceed && len(a.Text)+len(reader.Record.Bytes) > a.MaxSize; a.isFull {
+	for topics := block.Metadata.ReadTopics(); seq < endSeq && reader.Next(); seq++ {
+		reader.Record.Topics = topics.Next()
+		if a.isFull = !a.MayExceed && len(a.Text)+reader.Record.GetSize() > a.MaxSize; a.isFull {
 			break
 		}
 		if seq > startSeq {

@@ -127,6 +127,9 @@ export interface ServerMessage {
     | { $case: "move"; value: Move }
     | { $case: "clock"; value: Clock }
     | { $case: "head"; value: Head }
+    | //
+    /** An encoded Update with Update.excerpt. A connection with a subscription gets these instead of frames and blocks. */
+    { $case: "excerpt"; value: Frame }
     | { $case: "contactInterval"; value: ContactInterval }
     | undefined;
 }
@@ -175,6 +178,38 @@ export interface Hello {
   acceptsOptionalMove: boolean;
   /** If not 0, the same as a ContactInterval after Hello. */
   contactIntervalMs: number;
+  /** If present, the device follows only this part of the store, and cursor_hash is masked for it. See spec/topics.md. */
+  subscription:
+    | Subscription
+    | undefined;
+  /** If not 0, the connection is a backfill: it gets the excerpts up to exactly this event, and may not push. */
+  backfillEndSeq: bigint;
+}
+
+/** Selects the whole-store events, those with a listed topic or conflict key, and those of the listed client IDs. */
+export interface Subscription {
+  names: string[];
+  prefixes: string[];
+  authors: string[];
+}
+
+/**
+ * Describes an Update that holds all selected events from start_seq + 1 to its head_seq, as at most one
+ * CONFIRM_RECORDS. Its head_hash is masked.
+ */
+export interface Excerpt {
+  /** The end of the connection's previous excerpt, or Hello.cursor_seq. */
+  startSeq: bigint;
+  /** For each record, the number of omitted events since its predecessor or start_seq. */
+  skipCounts: bigint[];
+  /** The topic list of each record, or empty if none has a topic. */
+  topicLists: Uint8Array;
+  /** Covers both cursors, the records, their sequence numbers and their topics. */
+  deliveryHash: bigint;
+  /** The connection is not live. The device answers with Progress, as for a Block. */
+  isCatchUp: boolean;
+  /** As in Block. */
+  isPartial: boolean;
 }
 
 /**
@@ -211,6 +246,8 @@ export interface Welcome {
   structureVersion: number;
   /** The nodes that hold the store. If the device has reached one under its URL, it tries the others first after a failure. */
   replicaUrls: string[];
+  /** The node applies Hello.subscription. A device that has sent one must disconnect without this. */
+  hasSubscription: boolean;
 }
 
 /** Describes the device to operators. Each Report replaces the previous one. */
@@ -327,7 +364,7 @@ export interface Block {
   structuredSize: number;
   /** It may end inside an atomic commit, so its events apply only with the next block that lacks the flag, or frame. */
   isPartial: boolean;
-  /** The commit times, as docs/storage-format.md specifies. Devices do not receive them. */
+  /** The commit times and topics, as docs/storage-format.md specifies. Devices do not receive them. */
   metadata: Uint8Array;
 }
 
@@ -357,6 +394,8 @@ export interface Update {
   revision: bigint;
   /** As in Block, for the events that the changes confirm. It stays between nodes. */
   metadata: Uint8Array;
+  /** Present exactly in ServerMessage.excerpt. */
+  excerpt: Excerpt | undefined;
 }
 
 export interface Change {
@@ -399,6 +438,8 @@ export interface Version {
   randomClientId: string;
   /** Between nodes only: why a gateway has replaced the event with a tombstone. */
   refusal: string;
+  /** The topics of the event in record. A change of them is a changed version. A tombstone has none. */
+  topics: string[];
 }
 
 /**
@@ -424,7 +465,11 @@ export interface Push {
    */
   waitMs: number;
   /** Between nodes only: Hello.order. */
-  order: ConnectionOrder | undefined;
+  order:
+    | ConnectionOrder
+    | undefined;
+  /** Between nodes only: the connection has a subscription, so its device never sees the queue. */
+  isFiltered: boolean;
 }
 
 /**
@@ -619,6 +664,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
       case "head":
         Head.encode(message.body.value, writer.uint32(250).fork()).join();
         break;
+      case "excerpt":
+        Frame.encode(message.body.value, writer.uint32(1362).fork()).join();
+        break;
       case "contactInterval":
         ContactInterval.encode(message.body.value, writer.uint32(882).fork()).join();
         break;
@@ -699,6 +747,67 @@ export const Hello: MessageFns<Hello> = {
     if (message.contactIntervalMs !== 0) {
       writer.uint32(904).uint32(message.contactIntervalMs);
     }
+    if (message.subscription !== undefined) {
+      Subscription.encode(message.subscription, writer.uint32(1362).fork()).join();
+    }
+    if (message.backfillEndSeq !== 0n) {
+      if (BigInt.asUintN(64, message.backfillEndSeq) !== message.backfillEndSeq) {
+        throw new globalThis.Error("value provided for field message.backfillEndSeq of type uint64 too large");
+      }
+      writer.uint32(1368).uint64(message.backfillEndSeq);
+    }
+    return writer;
+  },
+};
+
+export const Subscription: MessageFns<Subscription> = {
+  encode(message: Subscription, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    for (const v of message.names) {
+      writer.uint32(10).string(v!);
+    }
+    for (const v of message.prefixes) {
+      writer.uint32(18).string(v!);
+    }
+    for (const v of message.authors) {
+      writer.uint32(26).string(v!);
+    }
+    return writer;
+  },
+};
+
+export const Excerpt: MessageFns<Excerpt> = {
+  encode(message: Excerpt, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.startSeq !== 0n) {
+      if (BigInt.asUintN(64, message.startSeq) !== message.startSeq) {
+        throw new globalThis.Error("value provided for field message.startSeq of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.startSeq);
+    }
+    if (message.skipCounts.length !== 0) {
+      writer.uint32(18).fork();
+      for (const v of message.skipCounts) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field skipCounts of type uint64 is too large");
+        }
+        writer.uint64(v);
+      }
+      writer.join();
+    }
+    if (message.topicLists.length !== 0) {
+      writer.uint32(26).bytes(message.topicLists);
+    }
+    if (message.deliveryHash !== 0n) {
+      if (BigInt.asUintN(64, message.deliveryHash) !== message.deliveryHash) {
+        throw new globalThis.Error("value provided for field message.deliveryHash of type fixed64 too large");
+      }
+      writer.uint32(33).fixed64(message.deliveryHash);
+    }
+    if (message.isCatchUp !== false) {
+      writer.uint32(40).bool(message.isCatchUp);
+    }
+    if (message.isPartial !== false) {
+      writer.uint32(48).bool(message.isPartial);
+    }
     return writer;
   },
 };
@@ -752,6 +861,9 @@ export const Welcome: MessageFns<Welcome> = {
     }
     for (const v of message.replicaUrls) {
       writer.uint32(882).string(v!);
+    }
+    if (message.hasSubscription !== false) {
+      writer.uint32(1360).bool(message.hasSubscription);
     }
     return writer;
   },
@@ -1048,6 +1160,9 @@ export const Update: MessageFns<Update> = {
     if (message.metadata.length !== 0) {
       writer.uint32(1442).bytes(message.metadata);
     }
+    if (message.excerpt !== undefined) {
+      Excerpt.encode(message.excerpt, writer.uint32(1362).fork()).join();
+    }
     return writer;
   },
 };
@@ -1117,6 +1232,9 @@ export const Version: MessageFns<Version> = {
     if (message.refusal !== "") {
       writer.uint32(98).string(message.refusal);
     }
+    for (const v of message.topics) {
+      writer.uint32(1362).string(v!);
+    }
     return writer;
   },
 };
@@ -1149,6 +1267,9 @@ export const Push: MessageFns<Push> = {
     }
     if (message.order !== undefined) {
       ConnectionOrder.encode(message.order, writer.uint32(106).fork()).join();
+    }
+    if (message.isFiltered !== false) {
+      writer.uint32(1360).bool(message.isFiltered);
     }
     return writer;
   },

@@ -127,6 +127,9 @@ export interface ServerMessage {
     | { $case: "move"; value: Move }
     | { $case: "clock"; value: Clock }
     | { $case: "head"; value: Head }
+    | //
+    /** An encoded Update with Update.excerpt. A connection with a subscription gets these instead of frames and blocks. */
+    { $case: "excerpt"; value: Frame }
     | { $case: "contactInterval"; value: ContactInterval }
     | undefined;
 }
@@ -175,6 +178,38 @@ export interface Hello {
   acceptsOptionalMove: boolean;
   /** If not 0, the same as a ContactInterval after Hello. */
   contactIntervalMs: number;
+  /** If present, the device follows only this part of the store, and cursor_hash is masked for it. See spec/topics.md. */
+  subscription:
+    | Subscription
+    | undefined;
+  /** If not 0, the connection is a backfill: it gets the excerpts up to exactly this event, and may not push. */
+  backfillEndSeq: bigint;
+}
+
+/** Selects the whole-store events, those with a listed topic or conflict key, and those of the listed client IDs. */
+export interface Subscription {
+  names: string[];
+  prefixes: string[];
+  authors: string[];
+}
+
+/**
+ * Describes an Update that holds all selected events from start_seq + 1 to its head_seq, as at most one
+ * CONFIRM_RECORDS. Its head_hash is masked.
+ */
+export interface Excerpt {
+  /** The end of the connection's previous excerpt, or Hello.cursor_seq. */
+  startSeq: bigint;
+  /** For each record, the number of omitted events since its predecessor or start_seq. */
+  skipCounts: bigint[];
+  /** The topic list of each record, or empty if none has a topic. */
+  topicLists: Uint8Array;
+  /** Covers both cursors, the records, their sequence numbers and their topics. */
+  deliveryHash: bigint;
+  /** The connection is not live. The device answers with Progress, as for a Block. */
+  isCatchUp: boolean;
+  /** As in Block. */
+  isPartial: boolean;
 }
 
 /**
@@ -211,6 +246,8 @@ export interface Welcome {
   structureVersion: number;
   /** The nodes that hold the store. If the device has reached one under its URL, it tries the others first after a failure. */
   replicaUrls: string[];
+  /** The node applies Hello.subscription. A device that has sent one must disconnect without this. */
+  hasSubscription: boolean;
 }
 
 /** Describes the device to operators. Each Report replaces the previous one. */
@@ -327,7 +364,7 @@ export interface Block {
   structuredSize: number;
   /** It may end inside an atomic commit, so its events apply only with the next block that lacks the flag, or frame. */
   isPartial: boolean;
-  /** The commit times, as docs/storage-format.md specifies. Devices do not receive them. */
+  /** The commit times and topics, as docs/storage-format.md specifies. Devices do not receive them. */
   metadata: Uint8Array;
 }
 
@@ -357,6 +394,8 @@ export interface Update {
   revision: bigint;
   /** As in Block, for the events that the changes confirm. It stays between nodes. */
   metadata: Uint8Array;
+  /** Present exactly in ServerMessage.excerpt. */
+  excerpt: Excerpt | undefined;
 }
 
 export interface Change {
@@ -399,6 +438,8 @@ export interface Version {
   randomClientId: string;
   /** Between nodes only: why a gateway has replaced the event with a tombstone. */
   refusal: string;
+  /** The topics of the event in record. A change of them is a changed version. A tombstone has none. */
+  topics: string[];
 }
 
 /**
@@ -424,7 +465,11 @@ export interface Push {
    */
   waitMs: number;
   /** Between nodes only: Hello.order. */
-  order: ConnectionOrder | undefined;
+  order:
+    | ConnectionOrder
+    | undefined;
+  /** Between nodes only: the connection has a subscription, so its device never sees the queue. */
+  isFiltered: boolean;
 }
 
 /**
@@ -852,6 +897,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             message.body = { $case: "head", value: Head.decode(reader, reader.uint32()) };
             continue;
           }
+          case 170: {
+            if (tag !== 1362) {
+              break;
+            }
+
+            message.body = { $case: "excerpt", value: Frame.decode(reader, reader.uint32()) };
+            continue;
+          }
           case 110: {
             if (tag !== 882) {
               break;
@@ -938,6 +991,8 @@ function createBaseHello(): Hello {
     acceptsOnlyListedUrls: false,
     acceptsOptionalMove: false,
     contactIntervalMs: 0,
+    subscription: undefined,
+    backfillEndSeq: 0n,
   };
 }
 
@@ -1093,6 +1148,173 @@ export const Hello: MessageFns<Hello> = {
             message.contactIntervalMs = reader.uint32();
             continue;
           }
+          case 170: {
+            if (tag !== 1362) {
+              break;
+            }
+
+            message.subscription = Subscription.decode(reader, reader.uint32());
+            continue;
+          }
+          case 171: {
+            if (tag !== 1368) {
+              break;
+            }
+
+            message.backfillEndSeq = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseSubscription(): Subscription {
+  return { names: [], prefixes: [], authors: [] };
+}
+
+export const Subscription: MessageFns<Subscription> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): Subscription {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseSubscription();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.names.push(reader.string());
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.prefixes.push(reader.string());
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.authors.push(reader.string());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseExcerpt(): Excerpt {
+  return {
+    startSeq: 0n,
+    skipCounts: [],
+    topicLists: new Uint8Array(0),
+    deliveryHash: 0n,
+    isCatchUp: false,
+    isPartial: false,
+  };
+}
+
+export const Excerpt: MessageFns<Excerpt> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): Excerpt {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseExcerpt();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.startSeq = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag === 16) {
+              message.skipCounts.push(reader.uint64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 18) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.skipCounts.push(reader.uint64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.topicLists = reader.bytes();
+            continue;
+          }
+          case 4: {
+            if (tag !== 33) {
+              break;
+            }
+
+            message.deliveryHash = reader.fixed64() as bigint;
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.isCatchUp = reader.bool();
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.isPartial = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1201,6 +1423,7 @@ function createBaseWelcome(): Welcome {
     acceptsPing: false,
     structureVersion: 0,
     replicaUrls: [],
+    hasSubscription: false,
   };
 }
 
@@ -1272,6 +1495,14 @@ export const Welcome: MessageFns<Welcome> = {
             }
 
             message.replicaUrls.push(reader.string());
+            continue;
+          }
+          case 170: {
+            if (tag !== 1360) {
+              break;
+            }
+
+            message.hasSubscription = reader.bool();
             continue;
           }
         }
@@ -2118,7 +2349,15 @@ export const Frame: MessageFns<Frame> = {
 };
 
 function createBaseUpdate(): Update {
-  return { resetTerm: 0n, changes: [], headSeq: 0n, headHash: 0n, revision: 0n, metadata: new Uint8Array(0) };
+  return {
+    resetTerm: 0n,
+    changes: [],
+    headSeq: 0n,
+    headHash: 0n,
+    revision: 0n,
+    metadata: new Uint8Array(0),
+    excerpt: undefined,
+  };
 }
 
 export const Update: MessageFns<Update> = {
@@ -2181,6 +2420,14 @@ export const Update: MessageFns<Update> = {
             }
 
             message.metadata = reader.bytes();
+            continue;
+          }
+          case 170: {
+            if (tag !== 1362) {
+              break;
+            }
+
+            message.excerpt = Excerpt.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -2323,6 +2570,7 @@ function createBaseVersion(): Version {
     isFailure: false,
     randomClientId: "",
     refusal: "",
+    topics: [],
   };
 }
 
@@ -2396,6 +2644,14 @@ export const Version: MessageFns<Version> = {
             message.refusal = reader.string();
             continue;
           }
+          case 170: {
+            if (tag !== 1362) {
+              break;
+            }
+
+            message.topics.push(reader.string());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2410,7 +2666,16 @@ export const Version: MessageFns<Version> = {
 };
 
 function createBasePush(): Push {
-  return { chain: 0n, baseSeq: 0n, versions: [], isSpeculative: false, isLagging: false, waitMs: 0, order: undefined };
+  return {
+    chain: 0n,
+    baseSeq: 0n,
+    versions: [],
+    isSpeculative: false,
+    isLagging: false,
+    waitMs: 0,
+    order: undefined,
+    isFiltered: false,
+  };
 }
 
 export const Push: MessageFns<Push> = {
@@ -2481,6 +2746,14 @@ export const Push: MessageFns<Push> = {
             }
 
             message.order = ConnectionOrder.decode(reader, reader.uint32());
+            continue;
+          }
+          case 170: {
+            if (tag !== 1360) {
+              break;
+            }
+
+            message.isFiltered = reader.bool();
             continue;
           }
         }

@@ -1,0 +1,149 @@
+// Command topics measures the encodings and the scan behind a subscription to 1% of a workload's jobs.
+// A conditional event has its job as its conflict key, and any other has it as its topic.
+//
+//	go run ./bench/topics workloads/depot.json
+package main
+
+import (
+	"fmt"
+	"log"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+
+	"github.com/wistera/lineal/internal/harness/workload"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+const (
+	eventCount = 1_000_000
+	// The subscription has every jobStride-th job.
+	jobStride = 100
+)
+
+func main() {
+	if len(os.Args) != 2 {
+		log.Fatal("usage: topics WORKLOAD.json")
+	}
+	loaded := requireValue(workload.Load(os.Args[1]))
+	store := workload.NewGenerator(loaded).NewStore(0, 0)
+	blocks := generateBlocks(store)
+	var names []string
+	for index := jobStride / 2; index < store.Group.JobCount; index += jobStride {
+		names = append(names, "job/"+store.GetJobID(index))
+	}
+	var recordSize, topicSize, compressedTopicSize int
+	for _, block := range blocks {
+		recordSize, topicSize = recordSize+len(block.Data), topicSize+block.GetTopicSize()
+		compressedTopicSize += len(eventlog.Compress(block.Metadata))
+	}
+	fmt.Printf("%d blocks; bytes per event: %d of records, %d of topics, or %d with zstd\n",
+		len(blocks), recordSize/eventCount, topicSize/eventCount, compressedTopicSize/eventCount)
+	scanBlocks(blocks, names[len(names)/2:][:1])
+	subscription, records := scanBlocks(blocks, names)
+
+	fmt.Printf("%-22s %12s %12s %12s %12s\n", "bytes per event", "1 per frame", "4", "700", "state, KiB")
+	compressAlone := func(isStructured bool) func() encoder {
+		return func() encoder {
+			return func(plain []byte) *wire.Frame { return wire.CompressUpdate(plain, isStructured) }
+		}
+	}
+	compressInStream := func(isStructured bool) func() encoder {
+		return func() encoder {
+			stream := wire.NewFrameStream()
+			stream.Reset(isStructured)
+			return stream.EncodeUpdate
+		}
+	}
+	measureEncoder("zstd", compressAlone(false), subscription, records)
+	measureEncoder("structured", compressAlone(true), subscription, records)
+	measureEncoder("zstd stream", compressInStream(false), subscription, records)
+	measureEncoder("structured stream", compressInStream(true), subscription, records)
+}
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
+
+func generateBlocks(store *workload.Store) (blocks []eventlog.Block) {
+	var records []byte
+	var metadata eventlog.MetadataBuilder
+	start, size, counters := eventlog.StartCursor("depot"), 0, map[int]int{}
+	for index := range eventCount {
+		drawn := store.GetPreloadEvent(index)
+		counters[drawn.Writer]++
+		clientID, job := store.GetDevice(drawn.Writer).ID, []string{"job/" + store.GetJobID(drawn.Job)}
+		event := eventlog.Event{
+			ClientID: clientID, ID: clientID[24:] + "." + strconv.Itoa(counters[drawn.Writer]), Type: drawn.Type.Name,
+			Data: drawn.AppendPayload(nil, nil), ConflictKeys: eventlog.Scope{}, Topics: job,
+		}
+		if drawn.Type.IsConditional() {
+			event.ConflictKeys, event.Topics = job, nil
+		}
+		record := eventlog.NewRecord(&event)
+		metadata.AddEvent(1, event.Topics)
+		if records, size = append(records, record.Bytes...), size+record.GetSize(); size >= eventlog.TargetBlockSize || index == eventCount-1 {
+			block := eventlog.NewBlock(start, records, index+1-int(start.Seq)).Compress()
+			block.Metadata = metadata.Build()
+			blocks, start, records, size = append(blocks, block), block.End, nil, 0
+		}
+	}
+	return blocks
+}
+
+func scanBlocks(blocks []eventlog.Block, names []string) (*eventlog.Subscription, []eventlog.Record) {
+	subscription := requireValue(eventlog.NewSubscription(names, nil, nil))
+	builder, matchCount, startTime := eventlog.NewExcerptBuilder(subscription, blocks[0].Start), 0, time.Now()
+	buffer := make([]byte, 2*eventlog.TargetBlockSize)
+	for _, block := range blocks {
+		previousSize := builder.GetSize()
+		if err := builder.AddBlock(requireValue(block.DecompressInto(buffer))); err != nil {
+			log.Fatal(err)
+		}
+		matchCount += min(builder.GetSize()-previousSize, 1)
+	}
+	duration, excerpt := time.Since(startTime), builder.Build(blocks[len(blocks)-1].End)
+	fmt.Printf("%d jobs: %d events in %d blocks; the scan takes %d ns for each event of the log\n",
+		len(names), len(excerpt.SkipCounts), matchCount, duration.Nanoseconds()/eventCount)
+	return subscription, requireValue(excerpt.DecodeRecords())
+}
+
+type encoder func(plain []byte) *wire.Frame
+
+// measureEncoder prints the size of whole envelopes, and verifies each.
+func measureEncoder(name string, newEncoder func() encoder, subscription *eventlog.Subscription, records []eventlog.Record) {
+	fmt.Printf("%-22s", name)
+	stateSize := 0
+	for _, frameEventCount := range []int{1, 4, 700} {
+		encode, size := newEncoder(), 0
+		builder, decoder := eventlog.NewExcerptBuilder(subscription, eventlog.Cursor{}), &wire.FrameDecoder{}
+		for index := range records {
+			if builder.AddRecord(&records[index]); (index+1)%frameEventCount > 0 && index < len(records)-1 {
+				continue
+			}
+			excerpt := builder.Build(eventlog.Cursor{Seq: records[index].Seq})
+			frame := encode(requireValue(wire.EncodeExcerpt(&excerpt).MarshalVT()))
+			size += (&wire.ServerEnvelope{Messages: []*wire.ServerMessage{{Body: &wire.ServerMessage_Excerpt{Excerpt: frame}}}}).SizeVT()
+			requireValue(requireValue(decoder.Decode(frame)).DecodeExcerpt(excerpt.Start))
+		}
+		if fmt.Printf(" %12d", size/len(records)); frameEventCount == 1 {
+			heapSize := measureHeap()
+			runtime.KeepAlive(encode)
+			stateSize = heapSize - measureHeap()
+		}
+	}
+	fmt.Printf(" %12d\n", max(stateSize, 0)>>10)
+}
+
+func measureHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second one empties the pools.
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
