@@ -7,6 +7,7 @@ package main
 import (
 	"fmt"
 	"log"
+	"math"
 	"os"
 	"runtime"
 	"strconv"
@@ -102,9 +103,7 @@ func scanBlocks(blocks []eventlog.Block, names []string) (*eventlog.Subscription
 	buffer := make([]byte, 2*eventlog.TargetBlockSize)
 	for _, block := range blocks {
 		previousSize := builder.GetSize()
-		if err := builder.AddBlock(requireValue(block.DecompressInto(buffer))); err != nil {
-			log.Fatal(err)
-		}
+		requireValue(builder.AddBlock(requireValue(block.DecompressInto(buffer)), math.MaxInt))
 		matchCount += min(builder.GetSize()-previousSize, 1)
 	}
 	duration, excerpt := time.Since(startTime), builder.Build(blocks[len(blocks)-1].End)

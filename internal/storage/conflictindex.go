@@ -67,15 +67,17 @@ func decodeSpanPage(page []byte, endSeq uint64) (startSeq uint64, entries []byte
 
 // visitWrites passes the hash of each conflict key of the records of block to visit.
 func visitWrites(block eventlog.Block, visit func(hash, seq uint64)) error {
-	return visitRecords(block, func(record eventlog.Record) {
-		keys := record.ConflictKeys
-		if keys.IsWholeStore() {
-			keys = wholeStoreScope
-		}
-		for _, key := range keys {
-			visit(hashConflictKey(key), record.Seq)
-		}
-	})
+	return visitRecords(block, func(record eventlog.Record) { visitKeys(&record.Event, visit) })
+}
+
+func visitKeys(event *eventlog.Event, visit func(hash, seq uint64)) {
+	keys := event.ConflictKeys
+	if keys.IsWholeStore() {
+		keys = wholeStoreScope
+	}
+	for _, key := range keys {
+		visit(hashConflictKey(key), event.Seq)
+	}
 }
 
 // spanEntrySize estimates the memory of a key in openSpan.lastSeqs, in bytes.
@@ -85,18 +87,32 @@ const spanEntrySize = 40
 type openSpan struct {
 	start, end spanProgress
 	lastSeqs   map[uint64]uint64
+	// filters has the entries of the topic index for those blocks.
+	filters []byte
 }
 
 func (o *openSpan) isFull(options *Options) bool {
 	return o.end.logSize >= o.start.logSize+uint64(options.SpanSize)
 }
 
-func (o *openSpan) addBlock(block eventlog.Block) error {
-	err := visitWrites(block, func(hash, seq uint64) { o.lastSeqs[hash] = seq })
-	if err == nil {
-		o.end = spanProgress{block.End.Seq, o.end.logSize + uint64(block.GetSize())}
+// addBlocks adds consecutive parts of one sealed block, which share a filter.
+func (o *openSpan) addBlocks(segments ...segment) error {
+	var filter filterBuilder
+	end := o.end
+	for index := 0; index < len(segments) && segments[index].Start.Seq == end.seq; index++ {
+		block := segments[index].Block
+		if err := visitRecords(block, func(record eventlog.Record) {
+			visitKeys(&record.Event, func(hash, seq uint64) { o.lastSeqs[hash] = seq })
+			filter.addEvent(&record.Event)
+		}); err != nil {
+			return err
+		}
+		end = spanProgress{block.End.Seq, end.logSize + uint64(block.GetSize())}
 	}
-	return err
+	if end != o.end {
+		o.filters, o.end = filter.appendEntry(o.filters, int(end.seq-o.end.seq)), end
+	}
+	return nil
 }
 
 // getOpenSpan returns the span that follows the index.
@@ -104,7 +120,7 @@ func (s *activeStore) getOpenSpan() *openSpan {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.openSpan == nil || s.openSpan.start != s.spans {
-		s.openSpan = &openSpan{s.spans, s.spans, map[uint64]uint64{}}
+		s.openSpan = &openSpan{start: s.spans, end: s.spans, lastSeqs: map[uint64]uint64{}}
 	}
 	return s.openSpan
 }
@@ -119,14 +135,12 @@ func (db *DB) collectKeys(store *activeStore, segments []segment) error {
 	if span.isFull(&db.options) {
 		return nil
 	}
-	for index := 0; index < len(segments) && segments[index].Start.Seq == span.end.seq; index++ {
-		if err := span.addBlock(segments[index].Block); err != nil {
-			return err
-		}
+	if err := span.addBlocks(segments...); err != nil {
+		return err
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	store.openSpanSize = int64(len(span.lastSeqs)) * spanEntrySize
+	store.openSpanSize = int64(len(span.lastSeqs)*spanEntrySize + cap(span.filters))
 	return nil
 }
 
@@ -155,7 +169,7 @@ func (db *DB) indexSpan(store *activeStore, span *openSpan, maxSeq uint64) error
 			block, err = block.SliceAfter(span.end.seq)
 		}
 		if err == nil {
-			err = span.addBlock(block)
+			err = span.addBlocks(segment{Block: block})
 		}
 		if err != nil {
 			return err
@@ -181,6 +195,7 @@ func (db *DB) indexSpan(store *activeStore, span *openSpan, maxSeq uint64) error
 				batch.set(store.space.buildShardKey(store.id, uint64(shard), end.seq), page)
 			}
 		}
+		batch.set(store.space.buildShardKey(store.id, topicShard, end.seq), append(appendUints(nil, start.seq), span.filters...))
 		batch.set(store.space.buildKey(tableConflict, store.id), appendUints(nil, end.seq, end.logSize))
 		store.spans, store.openSpan, store.openSpanSize = end, nil, 0
 		return nil

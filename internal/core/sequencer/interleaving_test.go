@@ -60,6 +60,21 @@ func TestReducerMayNeedItsAuthorsEarlierEvents(t *testing.T) {
 	require.NotZero(t, missingCount)
 }
 
+// TestFilteredDevicesKeepPromises mixes devices that see the queue with ones that never do.
+func TestFilteredDevicesKeepPromises(t *testing.T) {
+	queuedCount := 0
+	for offset := range *interleavingSeedCount {
+		r := newInterleaving(t, *firstInterleavingSeed+offset, DefaultConfig())
+		for _, d := range r.devices[:1+r.random.IntN(len(r.devices))] {
+			d.isFiltered = true
+			r.reconnectDevice(d)
+		}
+		r.runSteps()
+		queuedCount += r.filteredOfferCount
+	}
+	require.NotZero(t, queuedCount)
+}
+
 type interleaving struct {
 	t           *testing.T
 	seed        uint64
@@ -79,6 +94,7 @@ type interleaving struct {
 	// predecessorIDs, if not nil, maps the ID of each event to that of its author's previous one, which the reducer needs.
 	predecessorIDs          map[string]string
 	missingPredecessorCount int
+	filteredOfferCount      int
 	proposedSeq             uint64
 	hashesFields            bool
 	replays                 map[replayProof]bool
@@ -93,9 +109,11 @@ type interleavedDevice struct {
 	lastEventID string
 	origin      Origin
 	isLive      bool
-	sentSeq     uint64
-	inbox       []*wire.ServerMessage
-	outbox      []*wire.ClientMessage
+	// isFiltered means that it gets the log and an empty queue. It gets all events, so that it can use every scope.
+	isFiltered bool
+	sentSeq    uint64
+	inbox      []*wire.ServerMessage
+	outbox     []*wire.ClientMessage
 }
 
 func newInterleaving(t *testing.T, seed uint64, config Config) *interleaving {
@@ -278,7 +296,20 @@ func (r *interleaving) continueCatchUp(d *interleavedDevice) {
 		return
 	}
 	r.flushSequencer()
-	d.inbox, d.isLive = append(d.inbox, r.encodeUpdate(r.sequencer.Snapshot())), true
+	reset := r.sequencer.Snapshot()
+	if d.isFiltered {
+		reset.Changes, reset.Revision = nil, 0
+	}
+	d.inbox, d.isLive = append(d.inbox, r.encodeUpdate(reset)), true
+}
+
+func (r *interleaving) sendConfirmedRecords(d *interleavedDevice) {
+	for _, block := range r.blocks {
+		if block.End.Seq > d.sentSeq {
+			changes := []*wire.Change{{Kind: wire.ChangeKind_CHANGE_KIND_CONFIRM_RECORDS, Records: block.Data}}
+			d.inbox, d.sentSeq = append(d.inbox, r.encodeUpdate(&wire.Update{Changes: changes, HeadSeq: block.End.Seq, HeadHash: block.End.Hash})), block.End.Seq
+		}
+	}
 }
 
 func (r *interleaving) encodeUpdate(update *wire.Update) *wire.ServerMessage {
@@ -306,6 +337,9 @@ func (r *interleaving) flushDevice(d *interleavedDevice) {
 func (r *interleaving) uploadMessage(d *interleavedDevice) {
 	if len(d.outbox) > 0 {
 		r.addTrace("from %s: %v", d.clientID, d.outbox[0])
+		if push := d.outbox[0].GetPush(); push != nil {
+			push.IsFiltered = d.isFiltered
+		}
 		r.sequencer.Receive(r.now, d.origin, d.clientID, 0, d.outbox[0])
 		d.outbox = d.outbox[1:]
 	}
@@ -345,13 +379,19 @@ func (r *interleaving) flushSequencer() {
 	}
 	r.outstanding = append(r.outstanding, effects.Commits...)
 	for _, d := range r.devices {
-		if effects.Update != nil && d.isLive {
+		if d.isFiltered && d.isLive {
+			r.sendConfirmedRecords(d)
+		} else if effects.Update != nil && d.isLive {
 			d.inbox, d.sentSeq = append(d.inbox, r.encodeUpdate(effects.Update)), effects.Update.GetHeadSeq()
 		}
 		for _, message := range effects.Messages {
 			if message.To == d.origin {
 				r.addTrace("to %s: %v", d.clientID, message.Message)
 				d.inbox = append(d.inbox, message.Message)
+				if offer := message.Message.GetOffer(); d.isFiltered && offer.GetTerm() != 0 {
+					require.LessOrEqual(r.t, offer.GetMinSeq(), r.sequencer.log.head.Seq, "seed=%d", r.seed)
+					r.filteredOfferCount++
+				}
 			}
 		}
 	}

@@ -22,6 +22,8 @@ type Push struct {
 	// BaseSeq is the last event that the author replayed. BaseCursor replaces it.
 	BaseSeq    uint64
 	BaseCursor *eventlog.SignedCursor
+	// Subscription is that of the reads behind the base, or nil. BaseCursor is masked for it.
+	Subscription *eventlog.Subscription
 	// Events need no ClientID.
 	Events []eventlog.Event
 	// WaitForTurn and TrustsSeq are query parameters, not parts of the body. See Query for TrustsSeq.
@@ -52,6 +54,11 @@ func (p *Push) EncodeBody() []byte {
 	if p.Turn != "" {
 		body = appendString(append(body, `,"turn":`...), p.Turn)
 	}
+	if s := p.Subscription; s != nil {
+		body = appendStrings(append(body, `,"subscription":{"topics":`...), s.Names())
+		body = appendStrings(append(body, `,"topic_prefixes":`...), s.Prefixes())
+		body = append(appendStrings(append(body, `,"authors":`...), s.Authors()), '}')
+	}
 	body = append(body, `,"events":[`...)
 	for index, event := range p.Events {
 		if index > 0 {
@@ -77,6 +84,10 @@ func ParsePush(body []byte) (Push, error) {
 			hasBaseSeq = !isNull(value)
 		case "base_cursor":
 			push.BaseCursor, err = decodeCursor(value)
+		case "subscription":
+			if !isNull(value) {
+				push.Subscription, err = decodeSubscription(value)
+			}
 		case "turn":
 			push.Turn, err = decodeString(value)
 		case "events":
@@ -121,6 +132,9 @@ func (p *Push) validate() error {
 		if err := event.Validate(); err != nil {
 			return fmt.Errorf("events: index %d: %w", index, err)
 		}
+		if err := p.Subscription.CheckScope(event.ConflictKeys); err != nil {
+			return newInvalidError("events: index %d: %v", index, err)
+		}
 		if event.ClientID != p.ClientID {
 			return newInvalidError("events: index %d has client_id %q, expected %q", index, event.ClientID, p.ClientID)
 		}
@@ -130,6 +144,27 @@ func (p *Push) validate() error {
 		indexByID[event.ID] = index
 	}
 	return nil
+}
+
+func decodeSubscription(data []byte) (*eventlog.Subscription, error) {
+	var names, prefixes, authors []string
+	err := scanObject(data, true, func(name, value []byte) (err error) {
+		switch string(name) {
+		case "topics":
+			names, err = decodeList(value, eventlog.MaxSubscriptionNameCount, decodeString)
+		case "topic_prefixes":
+			prefixes, err = decodeList(value, eventlog.MaxSubscriptionPrefixCount, decodeString)
+		case "authors":
+			authors, err = decodeList(value, eventlog.MaxSubscriptionAuthorCount, decodeString)
+		default:
+			err = errUnknownField
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return eventlog.NewSubscription(names, prefixes, authors)
 }
 
 // parsePushedEvent ignores the fields that the server assigns, so that an event from a read can be pushed.

@@ -25,13 +25,14 @@ const (
 
 // The query parameters of each endpoint.
 var (
-	rangeParameters  = []string{"cursor", "after_seq", "since", "from", "until_seq", "until", "trust_seq", "signed"}
-	filterParameters = []string{"type", "client_id", "conflict_key"}
+	rangeParameters        = []string{"cursor", "after_seq", "since", "from", "until_seq", "until", "trust_seq", "signed"}
+	filterParameters       = []string{"type", "client_id", "conflict_key"}
+	subscriptionParameters = []string{"topic", "topic_prefix", "author"}
 
-	PageParameters   = slices.Concat(rangeParameters, filterParameters, []string{"limit", "direction", "wait_ms", "event_cursors", "local"})
-	StreamParameters = slices.Concat(rangeParameters, filterParameters, []string{"signals"})
+	PageParameters   = slices.Concat(rangeParameters, filterParameters, subscriptionParameters, []string{"limit", "direction", "wait_ms", "event_cursors", "local"})
+	StreamParameters = slices.Concat(rangeParameters, filterParameters, subscriptionParameters, []string{"signals"})
 	BlockParameters  = slices.Concat(rangeParameters, []string{"local"})
-	HeadParameters   = []string{"cursor", "after_seq", "local", "trust_seq", "signed"}
+	HeadParameters   = slices.Concat([]string{"cursor", "after_seq", "local", "trust_seq", "signed"}, subscriptionParameters)
 	PushParameters   = []string{"wait_for_turn", "trust_seq"}
 )
 
@@ -83,6 +84,8 @@ type Query struct {
 	// Wait holds a page that would be empty until an event matches.
 	Wait   time.Duration
 	Filter Filter
+	// Subscription, if not nil, selects the events that Filter then narrows. All cursors are masked for it. It must have a value.
+	Subscription *eventlog.Subscription
 	// IsLocal reads the node's own replica, which may lag.
 	IsLocal bool
 	// HasEventCursors adds its cursor to each event of a page.
@@ -137,6 +140,9 @@ func (q Query) Encode() url.Values {
 			values[name] = *list
 		}
 	}
+	if s := q.Subscription; s != nil {
+		values["topic"], values["topic_prefix"], values["author"] = s.Names(), s.Prefixes(), s.Authors()
+	}
 	return values
 }
 
@@ -166,6 +172,7 @@ func ParseQuery(rawQuery string, parameterNames []string) (Query, error) {
 	for name, list := range query.Filter.getListsByParameter() {
 		*list = parser.parseNames(name)
 	}
+	query.Subscription = parser.parseSubscription()
 	parser.refuseCombination("cursor", "after_seq", "since", "from")
 	parser.refuseCombination("until_seq", "until")
 	if query.Wait > 0 && (query.IsBackward || query.IsLocal) {
@@ -268,6 +275,15 @@ func (p *parameterParser) parseNames(name string) []string {
 		p.recordError(eventlog.ValidateName(name, value))
 	}
 	return names
+}
+
+func (p *parameterParser) parseSubscription() *eventlog.Subscription {
+	if !slices.ContainsFunc(subscriptionParameters, p.values.Has) {
+		return nil
+	}
+	subscription, err := eventlog.NewSubscription(p.parseNames("topic"), p.parseNames("topic_prefix"), p.parseNames("author"))
+	p.recordError(err)
+	return subscription
 }
 
 // refuseUnknown keeps a misspelled start position or filter from selecting the whole log.

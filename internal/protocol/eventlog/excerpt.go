@@ -74,18 +74,21 @@ func (b *ExcerptBuilder) AddRecord(record *Record) {
 	b.lastSeq, b.size = record.Seq, b.size+record.GetSize()
 }
 
-// AddBlock adds the selected events of an uncompressed, verified block.
-func (b *ExcerptBuilder) AddBlock(block Block) error {
+// AddBlock adds the selected events of an uncompressed, verified block until GetSize has reached maxSize.
+// It returns the position up to which it has read the block.
+func (b *ExcerptBuilder) AddBlock(block Block, maxSize int) (Cursor, error) {
 	reader, topics := NewReader(block.Data), block.Metadata.ReadTopics()
 	for seq := block.Start.Seq + 1; reader.Next(); seq++ {
 		if reader.Record.Seq, reader.Record.Topics = seq, topics.Next(); b.subscription.Selects(&reader.Record.Event) {
-			b.AddRecord(&reader.Record)
+			if b.AddRecord(&reader.Record); b.size >= maxSize && seq < block.End.Seq {
+				return block.Start.Advance(block.Data[:len(block.Data)-len(reader.Rest())], int(seq-block.Start.Seq)), nil
+			}
 		}
 	}
 	if err := reader.Err(); err != nil {
-		return fmt.Errorf("block after seq %d (%s): %w", block.Start.Seq, err.Error(), ErrCorrupt)
+		return Cursor{}, fmt.Errorf("block after seq %d (%s): %w", block.Start.Seq, err.Error(), ErrCorrupt)
 	}
-	return nil
+	return block.End, nil
 }
 
 // Build returns the excerpt up to end, which is not masked, and begins the next one there.

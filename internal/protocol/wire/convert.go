@@ -23,6 +23,7 @@ const (
 	CodeTooLarge        = "too_large"
 	CodeUnauthenticated = "unauthenticated"
 	CodeForbidden       = "forbidden"
+	CodeTopicForbidden  = "topic_forbidden"
 	CodeHistoryMismatch = "history_mismatch"
 	CodeStoreDeleted    = "store_deleted"
 	CodeServerAhead     = "server_ahead"

@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// EventTypes lists the types that a rule with the read right may also write. It does not
+// EventTypes lists the types that a rule with the read or topics right may also write. It does not
 // narrow the write right instead, because a node that predates it would then permit all types.
 type EventTypes struct {
 	Names    []string `json:"write_types,omitempty"`
@@ -33,7 +33,7 @@ func (g *Grant) FindWritableTypes(storeID string) *EventTypes {
 	for _, rule := range g.Rules {
 		switch {
 		case !rule.matchesStore(storeID):
-		case rule.Right != Read:
+		case rule.Right.getLevel() > Read.getLevel():
 			return nil
 		default:
 			types = EventTypes{slices.Concat(types.Names, rule.Names), slices.Concat(types.Prefixes, rule.Prefixes)}

@@ -23,6 +23,9 @@ var (
 type Right string
 
 const (
+	// Topics permits subscriptions within the rule's TopicLimit. It is a right of its own, so that
+	// an endpoint or a node that knows no topics refuses it.
+	Topics Right = "topics"
 	// Read permits reading the log and the rebase queue.
 	Read Right = "read"
 	// Write permits pushing as the token's client IDs.
@@ -32,7 +35,7 @@ const (
 )
 
 // getLevel returns -1 for an unknown right.
-func (r Right) getLevel() int { return slices.Index([]Right{Read, Write, Admin}, r) }
+func (r Right) getLevel() int { return slices.Index([]Right{Topics, Read, Write, Admin}, r) }
 
 // Rule gives a right on one store or on all stores with a prefix. A prefix has its
 // own field, so that no character of a store ID has a special meaning.
@@ -42,6 +45,7 @@ type Rule struct {
 	// StorePrefix, if it points to the empty string, matches every store.
 	StorePrefix *string `json:"store_prefix,omitempty"`
 	EventTypes
+	TopicLimit
 	// CanPublish permits publishing snapshots of the view, which devices trust.
 	CanPublish bool `json:"publish_snapshots,omitempty"`
 }
@@ -77,16 +81,16 @@ func (p *Permissions) validate() error {
 	}
 	for index, rule := range p.Rules {
 		if rule.Right.getLevel() < 0 {
-			return fmt.Errorf("rule %d has right %.32q, expected read, write or admin", index, rule.Right)
+			return fmt.Errorf("rule %d has right %.32q, expected topics, read, write or admin", index, rule.Right)
 		}
-		if rule.Right != Read && (rule.Names != nil || rule.Prefixes != nil) {
+		if rule.Right.getLevel() > Read.getLevel() && (rule.Names != nil || rule.Prefixes != nil) {
 			return fmt.Errorf(`rule %d lists event types, but its right %q permits all types; use "read"`, index, rule.Right)
 		}
 		if (rule.Store == "") == (rule.StorePrefix == nil) {
 			return fmt.Errorf("rule %d must have exactly one of store and store_prefix", index)
 		}
 	}
-	return nil
+	return p.validateTopics()
 }
 
 // Grant is the immutable content of a verified token.
@@ -117,6 +121,9 @@ func newGrant(permissions Permissions, subject string, expiresAt time.Time) *Gra
 // CheckStore returns an ErrForbidden unless g includes right on storeID.
 func (g *Grant) CheckStore(right Right, storeID string) error {
 	if !g.hasRight(right, storeID) {
+		if right == Topics {
+			right = Read // Most tokens have no topics, and need this one.
+		}
 		return fmt.Errorf("token has no %s right on store %q: %w", right, storeID, ErrForbidden)
 	}
 	return nil
@@ -137,7 +144,7 @@ func (g *Grant) CheckWrite(storeID, clientID string) error {
 // FindCoveringPrefix returns the store_prefix of a rule by which g may read every store whose ID has prefix, or an ErrForbidden.
 func (g *Grant) FindCoveringPrefix(prefix string) (string, error) {
 	for _, rule := range g.Rules {
-		if rule.StorePrefix != nil && rule.matchesStore(prefix) {
+		if rule.StorePrefix != nil && rule.matchesStore(prefix) && rule.includesRight(Read) {
 			return *rule.StorePrefix, nil
 		}
 	}

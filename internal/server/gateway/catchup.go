@@ -79,6 +79,9 @@ func (c *connection) recordProgress(now time.Time, seq uint64) {
 }
 
 func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) (err error) {
+	if u.connection.subscription != nil {
+		return u.runFiltered(ctx, cursor)
+	}
 	// A feed ends with its store's history, so it names an immutable log.
 	u.streams = u.connection.gateway.log.Streams.NewReader(u.connection.feed)
 	defer u.streams.Close()
@@ -197,6 +200,8 @@ func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Bloc
 	read, isUrgent := g.log.ReadAfter, u.isUrgent(afterSeq)
 	if isUrgent {
 		read = g.log.ReadUrgently
+	} else if u.connection.subscription != nil {
+		read = g.log.ReadForDecoding
 	}
 	var deadline time.Time
 	for {

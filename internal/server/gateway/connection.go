@@ -64,6 +64,9 @@ type connection struct {
 	steering         deviceSteering
 	device           deviceState
 	acceptsStructure bool
+	// subscription is nil for the whole store. backfillEndSeq is that of the Hello.
+	subscription   *eventlog.Subscription
+	backfillEndSeq uint64
 
 	// pushMutex guards the fields from here to roundTrip against the goroutine of a deferral.
 	pushMutex sync.Mutex
@@ -72,7 +75,9 @@ type connection struct {
 	writeErr error
 	// writableTypes is nil if the token may write all types.
 	writableTypes *auth.EventTypes
-	claims        []byte
+	// writableTopics is nil if it is not limited to topics.
+	writableTopics *auth.TopicLimit
+	claims         []byte
 	// mapVersion is that of the schemas which the oldest unforwarded push has passed.
 	mapVersion uint64
 	// expiresAt, shareName and tenant are those of the current token.

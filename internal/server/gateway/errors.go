@@ -39,6 +39,8 @@ func encodeError(err error) *wire.Error {
 		message.Code, message.RetryAfterMs = wire.CodeOverloaded, uint32(time.Second.Milliseconds())
 	case errors.Is(err, auth.ErrUnauthenticated):
 		message.Code = wire.CodeUnauthenticated
+	case errors.Is(err, auth.ErrTopicForbidden):
+		message.Code = wire.CodeTopicForbidden
 	case errors.Is(err, auth.ErrForbidden):
 		message.Code = wire.CodeForbidden
 	case errors.Is(err, backend.ErrStoreDeleted):

@@ -51,21 +51,21 @@ const (
 
 // Gateway is the http.Handler for wire.Path. It must be mounted behind an auth.OriginPolicy.
 type Gateway struct {
-	backend    backend.Backend
-	config     Config
-	metrics    *metrics
-	upgrader   *gws.Upgrader
-	log        *logread.Reader
-	scheduler  *scheduler.Scheduler
-	poller     *rawsocket.Poller
-	admission  *admission.Controller
-	limiter    *admission.PushLimiter
-	streams    delivery.StreamPool
-	flushes    flushQueue
-	memory     memoryUses
-	shedding   shedding
-	contacts   contactTicker
-	moveGrants *rate.Limiter
+	backend                  backend.Backend
+	config                   Config
+	metrics                  *metrics
+	upgrader                 *gws.Upgrader
+	log                      *logread.Reader
+	scheduler                *scheduler.Scheduler
+	poller                   *rawsocket.Poller
+	admission                *admission.Controller
+	limiter                  *admission.PushLimiter
+	streams, filteredStreams delivery.StreamPool
+	flushes                  flushQueue
+	memory                   memoryUses
+	shedding                 shedding
+	contacts                 contactTicker
+	moveGrants               *rate.Limiter
 	// anonymous holds the connections before their Hello, and unusedSockets the sockets before their first request.
 	anonymous, unusedSockets anonymousSockets
 	startTime                time.Time
@@ -102,7 +102,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	g.moveGrants = rate.NewLimiter(rate.Limit(moveRatePerCore*coreCount), moveRatePerCore*coreCount)
 	g.log = logread.New(cluster, g.admission, config.Memory, 0)
 	g.lendMemoryToCache()
-	g.streams = &streamPool{use: g.memory.streams}
+	g.streams, g.filteredStreams = &streamPool{use: g.memory.streams}, &streamPool{use: g.memory.filteredStreams}
 	g.metrics = newMetrics(g)
 	g.scheduleIdleSweep()
 	return g

@@ -18,7 +18,7 @@ const (
 	// helloTimeout is how long a device may take to send Hello.
 	helloTimeout = 15 * time.Second
 	// maxHelloSize bounds the first envelope, which nothing has authenticated yet.
-	maxHelloSize = auth.MaxTokenSize + smallEnvelopeSize
+	maxHelloSize = auth.MaxTokenSize + eventlog.MaxSubscriptionSize + smallEnvelopeSize
 	// verifyTimeout bounds the check of a cursor. It covers an election.
 	verifyTimeout = 8 * time.Second
 )
@@ -83,6 +83,9 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 		c.order = &wire.ConnectionOrder{InstanceId: hello.GetOrder().GetInstanceId(), Number: hello.GetOrder().GetNumber()}
 	}
 	c.acceptsStructure = hello.GetStructureVersion() >= structure.Version && !g.config.Tuning.DisableStructure
+	if err := c.acceptSubscription(hello); err != nil {
+		return err
+	}
 	tokenLifetime, err := c.acceptToken(hello.GetToken(), storeID)
 	if err != nil {
 		return err
@@ -102,7 +105,7 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	c.socket.setStoreID(storeID)
 	c.reservation.Release()
 	c.reservation = g.memory.connections.NewGroupReservation(storeID, c.shareName)
-	if err := c.reservation.GrowTo(connectionSize); err != nil {
+	if err := c.reservation.GrowTo(connectionSize + estimateSubscriptionSize(hello.GetSubscription())); err != nil {
 		return err
 	}
 
@@ -115,13 +118,8 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err != nil {
 		return err
 	}
-	cursor := eventlog.Cursor{Seq: hello.GetCursorSeq(), Hash: hello.GetCursorHash()}
-	if cursor == (eventlog.Cursor{}) {
-		cursor = eventlog.StartCursor(storeID)
-	}
-	var proof eventlog.SignedCursor
-	_ = proof.UnmarshalBinary(hello.GetSignedHead()) // A missing or malformed one proves nothing.
-	if err := g.log.CheckProof(ctx, g.backend, storeID, proof, g.log.VerifyOnly(ctx, storeID, cursor, head)); err != nil {
+	cursor, err := c.verifyCursor(ctx, hello, head)
+	if err != nil {
 		return err
 	}
 	failedSeq := hello.GetReport().GetFailedSeq()
@@ -151,14 +149,19 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 	}
 	now := time.Now()
 	f.state.SetHeadAge(c.gateway.getHeadAge(now))
-	f.state.Add(now, c.id, c, cursor, &wire.Welcome{TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), ReplicaUrls: c.listReplicaURLs()})
+	welcome := &wire.Welcome{TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), ReplicaUrls: c.listReplicaURLs()}
+	if c.subscription == nil {
+		f.state.Add(now, c.id, c, cursor, welcome)
+	} else {
+		f.state.AddFiltered(now, c.id, c, cursor, welcome, c.subscription, c.gateway.filteredStreams)
+	}
 	if headSeq := f.state.Head().Seq; !logread.IsShortBacklog(cursor.Seq, headSeq) {
 		c.backlogEndSeq = headSeq
 	}
 	switch {
 	case isStopped:
 		c.device.appliedSeq.Store(cursor.Seq)
-	case cursor == f.state.Head():
+	case cursor == f.state.Head() && c.backfillEndSeq == 0:
 		if action, _ := f.state.Resume(c.id, cursor); action != delivery.ActionLive {
 			c.startCatchUp(cursor)
 		}
@@ -182,7 +185,7 @@ func (c *connection) refreshToken(token string) error {
 func (c *connection) acceptToken(token, storeID string) (lifetime time.Duration, err error) {
 	grant, err := c.gateway.config.Authenticator.Authenticate(token)
 	if err == nil {
-		err = grant.CheckStore(auth.Read, storeID)
+		err = grant.CheckSubscription(storeID, c.subscription)
 	}
 	if err != nil {
 		return 0, err

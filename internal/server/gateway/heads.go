@@ -79,6 +79,11 @@ func (f *feed) answerHeadRequests() {
 		}
 		for c := range batch {
 			c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Head{Head: &wire.Head{Seq: head.Seq}}})
+			if c.subscription != nil {
+				f.mutex.Lock()
+				f.state.RequireSeq(time.Now(), c.id, head.Seq)
+				f.mutex.Unlock()
+			}
 		}
 		clear(batch)
 		time.Sleep(minHeadReadInterval)

@@ -34,7 +34,7 @@ const unknownStoreID = ""
 
 // memoryUses are the gateway's entries in Config.Memory.
 type memoryUses struct {
-	connections, idleSockets, incoming, unsent, updates, tails, streams *memory.Use
+	connections, idleSockets, incoming, unsent, updates, tails, streams, filteredStreams *memory.Use
 }
 
 func addMemoryUses(account *memory.Account) memoryUses {
@@ -46,6 +46,8 @@ func addMemoryUses(account *memory.Account) memoryUses {
 		updates:     account.AddUse("unflushed_updates", 1),
 		tails:       account.AddUse("recent_events", 0.25),
 		streams:     account.AddUse("compression_streams", 0.4),
+		// These are many, and must leave the shared ones their memory.
+		filteredStreams: account.AddUse("filtered_streams", 0.4),
 	}
 }
 

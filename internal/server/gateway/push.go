@@ -76,7 +76,7 @@ func (c *connection) forward(message *wire.ClientMessage, chain uint64, size int
 		c.endDeferral()
 	}
 	if push := message.GetPush(); push != nil {
-		push.Order = c.order
+		push.Order, push.IsFiltered = c.order, c.subscription != nil
 		c.feed.arrivals.addPush(time.Since(c.gateway.startTime), c.clientID, push)
 		c.handlePush(message, push)
 		return nil

@@ -30,14 +30,20 @@ func (c *connection) findSchema() (schema *schemas.Schema, code string, reason e
 	return schema, "", nil
 }
 
-// refuseVersions replaces the events of message that the token or schema forbids.
+// refuseVersions replaces the events of message that the subscription, the token or the schema forbids.
 func (c *connection) refuseVersions(message *wire.ClientMessage, schema *schemas.Schema) {
-	if c.writableTypes == nil && schema == nil {
+	if c.subscription != nil {
+		wire.RefuseUnfollowedVersions(message, c.subscription)
+	}
+	if c.writableTypes == nil && c.writableTopics == nil && schema == nil {
 		return
 	}
 	wire.RefuseVersions(message, func(event *eventlog.Event) (err error) {
 		if c.writableTypes != nil {
 			err = c.writableTypes.CheckType(event.Type)
+		}
+		if err == nil && c.writableTopics != nil {
+			err = c.writableTopics.CheckEvent(event)
 		}
 		if err == nil && schema != nil {
 			err = schema.CheckEvent(event, c.claims)

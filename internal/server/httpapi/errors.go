@@ -32,6 +32,7 @@ var errorClasses = []struct {
 }{
 	{auth.ErrUnauthenticated, http.StatusUnauthorized, wire.CodeUnauthenticated},
 	{auth.ErrNoKeys, http.StatusServiceUnavailable, wire.CodeUnavailable},
+	{auth.ErrTopicForbidden, http.StatusForbidden, wire.CodeTopicForbidden},
 	{auth.ErrForbidden, http.StatusForbidden, wire.CodeForbidden},
 	{backend.ErrStoreDeleted, http.StatusGone, wire.CodeStoreDeleted},
 	{backend.ErrNoReplica, http.StatusNotFound, apiwire.CodeNoReplica},

@@ -92,7 +92,7 @@ func (p *pageBuilder) isWaiting() bool {
 
 // addEvent scans event. getCursor returns the position after it.
 func (p *pageBuilder) addEvent(event *eventlog.Event, commitTimeMs int64, getCursor func() eventlog.Cursor) {
-	if !p.Filter.Matches(event) {
+	if !p.selects(event) {
 		return
 	}
 	if p.eventCount++; p.eventCount > 1 {
@@ -109,7 +109,7 @@ func (p *pageBuilder) addEvent(event *eventlog.Event, commitTimeMs int64, getCur
 // from the first block, so that the body is not copied as it grows.
 func (p *pageBuilder) admitBlock(block eventlog.Block) error {
 	textSize, growth := apiwire.EstimateTextSize(block), 0
-	if p.Filter.IsEmpty() && p.eventCount == 0 {
+	if p.selectsAll() && p.eventCount == 0 {
 		eventCount := min(uint64(cmp.Or(p.Limit, defaultPageEventCount)), max(p.getEndSeq(), p.cursor.Seq)-min(p.getEndSeq(), p.cursor.Seq))
 		growth = int(min(eventCount*uint64(textSize/block.EventCount()), maxPageSize))
 	}
@@ -133,6 +133,13 @@ func (p *pageBuilder) readPlainBlock(ctx context.Context) (eventlog.Block, error
 }
 
 func (p *pageBuilder) addNextBlock(ctx context.Context) error {
+	skipped, err := p.log.SkipUnselected(ctx, p.storeID, p.Subscription, p.cursor, p.getEndSeq(), p.head)
+	if err != nil {
+		return err
+	}
+	if p.cursor = skipped; !p.hasMore() {
+		return nil
+	}
 	block, err := p.readPlainBlock(ctx)
 	if err == nil {
 		block, err = block.ResumeAt(p.cursor)

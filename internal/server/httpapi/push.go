@@ -91,13 +91,12 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 		defer context.AfterFunc(current.request.Context(), cancel)()
 	}
 	if push.BaseCursor != nil {
-		err := s.clusterLog.Verify(ctx, current.storeID, push.BaseCursor.Cursor, eventlog.Cursor{})
-		if err := s.clusterLog.CheckProof(ctx, s.config.Backend, current.storeID, *push.BaseCursor, err); err != nil {
+		if err := s.verifyBase(ctx, current, &push); err != nil {
 			return err
 		}
 	}
 	pending.request.ChecksCut = push.BaseCursor == nil && !current.query.TrustsSeq
-	if err := s.refuseForbiddenEvents(ctx, pending, push.Events, current.grant.FindWritableTypes(current.storeID)); err != nil {
+	if err := s.refuseForbiddenEvents(ctx, pending, push.Events, current.grant); err != nil {
 		return err
 	}
 	if err := s.checkSchema(ctx, pending, push.Events); err != nil {
@@ -111,6 +110,19 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 	s.config.Gateway.ObserveHTTPPush(time.Since(arrivalTime))
 	WriteJSON(current.response, apiwire.PushResponse{Results: pending.results})
 	return nil
+}
+
+func (s *Server) verifyBase(ctx context.Context, current *exchange, push *apiwire.Push) error {
+	storeID, base := current.storeID, *push.BaseCursor
+	err := current.grant.CheckSubscription(storeID, push.Subscription)
+	switch {
+	case err != nil:
+	case push.Subscription != nil:
+		_, err = s.clusterLog.Unmask(ctx, storeID, push.Subscription, base.Cursor, eventlog.Cursor{})
+	default:
+		err = s.clusterLog.CheckProof(ctx, s.config.Backend, storeID, base, s.clusterLog.Verify(ctx, storeID, base.Cursor, eventlog.Cursor{}))
+	}
+	return err
 }
 
 func readPush(request *http.Request, reservation *memory.Reservation) (apiwire.Push, error) {

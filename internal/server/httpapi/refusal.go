@@ -13,14 +13,20 @@ import (
 	"github.com/wistera/lineal/internal/server/auth"
 )
 
-// refuseForbiddenEvents returns nil only if every event whose type is not in types is already
+// refuseForbiddenEvents returns nil only if every event whose type or topics grant forbids is already
 // committed. Otherwise it commits refusals for the forbidden ones, and the push commits no event.
-func (s *Server) refuseForbiddenEvents(ctx context.Context, push *pendingPush, events []eventlog.Event, types *auth.EventTypes) error {
+func (s *Server) refuseForbiddenEvents(ctx context.Context, push *pendingPush, events []eventlog.Event, grant *auth.Grant) error {
+	// A token that is limited to topics always lists its types.
+	types, topics := grant.FindWritableTypes(push.storeID), grant.FindTopicLimit(auth.Write, push.storeID)
 	for types != nil {
 		var request sequencer.AppendRequest
 		var offsets []int // in push.newIndexes
 		for offset, index := range push.newIndexes {
-			if err := types.CheckType(events[index].Type); err != nil {
+			err := types.CheckType(events[index].Type)
+			if err == nil && topics != nil {
+				err = topics.CheckEvent(&events[index])
+			}
+			if err != nil {
 				request.Records, request.Refusal = eventlog.AppendTombstone(request.Records, events[index].Key()), cmp.Or(request.Refusal, err.Error())
 				offsets = append(offsets, offset)
 			}

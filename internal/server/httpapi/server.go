@@ -141,11 +141,11 @@ func New(config Config) *Server {
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.resources = map[string]map[string]endpoint{
 		"events": {
-			http.MethodGet:  {"page", auth.Read, apiwire.PageParameters, s.servePage, true},
+			http.MethodGet:  {"page", auth.Topics, apiwire.PageParameters, s.servePage, true},
 			http.MethodPost: {"push", auth.Write, apiwire.PushParameters, s.servePush, false},
 		},
-		"head":       {http.MethodGet: {"head", auth.Read, apiwire.HeadParameters, s.serveHead, false}},
-		"stream":     {http.MethodGet: {streamEndpointName, auth.Read, apiwire.StreamParameters, s.serveStream, true}},
+		"head":       {http.MethodGet: {"head", auth.Topics, apiwire.HeadParameters, s.serveHead, false}},
+		"stream":     {http.MethodGet: {streamEndpointName, auth.Topics, apiwire.StreamParameters, s.serveStream, true}},
 		"blocks":     {http.MethodGet: {"blocks", auth.Read, apiwire.BlockParameters, s.serveBlocks, true}},
 		"blocks/":    {http.MethodGet: {"sealed_block", auth.Read, nil, s.serveSealedBlock, true}},
 		"next-block": {http.MethodGet: {"next_block", auth.Read, apiwire.BlockParameters, s.serveNextBlock, true}},
@@ -160,7 +160,7 @@ func New(config Config) *Server {
 		},
 		"authors/": {http.MethodGet: {"authors", auth.Read, nil, s.serveAuthors, false}},
 		"drops":    {http.MethodPost: {"drops", auth.Read, nil, s.serveDrops, false}},
-		"marks":    {http.MethodGet: {"marks", auth.Read, nil, s.serveMarks, false}},
+		"marks":    {http.MethodGet: {"marks", auth.Topics, nil, s.serveMarks, false}},
 		"outcomes": {http.MethodPost: {"outcomes", auth.Read, []string{"cursor"}, s.serveOutcomes, false}},
 	}
 	return s

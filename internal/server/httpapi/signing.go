@@ -14,10 +14,20 @@ import (
 type cursorSigner struct {
 	*eventlog.Signer
 	key eventlog.EpochKey
+	// subscription, if not nil, masks them instead. A signed masked cursor would prove a loss that has not happened.
+	subscription *eventlog.Subscription
+}
+
+// Sign returns the token that the reader gets for position.
+func (s cursorSigner) Sign(position eventlog.Cursor) eventlog.SignedCursor {
+	if s.subscription != nil {
+		return eventlog.SignedCursor{Cursor: s.subscription.MaskCursor(position)}
+	}
+	return s.Signer.Sign(position)
 }
 
 func newCursorSigner(key eventlog.EpochKey, storeID string) cursorSigner {
-	return cursorSigner{eventlog.NewSigner(key, storeID), key}
+	return cursorSigner{Signer: eventlog.NewSigner(key, storeID), key: key}
 }
 
 // toolUserAgent matches HTTP clients on which no SDK runs.

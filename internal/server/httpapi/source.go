@@ -64,13 +64,16 @@ type logRead struct {
 // startRead verifies the start position of the request.
 func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRead, err error) {
 	storeID, query := current.storeID, current.query
-	read = &logRead{Query: query, log: s.clusterLog, storeID: storeID}
+	if err := current.grant.CheckSubscription(storeID, query.Subscription); err != nil {
+		return nil, err
+	}
+	read = &logRead{Query: query, log: s.clusterLog, storeID: storeID, signer: cursorSigner{subscription: query.Subscription}}
 	var history backend.History
 	if query.IsLocal {
 		// A replica alone knows neither the current epoch nor its cuts.
 		read.log = s.localLog
 		history.Head, err = read.log.readHead(ctx, storeID)
-	} else if history, err = s.readHistory(ctx, storeID); current.acceptsSignedCursors() {
+	} else if history, err = s.readHistory(ctx, storeID); query.Subscription == nil && current.acceptsSignedCursors() {
 		read.signer = newCursorSigner(history.Key, storeID)
 	}
 	if read.head = history.Head; err != nil {
@@ -80,6 +83,8 @@ func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRea
 		read.UntilSeq, read.IsUntilHead = new(read.head.Seq), false
 	}
 	switch {
+	case query.Cursor != nil && query.Subscription != nil:
+		read.start, err = read.log.Unmask(ctx, storeID, query.Subscription, *query.Cursor, read.head)
 	case query.Cursor != nil:
 		read.start, err = *query.Cursor, read.log.Verify(ctx, storeID, *query.Cursor, read.head)
 		if !query.IsLocal {
@@ -103,6 +108,13 @@ func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRea
 	}
 	return read, err
 }
+
+// selects reports whether the response includes event.
+func (r *logRead) selects(event *eventlog.Event) bool {
+	return r.Subscription.Selects(event) && r.Filter.Matches(event)
+}
+
+func (r *logRead) selectsAll() bool { return r.Subscription == nil && r.Filter.IsEmpty() }
 
 // getEndSeq returns the position at which a read of the existing events ends.
 func (r *logRead) getEndSeq() uint64 {

@@ -163,7 +163,7 @@ func (s *eventStream) admitBlock(block eventlog.Block) error {
 }
 
 func (s *eventStream) canShareText(block eventlog.Block) bool {
-	return s.Filter.IsEmpty() && block.EventCount() > 0 && !s.isComplete(block.End.Seq-1)
+	return s.selectsAll() && block.EventCount() > 0 && !s.isComplete(block.End.Seq-1)
 }
 
 // prepareText returns the events of block in reserved memory.
@@ -200,12 +200,12 @@ func (s *eventStream) prepareText(block eventlog.Block) (encoded encodedEvents, 
 }
 
 func (s *eventStream) encodeEvents(block eventlog.Block) (encoded encodedEvents, err error) {
-	if s.Filter.IsEmpty() {
+	if s.selectsAll() {
 		encoded.text = make([]byte, 0, apiwire.EstimateTextSize(block))
 	}
 	encoded.sentCursor = s.sentCursor
 	encoded.cursor, err = s.scanForward(block, func(scan *blockScan) bool {
-		if event := &scan.Record.Event; s.Filter.Matches(event) {
+		if event := &scan.Record.Event; s.selects(event) {
 			encoded.sentCursor = scan.getCursor()
 			encoded.text = apiwire.AppendStreamEvent(encoded.text, event, scan.commitTimeMs, s.signer.Sign(encoded.sentCursor))
 		}

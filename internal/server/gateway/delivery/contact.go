@@ -91,7 +91,7 @@ func (f *Feed) AdvanceContact(now time.Time, connectionID uint64) (cursor eventl
 func (f *Feed) sendHeartbeat(now time.Time, s *session, interval time.Duration) {
 	heartbeat := f.heartbeat.describe(now, f.queue.Head.Seq, !f.isStale)
 	heartbeat.HeartbeatIntervalMs = uint32(interval.Milliseconds())
-	heartbeat.PingId, heartbeat.SignedHead = encodePingID(now), f.signer.signHead(f.queue.Head)
+	heartbeat.PingId, heartbeat.SignedHead = encodePingID(now), f.signHead(s)
 	s.contact.silenceTime = now
 	s.sink.Send(appendHeartbeat(nil, heartbeat), nil)
 }

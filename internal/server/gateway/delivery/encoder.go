@@ -10,7 +10,9 @@ const (
 	// minStreamByteRate is the uncompressed output of a feed, in bytes per second
 	// over all its sessions, from which a stream is worth its memory.
 	minStreamByteRate = 256 << 10
-	rateInterval      = time.Second
+	// minFilteredStreamByteRate is the same for one filtered session. Below it, single frames take under 8 MB an hour.
+	minFilteredStreamByteRate = 2 << 10
+	rateInterval              = time.Second
 	// minStructuredSize is the size from which a single frame repeats enough structure to gain by it.
 	minStructuredSize = 64 << 10
 )
@@ -29,8 +31,10 @@ type StreamPool interface {
 type frameEncoder struct {
 	pool         StreamPool
 	isStructured bool
-	stream       *wire.FrameStream
-	liveCount    int
+	// isFiltered means that it encodes the excerpts of one session.
+	isFiltered bool
+	stream     *wire.FrameStream
+	liveCount  int
 	// envelope holds the frames since the latest full flush.
 	envelope []byte
 
@@ -46,7 +50,7 @@ func (e *frameEncoder) addFrame(now time.Time, plain []byte, feedLiveCount int) 
 	}
 	e.releaseIdleStream(now)
 	e.intervalSize += len(plain) * feedLiveCount
-	if e.stream == nil && e.pool != nil && e.intervalSize >= minStreamByteRate {
+	if e.stream == nil && e.pool != nil && e.intervalSize >= e.getMinStreamByteRate() {
 		if e.stream = e.pool.Acquire(); e.stream != nil {
 			e.stream.Reset(e.isStructured)
 		}
@@ -62,7 +66,18 @@ func (e *frameEncoder) addFrame(now time.Time, plain []byte, feedLiveCount int) 
 	if frame == nil {
 		frame = e.encodeSingleFrame(plain, e.liveCount)
 	}
-	e.envelope = appendFrame(e.envelope, frame)
+	if e.isFiltered {
+		e.envelope = appendFrameAs(e.envelope, messageExcerptField, frame)
+	} else {
+		e.envelope = appendFrame(e.envelope, frame)
+	}
+}
+
+func (e *frameEncoder) getMinStreamByteRate() int {
+	if e.isFiltered {
+		return minFilteredStreamByteRate
+	}
+	return minStreamByteRate
 }
 
 func (e *frameEncoder) restartStream() {
@@ -78,7 +93,7 @@ func (e *frameEncoder) releaseIdleStream(now time.Time) {
 	if elapsed < rateInterval {
 		return
 	}
-	if float64(e.intervalSize)/elapsed.Seconds() < minStreamByteRate/2 {
+	if float64(e.intervalSize)/elapsed.Seconds() < float64(e.getMinStreamByteRate())/2 {
 		e.releaseStream()
 	}
 	e.intervalStart, e.intervalSize = now, 0

@@ -18,11 +18,12 @@ const (
 	envelopeMessagesField = 1
 	messageBlockField     = 3
 	messageFrameField     = 2
+	messageExcerptField   = 170
 	blockDataField        = 7
 )
 
 // maxMessageHeaderSize covers two tags and sizes.
-const maxMessageHeaderSize = 2 * (1 + binary.MaxVarintLen32)
+const maxMessageHeaderSize = 2 * (2 + binary.MaxVarintLen32)
 
 func appendFieldHeader(data []byte, field protowire.Number, size int) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(data, field, protowire.BytesType), uint64(size))
@@ -50,8 +51,12 @@ func AppendRestart(envelope []byte, code, text string, retryAfter time.Duration)
 }
 
 func appendFrame(envelope []byte, frame *wire.Frame) []byte {
+	return appendFrameAs(envelope, messageFrameField, frame)
+}
+
+func appendFrameAs(envelope []byte, field protowire.Number, frame *wire.Frame) []byte {
 	size := frame.SizeVT()
-	envelope = appendMessageHeader(slices.Grow(envelope, maxMessageHeaderSize+size), messageFrameField, size)
+	envelope = appendMessageHeader(slices.Grow(envelope, maxMessageHeaderSize+size), field, size)
 	envelope = envelope[:len(envelope)+size]
 	_, _ = frame.MarshalToSizedBufferVT(envelope) // The generated encoder has no failure.
 	return envelope

@@ -4,7 +4,7 @@
 // the log up to the feed's head and a copy of its queue, so they share every frame. A
 // lagging session is only a cursor: its owner sends it blocks until Feed.Resume
 // makes it live. No session is sent a frame that does not follow from what it was
-// sent before.
+// sent before. A filtered session gets excerpts of its own instead; see filter.go.
 //
 // The package does no I/O and reads no clock. Its types are not safe for
 // concurrent use.
@@ -12,6 +12,7 @@ package delivery
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,6 +86,8 @@ type session struct {
 	direct []byte
 	// contact is nil unless the device has asked for a contact interval.
 	contact *contact
+	// filter is nil unless the device has a subscription.
+	filter *filter
 }
 
 // Feed is one node's copy of a store's live state, and the sessions that follow it.
@@ -104,6 +107,7 @@ type Feed struct {
 
 	sessions      []*session
 	sessionsByID  map[uint64]*session
+	router        router
 	followerCount int
 }
 
@@ -126,7 +130,7 @@ func (f *Feed) Head() eventlog.Cursor { return f.queue.Head }
 // Key returns Input.Key of the latest flush.
 func (f *Feed) Key() eventlog.EpochKey { return f.signer.key }
 
-// LiveCount returns the number of live sessions.
+// LiveCount returns the number of live sessions that get the shared frames.
 func (f *Feed) LiveCount() int { return f.encoders[0].liveCount + f.encoders[1].liveCount }
 
 // GetQueueSize returns the memory of the copy of the rebase queue, in bytes.
@@ -150,8 +154,9 @@ func (f *Feed) Close() []Sink {
 	sinks := make([]Sink, len(f.sessions))
 	for index, removed := range f.sessions {
 		sinks[index] = removed.sink
+		removed.encoder.releaseStream()
 	}
-	f.sessions = nil
+	f.sessions, f.router = nil, router{}
 	clear(f.sessionsByID)
 	return sinks
 }
@@ -159,15 +164,28 @@ func (f *Feed) Close() []Sink {
 // Add sends Welcome to a connection whose cursor has been verified, and makes it
 // a lagging session. The feed must be ready. welcome holds the fields that the feed does not know.
 func (f *Feed) Add(now time.Time, connectionID uint64, sink Sink, cursor eventlog.Cursor, welcome *wire.Welcome) {
-	added := &session{sink: sink, index: len(f.sessions), encoder: &f.encoders[0]}
+	added := &session{sink: sink, encoder: &f.encoders[0]}
 	if sink.AcceptsStructure() {
 		added.encoder = &f.encoders[1]
 	}
-	f.sessions = append(f.sessions, added)
+	f.addSession(now, connectionID, added, cursor, welcome)
+}
+
+// signHead returns nil for a filtered session, which must not learn the prefix hash.
+func (f *Feed) signHead(recipient *session) []byte {
+	if recipient.filter != nil {
+		return nil
+	}
+	return f.signer.signHead(f.queue.Head)
+}
+
+func (f *Feed) addSession(now time.Time, connectionID uint64, added *session, cursor eventlog.Cursor, welcome *wire.Welcome) {
+	sink := added.sink
+	added.index, f.sessions = len(f.sessions), append(f.sessions, added)
 	f.sessionsByID[connectionID] = added
 
 	heartbeat := f.heartbeat.describe(now, max(f.queue.Head.Seq, cursor.Seq), !f.isStale)
-	heartbeat.PingId, heartbeat.SignedHead = encodePingID(now), f.signer.signHead(f.queue.Head)
+	heartbeat.PingId, heartbeat.SignedHead = encodePingID(now), f.signHead(added)
 	welcome.HeadSeq, welcome.HeartbeatIntervalMs = heartbeat.GetHeadSeq(), heartbeat.GetHeartbeatIntervalMs()
 	welcome.AcceptsReports, welcome.AcceptsPing = true, true
 	if sink.AcceptsStructure() {
@@ -190,6 +208,10 @@ func (f *Feed) Remove(connectionID uint64) {
 	f.sessions = f.sessions[:lastIndex]
 	if removed.isLive {
 		removed.encoder.liveCount--
+	}
+	if removed.filter != nil {
+		removed.encoder.releaseStream()
+		f.router.removeSession(removed)
 	}
 }
 
@@ -235,6 +257,11 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 	switch {
 	case resumed == nil || !f.IsReady():
 		return ActionWait, eventlog.Block{}
+	case resumed.filter != nil:
+		if !f.resumeFiltered(resumed, cursor) {
+			return action, block
+		}
+		return f.startLive(resumed), eventlog.Block{}
 	case f.isStale && f.queue.EstimateSize() > maxResumeSize:
 		// The next leader replaces the queue. Devices leave a stale node within seconds, and
 		// a copy for each of their connections would take the bandwidth that the election needs.
@@ -246,14 +273,19 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 		return action, block
 	}
 	resumed.sink.Send(envelope, appendFrame(nil, resumed.encoder.encodeSingleFrame(marshalUpdate(nil, f.queue.Snapshot()), 1)))
+	return f.startLive(resumed), eventlog.Block{}
+}
+
+// startLive follows the sending of the log up to the head.
+func (f *Feed) startLive(resumed *session) Action {
 	if resumed.head = f.queue.Head; resumed.isPaused() {
 		resumed.contact.isIdle = true
-		return ActionLive, eventlog.Block{}
+		return ActionLive
 	}
 	resumed.isLive, resumed.sentSize = true, len(resumed.encoder.envelope)
 	resumed.encoder.liveCount++
 	resumed.encoder.restartStream()
-	return ActionLive, eventlog.Block{}
+	return ActionLive
 }
 
 // Flush applies input and sends each session at most one envelope. After an
@@ -298,7 +330,7 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 	}
 	f.hasUpdates = f.hasUpdates || len(input.Updates) > 0
 	if input.IsPartial && isDeliverable && !hasReset && input.IsStale == f.isStale && f.getFrameSize() <= maxUnsentSize && now.Before(f.Deadline()) {
-		f.sendMessages(input.Messages)
+		f.sendMessages(now, input.Messages)
 		return nil
 	}
 	var notices []byte
@@ -306,17 +338,20 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 	if hasReset {
 		notices = AppendRestart(notices, wire.CodeUnavailable, "the subscription to the leader restarted", 0)
 	}
-	restart := notices
+	restart, filteredNotices := notices, notices
 	if isDue := f.heartbeat.advance(now, f.hasUpdates); isDue || input.IsStale != f.isStale {
 		f.isStale = input.IsStale
 		heartbeat := f.heartbeat.describe(now, f.queue.Head.Seq, !f.isStale)
-		heartbeat.PingId, heartbeat.SignedHead = f.heartbeat.takePingID(now), f.signer.takeChangedHead(f.queue.Head)
+		if heartbeat.PingId = f.heartbeat.takePingID(now); len(f.router.sessions) > 0 {
+			filteredNotices = appendHeartbeat(slices.Clip(notices), heartbeat)
+		}
+		heartbeat.SignedHead = f.signer.takeChangedHead(f.queue.Head)
 		notices = appendHeartbeat(notices, heartbeat)
 		for index := range f.encoders {
 			f.encoders[index].releaseIdleStream(now)
 		}
 	}
-	f.fanOut(notices, restart, isDeliverable)
+	f.fanOut(now, notices, filteredNotices, restart, isDeliverable)
 	if f.hasUpdates && f.LiveCount() == len(f.sessions) {
 		f.heartbeat.writtenAt = now // A frame is a sign of life too.
 	}
@@ -338,6 +373,7 @@ func (f *Feed) apply(now time.Time, update *wire.Update) error {
 		f.tail = tail{}
 	case len(confirmed) > 0:
 		f.tail.add(now, start, f.queue.Head, confirmed, update.GetMetadata())
+		return f.router.routeRecords(start.Seq, confirmed, update.GetMetadata())
 	}
 	return nil
 }
@@ -345,17 +381,18 @@ func (f *Feed) apply(now time.Time, update *wire.Update) error {
 func (f *Feed) getFrameSize() int { return len(f.encoders[0].envelope) + len(f.encoders[1].envelope) }
 
 // sendMessages writes to the recipients of messages, with the frames that those follow.
-func (f *Feed) sendMessages(messages []Message) {
+func (f *Feed) sendMessages(now time.Time, messages []Message) {
 	for _, message := range messages {
 		if recipient := f.sessionsByID[message.ConnectionID]; recipient != nil && len(recipient.direct) > 0 {
 			recipient.checkLag(true)
-			recipient.send(nil, f.queue.Head)
+			recipient.send(now, nil, f.queue.Head)
 		}
 	}
 }
 
 // fanOut sends the encoders' frames to the live sessions, and notices to all. A paused one gets only restart, their prefix.
-func (f *Feed) fanOut(notices, restart []byte, isDeliverable bool) {
+// filteredNotices lacks the signed head.
+func (f *Feed) fanOut(now time.Time, notices, filteredNotices, restart []byte, isDeliverable bool) {
 	// Without system calls between them, the cache misses for these sessions overlap.
 	for _, recipient := range f.sessions {
 		recipient.checkLag(isDeliverable)
@@ -367,10 +404,13 @@ func (f *Feed) fanOut(notices, restart []byte, isDeliverable bool) {
 		if index+1 < len(f.sessions) {
 			f.sessions[index+1].sink.Prefetch()
 		}
-		if recipient.isPaused() {
-			recipient.send(restart, f.queue.Head)
-		} else {
-			recipient.send(notices, f.queue.Head)
+		switch {
+		case recipient.isPaused():
+			recipient.send(now, restart, f.queue.Head)
+		case recipient.filter != nil:
+			recipient.send(now, filteredNotices, f.queue.Head)
+		default:
+			recipient.send(now, notices, f.queue.Head)
 		}
 		recipient.sentSize = 0
 	}
@@ -379,7 +419,14 @@ func (f *Feed) fanOut(notices, restart []byte, isDeliverable bool) {
 
 // checkLag returns a live session to its cursor if it cannot get the frames that it lacks.
 func (s *session) checkLag(isDeliverable bool) {
-	if s.isLive && (!isDeliverable || len(s.encoder.envelope) > s.sentSize && s.sink.IsCongested()) {
+	if !s.isLive {
+		return
+	}
+	hasUnsentEvents := len(s.encoder.envelope) > s.sentSize
+	if s.filter != nil {
+		hasUnsentEvents, isDeliverable = s.filter.builder.GetSize() > 0, isDeliverable && !s.filter.isFull()
+	}
+	if !isDeliverable || hasUnsentEvents && s.sink.IsCongested() {
 		s.isLive = false
 		s.encoder.liveCount--
 		s.sink.OnLag(s.head)
@@ -387,11 +434,19 @@ func (s *session) checkLag(isDeliverable bool) {
 }
 
 // send writes the session's messages after the rest of its encoder's envelope, which ends at head, or after notices if it lags.
-func (s *session) send(notices []byte, head eventlog.Cursor) {
+func (s *session) send(now time.Time, notices []byte, head eventlog.Cursor) {
+	if s.filter != nil {
+		s.sendFiltered(now, notices, head)
+		return
+	}
 	shared := notices
 	if s.isLive {
 		shared, s.head, s.sentSize = s.encoder.envelope[s.sentSize:], head, len(s.encoder.envelope)
 	}
+	s.write(shared)
+}
+
+func (s *session) write(shared []byte) {
 	if len(shared)+len(s.direct) > 0 {
 		s.sink.Send(shared, s.direct)
 		if s.direct = nil; s.contact != nil {
