@@ -7,7 +7,7 @@ import (
 )
 
 // A response that skips or repeats events fails its attempt, and the next attempt starts at the
-// last position that was delivered. A filter may skip events, so only their order can be checked.
+// last position that was delivered. A filter or a subscription may skip events, so only their order can be checked.
 
 // getStartSeq returns the position at which query starts, unless the node determines it.
 func getStartSeq(query apiwire.Query) (seq uint64, isKnown bool) {
@@ -26,7 +26,7 @@ func checkStep(query apiwire.Query, fromSeq, toSeq, eventCount uint64) error {
 	if query.IsBackward {
 		lowSeq, highSeq = toSeq, fromSeq
 	}
-	if highSeq < lowSeq+eventCount || query.Filter.IsEmpty() && highSeq > lowSeq+eventCount {
+	if highSeq < lowSeq+eventCount || query.Filter.IsEmpty() && query.Subscription == nil && highSeq > lowSeq+eventCount {
 		return fmt.Errorf("position moves from seq %d to seq %d with %d events", fromSeq, toSeq, eventCount)
 	}
 	return nil
