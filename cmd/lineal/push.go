@@ -24,6 +24,7 @@ type pushCommand struct {
 	ID          *string                `env:"-" help:"Its ID; random by default. With an ID, repeating the command adds nothing."`
 	ConflictKey []string               `xor:"scope" sep:"none" env:"-" help:"A conflict key of it. Repeatable. By default it conflicts with the whole store."`
 	NoConflicts bool                   `xor:"scope" env:"-" help:"It conflicts with no event."`
+	Topic       []string               `sep:"none" env:"-" help:"A topic of it, which needs --conflict-key or --no-conflicts. Repeatable."`
 	RunID       *string                `env:"-" placeholder:"NAME" help:"Give the Nth event of the input the ID NAME.N if its line has none. Use the same name for a rerun, and a new one for other input."`
 	ClientID    string                 `default:"cli" env:"-" help:"Client ID of the events that have none."`
 	BaseCursor  *eventlog.SignedCursor `xor:"base" env:"-" placeholder:"CURSOR" help:"Fail if a conflicting event follows CURSOR. By default the events are appended whatever precedes them."`
@@ -40,8 +41,8 @@ func (c *pushCommand) Run(ctx context.Context) error {
 	if c.Type != "" {
 		return c.pushFlagEvent(ctx, client)
 	}
-	if c.ID != nil || c.ConflictKey != nil || c.NoConflicts {
-		return errors.New("--id, --conflict-key and --no-conflicts need --type and --data")
+	if c.ID != nil || c.ConflictKey != nil || c.NoConflicts || c.Topic != nil {
+		return errors.New("--topic, --id, --conflict-key and --no-conflicts need --type and --data")
 	}
 	return c.pushInput(ctx, client)
 }
@@ -63,6 +64,7 @@ func (c *pushCommand) pushFlagEvent(ctx context.Context, client *apiclient.Clien
 	}
 	event := eventlog.Event{
 		ClientID: c.ClientID, ID: *cmp.Or(c.ID, new(rand.Text())), Type: c.Type, Data: []byte(strings.TrimSpace(c.Data)), ConflictKeys: c.ConflictKey,
+		Topics: c.Topic,
 	}
 	if c.NoConflicts {
 		event.ConflictKeys = eventlog.Scope{}

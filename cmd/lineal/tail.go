@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 
 	"github.com/wistera/lineal/internal/protocol/apiclient"
@@ -13,11 +14,13 @@ import (
 )
 
 type tailCommand struct {
-	Store  string      `arg:"" help:"ID of the store."`
-	Last   uint32      `short:"n" default:"10" env:"-" help:"Start with this many of the latest matching events, unless --cursor, --after-seq or --since is given."`
-	Follow bool        `short:"f" default:"true" negatable:"" env:"-" help:"Wait for new events until interrupted (the default), or end at the current head."`
-	Read   readFlags   `embed:""`
-	Client clientFlags `embed:""`
+	Store       string      `arg:"" help:"ID of the store."`
+	Last        uint32      `short:"n" default:"10" env:"-" help:"Start with this many of the latest matching events, unless --cursor, --after-seq or --since is given."`
+	Follow      bool        `short:"f" default:"true" negatable:"" env:"-" help:"Wait for new events until interrupted (the default), or end at the current head."`
+	Topic       []string    `sep:"none" env:"-" help:"Follow this topic or conflict key, and the whole-store events. The cursors are then valid only with the same topics. Repeatable."`
+	TopicPrefix []string    `sep:"none" env:"-" help:"The same for all topics and conflict keys with this prefix. Repeatable."`
+	Read        readFlags   `embed:""`
+	Client      clientFlags `embed:""`
 }
 
 func (c *tailCommand) Run(ctx context.Context) error {
@@ -35,15 +38,20 @@ func (c *tailCommand) printEvents(ctx context.Context) error {
 		return err
 	}
 	query := c.Read.getQuery()
+	if len(c.Topic)+len(c.TopicPrefix) > 0 {
+		if query.Subscription, err = eventlog.NewSubscription(c.Topic, c.TopicPrefix, nil); err != nil {
+			return err
+		}
+	}
 	if query.Cursor == nil && query.AfterSeq == nil && query.Since == nil {
-		start, err := c.findStart(ctx, client, query.Filter)
+		start, err := c.findStart(ctx, client, query)
 		if err != nil {
 			return err
 		}
 		query = query.ResumeAt(start)
 	}
 	// The stored blocks are the fastest way to the head, but only the stream can filter on the server.
-	if query.Filter.IsEmpty() {
+	if query.Filter.IsEmpty() && query.Subscription == nil {
 		history := &lineCopy{client: client, storeID: c.Store, hasCursors: true, writeLines: writeStandardOutput}
 		if err := history.resolveStart(ctx, query); err != nil {
 			return err
@@ -74,12 +82,13 @@ func (c *tailCommand) printEvents(ctx context.Context) error {
 	return nil
 }
 
-// findStart returns the position before the last c.Last events that match filter.
-func (c *tailCommand) findStart(ctx context.Context, client *apiclient.Client, filter apiwire.Filter) (eventlog.Cursor, error) {
+// findStart returns the position before the last c.Last events that selection has.
+func (c *tailCommand) findStart(ctx context.Context, client *apiclient.Client, selection apiwire.Query) (eventlog.Cursor, error) {
+	query := apiwire.Query{IsBackward: true, Limit: int(c.Last), Filter: selection.Filter, Subscription: selection.Subscription}
 	if c.Last == 0 {
-		return client.ReadHead(ctx, c.Store)
+		// An empty page gives the head, masked for the subscription.
+		query.UntilSeq = new(uint64(math.MaxUint64))
 	}
-	query := apiwire.Query{IsBackward: true, Limit: int(c.Last), Filter: filter}
 	for {
 		page, err := client.ReadPage(ctx, c.Store, query)
 		if query.Limit -= len(page.Events); err != nil || query.Limit == 0 || !page.HasMore {

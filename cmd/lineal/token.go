@@ -22,6 +22,8 @@ type tokenCommand struct {
 	AllClients       bool              `env:"-" help:"Let the bearer write as any client."`
 	EventType        []string          `sep:"none" env:"-" help:"With --right=write, permit only events of this type. Repeatable."`
 	EventTypePrefix  []string          `sep:"none" env:"-" help:"With --right=write, permit only the event types with this prefix. Repeatable."`
+	Topic            []string          `sep:"none" env:"-" help:"Permit only this topic or conflict key, to readers with a subscription. Repeatable."`
+	TopicPrefix      []string          `sep:"none" env:"-" help:"Permit only the topics and conflict keys with this prefix. Repeatable."`
 	PublishSnapshots bool              `env:"-" help:"Also permit publishing snapshots of the view, as a snapshot worker does."`
 	ReadMetrics      bool              `env:"-" help:"Permit reading /metrics. Such a token needs no store."`
 	Claim            map[string]string `mapsep:"none" env:"-" placeholder:"NAME=TEXT" help:"A further claim, for a schema that binds a field to it. Repeatable."`
@@ -36,6 +38,7 @@ func (c *tokenCommand) Run(context.Context) error {
 	}
 	right, types := auth.Right(c.Right), auth.EventTypes{Names: c.EventType, Prefixes: c.EventTypePrefix}
 	hasTypes := len(types.Names)+len(types.Prefixes) > 0
+	topics, hasTopics := auth.TopicLimit{TopicNames: c.Topic, TopicPrefixes: c.TopicPrefix}, len(c.Topic)+len(c.TopicPrefix) > 0
 	switch {
 	case len(config.Secret) == 0:
 		return errors.New("a token needs --jwt-secret-file or LINEAL_JWT_SECRET")
@@ -52,10 +55,21 @@ func (c *tokenCommand) Run(context.Context) error {
 		return fmt.Errorf("--event-type and --event-type-prefix need --right=write, not %s", right)
 	case slices.Contains(c.EventType, "") || slices.Contains(c.EventTypePrefix, ""):
 		return errors.New("--event-type or --event-type-prefix is empty; omit both to permit every type")
+	case hasTopics && (right == auth.Admin || c.PublishSnapshots):
+		return errors.New("--topic and --topic-prefix exclude --right=admin and --publish-snapshots")
+	case hasTopics && c.AllClients:
+		return errors.New("--topic and --topic-prefix exclude --all-clients, because a token may read the events of its clients")
+	case slices.Contains(c.Topic, "") || slices.Contains(c.TopicPrefix, ""):
+		return errors.New("--topic or --topic-prefix is empty; omit both to permit every topic")
 	case c.Lifetime < time.Second:
 		return fmt.Errorf("--lifetime is %s, minimum 1s", c.Lifetime)
 	}
-	if hasTypes {
+	switch {
+	case hasTopics && !hasTypes && right == auth.Write:
+		right, types.Prefixes = auth.Topics, []string{""}
+	case hasTopics:
+		right = auth.Topics
+	case hasTypes:
 		right = auth.Read
 	}
 	grant := auth.Grant{Subject: c.Subject, ExpiresAt: time.Now().Add(c.Lifetime)}
@@ -67,13 +81,13 @@ func (c *tokenCommand) Run(context.Context) error {
 		grant.ClientIDPrefixes = []string{""}
 	}
 	for _, storeID := range c.Store {
-		grant.Rules = append(grant.Rules, auth.Rule{Right: right, Store: storeID, EventTypes: types, CanPublish: c.PublishSnapshots})
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, Store: storeID, EventTypes: types, TopicLimit: topics, CanPublish: c.PublishSnapshots})
 	}
 	for _, prefix := range c.StorePrefix {
-		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: &prefix, EventTypes: types, CanPublish: c.PublishSnapshots})
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: &prefix, EventTypes: types, TopicLimit: topics, CanPublish: c.PublishSnapshots})
 	}
 	if c.AllStores {
-		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: new(""), EventTypes: types, CanPublish: c.PublishSnapshots})
+		grant.Rules = append(grant.Rules, auth.Rule{Right: right, StorePrefix: new(""), EventTypes: types, TopicLimit: topics, CanPublish: c.PublishSnapshots})
 	}
 	token, err := auth.Mint(config, grant)
 	if err != nil {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -19,6 +20,9 @@ const (
 	// routeSize is the memory of one value of a subscription apart from its bytes, with its entry in the feed's router.
 	routeSize = 128
 )
+
+// scanBuffers holds the decompressed blocks. A scan would displace the shared cache of those, and keeps 1% of each.
+var scanBuffers = sync.Pool{New: func() any { return new([2 * eventlog.TargetBlockSize]byte) }}
 
 func estimateSubscriptionSize(message *wire.Subscription) int {
 	return message.SizeVT() + routeSize*(len(message.GetNames())+len(message.GetPrefixes())+len(message.GetAuthors()))
@@ -104,14 +108,14 @@ func (u *catchUp) sendExcerpt(ctx context.Context, cursor, head eventlog.Cursor)
 	defer reservation.Release()
 	for deadline, isDue := time.Now().Add(maxScanDuration), false; cursor.Seq < endSeq && !isDue; {
 		var block eventlog.Block
-		if block, err = u.readCandidates(ctx, cursor, endSeq, head); err == nil {
-			cursor, err = builder.AddBlock(block, maxExcerptSize)
+		if block, cursor, err = u.readCandidates(ctx, cursor, endSeq, head); err == nil && cursor.Seq < endSeq {
+			cursor, err = scanBlock(builder, block, cursor, endSeq)
 		}
 		if err != nil {
 			return cursor, err
 		}
 		reservation.Resize(builder.GetSize())
-		isPartial = cursor != block.End
+		isPartial = cursor.Seq < min(block.End.Seq, endSeq)
 		isDue = builder.GetSize() >= targetExcerptSize || time.Now().After(deadline)
 	}
 	excerpt := builder.Build(cursor)
@@ -121,30 +125,37 @@ func (u *catchUp) sendExcerpt(ctx context.Context, cursor, head eventlog.Cursor)
 	return cursor, nil
 }
 
-// readCandidates returns the next uncompressed events up to endSeq that may be selected, which can be
-// none. The subscription selects nothing between cursor and their start.
-func (u *catchUp) readCandidates(ctx context.Context, cursor eventlog.Cursor, endSeq uint64, head eventlog.Cursor) (block eventlog.Block, err error) {
-	c, f, log := u.connection, u.connection.feed, u.connection.gateway.log
+// readCandidates skips unselected events after cursor, and returns the block with the next event, or none at endSeq.
+func (u *catchUp) readCandidates(ctx context.Context, cursor eventlog.Cursor, endSeq uint64, head eventlog.Cursor) (_ eventlog.Block, _ eventlog.Cursor, err error) {
+	c, f := u.connection, u.connection.feed
 	f.mutex.Lock()
 	action, block := f.state.Read(cursor)
 	f.mutex.Unlock()
-	if action != delivery.ActionSendBlock {
-		// If the skip fails, readBlock meets the cause too, and retries.
-		if skipped, err := log.SkipUnselected(ctx, f.storeID, c.subscription, cursor, endSeq, head); err == nil {
-			cursor = skipped
-		}
-		if cursor.Seq == endSeq {
-			return eventlog.Block{Start: cursor, End: cursor}, nil
-		}
-		if block, err = u.readBlock(ctx, cursor.Seq); err == nil {
-			block, err = log.Decompress(f.storeID, block)
-		}
+	if action == delivery.ActionSendBlock {
+		return block, cursor, nil
 	}
-	if err == nil {
+	// If the skip fails, readBlock meets the cause too, and retries.
+	if skipped, err := c.gateway.log.SkipUnselected(ctx, f.storeID, c.subscription, cursor, endSeq, head); err == nil {
+		cursor = skipped
+	}
+	if cursor.Seq < endSeq {
+		block, err = u.readBlock(ctx, cursor.Seq)
+	}
+	return block, cursor, err
+}
+
+// scanBlock adds the selected events of block from cursor up to endSeq, and returns the position that it has reached.
+func scanBlock(builder *eventlog.ExcerptBuilder, block eventlog.Block, cursor eventlog.Cursor, endSeq uint64) (_ eventlog.Cursor, err error) {
+	buffer := scanBuffers.Get().(*[2 * eventlog.TargetBlockSize]byte)
+	defer scanBuffers.Put(buffer)
+	if block, err = block.DecompressInto(buffer[:]); err == nil {
 		block, err = block.ResumeAt(cursor)
 	}
-	if err != nil {
-		return eventlog.Block{}, err
+	if err == nil {
+		block, err = block.SliceUntil(endSeq)
 	}
-	return block.SliceUntil(endSeq)
+	if err != nil {
+		return cursor, err
+	}
+	return builder.AddBlock(block, maxExcerptSize)
 }

@@ -270,6 +270,11 @@ func (s *Server) runEndpoint(current *exchange, target endpoint) (err error) {
 	if current.query, err = apiwire.ParseQuery(current.request.URL.RawQuery, target.parameters); err != nil {
 		return err
 	}
+	if target.right == auth.Topics && slices.Contains(target.parameters, "topic") {
+		if err := current.grant.CheckSubscription(current.storeID, current.query.Subscription); err != nil {
+			return err
+		}
+	}
 	release, err := s.admitRequest(current, target)
 	if err != nil {
 		current.response.Header().Set("Connection", "close")

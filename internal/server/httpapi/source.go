@@ -64,9 +64,6 @@ type logRead struct {
 // startRead verifies the start position of the request.
 func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRead, err error) {
 	storeID, query := current.storeID, current.query
-	if err := current.grant.CheckSubscription(storeID, query.Subscription); err != nil {
-		return nil, err
-	}
 	read = &logRead{Query: query, log: s.clusterLog, storeID: storeID, signer: cursorSigner{subscription: query.Subscription}}
 	var history backend.History
 	if query.IsLocal {
