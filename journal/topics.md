@@ -91,3 +91,76 @@ A field that narrows `read` would give everything to a node that ignores it, and
 ### The live path
 
 Shared frames stay the same bytes. A feed maps each name to its sessions, so an event costs a lookup for each of its names, and a filtered session gets a write only for its own events and heartbeats.
+
+## On a node
+
+One node on two cores, the million events above as an import, and a backfill over loopback without TLS. The machine had a load of 80 to 100. Each row has three runs, of which the first found the block cache empty.
+
+| Subscription | Time | Bytes |
+|---|---|---|
+| One job, 22 to 30 events | 266, 43 and 37 ms | 9 to 13 kB |
+| 200 jobs, 9,732 events | 2.24, 1.56 and 1.54 s | 0.78 MB |
+| The same, decompressing into new memory and the shared cache | 2.82, 1.95 and 1.94 s | |
+
+Five times that is 7.7 to 11 s for a first sync, so **P2 has no margin yet**. The scan of one connection is sequential. P1, P2 at full size, and the cost of the filters and of `Event.Topics` to the main job are not measured.
+
+## What is done
+
+| Part | Files under `internal/` | Tests |
+|---|---|---|
+| Formats, selection, masks, excerpts | `protocol/eventlog/{topics,subscription,excerpt,metadata}.go`, `protocol/wire/topics.go`, `sync.proto` with its Go and TypeScript code | `eventlog/topics_test.go`, with vectors from a second implementation |
+| Write path: devices, HTTP, import, export, backup | `core/sequencer`, `core/leader`, `storage`, `protocol/api*` | `httpapi/topics_test.go`, `cmd/lineal/topics_test.go` |
+| The queue's rule | `core/sequencer/filtered.go` | `spec/topics.pml`; `TestFilteredDevicesKeepPromises`, which fails at seed 2 without the wait for dependencies |
+| Index | `storage/topicindex.go`, `server/logread/topics.go` | `storage/topicindex_test.go` |
+| Live delivery, catch-up, backfill | `server/gateway/delivery/{filter,router}.go`, `server/gateway/excerpts.go` | `delivery/filter_test.go`; `httpapi/filtereddevice_test.go` is a minimal device |
+| HTTP reads and pushes with a subscription; tokens; `push`, `tail` and `token` | `server/httpapi`, `server/auth/topics.go`, `cmd/lineal` | The above, and `auth/topics_test.go` |
+
+No SDK can subscribe or commit topics. Their signatures are only in the specification, so that no stub is public. The manual does not mention topics. Nothing was tested with a failing node.
+
+## Work packages
+
+They share no files. 4 needs the state machine of 2 for its devices, and can start with the checker and the minimal device above.
+
+### 1. Server
+
+Files: `internal/server`, `internal/storage`, `internal/core`, `cmd/lineal`.
+
+- `authors`, `outcomes` and `drops` refuse limited tokens, and `outcomes` takes no masked cursor. Recovery needs both (`httpapi/authors.go`). So do `push` and `export` with a limited token, which read the plain head.
+- First sync: scan several blocks in parallel, and avoid the allocation of keys in `eventlog.Reader`.
+- A node without a replica skips nothing. Forward `SkipUnselected` in `node/blocks.go`. HTTP streams and backward pages do not use it either.
+- A stream reserves 2 MiB and its tables for one connection, and without one P1 is missed. Measure the structured state with zstd frames that have none; that needs a new `Encoding` in both SDKs.
+- Sealed metadata is not compressed: 34 B for each event instead of 16.
+- Memory: a filtered session's builder (up to 256 KiB and one event, between flushes), the scan's buffer and the topics in `delivery/tail.go` are not in the account. The sizes in `httpapi/{blocks,import,memory}.go` and `archive/upload.go` omit the metadata.
+- `catch_up` redirects, batched contact intervals, `failed_seq`, the archive and reads of all stores have no test with topics.
+- A masked cursor is never a proof, so a store with only filtered devices cannot prove a loss.
+
+### 2. Go SDK
+
+Files: `client`, `internal/device`, `spec/scenarios`, `examples` in Go.
+
+- Topics on pending events, replacements, versions and own confirmed events, in memory and SQLite. They count towards size limits, and never reach the reducer. `LogEvent` already has the field, and `eventstream/message.go` omits it from JSON.
+- `syncstate`: excerpts, held events, the empty queue, the scope checks, the switch and its backfill, `reset`, recovery, and `topic_forbidden`.
+- `client/tokenrights.go` takes the right `topics` for one that writes every type.
+- `Reader` with topics: `apiwire.Query.Subscription` works with `apiclient` already.
+- Write the scenarios first, because package 3 runs them too.
+
+### 3. TypeScript SDK
+
+Files: `sdk/client`, `examples` in TypeScript. The same as 2, and:
+
+- The digest and the delivery hash, checked against `spec/topics-vectors.json`. Sort by UTF-8 bytes. SHA-256 must work without `crypto.subtle`.
+- One subscription for all tabs; held events in IndexedDB, SQLite and React Native; a storage mark that 0.3.0 refuses.
+- A rebuild of 50,000 held events must fit P2's second.
+
+### 4. Checker, simulator, harness and audit
+
+Files: `internal/harness`, `cmd/lineal-harness`, `internal/base/planted`, `workloads`, `audit`.
+
+- The history's records and the rules T1 to T5, each with a case in `TestRules`.
+- Filtered devices and switches in the simulator, through `Feed.AddFiltered`. Planted bugs: an offer before the dependencies are proposed, a switch without a backfill, a router that omits topics, and no scope check.
+- Measure the eviction that is described under the rebase queue.
+- `workloads/technicians.json`, filtered lean devices, and P1 and P2 with TLS and tokens. Compare `lan.json` and `depot.json` without topics against the previous commit.
+
+### 5. Manual, last
+
+A new `docs/topics.md`, and `guarantees`, `protocol`, `http`, `security`, `storage-format`, `limits`, `cli`, `streams`, `architecture` and the changelog. Then a tester builds a technician's app from the manual alone.

@@ -13,7 +13,7 @@ func TestTopicsThroughEveryCommand(t *testing.T) {
 	t.Parallel()
 	f := startRightsFixture(t, t.TempDir())
 	admin := "--token=" + f.mintToken("--right=admin")
-	f.mustRun(`{"type":"t","data":1,"conflict_keys":[],"topics":["job/1","crew/7"]}`+"\n"+`{"type":"t","data":2,"conflict_keys":["job/2"]}`, "push", "crew", admin)
+	f.mustRun(`{"type":"t","data":1,"conflict_keys":[],"topics":["job/1","crew/7"]}`+"\n"+`{"type":"t","data":2,"conflict_keys":["job/2"]}`, "push", "crew", "--run-id=a", admin)
 	f.mustRun("", "push", "crew", "--type=t", "--data=3", "--no-conflicts", "--topic=job/3", admin)
 	f.requireFailure("topics requires conflict_keys", "", "push", "crew", "--type=t", "--data=4", "--topic=job/3", admin)
 	exported := f.mustRun("", "export", "crew", admin)

@@ -69,6 +69,7 @@ func TestFilteredDevicesKeepPromises(t *testing.T) {
 			d.isFiltered = true
 			r.reconnectDevice(d)
 		}
+		r.changesSubscriptions = offset%2 == 0
 		r.runSteps()
 		queuedCount += r.filteredOfferCount
 	}
@@ -95,6 +96,7 @@ type interleaving struct {
 	predecessorIDs          map[string]string
 	missingPredecessorCount int
 	filteredOfferCount      int
+	changesSubscriptions    bool // at each reconnect, between topics and the whole store
 	proposedSeq             uint64
 	hashesFields            bool
 	replays                 map[replayProof]bool
@@ -276,7 +278,8 @@ func (r *interleaving) appendEvent(*interleavedDevice) {
 }
 
 func (r *interleaving) reconnectDevice(d *interleavedDevice) {
-	r.addTrace("reconnect %s", d.clientID)
+	d.isFiltered = d.isFiltered != r.changesSubscriptions
+	r.addTrace("reconnect %s filtered=%t", d.clientID, d.isFiltered)
 	if r.lastID%3 > 0 { // Otherwise the leader does not notice the loss.
 		r.sequencer.Disconnect(d.origin)
 	}

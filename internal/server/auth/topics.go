@@ -42,6 +42,9 @@ func (p *Permissions) validateTopics() error {
 		if rule.CanPublish {
 			return fmt.Errorf(`rule %d has the right "topics", which excludes publish_snapshots`, index)
 		}
+		if slices.Contains(p.ClientIDPrefixes, "") {
+			return fmt.Errorf("rule %d limits a store to topics, but the empty client_id_prefix would let the bearer read every client's events", index)
+		}
 		if otherIndex := slices.IndexFunc(p.Rules, func(other Rule) bool { return other.Right != Topics && rule.sharesStore(other) }); otherIndex >= 0 {
 			return fmt.Errorf("rule %d limits a store to topics, but rule %d permits all of it", index, otherIndex)
 		}

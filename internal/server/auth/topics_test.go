@@ -15,6 +15,7 @@ func TestTopicRuleCannotBeCombinedWithAnUnlimitedOne(t *testing.T) {
 	require.NoError(t, (&Permissions{Rules: []Rule{limited, {Right: Write, Store: "crew"}, {Right: Topics, Store: "depot-1"}}}).validate())
 	require.ErrorContains(t, (&Permissions{Rules: []Rule{{Right: Read, Store: "a", TopicLimit: limit}}}).validate(), "permits all topics")
 	require.ErrorContains(t, (&Permissions{Rules: []Rule{{Right: Topics, Store: "a", CanPublish: true}}}).validate(), "publish_snapshots")
+	require.ErrorContains(t, (&Permissions{Rules: []Rule{limited}, ClientIDPrefixes: []string{""}}).validate(), "every client's events")
 }
 
 func TestOnlyRulesThatWriteGiveWritableTopics(t *testing.T) {

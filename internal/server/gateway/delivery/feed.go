@@ -261,7 +261,8 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 		if !f.resumeFiltered(resumed, cursor) {
 			return action, block
 		}
-		return f.startLive(resumed), eventlog.Block{}
+		f.startLive(resumed)
+		return ActionLive, eventlog.Block{}
 	case f.isStale && f.queue.EstimateSize() > maxResumeSize:
 		// The next leader replaces the queue. Devices leave a stale node within seconds, and
 		// a copy for each of their connections would take the bandwidth that the election needs.
@@ -273,19 +274,19 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 		return action, block
 	}
 	resumed.sink.Send(envelope, appendFrame(nil, resumed.encoder.encodeSingleFrame(marshalUpdate(nil, f.queue.Snapshot()), 1)))
-	return f.startLive(resumed), eventlog.Block{}
+	f.startLive(resumed)
+	return ActionLive, eventlog.Block{}
 }
 
 // startLive follows the sending of the log up to the head.
-func (f *Feed) startLive(resumed *session) Action {
+func (f *Feed) startLive(resumed *session) {
 	if resumed.head = f.queue.Head; resumed.isPaused() {
 		resumed.contact.isIdle = true
-		return ActionLive
+		return
 	}
 	resumed.isLive, resumed.sentSize = true, len(resumed.encoder.envelope)
 	resumed.encoder.liveCount++
 	resumed.encoder.restartStream()
-	return ActionLive
 }
 
 // Flush applies input and sends each session at most one envelope. After an
