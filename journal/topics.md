@@ -115,7 +115,7 @@ Five times that is 7.7 to 11 s for a first sync, so **P2 has no margin yet**. Th
 | Live delivery, catch-up, backfill | `server/gateway/delivery/{filter,router}.go`, `server/gateway/excerpts.go` | `delivery/filter_test.go`; `httpapi/filtereddevice_test.go` is a minimal device |
 | HTTP reads and pushes with a subscription; tokens; `push`, `tail` and `token` | `server/httpapi`, `server/auth/topics.go`, `cmd/lineal` | The above, and `auth/topics_test.go` |
 
-No SDK can subscribe or commit topics. Their signatures are only in the specification, so that no stub is public. The manual does not mention topics. Nothing was tested with a failing node.
+No SDK can subscribe or commit topics. Their signatures are only in the specification, so that no stub is public. The manual does not mention topics. The only tested fault is a stopped leader.
 
 ## Work packages
 
@@ -131,7 +131,7 @@ Files: `internal/server`, `internal/storage`, `internal/core`, `cmd/lineal`.
 - A stream reserves 2 MiB and its tables for one connection, and without one P1 is missed. Measure the structured state with zstd frames that have none; that needs a new `Encoding` in both SDKs.
 - Sealed metadata is not compressed: 34 B for each event instead of 16.
 - Memory: a filtered session's builder (up to 256 KiB and one event, between flushes), the scan's buffer and the topics in `delivery/tail.go` are not in the account. The sizes in `httpapi/{blocks,import,memory}.go` and `archive/upload.go` omit the metadata.
-- `catch_up` redirects, batched contact intervals, `failed_seq`, the archive and reads of all stores have no test with topics.
+- Redirects during catch-up, `failed_seq`, the archive and reads of all stores have no test with topics.
 - A masked cursor is never a proof, so a store with only filtered devices cannot prove a loss.
 
 ### 2. Go SDK

@@ -75,6 +75,18 @@ func TestEveryReadReturnsTopicsAndAppliesASubscription(t *testing.T) {
 	}
 }
 
+func TestFilteredDeviceContinuesAfterALeaderChange(t *testing.T) {
+	f := startFixture(t, 3, nil)
+	events, subscription, leaderIndex := generateTopicEvents(30), newSubscription(t, nil, []string{"job/1"}), f.FindLeader(storeID)
+	device := f.connectFiltered((leaderIndex+1)%3, subscription, &wire.Hello{})
+	device.waitUntilLive()
+	require.NoError(t, f.pushEvents(events[:14]))
+	f.Stop(leaderIndex)
+	require.NoError(t, f.pushEvents(events[14:]))
+	device.waitForSeq(30)
+	requireEvents(t, selectSubscribedEvents(events, subscription), device.events)
+}
+
 func TestCursorIsValidOnlyWithItsSubscription(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	require.NoError(t, f.importEvents(0, generateTopicEvents(20)))

@@ -209,6 +209,31 @@ func TestSkippedEventCausesNoWriteUntilItIsRequired(t *testing.T) {
 	require.ErrorIs(t, feed.Flush(feed.Deadline(), Input{Updates: []*wire.Update{update}}), eventlog.ErrCorrupt)
 }
 
+func TestPausedFilteredSessionGetsItsEventsInBatches(t *testing.T) {
+	log, feed, now := newTopicLog(0), NewFeed(startTime, "store", nil), startTime
+	require.NoError(t, feed.Flush(now, Input{Updates: []*wire.Update{log.buildReset()}}))
+	device := addFilteredDevice(t, feed, 1, nil, []string{"job/1"}, nil, nil)
+	device.catchUpFiltered(feed, log)
+	feed.SetContactInterval(now, 1, wire.MinBatchInterval)
+	advanceContact := func() {
+		if cursor, needsBlocks := feed.AdvanceContact(now, 1); needsBlocks {
+			device.lagCursor = &cursor
+			device.catchUpFiltered(feed, log)
+		}
+	}
+	advanceContact()
+	for batchIndex := range 3 {
+		for _, key := range []string{"job/1", "job/2", "job/1"} {
+			update := log.appendEvent(eventlog.Event{ClientID: "a", Data: []byte("1"), ConflictKeys: eventlog.Scope{key}})
+			require.NoError(t, feed.Flush(now, Input{Updates: []*wire.Update{update}, Key: eventlog.EpochKey{1}}))
+		}
+		require.Len(t, device.records, 2*batchIndex)
+		now = now.Add(wire.MinBatchInterval)
+		advanceContact()
+		require.Len(t, device.records, 2*batchIndex+2)
+	}
+}
+
 func TestExcerptMustBeIntactAndContinueTheCursor(t *testing.T) {
 	log := newTopicLog(0)
 	for range 5 {

@@ -372,6 +372,7 @@ export class Chain {
         isSpeculative,
         isLagging: this.#isLagging,
         waitMs,
+        isFiltered: false,
         order: undefined,
       },
     });
@@ -538,6 +539,7 @@ function encodeGroup(group: readonly PendingEvent[], { clientId, formerClientId 
       isFailure: drop?.kind === "refused",
       randomClientId: pending.isCopyable ? formerClientId || clientId : "",
       refusal: "",
+      topics: [],
     };
   });
 }

@@ -258,6 +258,8 @@ export class Machine {
       acceptsOnlyListedUrls: false,
       acceptsOptionalMove: false,
       contactIntervalMs: 0,
+      subscription: undefined,
+      backfillEndSeq: 0n,
     };
   }
 

@@ -82,7 +82,7 @@ export class ScriptedServer {
             encoding: 0,
             structuredSize: 0,
             plainSize: 0,
-            data: encoders.Update.encode({ ...update, metadata: new Uint8Array() }).finish(),
+            data: encoders.Update.encode({ ...update, metadata: new Uint8Array(), excerpt: undefined }).finish(),
           },
         };
       }
@@ -116,6 +116,7 @@ export class ScriptedServer {
             acceptsPing: false,
             replicaUrls: [],
             structureVersion: 0,
+            hasSubscription: false,
           },
         };
       case "heartbeat":

@@ -95,7 +95,7 @@ export class SimulatedServer {
       headHash: getHash(this.#head),
     };
     return createBody("frame", wire.Frame, {
-      data: encoders.Update.encode({ ...update, metadata: new Uint8Array() }).finish(),
+      data: encoders.Update.encode({ ...update, metadata: new Uint8Array(), excerpt: undefined }).finish(),
     });
   }
 
