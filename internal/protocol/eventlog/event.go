@@ -50,7 +50,7 @@ type Event struct {
 	ConflictKeys Scope
 	// Topics names further subscriptions that select the event. It is not part of the record, so
 	// it is nil where an event was decoded from its record alone. See spec/topics.md.
-	Topics []string
+	Topics []string `json:",omitempty"`
 }
 
 // EventKey identifies an event within a store.
