@@ -201,7 +201,10 @@ func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Bloc
 	if isUrgent {
 		read = g.log.ReadUrgently
 	} else if u.connection.subscription != nil {
-		read = g.log.ReadForDecoding
+		// Unlike ReadAfter, this charges for the decoding too.
+		read = func(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
+			return g.log.ReadIfAdmitted(ctx, storeID, afterSeq, func() error { return nil })
+		}
 	}
 	var deadline time.Time
 	for {
