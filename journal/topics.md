@@ -115,7 +115,7 @@ Five times that is 7.7 to 11 s for a first sync, so **P2 has no margin yet**. Th
 | Live delivery, catch-up, backfill | `server/gateway/delivery/{filter,router}.go`, `server/gateway/excerpts.go` | `delivery/filter_test.go`; `httpapi/filtereddevice_test.go` is a minimal device |
 | HTTP reads and pushes with a subscription; tokens; `push`, `tail` and `token` | `server/httpapi`, `server/auth/topics.go`, `cmd/lineal` | The above, and `auth/topics_test.go` |
 
-No SDK can subscribe or commit topics. Their signatures are only in the specification, so that no stub is public. The manual does not mention topics. The only tested fault is a stopped leader.
+No SDK can subscribe or commit topics. Their signatures are only in the specification, so that no stub is public. The manual does not mention topics. `client.LogEvent` has gained `Topics`, which its JSON omits while it is empty. The only tested fault is a stopped leader.
 
 ## Work packages
 
