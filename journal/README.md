@@ -467,4 +467,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K462](k462-owner-never-replaces-reserve.md) | fixed | Other tabs could not commit after the quota had room again |
 | [K463](k463-checkpoint-keeps-confirmed-commit-pending.md) | fixed | A checkpoint stored a commit both in the view and as pending |
 | [K464](k464-term-begins-during-a-read.md) | fixed | A resumed owner applied the log to its successor's view |
-| [K465](k465-dropped-overtakes-queue-frames.md) | open | A device replays on its own dropped events after its session stops being live |
+| [K465](k465-dropped-overtakes-queue-frames.md) | fixed | A device replays on its own dropped events after its session stops being live |

@@ -1,6 +1,6 @@
 # K465: a device replays on its own dropped events
 
-Status: open
+Status: fixed
 
 **Found** by `lineal-harness simulate --seed 4193`, which violates P6 for `client1/p4.11`.
 
@@ -13,10 +13,16 @@ Status: open
 
 The device must handle `Dropped` after the offer and before its answer, and the block after that answer.
 
-**Extent**, from reading the code; not reproduced outside the simulator. The gateway and the Go SDK use the same `delivery.Feed` and `syncstate.Machine` as the simulator. Release 0.3.0 (02d9d12f) has the same `fanOut` behavior for a congested session and the same handling of `Dropped`, so partial flushes did not introduce the ordering. The TypeScript machine has not been checked.
+**Extent**, from reading the code; not reproduced outside the simulator. The gateway and the Go SDK use the same `delivery.Feed` and `syncstate.Machine` as the simulator. Release 0.3.0 (02d9d12f) has the same `fanOut` behavior for a congested session and the same handling of `Dropped`, so partial flushes did not introduce the ordering. The TypeScript machine has the same logic. A paused session (a contact interval with batches) is exposed for longer: it holds a queue and gets no frames until its next batch.
 
-**Options**, all untested.
+**Fix.** The feed records that a device may hold a queue (`session.hasQueue`). Before it sends any sequencer's message to such a session that is not live, it sends an empty block in the same envelope. Every SDK since 0.3.0 discards its queue on a block and skips one that ends at or before its cursor, so the released SDKs are protected and neither machine changes. A reset always follows: a lagging session has a catch-up, and each such message now ends a pause, as an offer did. The empty block may arrive between the catch-up's blocks, where it has no effect.
 
-- The device discards its copy of the queue when `Dropped` names an event that has a live entry in it. This needs proof that a reset always follows, since a frame without one is an error.
-- `replayChain` and `dependsOnQueue` skip the entries of own events that were dropped. This needs the dropped IDs until the next reset, in both SDKs.
-- The feed withholds `Dropped` from a session that has stopped being live until it has sent a block or a reset. This also protects released SDKs, but a paused session needs its own rule.
+| Option | Why not |
+|---|---|
+| The device discards its queue when `Dropped` names a live entry, or skips the entries of dropped IDs | Two SDKs change, the released ones stay exposed, and it covers only `Dropped` |
+| The feed withholds messages until a block or a reset | The catch-up sends blocks without the feed, so the feed would have to infer that; a log offer would wait for admission |
+| The empty block whenever a session stops being live | Every short congestion and every batch would take the device out of step, also one with nothing in flight |
+
+The `Restart` that announces a new subscription needs no block: it resolves no event, and each later offer names the revision that it needs.
+
+**Tests.** The test device of `delivery` fails on an offer or a `Dropped` beside an outdated queue. Without the fix, four tests fail, among them `TestRandomSchedulesConverge`. `spec/scenarios/outdated_queue.txt` runs the device's side in both SDKs. There is no planted bug: the simulator needed 4,193 seeds, and that test has 3,000.

@@ -10,7 +10,7 @@ import (
 const (
 	// ContactTick is the time between two calls of Feed.AdvanceContact.
 	ContactTick = 125 * time.Millisecond
-	// requestDuration is how long a session with batches stays live after a request or an offer.
+	// requestDuration is how long a session with batches stays live after a request or a sequencer's message.
 	requestDuration = 10 * time.Second
 )
 

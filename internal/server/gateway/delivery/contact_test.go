@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -87,6 +88,17 @@ func TestRequestAndOfferEndAPauseForSomeTime(t *testing.T) {
 		require.Equal(t, f.leader.getHead(), f.device.cursor)
 		f.runFor(5*time.Second, 1)
 		require.Less(t, f.device.cursor.Seq, f.leader.getHead().Seq)
+	}
+}
+
+func TestDroppedReplacesTheQueueOfAPausedSession(t *testing.T) {
+	for _, updateShare := range []float64{0, 1} {
+		f := startContactFixture(t, 1, time.Minute)
+		f.runFor(5*time.Second, updateShare)
+		require.NoError(t, f.feed.Flush(f.now, Input{Messages: []Message{{1, testDropped}}}))
+		require.Zero(t, f.device.queue.Term)
+		f.runFor(ContactTick, 0)
+		require.True(t, proto.Equal(f.leader.queue.Snapshot(), f.device.queue.Snapshot()))
 	}
 }
 

@@ -4,7 +4,7 @@
 // the log up to the feed's head and a copy of its queue, so they share every frame. A
 // lagging session is only a cursor: its owner sends it blocks until Feed.Resume
 // makes it live. No session is sent a frame that does not follow from what it was
-// sent before.
+// sent before, and none is sent a sequencer's message beside an outdated copy of the queue.
 //
 // The package does no I/O and reads no clock. Its types are not safe for
 // concurrent use.
@@ -81,6 +81,8 @@ type session struct {
 	// A live session has been sent the log up to head, and sentSize bytes of its encoder's envelope.
 	head     eventlog.Cursor
 	sentSize int
+	// hasQueue means that the device may hold a copy of the queue. It is outdated unless the session is live.
+	hasQueue bool
 	// direct holds the messages for this session alone during a flush.
 	direct []byte
 	// contact is nil unless the device has asked for a contact interval.
@@ -246,7 +248,7 @@ func (f *Feed) Resume(connectionID uint64, cursor eventlog.Cursor) (Action, even
 		return action, block
 	}
 	resumed.sink.Send(envelope, appendFrame(nil, resumed.encoder.encodeSingleFrame(marshalUpdate(nil, f.queue.Snapshot()), 1)))
-	if resumed.head = f.queue.Head; resumed.isPaused() {
+	if resumed.head, resumed.hasQueue = f.queue.Head, true; resumed.isPaused() {
 		resumed.contact.isIdle = true
 		return ActionLive, eventlog.Block{}
 	}
@@ -290,9 +292,10 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 	for _, message := range input.Messages {
 		if recipient := f.sessionsByID[message.ConnectionID]; recipient != nil {
 			recipient.direct = AppendMessage(recipient.direct, message.Message)
+			// A paused session loses its queue with this message, and needs a new one.
+			f.PostponePause(now, message.ConnectionID)
 			if offer := message.Message.GetOffer(); offer != nil {
 				recipient.sink.OnOffer(offer)
-				f.PostponePause(now, message.ConnectionID)
 			}
 		}
 	}
@@ -391,6 +394,10 @@ func (s *session) send(notices []byte, head eventlog.Cursor) {
 	shared := notices
 	if s.isLive {
 		shared, s.head, s.sentSize = s.encoder.envelope[s.sentSize:], head, len(s.encoder.envelope)
+	} else if s.hasQueue && len(s.direct) > 0 {
+		// The messages describe a state after frames that the device lacks. Any block invalidates its queue.
+		emptyBlock, _ := EncodeBlock(eventlog.Block{Start: s.head, End: s.head})
+		s.direct, s.hasQueue = append(emptyBlock, s.direct...), false
 	}
 	if len(shared)+len(s.direct) > 0 {
 		s.sink.Send(shared, s.direct)

@@ -18,7 +18,10 @@ import (
 
 var startTime = time.Unix(1_800_000_000, 0)
 
-var testOffer = &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: &wire.Offer{Chain: 1}}}
+var (
+	testOffer   = &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: &wire.Offer{Chain: 1}}}
+	testDropped = &wire.ServerMessage{Body: &wire.ServerMessage_Dropped{Dropped: &wire.Dropped{EventIds: []string{"1"}}}}
+)
 
 // testLeader produces a random but valid sequence of updates.
 type testLeader struct {
@@ -91,6 +94,7 @@ func (l *testLeader) readBlock(afterSeq uint64) eventlog.Block {
 type testDevice struct {
 	t           *testing.T
 	id          uint64
+	feed        *Feed
 	decoder     wire.FrameDecoder
 	queue       tentative.Queue
 	cursor      eventlog.Cursor
@@ -115,10 +119,14 @@ func (d *testDevice) Send(prefix, suffix []byte) {
 	for _, message := range envelope.GetMessages() {
 		switch body := message.GetBody().(type) {
 		case *wire.ServerMessage_Block:
+			if d.queue = (tentative.Queue{}); body.Block.GetStartSeq() == body.Block.GetEndSeq() {
+				require.LessOrEqual(d.t, body.Block.GetEndSeq(), d.cursor.Seq)
+				continue
+			}
 			block, err := body.Block.Decode().SliceAfter(d.cursor.Seq)
 			require.NoError(d.t, err)
 			require.Equal(d.t, d.cursor, block.Start)
-			d.cursor, d.queue = block.End, tentative.Queue{}
+			d.cursor = block.End
 		case *wire.ServerMessage_Frame:
 			update, err := d.decoder.Decode(body.Frame)
 			require.NoError(d.t, err)
@@ -131,6 +139,11 @@ func (d *testDevice) Send(prefix, suffix []byte) {
 			if body.Frame.GetEncoding() == wire.Encoding_ENCODING_ZSTD_STREAM_NEXT {
 				d.streamFrameCount++
 			}
+		case *wire.ServerMessage_Offer, *wire.ServerMessage_Dropped:
+			if d.queue.Term != 0 {
+				require.Equal(d.t, d.feed.queue.Revision, d.queue.Revision, "a sequencer's message overtook a frame (K465)")
+				require.Equal(d.t, d.feed.Head(), d.cursor)
+			}
 		case *wire.ServerMessage_Restart:
 			d.restartCount++
 		case *wire.ServerMessage_Heartbeat:
@@ -140,7 +153,7 @@ func (d *testDevice) Send(prefix, suffix []byte) {
 }
 
 func addDevice(t *testing.T, feed *Feed, id uint64, cursor eventlog.Cursor) *testDevice {
-	device := &testDevice{t: t, id: id, cursor: cursor, lagCursor: &cursor}
+	device := &testDevice{t: t, id: id, feed: feed, cursor: cursor, lagCursor: &cursor}
 	feed.Add(startTime, id, device, cursor, &wire.Welcome{})
 	return device
 }
@@ -259,6 +272,23 @@ func TestPartialFlushWritesOnlyToTheRecipientOfAnOffer(t *testing.T) {
 	require.NoError(t, feed.Flush(startTime, Input{}))
 	require.Equal(t, []int{1, 1}, []int{author.sendCount, other.sendCount})
 	require.True(t, proto.Equal(leader.queue.Snapshot(), other.queue.Snapshot()))
+}
+
+func TestDroppedInvalidatesTheQueueOfALaggingSession(t *testing.T) {
+	for _, isPartial := range []bool{false, true} {
+		leader := newTestLeader(1)
+		feed := startFeed(t, leader, nil)
+		device := addDevice(t, feed, 1, feed.Head())
+		device.catchUp(feed, leader)
+		device.isCongested = true
+		require.NoError(t, feed.Flush(startTime, Input{Updates: []*wire.Update{leader.step(t)}, Messages: []Message{{device.id, testDropped}}, IsPartial: isPartial}))
+		require.Zero(t, device.queue.Term)
+
+		for device.lagCursor != nil {
+			device.catchUp(feed, leader)
+		}
+		require.True(t, proto.Equal(leader.queue.Snapshot(), device.queue.Snapshot()))
+	}
 }
 
 func TestFlushRejectsGap(t *testing.T) {
