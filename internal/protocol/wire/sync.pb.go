@@ -2087,9 +2087,11 @@ type Error struct {
 	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// If set, the URL of a node that the device should try next.
-	RedirectUrl   string `protobuf:"bytes,4,opt,name=redirect_url,json=redirectUrl,proto3" json:"redirect_url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RedirectUrl string `protobuf:"bytes,4,opt,name=redirect_url,json=redirectUrl,proto3" json:"redirect_url,omitempty"`
+	// For "topic_forbidden": all of Subscription.names that the token does not permit.
+	ForbiddenTopics []string `protobuf:"bytes,170,rep,name=forbidden_topics,json=forbiddenTopics,proto3" json:"forbidden_topics,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2148,6 +2150,13 @@ func (x *Error) GetRedirectUrl() string {
 		return x.RedirectUrl
 	}
 	return ""
+}
+
+func (x *Error) GetForbiddenTopics() []string {
+	if x != nil {
+		return x.ForbiddenTopics
+	}
+	return nil
 }
 
 // The confirmed events start_seq + 1 to end_seq. It may start before the
@@ -3439,12 +3448,13 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x04Move\x12!\n" +
 	"\fredirect_url\x18\x01 \x01(\tR\vredirectUrl\x12\x1f\n" +
 	"\vis_optional\x18n \x01(\bR\n" +
-	"isOptional\"~\n" +
+	"isOptional\"\xaa\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12!\n" +
-	"\fredirect_url\x18\x04 \x01(\tR\vredirectUrl\"\xc0\x02\n" +
+	"\fredirect_url\x18\x04 \x01(\tR\vredirectUrl\x12*\n" +
+	"\x10forbidden_topics\x18\xaa\x01 \x03(\tR\x0fforbiddenTopics\"\xc0\x02\n" +
 	"\x05Block\x12\x1b\n" +
 	"\tstart_seq\x18\x01 \x01(\x04R\bstartSeq\x12\x1d\n" +
 	"\n" +

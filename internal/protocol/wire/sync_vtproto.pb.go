@@ -2044,6 +2044,17 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ForbiddenTopics) > 0 {
+		for iNdEx := len(m.ForbiddenTopics) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ForbiddenTopics[iNdEx])
+			copy(dAtA[i:], m.ForbiddenTopics[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForbiddenTopics[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if len(m.RedirectUrl) > 0 {
 		i -= len(m.RedirectUrl)
 		copy(dAtA[i:], m.RedirectUrl)
@@ -3915,6 +3926,12 @@ func (m *Error) SizeVT() (n int) {
 	l = len(m.RedirectUrl)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ForbiddenTopics) > 0 {
+		for _, s := range m.ForbiddenTopics {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8644,6 +8661,38 @@ func (m *Error) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RedirectUrl = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForbiddenTopics", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForbiddenTopics = append(m.ForbiddenTopics, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -11,6 +11,15 @@ import (
 // ErrTopicForbidden marks a read beyond the topics of a valid token.
 var ErrTopicForbidden = errors.New("topic forbidden")
 
+// ForbiddenTopicsError is the ErrTopicForbidden for the exact names of a subscription.
+type ForbiddenTopicsError struct{ Names []string }
+
+func (e *ForbiddenTopicsError) Error() string {
+	return fmt.Sprintf("token has no right to read topic %q: %v", e.Names[0], ErrTopicForbidden)
+}
+
+func (e *ForbiddenTopicsError) Unwrap() error { return ErrTopicForbidden }
+
 // TopicLimit lists the topics and conflict keys of a rule with the right Topics.
 type TopicLimit struct {
 	TopicNames    []string `json:"topics,omitempty"`
@@ -84,19 +93,23 @@ func (g *Grant) CheckSubscription(storeID string, subscription *eventlog.Subscri
 	if subscription == nil {
 		return fmt.Errorf("token is limited to topics of store %q, but the request has no subscription: %w", storeID, ErrTopicForbidden)
 	}
-	for _, name := range subscription.Names() {
-		if !matchesName(name, limit.TopicNames, limit.TopicPrefixes) {
-			return fmt.Errorf("token has no right to read topic %q: %w", name, ErrTopicForbidden)
-		}
+	isPermitted := func(name string) bool { return matchesName(name, limit.TopicNames, limit.TopicPrefixes) }
+	if names := slices.DeleteFunc(slices.Clone(subscription.Names()), isPermitted); len(names) > 0 {
+		return &ForbiddenTopicsError{Names: names}
 	}
 	for _, prefix := range subscription.Prefixes() {
 		if !matchesName(prefix, nil, limit.TopicPrefixes) {
 			return fmt.Errorf("token has no right to read topic prefix %q: %w", prefix, ErrTopicForbidden)
 		}
 	}
-	for _, clientID := range subscription.Authors() {
-		if !matchesName(clientID, g.ClientIDs, g.ClientIDPrefixes) {
-			return fmt.Errorf("token is not bound to client_id %q, whose events the subscription selects: %w", clientID, ErrTopicForbidden)
+	return g.CheckAuthors(storeID, subscription.Authors()...)
+}
+
+// CheckAuthors returns an ErrTopicForbidden if g is limited to topics of storeID, and not bound to each of clientIDs.
+func (g *Grant) CheckAuthors(storeID string, clientIDs ...string) error {
+	for _, clientID := range clientIDs {
+		if !matchesName(clientID, g.ClientIDs, g.ClientIDPrefixes) && g.FindTopicLimit(Topics, storeID) != nil {
+			return fmt.Errorf("token is limited to topics, and not bound to client_id %q, whose events the request selects: %w", clientID, ErrTopicForbidden)
 		}
 	}
 	return nil

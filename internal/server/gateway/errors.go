@@ -41,6 +41,9 @@ func encodeError(err error) *wire.Error {
 		message.Code = wire.CodeUnauthenticated
 	case errors.Is(err, auth.ErrTopicForbidden):
 		message.Code = wire.CodeTopicForbidden
+		if forbidden, hasNames := errors.AsType[*auth.ForbiddenTopicsError](err); hasNames {
+			message.ForbiddenTopics = forbidden.Names
+		}
 	case errors.Is(err, auth.ErrForbidden):
 		message.Code = wire.CodeForbidden
 	case errors.Is(err, backend.ErrStoreDeleted):

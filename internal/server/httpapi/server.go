@@ -159,7 +159,7 @@ func New(config Config) *Server {
 			http.MethodPut: {"snapshot_upload", auth.Read, nil, s.servePartUpload, false},
 		},
 		"authors/": {http.MethodGet: {"authors", auth.Read, nil, s.serveAuthors, false}},
-		"drops":    {http.MethodPost: {"drops", auth.Read, nil, s.serveDrops, false}},
+		"drops":    {http.MethodPost: {"drops", auth.Topics, nil, s.serveDrops, false}},
 		"marks":    {http.MethodGet: {"marks", auth.Topics, nil, s.serveMarks, false}},
 		"outcomes": {http.MethodPost: {"outcomes", auth.Read, []string{"cursor"}, s.serveOutcomes, false}},
 	}

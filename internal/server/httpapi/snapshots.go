@@ -226,7 +226,7 @@ func (e *exchange) readOutcomeRequest(needsClientID bool) (events apiwire.Outcom
 // serveDrops tells a restored device which commits of its later file were dropped.
 func (s *Server) serveDrops(ctx context.Context, current *exchange) error {
 	events, err := current.readOutcomeRequest(false)
-	if err != nil {
+	if err = cmp.Or(err, current.grant.CheckAuthors(current.storeID, events.ClientID)); err != nil {
 		return err
 	}
 	if _, err := s.clusterLog.readHead(ctx, current.storeID); err != nil {

@@ -152,7 +152,7 @@ export class ScriptedServer {
         return { $case: "dropped", value: { eventIds: command.words, seq: get("seq"), isFailure, refusal: "" } };
       }
       case "error":
-        return { $case: "error", value: { ...failure, redirectUrl: "" } };
+        return { $case: "error", value: { ...failure, redirectUrl: "", forbiddenTopics: [] } };
       case "raw":
         return ServerMessage.decode(base64Decode(command.words.join(""))).body;
       default:

@@ -346,6 +346,8 @@ export interface Error {
   retryAfterMs: number;
   /** If set, the URL of a node that the device should try next. */
   redirectUrl: string;
+  /** For "topic_forbidden": all of Subscription.names that the token does not permit. */
+  forbiddenTopics: string[];
 }
 
 /**
@@ -1057,6 +1059,9 @@ export const Error: MessageFns<Error> = {
     }
     if (message.redirectUrl !== "") {
       writer.uint32(34).string(message.redirectUrl);
+    }
+    for (const v of message.forbiddenTopics) {
+      writer.uint32(1362).string(v!);
     }
     return writer;
   },

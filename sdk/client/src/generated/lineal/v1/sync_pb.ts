@@ -346,6 +346,8 @@ export interface Error {
   retryAfterMs: number;
   /** If set, the URL of a node that the device should try next. */
   redirectUrl: string;
+  /** For "topic_forbidden": all of Subscription.names that the token does not permit. */
+  forbiddenTopics: string[];
 }
 
 /**
@@ -2101,7 +2103,7 @@ export const Move: MessageFns<Move> = {
 };
 
 function createBaseError(): Error {
-  return { code: "", message: "", retryAfterMs: 0, redirectUrl: "" };
+  return { code: "", message: "", retryAfterMs: 0, redirectUrl: "", forbiddenTopics: [] };
 }
 
 export const Error: MessageFns<Error> = {
@@ -2148,6 +2150,14 @@ export const Error: MessageFns<Error> = {
             }
 
             message.redirectUrl = reader.string();
+            continue;
+          }
+          case 170: {
+            if (tag !== 1362) {
+              break;
+            }
+
+            message.forbiddenTopics.push(reader.string());
             continue;
           }
         }
