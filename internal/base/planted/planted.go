@@ -67,4 +67,8 @@ const (
 	IgnoreSkippedOutcomes Bug = "ignore_skipped_outcomes"
 	// The leader orders the events of an atomic commit one by one.
 	SplitAtomicGroup Bug = "split_atomic_group"
+	// A device adds a topic without its earlier events.
+	SwitchWithoutBackfill Bug = "switch_without_backfill"
+	// Neither a filtered device nor its node checks the keys of a replacement.
+	SkipScopeCheck Bug = "skip_scope_check"
 )

@@ -60,6 +60,16 @@ func (p *Position) Advance(confirmed []eventlog.Record, device *Device, filter a
 	}
 }
 
+// Reset yields the messages that empty the consumer, and moves p to start. The open events stay open.
+func (p *Position) Reset(start eventlog.Cursor) iter.Seq[Message] {
+	return func(yield func(Message) bool) {
+		if s := (step{Position: p, yield: yield}); s.rollBack(0) {
+			p.Confirmed = start
+			s.emit(Message{Kind: Reset})
+		}
+	}
+}
+
 // step is one run of Advance. Its methods return false once the consumer stops.
 type step struct {
 	*Position
@@ -139,6 +149,7 @@ func (s *step) confirm(record *eventlog.Record) bool {
 		s.open.removeID(record.ID)
 	}
 	s.Confirmed = s.Confirmed.Advance(record.Bytes, 1)
+	s.Confirmed.Seq = max(s.Confirmed.Seq, record.Seq) // Held events have gaps.
 	if !isMatch {
 		s.hasSkipped = true
 		return true

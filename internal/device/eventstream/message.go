@@ -20,6 +20,7 @@ const (
 	Progress  Kind = "progress"
 	CaughtUp  Kind = "caught_up"
 	Stale     Kind = "stale"
+	Reset     Kind = "reset"
 )
 
 // Message is one element of a stream or a page. It is plain data and survives a
@@ -53,13 +54,14 @@ type eventJSON struct {
 	// Data is a string because JSON libraries re-encode embedded values.
 	Data         string         `json:"data_json"`
 	ConflictKeys eventlog.Scope `json:"conflict_keys"`
+	Topics       []string       `json:"topics,omitempty"`
 }
 
 // MarshalJSON implements json.Marshaler.
 func (m Message) MarshalJSON() ([]byte, error) {
 	encoded := messageJSON{Kind: m.Kind, EventIDs: m.EventIDs, Reason: m.Reason, Cursor: m.Cursor}
 	if event := m.Event; event.ID != "" {
-		encoded.Event = &eventJSON{event.Seq, event.ClientID, event.ID, event.Type, string(event.Data), event.ConflictKeys}
+		encoded.Event = &eventJSON{event.Seq, event.ClientID, event.ID, event.Type, string(event.Data), event.ConflictKeys, event.Topics}
 	}
 	return json.Marshal(encoded)
 }
@@ -74,7 +76,7 @@ func (m *Message) UnmarshalJSON(data []byte) error {
 	if event := encoded.Event; event != nil {
 		m.Event = eventlog.Event{
 			Seq: event.Seq, ClientID: event.ClientID, ID: event.ID, Type: event.Type,
-			Data: []byte(event.Data), ConflictKeys: event.ConflictKeys,
+			Data: []byte(event.Data), ConflictKeys: event.ConflictKeys, Topics: event.Topics,
 		}
 	}
 	return nil

@@ -75,7 +75,7 @@ func (p *Planner) observeMessage(now time.Time, message *wire.ServerMessage) {
 		}
 	case *wire.ServerMessage_ContactInterval:
 		p.confirmedInterval = time.Duration(body.ContactInterval.GetIntervalMs()) * time.Millisecond
-	case *wire.ServerMessage_Frame:
+	case *wire.ServerMessage_Frame, *wire.ServerMessage_Excerpt:
 		p.isLive = true
 	case *wire.ServerMessage_Block:
 		p.isLive = false

@@ -119,7 +119,7 @@ func (t *Tracker) Receive(now Time, message *wire.ServerMessage) {
 		} else if age > 0 && heartbeat.GetIsCurrent() {
 			t.addMark(mark{sendTime - int64(age), heartbeat.GetHeadSeq()})
 		}
-	case *wire.ServerMessage_Frame:
+	case *wire.ServerMessage_Frame, *wire.ServerMessage_Excerpt:
 		c.isLate = c.isLate || (c.hasOrigin && receiveTime > c.getLatestFrameTime()+maxLateness)
 	case *wire.ServerMessage_Clock:
 		if c.clockRequestTime != 0 {

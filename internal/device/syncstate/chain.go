@@ -72,7 +72,7 @@ func (c *chain) addVersion(pending *pendingEvent, sent *version) {
 	c.nextIndex++
 	c.eventCount++
 	c.inFlightCount++
-	c.size += len(sent.record.Bytes)
+	c.size += sent.record.GetSize()
 }
 
 func (c *chain) isInFlight(pending *pendingEvent) bool {
@@ -80,8 +80,8 @@ func (c *chain) isInFlight(pending *pendingEvent) bool {
 }
 
 func (c *chain) releaseWindow(pending *pendingEvent) {
-	c.size -= len(pending.sent.record.Bytes)
-	c.window.recordResolution(len(pending.sent.record.Bytes))
+	c.size -= pending.sent.record.GetSize()
+	c.window.recordResolution(pending.sent.record.GetSize())
 	if c.inFlightCount--; c.inFlightCount == 0 {
 		c.recordDrain()
 	}
@@ -215,9 +215,10 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 	if offer == nil {
 		return false
 	}
-	isLogOffer := offer.GetTerm() == 0
+	// A filtered device has no queue, so every offer is a log offer to it.
+	isLogOffer := offer.GetTerm() == 0 || m.GetSubscription() != nil
 	if isLogOffer {
-		queue = &tentative.Queue{}
+		queue = &tentative.Queue{Term: offer.GetTerm()}
 	}
 	if offer.GetTerm() != queue.Term || queue.Revision < offer.GetMinRevision() || m.cursor.Seq < offer.GetMinSeq() {
 		return false
@@ -290,7 +291,7 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 		}
 		selected, unsent = append(selected, members...), unsent[len(members):]
 		for _, member := range members {
-			size += len(member.original.Bytes)
+			size += member.original.GetSize()
 		}
 	}
 	return selected

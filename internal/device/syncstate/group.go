@@ -39,11 +39,20 @@ func (m *Machine) replayGroupAt(target *layer, members group, firstSeq uint64) [
 	hasReadSeq := false
 	dropGroup := func(kind OutcomeKind, reason string) []version {
 		target.rollBack(startWrite)
-		for index, member := range members {
-			versions[index] = newTombstone(&member.original, kind, reason)
-			versions[index].endWrite, versions[index].hasReadSeq = startWrite, hasReadSeq
+		versions = m.dropGroup(target, members, kind, reason)
+		for index := range versions {
+			versions[index].hasReadSeq = hasReadSeq
 		}
 		return versions
+	}
+	for _, member := range members {
+		// The rebase function must not decide on a view that lacks the event's keys.
+		if err := m.checkScope(member.original.ConflictKeys); err != nil {
+			for index := range dropGroup(Refused, err.Error()) {
+				versions[index].isUnfollowed = true
+			}
+			return versions
+		}
 	}
 	for index, member := range members {
 		seq := firstSeq
@@ -61,7 +70,7 @@ func (m *Machine) replayGroupAt(target *layer, members group, firstSeq uint64) [
 		}
 		result.endWrite = target.getNextWrite()
 		versions[index] = result
-		size += len(result.record.Bytes)
+		size += result.record.GetSize()
 	}
 	if err := eventlog.ValidateGroup(len(members), size); err != nil {
 		return dropGroup(Refused, err.Error())
@@ -69,10 +78,23 @@ func (m *Machine) replayGroupAt(target *layer, members group, firstSeq uint64) [
 	return versions
 }
 
+// dropGroup returns the tombstones of members. target must have none of their writes.
+func (m *Machine) dropGroup(target *layer, members group, kind OutcomeKind, reason string) []version {
+	if members[0].isFromLostHistory && m.GetSubscription() != nil {
+		kind = Unresolved
+	}
+	versions := make([]version, len(members))
+	for index, member := range members {
+		versions[index] = m.newTombstone(&member.original, kind, reason)
+		versions[index].endWrite = target.getNextWrite()
+	}
+	return versions
+}
+
 // appendVersions appends the sent versions of g to messages.
 func (g group) appendVersions(messages []*wire.Version, config *Config) []*wire.Version {
 	for index, member := range g {
-		message := &wire.Version{Index: member.chainIndex, Record: member.sent.record.Bytes, IsFailure: member.sent.dropKind == Refused}
+		message := &wire.Version{Index: member.chainIndex, Record: member.sent.record.Bytes, Topics: member.sent.record.Topics, IsFailure: member.sent.dropKind == Refused}
 		if member.isCopyable {
 			message.RandomClientId = cmp.Or(config.FormerClientID, config.ClientID)
 		}
@@ -83,7 +105,7 @@ func (g group) appendVersions(messages []*wire.Version, config *Config) []*wire.
 		if member.sent.isWidened {
 			original = nil
 		}
-		if !original.Equal(member.sent.record.ConflictKeys) {
+		if !original.Equal(member.sent.record.ConflictKeys) && !member.sent.isUnfollowed {
 			message.OriginalScope = wire.EncodeScope(original)
 		}
 		messages = append(messages, message)

@@ -34,8 +34,9 @@ type Machine struct {
 	local   *localView
 	scratch scratchView
 
-	// recovery may be nil.
+	// recovery and topics may be nil.
 	recovery *recoveryProgress
+	topics   *topicState
 	// ownEvents belongs to the next checkpoint.
 	ownEvents   []OwnEvent
 	hasBeenLive bool
@@ -55,6 +56,8 @@ type Machine struct {
 // connection is the state that ends with a connection.
 type connection struct {
 	isWelcomed, isCurrent bool
+	route                 route
+	excerpts              excerptState
 	decoder               decoding.Decoder
 	queue                 tentative.Queue
 	// overlap replaces queue until the connection has reached the cursor, and is nil from then on; see Attach.
@@ -74,14 +77,14 @@ type connection struct {
 }
 
 // isInStep reports whether the connection delivers live updates.
-func (c *connection) isInStep() bool { return c.queue.Term != 0 }
+func (c *connection) isInStep() bool { return c.queue.Term != 0 || c.excerpts.isLive }
 
 func (c *connection) isLive() bool { return c.isInStep() && c.isCurrent }
 
 // New returns a disconnected Machine. A zero state.Cursor is the start of the log.
 func New(config Config, state State) *Machine {
 	if state.Cursor == (eventlog.Cursor{}) {
-		state.Cursor = eventlog.StartCursor(config.StoreID)
+		state.Cursor = state.Subscription.MaskCursor(eventlog.StartCursor(config.StoreID))
 	}
 	if state.View == nil {
 		state.View = new(keyvalue.Table)
@@ -91,6 +94,7 @@ func New(config Config, state State) *Machine {
 		confirmed: &layer{stored: state.View},
 	}
 	m.local, m.scratch.base = newLocalView(m.confirmed), m.confirmed
+	m.loadTopics(&state)
 	m.loadRecovery(&state)
 	for _, pending := range state.Pending {
 		m.addPending(pending)
@@ -126,8 +130,10 @@ func (m *Machine) send(message *wire.ClientMessage) {
 func (m *Machine) Flush(now time.Time) Effects {
 	m.deadline = time.Time{}
 	m.hasBeenLive = m.hasBeenLive || m.connection.isLive()
-	if m.connection.isWelcomed {
-		if m.connection.overlap == nil {
+	if m.connection.isWelcomed && m.isConnectionOutdated() {
+		m.effects.Err = ErrSubscriptionChanged
+	} else if m.connection.isWelcomed {
+		if m.connection.overlap == nil && m.connection.route.backfillEndSeq == 0 {
 			m.retryUnresolved(now)
 			m.advanceChain(now)
 		}
@@ -155,7 +161,8 @@ func (m *Machine) setDeadline(at time.Time) { m.deadline = deadline.Earliest(m.d
 func (m *Machine) takeCheckpoint() *Checkpoint {
 	outcomes, deferred := m.pending.takeOutcomes(m.getReportableSeq())
 	recovery, recoveredChanges := m.takeRecoveryChanges()
-	if m.cursor == m.checkpointCursor && len(outcomes) == 0 && len(deferred) == 0 && recovery == nil && len(recoveredChanges) == 0 {
+	hasSwitched := m.topics != nil && m.topics.hasSwitched
+	if m.cursor == m.checkpointCursor && !hasSwitched && len(outcomes) == 0 && len(deferred) == 0 && recovery == nil && len(recoveredChanges) == 0 {
 		return nil
 	}
 	m.checkpointCursor = m.cursor
@@ -163,6 +170,10 @@ func (m *Machine) takeCheckpoint() *Checkpoint {
 	checkpoint := &Checkpoint{
 		Cursor: m.cursor, ViewChanges: changes, ViewSize: m.confirmed.stored.Size(), Outcomes: outcomes, DeferredOutcomes: deferred,
 		OwnEvents: m.ownEvents, Recovery: recovery, RecoveredChanges: recoveredChanges,
+	}
+	if t := m.topics; t != nil {
+		checkpoint.HasSwitched, checkpoint.Subscription, checkpoint.HeldChanges = hasSwitched, t.active, t.heldChanges
+		t.hasSwitched, t.heldChanges = false, nil
 	}
 	m.ownEvents = nil
 	return checkpoint
@@ -195,5 +206,8 @@ func (m *Machine) Status() Status {
 		IsWelcomed: m.connection.isWelcomed, IsLive: m.connection.isLive(),
 	}
 	m.recovery.describe(&status)
+	if t := m.topics; t != nil {
+		status.Subscription, status.IsChangingSubscription = t.active, !t.active.Equal(t.requested)
+	}
 	return status
 }

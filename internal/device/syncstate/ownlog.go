@@ -2,7 +2,8 @@ package syncstate
 
 // OwnEvent is a confirmed event of this client.
 type OwnEvent struct {
-	Seq     uint64
+	Seq uint64
+	// Record is a result of eventlog.Record.EncodeWithTopics.
 	Record  []byte
 	GroupID string
 	// IsFromOtherStorage is not stored. It reports that the event was never pending here, so GroupID is unknown.

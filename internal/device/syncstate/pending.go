@@ -1,6 +1,7 @@
 package syncstate
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -54,6 +55,17 @@ func (p *pendingEvent) getSentScope() eventlog.Scope {
 	return p.original.ConflictKeys.Union(p.sent.record.ConflictKeys)
 }
 
+// findTopics returns the topics of logged, which a device without a subscription does not receive.
+func (p *pendingEvent) findTopics(logged *eventlog.Record) []string {
+	switch {
+	case logged.ConflictKeys.IsWholeStore():
+		return nil
+	case p.sent != nil && bytes.Equal(p.sent.record.Bytes, logged.Bytes):
+		return p.sent.record.Topics
+	}
+	return p.original.Topics
+}
+
 // pendingList holds the pending events in commit order.
 type pendingList struct {
 	// hasHadGroup is false until an event gets a successor, which saves a lookup for each confirmed event.
@@ -91,6 +103,7 @@ func (m *Machine) addPending(pending Pending) *pendingEvent {
 		if list.byID[added.original.ID] = added; added.isCopyable {
 			list.copyableCount++
 		}
+		m.topics.invalidateTarget(added)
 	}
 	return added
 }
@@ -118,7 +131,10 @@ func (m *Machine) resolveConfirmed(resolved *pendingEvent, logged *eventlog.Even
 		m.endChain()
 	}
 	record := eventlog.NewRecord(logged)
-	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: record.Bytes, GroupID: resolved.metadata.GroupID})
+	if m.GetSubscription() == nil {
+		record.Topics = resolved.findTopics(&record)
+	}
+	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: record.EncodeWithTopics(), GroupID: resolved.metadata.GroupID})
 	if resolved.staleReason != "" {
 		m.staleDecisionCount, m.lastStaleReason = m.staleDecisionCount+1, resolved.staleReason
 	}
@@ -134,7 +150,9 @@ func (m *Machine) resolveDropped(resolved *pendingEvent, dropped *wire.Dropped) 
 	}
 	for _, sent := range resolved.tombstones {
 		if sent.dropKind == outcome.Kind {
-			outcome.Kind, outcome.Reason = sent.dropKind, sent.dropReason
+			if outcome.Reason = sent.dropReason; sent.isUnfollowed {
+				m.keepUnfollowed(resolved, sent.dropReason)
+			}
 		}
 	}
 	if refusal := dropped.GetRefusal(); refusal != "" {
@@ -156,6 +174,7 @@ func (m *Machine) resolve(resolved *pendingEvent, outcome Outcome, seq uint64) {
 	}
 	m.connection.chain.recordResolution(resolved)
 	m.local.invalidateEvent(resolved)
+	m.topics.invalidateTarget(resolved)
 	m.pushError = nil
 }
 

@@ -24,6 +24,9 @@ const (
 // Receive handles one message. After an error, the caller must close the
 // connection; the state up to the error stays valid.
 func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
+	if err := m.checkRoute(message); err != nil {
+		return err
+	}
 	switch body := message.GetBody().(type) {
 	case *wire.ServerMessage_Welcome:
 		m.connection.isWelcomed, m.connection.isCurrent = true, true
@@ -36,6 +39,8 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 		return m.receiveBlock(block, body.Block.GetIsPartial())
 	case *wire.ServerMessage_Frame:
 		return m.receiveFrame(body.Frame)
+	case *wire.ServerMessage_Excerpt:
+		return m.receiveExcerpt(body.Excerpt)
 	case *wire.ServerMessage_Offer:
 		m.receiveOffer(body.Offer)
 	case *wire.ServerMessage_Acknowledgement:
@@ -138,15 +143,20 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 		end = advanceOverRecords(m.cursor, records[firstIndex:])
 		m.connection.queue, m.connection.incompleteGroup = tentative.Queue{}, nil
 	}
-	for index := firstIndex; index < len(records); index++ {
+	m.observeRecords(records[firstIndex:])
+	m.cursor, m.effects.Confirmed = end, records
+	return err
+}
+
+// observeRecords follows the confirmed view, which has applied records.
+func (m *Machine) observeRecords(records []eventlog.Record) {
+	for index := range records {
 		record := &records[index]
 		m.scratch.confirm(record)
 		if m.recovery != nil || m.IsOwnClient(record.ClientID) || m.pending.copyableCount > 0 {
 			m.observeConfirmed(record)
 		}
 	}
-	m.cursor, m.effects.Confirmed = end, records
-	return err
 }
 
 // FailedCursor returns the position after the last confirmed event that has stopped the cursor, or the zero value.

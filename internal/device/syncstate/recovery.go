@@ -141,14 +141,17 @@ func (m *Machine) ListRecovered() (events []RecoveredEvent) {
 // Recover returns to the start of the log, with view as the state there, and takes ownership of view.
 // The Machine must be disconnected and flushed, and own must have the OwnEvents of all its checkpoints.
 //
-// The result must be stored atomically with view, and with the deletion of own and of the earlier State.Recovered.
+// The result must be stored atomically with view, and with the deletion of own, State.Held and the earlier State.Recovered.
 func (m *Machine) Recover(view *keyvalue.Table, own *OwnLog) *Checkpoint {
 	state := State{View: view, Recovery: &Recovery{Count: 1, Discarded: own.Discarded}}
 	if previous := m.recovery; previous != nil {
 		state.Recovery.Count, state.Recovery.Discarded = previous.Count+1, previous.Discarded.Merge(own.Discarded)
 	}
+	if t := m.topics; t != nil {
+		state.Subscription, state.RequestedSubscription = t.active, t.requested
+	}
 	for _, event := range own.Events {
-		record, _ := eventlog.DecodeRecord(event.Record) // It was decoded before.
+		record, _ := eventlog.DecodeStoredEvent(event.Record) // It was decoded before.
 		if m.pending.byID[record.ID] == nil {
 			state.Recovered = append(state.Recovered, RecoveredEvent{Event: record.Event, GroupID: event.GroupID})
 		}
@@ -202,7 +205,11 @@ func (m *Machine) confirmListedEvent(logged *eventlog.Event) bool {
 	}
 	entry := m.recovery.removeEntry(logged.ID)
 	if entry != nil {
-		m.ownEvents = append(m.ownEvents, OwnEvent{Seq: logged.Seq, Record: eventlog.NewRecord(logged).Bytes, GroupID: entry.GroupID})
+		record := eventlog.NewRecord(logged)
+		if m.GetSubscription() == nil && !logged.ConflictKeys.IsWholeStore() {
+			record.Topics = entry.Event.Topics
+		}
+		m.ownEvents = append(m.ownEvents, OwnEvent{Seq: logged.Seq, Record: record.EncodeWithTopics(), GroupID: entry.GroupID})
 	}
 	return entry != nil
 }
@@ -214,7 +221,7 @@ func (m *Machine) observeConfirmed(record *eventlog.Record) {
 		return
 	}
 	if !isListed {
-		m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes), IsFromOtherStorage: true})
+		m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.EncodeWithTopics()), IsFromOtherStorage: true})
 	}
 	switch {
 	case r == nil || r.Discarded.LastSeq < record.Seq:
@@ -242,7 +249,7 @@ func findObstacle(original *eventlog.Record, result *version) string {
 	switch {
 	case result.dropKind != "":
 		return cmp.Or(result.dropReason, reasonDropped)
-	case !bytes.Equal(result.record.Bytes, original.Bytes):
+	case !result.hasSameContent(original):
 		return reasonReplaced
 	case result.isIgnored:
 		return reasonIgnored

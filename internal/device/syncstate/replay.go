@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -17,6 +18,9 @@ var errCircularWait = errors.New("an earlier queued version of this device is ou
 
 // errQueuedByCopy makes an event wait for its queued version with another client ID, of which only one may commit.
 var errQueuedByCopy = errors.New("it is a pending event of this device")
+
+// errReadsSeq refuses a version that would be widened; see prediction.go.
+var errReadsSeq = fmt.Errorf("%w: the reducer has read the seq of an unconfirmed event, which makes the whole store the conflict scope", ErrNotSubscribed)
 
 // version is the result of replaying a pending event: itself, a replacement or a tombstone.
 type version struct {
@@ -30,10 +34,19 @@ type version struct {
 	hasReadSeq bool
 	// isWidened gives the version the whole store as its scope; see prediction.go.
 	isWidened bool
+	// isUnfollowed marks a tombstone for an event, or its atomic commit, whose own keys the device no longer follows.
+	isUnfollowed bool
 }
 
-func newTombstone(original *eventlog.Record, kind OutcomeKind, reason string) version {
+func (v *version) hasSameContent(other *eventlog.Record) bool {
+	return bytes.Equal(v.record.Bytes, other.Bytes) && slices.Equal(v.record.Topics, other.Topics)
+}
+
+func (m *Machine) newTombstone(original *eventlog.Record, kind OutcomeKind, reason string) version {
 	tombstone := eventlog.Event{ClientID: original.ClientID, ID: original.ID, ConflictKeys: original.ConflictKeys}
+	if m.checkScope(original.ConflictKeys) != nil {
+		tombstone.ConflictKeys = eventlog.Scope{} // The device could answer no offer for those keys.
+	}
 	return version{record: eventlog.NewRecord(&tombstone), dropKind: kind, dropReason: reason}
 }
 
@@ -46,10 +59,14 @@ func (m *Machine) replayEvent(target *layer, original *eventlog.Record, seq uint
 	}
 	result := version{record: *original}
 	if replacement := decision.Replacement; replacement != nil {
-		result.record = eventlog.NewRecord(&eventlog.Event{
-			ClientID: original.ClientID, ID: original.ID, Type: replacement.Type, Data: replacement.Data, ConflictKeys: replacement.ConflictKeys,
-		})
-		err = result.record.Validate()
+		replaced := *replacement
+		if replaced.ClientID, replaced.ID, replaced.Seq = original.ClientID, original.ID, 0; replaced.Topics == nil && !replaced.ConflictKeys.IsWholeStore() {
+			replaced.Topics = original.Topics
+		}
+		result.record = eventlog.NewRecord(&replaced)
+		if err = result.record.Validate(); err == nil && !planted.IsActive(planted.SkipScopeCheck) {
+			err = m.checkScope(replaced.ConflictKeys)
+		}
 	}
 	if err == nil {
 		startWrite := target.getNextWrite()
@@ -57,6 +74,9 @@ func (m *Machine) replayEvent(target *layer, original *eventlog.Record, seq uint
 		err = target.reduce(m.config.Reduce, &result.record.Event, seq)
 		result.hasReadSeq = target.hasReadSeq
 		result.isIgnored = target.hasRead && target.getNextWrite() == startWrite
+		if result.hasReadSeq && m.GetSubscription() != nil {
+			err, result.hasReadSeq = errReadsSeq, false
+		}
 	}
 	if err != nil {
 		return version{dropKind: Refused, dropReason: err.Error(), hasReadSeq: result.hasReadSeq}
@@ -177,7 +197,7 @@ func (r *chainReplay) checkDependencies(own *pendingEvent) {
 }
 
 func (m *Machine) setSentVersion(pending *pendingEvent, sent *version) {
-	m.connection.chain.size += len(sent.record.Bytes) - len(pending.sent.record.Bytes)
+	m.connection.chain.size += sent.record.GetSize() - pending.sent.record.GetSize()
 	pending.setSent(sent)
 }
 
@@ -222,7 +242,7 @@ func (r *chainReplay) replaySentGroup(members group) {
 	m.scratch.repeatCount += len(members)
 	results := m.replaySteps(members)
 	hasChanged := !slices.EqualFunc(members, results, func(member *pendingEvent, result version) bool {
-		return bytes.Equal(member.sent.record.Bytes, result.record.Bytes) && member.sent.isWidened == result.isWidened && member.sent.dropKind == result.dropKind
+		return member.sent.hasSameContent(&result.record) && member.sent.isWidened == result.isWidened && member.sent.dropKind == result.dropKind
 	})
 	if hasChanged {
 		r.hasOutdatedVersion, r.changedGroups = true, append(r.changedGroups, members)
@@ -238,7 +258,9 @@ func (r *chainReplay) replaySentGroup(members group) {
 // replaySteps replays members as the next steps of m.scratch.
 func (m *Machine) replaySteps(members group) []version {
 	results := m.replayGroupAt(m.scratch.beginStep(), members, m.scratch.predictSeq(m.cursor))
-	m.widenVersions(members, results)
+	if m.widenVersions(members, results); results[0].isWidened && m.GetSubscription() != nil {
+		results = m.dropGroup(m.scratch.beginStep(), members, Refused, errReadsSeq.Error())
+	}
 	for index := range results {
 		result := &results[index]
 		m.scratch.addStep(step{&result.record, true, result.endWrite, m.scratch.predictSeq(m.cursor), result.hasReadSeq && result.dropKind == ""})

@@ -16,6 +16,9 @@ import (
 var errConstraint = errors.New("constraint failed")
 
 func reduceScenarioEvent(transaction syncstate.Transaction, event *eventlog.Event) error {
+	if len(event.Topics) > 0 {
+		return errors.New("the reducer has received topics")
+	}
 	if _, isSet := transaction.Get(getDataKey(event)); event.Type == "handover" && !isSet {
 		return nil
 	}
@@ -45,7 +48,11 @@ func rebaseScenarioEvent(view syncstate.View, event *eventlog.Event) syncstate.D
 	case event.Type == "stamp":
 		event.Data = []byte(strconv.Quote(string(trail)))
 	case event.Type == "rekey":
-		event.ConflictKeys = eventlog.Scope{getDataKey(event)}
+		event.ConflictKeys, event.Topics = eventlog.Scope{getDataKey(event)}, nil
+	case event.Type == "retopic":
+		event.Topics = []string{string(trail) + "!"}
+	case event.Type == "widen":
+		event.ConflictKeys, event.Topics = nil, nil
 	case event.Type == "grow" && isSet:
 		event.Data = createData(700_000)
 	case event.Type == "invalid":
@@ -72,6 +79,10 @@ func parseEvents(words []string) (records []eventlog.Record) {
 			event.Data = createData(size)
 		}
 		if keys, hasKeys := strings.CutPrefix(match[8], "@"); hasKeys {
+			keys, topics, hasTopics := strings.Cut(keys, "^")
+			if hasTopics {
+				event.Topics = strings.Split(topics, ",")
+			}
 			event.ConflictKeys = append(eventlog.Scope{}, strings.FieldsFunc(keys, func(character rune) bool { return character == ',' })...)
 		}
 		first, _ := strconv.Atoi(match[3])
@@ -99,6 +110,9 @@ func formatEvent(event *eventlog.Event) string {
 		data = "#" + strconv.Itoa(len(data))
 	}
 	text := fmt.Sprintf("%s/%s:%s:%s%s", event.ClientID, event.ID, event.Type, data, formatScope(event.ConflictKeys))
+	if len(event.Topics) > 0 {
+		text += "^" + strings.Join(event.Topics, ",")
+	}
 	if event.Seq != 0 {
 		return fmt.Sprintf("%d=%s", event.Seq, text)
 	}

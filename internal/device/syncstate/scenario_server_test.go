@@ -45,6 +45,9 @@ type scriptedServer struct {
 	log     []eventlog.Record
 	queued  map[uint64]eventlog.Record
 	changes []*wire.Change
+	// hello is that of the device's connection, and excerptSeq the end of its last excerpt.
+	hello      *wire.Hello
+	excerptSeq uint64
 }
 
 func joinRecords(records []eventlog.Record) (data []byte) {
@@ -82,7 +85,11 @@ func (s *scriptedServer) runCommand(c command) (message *wire.ServerMessage, err
 		message.Body = &wire.ServerMessage_Block{Block: wire.EncodeBlock(block)}
 		message.GetBlock().IsPartial = c.getNumber("partial") != 0
 	case "welcome":
-		message.Body = &wire.ServerMessage_Welcome{Welcome: &wire.Welcome{HeadSeq: headSeq}}
+		message.Body = &wire.ServerMessage_Welcome{Welcome: &wire.Welcome{HeadSeq: headSeq, HasSubscription: s.hello.GetSubscription() != nil && c.getNumber("old") == 0}}
+	case "excerpt":
+		frame := &wire.Frame{}
+		frame.Data, err = proto.Marshal(s.buildExcerpt(c))
+		message.Body = &wire.ServerMessage_Excerpt{Excerpt: frame}
 	case "heartbeat":
 		message.Body = &wire.ServerMessage_Heartbeat{Heartbeat: &wire.Heartbeat{
 			HeadSeq: headSeq, IsCurrent: c.getNumber("stale") == 0, PingId: c.getNumber("ping"),

@@ -83,6 +83,9 @@ func (s *scenario) runStep(t *testing.T, step *datadriven.TestData) string {
 	} else if status.IsWelcomed {
 		line += " welcomed"
 	}
+	if status.IsChangingSubscription {
+		line += " changing"
+	}
 	if status.UnresolvedCount > 0 {
 		line += fmt.Sprintf(" unresolved=%d", status.UnresolvedCount)
 	}
@@ -105,10 +108,15 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 	case "recover":
 		s.flushDevice()
 		s.recoverDevice(c)
+	case "topics", "whole-store", "switch", "forbid":
+		s.runTopicCommand(t, c)
 	case "commit", "commit-atomic":
 		records, metadata := parseEvents(c.words), syncstate.Metadata{BaseSeq: new(s.machine.Status().Cursor.Seq), RecoveryCount: s.machine.Status().RecoveryCount}
 		if c.name == "commit-atomic" {
 			metadata.GroupID = records[0].ID
+		}
+		if s.refuseCommit(records) {
+			return
 		}
 		for _, record := range records {
 			s.saved.Pending = append(s.saved.Pending, syncstate.Pending{Event: record.Event, Metadata: metadata})
@@ -120,10 +128,12 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 			s.discardedIDs = append(s.discardedIDs, ids...)
 		}
 	case "connect":
+		s.server.attach(s.machine.NewHello(""))
 		s.machine.Connect(s.now, "")
 	case "dial":
 		s.hello = s.machine.NewHello("")
 	case "attach":
+		s.server.attach(s.hello)
 		s.machine.Attach(s.hello)
 	case "disconnect":
 		s.machine.Disconnect()
@@ -137,6 +147,9 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 		s.printList("confirmed_view", formatView(s.machine.ConfirmedView()))
 		s.printList("view", formatView(s.machine.View()))
 		s.printList("pending", formatRecords(s.machine.PendingEvents()))
+		if held := s.machine.GetHeldLog(); held != nil {
+			s.printList("held", formatRecords(held.Records))
+		}
 		var unresolved []string
 		for _, event := range s.machine.ListRecovered() {
 			if event.Reason != "" {
@@ -172,7 +185,10 @@ func (s *scenario) openDevice(c command) {
 		Reduce: reduceScenarioEvent, Rebase: rebaseScenarioEvent,
 		IsCopyable: func(id string) bool { return isCopied[id] },
 		SkipEvent:  func(*eventlog.Event, error) bool { return c.getNumber("skip") == 1 },
-	}, syncstate.State{Cursor: s.saved.Cursor, View: keyvalue.NewTable(s.saved.View.Entries()), Pending: s.saved.Pending, Recovery: s.saved.Recovery, Recovered: s.saved.Recovered})
+	}, syncstate.State{
+		Cursor: s.saved.Cursor, View: keyvalue.NewTable(s.saved.View.Entries()), Pending: s.saved.Pending, Recovery: s.saved.Recovery, Recovered: s.saved.Recovered,
+		Subscription: s.saved.Subscription, RequestedSubscription: s.saved.RequestedSubscription, Held: slices.Clone(s.saved.Held),
+	})
 }
 
 func (s *scenario) recoverDevice(c command) {
@@ -181,7 +197,7 @@ func (s *scenario) recoverDevice(c command) {
 	var own syncstate.OwnLog
 	own.Add(s.own, cmp.Or(int(c.getNumber("own_size")), math.MaxInt))
 	s.unsaved = append(s.unsaved, s.machine.Recover(new(keyvalue.Table), &own))
-	s.saved.View, s.saved.Recovered, s.own = new(keyvalue.Table), nil, nil
+	s.saved.View, s.saved.Recovered, s.saved.Held, s.own = new(keyvalue.Table), nil, nil, nil
 	s.saveCheckpoints()
 	s.openDevice(c)
 }
@@ -193,6 +209,7 @@ func (s *scenario) saveCheckpoints() {
 		}
 		s.saved.Cursor, s.saved.Recovery = checkpoint.Cursor, cmp.Or(checkpoint.Recovery, s.saved.Recovery)
 		s.saved.View.Apply(checkpoint.ViewChanges)
+		s.saved.ApplyTopicChanges(checkpoint)
 		s.own = append(s.own, checkpoint.OwnEvents...)
 		s.saved.Recovered = applyRecoveredChanges(s.saved.Recovered, checkpoint.RecoveredChanges)
 		for _, outcome := range checkpoint.DeferredOutcomes {
@@ -270,7 +287,7 @@ func formatReason(kind, reason string) string {
 func (s *scenario) printMessage(message *wire.ClientMessage) {
 	switch body := message.GetBody().(type) {
 	case *wire.ClientMessage_Hello:
-		s.printLine("send hello seq=%d hash=%016x", body.Hello.GetCursorSeq(), body.Hello.GetCursorHash())
+		s.printLine("send hello seq=%d hash=%016x%s", body.Hello.GetCursorSeq(), body.Hello.GetCursorHash(), formatRoute(body.Hello))
 	case *wire.ClientMessage_Progress:
 		s.printLine("send progress seq=%d", body.Progress.GetSeq())
 	case *wire.ClientMessage_Pong:
@@ -293,8 +310,12 @@ func (s *scenario) printMessage(message *wire.ClientMessage) {
 
 func (s *scenario) advanceStream(t *testing.T, c command) {
 	position := s.consumers[c.words[0]]
+	start, cursor, held := s.server.getCursor(0), s.machine.Status().Cursor, s.machine.GetHeldLog()
+	if held != nil {
+		start, cursor = held.GetCursor(0), held.GetEnd()
+	}
 	if position == nil {
-		position = &eventstream.Position{Confirmed: s.server.getCursor(0)}
+		position = &eventstream.Position{Confirmed: start}
 	}
 	if c.getNumber("resume") == 1 {
 		var err error
@@ -302,7 +323,6 @@ func (s *scenario) advanceStream(t *testing.T, c command) {
 		require.NoError(t, err)
 	}
 	s.consumers[c.words[0]] = position
-	cursor := s.machine.Status().Cursor
 	device := &eventstream.Device{ClientID: "me", Cursor: cursor, Pending: s.machine.PendingEvents(), Drops: s.drops}
 	for _, pending := range s.saved.Pending {
 		device.Unsettled.Append(pending.Event.ID)
@@ -316,9 +336,13 @@ func (s *scenario) advanceStream(t *testing.T, c command) {
 		device = nil
 	}
 	var confirmed []eventlog.Record
-	for seq := position.Confirmed.Seq + 1; seq <= cursor.Seq; seq++ {
-		confirmed = append(confirmed, s.server.log[seq-1])
-		confirmed[len(confirmed)-1].Seq = seq
+	if held != nil {
+		confirmed = s.readHeldEvents(position, held)
+	}
+	for seq := position.Confirmed.Seq + 1; held == nil && seq <= cursor.Seq; seq++ {
+		record := s.server.log[seq-1]
+		record.Seq, record.Topics = seq, nil
+		confirmed = append(confirmed, record)
 	}
 	var lines []string
 	for message := range position.Advance(confirmed, device, apiwire.Filter{Types: strings.Fields(c.options["type"])}) {
@@ -352,7 +376,7 @@ func formatRecords(records []eventlog.Record) (texts []string) {
 
 func formatVersions(versions []*wire.Version) (texts []string) {
 	for _, version := range versions {
-		record, _ := eventlog.DecodeRecord(version.GetRecord())
+		record, _ := version.DecodeRecord()
 		text := fmt.Sprintf("[%d]%s", version.GetChainIndex(), formatEvent(&record.Event))
 		if scope := version.GetOriginalScope(); scope != nil {
 			text += "(was" + formatScope(scope.Decode()) + ")"
@@ -387,6 +411,10 @@ func classifyError(err error) string {
 		return fmt.Sprintf("reducer:%d", reducerErr.Seq)
 	}
 	switch {
+	case errors.Is(err, syncstate.ErrSubscriptionChanged):
+		return "subscription_changed"
+	case errors.Is(err, syncstate.ErrNotSubscribed):
+		return "not_subscribed"
 	case errors.Is(err, eventlog.ErrHistoryMismatch):
 		return "history_mismatch"
 	case errors.Is(err, errConstraint) || errors.Is(err, syncstate.ErrQueuedByCopy):

@@ -11,6 +11,9 @@ import (
 
 // CanSkipEvents is false while each confirmed event must be seen, so that a snapshot must not replace any.
 func (m *Machine) CanSkipEvents() bool {
+	if t := m.topics; t != nil && (t.active != nil || t.requested != nil) {
+		return false
+	}
 	if slices.ContainsFunc(m.pending.events, func(pending *pendingEvent) bool { return pending.isCopyable }) {
 		return false
 	}

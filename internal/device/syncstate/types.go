@@ -47,7 +47,7 @@ type RebaseFunc func(view View, event *eventlog.Event) Decision
 
 // Decision is the result of a RebaseFunc. The zero value keeps the event.
 type Decision struct {
-	// Replacement, if not nil, supplies a new Type, Data and ConflictKeys.
+	// Replacement, if not nil, supplies a new Type, Data and ConflictKeys, and Topics unless those are nil.
 	Replacement *eventlog.Event
 	// IsDropped withdraws the event, for the given Reason.
 	IsDropped bool
@@ -114,6 +114,10 @@ type State struct {
 	Recovery *Recovery
 	// Recovered is in commit order.
 	Recovered []RecoveredEvent
+	// Subscription is the active one, to which Cursor, View and Held belong. Nil is the whole store, in both fields.
+	Subscription, RequestedSubscription *eventlog.Subscription
+	// Held has the events up to Cursor that Subscription selects, if that is not nil. The Machine takes ownership of it.
+	Held []eventlog.Record
 }
 
 // Checkpoint is a change to State that must be stored atomically. Losing the
@@ -135,6 +139,11 @@ type Checkpoint struct {
 	Recovery *Recovery
 	// RecoveredChanges apply to State.Recovered in order.
 	RecoveredChanges []RecoveredChange
+	// Subscription replaces State.Subscription if HasSwitched.
+	HasSwitched  bool
+	Subscription *eventlog.Subscription
+	// HeldChanges apply to State.Held in order. One without Bytes removes the event with its Seq.
+	HeldChanges []eventlog.Record
 }
 
 // Effects is the output of Machine.Flush.
@@ -168,6 +177,8 @@ type Config struct {
 	GetTime func() time.Time
 	// CanPush, if not nil, can delay the push of an event or its replacement, and so of all later ones, until another Flush.
 	CanPush func(eventID, eventType string) bool
+	// InitialView is the view before the first event, from which a switch of the subscription starts.
+	InitialView []keyvalue.Entry
 	// DecodeCache may be nil.
 	DecodeCache *decoding.Cache
 }
@@ -193,6 +204,9 @@ type Status struct {
 	IsLive bool
 	// PushError is the reason why the last push was delayed, until an event is resolved.
 	PushError error
+	// Subscription is the active one. IsChangingSubscription reports that the requested one differs.
+	Subscription           *eventlog.Subscription
+	IsChangingSubscription bool
 }
 
 // ServerError is an Error or Restart message from a node.

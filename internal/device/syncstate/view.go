@@ -119,6 +119,11 @@ func (l *layer) reduce(reducer Reducer, event *eventlog.Event, seq uint64) (err 
 	if l.hasRead, l.hasReadSeq, l.seq = false, false, seq; reducer == nil || event.IsTombstone() {
 		return nil
 	}
+	if event.Topics != nil {
+		// Devices without a subscription receive no topics, and must get the same view.
+		event = new(*event)
+		event.Topics = nil
+	}
 	start := l.getNextWrite()
 	defer func() {
 		// An event that panics the reducer must not stop the app at every start.

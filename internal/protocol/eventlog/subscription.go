@@ -18,7 +18,7 @@ const (
 )
 
 // Subscription is the part of a store that a reader follows, as spec/topics.md defines it. It is immutable.
-// A nil *Subscription is the whole store, and every method but the getters accepts it.
+// A nil *Subscription is the whole store, and every method accepts it, except for the getters and where stated.
 type Subscription struct {
 	// Each list is sorted and has no duplicates.
 	names, prefixes, authors []string
@@ -74,13 +74,40 @@ func (s *Subscription) Follows(name string) bool {
 		return true
 	}
 	_, isFound := slices.BinarySearch(s.names, name)
-	return isFound || slices.ContainsFunc(s.prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	return isFound || s.hasPrefixOf(name)
+}
+
+func (s *Subscription) hasPrefixOf(name string) bool {
+	return slices.ContainsFunc(s.prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 // Selects reports whether a reader with s receives event.
 func (s *Subscription) Selects(event *Event) bool {
 	return s == nil || event.ConflictKeys.IsWholeStore() || slices.Contains(s.authors, event.ClientID) ||
 		slices.ContainsFunc(event.ConflictKeys, s.Follows) || slices.ContainsFunc(event.Topics, s.Follows)
+}
+
+// Equal reports whether s and other have the same values.
+func (s *Subscription) Equal(other *Subscription) bool {
+	return s == other || (s != nil && other != nil && s.digest == other.digest &&
+		slices.Equal(s.names, other.names) && slices.Equal(s.prefixes, other.prefixes) && slices.Equal(s.authors, other.authors))
+}
+
+// Subtract returns the values of s that other does not cover. Neither may be nil.
+func (s *Subscription) Subtract(other *Subscription) *Subscription {
+	rest, _ := NewSubscription( // A part of a valid subscription is valid.
+		slices.DeleteFunc(slices.Clone(s.names), other.Follows), slices.DeleteFunc(slices.Clone(s.prefixes), other.hasPrefixOf),
+		slices.DeleteFunc(slices.Clone(s.authors), func(author string) bool { return slices.Contains(other.authors, author) }))
+	return rest
+}
+
+// Covers reports whether s selects every event that other does.
+func (s *Subscription) Covers(other *Subscription) bool {
+	if s == nil || other == nil {
+		return s == nil
+	}
+	rest := other.Subtract(s)
+	return len(rest.names)+len(rest.prefixes)+len(rest.authors) == 0
 }
 
 // CheckScope returns the reason for a refusal unless s selects every event that scope depends on.

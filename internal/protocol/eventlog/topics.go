@@ -18,6 +18,25 @@ func AppendTopicList(data []byte, topics []string) []byte {
 	return data
 }
 
+// EncodeWithTopics returns the record, followed by its topic list unless that is empty. It may share memory with r.
+func (r *Record) EncodeWithTopics() []byte {
+	if len(r.Topics) == 0 {
+		return r.Bytes
+	}
+	return AppendTopicList(slices.Clip(r.Bytes), r.Topics)
+}
+
+// DecodeStoredEvent is the inverse of Record.EncodeWithTopics. The result shares memory with data.
+func DecodeStoredEvent(data []byte) (Record, error) {
+	reader := NewReader(data)
+	if !reader.Next() || len(reader.Rest()) == 0 {
+		return DecodeRecord(data)
+	}
+	records := []Record{reader.Record}
+	err := AttachTopics(records, reader.Rest())
+	return records[0], err
+}
+
 // GetTopicSize returns the bytes that the topics of e add to an empty topic list.
 func (e *Event) GetTopicSize() (size int) {
 	for _, topic := range e.Topics {

@@ -1,0 +1,168 @@
+package syncstate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// A device with a subscription is filtered; spec/topics.md has the rules. The cursor, the held events and the view
+// belong to the active subscription. While the target differs from it, the device backfills, and then switches.
+
+var (
+	// ErrNotSubscribed marks a conflict scope that the device does not follow.
+	ErrNotSubscribed = errors.New("not subscribed")
+	// ErrSubscriptionChanged ends a connection whose Hello no longer fits the target. It is no failure.
+	ErrSubscriptionChanged = errors.New("the subscription has changed")
+)
+
+// topicState is nil in a Machine that has never had a subscription or a request for one.
+type topicState struct {
+	// A nil subscription is the whole store. The others have the client ID as their author.
+	active, requested, target *eventlog.Subscription
+	isTargetStale             bool
+	// arePendingKeysReleased leaves the keys of pending events out of the target; see ReleasePendingKeys.
+	arePendingKeysReleased bool
+	// backfill is nil unless the target selects events that the device may lack.
+	backfill *backfill
+	held     HeldLog
+	// hasSwitched and heldChanges belong to the next checkpoint.
+	hasSwitched bool
+	heldChanges []eventlog.Record
+}
+
+func (m *Machine) loadTopics(state *State) {
+	if state.Subscription != nil {
+		m.topics = &topicState{active: state.Subscription, held: newHeldLog(m.getStartCursor(state.Subscription), state.Held)}
+	}
+	m.RequestSubscription(state.RequestedSubscription)
+}
+
+func (m *Machine) getStartCursor(subscription *eventlog.Subscription) eventlog.Cursor {
+	return subscription.MaskCursor(eventlog.StartCursor(m.config.StoreID))
+}
+
+// GetSubscription returns the active subscription, or nil for the whole store.
+func (m *Machine) GetSubscription() *eventlog.Subscription {
+	if m.topics == nil {
+		return nil
+	}
+	return m.topics.active
+}
+
+// GetHeldLog returns the events of the view of a filtered device, and else nil.
+func (m *Machine) GetHeldLog() *HeldLog {
+	if m.GetSubscription() == nil {
+		return nil
+	}
+	return new(m.topics.held)
+}
+
+// RequestSubscription takes a request that is already durable. Its only author must be the client ID.
+func (m *Machine) RequestSubscription(requested *eventlog.Subscription) {
+	if m.topics == nil && requested != nil {
+		m.topics = &topicState{}
+	}
+	if t := m.topics; t != nil {
+		t.requested, t.isTargetStale, t.arePendingKeysReleased = requested, true, false
+	}
+}
+
+// CheckCommitScope returns an ErrNotSubscribed unless each of subscriptions follows scope.
+func CheckCommitScope(scope eventlog.Scope, subscriptions ...*eventlog.Subscription) error {
+	for _, subscription := range subscriptions {
+		if err := subscription.CheckScope(scope); err != nil {
+			return fmt.Errorf("%w: %w", ErrNotSubscribed, err)
+		}
+	}
+	return nil
+}
+
+// holdsKeys reports whether pending, as long as it has no outcome, adds to the target.
+func (t *topicState) holdsKeys(pending *pendingEvent) bool {
+	return !pending.isRecovered && t.requested.CheckScope(pending.original.ConflictKeys) != nil
+}
+
+// invalidateTarget follows the commit or the outcome of pending.
+func (t *topicState) invalidateTarget(pending *pendingEvent) {
+	if t != nil && !t.isTargetStale {
+		t.isTargetStale = t.holdsKeys(pending)
+	}
+}
+
+// updateTarget keeps the progress of a backfill that the new target needs too.
+func (m *Machine) updateTarget() {
+	t := m.topics
+	if !t.isTargetStale {
+		return
+	}
+	t.target, t.isTargetStale = m.computeTarget(), false
+	switch added, isMissing := findMissing(t.target, t.active); {
+	case !isMissing:
+		t.backfill = nil
+	case t.backfill == nil || !t.backfill.subscription.Equal(added):
+		t.backfill = &backfill{subscription: added, cursor: m.getStartCursor(added)}
+	}
+}
+
+func (m *Machine) computeTarget() *eventlog.Subscription {
+	t := m.topics
+	var keys []string
+	hasHolder, hasWholeStoreScope := false, false
+	for _, pending := range m.pending.events {
+		if pending.outcome == nil && t.holdsKeys(pending) {
+			hasHolder, hasWholeStoreScope = true, hasWholeStoreScope || pending.original.ConflictKeys.IsWholeStore()
+			keys = append(keys, pending.original.ConflictKeys...)
+		}
+	}
+	if t.arePendingKeysReleased = t.arePendingKeysReleased && hasHolder; !hasHolder || t.arePendingKeysReleased {
+		return t.requested
+	}
+	keys = append(slices.DeleteFunc(keys, t.requested.Follows), t.requested.Names()...)
+	target, err := eventlog.NewSubscription(keys, t.requested.Prefixes(), t.requested.Authors())
+	if err != nil || hasWholeStoreScope {
+		return t.active // The switch waits for outcomes.
+	}
+	return target
+}
+
+// findMissing returns the part of target that active does not cover.
+func findMissing(target, active *eventlog.Subscription) (added *eventlog.Subscription, isMissing bool) {
+	if target == nil || active == nil {
+		// A device that follows the whole store holds no events.
+		return target, target != active
+	}
+	return target.Subtract(active), !active.Covers(target)
+}
+
+// ReleasePendingKeys follows topic_forbidden for a new token. If the refused Hello had keys that only pending
+// events hold in the target, the target loses those. The events are then refused, and kept as unresolved ones.
+func (m *Machine) ReleasePendingKeys() (isReleased bool) {
+	t := m.topics
+	if t == nil || t.requested == nil || t.arePendingKeysReleased {
+		return false
+	}
+	if refused := m.getRoute().subscription; !t.requested.Covers(refused) {
+		t.arePendingKeysReleased, t.isTargetStale = true, true
+		m.updateTarget()
+	}
+	return t.arePendingKeysReleased
+}
+
+// checkScope returns an ErrNotSubscribed unless the view has every event that scope depends on.
+func (m *Machine) checkScope(scope eventlog.Scope) error {
+	if m.topics == nil {
+		return nil
+	}
+	return CheckCommitScope(scope, m.topics.active)
+}
+
+// keepUnfollowed adds a refused event of a revoked topic to the unresolved ones.
+func (m *Machine) keepUnfollowed(refused *pendingEvent, reason string) {
+	if m.recovery == nil {
+		m.recovery = &recoveryProgress{Recovery: Recovery{HasReachedHead: true}, entryByID: map[string]*recoveredEntry{}}
+	}
+	m.recovery.setEntry(RecoveredEvent{refused.original.Event, refused.metadata.GroupID, reason}).hasTombstone = true
+}
