@@ -56,18 +56,6 @@ func countOpenRun(records []eventlog.Record) (eventCount int) {
 	return eventCount
 }
 
-// canContinueRun reports whether event seq may belong to the atomic commit of last.
-func canContinueRun(last *eventlog.Record, seq uint64) bool {
-	_, counter := parseID(last.ID)
-	return counter > MinRunCounter && seq-last.Seq < eventlog.MaxGroupEventCount
-}
-
-// continuesRun reports whether next may belong to the atomic commit of last. Other events may be between them.
-func continuesRun(last, next *eventlog.Record) bool {
-	prefix, counter := parseID(last.ID)
-	return canContinueRun(last, next.Seq) && next.ID == formatID(prefix, counter+int64(next.Seq-last.Seq))
-}
-
 // inferGroupID returns a group ID for an event of another storage that follows earlier, or "" if it was committed alone.
 func inferGroupID(event OwnEvent, earlier []OwnEvent) string {
 	record, _ := eventlog.DecodeStoredEvent(event.Record) // It was decoded before.

@@ -15,8 +15,8 @@ type excerptState struct {
 	// position is the end of the last excerpt, or the cursor of the Hello.
 	position eventlog.Cursor
 	// unapplied holds the events after the device's cursor, while position may be inside an atomic commit.
-	unapplied         []eventlog.Record
-	isPartial, isLive bool
+	unapplied []eventlog.Record
+	isLive    bool
 }
 
 func (m *Machine) receiveExcerpt(frame *wire.Frame) error {
@@ -39,13 +39,13 @@ func (m *Machine) receiveExcerpt(frame *wire.Frame) error {
 	case c.overlap != nil:
 		err = m.skipRepeatedEvents(start, records, end, header)
 	default:
-		err = m.collectExcerpt(start, records, end, header)
+		err = m.applyExcerpt(records, end, header)
 	}
 	if err != nil {
 		e.isLive = false
 		return err
 	}
-	e.position, e.isPartial, c.waitStartTime = end, header.GetIsPartial(), time.Time{}
+	e.position, c.waitStartTime = end, time.Time{}
 	if e.isLive = !header.GetIsCatchUp() && c.overlap == nil && c.route.backfillEndSeq == 0; header.GetIsCatchUp() {
 		m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Progress{Progress: &wire.Progress{Seq: end.Seq}}})
 	}
@@ -70,31 +70,18 @@ func (m *Machine) skipRepeatedEvents(start eventlog.Cursor, records []eventlog.R
 		return fmt.Errorf("the node has hash %016x at seq %d, expected %016x: %w", end.Hash, end.Seq, m.cursor.Hash, eventlog.ErrHistoryMismatch)
 	}
 	m.connection.overlap = nil
-	return m.collectExcerpt(m.cursor, records[repeatedCount:], end, header)
+	return m.applyExcerpt(records[repeatedCount:], end, header)
 }
 
-// collectExcerpt applies the events up to the last position that is known to be outside an atomic commit.
-// The blocks of a restored or imported log can end inside one without IsPartial, which only the event IDs show.
-func (m *Machine) collectExcerpt(start eventlog.Cursor, records []eventlog.Record, end eventlog.Cursor, header *wire.Excerpt) error {
+// applyExcerpt applies all events up to end or none, because no cursor exists between them.
+func (m *Machine) applyExcerpt(records []eventlog.Record, end eventlog.Cursor, header *wire.Excerpt) error {
 	e := &m.connection.excerpts
-	m.headSeq = max(m.headSeq, end.Seq)
-	if count := len(e.unapplied); count > 0 && !e.isPartial && len(records) > 0 && !continuesRun(&e.unapplied[count-1], &records[0]) {
-		if err := m.applyExcerpts(start); err != nil {
-			return err
-		}
-	}
-	e.unapplied = decoding.Concatenate(e.unapplied, records)
-	count := len(e.unapplied)
-	if header.GetIsPartial() || (header.GetIsCatchUp() && count > 0 && canContinueRun(&e.unapplied[count-1], end.Seq+1)) {
+	records, m.headSeq = decoding.Concatenate(e.unapplied, records), max(m.headSeq, end.Seq)
+	if e.unapplied = nil; header.GetIsPartial() {
+		e.unapplied = records
 		return nil
 	}
-	return m.applyExcerpts(end)
-}
-
-// applyExcerpts applies all of excerptState.unapplied or nothing, because no cursor exists between its events.
-func (m *Machine) applyExcerpts(end eventlog.Cursor) error {
-	records, startWrite := m.connection.excerpts.unapplied, m.confirmed.getNextWrite()
-	m.connection.excerpts.unapplied = nil
+	startWrite := m.confirmed.getNextWrite()
 	if _, err := m.reduceConfirmed(records); err != nil {
 		m.confirmed.rollBack(startWrite)
 		return err

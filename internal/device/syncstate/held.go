@@ -11,7 +11,7 @@ import (
 
 // HeldLog has every event that a subscription selects, up to the device's cursor. A copy stays valid.
 //
-// Its cursors are local: the Seq of an event, and the hash of the held records up to it.
+// Its cursors are local: a Seq, and the hash of the held records up to it.
 type HeldLog struct {
 	// Records must not be modified.
 	Records []eventlog.Record
@@ -49,7 +49,7 @@ func (l *HeldLog) GetEnd() eventlog.Cursor { return l.GetCursor(len(l.Records)) 
 // FindCursor returns the number of events up to cursor, if that is a position of l.
 func (l *HeldLog) FindCursor(cursor eventlog.Cursor) (eventCount int, isFound bool) {
 	eventCount = l.CountEvents(cursor.Seq)
-	return eventCount, l.GetCursor(eventCount) == cursor
+	return eventCount, l.GetCursor(eventCount).Hash == cursor.Hash
 }
 
 // CountEvents returns the number of events up to seq.

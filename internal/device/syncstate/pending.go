@@ -148,15 +148,17 @@ func (m *Machine) resolveDropped(resolved *pendingEvent, dropped *wire.Dropped) 
 	if dropped.GetIsFailure() {
 		outcome.Kind, outcome.Reason = Refused, "an earlier replay failed on the event"
 	}
+	isKept := false
 	for _, sent := range resolved.tombstones {
 		if sent.dropKind == outcome.Kind {
-			if outcome.Reason = sent.dropReason; sent.isUnfollowed {
-				m.keepUnfollowed(resolved, sent.dropReason)
-			}
+			outcome.Reason, isKept = sent.dropReason, sent.isUnfollowed
 		}
 	}
 	if refusal := dropped.GetRefusal(); refusal != "" {
-		outcome.Kind, outcome.Reason = Refused, refusal
+		outcome.Kind, outcome.Reason, isKept = Refused, refusal, m.GetSubscription() != nil
+	}
+	if isKept {
+		m.keepRefused(resolved, outcome.Reason)
 	}
 	m.resolve(resolved, outcome, dropped.GetSeq())
 }

@@ -112,7 +112,7 @@ func (s *scriptedServer) runCommand(c command) (message *wire.ServerMessage, err
 	case "acknowledge":
 		message.Body = &wire.ServerMessage_Acknowledgement{Acknowledgement: &wire.Acknowledgement{Chain: c.getNumber("chain"), EndIndex: c.getNumber("end")}}
 	case "dropped":
-		dropped := &wire.Dropped{EventIds: c.words, Seq: c.getNumber("seq")}
+		dropped := &wire.Dropped{EventIds: c.words, Seq: c.getNumber("seq"), Refusal: c.options["refusal"]}
 		if c.options["failure"] != "" {
 			dropped.IsFailure = new(c.getNumber("failure") == 1)
 		}

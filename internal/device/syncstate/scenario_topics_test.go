@@ -34,7 +34,7 @@ func (s *scenario) runTopicCommand(t *testing.T, c command) {
 		s.saved.RequestedSubscription = nil
 		s.machine.RequestSubscription(nil)
 	case "forbid":
-		if s.machine.ReleasePendingKeys() {
+		if s.machine.ReleasePendingKeys(c.words) {
 			s.printLine("released")
 		}
 	case "switch":
@@ -76,6 +76,7 @@ func (s *scenario) refuseCommit(records []eventlog.Record) (isRefused bool) {
 // readHeldEvents resets a position that held lacks.
 func (s *scenario) readHeldEvents(position *eventstream.Position, held *syncstate.HeldLog) []eventlog.Record {
 	if eventCount, isFound := held.FindCursor(position.Confirmed); isFound {
+		position.Confirmed = held.GetCursor(eventCount)
 		return held.Records[eventCount:]
 	}
 	for message := range position.Reset(held.GetCursor(0)) {

@@ -23,8 +23,9 @@ type topicState struct {
 	// A nil subscription is the whole store. The others have the client ID as their author.
 	active, requested, target *eventlog.Subscription
 	isTargetStale             bool
-	// arePendingKeysReleased leaves the keys of pending events out of the target; see ReleasePendingKeys.
-	arePendingKeysReleased bool
+	// releasedKeys and isWholeStoreReleased name the scopes that pending events no longer hold in the target.
+	releasedKeys         map[string]bool
+	isWholeStoreReleased bool
 	// backfill is nil unless the target selects events that the device may lack.
 	backfill *backfill
 	held     HeldLog
@@ -66,7 +67,7 @@ func (m *Machine) RequestSubscription(requested *eventlog.Subscription) {
 		m.topics = &topicState{}
 	}
 	if t := m.topics; t != nil {
-		t.requested, t.isTargetStale, t.arePendingKeysReleased = requested, true, false
+		t.requested, t.isTargetStale, t.releasedKeys, t.isWholeStoreReleased = requested, true, nil, false
 	}
 }
 
@@ -110,20 +111,21 @@ func (m *Machine) updateTarget() {
 func (m *Machine) computeTarget() *eventlog.Subscription {
 	t := m.topics
 	var keys []string
-	hasHolder, hasWholeStoreScope := false, false
 	for _, pending := range m.pending.events {
-		if pending.outcome == nil && t.holdsKeys(pending) {
-			hasHolder, hasWholeStoreScope = true, hasWholeStoreScope || pending.original.ConflictKeys.IsWholeStore()
-			keys = append(keys, pending.original.ConflictKeys...)
+		if pending.outcome != nil || !t.holdsKeys(pending) {
+			continue
 		}
+		if pending.original.ConflictKeys.IsWholeStore() && !t.isWholeStoreReleased {
+			return t.active // The switch waits for the outcome.
+		}
+		keys = append(keys, pending.original.ConflictKeys...)
 	}
-	if t.arePendingKeysReleased = t.arePendingKeysReleased && hasHolder; !hasHolder || t.arePendingKeysReleased {
+	if keys = slices.DeleteFunc(keys, func(key string) bool { return t.releasedKeys[key] || t.requested.Follows(key) }); len(keys) == 0 {
 		return t.requested
 	}
-	keys = append(slices.DeleteFunc(keys, t.requested.Follows), t.requested.Names()...)
-	target, err := eventlog.NewSubscription(keys, t.requested.Prefixes(), t.requested.Authors())
-	if err != nil || hasWholeStoreScope {
-		return t.active // The switch waits for outcomes.
+	target, err := eventlog.NewSubscription(append(keys, t.requested.Names()...), t.requested.Prefixes(), t.requested.Authors())
+	if err != nil {
+		return t.active // There are too many keys.
 	}
 	return target
 }
@@ -137,18 +139,24 @@ func findMissing(target, active *eventlog.Subscription) (added *eventlog.Subscri
 	return target.Subtract(active), !active.Covers(target)
 }
 
-// ReleasePendingKeys follows topic_forbidden for a new token. If the refused Hello had keys that only pending
-// events hold in the target, the target loses those. The events are then refused, and kept as unresolved ones.
-func (m *Machine) ReleasePendingKeys() (isReleased bool) {
+// ReleasePendingKeys follows topic_forbidden for a new token, and reports whether the target has changed. That loses
+// those of forbiddenKeys that only pending events hold. These events are then refused, and kept as unresolved ones.
+func (m *Machine) ReleasePendingKeys(forbiddenKeys []string) (isReleased bool) {
 	t := m.topics
-	if t == nil || t.requested == nil || t.arePendingKeysReleased {
+	if t == nil || t.requested == nil {
 		return false
 	}
-	if refused := m.getRoute().subscription; !t.requested.Covers(refused) {
-		t.arePendingKeysReleased, t.isTargetStale = true, true
-		m.updateTarget()
+	t.isWholeStoreReleased = t.isWholeStoreReleased || m.getRoute().subscription == nil
+	if t.releasedKeys == nil {
+		t.releasedKeys = map[string]bool{}
 	}
-	return t.arePendingKeysReleased
+	for _, key := range forbiddenKeys {
+		t.releasedKeys[key] = true
+	}
+	previous := t.target
+	t.isTargetStale = true
+	m.updateTarget()
+	return !t.target.Equal(previous)
 }
 
 // checkScope returns an ErrNotSubscribed unless the view has every event that scope depends on.
@@ -159,8 +167,8 @@ func (m *Machine) checkScope(scope eventlog.Scope) error {
 	return CheckCommitScope(scope, m.topics.active)
 }
 
-// keepUnfollowed adds a refused event of a revoked topic to the unresolved ones.
-func (m *Machine) keepUnfollowed(refused *pendingEvent, reason string) {
+// keepRefused adds an event that may belong to a revoked topic to the unresolved ones.
+func (m *Machine) keepRefused(refused *pendingEvent, reason string) {
 	if m.recovery == nil {
 		m.recovery = &recoveryProgress{Recovery: Recovery{HasReachedHead: true}, entryByID: map[string]*recoveredEntry{}}
 	}
