@@ -58,7 +58,7 @@ func countOpenRun(records []eventlog.Record) (eventCount int) {
 
 // inferGroupID returns a group ID for an event of another storage that follows earlier, or "" if it was committed alone.
 func inferGroupID(event OwnEvent, earlier []OwnEvent) string {
-	record, _ := eventlog.DecodeRecord(event.Record) // It was decoded before.
+	record, _ := eventlog.DecodeStoredEvent(event.Record) // It was decoded before.
 	prefix, counter := parseID(record.ID)
 	if counter <= MinRunCounter && !IsLegacyID(record.ID) {
 		return ""
