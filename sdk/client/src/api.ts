@@ -15,6 +15,7 @@ import type {
   Snapshot,
   Status,
   StreamOptions,
+  Topics,
   UnresolvedEvent,
   Untyped,
   View,
@@ -30,7 +31,7 @@ export function keep(): { readonly kind: "keep" } {
   return { kind: "keep" };
 }
 
-/** Gives a pending event the type, payload and conflict keys of replacement. */
+/** Gives a pending event the type, payload and conflict keys of replacement, and its topics if it has that field. */
 export function replace<Events = Untyped>(replacement: NoInfer<NewEvent<Events>>): Decision<Events> {
   return { kind: "replace", replacement };
 }
@@ -111,6 +112,11 @@ export interface StoreOptions<Events = Untyped, Values = Untyped> {
    */
   readonly onOutcome?: ((outcome: Outcome<Events>) => unknown) | undefined;
 
+  /**
+   * Follows only a part of the store, as after setTopics; null is the whole store. By default the storage keeps its last
+   * setting. It excludes start, isViewShared and minSnapshotBacklog.
+   */
+  readonly topics?: Topics | null | undefined;
   /** The initial state of a new storage. An existing one uses it only for a rebuild or a recovery. */
   readonly start?: Snapshot<Events> | undefined;
   /**
@@ -215,6 +221,15 @@ export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events
    */
   waitUntilSynced(options?: WaitOptions): Promise<void>;
 
+  /**
+   * Follows only the events with one of topics, those without conflict keys and the device's own, or with null the whole
+   * store. It resolves once that is stored, for all tabs, and does not wait for the network. The old view stays until
+   * the new one is complete. A removed key stays until its pending events have their outcomes.
+   */
+  setTopics(topics: Topics | null): Promise<void>;
+  /** Waits until the view has the topics of the latest setTopics, and others only for pending events. */
+  waitForTopics(options?: WaitOptions): Promise<void>;
+
   /** Closes the connection, for all tabs, until goOnline. */
   goOffline(): void;
   goOnline(): void;
@@ -235,14 +250,15 @@ export interface Store<Events = Untyped, Values = Untyped> extends Reader<Events
    */
   recover(options?: WaitOptions): Promise<void>;
   /**
-   * Returns, in commit order, this client's events of a lost history that do not apply to the log as they are.
+   * Returns, in commit order, this client's events of a lost history that do not apply to the log as they are,
+   * and on a device with topics those that were refused for lack of a right.
    * They are stored, and are not in the view. Each is retried when the log changes, and leaves the list only
    * once it applies or through discardUnresolved.
    */
   getUnresolvedEvents(): UnresolvedEvent<Events>[];
   /** Durably removes unresolved events, and the others of their atomic commits. Any other ID makes the call `invalid`. */
   discardUnresolved(ids: readonly string[], options?: WaitOptions): Promise<void>;
-  /** Returns the latest confirmed events of all clients; see `retainedSize`. */
+  /** Returns the latest confirmed events of all clients; see `retainedSize`. With topics, it returns all that they select. */
   getRetainedEvents(): LogEvent<Events>[];
 
   /** Stops sync and saves a last checkpoint. Pending events stay in the storage. It throws if the storage failed. */

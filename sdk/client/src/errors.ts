@@ -8,6 +8,8 @@ export type ErrorCode =
   | "too_large"
   /** A cursor is not in the server's history. */
   | "history_mismatch"
+  /** A commit's conflict scope is the whole store or has a key that the subscription does not follow. */
+  | "not_subscribed"
   /** The store is closed. */
   | "closed"
   /** A read needs the server while the store is offline. */
@@ -51,12 +53,15 @@ export class ServerError extends LinealError {
   readonly redirectUrl: string;
   /** The HTTP status, or 0 for an error on the WebSocket. */
   readonly status: number;
+  /** For `topic_forbidden` on the WebSocket: the subscribed names that the token does not permit. */
+  readonly forbiddenTopics: readonly string[];
 
-  constructor(fields: { code: string; message: string; retryAfterMs?: number; redirectUrl?: string; status?: number }) {
+  constructor(fields: Pick<ServerError, "code" | "message"> & Partial<ServerError>) {
     super(fields.code, `server error ${fields.code}: ${fields.message}`);
     this.retryAfterMs = fields.retryAfterMs ?? 0;
     this.redirectUrl = fields.redirectUrl ?? "";
     this.status = fields.status ?? 0;
+    this.forbiddenTopics = fields.forbiddenTopics ?? [];
   }
 }
 

@@ -22,6 +22,8 @@ export type LogEvent<Events = Untyped> = {
     readonly dataJson: string;
     /** Null is the whole store; an empty list conflicts with nothing. */
     readonly conflictKeys: readonly string[] | null;
+    /** Is absent in the reducer. Without a subscription, it is reliable only for pending events. */
+    readonly topics?: readonly string[] | undefined;
   };
 }[keyof Events & string];
 
@@ -31,8 +33,13 @@ export type NewEvent<Events = Untyped> = {
     readonly type: Type;
     /** The default is the whole store; an empty list conflicts with nothing. */
     readonly conflictKeys?: readonly string[] | null | undefined;
+    /** Up to 16 names under which subscribers receive the event, besides its conflict keys. It requires conflictKeys. */
+    readonly topics?: readonly string[] | undefined;
   } & ({ readonly data: Events[Type] } | { readonly dataJson: string });
 }[keyof Events & string];
+
+/** A part of a store: the events with a topic or conflict key that is listed, or starts with a listed prefix. */
+export type Topics = readonly (string | { readonly prefix: string })[];
 
 /** The entries that a scan of Prefix can return. */
 export type EntryWithPrefix<Values, Prefix extends string, Key = keyof Values> = Key extends keyof Values & string
@@ -181,6 +188,8 @@ export type MessageBody<Events = Untyped> =
   | { readonly kind: "rollback"; readonly eventIds: readonly string[] }
   /** Ends one retracted event. It will never be confirmed or, if `unknown`, only through another copy of the storage. */
   | { readonly kind: "dropped" | "refused" | "unknown"; readonly eventIds: readonly [string]; readonly reason: string }
+  /** The store's subscription differs from that of the cursor. The confirmed list becomes empty, and the stream starts again. */
+  | { readonly kind: "reset" }
   /** Only advances the cursor, past events that the filter skipped. */
   | { readonly kind: "progress" }
   /** The stream has reached the server's head. */
@@ -207,6 +216,8 @@ interface ReadOptions<Events> extends WaitOptions {
   /** Adds the device's pending events. It needs a Store. */
   readonly includePending?: boolean;
   readonly filter?: Filter<Events>;
+  /** Reads only this part of the store, with cursors that are valid only for it. It needs the result of createReader. */
+  readonly topics?: Topics | undefined;
 }
 
 export interface StreamOptions<Events = Untyped> extends ReadOptions<Events> {
@@ -235,7 +246,7 @@ export type ConnectionState =
   | "offline"
   /** Dialing, or waiting to retry. */
   | "connecting"
-  /** The token source failed or a node rejected the token. The store retries with backoff. */
+  /** The token source failed, or a node rejected the token or its topics. The store retries with backoff. */
   | "unauthenticated"
   /** Reading events that were missed, or that are over 2 s old. */
   | "catching_up"
@@ -278,6 +289,10 @@ export interface Status {
   readonly hasSynced: boolean;
   /** Whether another `reducerVersion` built the view. Nothing is pushed until the rebuild has replaced it. */
   readonly isViewOutdated: boolean;
+  /** The subscription that the view belongs to, or null for the whole store. */
+  readonly topics: Topics | null;
+  /** Whether `topics` differs from the latest call of setTopics. */
+  readonly isChangingTopics: boolean;
   /** Whether a snapshot of the view is being downloaded. catchUpProgress is then the share of its bytes. */
   readonly isLoadingSnapshot: boolean;
   /** The number of events that onConfirmed still lacks, after a snapshot or because it is slow. */

@@ -94,7 +94,13 @@ describe("addresses", () => {
         acceptsRedirect.push(hello?.$case === "hello" && hello.value.acceptsRedirect);
         const body = {
           $case: "error",
-          value: { code: "redirect", message: "", forbiddenTopics: [], retryAfterMs: 0, redirectUrl: getNode().url },
+          value: {
+            code: "redirect",
+            message: "",
+            forbiddenTopics: [] as string[],
+            retryAfterMs: 0,
+            redirectUrl: getNode().url,
+          },
         } as const;
         socket.send(encoders.ServerEnvelope.encode({ messages: [{ body }] }).finish());
         socket.close();

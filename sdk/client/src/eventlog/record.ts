@@ -1,17 +1,21 @@
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { LinealError } from "../errors.js";
 import type { Json, LogEvent } from "../types.js";
-import { decodeText, IS_INTERPRETED } from "./bytes.js";
-import { parseJson } from "./json.js";
+import { areBytesEqual, decodeText, encodeText, IS_INTERPRETED } from "./bytes.js";
+import { areValuesEqual, parseJson } from "./json.js";
 import type { Scope } from "./scope.js";
 
 /** The content of a record. A tombstone has an empty type and empty dataJson. */
-export type RecordFields = Pick<LogEvent, "clientId" | "id" | "type" | "conflictKeys" | "dataJson">;
+export type RecordFields = Pick<LogEvent, "clientId" | "id" | "type" | "conflictKeys" | "dataJson" | "topics">;
+
+const NO_TOPICS: readonly string[] = Object.freeze([]);
 
 /** An event with its canonical encoding. It is immutable, and parses its payload on first use. */
 export class LogRecord {
   #event: LogEvent | undefined;
   #dataJson: string | undefined;
+  /** The bytes of the record and of its topics. Every size limit counts both. */
+  readonly size: number;
 
   constructor(
     readonly seq: number,
@@ -22,7 +26,16 @@ export class LogRecord {
     readonly bytes: Uint8Array,
     /** The size of the payload, which ends the record. */
     readonly dataSize: number,
-  ) {}
+    /** They are not in bytes, and a device without a subscription knows only those of its own events. */
+    readonly topics = NO_TOPICS,
+  ) {
+    this.size = bytes.length;
+    for (let index = 0; index < topics.length; index++) {
+      const topic = topics[index] as string;
+      const size = /^[ -~]*$/.test(topic) ? topic.length : encodeText(topic).length;
+      this.size += size + (size < 0x80 ? 1 : 2);
+    }
+  }
 
   get isTombstone(): boolean {
     return this.dataSize === 0;
@@ -46,9 +59,17 @@ export class LogRecord {
     return this.#event;
   }
 
-  /** Returns this record as event seq of the log. */
-  withSeq(seq: number): LogRecord {
-    const record = new LogRecord(seq, this.clientId, this.id, this.type, this.conflictKeys, this.bytes, this.dataSize);
+  /** The form that the reducer sees. It has no topics, because not every device receives them. */
+  get reducerEvent(): LogEvent {
+    const { event } = this;
+    return event.topics ? this.#createEvent(event.dataJson, event.data, NO_TOPICS) : event;
+  }
+
+  /** Returns this record as event seq of the log. It freezes topics. */
+  withSeq(seq: number, topics = this.topics): LogRecord {
+    const { clientId, id, type, conflictKeys, bytes, dataSize } = this;
+    if (topics !== this.topics) Object.freeze(topics);
+    const record = new LogRecord(seq, clientId, id, type, conflictKeys, bytes, dataSize, topics);
     record.#dataJson = this.#dataJson;
     record.#event = this.#event && record.#createEvent(this.#event.dataJson, this.#event.data);
     return record;
@@ -59,8 +80,9 @@ export class LogRecord {
     return clientId === this.clientId ? this : createRecord({ ...this.event, clientId }, this.seq);
   }
 
-  #createEvent(dataJson: string, data: Json): LogEvent {
+  #createEvent(dataJson: string, data: Json, topics = this.topics): LogEvent {
     const { seq, clientId, id, type, conflictKeys } = this;
+    if (topics.length > 0) return Object.freeze({ seq, clientId, id, type, data, dataJson, conflictKeys, topics });
     return Object.freeze({ seq, clientId, id, type, data, dataJson, conflictKeys });
   }
 }
@@ -76,7 +98,12 @@ export function createRecord(fields: RecordFields, seq = 0): LogRecord {
   for (const key of fields.conflictKeys ?? []) writer.string(key);
   const bytes = writer.string(fields.dataJson).finish();
   spareWriter = writer;
-  return decodeRecord(bytes, seq);
+  return decodeRecord(bytes, seq, fields.topics);
+}
+
+/** Compares the bytes and the topics. */
+export function areRecordsEqual(first: LogRecord, second: LogRecord): boolean {
+  return areBytesEqual(first.bytes, second.bytes) && areValuesEqual(first.topics, second.topics);
 }
 
 /** Decodes concatenated records. They are numbered from afterSeq + 1 if it is given, and else have seq 0. */
@@ -90,8 +117,9 @@ export function decodeRecords(bytes: Uint8Array, afterSeq?: number, isInterprete
 }
 
 /** Decodes the first record of bytes. */
-export function decodeRecord(bytes: Uint8Array, seq = 0): LogRecord {
-  return new RecordReader(bytes).readRecord(seq);
+export function decodeRecord(bytes: Uint8Array, seq = 0, topics?: readonly string[]): LogRecord {
+  const record = new RecordReader(bytes).readRecord(seq);
+  return topics?.length ? record.withSeq(seq, [...topics]) : record;
 }
 
 class RecordReader {

@@ -3,12 +3,14 @@ import type { NewEvent } from "../types.js";
 import { encodeText } from "./bytes.js";
 import { areValuesEqual, measureDepth } from "./json.js";
 import { createRecord, type LogRecord } from "./record.js";
+import type { Scope } from "./scope.js";
 
 // The limits of docs/limits.md, the same on every interface.
 export const MAX_DATA_SIZE = 1 << 20;
 export const MAX_DATA_DEPTH = 64;
 export const MAX_NAME_SIZE = 256;
 export const MAX_KEY_COUNT = 64;
+export const MAX_TOPIC_COUNT = 16;
 export const MAX_PUSH_SIZE = 4 << 20;
 export const MAX_PUSH_EVENT_COUNT = 1024;
 export const MAX_GROUP_EVENT_COUNT = 256;
@@ -44,7 +46,7 @@ function checkSize(field: string, text: string, maxSize: number): void {
 
 /** Returns the record of event, or throws if it is malformed or exceeds a limit. */
 export function createValidRecord(clientId: string, id: string, event: NewEvent): LogRecord {
-  const { type, conflictKeys = null } = event;
+  const { type, conflictKeys = null, topics } = event;
   if (conflictKeys !== null) {
     if (!Array.isArray(conflictKeys))
       throw new LinealError("invalid", `conflictKeys is a ${typeof conflictKeys}, expected an array`);
@@ -53,11 +55,27 @@ export function createValidRecord(clientId: string, id: string, event: NewEvent)
     }
     for (const key of conflictKeys) validateName("conflict key", key);
   }
+  if (topics !== undefined) validateTopics(topics, conflictKeys);
   validateName("type", type);
   try {
-    return createRecord({ clientId, id, type, conflictKeys, dataJson: encodeData(event) });
+    return createRecord({ clientId, id, type, conflictKeys, topics, dataJson: encodeData(event) });
   } catch (error) {
     throw wrapError("invalid", `data of event type "${type}" is not JSON`, error);
+  }
+}
+
+function validateTopics(topics: readonly string[], scope: Scope): void {
+  if (!Array.isArray(topics)) throw new LinealError("invalid", `topics is a ${typeof topics}, expected an array`);
+  if (topics.length > MAX_TOPIC_COUNT)
+    throw new LinealError("too_large", `topics has ${topics.length} names, maximum ${MAX_TOPIC_COUNT}`);
+  if (topics.length > 0 && !scope)
+    throw new LinealError(
+      "invalid",
+      "topics requires conflictKeys, which may be [], because every device receives a whole-store event",
+    );
+  for (const [index, topic] of topics.entries()) {
+    validateName("topic", topic);
+    if (topics.indexOf(topic) < index) throw new LinealError("invalid", `topics has ${JSON.stringify(topic)} twice`);
   }
 }
 

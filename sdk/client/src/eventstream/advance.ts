@@ -4,6 +4,7 @@
 // so nothing is stored for it. This directory does no I/O and reads no clock.
 import { advanceCursor, areCursorsEqual, type Cursor, getHash, hashBytes } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
+import type { Subscription } from "../eventlog/subscription.js";
 import type { Filter, Message, MessageBody } from "../types.js";
 import type { Drop } from "./drops.js";
 import { IdList, listIds } from "./id-list.js";
@@ -23,8 +24,13 @@ export interface Device {
   readonly drops: readonly Drop[];
 }
 
-export function isFilterEmpty({ types, clientIds, conflictKeys }: Filter = {}): boolean {
-  return !types?.length && !clientIds?.length && !conflictKeys?.length;
+/** A filter for a read from the server. */
+export interface RemoteFilter extends Filter {
+  readonly subscription?: Subscription | undefined;
+}
+
+export function isFilterEmpty({ types, clientIds, conflictKeys, subscription }: RemoteFilter = {}): boolean {
+  return !subscription && !types?.length && !clientIds?.length && !conflictKeys?.length;
 }
 
 export function matchesFilter(record: LogRecord, { types, clientIds, conflictKeys }: Filter = {}): boolean {
@@ -64,12 +70,20 @@ export function* advancePosition(
     // An event that was shown needs its final message, even if its replacement has left the filter.
     const isMatch = isOpen || matchesFilter(record, filter);
     if (hasOpenEvents && isMatch) yield* step.settleShownEvents(record, isOpen);
-    position.confirmed = advanceCursor(position.confirmed, record.bytes, 1);
+    position.confirmed = advanceCursor(position.confirmed, record.bytes, record.seq - position.confirmed.seq);
     if (isMatch) yield step.createMessage({ kind: "confirmed", event: record.event });
     else step.hasSkipped = true;
   }
   if (device && areCursorsEqual(position.confirmed, device.cursor)) yield* step.showPending(device);
   if (step.hasSkipped) yield step.createMessage({ kind: "progress" });
+}
+
+/** Returns position to start, with nothing shown. Its open events still get their final messages. */
+export function resetPosition(position: Position, start: Cursor): Message[] {
+  const step = new Step(position, undefined);
+  const rollback = [...step.rollBack(0)];
+  position.confirmed = start;
+  return [...rollback, step.createMessage({ kind: "reset" })];
 }
 
 /** Ends the events of position.unknownIds. drops holds those of them that the server has a tombstone for. */

@@ -10,6 +10,7 @@ export const LOG_NAMES = [
   "rebuild",
   "versions",
   "confirmed",
+  "held",
   "outcomes",
   "drops",
   "own",

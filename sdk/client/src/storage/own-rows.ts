@@ -21,7 +21,7 @@ export interface OwnEvents {
 }
 
 interface OwnRowHeader extends Omit<OwnEvents, "events"> {
-  readonly events: readonly (readonly [seq: number, size: number, groupId: string])[];
+  readonly events: readonly (readonly [seq: number, size: number, groupId: string, ...topics: string[]])[];
 }
 
 export function getLastSeq({ events, discarded }: OwnEvents): number {
@@ -45,7 +45,7 @@ function splitEvents(events: readonly OwnEvent[]): OwnEvent[][] {
 
 function encodeRow({ events, discarded, preceding, recoveryCount }: OwnEvents): Uint8Array {
   const header: OwnRowHeader = {
-    events: events.map(({ seq, bytes, groupId = "" }) => [seq, bytes.length, groupId]),
+    events: events.map(({ seq, bytes, groupId = "", topics = [] }) => [seq, bytes.length, groupId, ...topics]),
     discarded,
     preceding,
     recoveryCount,
@@ -56,9 +56,14 @@ function encodeRow({ events, discarded, preceding, recoveryCount }: OwnEvents): 
 function decodeRow(bytes: Uint8Array): OwnEvents {
   let offset = bytes.indexOf(0) + 1;
   const header: OwnRowHeader = JSON.parse(decodeText(bytes, 0, offset - 1));
-  const events = header.events.map(([seq, size, groupId]) => {
+  const events = header.events.map(([seq, size, groupId, ...topics]) => {
     offset += size;
-    return { seq, bytes: bytes.subarray(offset - size, offset), groupId: groupId || undefined };
+    return {
+      seq,
+      bytes: bytes.subarray(offset - size, offset),
+      groupId: groupId || undefined,
+      ...(topics.length > 0 && { topics }),
+    };
   });
   if (offset !== bytes.length) throw new Error(`a row of the own log has ${bytes.length} bytes, expected ${offset}`);
   return { ...header, events };

@@ -15,14 +15,14 @@ export interface PendingCommit extends Commit {
   readonly key: number;
 }
 
-/** The metadata of consecutive records. */
-type MetadataRun = [recordCount: number, metadata: Metadata];
+/** The metadata and the topics of consecutive records. */
+type MetadataRun = [recordCount: number, metadata: Metadata, topics?: readonly string[]];
 
 export function encodePendingRows(commits: readonly Commit[]): Uint8Array[] {
   const rows: Commit[][] = [];
   let rowSize = Infinity;
   for (const commit of commits) {
-    const size = commit.record.bytes.length;
+    const size = commit.record.size;
     if (rowSize + size > PENDING_ROW_SIZE || rows.at(-1)?.length === PENDING_ROW_RECORD_COUNT) {
       rows.push([]);
       rowSize = 0;
@@ -35,10 +35,10 @@ export function encodePendingRows(commits: readonly Commit[]): Uint8Array[] {
 
 function encodePendingRow(commits: readonly Commit[]): Uint8Array {
   const runs: MetadataRun[] = [];
-  for (const { metadata } of commits) {
-    const run = runs.at(-1);
-    if (run && areValuesEqual(run[1], metadata)) run[0]++;
-    else runs.push([1, metadata]);
+  for (const { metadata, record } of commits) {
+    const [run, topics] = [runs.at(-1), record.topics.length > 0 ? record.topics : undefined];
+    if (run && areValuesEqual(run[1], metadata) && areValuesEqual(run[2], topics)) run[0]++;
+    else runs.push(topics ? [1, metadata, topics] : [1, metadata]);
   }
   return concatenateBytes([encodeText(`\0${JSON.stringify(runs)}\0`), ...commits.map(({ record }) => record.bytes)]);
 }
@@ -47,10 +47,13 @@ export function decodePendingRow({ key, value }: Row): PendingCommit[] {
   const bytes = value as Uint8Array;
   const recordOffset = bytes[0] === 0 ? bytes.indexOf(0, 1) + 1 : 0;
   const runs: MetadataRun[] = recordOffset > 0 ? JSON.parse(decodeText(bytes, 1, recordOffset - 1)) : [];
-  const metadataList = runs.flatMap(([recordCount, metadata]) => Array<Metadata>(recordCount).fill(metadata));
-  return decodeRecords(bytes.subarray(recordOffset)).map((record, index, { length }) => ({
-    key: key * PENDING_ROW_RECORD_COUNT - (length - 1 - index),
-    record,
-    metadata: metadataList[index] ?? {},
-  }));
+  const runOfRecord = runs.flatMap((run) => Array<MetadataRun>(run[0]).fill(run));
+  return decodeRecords(bytes.subarray(recordOffset)).map((record, index, { length }) => {
+    const [, metadata = {}, topics] = runOfRecord[index] ?? [];
+    return {
+      key: key * PENDING_ROW_RECORD_COUNT - (length - 1 - index),
+      record: topics ? record.withSeq(0, topics) : record,
+      metadata,
+    };
+  });
 }

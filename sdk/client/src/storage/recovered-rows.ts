@@ -8,7 +8,16 @@ type StoredEvent = RecordFields & Pick<RecoveredEvent, "groupId" | "reason">;
 
 function encodeEvent({ record, groupId, reason }: RecoveredEvent): Json {
   const { clientId, id, type, conflictKeys, event } = record;
-  return { clientId, id, type, conflictKeys, dataJson: event.dataJson, groupId: groupId ?? "", reason };
+  return {
+    clientId,
+    id,
+    type,
+    conflictKeys,
+    dataJson: event.dataJson,
+    ...(event.topics && { topics: event.topics }),
+    groupId: groupId ?? "",
+    reason,
+  };
 }
 
 /** Transfers the events of a Recovery to and from the storage. */

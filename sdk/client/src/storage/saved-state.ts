@@ -1,12 +1,13 @@
 // The content of a storage's logs. Each is a queue: rows are appended at the end
 // and deleted from the front.
 //
-//   device     the Identity in JSON; a later row replaces some of its fields
+//   device     the Identity in JSON; a later row replaces some of its fields; all tabs write it
 //   pending    commits, in order (pending-rows.ts); all tabs write it
 //   view       ViewRows, whose changes add up to the confirmed view
 //   rebuild    the same for the incomplete view of another reducer version
 //   versions   the reducer version that the tabs must have
 //   confirmed  a cursor token followed by the records after it
+//   held       the active subscription and all events that it selects (held-rows.ts), instead of confirmed
 //   outcomes   lists of SavedOutcomes, for the tabs that wait for them
 //   drops      lists of Drops, for streams
 //   own        the confirmed events of this client (own-rows.ts)
@@ -23,12 +24,13 @@ import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { formatJson } from "../eventlog/json.js";
 import { createRecord, type LogRecord, type RecordFields } from "../eventlog/record.js";
+import type { Subscription } from "../eventlog/subscription.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/drops.js";
 import type { Progress } from "../store/progress.js";
 import type { Checkpoint } from "../syncstate/machine.js";
 import type { Commit, Resolution } from "../syncstate/pending.js";
 import type { RecoveryState } from "../syncstate/recovery.js";
-import type { Json, OutcomeKind } from "../types.js";
+import type { Json, OutcomeKind, Topics } from "../types.js";
 import {
   type Batch,
   type ByLog,
@@ -40,6 +42,7 @@ import {
   type Row,
   type RowValue,
 } from "./database.js";
+import { encodeHeldRow, type HeldRow, HeldRows, type HeldUpdate } from "./held-rows.js";
 import { type OwnEvents, OwnRows } from "./own-rows.js";
 import { decodePendingRow, encodePendingRows, PENDING_ROW_RECORD_COUNT, type PendingCommit } from "./pending-rows.js";
 import { encodeViewRows, ViewLog, type ViewRow, type ViewUpdate, weighRow } from "./view-log.js";
@@ -61,6 +64,8 @@ export interface Identity {
    * reproduced the lost history, so that no node refuses the cursor any longer.
    */
   readonly isAbandoned?: boolean;
+  /** What the app has requested last. The default is null, the whole store. */
+  readonly topics?: Topics | null | undefined;
 }
 
 export interface SavedOutcome {
@@ -109,6 +114,7 @@ export interface LoadedRows {
   /** The last new row of the versions log. */
   readonly claimedVersion: number | undefined;
   readonly confirmed: RecordBatch[];
+  readonly held: HeldRow[];
   readonly outcomes: SavedOutcome[];
   readonly drops: Drop[];
   readonly own: OwnEvents[];
@@ -126,6 +132,7 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly deferred: readonly Resolution[];
   /** The retained events since the previous checkpoint. */
   readonly confirmed: RecordBatch | undefined;
+  readonly held?: HeldUpdate | undefined;
   /** Is read before runTransaction first yields. */
   readonly own: OwnEvents & { readonly size: number };
   readonly recovery: RecoveryState | undefined;
@@ -160,6 +167,7 @@ export function mergeCheckpoints(first: SavedCheckpoint, second: SavedCheckpoint
     recovered: second.recovered ? mergeViewUpdates(first.recovered, second.recovered) : first.recovered,
     isConfirmedUnread: second.isConfirmedUnread ?? first.isConfirmedUnread,
     confirmed: undefined,
+    held: first.held?.isReplaced ? { log: second.held?.log, isReplaced: true } : second.held,
     isMinimal: true,
   };
 }
@@ -171,8 +179,10 @@ export function listDrops(outcomes: readonly Resolution[]): Drop[] {
 }
 
 export function encodeOutcome({ kind, record, reason, isReplaced }: Resolution): SavedOutcome {
-  const { clientId, id, type, conflictKeys, seq } = record;
-  const replacement = isReplaced ? { clientId, id, type, conflictKeys, dataJson: record.event.dataJson } : undefined;
+  const { clientId, id, type, conflictKeys, topics, seq } = record;
+  const replacement = isReplaced
+    ? { clientId, id, type, conflictKeys, topics, dataJson: record.event.dataJson }
+    : undefined;
   return { id, kind, seq, reason, replacement };
 }
 
@@ -188,6 +198,7 @@ export async function encodeInitialRows(
   view: (readonly [string, Json])[],
   pending: readonly Commit[],
   reducerVersion?: number,
+  subscription?: Subscription,
 ): Promise<Batch["append"]> {
   const progress = { headSeq: cursor.seq, startSeq: cursor.seq, hasSynced: false };
   const header: CheckpointHeader = {
@@ -201,6 +212,7 @@ export async function encodeInitialRows(
     device: [formatJson({ ...identity, initialView: cursor.seq === 0 ? view : undefined })],
     view: await encodeViewRows(view, true, header),
     pending: encodePendingRows(pending),
+    ...(subscription && { held: [encodeHeldRow({ subscription: subscription.fields, records: [] })] }),
   };
 }
 
@@ -239,7 +251,7 @@ class LogIndex {
   }
 }
 
-type IndexedLogName = Exclude<LogName, "view" | "rebuild" | "recovered" | "own" | "download">;
+type IndexedLogName = Exclude<LogName, "view" | "rebuild" | "recovered" | "own" | "held" | "download">;
 const STATE_LOG_NAMES = LOG_NAMES.filter((name) => name !== "download");
 
 /** Reads and writes one store's state in a Database. After an error other than QuotaError it must not be used again. */
@@ -249,6 +261,7 @@ export class SavedState {
     rebuild: ViewLog<RebuildHeader | undefined>;
     recovered: ViewLog<undefined>;
     own: OwnRows;
+    held: HeldRows;
   };
   /** The bytes of the view that the last checkpoint wrote. */
   checkpointSize = 0;
@@ -269,6 +282,7 @@ export class SavedState {
       outcomes: new LogIndex(RETAINED_OUTCOME_SIZE),
       drops: new LogIndex(MAX_DROP_COUNT),
       own: new OwnRows(),
+      held: new HeldRows(),
       recovery: new LogIndex(),
       recovered: new ViewLog("recovered"),
     };
@@ -327,6 +341,12 @@ export class SavedState {
     };
   }
 
+  /** Stores the app's request. The next transaction reads it, as does that of every other tab. */
+  async saveTopics(topics: Topics | null): Promise<void> {
+    const append = { device: [formatJson({ ...this.#identity, topics })] };
+    await this.database.runBatch({ append, deleteThrough: { device: this.#indexes.device.lastKey }, readAfter: {} });
+  }
+
   /** Deletes stored own events up to seq without a checkpoint, and returns the seq of the last, or 0. */
   async deleteOwnRows(seq: number): Promise<number> {
     const batch: Batch = { append: {}, deleteThrough: {}, readAfter: {} };
@@ -344,11 +364,12 @@ export class SavedState {
       deleteThrough[name] = this.#indexes[name].obsoleteKey;
     };
     deleteThrough.pending = Math.floor(resolvedKey / PENDING_ROW_RECORD_COUNT);
-    if (checkpoint.isMinimal) {
+    if (checkpoint.isMinimal || checkpoint.held?.isReplaced) {
       // The retained events must lead up to the cursor.
       this.#indexes.confirmed.clear();
       deleteThrough.confirmed = this.#indexes.confirmed.obsoleteKey;
-    } else if (outcomes.length > 0 && this.database.tabs) {
+    }
+    if (!checkpoint.isMinimal && outcomes.length > 0 && this.database.tabs) {
       const value = JSON.stringify(outcomes.map(encodeOutcome));
       appendRow("outcomes", value, weighRow(value));
     }
@@ -382,6 +403,7 @@ export class SavedState {
       this.#indexes.view.addUpdate(batch, checkpoint, header),
       rebuild && this.#indexes.rebuild.addUpdate(batch, rebuild, rebuild.header),
       checkpoint.recovered && this.#indexes.recovered.addUpdate(batch, checkpoint.recovered, undefined),
+      checkpoint.held && this.#indexes.held.addUpdate(batch, checkpoint.held, checkpoint.cursor.seq),
     ]);
     this.checkpointSize = viewSize + rebuildSize;
   }
@@ -411,6 +433,7 @@ export class SavedState {
       rebuild: await this.#indexes.rebuild.decodeRows(rows.rebuild),
       claimedVersion: Number(rows.versions?.at(-1)?.value) || undefined,
       confirmed,
+      held: await this.#indexes.held.decodeRows(rows.held),
       outcomes: parseLists<SavedOutcome>("outcomes", weighRow),
       drops: parseLists<Drop>("drops", (_, list) => list.length),
       own: this.#indexes.own.decodeRows(rows.own),

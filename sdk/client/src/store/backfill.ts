@@ -17,7 +17,7 @@ export interface BackfillHost {
 
 /**
  * Feeds onConfirmed from the replica's callbackCursor, until that meets the view's cursor or signal aborts.
- * It reads only while the view is live, so that a catch-up has the link to itself.
+ * It downloads only while the view is live, so that a catch-up has the link to itself.
  */
 export class Backfill {
   #isRunning = false;
@@ -42,7 +42,7 @@ export class Backfill {
     this.#isRunning = true;
     for (let failureCount = 0; replica.callbackCursor && !signal.aborted;) {
       try {
-        while (!replica.machine.isLive) await notifier.waitForChange(notifier.version, signal);
+        while (!replica.machine.isLive && !replica.machine.held) await notifier.waitForChange(notifier.version, signal);
         for await (const batch of this.#readBatches(backlog, replica.callbackCursor)) {
           await this.#deliverBatch(batch);
           failureCount = 0;
@@ -58,6 +58,13 @@ export class Backfill {
   }
 
   #readBatches(backlog: RetainedLog, after: Cursor): Iterable<RecordBatch> | AsyncIterable<RecordBatch> {
+    const { held, cursor } = this.replica.machine;
+    if (held) {
+      // Only the seq of these cursors is ever used.
+      const records = held.listRecords(after.seq, cursor.seq, BATCH_EVENT_COUNT);
+      const last = records[BATCH_EVENT_COUNT - 1];
+      return [{ start: after, end: last ? { ...after, seq: last.seq } : cursor, records }];
+    }
     backlog.discardThrough(after.seq);
     const batch = backlog.containsEvent(after.seq + 1) && backlog.select(after.seq, after.seq + BATCH_EVENT_COUNT);
     return batch

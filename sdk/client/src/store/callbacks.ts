@@ -84,7 +84,8 @@ export class CallbackQueue {
   #startCall(call: Call): unknown {
     const { onConfirmed, onOutcome } = this.options;
     if (call.name === "onOutcome") return onOutcome?.(toOutcome(call.resolution));
-    return onConfirmed?.(call.batches.flatMap(({ records }) => records.map((record) => record.event)));
+    const events = call.batches.flatMap(({ records }) => records.map((record) => record.event));
+    return events.length > 0 ? onConfirmed?.(events) : undefined;
   }
 
   async #runCalls(): Promise<void> {

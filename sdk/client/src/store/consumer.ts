@@ -2,7 +2,7 @@
 import { HEAD } from "../api.js";
 import { sleep, TIME_SLICE_MS, throwIfAborted, yieldToEventLoop } from "../async.js";
 import { getMessage, LinealError } from "../errors.js";
-import { getStartCursor } from "../eventlog/cursor.js";
+import { getFirstCursor, type Subscription } from "../eventlog/subscription.js";
 import { createPosition, formatPosition, type Position, parsePosition } from "../eventstream/token.js";
 import type { HttpClient } from "../transport/http.js";
 import { getBackoffMs } from "../transport/redial.js";
@@ -73,9 +73,13 @@ export class Consumer {
 }
 
 /** Returns undefined for HEAD. */
-export function parseStart(storeId: string, cursor: string | undefined): Position | undefined {
+export function parseStart(
+  storeId: string,
+  cursor: string | undefined,
+  subscription?: Subscription,
+): Position | undefined {
   if (cursor === HEAD) return undefined;
-  return cursor ? parsePosition(cursor) : createPosition(getStartCursor(storeId));
+  return cursor ? parsePosition(cursor) : createPosition(getFirstCursor(storeId, subscription));
 }
 
 /** Validates options and returns their effective limit. */

@@ -10,9 +10,12 @@ import {
   endUnknownEvents,
   isFilterEmpty,
   matchesFilter,
+  resetPosition,
 } from "../eventstream/advance.js";
 import type { Drop } from "../eventstream/drops.js";
+import { alignPosition, findLocalCursor } from "../eventstream/held.js";
 import { createPosition, formatPosition, type Position } from "../eventstream/token.js";
+import type { HeldLog } from "../syncstate/held-log.js";
 import type { RemoteLog } from "../transport/remote-log.js";
 import type { Message, Page, PageOptions, Status, StreamOptions } from "../types.js";
 import { Consumer, getPageLimit, parseStart, TimeSlice } from "./consumer.js";
@@ -44,7 +47,9 @@ export interface ReadSource {
 /** What a read needs to know of a store at one instant. */
 interface ReadSnapshot {
   readonly status: Status;
+  /** With held, it is the local cursor of the last event. */
   readonly cursor: Cursor;
+  readonly held: HeldLog | undefined;
   readonly version: number;
   /** Is undefined for a read without pending events. */
   readonly device: Device | undefined;
@@ -63,10 +68,19 @@ export class DeviceReader implements Reader {
     this.#source = source;
   }
 
-  #takeSnapshot({ includePending }: StreamOptions): ReadSnapshot {
+  #takeSnapshot({ includePending, topics }: StreamOptions): ReadSnapshot {
+    if (topics) throw new LinealError("invalid", "the option topics needs createReader; a Store has setTopics");
     const { replica, notifier } = this.#source;
+    const { held, cursor: end } = replica.machine;
     const device = includePending ? replica.getDevice() : undefined;
-    return { status: this.#source.getStatus(), cursor: replica.machine.cursor, version: notifier.version, device };
+    const cursor = held?.getLocalCursor(end.seq) ?? end;
+    return { status: this.#source.getStatus(), cursor, held, version: notifier.version, device };
+  }
+
+  /** Returns `reset` if position is not in the held events. After a crash the device is behind its consumers for a while. */
+  #alignPosition(position: Position, { held, status }: ReadSnapshot): Message[] {
+    if (!held || (position.confirmed.seq > status.seq && !isAtHead(status.state))) return [];
+    return alignPosition(this.#source.remoteLog.endpoint.storeId, held, position);
   }
 
   /** The cursor may be that of another tab, whose commits would be unknown until this one has read them. */
@@ -118,8 +132,19 @@ export class DeviceReader implements Reader {
   ): AsyncGenerator<Message | Iterable<Message>> {
     const { isLive, filter, signal } = options;
     snapshot = await this.#refreshSnapshot(position, snapshot, options);
-    for (; ; snapshot = isLive ? this.#takeSnapshot(options) : snapshot) {
+    for (let { held } = snapshot; ; snapshot = isLive ? this.#takeSnapshot(options) : snapshot) {
       try {
+        const { storeId } = this.#source.remoteLog.endpoint;
+        const resets =
+          held && !snapshot.held
+            ? resetPosition(position, getStartCursor(storeId))
+            : this.#alignPosition(position, snapshot);
+        held = snapshot.held;
+        if (resets.length > 0) {
+          // The end of the repeated events is announced too.
+          consumer.lastSignal = undefined;
+          yield resets;
+        }
         backlog.discardThrough(position.confirmed.seq);
         const records = await this.#readConfirmed(position.confirmed, snapshot, BATCH_EVENT_COUNT, signal, backlog);
         yield advancePosition(position, records, snapshot.device, filter);
@@ -186,6 +211,7 @@ export class DeviceReader implements Reader {
     signal: AbortSignal | undefined,
     backlog?: RetainedLog,
   ): Promise<readonly LogRecord[]> {
+    if (snapshot.held) return snapshot.held.listRecords(after.seq, snapshot.cursor.seq, maxCount);
     if (after.seq > snapshot.cursor.seq && isAtHead(snapshot.status.state)) {
       // After a crash the device is behind its consumers for a while. If it is live
       // and still behind, only the server can tell whether the cursor is foreign.
@@ -272,6 +298,8 @@ export class DeviceReader implements Reader {
     const snapshot = await this.#refreshSnapshot(position, initial, options);
     const scanCount = isFilterEmpty(options.filter) ? limit : Math.max(limit, BATCH_EVENT_COUNT);
     if (options.before) return this.#readBackwardPage(position.confirmed, options, limit, scanCount);
+    const resets = this.#alignPosition(position, snapshot).slice(0, limit);
+    if (resets.length > 0) return { messages: resets, cursor: (resets.at(-1) as Message).cursor, isEnd: false };
     const records = await this.#readConfirmed(position.confirmed, snapshot, scanCount, options.signal);
     const messages: Message[] = [];
     const slice = new TimeSlice();
@@ -291,6 +319,14 @@ export class DeviceReader implements Reader {
 
   async #readBackwardPage(before: Cursor, options: PageOptions, limit: number, scanCount: number): Promise<Page> {
     const { replica, remoteLog } = this.#source;
+    const { held } = replica.machine;
+    if (held) {
+      const end = findLocalCursor(remoteLog.endpoint.storeId, held, before);
+      if (!end) throw new LinealError("history_mismatch", "the cursor belongs to another subscription or history");
+      const endIndex = held.countUntil(end.seq);
+      const records = held.records.slice(Math.max(0, endIndex - scanCount), endIndex);
+      return createBackwardPage(held.getLocalCursor((records[0]?.seq ?? 1) - 1), records, end, options, limit);
+    }
     if (before.seq === 0) {
       checkCursor("the cursor", before, getStartCursor(remoteLog.endpoint.storeId), "history_mismatch");
       return { messages: [], cursor: formatCursor(before), isEnd: true };
@@ -304,22 +340,33 @@ export class DeviceReader implements Reader {
       );
     }
     const records = batch.records.slice(0, before.seq - batch.start.seq);
-    let previous = advanceOverRecords(batch.start, records.splice(0, Math.max(0, records.length - scanCount)));
-    let start = previous;
-    const matches: { record: LogRecord; start: Cursor; end: Cursor }[] = [];
-    for (const record of records) {
-      const end = advanceCursor(previous, record.bytes, 1);
-      if (matchesFilter(record, options.filter)) matches.push({ record, start: previous, end });
-      previous = end;
-    }
-    checkCursor("the cursor", before, previous, "history_mismatch");
-    start = matches.at(-limit)?.start ?? start;
-    const messages = matches
-      .slice(-limit)
-      .reverse()
-      .map(({ record, end }): Message => ({ kind: "confirmed", event: record.event, cursor: formatCursor(end) }));
-    return { messages, cursor: formatCursor(start), isEnd: start.seq === 0 };
+    const start = advanceOverRecords(batch.start, records.splice(0, Math.max(0, records.length - scanCount)));
+    return createBackwardPage(start, records, before, options, limit);
   }
+}
+
+/** records lead from start to before. */
+function createBackwardPage(
+  start: Cursor,
+  records: readonly LogRecord[],
+  before: Cursor,
+  options: PageOptions,
+  limit: number,
+): Page {
+  let previous = start;
+  const matches: { record: LogRecord; start: Cursor; end: Cursor }[] = [];
+  for (const record of records) {
+    const end = advanceCursor(previous, record.bytes, record.seq - previous.seq);
+    if (matchesFilter(record, options.filter)) matches.push({ record, start: previous, end });
+    previous = end;
+  }
+  checkCursor("the cursor", before, previous, "history_mismatch");
+  start = matches.at(-limit)?.start ?? start;
+  const messages = matches
+    .slice(-limit)
+    .reverse()
+    .map(({ record, end }): Message => ({ kind: "confirmed", event: record.event, cursor: formatCursor(end) }));
+  return { messages, cursor: formatCursor(start), isEnd: start.seq === 0 };
 }
 
 /** Reports whether position has reached the device's cursor. */

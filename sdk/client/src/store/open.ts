@@ -1,7 +1,8 @@
 import type { Store, StoreOptions } from "../api.js";
 import { createController, IS_REACT_NATIVE } from "../async.js";
-import { wrapError } from "../errors.js";
+import { LinealError, wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
+import { getFirstCursor, parseTopics, type Subscription } from "../eventlog/subscription.js";
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
 import { createMissingError, platform } from "../platform.js";
 import { QueryEngine, validateIndexes } from "../query/engine.js";
@@ -52,7 +53,16 @@ async function openRuntime(options: StoreOptions): Promise<{ runtime: DeviceRunt
   createRandomId();
   const indexes = validateIndexes(options.indexes);
   const endpoint = new Endpoint(storeId, options.server);
-  const { initialRows, start } = await parseStart(options, reducerVersion).catch((error) => {
+  const clientId = options.clientId ?? createRandomId();
+  validateName("clientId", clientId);
+  const subscription =
+    options.topics === undefined || options.topics === null ? undefined : parseTopics(options.topics, [clientId]);
+  if (subscription && (options.start || (isViewShared && minSnapshotBacklog !== Infinity)))
+    throw new LinealError(
+      "invalid",
+      "the option topics excludes start, isViewShared and minSnapshotBacklog, which describe the whole store",
+    );
+  const { initialRows, start } = await parseStart(options, reducerVersion, clientId, subscription).catch((error) => {
     throw wrapError("invalid", "the option start", error);
   });
   let database: Database | undefined;
@@ -89,6 +99,10 @@ async function openRuntime(options: StoreOptions): Promise<{ runtime: DeviceRunt
     };
     const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
     replica.applyRows(rows, () => {});
+    if (options.topics !== undefined && subscription?.topicKey !== replica.requested?.topicKey) {
+      await state.saveTopics(subscription?.topics ?? null);
+      replica.applyRows(await state.runTransaction([], undefined, true), () => {});
+    }
     const queries = new QueryEngine(replica, indexes);
     await queries.prepareQueries();
     const { claimedVersion = DEFAULT_REDUCER_VERSION } = rows;
@@ -126,22 +140,29 @@ function chooseRebuildStart(start: StartView, { storeId, initialView = [] }: Ide
 async function parseStart(
   { storeId, clientId: chosenClientId, start = {} }: StoreOptions,
   reducerVersion: number,
+  clientId: string,
+  subscription: Subscription | undefined,
 ): Promise<{ initialRows: Batch["append"]; start: StartView }> {
-  const clientId = chosenClientId ?? createRandomId();
-  validateName("clientId", clientId);
   const ids = new Set<string>();
-  const pending = (start.pending ?? []).map(({ id, type, conflictKeys, dataJson, clientId: author }) => {
+  const pending = (start.pending ?? []).map(({ id, type, conflictKeys, topics, dataJson, clientId: author }) => {
     validateName("event id", id);
     if (author !== clientId)
       throw new Error(`event "${id}" belongs to client "${author}", but clientId is "${clientId}"`);
     if (ids.has(id)) throw new Error(`event "${id}" appears twice`);
     ids.add(id);
-    return { record: createValidRecord(clientId, id, { type, conflictKeys, dataJson }), metadata: {} };
+    return { record: createValidRecord(clientId, id, { type, conflictKeys, topics, dataJson }), metadata: {} };
   });
   const view = normalizeEntries(start.view);
   const cursor = start.cursor ? parseCursor(start.cursor) : getStartCursor(storeId);
   const viewVersion = validatePositiveInteger("start.reducerVersion", start.reducerVersion ?? reducerVersion);
-  const identity = { storeId, clientId, isChosen: clientId === chosenClientId };
-  const initialRows = await encodeInitialRows(identity, cursor, view, pending, viewVersion);
+  const identity = { storeId, clientId, isChosen: clientId === chosenClientId, topics: subscription?.topics };
+  const initialRows = await encodeInitialRows(
+    identity,
+    subscription ? getFirstCursor(storeId, subscription) : cursor,
+    view,
+    pending,
+    viewVersion,
+    subscription,
+  );
   return { initialRows, start: { cursor, view, reducerVersion: start.reducerVersion } };
 }

@@ -16,7 +16,8 @@ export interface RebuildStart {
 
 /**
  * Replaces an outdated view with the current reducer's view at the same cursor. The device does not
- * connect until then, so it pushes nothing, and its callbacks and streams see no event twice.
+ * connect until then, so it pushes nothing, and its callbacks and streams see no event twice. It also
+ * builds the view of the whole store for a device that leaves its subscription.
  */
 export class Rebuilder {
   /** Whether events are arriving, from a node or from the retained ones. */
@@ -34,7 +35,9 @@ export class Rebuilder {
   }
 
   get isNeeded(): boolean {
-    return this.replica.isViewOutdated;
+    const { machine, isViewOutdated } = this.replica;
+    // A switch to topics rebuilds the view too.
+    return machine.held ? !machine.topics && !isViewOutdated : isViewOutdated && !machine.topics?.change;
   }
 
   /** Whether the device retains all events that the rebuild lacks. */
@@ -64,8 +67,11 @@ export class Rebuilder {
       this.isReading = false;
     }
     throwIfAborted(signal);
-    checkCursor("the device's cursor", target, rebuild.cursor, "history_mismatch");
-    replica.replaceView(rebuild.view);
+    const { held } = replica.machine;
+    const end = held?.subscription.rebindCursor(rebuild.cursor, undefined) ?? rebuild.cursor;
+    checkCursor("the device's cursor", target, end, "history_mismatch");
+    if (held) replica.switchSubscription(rebuild.cursor, rebuild.view, undefined);
+    else replica.replaceView(rebuild.view);
     onProgress();
   }
 
@@ -83,7 +89,7 @@ export class Rebuilder {
 
   async *#download(start: Cursor, target: Cursor, signal: AbortSignal): AsyncGenerator<RecordBatch> {
     // This reports another history before the download instead of after it.
-    await this.remoteLog.verifyCursor(target, signal);
+    if (!this.replica.machine.held) await this.remoteLog.verifyCursor(target, signal);
     yield* this.remoteLog.readBatches(start, target.seq, signal);
   }
 }

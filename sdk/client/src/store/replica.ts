@@ -2,6 +2,7 @@ import type { RecordBatch } from "../eventlog/batch.js";
 import { areCursorsEqual, type Cursor, formatCursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
 import { decodeRecord, type LogRecord } from "../eventlog/record.js";
+import { getFirstCursor, parseTopics, Subscription } from "../eventlog/subscription.js";
 import type { Device } from "../eventstream/advance.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/drops.js";
 import { IdList } from "../eventstream/id-list.js";
@@ -16,12 +17,13 @@ import {
   type SavedOutcome,
 } from "../storage/saved-state.js";
 import { applyViewRows } from "../storage/view-log.js";
+import { HeldLog } from "../syncstate/held-log.js";
 import { type Effects, Machine, type MachineConfig } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
 import { DEFAULT_REDUCER_VERSION, Rebuild } from "../syncstate/rebuild.js";
 import { createOwnEvent, Recovery } from "../syncstate/recovery.js";
 import { StoredView } from "../syncstate/stored-view.js";
-import type { Json } from "../types.js";
+import type { Json, Topics } from "../types.js";
 import { DEFAULT_RECOVERY_SIZE, OwnLog } from "./own-log.js";
 import { type Progress, SYNCED_AT_SAVE_INTERVAL_MS } from "./progress.js";
 import { RetainedLog } from "./retained.js";
@@ -42,6 +44,8 @@ export class Replica {
   machine: Machine;
   readonly retained = new RetainedLog();
   own: OwnLog;
+  /** The app's latest request, which machine.held follows. It is undefined for the whole store. */
+  requested: Subscription | undefined;
   /** The latest answer of a node. */
   isStoreDeleted = false;
   /** The latest from a heartbeat, as base64. It lets a cluster that has lost the device's cursor notice that. */
@@ -64,6 +68,10 @@ export class Replica {
   #viewVersion = DEFAULT_REDUCER_VERSION;
   /** Whether the next checkpoint must store the whole view. */
   #isViewReplaced = false;
+  /** The same for the held events. */
+  #isHeldReplaced = false;
+  /** The stored form of requested. */
+  #requestedTopics: Topics | null | undefined;
   /** Whether the storage has an incomplete view, of any version. */
   #hasStoredRebuild = false;
   #view = new StoredView();
@@ -103,6 +111,14 @@ export class Replica {
 
   get isViewOutdated(): boolean {
     return this.#viewVersion !== this.reducerVersion;
+  }
+
+  /** Whether the view has the requested topics, and others only for pending events. */
+  get hasRequestedTopics(): boolean {
+    const { topics, held, cursor } = this.machine;
+    // A tab that is not the owner never flushes.
+    topics?.updateTarget(cursor, held);
+    return topics ? !topics.change && !held?.subscription.findUncovered(topics.requested) : !held;
   }
 
   /** The confirmed view as of the last flush. */
@@ -171,7 +187,7 @@ export class Replica {
     return {
       clientId: config.clientId,
       isCopyable: config.isCopyable,
-      cursor: machine.cursor,
+      cursor: machine.held?.getLocalCursor(machine.cursor.seq) ?? machine.cursor,
       pending: machine.getPendingRecords(),
       unsettled,
       drops: this.#drops,
@@ -180,11 +196,16 @@ export class Replica {
 
   /** Applies rows from the storage, and reports the commits that they resolve. An outcome that is too old is undefined. */
   applyRows(rows: LoadedRows, onResolved: (id: string, resolution: Resolution | undefined) => void): void {
-    const { clientId } = this.config;
+    const { clientId, storeId } = this.config;
+    const topics = rows.identity?.topics;
+    if (topics !== this.#requestedTopics) {
+      [this.#requestedTopics, this.requested] = [topics, topics ? parseTopics(topics, [clientId]) : undefined];
+      this.machine.requestSubscription(this.requested);
+    }
     for (let row of rows.pending) {
       if (row.record.clientId !== clientId) row = { ...row, record: row.record.withClientId(clientId) };
       this.pending.push(row);
-      this.pendingSize += row.record.bytes.length;
+      this.pendingSize += row.record.size;
       this.#unsettled.append(row.record.id);
       this.machine.commit(row.record, row.metadata);
     }
@@ -205,6 +226,12 @@ export class Replica {
     this.progress = header.progress ?? { headSeq: cursor.seq, startSeq: cursor.seq, hasSynced: rows.drops.length > 0 };
     this.#retainBatches(rows.confirmed);
     if (!areCursorsEqual(this.retained.end ?? cursor, cursor)) this.retained.clear();
+    let { held } = this.machine;
+    for (const { subscription, records } of rows.held) {
+      if (subscription !== undefined)
+        held = subscription ? new HeldLog(storeId, new Subscription(subscription)) : undefined;
+      held?.addRecords(records);
+    }
     this.#addDrops(rows.drops);
     this.#snapshotSeq = header.snapshotSeq;
     this.#applyOwnRows(rows);
@@ -233,12 +260,19 @@ export class Replica {
       const resolution = findResolution(record);
       if (resolution) this.#deferred.set(record.id, resolution);
     }
-    this.#replaceMachine(cursor);
+    this.#replaceMachine(cursor, held);
   }
 
-  #replaceMachine(cursor: Cursor): void {
+  #replaceMachine(cursor: Cursor, held: HeldLog | undefined): void {
     const pending = this.pending.map((commit) => ({ ...commit, resolution: this.#deferred.get(commit.record.id) }));
-    this.machine = new Machine(this.config, { cursor, view: this.#view, pending, recovery: this.#recovered?.recovery });
+    this.machine = new Machine(this.config, {
+      cursor,
+      view: this.#view,
+      held,
+      pending,
+      recovery: this.#recovered?.recovery,
+    });
+    this.machine.requestSubscription(this.requested);
     this.machine.headSeq = Math.max(this.progress.headSeq, cursor.seq);
   }
 
@@ -247,7 +281,9 @@ export class Replica {
    * flushed, and no callback may complete any more. The next checkpoint stores the whole change.
    */
   recover(view: StoredView): void {
-    const cursor = getStartCursor(this.config.storeId);
+    const [{ storeId }, subscription] = [this.config, this.machine.held?.subscription];
+    const cursor = getFirstCursor(storeId, subscription);
+    this.#isHeldReplaced ||= subscription !== undefined;
     this.#recovered = new RecoveredRows(this.machine.createRecovery(this.own.events, this.own.discarded), false);
     this.#forgetHistory();
     this.progress = { headSeq: 0, startSeq: 0, hasSynced: false };
@@ -255,7 +291,7 @@ export class Replica {
     this.#savedSeq = 0;
     this.#adoptView(view);
     this.markUnsaved().cursor = cursor;
-    this.#replaceMachine(cursor);
+    this.#replaceMachine(cursor, subscription && new HeldLog(storeId, subscription));
   }
 
   #forgetHistory(): void {
@@ -312,6 +348,15 @@ export class Replica {
     this.#adoptView(view);
   }
 
+  /** Is like replaceView for the subscription of held, or for the whole store. cursor is masked for that. */
+  switchSubscription(cursor: Cursor, view: StoredView, held: HeldLog | undefined): void {
+    for (const log of [this.retained, ...this.streamBacklogs]) log.clear();
+    this.#isHeldReplaced = true;
+    this.machine.switchSubscription(cursor, view, held);
+    this.#adoptView(view);
+    this.markUnsaved().cursor = cursor;
+  }
+
   /** Is like replaceView for a later cursor. The machine must be flushed in the same task. */
   installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[], tail: readonly RecordBatch[]): void {
     this.callbackCursor ??= this.machine.cursor;
@@ -351,7 +396,7 @@ export class Replica {
     this.#drops = [];
     this.own = new OwnLog(this.own.maxSize, this.own.recoveryCount);
     this.rebuild = this.#recovered = undefined;
-    this.#isViewReplaced = false;
+    this.#isViewReplaced = this.#isHeldReplaced = false;
     this.#unsaved = this.unreportedCursor = undefined;
     this.#unreported = [];
     this.machine = new Machine(this.config, { cursor: this.machine.cursor, view: this.#view, pending: [] });
@@ -367,7 +412,7 @@ export class Replica {
 
   #takePending(count: number): PendingCommit[] {
     const rows = this.pending.splice(0, count);
-    for (const { record } of rows) this.pendingSize -= record.bytes.length;
+    for (const { record } of rows) this.pendingSize -= record.size;
     return rows;
   }
 
@@ -385,7 +430,13 @@ export class Replica {
       this.#unlistedIds.append(decodeRecord(bytes).id);
       this.#hasNewUnlistedIds = true;
     }
-    this.#retainBatches(confirmed);
+    if (!this.machine.held) this.#retainBatches(confirmed);
+    if (this.rebuild && this.machine.held && this.requested) {
+      // The app has withdrawn its request for the whole store.
+      this.rebuild = undefined;
+      this.markUnsaved();
+    }
+    if (this.machine.recovery) this.#recovered ??= new RecoveredRows(this.machine.recovery, false);
     this.#recordProgress();
     if (!checkpoint) return;
     const unsaved = this.markUnsaved();
@@ -438,7 +489,8 @@ export class Replica {
     this.#savedSeq = unsaved.cursor.seq;
     const viewChanges = this.#isViewReplaced ? undefined : unsaved.viewChanges;
     const isConfirmedUnread = this.#hasNewUnlistedIds ? (id: string) => this.isConfirmedUnread(id) : undefined;
-    this.#isViewReplaced = this.#hasNewUnlistedIds = false;
+    const [log, isReplaced] = [this.machine.held, this.#isHeldReplaced];
+    this.#isViewReplaced = this.#isHeldReplaced = this.#hasNewUnlistedIds = false;
     return {
       ...unsaved,
       isConfirmedUnread,
@@ -450,6 +502,7 @@ export class Replica {
       resolvedKey: this.#resolvedKey,
       deferred: [...this.#unreported.map(({ resolution }) => resolution), ...this.#deferred.values()],
       confirmed,
+      held: log || isReplaced ? { log, isReplaced } : undefined,
       own: this.own,
       recovery: this.#recovered?.recovery.state,
       recovered: this.#recovered?.takeUpdate(),

@@ -5,7 +5,7 @@ import type { LogRecord } from "../eventlog/record.js";
 export const DEFAULT_RETAINED_SIZE = 1 << 20;
 
 export function measureRecords(records: readonly LogRecord[]): number {
-  return records.reduce((size, record) => size + record.bytes.length, 0);
+  return records.reduce((size, record) => size + record.size, 0);
 }
 
 /** Holds the latest consecutive batches of confirmed events. */

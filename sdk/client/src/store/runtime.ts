@@ -27,7 +27,7 @@ import type { Effects } from "../syncstate/machine.js";
 import type { Resolution } from "../syncstate/pending.js";
 import type { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
-import type { Outcome, Status } from "../types.js";
+import type { Outcome, Status, Topics } from "../types.js";
 import { Backfill } from "./backfill.js";
 import { CallbackQueue } from "./callbacks.js";
 import { ContactIntervals, validateContactInterval } from "./contact-interval.js";
@@ -253,6 +253,13 @@ export class DeviceRuntime {
     const otherId = ids.find((id) => !isUnresolved(id));
     if (otherId !== undefined) throw new LinealError("invalid", `event "${otherId}" is not unresolved`);
     await this.#runRequest({ kind: "discard", ids: [...ids] }, () => !ids.some(isUnresolved), signal);
+  }
+
+  /** Implements Store.setTopics for validated topics. */
+  async setTopics(topics: Topics | null): Promise<void> {
+    if (this.isClosed) throw this.stopSignal.reason;
+    await this.saver.saveTopics(topics);
+    this.#tabs.send({ kind: "saved" });
   }
 
   /** Resolves once isDone holds for the stored state. */
@@ -494,18 +501,20 @@ export class DeviceRuntime {
   }
 
   #handleSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void {
+    const { requested } = this.replica;
     this.replica[isReload ? "reloadRows" : "applyRows"](rows, (id, resolution) =>
       this.#receipts.resolveReceipt(id, resolution),
     );
     // An older version that opens beside this one must not downgrade the view.
     if ((rows.claimedVersion ?? Infinity) < this.replica.reducerVersion && !this.stopSignal.aborted)
       this.saver.claimVersion();
-    if (rows.pending.length > 0 && !this.stopSignal.aborted) this.#syncer?.flush();
+    const hasNewRequest = this.replica.requested !== requested;
+    if ((rows.pending.length > 0 || hasNewRequest) && !this.stopSignal.aborted) this.#syncer?.flush();
     if (hasWritten) {
       this.#tabs.send({ kind: "saved" });
       this.#shareLinkState(this.#tabs.hasPeers);
     }
-    this.#publishStatus(hasWritten || rows.pending.length + rows.view.length > 0);
+    this.#publishStatus(hasWritten || hasNewRequest || rows.pending.length + rows.view.length > 0);
   }
 
   #shareLinkState(isForced: boolean): void {
@@ -588,8 +597,8 @@ export class DeviceRuntime {
   #computeStatus(): Status {
     const { recoveryCount } = this.replica;
     const link = this.#getLink();
-    const { cursor, recovery } = this.replica.machine;
-    const { progress, reducedSeq, isViewOutdated } = this.replica;
+    const { cursor, streamCursor, recovery, held } = this.replica.machine;
+    const { requested, progress, reducedSeq, isViewOutdated } = this.replica;
     const headSeq = Math.max(link.headSeq, progress.headSeq, cursor.seq);
     let { state } = link;
     if (this.stopSignal.aborted || state === "stopped") state = "stopped";
@@ -610,7 +619,7 @@ export class DeviceRuntime {
     return {
       state: state === "live" ? getStateAtHead(link.error?.code) : state,
       url: state === "stopped" || state === "offline" ? undefined : link.url,
-      cursor: formatCursor(cursor),
+      cursor: formatCursor(streamCursor),
       seq: cursor.seq,
       headSeq,
       lag,
@@ -620,6 +629,8 @@ export class DeviceRuntime {
         : (snapshotProgress ?? computeCatchUpProgress({ ...progress, headSeq }, reducedSeq)),
       hasSynced: progress.hasSynced || hasCaughtUp,
       isViewOutdated,
+      topics: held?.subscription.topics ?? null,
+      isChangingTopics: held?.subscription.topicKey !== requested?.topicKey,
       isLoadingSnapshot: snapshotProgress !== undefined,
       callbackLag: cursor.seq - (this.replica.reportedCursor ?? cursor).seq,
       pendingCount: this.replica.pendingCount,

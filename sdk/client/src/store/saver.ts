@@ -1,8 +1,9 @@
 import type { Timer } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
-import { type Database, DiskFullError, OwnershipLostError, QuotaError } from "../storage/database.js";
+import { type Database, DiskFullError, ignoreQuotaError, OwnershipLostError, QuotaError } from "../storage/database.js";
 import { type LoadedRows, mergeCheckpoints, type SavedCheckpoint, SavedState } from "../storage/saved-state.js";
 import type { Commit } from "../syncstate/pending.js";
+import type { Topics } from "../types.js";
 import { findNewerVersion } from "./newer-tabs.js";
 import type { Replica } from "./replica.js";
 
@@ -90,7 +91,7 @@ export class Saver {
   saveCommits(commits: readonly Commit[]): Promise<void> {
     for (const commit of commits) {
       this.#commits.push(commit);
-      this.unsavedSize += commit.record.bytes.length;
+      this.unsavedSize += commit.record.size;
     }
     return this.#requestTransaction();
   }
@@ -118,6 +119,18 @@ export class Saver {
   claimVersion(): void {
     this.#isClaimDue = true;
     this.refresh();
+  }
+
+  /** Resolves once the replica has the request. */
+  async saveTopics(topics: Topics | null): Promise<void> {
+    let quotaError: unknown;
+    const keepQuotaError = (error: unknown) => {
+      ignoreQuotaError(error);
+      quotaError = error;
+    };
+    await this.runExclusively(() => this.state.saveTopics(topics).catch(keepQuotaError));
+    await this.refresh();
+    if (this.error ?? quotaError) throw this.error ?? quotaError;
   }
 
   scheduleCheckpoint(isCatchingUp: boolean): void {
@@ -190,7 +203,7 @@ export class Saver {
 
   /** Loads the rows of other tabs without a write, and then throws quotaError if there are commits. */
   async #refuseCommits(commits: readonly Commit[]): Promise<void> {
-    for (const { record } of commits) this.unsavedSize -= record.bytes.length;
+    for (const { record } of commits) this.unsavedSize -= record.size;
     const { quotaError } = this;
     await this.#saveChanges([], undefined, false);
     if (commits.length === 0) return;
@@ -231,7 +244,7 @@ export class Saver {
       }
       return false;
     }
-    for (const { record } of commits) this.unsavedSize -= record.bytes.length;
+    for (const { record } of commits) this.unsavedSize -= record.size;
     if (checkpoint) {
       [this.#deferredCheckpoint, this.#maxOwnSize] = [undefined, Infinity];
       this.replica.forgetOutcomes(checkpoint.outcomes);

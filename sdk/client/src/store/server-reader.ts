@@ -1,7 +1,8 @@
 import type { Reader, Server } from "../api.js";
 import { LinealError } from "../errors.js";
 import { areCursorsEqual } from "../eventlog/cursor.js";
-import { advancePosition, isFilterEmpty } from "../eventstream/advance.js";
+import { parseTopics } from "../eventlog/subscription.js";
+import { advancePosition, isFilterEmpty, type RemoteFilter } from "../eventstream/advance.js";
 import { createPosition, formatPosition, type Position } from "../eventstream/token.js";
 import { Endpoint } from "../transport/endpoint.js";
 import { RemoteLog } from "../transport/remote-log.js";
@@ -17,8 +18,13 @@ export function createReader<Events = Untyped>(storeId: string, server: Server):
   return new ServerReader(new RemoteLog(new Endpoint(storeId, server))) as unknown as Reader<Events>;
 }
 
-function refusePending({ includePending }: StreamOptions): void {
+/** Validates the options that select events. */
+function createFilter({ includePending, filter, topics }: StreamOptions): RemoteFilter {
   if (includePending) throw new LinealError("invalid", "the option includePending needs a Store");
+  const subscription = topics && parseTopics(topics, []);
+  // A request without parameters would read the whole store.
+  if (subscription?.topics.length === 0) throw new LinealError("invalid", "the option topics is empty");
+  return { ...filter, subscription };
 }
 
 export class ServerReader implements Reader {
@@ -29,19 +35,25 @@ export class ServerReader implements Reader {
   }
 
   stream(options: StreamOptions = {}): AsyncGenerator<Message, void> {
-    refusePending(options);
-    const consumer = new Consumer(parseStart(this.#log.endpoint.storeId, options.after), options.signal);
-    return consumer.deliver(this.#followWithRetries(consumer, options));
+    const filter = createFilter(options);
+    const consumer = new Consumer(
+      parseStart(this.#log.endpoint.storeId, options.after, filter.subscription),
+      options.signal,
+    );
+    return consumer.deliver(this.#followWithRetries(consumer, { ...options, filter }));
   }
 
-  async *#followWithRetries(consumer: Consumer, options: StreamOptions): AsyncGenerator<Message | Iterable<Message>> {
+  async *#followWithRetries(
+    consumer: Consumer,
+    options: StreamOptions & { filter: RemoteFilter },
+  ): AsyncGenerator<Message | Iterable<Message>> {
     let untilSeq = options.isLive ? Infinity : undefined;
     for (;;) {
       try {
         // A cursor from a stream with pending events needs their rollback.
         if (consumer.position) yield advancePosition(consumer.position, []);
         if (!consumer.position || untilSeq === undefined) {
-          const head = await this.#log.readHead(options.signal);
+          const head = await this.#log.readHead(options.signal, options.filter.subscription);
           consumer.position ??= createPosition(head);
           // The next request reports a cursor beyond the head as a history mismatch.
           untilSeq ??= Math.max(head.seq, consumer.position.confirmed.seq);
@@ -82,11 +94,11 @@ export class ServerReader implements Reader {
   }
 
   async readPage(options: PageOptions = {}): Promise<Page> {
-    refusePending(options);
-    const { after, before, filter, signal } = options;
+    const [{ after, before, signal }, filter] = [options, createFilter(options)];
     const limit = getPageLimit(options);
     const position =
-      parseStart(this.#log.endpoint.storeId, before || after) ?? createPosition(await this.#log.readHead(signal));
+      parseStart(this.#log.endpoint.storeId, before || after, filter.subscription) ??
+      createPosition(await this.#log.readHead(signal, filter.subscription));
     const rollback = before ? [] : [...advancePosition(position, [])];
     if (rollback.length > 0) return { messages: rollback, cursor: formatPosition(position), isEnd: false };
     return this.#log.readPage(position.confirmed, Boolean(before), limit, filter, signal);

@@ -159,6 +159,8 @@ export class SnapshotLoader {
     const { replica } = this;
     await this.#task;
     if (!this.#storedDataById) await this.#restoreDownload();
+    // A snapshot has the whole store.
+    if (replica.requested || replica.machine.held) return void (this.#manifest && this.#discardDownload());
     if (replica.isViewOutdated) {
       // If the network returns in time for the rebuild, its first batch repeats the check.
       if (!this.#isChosen && this.#claimCheck() && !(await this.#chooseSnapshot(signal))) this.#nextCheckTime = 0;

@@ -3,6 +3,7 @@ import { raceSignal, throwIfAborted } from "../async.js";
 import { LinealError, ServerError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
+import { parseTopics } from "../eventlog/subscription.js";
 import { validateGroup } from "../eventlog/validate.js";
 import type { QueryEngine } from "../query/engine.js";
 import { RemoteLog } from "../transport/remote-log.js";
@@ -16,6 +17,7 @@ import type {
   QueryView,
   Status,
   StreamOptions,
+  Topics,
   UnresolvedEvent,
   View,
   WaitOptions,
@@ -78,6 +80,14 @@ export class LocalStore implements Store {
       encodeCommit(ids, members, this.clientId, pendingCount + index),
     );
     if (isAtomic) validateGroup(records.length, measureRecords(records));
+    for (const subscription of [replica.requested, replica.machine.held?.subscription]) {
+      for (const { conflictKeys } of subscription ? records : []) {
+        const reason = subscription?.checkScope(conflictKeys);
+        if (!reason) continue;
+        const remedy = subscription === replica.requested ? "" : "; await waitForTopics first";
+        throw new LinealError("not_subscribed", reason + remedy);
+      }
+    }
     const { maxPendingSize = DEFAULT_MAX_PENDING_SIZE } = options;
     const size = replica.pendingSize + saver.unsavedSize + measureRecords(records);
     if (size > maxPendingSize) {
@@ -135,7 +145,7 @@ export class LocalStore implements Store {
 
   queryConfirmed<Result>(query: (view: View, cursor: string) => Result): Result {
     const { machine } = this.#readReplica();
-    return query(machine.getConfirmedView(), formatCursor(machine.cursor));
+    return query(machine.getConfirmedView(), formatCursor(machine.streamCursor));
   }
 
   getPendingEvents(): LogEvent[] {
@@ -206,7 +216,22 @@ export class LocalStore implements Store {
       if (state === "stopped") throw lastError;
       // headSeq may be that of the lost history.
       if (runtime.replica.recoveryCount !== recoveryCount) return this.waitUntilSynced({ signal });
-      if (runtime.isLive && seq >= headSeq && pendingCount === 0 && runtime.saver.unsavedSize === 0) return;
+      const isCurrent = runtime.isLive && runtime.replica.hasRequestedTopics;
+      if (isCurrent && seq >= headSeq && pendingCount === 0 && runtime.saver.unsavedSize === 0) return;
+    }
+  }
+
+  async setTopics(topics: Topics | null): Promise<void> {
+    const subscription = topics === null ? undefined : parseTopics(topics, [this.clientId]);
+    await this.#runtime.setTopics(subscription?.topics ?? null);
+  }
+
+  async waitForTopics(options?: WaitOptions): Promise<void> {
+    // A call of setTopics may still be in progress.
+    await this.#runtime.saver.refresh();
+    for await (const { state, lastError } of this.changes(options)) {
+      if (this.#runtime.replica.hasRequestedTopics) return;
+      if (state === "stopped") throw lastError;
     }
   }
 
@@ -248,11 +273,8 @@ export class LocalStore implements Store {
   }
 
   getRetainedEvents(): LogEvent[] {
-    return (
-      this.#readReplica()
-        .retained.select(0)
-        ?.records.map((record) => record.event) ?? []
-    );
+    const { machine, retained } = this.#readReplica();
+    return (machine.held ?? retained.select(0))?.records.map((record) => record.event) ?? [];
   }
 
   /** This and the next member serve the React Native entry point. */

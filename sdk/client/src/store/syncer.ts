@@ -10,10 +10,11 @@ import {
   throwIfAborted,
   yieldToEventLoop,
 } from "../async.js";
-import { hasCode, LinealError, ReducerError, wrapError } from "../errors.js";
+import { hasCode, LinealError, ReducerError, ServerError, wrapError } from "../errors.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Hello, Report, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import type { Effects, Machine } from "../syncstate/machine.js";
+import type { TopicSwitch } from "../syncstate/topic-switch.js";
 import type { Connection } from "../transport/connection.js";
 import { type Endpoint, isAuthenticationError } from "../transport/endpoint.js";
 import { Planner } from "../transport/failover.js";
@@ -21,12 +22,13 @@ import { type Freshness, FreshnessTracker, readClocks } from "../transport/fresh
 import { getBackoffMs } from "../transport/redial.js";
 import { decodeSavedNode, encodeSavedNode } from "../transport/saved-node.js";
 import { Session, type SessionHost } from "../transport/session.js";
-import { parseWritableTypes } from "../transport/token-rights.js";
+import { parseWriteRights } from "../transport/token-rights.js";
 import type { ConnectionState, PassedEvent } from "../types.js";
 import type { CallbackQueue } from "./callbacks.js";
 import type { EventMarks } from "./marks.js";
 import type { Rebuilder } from "./rebuilder.js";
 import type { SnapshotLoader } from "./snapshot-loader.js";
+import { applySwitch, findReadySwitch } from "./switcher.js";
 
 /** The silence up to which a connection survives notifyNetworkAvailable. */
 const ACTIVE_SILENCE_MS = 2000;
@@ -82,6 +84,10 @@ export class Syncer {
   /** Ends the backoff, or the wait for going online. */
   readonly #wakeup = new Notifier();
   readonly #planner: Planner;
+  /** Identifies the target of the last flush. */
+  #targetKey: string | undefined;
+  /** Whether a node has refused the topics since the last Welcome, so that the next token is a new one. */
+  #wasTopicForbidden = false;
   #session: Session | undefined;
   /** The connection that the machine is attached to. */
   #connection: Connection | undefined;
@@ -101,7 +107,7 @@ export class Syncer {
   #flushTimer: Timer | undefined;
   #refreshTimer: Timer | undefined;
   /** Follows the token that the connection has sent last. */
-  #permitsType: (type: string) => boolean = () => true;
+  #permitsRecord: (record: LogRecord) => boolean = () => true;
   /** The events that were committed before the call of getToken for that token. */
   #precedingIds: Set<string> | undefined;
   /** Lasts from the request of canPush until the node accepts a token. */
@@ -116,6 +122,7 @@ export class Syncer {
     isOffline: boolean,
   ) {
     this.#isOffline = isOffline;
+    this.#targetKey = machine.topics?.target?.topicKey;
     this.freshness = new FreshnessTracker(readClocks(), host.syncedAt, machine.cursor.seq);
     this.#planner = new Planner(endpoint.urls, Math.random, {
       lastUrl: decodeSavedNode(endpoint.urls, host.replica.savedNode),
@@ -125,18 +132,18 @@ export class Syncer {
   }
 
   /**
-   * Delays an event of a forbidden type until the token is newer than its commit.
+   * Delays an event of a forbidden type or topic until the token is newer than its commit.
    * A refusal is final, and getToken may have the right by now.
    */
-  #canPush({ id, type }: LogRecord): boolean {
-    if (this.#permitsType(type) || this.#precedingIds?.has(id)) return true;
+  #canPush(record: LogRecord): boolean {
+    if (this.#permitsRecord(record) || this.#precedingIds?.has(record.id)) return true;
     if (this.#connection && !this.#isRefreshing) this.#scheduleRefresh(this.#connection, 0, 0);
     this.#isRefreshing = true;
     return false;
   }
 
   #recordToken(token: string, precedingIds?: Set<string>): void {
-    this.#permitsType = parseWritableTypes(token, this.endpoint.storeId);
+    this.#permitsRecord = parseWriteRights(token, this.endpoint.storeId);
     this.#precedingIds = precedingIds;
   }
 
@@ -227,8 +234,11 @@ export class Syncer {
     }
     this.#updateReport(effects);
     this.host.onEffects(effects);
-    // This flushes again, so it must follow the delivery of these effects.
-    if (effects.error) this.#connection?.fail(effects.error);
+    const previousKey = this.#targetKey;
+    this.#targetKey = this.machine.topics?.target?.topicKey;
+    // These flush again, so they must follow the delivery of the effects. New topics may lack the failed event.
+    if (this.#targetKey !== previousKey || hasCode(effects.error, "subscription_changed")) this.#resumeAfterFailure();
+    else if (effects.error) this.#connection?.fail(effects.error);
   }
 
   flushIfConnected(): void {
@@ -286,7 +296,7 @@ export class Syncer {
       prepare: (signal) => this.#prepareSession(signal),
       createHello: (token) => ({
         // The node then verifies that its log still has the failed event, which a restore may have removed.
-        ...this.machine.createHello(token, this.#reducerError && this.machine.failedCursor),
+        ...this.machine.createHello(token, this.#reducerError && (this.machine.failedCursor ?? this.machine.cursor)),
         report: this.#reducerError && this.#createReport(),
         signedHead: base64Decode(this.host.replica.signedHead),
       }),
@@ -297,11 +307,10 @@ export class Syncer {
     this.flush();
     while (!this.stopSignal.aborted) {
       const version = this.#wakeup.version;
-      if (this.rebuilder.canRunOffline && !this.#reducerError && !this.mismatchError) {
+      const change = findReadySwitch(this.rebuilder.replica);
+      if ((change || this.rebuilder.canRunOffline) && !this.#reducerError && !this.mismatchError) {
         // Only the reducer, a cursor of another history or the end of sync can make it fail.
-        await this.rebuilder
-          .run(this.stopSignal, () => this.flush())
-          .catch((error) => this.stopSignal.aborted || this.#handleFailure(error));
+        await this.#rebuildOffline(change).catch((error) => this.stopSignal.aborted || this.#handleFailure(error));
         continue;
       }
       if (this.#isOffline || this.mismatchError) {
@@ -314,6 +323,31 @@ export class Syncer {
       if (version === this.#wakeup.version) await this.#waitForRetry(version);
       if (version !== this.#wakeup.version) this.#planner.redialer.resetBackoff();
     }
+  }
+
+  async #rebuildOffline(change: TopicSwitch | undefined): Promise<void> {
+    const [controller, version] = [deriveController(this.stopSignal), this.#wakeup.version];
+    // A new target makes the work useless.
+    this.#wakeup.waitForChange(version, controller.signal).then(
+      () => controller.abort(),
+      () => {},
+    );
+    try {
+      const [{ rebuilder }, flush] = [this, () => this.flush()];
+      if (change) await applySwitch(rebuilder.replica, change, rebuilder.createInitialView(), controller.signal, flush);
+      else await this.#runRebuild(controller.signal, flush);
+    } catch (error) {
+      if (!controller.signal.aborted) throw error;
+    } finally {
+      controller.abort();
+    }
+  }
+
+  async #runRebuild(signal: AbortSignal, onProgress: () => void): Promise<void> {
+    const { replica } = this.rebuilder;
+    // The log of the whole store could not be read from a masked position of onConfirmed.
+    if (this.machine.held) await this.host.callbacks.waitUntil(() => !replica.reportedCursor, signal);
+    await this.rebuilder.run(signal, onProgress);
   }
 
   /** A wakeup ends the backoff, but not the delay that a node demanded. */
@@ -333,10 +367,15 @@ export class Syncer {
   #recordFailure(error: LinealError): void {
     this.endpoint.recordError(error);
     const isFatal = hasCode(error, "reducer", "history_mismatch", "store_deleted");
-    if (isFatal) this.#session?.close();
+    // Another candidate has the same token.
+    if (isFatal || hasCode(error, "topic_forbidden")) this.#session?.close();
     if (this.#session?.primary) return;
+    const needsNewToken = error.code === "topic_forbidden" && !this.#wasTopicForbidden;
+    if (needsNewToken) this.#wasTopicForbidden = true;
+    else if (error instanceof ServerError && error.code === "topic_forbidden")
+      this.machine.topics?.releasePendingKeys(error.forbiddenTopics);
     // Subscribers see an error that stops the store only after the stop, because they may close it.
-    if (!hasCode(error, "redirect", "history_mismatch", "store_deleted")) this.#error = error;
+    if (!needsNewToken && !hasCode(error, "redirect", "history_mismatch", "store_deleted")) this.#error = error;
     this.#detachConnection();
     if (isFatal) this.#handleFailure(error);
   }
@@ -353,7 +392,7 @@ export class Syncer {
     };
     if (!this.#reducerError) await this.host.snapshots.load(signal, reportProgress);
     if (this.rebuilder.isNeeded && !this.#reducerError) {
-      await this.rebuilder.run(signal, () => {
+      await this.#runRebuild(signal, () => {
         reportProgress(true);
         this.host.snapshots.checkBacklog(signal, () => this.stopSignal.aborted || this.#interrupt());
       });
@@ -425,6 +464,7 @@ export class Syncer {
     if (!body) return;
     if (body.$case === "welcome") {
       this.#sendReport();
+      this.#wasTopicForbidden = false;
       this.host.replica.setSavedNode(encodeSavedNode(this.endpoint.urls, connection.attempt.url));
     }
     if (body.$case === "welcome" || body.$case === "tokenAccepted") {

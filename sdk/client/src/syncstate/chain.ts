@@ -1,7 +1,6 @@
 import { getMessage, LinealError, ServerError } from "../errors.js";
-import { areBytesEqual } from "../eventlog/bytes.js";
 import { areValuesEqual } from "../eventlog/json.js";
-import type { LogRecord } from "../eventlog/record.js";
+import { areRecordsEqual, type LogRecord } from "../eventlog/record.js";
 import { dependsOnScope, isScopeEmpty, type Scope } from "../eventlog/scope.js";
 import { MAX_PUSH_EVENT_COUNT, MAX_PUSH_SIZE } from "../eventlog/validate.js";
 import type {
@@ -100,8 +99,8 @@ export class Chain {
   #releaseWindow({ sent, chainIndex }: PendingEvent): void {
     if (!sent || chainIndex < this.#acknowledgedIndex) return;
     this.#inFlightCount--;
-    this.#size -= sent.record.bytes.length;
-    this.#window.recordResolution(sent.record.bytes.length);
+    this.#size -= sent.record.size;
+    this.#window.recordResolution(sent.record.size);
     if (this.#inFlightCount > 0) return;
     if (this.deferralError && !this.#isDeferralCurrent) {
       this.deferralError = undefined;
@@ -222,9 +221,10 @@ export class Chain {
     const { queue, pending, scratch } = this.#context;
     const offer = this.#offer;
     if (!offer) return false;
-    const isLogOffer = offer.term === 0n;
-    const { term, revision, entries } = isLogOffer ? { term: 0n, revision: 0n, entries: [] } : queue;
-    if (offer.term !== term || revision < offer.minRevision || cursorSeq < offer.minSeq) return false;
+    // The leader makes an offer to a device with a subscription only once the log has all that its events depend on.
+    const isLogOffer = offer.term === 0n || queue.excerpts !== undefined;
+    const { term, revision, entries } = isLogOffer ? { term: offer.term, revision: 0n, entries: [] } : queue;
+    if (offer.term !== term || (!isLogOffer && revision < offer.minRevision) || cursorSeq < offer.minSeq) return false;
     const hasUnsent = pending.findUnsentIndex() < pending.events.length;
     const versions = this.#replayChain(
       cursorSeq,
@@ -293,7 +293,7 @@ export class Chain {
       const mustStartChain = this.#failureCount >= MINIMAL_CHAIN_FAILURE_COUNT;
       if (isFull || (mustStartChain && eventCount > 0) || !group.every(canPush)) break;
       selected.push(group);
-      for (const { original } of group) size += original.bytes.length;
+      for (const { original } of group) size += original.size;
       eventCount += group.length;
       index += group.length - 1;
     }
@@ -471,7 +471,7 @@ export class Chain {
   }
 
   #setSentVersion(pending: PendingEvent, version: Version): void {
-    this.#size += version.record.bytes.length - (pending.sent?.record.bytes.length ?? 0);
+    this.#size += version.record.size - (pending.sent?.record.size ?? 0);
     pending.sent = version;
     pending.wasSent = true;
     const { drop } = version;
@@ -480,8 +480,8 @@ export class Chain {
   }
 
   #replaySteps(group: readonly PendingEvent[]): ReplayResult[] {
-    const { app, scratch } = this.#context;
-    const results = replayGroup(app, scratch.beginStep(), group, scratch.predictSeq());
+    const { app, scratch, queue } = this.#context;
+    const results = replayGroup(app, scratch.beginStep(), group, scratch.predictSeq(), queue.excerpts?.subscription);
     // A group stays widened in its chain, because the server never narrows a scope.
     const needsWidening = ({ pending: { original, sent }, version }: ReplayResult) =>
       version.hasReadSeq ||
@@ -511,13 +511,14 @@ export class Chain {
 
 /** Returns the scopes that the server checks for the sent version. The first is sent as the original's. */
 function listSentScopes({ original, sent }: PendingEvent): [Scope, Scope] {
-  const { record, isWidened } = sent as Version;
+  const { record, isWidened, drop } = sent as Version;
+  if (drop?.isRevoked) return [record.conflictKeys, record.conflictKeys];
   return [isWidened ? null : original.conflictKeys, record.conflictKeys];
 }
 
 function areVersionsEqual(first: Version, second: Version): boolean {
   return (
-    areBytesEqual(first.record.bytes, second.record.bytes) &&
+    areRecordsEqual(first.record, second.record) &&
     first.isWidened === second.isWidened &&
     first.drop?.kind === second.drop?.kind
   );
@@ -539,7 +540,7 @@ function encodeGroup(group: readonly PendingEvent[], { clientId, formerClientId 
       isFailure: drop?.kind === "refused",
       randomClientId: pending.isCopyable ? formerClientId || clientId : "",
       refusal: "",
-      topics: [],
+      topics: [...record.topics],
     };
   });
 }

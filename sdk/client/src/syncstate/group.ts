@@ -2,6 +2,7 @@
 import { getMessage } from "../errors.js";
 import { type RecordBatch, sliceBatch } from "../eventlog/batch.js";
 import type { LogRecord } from "../eventlog/record.js";
+import type { Subscription } from "../eventlog/subscription.js";
 import { validateGroup } from "../eventlog/validate.js";
 import { countOpenRun } from "./event-ids.js";
 import type { Layer } from "./layer.js";
@@ -28,34 +29,41 @@ export function readGroup(events: readonly PendingEvent[], startIndex: number): 
 
 /**
  * Replays group on target. If any event is dropped or refused, all are, and target stays unchanged.
- * firstSeq is the predicted seq of the first event, or 0.
+ * firstSeq is the predicted seq of the first event, or 0. subscription is the active one.
  */
 export function replayGroup(
   app: AppFunctions,
   target: Layer,
   group: readonly PendingEvent[],
   firstSeq = 0,
+  subscription?: Subscription,
 ): ReplayResult[] {
   const startWrite = target.nextWrite;
   let hasReadSeq = false;
-  const dropGroup = (kind: DropKind, reason: string) => {
+  const dropGroup = (kind: DropKind, reason: string, isRevoked = false) => {
     target.rollBack(startWrite);
-    return group.map((pending) => ({
-      pending,
-      version: { ...createTombstone(pending.original, kind, reason), hasReadSeq },
-      endWrite: startWrite,
-    }));
+    return group.map((pending) => {
+      const { original } = pending;
+      const scope = subscription?.checkScope(original.conflictKeys) ? [] : original.conflictKeys;
+      const { record } = createTombstone(original, kind, reason, scope);
+      return { pending, version: { record, drop: { kind, reason, isRevoked }, hasReadSeq }, endWrite: startWrite };
+    });
   };
   const results: ReplayResult[] = [];
   let size = 0;
+  for (const { original, isFromLostHistory } of subscription ? group : []) {
+    const reason = subscription?.checkScope(original.conflictKeys);
+    if (reason) return dropGroup(isFromLostHistory ? "unresolved" : "refused", reason, true);
+  }
   for (const pending of group) {
-    const version = replayEvent(app, target, pending.original, firstSeq && firstSeq + results.length);
+    let version = replayEvent(app, target, pending.original, firstSeq && firstSeq + results.length);
+    if (subscription) version = refuseBlindWrite(subscription, pending.original, version);
     const obstacle = pending.isFromLostHistory && findObstacle(pending.original, version);
     if (obstacle) return dropGroup("unresolved", obstacle);
     hasReadSeq ||= version.hasReadSeq ?? false;
     if (version.drop) return dropGroup(version.drop.kind, version.drop.reason);
     results.push({ pending, version, endWrite: target.nextWrite });
-    size += version.record.bytes.length;
+    size += version.record.size;
   }
   try {
     validateGroup(group.length, size);
@@ -63,6 +71,14 @@ export function replayGroup(
     return dropGroup("refused", getMessage(error));
   }
   return results;
+}
+
+/** Returns version, unless it depends on events that subscription does not select. The result is never widened. */
+function refuseBlindWrite(subscription: Subscription, original: LogRecord, version: Version): Version {
+  const reason = version.hasReadSeq
+    ? "the reducer reads the seq of a pending event, which needs the whole store, but the device follows only topics"
+    : subscription.checkScope(version.record.conflictKeys);
+  return reason ? createTombstone(original, "refused", reason) : version;
 }
 
 /**

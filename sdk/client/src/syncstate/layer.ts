@@ -113,7 +113,7 @@ export class Layer implements Transaction, Source {
     const startWrite = this.nextWrite;
     this.#isReducing = true;
     try {
-      const event = predictedSeq ? this.#createPredictedEvent(record.event, predictedSeq) : record.event;
+      const event = predictedSeq ? this.#createPredictedEvent(record.event, predictedSeq) : record.reducerEvent;
       if ((reducer(this, event) as unknown) instanceof Promise) {
         throw new TypeError("reduce returned a promise, but must be synchronous");
       }

@@ -1,4 +1,5 @@
 import type { LogRecord } from "../eventlog/record.js";
+import type { Subscription } from "../eventlog/subscription.js";
 import type { Json } from "../types.js";
 import { readGroup, replayGroup } from "./group.js";
 import type { KeyRange } from "./keys.js";
@@ -55,6 +56,7 @@ export class LocalView implements Source {
     readonly app: AppFunctions,
     readonly confirmed: Layer,
     readonly pending: PendingList,
+    readonly subscription?: Subscription | undefined,
   ) {
     this.#top.onScan = (prefix) => this.#current?.prefixes.push(prefix);
   }
@@ -187,7 +189,7 @@ export class LocalView implements Source {
       const first = members[index] as PendingEvent;
       if (first.resolution) this.#steps.delete(first);
       const group = first.resolution ? [] : readGroup(members, index);
-      for (const { version } of replayGroup(this.app, this.#top, group)) {
+      for (const { version } of replayGroup(this.app, this.#top, group, 0, this.subscription)) {
         if (!version.drop) step.records.push(version.record);
       }
       index += Math.max(group.length, 1);

@@ -11,20 +11,24 @@
 import { LinealError, ReducerError, ServerError } from "../errors.js";
 import { decodeBlock, type RecordBatch, sliceBatch } from "../eventlog/batch.js";
 import { areBytesEqual } from "../eventlog/bytes.js";
-import { areCursorsEqual, type Cursor, getHash } from "../eventlog/cursor.js";
+import { areCursorsEqual, type Cursor, checkCursor, createCursor, getHash } from "../eventlog/cursor.js";
+import { ExcerptReader } from "../eventlog/excerpt.js";
 import { decodePayloads, SHOULD_GROUP_PAYLOADS } from "../eventlog/payloads.js";
-import { decodeRecord, type LogRecord } from "../eventlog/record.js";
-import type { Block, Dropped, Hello, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
+import { areRecordsEqual, decodeRecord, type LogRecord } from "../eventlog/record.js";
+import { Subscription } from "../eventlog/subscription.js";
+import type { Block, Dropped, Frame, Hello, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
 import { STRUCTURE_VERSION } from "../structure/format.js";
 import type { View } from "../types.js";
 import { Chain, type ChainContext, type OutgoingMessage, REPEATS_PER_MS } from "./chain.js";
 import { replayGroup, splitIncompleteGroup } from "./group.js";
+import type { HeldLog } from "./held-log.js";
 import { Layer } from "./layer.js";
 import { LocalView } from "./local-view.js";
 import { type Metadata, type PendingEvent, PendingList, type Resolution } from "./pending.js";
 import { TentativeQueue } from "./queue.js";
 import {
   createOwnEvent,
+  EMPTY_RANGE,
   type EventRange,
   mergeRanges,
   type OwnEvent,
@@ -34,6 +38,8 @@ import {
 import { type AppFunctions, checkDecision, reduceForeign } from "./replay.js";
 import { ScratchView } from "./scratch.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
+import { TopicPlanner } from "./topic-planner.js";
+import type { TopicSwitch } from "./topic-switch.js";
 
 // The times after which a device that knows of newer events pulls them over a new
 // connection. Catch-up may have to wait for admission.
@@ -60,6 +66,8 @@ export interface MachineState {
   readonly cursor: Cursor;
   /** The reducer's state at cursor. The machine updates it in place, with each checkpoint. */
   readonly view: StoredView;
+  /** Is set if the device has a subscription, for which cursor is masked. The machine updates it in place. */
+  readonly held?: HeldLog | undefined;
   /** Is set if the server has lost a history of this storage. The machine updates it in place. */
   readonly recovery?: Recovery | undefined;
   /** In commit order. A resolution is set if it is known but waits for that of an earlier event. */
@@ -99,6 +107,8 @@ interface ConnectionState {
   isCurrent: boolean;
   readonly queue: TentativeQueue;
   readonly chain: Chain;
+  /** Is set if the connection is a backfill. It is null if the switch has changed since the Hello. */
+  backfill?: TopicSwitch | null | undefined;
   /** Stops the node's blocks; see pauseCatchUp. */
   isPaused?: boolean;
   /** Where the unresolved events were last retried. */
@@ -127,7 +137,10 @@ export class Machine {
   /** Can delay the push of record, and so of all later ones, until another flush. */
   canPush: (record: LogRecord) => boolean = () => true;
   /** A change of it causes a checkpoint. */
-  readonly recovery: Recovery | undefined;
+  recovery: Recovery | undefined;
+  held: HeldLog | undefined;
+  /** Is undefined while the app requests the whole store. */
+  topics: TopicPlanner | undefined;
 
   readonly #config: MachineConfig;
   #checkpointCursor: Cursor;
@@ -145,7 +158,7 @@ export class Machine {
   constructor(config: MachineConfig, state: MachineState) {
     this.#config = config;
     this.cursor = this.#checkpointCursor = state.cursor;
-    this.headSeq = state.cursor.seq;
+    [this.headSeq, this.held] = [state.cursor.seq, state.held];
     const { recovery } = state;
     [this.recovery, this.#recoveryRevision] = [recovery, recovery?.revision];
     this.#pending = new PendingList(config.clientId, config.formerClientId, config.isCopyable, recovery?.state.count);
@@ -159,9 +172,35 @@ export class Machine {
   /** Makes view the state at the cursor. The machine must be disconnected and flushed. */
   replaceView(view: StoredView): void {
     this.#confirmed = new Layer(view);
-    this.#local = new LocalView(this.#config, this.#confirmed, this.#pending);
+    this.#local = new LocalView(this.#config, this.#confirmed, this.#pending, this.held?.subscription);
     this.#scratch = new ScratchView(this.#confirmed);
     this.#connection = this.#createConnectionState();
+  }
+
+  /** Is like replaceView for another subscription. cursor is the same position, masked for that. */
+  switchSubscription(cursor: Cursor, view: StoredView, held: HeldLog | undefined): void {
+    [this.cursor, this.held, this.failedCursor] = [cursor, held, undefined];
+    this.topics?.updateTarget(cursor, held);
+    this.replaceView(view);
+  }
+
+  /** Takes a request that is already durable. Undefined is the whole store. */
+  requestSubscription(requested: Subscription | undefined): void {
+    this.topics = requested && new TopicPlanner(this.#config.storeId, requested, this.#pending);
+    this.topics?.updateTarget(this.cursor, this.held);
+  }
+
+  /** Reports whether the connection must end, for a backfill or a switch. */
+  #isConnectionOutdated(): boolean {
+    const [{ topics, held }, { backfill }] = [this, this.#connection];
+    if (backfill !== undefined) return backfill !== topics?.change || !backfill.needsBackfill;
+    return topics?.target?.topicKey !== held?.subscription.topicKey;
+  }
+
+  /** The cursor of a stream that has passed all confirmed events of the view. */
+  get streamCursor(): Cursor {
+    const { held, cursor } = this;
+    return held ? { ...held.getLocalCursor(cursor.seq), seq: cursor.seq } : cursor;
   }
 
   /** Leaves the link to a snapshot until the connection ends: without Progress, the node's blocks stop. Pushes continue. */
@@ -209,6 +248,8 @@ export class Machine {
   /** Is false while each confirmed event must be seen, so that a snapshot must not replace any. */
   get canSkipEvents(): boolean {
     return (
+      !this.held &&
+      !this.topics &&
       (!this.recovery || !!this.recovery.state.hasReachedHead) &&
       !this.#pending.events.some(({ isCopyable }) => isCopyable)
     );
@@ -238,9 +279,11 @@ export class Machine {
     this.#pending.add(record, metadata);
   }
 
-  /** Returns the first message for another connection. The current one is unaffected. */
-  createHello(token: string, cursor = this.cursor): Hello {
+  /** Returns the first message for another connection. The current one is unaffected. With stopCursor, it is no backfill. */
+  createHello(token: string, stopCursor?: Cursor): Hello {
     const { storeId, clientId } = this.#config;
+    const backfill = !stopCursor && this.topics?.change?.needsBackfill ? this.topics.change : undefined;
+    const cursor = stopCursor ?? backfill?.position ?? this.cursor;
     return {
       storeId,
       clientId,
@@ -258,8 +301,8 @@ export class Machine {
       acceptsOnlyListedUrls: false,
       acceptsOptionalMove: false,
       contactIntervalMs: 0,
-      subscription: undefined,
-      backfillEndSeq: 0n,
+      subscription: (backfill?.added ?? this.held?.subscription)?.fields,
+      backfillEndSeq: BigInt(backfill?.cursor.seq ?? 0),
     };
   }
 
@@ -270,7 +313,12 @@ export class Machine {
    */
   attach(hello: Hello): void {
     this.disconnect();
-    this.#connection.queue.isOverlapping = Number(hello.cursorSeq) !== this.cursor.seq;
+    const [{ queue }, start] = [this.#connection, createCursor(hello.cursorSeq, hello.cursorHash)];
+    queue.isOverlapping = start.seq !== this.cursor.seq;
+    const change = this.topics?.change;
+    if (hello.backfillEndSeq > 0n)
+      this.#connection.backfill = change && areCursorsEqual(change.position, start) ? change : null;
+    queue.excerpts = hello.subscription && new ExcerptReader(new Subscription(hello.subscription), start);
   }
 
   /** Forgets the connection. Pending events stay pending. */
@@ -289,8 +337,13 @@ export class Machine {
   /** Handles one message. If it throws, the caller must close the connection; the state so far stays valid. */
   receive(now: number, { body }: ServerMessage): void {
     const connection = this.#connection;
+    const { excerpts } = connection.queue;
+    if (body?.$case === (excerpts ? "frame" : "excerpt") || (excerpts && body?.$case === "block"))
+      throw new LinealError("corrupt", `a ${body.$case} does not match the connection's subscription`);
     switch (body?.$case) {
       case "welcome":
+        if (excerpts && !body.value.hasSubscription)
+          throw new ServerError({ code: "upgrade_required", message: "the node does not support topics" });
         connection.isWelcomed = connection.isCurrent = true;
         this.headSeq = Math.max(this.cursor.seq, Number(body.value.headSeq));
         break;
@@ -302,6 +355,9 @@ export class Machine {
         if (connection.incompleteGroup) this.#applyConfirmed(connection.incompleteGroup);
         connection.incompleteGroup = undefined;
         this.#applyConfirmed(connection.queue.applyFrame(body.value, this.cursor));
+        break;
+      case "excerpt":
+        this.#receiveExcerpt(body.value);
         break;
       case "offer":
         connection.chain.receiveOffer(body.value);
@@ -353,6 +409,35 @@ export class Machine {
     if (!connection.isPaused) this.#send({ $case: "progress", value: { seq: block.endSeq } });
   }
 
+  #receiveExcerpt(frame: Frame): void {
+    const [{ queue, backfill }, { cursor }, held] = [this.#connection, this, this.held as HeldLog];
+    const reader = queue.excerpts as ExcerptReader;
+    this.#connection.waitStartTime = undefined;
+    const batch = reader.readExcerpt(frame);
+    this.#raiseHead(reader.position.seq);
+    if (backfill !== undefined) {
+      if (batch) backfill?.addBatch(batch);
+    } else if (batch) {
+      const { start, end, records } = batch;
+      const repeated = queue.isOverlapping ? records.filter(({ seq }) => seq <= cursor.seq) : [];
+      if (queue.isOverlapping) {
+        // An excerpt that passes the cursor has no hash there, so the events themselves show another history.
+        const expected = held.listRecords(start.seq, Math.min(end.seq, cursor.seq));
+        const isEqual = (record: LogRecord, index: number) =>
+          record.seq === expected[index]?.seq && areRecordsEqual(record, expected[index]);
+        if (repeated.length !== expected.length || !repeated.every(isEqual))
+          throw new LinealError(
+            "history_mismatch",
+            `the events after seq ${start.seq} differ from those of the device`,
+          );
+        if (end.seq === cursor.seq) checkCursor("the cursor", cursor, end, "history_mismatch");
+        queue.isOverlapping = end.seq < cursor.seq;
+      }
+      if (end.seq > cursor.seq) this.#applyConfirmed({ start: cursor, end, records: records.slice(repeated.length) });
+    }
+    if (!reader.isLive) this.#send({ $case: "progress", value: { seq: BigInt(reader.position.seq) } });
+  }
+
   /** Applies a verified batch that starts at the cursor. */
   #applyConfirmed(batch: RecordBatch): void {
     this.#raiseHead(batch.end.seq);
@@ -367,12 +452,15 @@ export class Machine {
         reduceForeign(this.#config, this.#confirmed, record);
       } catch (error) {
         this.#confirmed.rollBack(completeWrite);
-        this.#advanceCursor(sliceBatch(batch, batch.start, completeSeq), firstWrite);
         this.#connection.queue.invalidate();
-        this.failedCursor = sliceBatch(batch, batch.start, record.seq).end;
+        if (!this.held) {
+          this.#advanceCursor(sliceBatch(batch, batch.start, completeSeq), firstWrite);
+          this.failedCursor = sliceBatch(batch, batch.start, record.seq).end;
+        }
         throw new ReducerError(record.seq, error);
       }
-      if (own?.hasSuccessor) continue;
+      // No cursor exists inside an excerpt.
+      if (own?.hasSuccessor || this.held) continue;
       completeSeq = record.seq;
       completeWrite = this.#confirmed.nextWrite;
     }
@@ -387,13 +475,15 @@ export class Machine {
     const entry = this.recovery?.events.get(id);
     if (!entry || !(this.#pending.isOwnClient(clientId) || this.#pending.isCopyable(id))) return own !== undefined;
     this.recovery?.setEvent(id, undefined);
-    this.#effects.ownEvents.push(createOwnEvent(record, entry.groupId));
+    this.#effects.ownEvents.push(createOwnEvent(this.#restoreTopics(record, entry.record), entry.groupId));
     return true;
   }
 
   /** Follows the confirmed view, which has just applied batch with the writes from number firstWrite on. */
   #advanceCursor(batch: RecordBatch, firstWrite: number): void {
+    this.cursor = batch.end;
     if (batch.records.length === 0) return;
+    this.held?.addRecords(batch.records);
     for (const record of batch.records) {
       this.#scratch.confirm(record);
       const isListed = this.#confirmListedEvent(record);
@@ -401,7 +491,6 @@ export class Machine {
       if (!isListed) this.#effects.ownEvents.push({ ...createOwnEvent(record), isFromOtherStorage: true });
       this.recovery?.countOwnEvent(record.seq, isListed);
     }
-    this.cursor = batch.end;
     this.#effects.confirmed.push(batch);
     this.#local.invalidateWrites(firstWrite);
   }
@@ -427,17 +516,31 @@ export class Machine {
       if (!own) continue;
       // The kind comes from the server, and the reason from the device's replays.
       const sent = own.sentDrops?.findLast(({ kind }) => kind === general.kind);
-      const cause = refusal ?? sent ?? general;
-      this.#resolve(own, { ...cause, record: own.original, isReplaced: false }, Number(dropped.seq));
+      const { kind, reason } = refusal ?? sent ?? general;
+      this.#resolve(own, { kind, reason, record: own.original, isReplaced: false }, Number(dropped.seq));
+      if (!this.held || !(refusal || sent?.isRevoked)) continue;
+      // The author has lost a right, and the app may want to hand the event to someone else.
+      this.recovery ??= new Recovery({ count: 0, discarded: EMPTY_RANGE, hasReachedHead: true });
+      this.recovery.setEvent(id, { record: own.original, groupId: own.metadata.groupId, reason, hasTombstone: true });
     }
   }
 
+  /** Returns logged with the topics of the own version, since a device without a subscription receives none. */
+  #restoreTopics(logged: LogRecord, { topics }: LogRecord): LogRecord {
+    return this.held || topics.length === 0 || !logged.conflictKeys ? logged : logged.withSeq(logged.seq, topics);
+  }
+
   /** Accepts any version in the log as the event's outcome. */
-  #resolveConfirmed(pending: PendingEvent, record: LogRecord): void {
+  #resolveConfirmed(pending: PendingEvent, logged: LogRecord): void {
+    const { sent, original } = pending;
+    const record = this.#restoreTopics(
+      logged,
+      sent && areBytesEqual(sent.record.bytes, logged.bytes) ? sent.record : original,
+    );
     // The server sees no duplicate, so the next replay of this chain would commit the event again.
-    if (record.clientId !== this.#config.clientId && pending.sent) this.#connection.chain.end();
+    if (record.clientId !== this.#config.clientId && sent) this.#connection.chain.end();
     this.#effects.ownEvents.push(createOwnEvent(record, pending.metadata.groupId));
-    const isReplaced = !areBytesEqual(record.withClientId(this.#config.clientId).bytes, pending.original.bytes);
+    const isReplaced = !areBytesEqual(record.withClientId(this.#config.clientId).bytes, original.bytes);
     if (pending.staleReason) this.staleDecisionCount++;
     this.#resolve(pending, { kind: "confirmed", record, isReplaced, reason: pending.staleReason ?? "" }, record.seq);
   }
@@ -455,7 +558,11 @@ export class Machine {
     this.#hasBeenLive ||= this.isLive;
     const effects = this.#effects;
     this.deadline = Infinity;
-    if (this.#connection.isWelcomed) {
+    this.topics?.updateTarget(this.cursor, this.held);
+    if (this.#connection.isWelcomed && this.#isConnectionOutdated()) {
+      // A push would refuse the events whose keys the target adds.
+      effects.error = new LinealError("subscription_changed", "the subscription has changed");
+    } else if (this.#connection.isWelcomed) {
       const { chain, queue } = this.#connection;
       if (!queue.isOverlapping) this.#retryUnresolved(now);
       const chainDeadline = queue.isOverlapping ? Infinity : chain.advance(now, this.cursor.seq);
@@ -543,7 +650,7 @@ export class Machine {
     let seq = this.cursor.seq + 1;
     for (const group of groups) {
       const members = group.map(({ record }) => list.createEvent(record, {}));
-      if (replayGroup(this.#config, target, members, seq)[0]?.version.drop) continue;
+      if (replayGroup(this.#config, target, members, seq, this.held?.subscription)[0]?.version.drop) continue;
       seq += group.length;
       for (const { record, groupId } of group) {
         recovery.setEvent(record.id, { record, groupId, reason: "" });
@@ -556,7 +663,7 @@ export class Machine {
   createRecovery(own: readonly OwnEvent[], discarded: EventRange): Recovery {
     const { state, events } = this.recovery ?? {};
     const recovered = own
-      .map(({ bytes, groupId }) => ({ record: decodeRecord(bytes, 0), groupId, reason: "" }))
+      .map(({ bytes, groupId, topics }) => ({ record: decodeRecord(bytes, 0, topics), groupId, reason: "" }))
       .filter(({ record }) => !this.#pending.findPending(record.id));
     const remaining = [...(events?.values() ?? [])].map((event) => ({ ...event, hasTombstone: false }));
     return new Recovery(

@@ -41,7 +41,12 @@ export interface Version {
   /** Gives the version the whole store as its scope; see scratch.ts. */
   readonly isWidened?: boolean;
   /** Is set for a tombstone. */
-  readonly drop?: { readonly kind: DropKind; readonly reason: string };
+  readonly drop?: {
+    readonly kind: DropKind;
+    readonly reason: string;
+    /** Means that the device lacks a key of the group as it was committed. An event with that key has an empty scope. */
+    readonly isRevoked?: boolean;
+  };
 }
 
 /** An event from its commit until its outcome is reported. */

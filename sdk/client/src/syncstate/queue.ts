@@ -2,6 +2,7 @@ import { LinealError } from "../errors.js";
 import { advanceOverRecords, type RecordBatch, sliceBatch } from "../eventlog/batch.js";
 import { type Cursor, checkCursor, createCursor } from "../eventlog/cursor.js";
 import { Decompressor } from "../eventlog/decompressor.js";
+import type { ExcerptReader } from "../eventlog/excerpt.js";
 import { decodeRecord, decodeRecords, type LogRecord } from "../eventlog/record.js";
 import { type Change, ChangeKind, type Frame, Update } from "../generated/lineal/v1/sync_pb.js";
 
@@ -24,13 +25,16 @@ export class TentativeQueue {
   isOverlapping = false;
   /** The position that the entries follow. */
   #head: Cursor | undefined;
+  /** Is set if the connection has a subscription. The queue then stays empty. */
+  excerpts: ExcerptReader | undefined;
 
   /** Whether the connection delivers live updates. */
   get isInStep(): boolean {
-    return this.term !== 0n && !this.isOverlapping;
+    return (this.excerpts?.isLive ?? this.term !== 0n) && !this.isOverlapping;
   }
 
   invalidate(): void {
+    if (this.excerpts) this.excerpts.isLive = false;
     this.term = this.revision = 0n;
     this.entries = [];
     this.#staged.clear();

@@ -1,13 +1,12 @@
 // The recovery from a history that the server has lost; a port of Go's syncstate/recovery.go, which has the rules.
-import { areBytesEqual } from "../eventlog/bytes.js";
-import type { LogRecord } from "../eventlog/record.js";
+import { areRecordsEqual, type LogRecord } from "../eventlog/record.js";
 import type { PendingEvent, Resolution, Version } from "./pending.js";
 
 const DEFAULT_REASON = "the event was dropped";
 
 /** Describes the histories that the server has lost. */
 export interface RecoveryState {
-  /** The number of recoveries. It is 0 in a storage of format version 3 that began with one. */
+  /** The number of recoveries. It is 0 in a storage of format version 3 that began with one, and in one that has only refused events. */
   readonly count: number;
   /** The own events that the device has not retained and the new history has not shown yet. */
   readonly discarded: EventRange;
@@ -50,18 +49,19 @@ export interface OwnEvent {
   readonly seq: number;
   readonly bytes: Uint8Array;
   readonly groupId?: string | undefined;
+  readonly topics?: readonly string[] | undefined;
   /** Is not stored. The event was never pending here, so groupId is unknown. */
   readonly isFromOtherStorage?: boolean;
 }
 
-export function createOwnEvent({ seq, bytes }: LogRecord, groupId?: string): OwnEvent {
-  return { seq, bytes: new Uint8Array(bytes), groupId };
+export function createOwnEvent({ seq, bytes, topics }: LogRecord, groupId?: string): OwnEvent {
+  return { seq, bytes: new Uint8Array(bytes), groupId, ...(topics.length > 0 && { topics }) };
 }
 
 /** Returns why an event of a lost history must not be pushed as version, or "". */
 export function findObstacle(original: LogRecord, { record, drop, isIgnored }: Version): string {
   if (drop) return drop.reason || DEFAULT_REASON;
-  if (!areBytesEqual(record.bytes, original.bytes)) return "the rebase function would replace the event";
+  if (!areRecordsEqual(record, original)) return "the rebase function would replace the event";
   return isIgnored ? "the reducer would ignore the event" : "";
 }
 

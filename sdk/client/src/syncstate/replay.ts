@@ -22,7 +22,7 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
       record = createValidRecord(
         original.clientId,
         original.id,
-        removeStalePayload(decision.replacement, original.event),
+        inheritTopics(removeStalePayload(decision.replacement, original.event), original),
       );
     } else if (decision.kind !== "keep") {
       throw new TypeError("rebase must return keep(), replace(event) or drop(reason) synchronously");
@@ -57,7 +57,19 @@ function removeStalePayload(replacement: NewEvent, original: LogEvent): NewEvent
   return dataJson === original.dataJson ? { ...rest, data } : replacement;
 }
 
-export function createTombstone({ clientId, id, conflictKeys }: LogRecord, kind: DropKind, reason: string): Version {
+/** A whole-store event has no topics, even if `{ ...event, conflictKeys: null }` has copied them. */
+function inheritTopics(replacement: NewEvent, { topics }: LogRecord): NewEvent {
+  if (topics.length === 0 || (replacement.topics ?? topics) !== topics) return replacement;
+  return { ...replacement, topics: replacement.conflictKeys ? topics : undefined };
+}
+
+export function createTombstone(
+  original: LogRecord,
+  kind: DropKind,
+  reason: string,
+  conflictKeys = original.conflictKeys,
+): Version {
+  const { clientId, id } = original;
   return { record: createRecord({ clientId, id, conflictKeys, type: "", dataJson: "" }), drop: { kind, reason } };
 }
 

@@ -58,7 +58,7 @@ export class Endpoint {
 }
 
 export function isAuthenticationError(error: unknown): boolean {
-  return hasCode(error, "unauthenticated", "forbidden");
+  return hasCode(error, "unauthenticated", "forbidden", "topic_forbidden");
 }
 
 /** Returns url without trailing slashes, or undefined if it is malformed. */

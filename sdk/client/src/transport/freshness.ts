@@ -147,7 +147,7 @@ export class FreshnessTracker {
       isTrusted ||= headAgeMs > 0;
       if (!isTrusted) this.requestHead();
       if (headAgeMs > 0 && isCurrent) this.#addMark({ time: sendTime - headAgeMs, seq: Number(headSeq) });
-    } else if (body?.$case === "frame") {
+    } else if (body?.$case === "frame" || body?.$case === "excerpt") {
       connection.isLate ||= connection.hasOrigin && receiveTime > connection.latestFrameTime + MAX_LATENESS_MS;
     } else if (body?.$case === "clock" && connection.clockRequestTime !== 0) {
       connection.origin = connection.clockRequestTime;

@@ -8,8 +8,10 @@ import { concatenateBytes } from "../eventlog/bytes.js";
 import { type Cursor, createCursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { splitElements, splitMembers } from "../eventlog/json.js";
 import { createRecord, type LogRecord } from "../eventlog/record.js";
+import type { Subscription } from "../eventlog/subscription.js";
 import { MAX_PUSH_EVENT_COUNT } from "../eventlog/validate.js";
 import { MAX_PLAIN_SIZE } from "../eventlog/zstd.js";
+import type { RemoteFilter } from "../eventstream/advance.js";
 import type { Drop } from "../eventstream/drops.js";
 import { Block } from "../generated/lineal/v1/sync_pb.js";
 import type { Filter, LogEvent, Page } from "../types.js";
@@ -26,8 +28,8 @@ export interface RemoteMessage<Event = LogEvent> {
 /** A store's confirmed log on the server. */
 export class RemoteLog extends HttpClient {
   /** Returns a position that includes every event acknowledged before the call. */
-  async readHead(signal: AbortSignal | undefined): Promise<Cursor> {
-    return (await this.requestJson("head", [], signal)).cursor;
+  async readHead(signal: AbortSignal | undefined, subscription?: Subscription): Promise<Cursor> {
+    return (await this.requestJson("head", encodeSubscription(subscription), signal)).cursor;
   }
 
   /** Throws `history_mismatch` unless the log passes through cursor. It reads no events. */
@@ -176,9 +178,19 @@ export function encodeVerifiedSeq(seq: number): Parameters {
   ];
 }
 
-function encodeStart(cursor: Cursor, { types = [], clientIds = [], conflictKeys = [] }: Filter = {}): Parameters {
+function encodeSubscription(subscription: Subscription | undefined): Parameters {
+  return (subscription?.topics ?? []).map((topic) =>
+    typeof topic === "string" ? ["topic", topic] : ["topic_prefix", topic.prefix],
+  );
+}
+
+function encodeStart(
+  cursor: Cursor,
+  { types = [], clientIds = [], conflictKeys = [], subscription }: RemoteFilter = {},
+): Parameters {
   return [
     ["cursor", formatCursor(cursor)],
+    ...encodeSubscription(subscription),
     ...types.map((type) => ["type", type] as const),
     ...clientIds.map((clientId) => ["client_id", clientId] as const),
     ...conflictKeys.map((key) => ["conflict_key", key] as const),
@@ -201,7 +213,10 @@ export function decodeJsonRecord(members: Map<string, string>): LogRecord {
   const parse = (name: string) => parseMember(members, name);
   const identity = { clientId: parse("client_id"), id: parse("id"), type: parse("type") };
   const dataJson = parse("data_text") ?? members.get("data");
-  return createRecord({ ...identity, conflictKeys: parse("conflict_keys"), dataJson }, parse("seq"));
+  return createRecord(
+    { ...identity, conflictKeys: parse("conflict_keys"), topics: parse("topics"), dataJson },
+    parse("seq"),
+  );
 }
 
 /** Returns undefined for a comment or a message without a position. */

@@ -48,7 +48,8 @@ export class PrimaryWatch {
           break;
         case "frame":
         case "block":
-          this.isLive = body.$case === "frame";
+        case "excerpt":
+          this.isLive = body.$case !== "block";
           break;
         case "move":
           if (!body.value.isOptional) {

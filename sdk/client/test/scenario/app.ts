@@ -5,6 +5,7 @@ import { drop, keep, type RebaseFunction, type Reducer, replace } from "../../sr
 
 export const reduce: Reducer = (transaction, event) => {
   const { type, data, clientId } = event;
+  if (event.topics) throw new Error("the reducer has received topics");
   const id = type === "number" ? `${event.id}~${transaction.getSeq()}` : event.id;
   if (type === "early" && transaction.getSeq() > 8) throw new Error("constraint failed");
   if (type === "handover" && !transaction.get(String(data))) return;
@@ -19,7 +20,9 @@ export const rebase: RebaseFunction = (view, event) => {
   const [trail, owner] = [view.get("trail"), view.get(String(event.data))];
   if (event.type === "claim" && owner) return drop(`claimed by ${owner}`);
   if (event.type === "stamp") return replace({ ...event, data: trail ?? "" });
-  if (event.type === "rekey") return replace({ ...event, conflictKeys: [String(event.data)] });
+  if (event.type === "rekey") return replace({ ...event, conflictKeys: [String(event.data)], topics: undefined });
+  if (event.type === "retopic") return replace({ ...event, topics: [`${trail ?? ""}!`] });
+  if (event.type === "widen") return replace({ ...event, conflictKeys: null });
   if (event.type === "grow" && owner) return replace({ ...event, dataJson: createData(700_000) });
   if (event.type === "invalid") return replace({ ...event, type: "" });
   if (event.type === "throw") throw new Error("rebase failed");
@@ -32,8 +35,8 @@ function createData(size: number): string {
 
 export function parseEvents(words: readonly string[]): LogRecord[] {
   return words.flatMap((word) => {
-    const [, clientId = "", id = "", first, last, type = "", size, data = "", keys] =
-      /^(.+?)\/(.*?)(?:\{(\d+)\.\.(\d+)\})?:(.*?):(?:#(\d+)|([^@]*))(?:@(.*))?$/.exec(word) ?? [];
+    const [, clientId = "", id = "", first, last, type = "", size, data = "", keys, topics] =
+      /^(.+?)\/(.*?)(?:\{(\d+)\.\.(\d+)\})?:(.*?):(?:#(\d+)|([^@]*))(?:@([^^]*)(?:\^(.*))?)?$/.exec(word) ?? [];
     const ids = first
       ? Array.from({ length: Number(last) - Number(first) + 1 }, (_, offset) => id + (Number(first) + offset))
       : [id];
@@ -42,6 +45,7 @@ export function parseEvents(words: readonly string[]): LogRecord[] {
       type,
       dataJson: size ? createData(Number(size)) : data,
       conflictKeys: keys?.split(",").filter(Boolean) ?? null,
+      topics: topics?.split(","),
     };
     return ids.map((eventId) => createRecord({ ...fields, id: eventId }));
   });
@@ -58,9 +62,10 @@ export function formatEvent({
   type,
   dataJson,
   conflictKeys,
+  topics = [],
 }: Omit<LogRecord["event"], "data">): string {
   const data = dataJson.length > 60 ? `#${dataJson.length}` : dataJson;
-  return `${seq ? `${seq}=` : ""}${clientId}/${id}:${type}:${data}${formatScope(conflictKeys)}`;
+  return `${seq ? `${seq}=` : ""}${clientId}/${id}:${type}:${data}${formatScope(conflictKeys)}${topics.length > 0 ? `^${topics.join()}` : ""}`;
 }
 
 export function formatRecord(record: LogRecord): string {

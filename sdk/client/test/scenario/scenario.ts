@@ -1,8 +1,16 @@
 // Runs the files that Go's internal/device/syncstate runs too. It needs no API of Node.js.
 
-import { decodeRecord } from "../../src/eventlog/record.js";
+import { checkCursor } from "../../src/eventlog/cursor.js";
+import { decodeRecord, type LogRecord } from "../../src/eventlog/record.js";
+import {
+  getFirstCursor,
+  parseTopics,
+  type Subscription,
+  type SubscriptionFields,
+} from "../../src/eventlog/subscription.js";
 import { advancePosition } from "../../src/eventstream/advance.js";
 import type { Drop } from "../../src/eventstream/drops.js";
+import { alignPosition } from "../../src/eventstream/held.js";
 import { IdList } from "../../src/eventstream/id-list.js";
 import { createPosition, formatPosition, type Position, parsePosition } from "../../src/eventstream/token.js";
 import type { Hello, Version } from "../../src/generated/lineal/v1/sync_pb.js";
@@ -11,9 +19,12 @@ import { listDrops } from "../../src/storage/saved-state.js";
 import { OwnLog } from "../../src/store/own-log.js";
 import type { OutgoingMessage } from "../../src/syncstate/chain.js";
 import { SUCCESSOR_FLAG } from "../../src/syncstate/group.js";
+import { HeldLog } from "../../src/syncstate/held-log.js";
 import { type Checkpoint, Machine } from "../../src/syncstate/machine.js";
 import type { Commit, Resolution } from "../../src/syncstate/pending.js";
+import { Rebuild } from "../../src/syncstate/rebuild.js";
 import { type OwnEvent, Recovery } from "../../src/syncstate/recovery.js";
+import type { AppFunctions } from "../../src/syncstate/replay.js";
 import { StoredView } from "../../src/syncstate/stored-view.js";
 import { abbreviateList, formatEvent, formatRecord, formatScope, parseEvents, rebase, reduce } from "./app.js";
 import { Command, ScriptedServer, STORE_ID } from "./server.js";
@@ -38,13 +49,18 @@ class Scenario {
     view: new StoredView(),
     pending: [] as (Commit & { resolution?: Resolution })[],
     recovery: undefined as Recovery | undefined,
+    held: undefined as HeldLog | undefined,
+    requested: undefined as Subscription | undefined,
   };
+  /** The view after a switch, until it is saved. */
+  #switchedView: StoredView | undefined;
   #unsaved: Checkpoint[] = [];
   #own: OwnEvent[] = [];
   #unsavedOwn: OwnEvent[] = [];
   readonly #drops: Drop[] = [];
   readonly #consumers = new Map<string | undefined, Position>();
   #output: string[] = [];
+  #app: AppFunctions = {};
   #machine = this.#openDevice(new Command("open"));
 
   runStep(lines: string[]): string[] {
@@ -56,6 +72,7 @@ class Scenario {
     const status = [
       `status seq=${cursor.seq} head=${headSeq} pending=${pendingCount}`,
       isLive ? "live" : isWelcomed && "welcomed",
+      this.#machine.held?.subscription.topicKey !== this.#saved.requested?.topicKey && "changing",
       recovery?.unresolvedCount && `unresolved=${recovery.unresolvedCount}`,
       recovery?.unrecoverableCount && `unrecoverable=${recovery.unrecoverableCount}`,
       deadline !== Infinity && `deadline=${deadline - this.#now}`,
@@ -73,7 +90,7 @@ class Scenario {
 
   #runCommand(command: Command): void {
     const machine = this.#machine;
-    if (["save", "recover", "show", "stream"].includes(command.name)) this.#flushDevice();
+    if (["save", "recover", "show", "stream", "switch"].includes(command.name)) this.#flushDevice();
     switch (command.name) {
       case "open":
         this.#unsentHello = undefined;
@@ -85,6 +102,15 @@ class Scenario {
       case "commit":
       case "commit-atomic": {
         const records = parseEvents(command.words);
+        const subscriptions = [machine.held?.subscription, this.#saved.requested];
+        if (
+          records.some(({ conflictKeys }) =>
+            subscriptions.some((subscription) => subscription?.checkScope(conflictKeys)),
+          )
+        ) {
+          this.#printList("error not_subscribed");
+          break;
+        }
         const metadata = {
           baseSeq: machine.cursor.seq,
           recoveryCount: machine.recovery?.state.count,
@@ -96,12 +122,35 @@ class Scenario {
         }
         break;
       }
+      case "topics":
+      case "whole-store": {
+        const topics = command.words.map((word) => (word.endsWith("*") ? { prefix: word.slice(0, -1) } : word));
+        this.#saved.requested = command.name === "topics" ? parseTopics(topics, ["me"]) : undefined;
+        machine.requestSubscription(this.#saved.requested);
+        break;
+      }
+      case "forbid": {
+        const previousKey = machine.topics?.target?.topicKey;
+        machine.topics?.releasePendingKeys(command.words);
+        machine.topics?.updateTarget(machine.cursor, machine.held);
+        if (machine.topics?.target?.topicKey !== previousKey) this.#printList("released");
+        break;
+      }
+      case "switch":
+        machine.disconnect();
+        try {
+          this.#switchSubscription();
+        } catch (error) {
+          this.#printList(`error ${classifyError(error)}`);
+        }
+        break;
       case "discard":
         machine.recovery?.discardUnresolved(command.words);
         break;
       case "connect":
         this.#hello = machine.createHello("");
         machine.attach(this.#hello);
+        this.#server.attach(this.#hello);
         this.#unsentHello = this.#hello;
         break;
       case "dial":
@@ -109,6 +158,7 @@ class Scenario {
         break;
       case "attach":
         machine.attach(this.#hello as Hello);
+        this.#server.attach(this.#hello as Hello);
         break;
       case "disconnect":
         machine.disconnect();
@@ -124,6 +174,7 @@ class Scenario {
         this.#printList("confirmed_view", formatView(machine.getConfirmedView()));
         this.#printList("view", formatView(machine.getView()));
         this.#printList("pending", machine.getPendingRecords().map(formatRecord));
+        if (machine.held) this.#printList("held", machine.held.records.map(formatRecord));
         if (machine.recovery?.unresolvedCount)
           this.#printList(
             "unresolved",
@@ -142,12 +193,39 @@ class Scenario {
     }
   }
 
+  #switchSubscription(): void {
+    const [machine, change] = [this.#machine, this.#machine.topics?.change];
+    if (change ? change.needsBackfill : machine.topics || !machine.held) return;
+    const { cursor, held } = change?.mergeEvents() ?? {
+      cursor: this.#server.getCursor(machine.cursor.seq),
+      held: undefined,
+    };
+    if (!held)
+      checkCursor(
+        "the cursor",
+        machine.cursor,
+        machine.held?.subscription.rebindCursor(cursor, undefined) ?? cursor,
+        "history_mismatch",
+      );
+    const rebuild = new Rebuild(this.#app, cursor, new StoredView(), false);
+    rebuild.applyBatch({ start: cursor, end: cursor, records: held?.records ?? this.#readLog(0, cursor.seq) });
+    machine.switchSubscription(cursor, rebuild.view, held);
+    this.#unsaved = this.#unsaved.map((checkpoint) => ({ ...checkpoint, viewChanges: [] }));
+    this.#switchedView = new StoredView(new Map(rebuild.view.values));
+    this.#printList(`switch ${held ? formatSubscription(held.subscription.fields) : "whole-store"}`);
+  }
+
+  /** Returns the events as a device without a subscription receives them. */
+  #readLog(afterSeq: number, untilSeq: number): LogRecord[] {
+    return this.#server.log.slice(afterSeq, untilSeq).map((record, index) => record.withSeq(afterSeq + index + 1, []));
+  }
+
   #openDevice(command: Command): Machine {
     if (command.getNumber("at") > 0) {
       this.#saved.cursor = this.#server.getCursor(command.getNumber("at"));
       this.#saved.view.clear();
     }
-    [this.#unsaved, this.#unsavedOwn] = [[], []];
+    [this.#unsaved, this.#unsavedOwn, this.#switchedView] = [[], [], undefined];
     const copiedIds = command.getNumber("copied") ? this.#saved.pending.map(({ record }) => record.id) : [];
     const config = {
       storeId: STORE_ID,
@@ -158,11 +236,15 @@ class Scenario {
       rebase,
       skipEvent: () => command.getNumber("skip") === 1,
     };
-    return new Machine(config, {
+    this.#app = config;
+    const machine = new Machine(config, {
       ...this.#saved,
+      held: copyHeldLog(this.#saved.held),
       view: new StoredView(new Map(this.#saved.view.values)),
       recovery: copyRecovery(this.#saved.recovery),
     });
+    machine.requestSubscription(this.#saved.requested);
+    return machine;
   }
 
   #recoverDevice(command: Command): void {
@@ -170,12 +252,21 @@ class Scenario {
     const own = new OwnLog(command.getNumber("own_size") || Infinity);
     own.add(this.#own.splice(0));
     const recovery = this.#machine.createRecovery(own.events, own.discarded);
-    Object.assign(this.#saved, { cursor: this.#server.getCursor(0), view: new StoredView(), recovery });
+    const subscription = this.#saved.held?.subscription;
+    const held = subscription && new HeldLog(STORE_ID, subscription);
+    Object.assign(this.#saved, {
+      cursor: getFirstCursor(STORE_ID, subscription),
+      view: new StoredView(),
+      held,
+      recovery,
+    });
     this.#machine = this.#openDevice(command);
   }
 
   #saveCheckpoints(): void {
     this.#saved.recovery = copyRecovery(this.#machine.recovery);
+    this.#saved.held = copyHeldLog(this.#machine.held);
+    [this.#saved.view, this.#switchedView] = [this.#switchedView ?? this.#saved.view, undefined];
     this.#own.push(...this.#unsavedOwn.splice(0));
     for (const { cursor, viewChanges, outcomes, deferredOutcomes } of this.#unsaved.splice(0)) {
       this.#saved.cursor = cursor;
@@ -209,7 +300,9 @@ class Scenario {
     let position = this.#consumers.get(command.words[0]) ?? createPosition(this.#server.getCursor(0));
     if (command.getNumber("resume")) position = parsePosition(formatPosition(position));
     this.#consumers.set(command.words[0], position);
-    const { cursor } = this.#machine;
+    const { held } = this.#machine;
+    const cursor = held?.getLocalCursor(this.#machine.cursor.seq) ?? this.#machine.cursor;
+    if (held) this.#output.push(...alignPosition(STORE_ID, held, position).map(formatStreamMessage));
     const device = {
       clientId: "me",
       cursor,
@@ -219,9 +312,8 @@ class Scenario {
     };
     for (const { record } of [...this.#saved.pending, ...(this.#machine.recovery?.events.values() ?? [])])
       if (!device.unsettled.has(record.id)) device.unsettled.append(record.id);
-    const confirmed = this.#server.log
-      .map((record, index) => record.withSeq(index + 1))
-      .slice(position.confirmed.seq, cursor.seq);
+    const confirmed =
+      held?.listRecords(position.confirmed.seq, cursor.seq) ?? this.#readLog(position.confirmed.seq, cursor.seq);
     const filter = { types: command.options.get("type")?.split(",") };
     const lines: string[] = [];
     for (const message of advancePosition(
@@ -235,6 +327,18 @@ class Scenario {
     }
     this.#output.push(...abbreviateList(lines), `cursor ${formatPosition(position)}`);
   }
+}
+
+function copyHeldLog(held: HeldLog | undefined): HeldLog | undefined {
+  return held && new HeldLog(STORE_ID, held.subscription, [...held.records]);
+}
+
+function formatSubscription({ names, prefixes, authors }: SubscriptionFields): string {
+  return [...names, ...prefixes.map((prefix) => `${prefix}*`), ...authors.map((author) => `~${author}`)].join();
+}
+
+function formatRoute({ subscription, backfillEndSeq }: Hello): string {
+  return `${subscription ? ` topics=${formatSubscription(subscription)}` : ""}${backfillEndSeq ? ` backfill=${backfillEndSeq}` : ""}`;
 }
 
 function copyRecovery(recovery: Recovery | undefined): Recovery | undefined {
@@ -262,7 +366,9 @@ function formatStreamMessage(message: Message): string {
 function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: string, versions?: string[]] {
   switch ($case) {
     case "hello":
-      return [`send hello seq=${value.cursorSeq} hash=${value.cursorHash.toString(16).padStart(16, "0")}`];
+      return [
+        `send hello seq=${value.cursorSeq} hash=${value.cursorHash.toString(16).padStart(16, "0")}${formatRoute(value)}`,
+      ];
     case "progress":
       return [`send progress seq=${value.seq}`];
     case "pong":
@@ -284,10 +390,10 @@ function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: strin
   }
 }
 
-function formatVersion({ index, record, originalScope, isIndependent, isFailure }: Version): string {
+function formatVersion({ index, record, originalScope, isIndependent, isFailure, topics }: Version): string {
   const scope = originalScope ? `(was${formatScope(originalScope.isKeyed ? originalScope.keys : null)})` : "";
   const flags = `${isFailure ? "(failure)" : ""}${isIndependent ? "(independent)" : ""}${index & SUCCESSOR_FLAG ? "&" : ""}`;
-  return `[${index & ~SUCCESSOR_FLAG}]${formatRecord(decodeRecord(record))}${scope}${flags}`;
+  return `[${index & ~SUCCESSOR_FLAG}]${formatRecord(decodeRecord(record, 0, topics))}${scope}${flags}`;
 }
 
 function formatView(view: View): string[] {

@@ -3,8 +3,10 @@ import { advanceOverRecords } from "../../src/eventlog/batch.js";
 import { concatenateBytes } from "../../src/eventlog/bytes.js";
 import { type Cursor, getHash, getStartCursor } from "../../src/eventlog/cursor.js";
 import type { LogRecord } from "../../src/eventlog/record.js";
+import { Subscription } from "../../src/eventlog/subscription.js";
 import * as encoders from "../../src/generated/lineal/v1/sync_encode_pb.js";
-import { type Change, ChangeKind, ServerMessage } from "../../src/generated/lineal/v1/sync_pb.js";
+import { type Change, ChangeKind, type Hello, ServerMessage } from "../../src/generated/lineal/v1/sync_pb.js";
+import { encodeExcerpt } from "../support/excerpts.js";
 import { parseEvents } from "./app.js";
 
 export const STORE_ID = "store";
@@ -50,6 +52,14 @@ export class ScriptedServer {
   readonly log: LogRecord[] = [];
   readonly #queued = new Map<number, LogRecord>();
   readonly #changes: Change[] = [];
+
+  /** That of the device's connection. */
+  #subscription: Subscription | undefined;
+  #excerptSeq = 0;
+
+  attach({ subscription, cursorSeq }: Hello): void {
+    [this.#subscription, this.#excerptSeq] = [subscription && new Subscription(subscription), Number(cursorSeq)];
+  }
 
   getCursor(seq: number): Cursor {
     return advanceOverRecords(getStartCursor(STORE_ID), this.log.slice(0, seq));
@@ -105,6 +115,20 @@ export class ScriptedServer {
           },
         };
       }
+      case "excerpt": {
+        const range = [this.#excerptSeq, command.getNumber("to") || this.log.length] as const;
+        const flags = {
+          isCatchUp: !!get("catch_up"),
+          isPartial: !!get("partial"),
+          isDamaged: !!get("damaged"),
+          isUnfiltered: !!get("all"),
+        };
+        this.#excerptSeq = range[1];
+        return {
+          $case: "excerpt",
+          value: encodeExcerpt(STORE_ID, this.log, this.#subscription as Subscription, range, flags),
+        };
+      }
       case "welcome":
         return {
           $case: "welcome",
@@ -116,7 +140,7 @@ export class ScriptedServer {
             acceptsPing: false,
             replicaUrls: [],
             structureVersion: 0,
-            hasSubscription: false,
+            hasSubscription: this.#subscription !== undefined && !get("old"),
           },
         };
       case "heartbeat":
@@ -149,7 +173,10 @@ export class ScriptedServer {
         return { $case: "acknowledgement", value: { chain: get("chain"), endIndex: get("end") } };
       case "dropped": {
         const isFailure = get("failure") === 1n;
-        return { $case: "dropped", value: { eventIds: command.words, seq: get("seq"), isFailure, refusal: "" } };
+        return {
+          $case: "dropped",
+          value: { eventIds: command.words, seq: get("seq"), isFailure, refusal: command.options.get("refusal") ?? "" },
+        };
       }
       case "error":
         return { $case: "error", value: { ...failure, redirectUrl: "", forbiddenTopics: [] } };

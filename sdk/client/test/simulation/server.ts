@@ -1,12 +1,15 @@
 // A node with one store and no rebase queue: it ends each chain that has missed an event.
+import assert from "node:assert/strict";
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { advanceOverRecords } from "../../src/eventlog/batch.js";
 import { concatenateBytes, encodeText } from "../../src/eventlog/bytes.js";
 import { type Cursor, createCursor, formatCursor, getHash, getStartCursor } from "../../src/eventlog/cursor.js";
 import { decodeRecord, type LogRecord } from "../../src/eventlog/record.js";
+import { Subscription } from "../../src/eventlog/subscription.js";
 import * as encoders from "../../src/generated/lineal/v1/sync_encode_pb.js";
 import * as wire from "../../src/generated/lineal/v1/sync_pb.js";
 import type { Server, Socket } from "../../src/index.js";
+import { encodeExcerpt } from "../support/excerpts.js";
 import { Process, type Scheduler } from "./scheduler.js";
 
 export const STORE_ID = "store";
@@ -19,6 +22,8 @@ interface Connection {
   send(...bodies: Body[]): void;
   close(): void;
   isWelcomed: boolean;
+  /** seq is the end of the last excerpt. */
+  filter?: { subscription: Subscription; seq: number; isBackfill: boolean };
   /** seqs are those of its confirmed events. */
   chain: { number: bigint; hasEnded: boolean; seqs: Set<number> };
 }
@@ -38,6 +43,8 @@ export class SimulatedServer {
   readonly dropSeqs = new Map<string, number>();
   /** The log up to each cursor that has ever existed. */
   readonly logsByCursor = new Map<string, readonly LogRecord[]>([[formatCursor(getStartCursor(STORE_ID)), []]]);
+  /** Counts the pushes of events whose keys their connection does not follow. */
+  blindWriteCount = 0;
   readonly #cursors = [getStartCursor(STORE_ID)];
   readonly #connections = new Set<Connection>();
   readonly #process: Process;
@@ -64,7 +71,17 @@ export class SimulatedServer {
     }
     const change = { kind: wire.ChangeKind.CONFIRM_RECORDS, ref: 0n, count: 0, replacedRef: 0n };
     const frame = this.#createFrame(0n, [{ ...change, records: concatenateBytes(records.map(({ bytes }) => bytes)) }]);
-    for (const connection of this.#connections) if (connection.isWelcomed) connection.send(frame);
+    for (const connection of this.#connections) {
+      if (connection.filter?.isBackfill === false) this.#sendExcerpt(connection, this.log.length, false);
+      else if (connection.isWelcomed && !connection.filter) connection.send(frame);
+    }
+  }
+
+  #sendExcerpt({ filter, send }: Connection, endSeq: number, isCatchUp: boolean): void {
+    assert(filter);
+    const value = encodeExcerpt(STORE_ID, this.log, filter.subscription, [filter.seq, endSeq], { isCatchUp });
+    filter.seq = endSeq;
+    send({ $case: "excerpt", value });
   }
 
   closeConnections(): void {
@@ -82,8 +99,10 @@ export class SimulatedServer {
     return this.#cursors.at(-1) as Cursor;
   }
 
-  #findSeq(token: string): number {
-    return this.#cursors.findIndex((cursor) => formatCursor(cursor) === token);
+  #findSeq(token: string, subscription?: Subscription): number {
+    return this.#cursors.findIndex(
+      (cursor) => formatCursor(subscription?.rebindCursor(cursor, undefined) ?? cursor) === token,
+    );
   }
 
   #createFrame(resetTerm: bigint, changes: wire.Change[]): Body {
@@ -144,16 +163,31 @@ export class SimulatedServer {
     if (body?.$case === "headRequest") connection.send({ $case: "head", value: { seq: headSeq } });
     if (body?.$case === "clockRequest") connection.send({ $case: "clock", value: { nodeTimeMs: this.#readClock() } });
     if (body?.$case !== "hello") return;
-    const seq = this.#findSeq(formatCursor(createCursor(body.value.cursorSeq, body.value.cursorHash)));
-    if (seq < 0) {
+    const subscription = body.value.subscription && new Subscription(body.value.subscription);
+    const seq = this.#findSeq(formatCursor(createCursor(body.value.cursorSeq, body.value.cursorHash)), subscription);
+    const backfillEndSeq = Number(body.value.backfillEndSeq);
+    if (seq < 0 || backfillEndSeq > this.log.length) {
       connection.send(createBody("error", wire.Error, { code: "history_mismatch" }));
       connection.close();
       return;
     }
     connection.isWelcomed = true;
-    connection.send(createBody("welcome", wire.Welcome, { headSeq, heartbeatIntervalMs: HEARTBEAT_INTERVAL_MS }));
-    if (seq < this.log.length) connection.send({ $case: "block", value: this.#createBlock(seq) });
-    connection.send(this.#createFrame(1n, []));
+    const welcome = {
+      headSeq,
+      heartbeatIntervalMs: HEARTBEAT_INTERVAL_MS,
+      hasSubscription: subscription !== undefined,
+    };
+    connection.send(createBody("welcome", wire.Welcome, welcome));
+    if (subscription) {
+      connection.filter = { subscription, seq, isBackfill: backfillEndSeq > 0 };
+      const endSeq = backfillEndSeq || this.log.length;
+      // A fault can then interrupt a backfill halfway.
+      if (endSeq > seq + 1) this.#sendExcerpt(connection, (seq + endSeq) >> 1, true);
+      this.#sendExcerpt(connection, endSeq, backfillEndSeq > 0);
+    } else {
+      if (seq < this.log.length) connection.send({ $case: "block", value: this.#createBlock(seq) });
+      connection.send(this.#createFrame(1n, []));
+    }
     this.#sendHeartbeats(connection, tab);
   }
 
@@ -173,7 +207,10 @@ export class SimulatedServer {
     if (number > connection.chain.number) connection.chain = { number, hasEnded: false, seqs: new Set() };
     const { chain } = connection;
     if (number < chain.number || chain.hasEnded || versions.length === 0) return;
-    const records = versions.map(({ record }) => decodeRecord(record));
+    const records = versions.map(({ record, topics }) => decodeRecord(record, 0, topics));
+    const { filter } = connection;
+    if (filter?.isBackfill || records.some(({ conflictKeys }) => filter?.subscription.checkScope(conflictKeys)))
+      this.blindWriteCount++;
     const ids = new Set(records.map(({ id }) => id));
     const sendDrops = (eventIds: string[]) =>
       eventIds.length > 0 &&

@@ -1,7 +1,8 @@
 // One run: tabs commit under random faults, the faults end, and the results must keep the SDK's promises.
 import assert from "node:assert/strict";
+import { parseCursor } from "../../src/eventlog/cursor.js";
 import { createRecord, type LogRecord } from "../../src/eventlog/record.js";
-import type { LinealError, Outcome, Receipt, Store, StoreOptions, ViewIndex } from "../../src/index.js";
+import type { LinealError, Outcome, Receipt, Store, StoreOptions, Topics, ViewIndex } from "../../src/index.js";
 import { type SdkLoader, SimulatedBrowser } from "./browser.js";
 import { type Process, Scheduler } from "./scheduler.js";
 import { SimulatedServer, STORE_ID } from "./server.js";
@@ -14,9 +15,10 @@ const LARGE_TEXT_SIZE = 50_000;
 const SETTLE_TIMEOUT_MS = 600_000;
 /** Exceeds the SDK's reserve. */
 const LARGE_QUOTA_DEFICIT = 2 << 20;
+const TOPIC_NAMES = ["a", "b", "crew/1", "crew/2"];
 
 /** An event with a job is dropped if another has that job. */
-type Payload = { number: number; job?: number; text?: string };
+type Payload = { number: number; job?: number; text?: string; key?: string };
 type Values = { get(key: string): unknown; set(key: string, value: number): unknown; delete(key: string): unknown };
 
 function reduceEvent(version: number, view: Values, { number, job }: Payload): void {
@@ -31,6 +33,20 @@ function replayLog(version: number, log: readonly LogRecord[]): string {
   const view = new Map<string, unknown>();
   for (const { event } of log) reduceEvent(version, view, event.data as Payload);
   return JSON.stringify([...view].sort(([first], [second]) => (first < second ? -1 : 1)));
+}
+
+function followsName(topics: Topics | null, name: string): boolean {
+  return topics?.some((topic) => (typeof topic === "string" ? topic === name : name.startsWith(topic.prefix))) ?? true;
+}
+
+/** Is independent of the SDK's selection. */
+function selectEvents(log: readonly LogRecord[], { clientId }: Store, topics: Topics | null): LogRecord[] {
+  return log.filter(
+    (record) =>
+      record.clientId === clientId ||
+      !record.conflictKeys ||
+      [...record.conflictKeys, ...record.topics].some((name) => followsName(topics, name)),
+  );
 }
 
 const SLOTS_BY_VALUE: ViewIndex<number> = { prefix: "slot/", getKeys: (number) => [[-number]] };
@@ -54,8 +70,8 @@ interface Commit {
 }
 
 /** Returns a description of the result, which the seed determines. It throws if a promise is broken. */
-export function runSimulation(loadSdk: SdkLoader, seed: number): Promise<string> {
-  return new Simulation(loadSdk, seed).run();
+export function runSimulation(loadSdk: SdkLoader, seed: number, hasTopics = false): Promise<string> {
+  return new Simulation(loadSdk, seed, hasTopics).run();
 }
 
 class Simulation {
@@ -71,7 +87,11 @@ class Simulation {
   #newestVersion = 1;
   #hasRestored = false;
 
-  constructor(loadSdk: SdkLoader, seed: number) {
+  constructor(
+    loadSdk: SdkLoader,
+    seed: number,
+    readonly hasTopics: boolean,
+  ) {
     this.#scheduler = new Scheduler(seed);
     this.#browser = new SimulatedBrowser(this.#scheduler, loadSdk);
     this.#server = new SimulatedServer(this.#scheduler);
@@ -120,10 +140,14 @@ class Simulation {
       resume: ({ process }) => process.resume(),
       goOnline: (tab) => this.#runInTab(tab, (store) => store.goOnline()),
       freeQuota: () => (indexedDb.quotaSize = Infinity),
+      ...(this.hasTopics && {
+        setTopics: (tab) => this.#runInTab(tab, (store) => this.#setTopics(store, this.#drawTopics())),
+      }),
     };
     // A run with few kinds of faults reaches states that the others would interrupt.
     const names = [...Object.keys(faults).filter(() => scheduler.drawNumber() < 0.6), ...Object.keys(work)];
     names.push(...Array<string>(4).fill("commit"), "open", "resume");
+    if (this.hasTopics) names.push("setTopics", "appendForeignEvent", "appendForeignEvent");
     for (let index = 0; index < ACTION_COUNT; index++) {
       const tab = scheduler.drawElement(this.#tabs) ?? this.#openTab(this.#newestVersion);
       const name = scheduler.drawElement(names) as string;
@@ -131,6 +155,17 @@ class Simulation {
       (faults[name] ?? work[name])?.(tab);
       await this.#runTasks(scheduler.drawNumber(scheduler.drawElement([10, 10, 300, 300, 3000, 10_000])));
     }
+  }
+
+  #drawTopics(): Topics | null {
+    const candidates = [...TOPIC_NAMES, { prefix: "crew/" }];
+    return this.#scheduler.drawNumber() < 0.15 ? null : candidates.filter(() => this.#scheduler.drawNumber() < 0.45);
+  }
+
+  #setTopics(store: Store, topics: Topics | null): Promise<void> {
+    return store
+      .setTopics(topics)
+      .catch((error) => assert.match(`${error.code} ${error.message}`, /^closed|^newer_version|quota/));
   }
 
   #runInTab(tab: Tab, action: (store: Store) => unknown): void {
@@ -148,6 +183,8 @@ class Simulation {
       reducerVersion: version,
       minSnapshotBacklog: Infinity,
       startOffline,
+      // The first tab creates the storage, so that no full quota can fail its open.
+      ...(this.hasTopics && this.#trace.length === 0 && { topics: this.#drawTopics() }),
       reduce: (transaction, { data }) => reduceEvent(version, transaction, data as Payload),
       rebase: (view, { data }) => (view.get(`job/${(data as Payload).job}`) ? sdk.drop("taken") : sdk.keep()),
       indexes: [SLOTS_BY_VALUE],
@@ -190,26 +227,44 @@ class Simulation {
     }
   }
 
-  #createPayload(): Payload {
+  /** Each job belongs to one key. */
+  #createPayload(key?: string): Payload {
     const scheduler = this.#scheduler;
-    const job = scheduler.drawNumber() < 0.25 ? { job: scheduler.drawInteger(6) } : {};
+    const job =
+      scheduler.drawNumber() < 0.25
+        ? { job: key ? 10 * TOPIC_NAMES.indexOf(key) + scheduler.drawInteger(2) : scheduler.drawInteger(6) }
+        : {};
     const text = scheduler.drawNumber() < 0.04 ? { text: "x".repeat(LARGE_TEXT_SIZE) } : {};
-    return { number: ++this.#eventCount, ...job, ...text };
+    return { number: ++this.#eventCount, ...job, ...text, ...(key && { key }) };
   }
 
   #appendForeignEvent(): void {
-    const payload = this.#createPayload();
-    const fields = { clientId: "other", id: `other-${payload.number}`, type: "event", conflictKeys: null };
+    const key = this.hasTopics ? this.#scheduler.drawElement([...TOPIC_NAMES, undefined]) : undefined;
+    const payload = this.#createPayload(key);
+    const scope = !key
+      ? { conflictKeys: null }
+      : payload.job === undefined
+        ? { conflictKeys: [], topics: [key] }
+        : { conflictKeys: [key] };
+    const fields = { clientId: "other", id: `other-${payload.number}`, type: "event", ...scope };
     this.#server.appendRecords([createRecord({ ...fields, dataJson: JSON.stringify(payload) })]);
   }
 
   async #commitEvents(tab: Tab, store: Store): Promise<void> {
     const length = 1 + this.#scheduler.drawInteger(3);
-    const commits = Array.from({ length }, (): Commit => ({ tab, payload: this.#createPayload() }));
+    const keys = TOPIC_NAMES.filter((name) => followsName(store.getStatus().topics, name));
+    const drawKey = () => (this.hasTopics ? (this.#scheduler.drawElement(keys) ?? "a") : undefined);
+    const commits = Array.from({ length }, (): Commit => ({ tab, payload: this.#createPayload(drawKey()) }));
     this.#commits.push(...commits);
-    const committing = store.commitAll(commits.map(({ payload }) => ({ type: "event", data: payload })));
+    const committing = store.commitAll(
+      commits.map(({ payload }) => ({
+        type: "event",
+        data: payload,
+        ...(payload.key && { conflictKeys: [payload.key], topics: [`own/${payload.number}`] }),
+      })),
+    );
     const receipts = await committing.catch((error: LinealError) => {
-      assert.match(error.message, /storage quota/);
+      if (!this.hasTopics || error.code !== "not_subscribed") assert.match(error.message, /storage quota/);
       for (const commit of commits) commit.error = error;
       return [];
     });
@@ -222,12 +277,20 @@ class Simulation {
   }
 
   #checkView(tab: Tab, store: Store): void {
-    const { isViewOutdated, lastError } = store.getStatus();
+    const { isViewOutdated, lastError, topics } = store.getStatus();
     if (lastError?.code === "storage") assert.match(lastError.message, /storage quota/);
     const viewVersion = isViewOutdated ? 3 - tab.version : tab.version;
     tab.firstViewVersion ??= viewVersion;
     assert(viewVersion <= Math.max(tab.version, tab.firstViewVersion), "a tab has switched to a newer reducer's view");
     store.queryConfirmed((view, cursor) => {
+      if (topics) {
+        // The cursor is local, so any history of that length may be the device's.
+        const { seq } = parseCursor(cursor);
+        const logs = [...this.#server.logsByCursor.values()].filter(({ length }) => length === seq);
+        const expected = logs.map((log) => replayLog(viewVersion, selectEvents(log, store, topics)));
+        assert(expected.includes(JSON.stringify(view.scan(""))), `the confirmed view at seq ${seq} is wrong`);
+        return;
+      }
       const log = this.#server.logsByCursor.get(cursor);
       assert(log, `the server never had the cursor ${cursor}`);
       const expected = replayLog(viewVersion, log);
@@ -243,7 +306,13 @@ class Simulation {
       assert.equal(JSON.stringify(indexed), JSON.stringify(expected), "the index differs from the view");
       // A recovery starts from an empty view.
       for (const { payload, receipt, tab: author } of this.#commits)
-        if (author === tab && receipt && !this.#hasRestored && payload.job === undefined)
+        if (
+          author === tab &&
+          receipt &&
+          !this.#hasRestored &&
+          payload.job === undefined &&
+          followsName(topics, payload.key ?? "")
+        )
           assert(view.get(`event/${payload.number}`), `the view of its tab lacks event ${payload.number}`);
     });
   }
@@ -253,7 +322,7 @@ class Simulation {
     const isSynced = ({ store, isClosed }: Tab) => {
       const status = store?.getStatus();
       const isAtHead = status?.state === "live" && status.seq === this.#server.log.length;
-      return !isClosed && isAtHead && status.pendingCount === 0 && !status.lastError;
+      return !isClosed && isAtHead && status.pendingCount === 0 && !status.lastError && !status.isChangingTopics;
     };
     const isDone = () => this.#tabs.every(isSynced) && this.#browser.indexedDb.countRows("pending") === 0;
     assert(await this.#runTasks(SETTLE_TIMEOUT_MS, isDone), "the tabs do not sync after the faults have ended");
@@ -270,6 +339,7 @@ class Simulation {
     await this.#runTasks(3000);
     this.#runInTab(lastTab, (store) => store.goOnline());
     await this.#waitUntilSynced();
+    if (this.hasTopics) await this.#checkLastSwitch(lastTab);
     this.#runInTab(lastTab, (store) => this.#commitEvents(lastTab, store));
     await this.#runTasks(3000);
     assert(this.#commits.at(-1)?.receipt, "a commit fails after the faults have ended");
@@ -281,6 +351,18 @@ class Simulation {
     const reopened = this.#openTab(this.#newestVersion, true);
     await this.#runTasks(3000);
     assert.equal(reopened.store?.getStatus().seq, this.#server.log.length, "the storage lacks events");
+  }
+
+  async #checkLastSwitch(lastTab: Tab): Promise<void> {
+    const topics = ["a", { prefix: "crew/" }];
+    this.#runInTab(lastTab, (store) => store.setTopics(topics));
+    const hasSwitched = ({ store }: Tab) => JSON.stringify(store?.getStatus().topics) === JSON.stringify(topics);
+    assert(await this.#runTasks(SETTLE_TIMEOUT_MS, () => this.#tabs.every(hasSwitched)), "a tab lacks the last topics");
+    await this.#waitUntilSynced();
+    assert.equal(this.#server.blindWriteCount, 0, "the device has pushed an event whose key it does not follow");
+    for (const { clientId, topics, event } of this.#server.log)
+      if (clientId !== "other")
+        assert.equal(topics.join(), `own/${(event.data as Payload).number}`, "an event has lost its topics");
   }
 
   #checkOutcomes(store: Store): void {
@@ -302,7 +384,8 @@ class Simulation {
       else assert.equal(tab.process.state, "killed", `the receipt of ${subject} never resolves`);
       if (this.#hasRestored) {
         const isWithdrawn = unresolvedIds.has(receipt.id) || outcomes.some(({ kind }) => kind === "dropped");
-        if (!seq && !(isWithdrawn && payload.job !== undefined)) lostCount++;
+        const isUnfollowed = !followsName(store.getStatus().topics, payload.key ?? "");
+        if (!seq && !(isWithdrawn && (payload.job !== undefined || isUnfollowed))) lostCount++;
         continue;
       }
       assert(seq || (payload.job !== undefined && dropSeqs.has(receipt.id)), `${subject} is lost`);

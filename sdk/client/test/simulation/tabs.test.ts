@@ -41,9 +41,9 @@ const SMALL_VIEW_LOG_LIMITS: SourceEdit[] = [
 ];
 
 /** Returns the first failure with its seed, or undefined. */
-async function findFailure(loadSdk: SdkLoader, seedCount: number): Promise<string | undefined> {
+async function findFailure(loadSdk: SdkLoader, seedCount: number, hasTopics = false): Promise<string | undefined> {
   for (let seed = FIRST_SEED; seed < FIRST_SEED + seedCount; seed++) {
-    const error = await runSimulation(loadSdk, seed).then(() => undefined, String);
+    const error = await runSimulation(loadSdk, seed, hasTopics).then(() => undefined, String);
     if (error) return `seed ${seed}: ${error}`;
   }
   return undefined;
@@ -60,6 +60,24 @@ test(
   async () => expect(await findFailure(await compileSdk(...SMALL_VIEW_LOG_LIMITS), SEED_COUNT / 2)).toBeUndefined(),
   120_000 + 1000 * SEED_COUNT,
 );
+
+/** With this limit, a run rewrites its held events between switches too. */
+const SMALL_HELD_LOG_LIMIT: SourceEdit = [
+  "storage/held-rows.ts",
+  "MAX_EXCESS_ROW_COUNT = 1024",
+  "MAX_EXCESS_ROW_COUNT = 3",
+];
+
+test(
+  "simulated tabs keep their promises while they change their topics",
+  async () => expect(await findFailure(await compileSdk(SMALL_HELD_LOG_LIMIT), SEED_COUNT / 2, true)).toBeUndefined(),
+  120_000 + 1000 * SEED_COUNT,
+);
+
+test("the simulation finds that a switch stores no held events", async () => {
+  const bug: SourceEdit = ["store/replica.ts", "this.#isHeldReplaced = true;", ""];
+  expect(await findFailure(await compileSdk(bug), PLANTED_BUG_SEED_COUNT, true)).toBeDefined();
+});
 
 test("the simulation finds that a rolling copy omits a key", async () => {
   const bug: SourceEdit = ["storage/view-log.ts", "keyCount: view.size,", "keyCount: Math.max(view.size - 8, 0),"];

@@ -1,0 +1,71 @@
+// Decides which subscription a device needs; a port of Go's syncstate/topics.go. spec/topics.md has the rules.
+import type { Cursor } from "../eventlog/cursor.js";
+import { Subscription } from "../eventlog/subscription.js";
+import type { HeldLog } from "./held-log.js";
+import type { PendingEvent, PendingList } from "./pending.js";
+import { findPartitionPoint } from "./search.js";
+import { TopicSwitch } from "./topic-switch.js";
+
+/** Belongs to one request of the app. The only author of each subscription is the client ID. */
+export class TopicPlanner {
+  /** The requested subscription, plus the keys of the pending events that it does not follow. */
+  target: Subscription | undefined;
+  /** Is set while target has topics that differ from the active ones. */
+  change: TopicSwitch | undefined;
+  /** The pending events before #nextPosition that need more than requested. */
+  #holders: PendingEvent[] = [];
+  #nextPosition = 0;
+  /** The keys that the token does not permit. Null stands for the whole store. */
+  readonly #released = new Set<string | null>();
+  #isTargetStale = false;
+
+  constructor(
+    readonly storeId: string,
+    readonly requested: Subscription,
+    readonly pending: PendingList,
+  ) {
+    this.target = requested;
+  }
+
+  /**
+   * Follows `topic_forbidden` for a new token. The target loses those of forbiddenKeys that only pending events hold,
+   * which are then refused.
+   */
+  releasePendingKeys(forbiddenKeys: readonly string[]): void {
+    for (const key of this.target ? forbiddenKeys : [null]) this.#released.add(key);
+    this.#isTargetStale = true;
+  }
+
+  /** Takes the device's state. It costs only as much as the new pending events and those that hold a key. */
+  updateTarget(cursor: Cursor, held: HeldLog | undefined): void {
+    const [{ requested }, { events }] = [this, this.pending];
+    const remaining = this.#holders.filter(({ resolution }) => !resolution);
+    const added = events
+      .slice(findPartitionPoint(events, ({ position }) => position < this.#nextPosition))
+      .filter(
+        ({ original, resolution, isRecovered }) =>
+          !resolution && !isRecovered && requested.checkScope(original.conflictKeys),
+      );
+    this.#nextPosition = Math.max(this.#nextPosition, (events.at(-1)?.position ?? -1) + 1);
+    if (this.#isTargetStale || added.length > 0 || remaining.length < this.#holders.length) {
+      [this.#holders, this.#isTargetStale] = [remaining.concat(added), false];
+      this.target = this.#computeTarget(held?.subscription);
+    }
+    const { target, change } = this;
+    if (!target || target.topicKey === held?.subscription.topicKey) this.change = undefined;
+    else if (change?.target.topicKey !== target.topicKey || change.cursor !== cursor)
+      this.change = new TopicSwitch(this.storeId, target, cursor, held);
+  }
+
+  /** With a whole-store event or too many keys, the device keeps the active subscription until it has their outcomes. */
+  #computeTarget(active: Subscription | undefined): Subscription | undefined {
+    const { requested } = this;
+    const scopes = this.#holders.map(({ original }) => original.conflictKeys);
+    if (scopes.includes(null) && !this.#released.has(null)) return active;
+    const keys = scopes
+      .flatMap((scope) => scope ?? [])
+      .filter((key) => !requested.followsName(key) && !this.#released.has(key));
+    const target = new Subscription({ ...requested.fields, names: [...requested.fields.names, ...keys] });
+    return target.findExceededLimit() ? active : target;
+  }
+}
