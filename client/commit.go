@@ -25,7 +25,7 @@ type Receipt struct {
 	resolved chan struct{}
 }
 
-// Commit adds an event with the given Type, Data and ConflictKeys to the pending
+// Commit adds an event with the given Type, Data, ConflictKeys and Topics to the pending
 // events. It does not wait for the network. When it returns, the event is durable
 // in the local storage and visible in the view. Concurrent commits share one
 // write to the disk.
@@ -90,6 +90,11 @@ func (s *Store) enqueueCommits(events []Event, isAtomic bool) ([]*Receipt, *comm
 	if s.isStoreDeleted {
 		return nil, nil, &ServerError{Code: wire.CodeStoreDeleted, Message: "the store is deleted, so no event can be confirmed"}
 	}
+	for _, event := range events {
+		if err := syncstate.CheckCommitScope(event.ConflictKeys, s.machineStatus.Subscription, s.requested); err != nil {
+			return nil, nil, err
+		}
+	}
 	metadata := syncstate.Metadata{BaseSeq: new(s.machineStatus.Cursor.Seq), RecoveryCount: s.machineStatus.RecoveryCount}
 	receipts, size, ids, commitLength := make([]*Receipt, 0, len(events)), s.pendingSize, s.ids, 1
 	if isAtomic {
@@ -102,7 +107,7 @@ func (s *Store) enqueueCommits(events []Event, isAtomic bool) ([]*Receipt, *comm
 			if isAtomic {
 				receipt.metadata.GroupID = records[0].ID
 			}
-			receipts, size = append(receipts, receipt), size+len(record.Bytes)
+			receipts, size = append(receipts, receipt), size+record.GetSize()
 		}
 	}
 	if isAtomic {
@@ -146,7 +151,7 @@ func (s *Store) resolveReceipts(outcomes []Outcome) {
 	for _, outcome := range outcomes {
 		receipt := s.pending[0]
 		s.pending[0], s.pending = nil, s.pending[1:]
-		s.pendingSize -= len(receipt.record.Bytes)
+		s.pendingSize -= receipt.record.GetSize()
 		receipt.outcome = &outcome
 		if receipt.resolved != nil {
 			close(receipt.resolved)

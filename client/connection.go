@@ -38,8 +38,9 @@ type connection struct {
 	hello         *wire.Hello
 	helloTime     time.Time
 	firstEnvelope []*wire.ServerMessage
-	// The Store's mutex guards rights.
-	rights tokenRights
+	// The Store's mutex guards rights and hasRenewedToken, which reports that the token is newer than a topic_forbidden.
+	rights          tokenRights
+	hasRenewedToken bool
 	// ctx ends with the connection. fail ends it and sets the reason.
 	ctx  context.Context
 	fail context.CancelCauseFunc

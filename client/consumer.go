@@ -9,7 +9,6 @@ import (
 
 	"github.com/wistera/lineal/internal/device/eventstream"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
-	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (
@@ -98,10 +97,10 @@ func (c *consumer) waitAfterFailure(endpoint *endpoint, err error) error {
 }
 
 // parsePosition calls readHead only for the cursor Head.
-func parsePosition(storeID, cursor string, readHead func() (Cursor, error)) (*eventstream.Position, error) {
+func parsePosition(start Cursor, cursor string, readHead func() (Cursor, error)) (*eventstream.Position, error) {
 	switch cursor {
 	case "":
-		return &eventstream.Position{Confirmed: eventlog.StartCursor(storeID)}, nil
+		return &eventstream.Position{Confirmed: start}, nil
 	case Head:
 		head, err := readHead()
 		if err != nil {

@@ -184,5 +184,5 @@ func getErrorCode(err error) string {
 
 func isAuthenticationError(err error) bool {
 	code := getErrorCode(err)
-	return code == wire.CodeUnauthenticated || code == wire.CodeForbidden || errors.Is(err, errTokenSource)
+	return code == wire.CodeUnauthenticated || code == wire.CodeForbidden || code == wire.CodeTopicForbidden || errors.Is(err, errTokenSource)
 }

@@ -31,7 +31,7 @@ func (g *idGenerator) encodeCommit(events []Event, clientID string, pendingCount
 	for index, event := range events {
 		event.ClientID, event.ID = clientID, g.prefix+strconv.FormatUint(g.counter+uint64(index)+1, 10)
 		records[index] = eventlog.NewRecord(new(event.ToLogEvent()))
-		size += len(records[index].Bytes)
+		size += records[index].GetSize()
 	}
 	isRunFull := g.runEventCount+len(events) > eventlog.MaxGroupEventCount || g.runSize+size > maxSharedRunSize
 	if g.counter >= syncstate.MinRunCounter && g.runEventCount > 0 && (isRunFull || pendingCount < maxSeparatePendingCount) {

@@ -96,6 +96,9 @@ func (s *Store) startCandidate(candidate *connection) {
 }
 
 func (s *Store) runCandidate(candidate *connection) error {
+	s.mutex.Lock()
+	candidate.hasRenewedToken = s.isTopicForbidden
+	s.mutex.Unlock()
 	token, err := s.endpoint.getToken(candidate.ctx)
 	if err != nil {
 		return err
@@ -168,7 +171,7 @@ func (s *Store) recordFailure(failed *connection, err error) {
 			s.setStoreDeleted(true)
 		}
 		switch {
-		case s.recordReducerError(err):
+		case s.recordReducerError(err), errors.Is(err, syncstate.ErrSubscriptionChanged), code == wire.CodeTopicForbidden && s.releaseForbiddenKeys(failed, err):
 			s.disconnect()
 		case code == wire.CodeHistoryMismatch && s.namesFailedEvent(failed.hello):
 			// The next connection verifies the cursor itself. The marks were those of the lost history.

@@ -56,7 +56,8 @@ func (s *Store) announceFreshness(now time.Time) time.Time {
 }
 
 // WaitUntilSynced waits until the view has every event that was acknowledged before the call, to any
-// client, and no event is pending. It asks the store's leader, so it also waits while the Store is
+// client, no event is pending and the topics are the requested ones.
+// It asks the store's leader, so it also waits while the Store is
 // offline or its node has no contact with a majority. It fails when ctx ends or sync stops.
 func (s *Store) WaitUntilSynced(ctx context.Context) error {
 	s.mutex.Lock()
@@ -72,7 +73,7 @@ func (s *Store) WaitUntilSynced(ctx context.Context) error {
 			headSeq, hasHead = s.freshness.GetHead(requestNumber)
 		}
 		status := s.getStatus()
-		if status.State != StateStopped && hasHead && s.machineStatus.IsLive && status.Cursor.Seq >= headSeq && status.PendingCount == 0 {
+		if status.State != StateStopped && hasHead && s.machineStatus.IsLive && status.Cursor.Seq >= headSeq && status.PendingCount == 0 && !status.IsChangingTopics {
 			return nil
 		}
 		if status.State == StateStopped || ctx.Err() != nil {

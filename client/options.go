@@ -53,6 +53,10 @@ type Options struct {
 	Storage Storage
 	Server  Server
 
+	// Topics, if not nil, is the part of the store to follow, as with SetTopics. Nil keeps
+	// the storage's topics. A new storage follows the whole store.
+	Topics *Topics
+
 	// Reduce builds the view. Nil leaves the view as it is.
 	Reduce Reducer
 	// ReducerVersion is the version of Reduce. The default is 1. A storage of another
@@ -141,6 +145,8 @@ type StreamOptions struct {
 	// IncludePending adds the device's pending events. It needs a Store.
 	IncludePending bool
 	Filter         Filter
+	// Topics, if not nil, selects the events that Filter narrows, with up to 64 names. Cursors belong to it. It needs a Reader.
+	Topics *Topics
 }
 
 // Head, used as a cursor, stands for the end of the confirmed log.
@@ -158,6 +164,8 @@ type PageOptions struct {
 	// IncludePending adds the device's pending events to a forward page. It needs a Store.
 	IncludePending bool
 	Filter         Filter
+	// Topics, if not nil, selects the events that Filter narrows, with up to 64 names. Cursors belong to it. It needs a Reader.
+	Topics *Topics
 }
 
 // Page is a bounded part of a stream. It may be short, or even empty, before the end.

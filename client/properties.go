@@ -14,6 +14,9 @@ const (
 	recoveryProperty  = "recovery"
 	abandonedProperty = "is_abandoned"
 	deletedProperty   = "is_store_deleted"
+
+	activeTopicsProperty    = "active_topics"
+	requestedTopicsProperty = "requested_topics"
 )
 
 func (t *sqliteTransaction) saveProperty(name string, value any) {

@@ -42,12 +42,16 @@ func (r *Reader) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Me
 		if options.IncludePending {
 			return errPendingNeedsStore
 		}
+		subscription, err := newReadSubscription(options.Topics)
+		if err != nil {
+			return err
+		}
 		if options.After != Head {
-			if c.position, err = parsePosition(r.endpoint.storeID, options.After, nil); err != nil {
+			if c.position, err = r.resolvePosition(ctx, options.After, subscription); err != nil {
 				return err
 			}
 		}
-		read := &streamRead{Reader: r, consumer: c, isLive: options.IsLive}
+		read := &streamRead{Reader: r, consumer: c, isLive: options.IsLive, subscription: subscription}
 		for {
 			if err = read.follow(); err == nil {
 				return c.signal(MessageCaughtUp, "")
@@ -62,8 +66,9 @@ func (r *Reader) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Me
 // streamRead is the state of one stream that outlasts its attempts.
 type streamRead struct {
 	*Reader
-	consumer *consumer
-	isLive   bool
+	consumer     *consumer
+	isLive       bool
+	subscription *eventlog.Subscription
 	// untilSeq is the end of a bounded stream, once a node has reported the head.
 	untilSeq *uint64
 }
@@ -77,7 +82,7 @@ func (r *streamRead) follow() error {
 		}
 	}
 	if c.position == nil || (!r.isLive && r.untilSeq == nil) {
-		head, err := r.resolvePosition(c.ctx, Head)
+		head, err := r.resolvePosition(c.ctx, Head, r.subscription)
 		if err != nil {
 			return err
 		}
@@ -88,7 +93,7 @@ func (r *streamRead) follow() error {
 	}
 	// The stored blocks are the cheapest way to the head, but only the event
 	// stream can filter on the server.
-	if c.filter.IsEmpty() {
+	if c.filter.IsEmpty() && r.subscription == nil {
 		if err := r.followBlocks(c); err != nil || !r.isLive {
 			return err
 		}
@@ -102,7 +107,7 @@ func (r *streamRead) followBlocks(c *consumer) error {
 }
 
 func (r *streamRead) followEvents(c *consumer) error {
-	query := apiwire.Query{Filter: c.filter, UntilSeq: r.untilSeq}.ResumeAt(c.position.Confirmed)
+	query := apiwire.Query{Filter: c.filter, Subscription: r.subscription, UntilSeq: r.untilSeq}.ResumeAt(c.position.Confirmed)
 	for message, err := range r.endpoint.getAPI().Stream(c.ctx, r.endpoint.storeID, query) {
 		if err != nil {
 			return err
@@ -140,11 +145,15 @@ func (r *Reader) readPage(ctx context.Context, options PageOptions) (Page, error
 	if err := options.normalize(); err != nil {
 		return Page{}, err
 	}
-	position, err := r.resolvePosition(ctx, options.After+options.Before)
+	subscription, err := newReadSubscription(options.Topics)
 	if err != nil {
 		return Page{}, err
 	}
-	query := apiwire.Query{IsBackward: options.Before != "", Limit: options.Limit, Filter: apiwire.Filter(options.Filter)}
+	position, err := r.resolvePosition(ctx, options.After+options.Before, subscription)
+	if err != nil {
+		return Page{}, err
+	}
+	query := apiwire.Query{IsBackward: options.Before != "", Limit: options.Limit, Filter: apiwire.Filter(options.Filter), Subscription: subscription}
 	if !query.IsBackward {
 		if rollback := slices.Collect(position.Advance(nil, nil, query.Filter)); len(rollback) > 0 {
 			return Page{Messages: rollback, Cursor: position.String()}, nil
@@ -161,8 +170,16 @@ func (r *Reader) readPage(ctx context.Context, options PageOptions) (Page, error
 	return page, nil
 }
 
-func (r *Reader) resolvePosition(ctx context.Context, cursor string) (*eventstream.Position, error) {
-	return parsePosition(r.endpoint.storeID, cursor, func() (Cursor, error) {
-		return r.endpoint.getAPI().ReadHead(ctx, r.endpoint.storeID)
+func (r *Reader) resolvePosition(ctx context.Context, cursor string, subscription *eventlog.Subscription) (*eventstream.Position, error) {
+	return parsePosition(subscription.MaskCursor(eventlog.StartCursor(r.endpoint.storeID)), cursor, func() (Cursor, error) {
+		return r.endpoint.getAPI().ReadMaskedHead(ctx, r.endpoint.storeID, subscription)
 	})
+}
+
+// newReadSubscription refuses empty topics, which a request cannot tell from the whole store.
+func newReadSubscription(topics *Topics) (*eventlog.Subscription, error) {
+	if topics != nil && len(topics.Names)+len(topics.Prefixes) == 0 {
+		return nil, fmt.Errorf("the option Topics has neither Names nor Prefixes: %w", ErrInvalid)
+	}
+	return topics.newSubscription()
 }

@@ -39,7 +39,7 @@ func (s *Store) prepareRebuild(state, initial *storedState, start *Snapshot) {
 		return
 	}
 	cursor, entries := eventlog.StartCursor(state.storeID), state.initialView
-	if start.canStartRebuild(version, state.Cursor) {
+	if state.Subscription == nil && start.canStartRebuild(version, state.Cursor) {
 		cursor, entries = initial.Cursor, initial.View.Entries()
 	}
 	s.header.RebuildVersion, s.header.RebuildCursor, s.header.StartSeq = version, cursor, cursor.Seq
@@ -63,12 +63,15 @@ func (s *Snapshot) canStartRebuild(version int, target Cursor) bool {
 // rebuildFromRetained completes the rebuild if the device has all events that it lacks.
 func (s *Store) rebuildFromRetained() {
 	s.mutex.Lock()
-	retained, target := s.retained.clone(), s.machineStatus.Cursor
+	retained, held, target, hasFailed := s.retained.clone(), s.machine.GetHeldLog(), s.machineStatus.Cursor, s.reducerErr != nil
 	s.mutex.Unlock()
-	if seq := s.header.RebuildCursor.Seq; seq < target.Seq && !retained.containsEvent(seq+1) {
+	if seq := s.header.RebuildCursor.Seq; hasFailed || (held == nil && seq < target.Seq && !retained.containsEvent(seq+1)) {
 		return
 	}
 	var err error
+	if held != nil {
+		err = s.advanceRebuild(held.Records[held.CountEvents(s.header.RebuildCursor.Seq):], target)
+	}
 	for seq := s.header.RebuildCursor.Seq; seq < target.Seq && err == nil; seq += batchEventCount {
 		cursor, records := decodeBatches(retained.selectBatches(seq, seq+batchEventCount), seq, seq+batchEventCount)
 		if err = errors.Join(s.ctx.Err(), checkCursor(s.header.RebuildCursor, cursor)); err == nil {

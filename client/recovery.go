@@ -84,17 +84,15 @@ func (s *Store) startRecovery() {
 		return
 	}
 	checkpoint, summed := s.machine.Recover(keyvalue.NewTable(slices.Clone(s.initialView)), &s.own), s.openCheckpoint()
-	summed.isRecovery, summed.RecoveredChanges = true, nil
+	summed.isRecovery, summed.RecoveredChanges, summed.HeldChanges = true, nil, nil
 	summed.rebuild.tableChange = tableChange{isCleared: true, size: checkpoint.ViewSize}
 	summed.rebuild.addChanges(slices.Clone(s.initialView))
 	s.completeRebuild()
 
 	s.recoveryState = recoveryState{initialView: s.initialView}
 	s.header.progress, s.header.CallbackCursor, s.header.SnapshotSeq = progress{}, Cursor{}, 0
-	s.retained, s.fetched, s.savedSeq = retainedLog{}, retainedLog{}, 0
-	for _, backlog := range s.streamBacklogs {
-		*backlog = retainedLog{}
-	}
+	s.savedSeq = 0
+	s.discardRetainedEvents()
 	s.selection, s.isLoadingSnapshot, s.unusableSeq, s.skippedEventsErr = nil, false, 0, nil
 	s.passedEvents, s.connectionErr, s.machineStatus = nil, nil, s.machine.Status()
 	s.freshness = freshness.New(convertTime(time.Now()), 0, 0)
@@ -106,6 +104,7 @@ func (s *Store) startRecovery() {
 // UnresolvedEvents returns, in commit order, this client's events of a lost history that do not
 // apply to the log as they are. They are stored, and are not in the view. Each is retried when the
 // log changes, and leaves the list only once it applies or through DiscardUnresolved.
+// The refused events of a revoked topic are in the list too.
 func (s *Store) UnresolvedEvents() []UnresolvedEvent {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -50,7 +50,7 @@ func (t *sqliteTransaction) loadOwnLog() (log syncstate.OwnLog) {
 	var event syncstate.OwnEvent
 	t.scanRows(`SELECT seq, record, group_id FROM own_events ORDER BY seq`, []any{&event.Seq, &event.Record, &event.GroupID}, func() error {
 		log.Add([]syncstate.OwnEvent{event}, math.MaxInt)
-		_, err := eventlog.DecodeRecord(event.Record)
+		_, err := eventlog.DecodeStoredEvent(event.Record)
 		return err
 	})
 	return log
@@ -58,7 +58,7 @@ func (t *sqliteTransaction) loadOwnLog() (log syncstate.OwnLog) {
 
 // deleteLostHistory precedes the checkpoint of a recovery.
 func (t *sqliteTransaction) deleteLostHistory() {
-	t.execute(`DELETE FROM own_events; DELETE FROM confirmed; DELETE FROM recovered`)
+	t.execute(`DELETE FROM own_events; DELETE FROM confirmed; DELETE FROM held; DELETE FROM recovered`)
 	t.execute(`DELETE FROM properties WHERE name IN (?, ?)`, discardedProperty, abandonedProperty)
 }
 
@@ -69,7 +69,7 @@ func (t *sqliteTransaction) saveRecovered(changes []syncstate.RecoveredChange) {
 			continue
 		}
 		t.execute(`INSERT INTO recovered (event_id, record, group_id, reason) VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET reason = excluded.reason`,
-			change.Event.ID, eventlog.AppendRecord(nil, &change.Event), change.GroupID, change.Reason)
+			change.Event.ID, encodeStoredEvent(&change.Event), change.GroupID, change.Reason)
 	}
 }
 
@@ -85,7 +85,7 @@ func (t *sqliteTransaction) loadRecovered() (events []syncstate.RecoveredEvent) 
 		event syncstate.RecoveredEvent
 	)
 	t.scanRows(`SELECT record, group_id, reason FROM recovered ORDER BY position`, []any{&data, &event.GroupID, &event.Reason}, func() error {
-		record, err := eventlog.DecodeRecord(data)
+		record, err := eventlog.DecodeStoredEvent(data)
 		event.Event = record.Event
 		events = append(events, event)
 		return err

@@ -56,7 +56,17 @@ func checkUpgrade(t *testing.T, release string) {
 	require.Len(t, log, len(expected.Retained)+storedPendingCount+1)
 	require.Equal(t, expected.View[`"digest"`], replayEvents(t, log[:len(log)-1])["digest"])
 	maps.Copy(expected.View, quoteKeys(replayEvents(t, log)))
-	require.Equal(t, expected.View, quoteKeys(readView(openStore(t, nil, options))))
+	store = openStore(t, nil, options)
+	require.Equal(t, expected.View, quoteKeys(readView(store)))
+	require.NoError(t, store.Close())
+
+	// The migrated file can hold topics.
+	options.Topics = &client.Topics{}
+	store = openStore(t, urls, options)
+	require.NoError(t, store.WaitUntilSynced(newContext(t)))
+	require.NoError(t, store.Close())
+	store = openStore(t, nil, options)
+	require.Equal(t, replayEvents(t, selectEvents(log, store.ClientID(), options.Topics))["digest"], readView(store)["digest"])
 }
 
 func TestReleasedStorageWithoutEvidenceOfACompleteSyncHasNotSynced(t *testing.T) {

@@ -36,6 +36,9 @@ func (c *summedCheckpoint) add(next *syncstate.Checkpoint) {
 	c.RecoveredChanges = append(c.RecoveredChanges, next.RecoveredChanges...)
 	c.Outcomes = append(c.Outcomes, next.Outcomes...)
 	c.DeferredOutcomes = append(c.DeferredOutcomes, next.DeferredOutcomes...)
+	if c.HeldChanges = append(c.HeldChanges, next.HeldChanges...); next.HasSwitched {
+		c.HasSwitched, c.Subscription = true, next.Subscription
+	}
 	c.addChanges(next.ViewChanges)
 }
 
@@ -64,6 +67,8 @@ type commitGroup struct {
 	receipts []*Receipt
 	// discardedIDs leave the recovered events.
 	discardedIDs []string
+	// hasRequest stores the latest requested subscription.
+	hasRequest bool
 	// saved is closed once err is set.
 	saved chan struct{}
 	err   error
@@ -101,6 +106,7 @@ func (s *Store) addCallbackCheckpoint() {
 	}
 	checkpoint := *s.callbackCheckpoint
 	s.callbackCheckpoint.ViewChanges, s.callbackCheckpoint.OwnEvents, s.callbackCheckpoint.RecoveredChanges = nil, nil, nil
+	s.callbackCheckpoint.HeldChanges = nil
 	s.callbackCheckpoint, s.unreportedCursor = nil, s.deliveredCursor
 	s.own.Add(checkpoint.OwnEvents, s.options.RecoverySize)
 	s.addCheckpoint(deferOutcomes(checkpoint))
@@ -190,6 +196,7 @@ func (s *Store) takeChange() (*commitGroup, *storageChange) {
 	group, change := s.group, &storageChange{}
 	if group != nil {
 		change.commits, change.discardedIDs = group.receipts, group.discardedIDs
+		change.hasRequest, change.requested = group.hasRequest, s.requested
 	}
 	if s.isCheckpointDue && s.checkpoint != nil {
 		change.checkpoint, change.header, s.checkpoint = s.checkpoint, s.header, nil
@@ -221,6 +228,9 @@ func (s *Store) saveChange(change *storageChange) {
 	}
 	if len(change.commits) > 0 {
 		s.applyCommits(change.commits)
+	}
+	if change.hasRequest {
+		s.applyRequest(change.requested)
 	}
 }
 

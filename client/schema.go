@@ -27,6 +27,7 @@ CREATE TABLE properties (name TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROW
 `, `
 CREATE TABLE recovered (
 	position INTEGER PRIMARY KEY, event_id TEXT NOT NULL UNIQUE, record BLOB NOT NULL, group_id TEXT NOT NULL, reason TEXT NOT NULL);
+CREATE TABLE held (seq INTEGER PRIMARY KEY, record BLOB NOT NULL);
 DELETE FROM properties WHERE name = 'recovered_ids';
 `}
 

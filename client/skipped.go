@@ -25,31 +25,40 @@ func (s *Store) resumeSkippedEvents() {
 		return
 	}
 	after, untilSeq := s.header.CallbackCursor, s.machineStatus.Cursor.Seq
-	if !s.retained.containsEvent(after.Seq + 1) {
+	var records []Record
+	switch held := s.machine.GetHeldLog(); {
+	case held != nil:
+		records = held.Records[held.CountEvents(after.Seq):]
+	case s.retained.containsEvent(after.Seq + 1):
+		_, records = decodeBatches(s.retained.selectBatches(after.Seq, untilSeq), after.Seq, untilSeq)
+	default:
 		s.startSkippedEvents()
 		return
 	}
 	// The events are at hand, so their call precedes the stored outcomes and the connection.
-	_, records := decodeBatches(s.retained.selectBatches(after.Seq, untilSeq), after.Seq, untilSeq)
-	s.undelivered = slices.Insert(s.undelivered, 0, syncstate.Effects{Confirmed: records})
-	s.header.CallbackCursor, s.unreportedCursor = Cursor{}, after
+	if s.header.CallbackCursor = (Cursor{}); len(records) > 0 {
+		s.undelivered, s.unreportedCursor = slices.Insert(s.undelivered, 0, syncstate.Effects{Confirmed: records}), after
+	}
 }
 
+// countLogChanges counts the replacements of the device's log.
+func (s *Store) countLogChanges() int { return s.machineStatus.RecoveryCount + s.switchCount }
+
 func (s *Store) startSkippedEvents() {
-	recoveryCount := s.machineStatus.RecoveryCount
-	s.syncer.Go(func() { s.deliverSkippedEvents(recoveryCount) })
+	changeCount := s.countLogChanges()
+	s.syncer.Go(func() { s.deliverSkippedEvents(changeCount) })
 }
 
 // deliverSkippedEvents gives OnConfirmed the events that a snapshot has skipped, and the later ones
 // until it reaches the view. It reads one batch at a time, and only while the view is at the head.
-// A later recovery ends it.
-func (s *Store) deliverSkippedEvents(recoveryCount int) {
+// A later recovery or change of topics ends it.
+func (s *Store) deliverSkippedEvents(changeCount int) {
 	backlog := s.openBacklog(true)
 	defer s.closeBacklog(backlog)
 	for failureCount := 0; s.ctx.Err() == nil; {
 		s.mutex.Lock()
 		after, status, changed := s.header.CallbackCursor, s.getStatus(), s.getChangeSignal()
-		isDone := recoveryCount != s.machineStatus.RecoveryCount
+		isDone := changeCount != s.countLogChanges()
 		if !isDone && after == status.Cursor && len(s.undelivered) == 0 {
 			s.setCallbackCursor(Cursor{})
 			isDone = true
@@ -60,7 +69,7 @@ func (s *Store) deliverSkippedEvents(recoveryCount int) {
 			return
 		case after == status.Cursor || !status.State.isAtHead():
 			s.waitForRetry(nil, changed)
-		case s.deliverSkippedBatch(after, status, backlog, recoveryCount) == nil:
+		case s.deliverSkippedBatch(after, status, backlog, changeCount) == nil:
 			failureCount = 0
 		default:
 			failureCount++
@@ -69,14 +78,14 @@ func (s *Store) deliverSkippedEvents(recoveryCount int) {
 	}
 }
 
-func (s *Store) deliverSkippedBatch(after Cursor, status Status, backlog *retainedLog, recoveryCount int) error {
-	records, err := s.readConfirmed(s.ctx, after, storeSnapshot{Status: status}, batchEventCount, backlog)
+func (s *Store) deliverSkippedBatch(after Cursor, status Status, backlog *retainedLog, changeCount int) error {
+	records, err := s.readConfirmed(s.ctx, after, storeSnapshot{Status: status, end: status.Cursor}, batchEventCount, backlog)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err == nil && recoveryCount == s.machineStatus.RecoveryCount {
+	if err == nil && changeCount == s.countLogChanges() {
 		err = s.callUnlocked("OnConfirmed", func() { s.options.OnConfirmed(records) })
 	}
-	if recoveryCount != s.machineStatus.RecoveryCount {
+	if changeCount != s.countLogChanges() {
 		return nil
 	}
 	if s.skippedEventsErr = exposeServerError(err); err == nil {

@@ -95,6 +95,7 @@ func (d *sqliteDatabase) open(initial *storedState) (*storedState, error) {
 		t.migrateSchema(version)
 		state = t.loadState(initial.storeID)
 		t.err = cmp.Or(t.err, checkClientID(state, initial))
+		t.loadTopics(state, convertSubscription(initial.RequestedSubscription))
 		d.views.loadViews(t, state, initial.reducerVersion)
 	})
 	return state, err
@@ -119,6 +120,9 @@ func (d *sqliteDatabase) save(change *storageChange) error {
 			t.saveOwnLog(change.own)
 		}
 		t.deleteRecovered(change.discardedIDs...)
+		if change.hasRequest {
+			t.saveSubscription(requestedTopicsProperty, change.requested)
+		}
 		if change.isStoreDeleted != nil {
 			t.saveProperty(deletedProperty, change.isStoreDeleted)
 		}
@@ -186,16 +190,21 @@ func (t *sqliteTransaction) createState(state *storedState) {
 	t.createSchema()
 	t.execute(`INSERT INTO device (store_id, client_id, cursor) VALUES (?, ?, ?)`, state.storeID, state.clientID, state.Cursor.String())
 	t.saveProperty(identityProperty, state.origin)
+	t.saveSubscription(requestedTopicsProperty, state.RequestedSubscription)
 	for _, pending := range state.Pending {
 		record := eventlog.NewRecord(&pending.Event)
 		t.insertPending(&record, pending.Metadata)
 	}
 }
 
+func encodeStoredEvent(event *LogEvent) []byte {
+	return new(eventlog.NewRecord(event)).EncodeWithTopics()
+}
+
 func (t *sqliteTransaction) insertPending(record *Record, metadata syncstate.Metadata) {
 	metadataJSON, err := json.Marshal(metadata)
 	t.err = errors.Join(t.err, err)
-	t.execute(`INSERT INTO pending (event_id, record, metadata) VALUES (?, ?, ?)`, record.ID, record.Bytes, metadataJSON)
+	t.execute(`INSERT INTO pending (event_id, record, metadata) VALUES (?, ?, ?)`, record.ID, record.EncodeWithTopics(), metadataJSON)
 }
 
 func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
@@ -204,6 +213,7 @@ func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
 		t.saveProperty(recoveryProperty, checkpoint.Recovery)
 	}
 	t.saveRecovered(checkpoint.RecoveredChanges)
+	t.saveTopicChanges(checkpoint)
 	isFinal := map[string]bool{}
 	for _, outcome := range checkpoint.Outcomes {
 		isFinal[outcome.Event.ID] = true
@@ -213,7 +223,7 @@ func (t *sqliteTransaction) saveCheckpoint(checkpoint *syncstate.Checkpoint) {
 			continue
 		}
 		t.execute(`UPDATE pending SET outcome_kind = ?, outcome_record = ?, outcome_seq = ?, outcome_is_replaced = ?,
-			outcome_reason = ? WHERE event_id = ?`, outcome.Kind, eventlog.AppendRecord(nil, &outcome.Event), outcome.Event.Seq,
+			outcome_reason = ? WHERE event_id = ?`, outcome.Kind, encodeStoredEvent(&outcome.Event), outcome.Event.Seq,
 			outcome.IsReplaced, outcome.Reason, outcome.Event.ID)
 	}
 	for _, outcome := range checkpoint.Outcomes {
@@ -272,11 +282,11 @@ func (t *sqliteTransaction) loadPending() (events []syncstate.Pending) {
 	)
 	t.scanRows(`SELECT record, metadata, outcome_kind, outcome_record, outcome_seq, outcome_is_replaced, outcome_reason FROM pending ORDER BY position`,
 		[]any{&data, &metadataJSON, &row.Kind, &outcomeData, &seq, &row.IsReplaced, &row.Reason}, func() error {
-			record, err := eventlog.DecodeRecord(data)
+			record, err := eventlog.DecodeStoredEvent(data)
 			pending := syncstate.Pending{Event: record.Event}
 			err = errors.Join(err, json.Unmarshal(metadataJSON, &pending.Metadata))
 			if err == nil && row.Kind != "" {
-				record, err = eventlog.DecodeRecord(outcomeData)
+				record, err = eventlog.DecodeStoredEvent(outcomeData)
 				row.Event, row.Event.Seq = record.Event, seq
 				pending.Outcome = new(row)
 			}

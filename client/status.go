@@ -65,6 +65,10 @@ type Status struct {
 	// IsViewOutdated reports that another ReducerVersion built the view. Nothing is
 	// pushed until the rebuild has replaced it.
 	IsViewOutdated bool
+	// Topics is the part of the store that the view has, or nil for all of it. It must not be modified.
+	Topics *Topics
+	// IsChangingTopics reports that the requested topics differ from Topics.
+	IsChangingTopics bool
 	// IsLoadingSnapshot reports the download of a published snapshot, which CatchUpProgress then describes.
 	IsLoadingSnapshot bool
 	// CallbackLag is the number of events by which OnConfirmed is behind Cursor after such a snapshot,
@@ -104,7 +108,8 @@ func (s *Store) getStatus() Status {
 		progress.HeadSeq = max(progress.HeadSeq, s.connection.readAheadHeadSeq.Load())
 	}
 	status := Status{
-		Cursor: core.Cursor, HeadSeq: progress.HeadSeq, Lag: progress.HeadSeq - core.Cursor.Seq, CatchUpProgress: 1,
+		Topics: s.activeTopics, IsChangingTopics: core.IsChangingSubscription,
+		Cursor: s.getLocalCursor(), HeadSeq: progress.HeadSeq, Lag: progress.HeadSeq - core.Cursor.Seq, CatchUpProgress: 1,
 		PendingCount: len(s.pending) + core.RecoveringCount, UnresolvedCount: core.UnresolvedCount, RecoveryCount: core.RecoveryCount,
 		HasSynced: progress.HasSynced, IsViewOutdated: s.rebuildView != nil, UnrecoverableCount: core.UnrecoverableCount,
 		PassedEventCount: len(s.passedEvents), StaleDecisionCount: core.StaleDecisionCount,

@@ -64,6 +64,9 @@ type storageChange struct {
 	commits []*Receipt
 	// discardedIDs leave the recovered events, after the checkpoint.
 	discardedIDs []string
+	// requested replaces the requested subscription if hasRequest.
+	hasRequest bool
+	requested  *eventlog.Subscription
 	// isStoreDeleted is nil if it has not changed.
 	isStoreDeleted *bool
 	// checkpoint may be nil. The fields below belong to it.
@@ -81,6 +84,10 @@ type storageChange struct {
 func newStoredState(options *Options) (*storedState, error) {
 	state := &storedState{storeID: options.StoreID, clientID: cmp.Or(options.ClientID, newRandomID())}
 	if err := eventlog.ValidateName("ClientID", state.clientID); err != nil {
+		return nil, err
+	}
+	var err error
+	if state.RequestedSubscription, err = options.Topics.newSubscription(state.clientID); err != nil {
 		return nil, err
 	}
 	start := cmp.Or(options.Start, &Snapshot{})

@@ -82,6 +82,7 @@ type Store struct {
 	recoveryState
 	rebuildState
 	snapshotState
+	topicState
 	markState
 	reportState
 	saveState
@@ -107,6 +108,10 @@ func openStore(options Options) (*Store, error) {
 	if err := wire.ValidateContactInterval(options.ContactInterval); err != nil {
 		return nil, err
 	}
+	topicsErr := checkTopicOptions(&options)
+	if options.Topics != nil && topicsErr != nil {
+		return nil, topicsErr
+	}
 	initial, err := newStoredState(&options)
 	if err != nil {
 		return nil, err
@@ -128,6 +133,9 @@ func openStore(options Options) (*Store, error) {
 		options: options, endpoint: endpoint, database: database, ids: idGenerator{prefix: newRandomID()[:syncstate.IDPrefixLength] + "."},
 		drops: state.drops, retained: state.retained, origin: state.origin,
 	}
+	s.topicState = topicState{
+		requested: state.RequestedSubscription, storedRequest: state.RequestedSubscription, activeTopics: convertSubscription(state.Subscription), topicsErr: topicsErr,
+	}
 	// The view before the first event comes from where a rebuild would take it.
 	if s.initialView = state.initialView; start.canStartRebuild(initial.reducerVersion, Cursor{}) {
 		s.initialView = initial.initialView
@@ -141,13 +149,13 @@ func openStore(options Options) (*Store, error) {
 		pending.Event.ClientID = options.ClientID
 		receipt := s.newReceipt(&pending.Event)
 		receipt.metadata = pending.Metadata
-		s.pendingSize += len(receipt.record.Bytes)
+		s.pendingSize += receipt.record.GetSize()
 		s.addPending(receipt)
 	}
 	s.machine = syncstate.New(syncstate.Config{
 		StoreID: options.StoreID, ClientID: options.ClientID, FormerClientID: s.origin.FormerClientID, IsCopyable: s.isCopyable,
 		Reduce: options.reduce, Rebase: options.rebase, SkipEvent: s.skipEvent, DecodeCache: options.decodeCache,
-		GetTime: time.Now, CanPush: s.canPush,
+		GetTime: time.Now, CanPush: s.canPush, InitialView: s.initialView,
 	}, state.State)
 	s.machineStatus = s.machine.Status()
 	s.deliveredCursor = s.machineStatus.Cursor
@@ -173,7 +181,9 @@ func openStore(options Options) (*Store, error) {
 	}
 	s.resumeSkippedEvents()
 	// Stored outcomes may be ready for OnOutcome without a connection.
-	s.flush()
+	if s.flush(); s.machineStatus.Cursor.Seq == 0 && len(s.undelivered) == 0 {
+		s.switchIfReady() // A new storage has its topics at once.
+	}
 	s.syncer.Go(s.runSync)
 	return s, nil
 }
@@ -214,7 +224,7 @@ func (s *Store) Query(query func(view View)) {
 func (s *Store) QueryConfirmed(query func(view View, at Cursor)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	query(copyingView{s.machine.ConfirmedView()}, s.machineStatus.Cursor)
+	query(copyingView{s.machine.ConfirmedView()}, s.getLocalCursor())
 }
 
 // flush takes the machine's effects. The caller holds the mutex.
@@ -228,7 +238,7 @@ func (s *Store) flush() {
 			s.connection.fail(effects.Err)
 		}
 	}
-	if len(effects.Confirmed) > 0 {
+	if len(effects.Confirmed) > 0 && status.Subscription == nil {
 		s.retainEvents(s.machineStatus.Cursor, status.Cursor, effects.Confirmed)
 	}
 	hasDelivery := len(effects.Confirmed) > 0 || effects.Checkpoint != nil
@@ -260,10 +270,20 @@ func (s *Store) retainEvents(start, end Cursor, records []Record) {
 	}
 }
 
+func (s *Store) discardRetainedEvents() {
+	s.retained, s.fetched = retainedLog{}, retainedLog{}
+	for _, backlog := range s.streamBacklogs {
+		*backlog = retainedLog{}
+	}
+}
+
 // RetainedEvents returns the latest confirmed events of all clients, as far as
-// the device has kept them (see Options.RetainedSize).
+// the device has kept them (see Options.RetainedSize). A Store with topics keeps all events of its view.
 func (s *Store) RetainedEvents() []Record {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if held := s.machine.GetHeldLog(); held != nil {
+		return cloneRecords(held.Records)
+	}
 	return cloneRecords(s.retained.decodeAll())
 }

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/device/eventstream"
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -30,7 +32,14 @@ type storeSnapshot struct {
 	Status
 	// device is nil for a read without pending events.
 	device *eventstream.Device
+	// held is nil for the whole store. start is the position before the first event, and end that after the last.
+	held       *syncstate.HeldLog
+	start, end Cursor
+	// hasSwitched makes a cursor that does not match cause a reset.
+	hasSwitched bool
 }
+
+var errTopicsNeedReader = fmt.Errorf("the option Topics needs a Reader; a Store streams its own topics: %w", ErrInvalid)
 
 // Stream yields the device's log as messages. A consumer that applies them always
 // holds a prefix of the confirmed log followed by pending events, and the cursor
@@ -41,15 +50,22 @@ type storeSnapshot struct {
 // A slow consumer never delays sync. An error is the last item.
 func (s *Store) Stream(ctx context.Context, options StreamOptions) iter.Seq2[Message, error] {
 	return cloneStreamEvents(newStream(ctx, s.options.StoreID, options.Filter, func(c *consumer) (err error) {
+		if options.Topics != nil {
+			return errTopicsNeedReader
+		}
 		backlog := s.openBacklog(options.IsLive)
 		defer s.closeBacklog(backlog)
 		snapshot, changed := s.takeSnapshot(options.IncludePending)
 		if c.position, err = s.resolvePosition(options.After, snapshot); err != nil {
 			return err
 		}
-		for {
+		for isStartTrusted := false; ; {
 			isAtEnd, err := s.streamBatch(c, snapshot, backlog, options.IsLive)
-			switch {
+			switch isStartTrusted = isStartTrusted && snapshot.held == nil; {
+			case snapshot.needsReset(c.position, err) && !isStartTrusted:
+				// Another mismatch in the whole store is the device's own.
+				isStartTrusted, c.lastSignal = snapshot.held == nil, ""
+				err = c.sendMessages(c.position.Reset(snapshot.start))
 			case err == nil && isAtEnd && !options.IsLive:
 				return signalFreshness(c, snapshot, true)
 			case err == nil && isAtEnd:
@@ -94,14 +110,22 @@ func (s *Store) closeBacklog(backlog *retainedLog) {
 func (s *Store) takeSnapshot(includePending bool) (storeSnapshot, <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	snapshot := storeSnapshot{Status: s.getStatus()}
+	snapshot := storeSnapshot{Status: s.getStatus(), held: s.machine.GetHeldLog(), hasSwitched: s.header.HasSwitched}
+	if snapshot.start, snapshot.end = eventlog.StartCursor(s.options.StoreID), snapshot.Cursor; snapshot.held != nil {
+		snapshot.start, snapshot.end = snapshot.held.GetCursor(0), snapshot.held.GetEnd()
+	}
 	if includePending {
 		snapshot.device = &eventstream.Device{
-			ClientID: s.options.ClientID, Cursor: snapshot.Cursor, Pending: s.machine.PendingEvents(),
+			ClientID: s.options.ClientID, Cursor: snapshot.end, Pending: s.machine.PendingEvents(),
 			Unsettled: s.listUnsettledIDs(), Drops: s.drops, IsCopyable: s.isCopyable,
 		}
 	}
 	return snapshot, s.getChangeSignal()
+}
+
+// needsReset reports whether err, from a read at position, may be due to a change of the topics.
+func (s *storeSnapshot) needsReset(position *eventstream.Position, err error) bool {
+	return s.hasSwitched && errors.Is(err, ErrHistoryMismatch) && position.Confirmed != s.start
 }
 
 // waitForChange fails once the consumer has everything from before sync stopped.
@@ -118,14 +142,14 @@ func (s *Store) waitForChange(ctx context.Context, snapshot storeSnapshot, chang
 }
 
 func (s *Store) resolvePosition(cursor string, snapshot storeSnapshot) (*eventstream.Position, error) {
-	return parsePosition(s.options.StoreID, cursor, func() (Cursor, error) { return snapshot.Cursor, nil })
+	return parsePosition(snapshot.start, cursor, func() (Cursor, error) { return snapshot.end, nil })
 }
 
 func (s *Store) streamBatch(c *consumer, snapshot storeSnapshot, backlog *retainedLog, isLive bool) (isAtEnd bool, err error) {
 	s.mutex.Lock()
 	backlog.discardThrough(c.position.Confirmed.Seq)
 	s.mutex.Unlock()
-	records, err := s.readConfirmed(c.ctx, c.position.Confirmed, snapshot, batchEventCount, backlog)
+	records, err := s.readAfter(c.ctx, c.position, snapshot, batchEventCount, backlog)
 	if err == nil {
 		err = c.sendMessages(s.advancePosition(c.ctx, c.position, records, snapshot, c.filter, isLive))
 	}
@@ -137,10 +161,10 @@ func (s *Store) streamBatch(c *consumer, snapshot storeSnapshot, backlog *retain
 
 // checkEnd reports whether position has reached the device's cursor.
 func checkEnd(position Cursor, snapshot storeSnapshot) (isAtEnd bool, err error) {
-	if position.Seq == snapshot.Cursor.Seq {
-		return true, checkCursor(position, snapshot.Cursor)
+	if position.Seq == snapshot.end.Seq {
+		return true, checkCursor(position, snapshot.end)
 	}
-	return position.Seq > snapshot.Cursor.Seq, nil
+	return position.Seq > snapshot.end.Seq, nil
 }
 
 // signalFreshness tells a consumer that has the device's events whether those are
@@ -154,6 +178,20 @@ func signalFreshness(c *consumer, snapshot storeSnapshot, isFinal bool) error {
 		return nil
 	}
 	return c.signal(MessageStale, "the store is "+string(snapshot.State))
+}
+
+// readAfter is readConfirmed for any Store. It moves a position among held events to the event before it.
+func (s *Store) readAfter(ctx context.Context, position *eventstream.Position, snapshot storeSnapshot, maxCount int, backlog *retainedLog) ([]Record, error) {
+	held := snapshot.held
+	if held == nil {
+		return s.readConfirmed(ctx, position.Confirmed, snapshot, maxCount, backlog)
+	}
+	index, isFound := held.FindCursor(position.Confirmed)
+	if !isFound {
+		return nil, ErrHistoryMismatch
+	}
+	position.Confirmed = held.GetCursor(index)
+	return held.Records[index:min(index+maxCount, len(held.Records))], nil
 }
 
 // readConfirmed returns up to maxCount of the events from after to the snapshot's
@@ -254,6 +292,8 @@ func (s *Store) ReadPage(ctx context.Context, options PageOptions) (Page, error)
 func (s *Store) readPage(ctx context.Context, options PageOptions) (page Page, err error) {
 	if err := options.normalize(); err != nil {
 		return Page{}, err
+	} else if options.Topics != nil {
+		return Page{}, errTopicsNeedReader
 	}
 	snapshot, _ := s.takeSnapshot(options.IncludePending)
 	position, err := s.resolvePosition(options.After+options.Before, snapshot)
@@ -264,14 +304,19 @@ func (s *Store) readPage(ctx context.Context, options PageOptions) (page Page, e
 	if !filter.IsEmpty() {
 		scanCount = max(scanCount, batchEventCount)
 	}
-	if options.Before != "" {
+	if options.Before != "" && snapshot.held != nil {
+		return readHeldPage(snapshot.held, position.Confirmed, options)
+	} else if options.Before != "" {
 		return s.readBackwardPage(ctx, position.Confirmed, options, scanCount)
 	}
-	records, err := s.readConfirmed(ctx, position.Confirmed, snapshot, scanCount, &retainedLog{})
-	if err != nil {
+	records, err := s.readAfter(ctx, position, snapshot, scanCount, &retainedLog{})
+	messages := s.advancePosition(ctx, position, records, snapshot, filter, false)
+	if snapshot.needsReset(position, err) {
+		messages, snapshot.end.Seq = position.Reset(snapshot.start), math.MaxUint64
+	} else if err != nil {
 		return Page{}, err
 	}
-	for message := range s.advancePosition(ctx, position, records, snapshot, filter, false) {
+	for message := range messages {
 		if message.Kind == MessageProgress {
 			continue
 		}

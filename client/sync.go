@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/device/failover"
+	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -110,7 +111,7 @@ func getBackoff(failureCount int) time.Duration {
 
 func (s *Store) runSync() {
 	for isInterrupted := false; s.ctx.Err() == nil; {
-		if s.rebuildView != nil && s.reducerErr == nil {
+		if s.rebuildView != nil {
 			s.rebuildFromRetained()
 		}
 		first := s.beginSession(isInterrupted)
@@ -150,6 +151,7 @@ func (s *Store) beginSession(shouldResetBackoff bool) *connection {
 		s.startRecovery()
 	}
 	s.installDownload()
+	s.switchIfReady()
 	select {
 	case <-s.wakeup:
 	default:
@@ -167,13 +169,22 @@ func (s *Store) beginSession(shouldResetBackoff bool) *connection {
 
 // prepareSession makes the HTTP reads that must precede a connection.
 func (s *Store) prepareSession(ctx context.Context) error {
-	if s.reducerErr != nil {
+	s.mutex.Lock()
+	// The switch after a backfill replaces an outdated view too.
+	canSkip := s.reducerErr != nil || s.machine.IsBackfilling()
+	s.mutex.Unlock()
+	if canSkip {
 		return nil
+	}
+	if err := s.backfillWholeStore(ctx); err != nil {
+		return err
 	}
 	if err := s.loadSnapshotForRebuild(ctx); err != nil {
 		return err
 	}
-	if s.rebuildView != nil {
+	if s.rebuildView != nil && s.Status().Topics != nil {
+		return syncstate.ErrSubscriptionChanged // SetTopics has ended a failure of the rebuild, which the next session repeats.
+	} else if s.rebuildView != nil {
 		if uptime, err := s.rebuildFromServer(ctx); err != nil {
 			s.updatePlanner(func(time.Time) { s.planner.ResetBackoffIfStable(uptime) })
 			return err
@@ -245,7 +256,7 @@ func (s *Store) handleMessages(connection *connection, messages []*wire.ServerMe
 func (s *Store) observeMessage(connection *connection, message *wire.ServerMessage) {
 	switch body := message.GetBody().(type) {
 	case *wire.ServerMessage_Welcome:
-		s.connectionErr = nil
+		s.connectionErr, s.isTopicForbidden = nil, false
 		s.setStoreDeleted(false)
 		connection.rights.types, connection.rights.typePrefixes = parseWritableTypes(connection.hello.GetToken(), s.options.StoreID)
 		if savedNode := failover.EncodeSavedNode(s.endpoint.urls, connection.attempt.URL); savedNode != s.header.SavedNode {

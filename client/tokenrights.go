@@ -62,7 +62,7 @@ func parseWritableTypes(token, storeID string) (types, typePrefixes []string) {
 		if rule.Store != storeID && (rule.StorePrefix == nil || !strings.HasPrefix(storeID, *rule.StorePrefix)) {
 			continue
 		}
-		if rule.Right != "read" {
+		if rule.Right != "read" && rule.Right != "topics" {
 			return nil, nil
 		}
 		types, typePrefixes = append(types, rule.Types...), append(typePrefixes, rule.TypePrefixes...)

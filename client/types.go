@@ -20,16 +20,18 @@ type Event struct {
 	Data []byte
 	// ConflictKeys is the conflict scope. Nil means the whole store, and an empty list no conflicts.
 	ConflictKeys eventlog.Scope
+	// Topics names up to 16 further subscriptions that receive the event, and needs non-nil ConflictKeys. A Reducer never gets it.
+	Topics []string `json:",omitempty"`
 }
 
 // ToEvent returns event without its sequence number.
 func ToEvent(event LogEvent) Event {
-	return Event{event.ClientID, event.ID, event.Type, event.Data, event.ConflictKeys}
+	return Event{event.ClientID, event.ID, event.Type, event.Data, event.ConflictKeys, event.Topics}
 }
 
 // ToLogEvent returns e as an unconfirmed LogEvent.
 func (e Event) ToLogEvent() LogEvent {
-	return LogEvent{ClientID: e.ClientID, ID: e.ID, Type: e.Type, Data: e.Data, ConflictKeys: e.ConflictKeys}
+	return LogEvent{ClientID: e.ClientID, ID: e.ID, Type: e.Type, Data: e.Data, ConflictKeys: e.ConflictKeys, Topics: e.Topics}
 }
 
 // Reducer applies one event to the view. It must be deterministic and have no other effects,
@@ -65,7 +67,7 @@ type (
 	Outcome = syncstate.Outcome
 	// OutcomeKind is Confirmed, Dropped, Refused or Unresolved.
 	OutcomeKind = syncstate.OutcomeKind
-	// UnresolvedEvent is an Event of a lost history, the Reason why it does not apply,
+	// UnresolvedEvent is an Event of a lost history or a revoked topic, the Reason why it does not apply,
 	// and the GroupID that it shares with the others of an atomic commit.
 	UnresolvedEvent = syncstate.RecoveredEvent
 
@@ -118,6 +120,8 @@ const (
 	// MessageStale reports that newer events may exist that the stream cannot read
 	// at the moment. MessageCaughtUp follows when it has recovered.
 	MessageStale = eventstream.Stale
+	// MessageReset retracts all events after a change of the Store's topics. The stream continues from the first event.
+	MessageReset = eventstream.Reset
 )
 
 // Errors to test for with errors.Is.
@@ -128,6 +132,8 @@ var (
 	ErrTooLarge = eventlog.ErrTooLarge
 	// ErrHistoryMismatch marks a cursor that is not in the server's history; see Store.Recover.
 	ErrHistoryMismatch = eventlog.ErrHistoryMismatch
+	// ErrNotSubscribed marks a commit whose conflict scope is not within the Store's topics.
+	ErrNotSubscribed = syncstate.ErrNotSubscribed
 	// ErrCallback marks a panic of OnConfirmed or OnOutcome. The Store repeats the call.
 	ErrCallback = errors.New("callback failed")
 	// ErrClosed marks a call on a closed Store.
@@ -145,7 +151,7 @@ var (
 // Keep leaves a pending event as it was committed.
 func Keep() Decision { return Decision{} }
 
-// Replace gives a pending event the Type, Data and ConflictKeys of replacement.
+// Replace gives a pending event the Type, Data and ConflictKeys of replacement, and its Topics unless those are nil.
 func Replace(replacement Event) Decision { return Decision{Replacement: new(replacement.ToLogEvent())} }
 
 // Drop withdraws a pending event. Its Outcome carries reason.

@@ -28,6 +28,8 @@ type viewHeader struct {
 	SnapshotSeq uint64 `json:"snapshot_seq,omitzero"`
 	// SignedHead is the latest from a heartbeat. It lets a cluster that has lost the device's cursor notice that.
 	SignedHead []byte `json:"signed_head,omitzero"`
+	// HasSwitched reports that the subscription has changed, so that a stream's cursor may belong to an earlier one.
+	HasSwitched bool `json:"has_switched,omitzero"`
 	// SavedNode is the result of failover.EncodeSavedNode for the latest connection.
 	SavedNode string `json:"saved_node,omitzero"`
 }

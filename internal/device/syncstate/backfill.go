@@ -40,6 +40,9 @@ func (m *Machine) getRoute() route {
 	return route{subscription: m.GetSubscription()}
 }
 
+// IsBackfilling reports whether the next connection is a backfill.
+func (m *Machine) IsBackfilling() bool { return m.getRoute().backfillEndSeq != 0 }
+
 // isConnectionOutdated reports whether the connection must end, for a backfill or a switch.
 func (m *Machine) isConnectionOutdated() bool {
 	if m.topics == nil {

@@ -69,7 +69,7 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 
 // NewServerError converts a node's Error.
 func NewServerError(failure *wire.Error) error {
-	return &ServerError{failure.GetCode(), failure.GetMessage(), failure.GetRetryAfterMs(), failure.GetRedirectUrl()}
+	return &ServerError{failure.GetCode(), failure.GetMessage(), failure.GetRetryAfterMs(), failure.GetRedirectUrl(), failure.GetForbiddenTopics()}
 }
 
 func (m *Machine) receiveBlock(block eventlog.Block, isPartial bool) error {

@@ -214,6 +214,8 @@ type ServerError struct {
 	Code, Message string
 	RetryAfterMs  uint32
 	RedirectURL   string
+	// ForbiddenTopics lists the names of a subscription that the token does not permit.
+	ForbiddenTopics []string
 }
 
 func (e *ServerError) Error() string { return fmt.Sprintf("server error %s: %s", e.Code, e.Message) }

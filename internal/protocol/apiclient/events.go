@@ -58,9 +58,14 @@ func (c *Client) hasHeadAdvanced(ctx context.Context, storeID string, headSeq *u
 }
 
 // ReadHead returns a position that includes every event acknowledged before the call.
-func (c *Client) ReadHead(ctx context.Context, storeID string) (head eventlog.Cursor, err error) {
+func (c *Client) ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
+	return c.ReadMaskedHead(ctx, storeID, nil)
+}
+
+// ReadMaskedHead is ReadHead for a reader with subscription, which may be nil.
+func (c *Client) ReadMaskedHead(ctx context.Context, storeID string, subscription *eventlog.Subscription) (head eventlog.Cursor, err error) {
 	err = c.retry(ctx, func(current *attempt) error {
-		head, err = current.readHead(ctx, storeID)
+		head, err = current.readHead(ctx, storeID, subscription)
 		return err
 	})
 	if err != nil {
@@ -81,9 +86,10 @@ func (c *Client) ReadSignedHead(ctx context.Context, storeID string) (eventlog.S
 	return position.Cursor, nil
 }
 
-func (a *attempt) readHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
+func (a *attempt) readHead(ctx context.Context, storeID string, subscription *eventlog.Subscription) (eventlog.Cursor, error) {
 	var position apiwire.Position
 	request := call{method: http.MethodGet, path: FormatStorePath(storeID, "head"), checkResult: requireCursor(&position.Cursor)}
+	request.parameters = apiwire.Query{Subscription: subscription}.Encode()
 	err := a.fetchJSON(ctx, request, &position)
 	return position.Cursor, err
 }

@@ -23,7 +23,7 @@ func (a *attempt) watchHead(ctx context.Context, storeID string) (stop func() (h
 		for {
 			select {
 			case <-time.After(interval/2 + rand.N(interval+1)):
-				if head, err := poll.readHead(ctx, storeID); err == nil {
+				if head, err := poll.readHead(ctx, storeID, nil); err == nil {
 					headSeq = max(headSeq, head.Seq)
 				}
 			case <-ctx.Done():
