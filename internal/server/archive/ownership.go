@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,13 +17,14 @@ import (
 const (
 	takeoverParallelism = 32
 	// maxConflictCount bounds the repetitions of a write that a running cluster can interfere with.
-	maxConflictCount = 16
+	maxConflictCount = 24
+	maxConflictDelay = time.Second
 )
 
 // claimArchive returns the description of the archive of cluster, which it creates in an empty bucket.
 // If this process has used the archive with knownID before, a missing one is an error, because a volume may be unmounted.
 func claimArchive(ctx context.Context, bucket objectstore.Bucket, cluster backupwire.Source, knownID string) (description *Description, err error) {
-	err = repeatAfterConflicts(func() error {
+	err = repeatAfterConflicts(ctx, func() error {
 		if description, err = ReadDescription(ctx, bucket); !errors.Is(err, objectstore.ErrNotFound) || knownID != "" {
 			return err
 		}
@@ -62,7 +65,7 @@ func checkNoObjects(ctx context.Context, bucket objectstore.Bucket, prefix strin
 // checkConditionalWrites refuses a provider that ignores the conditions on which rule 1 depends.
 func checkConditionalWrites(ctx context.Context, bucket objectstore.Bucket) error {
 	// A conflict may come from a concurrent write that fails too, so only a read shows that the object exists.
-	err := repeatAfterConflicts(func() (err error) {
+	err := repeatAfterConflicts(ctx, func() (err error) {
 		if _, _, err = bucket.Get(ctx, probeKey); errors.Is(err, objectstore.ErrNotFound) {
 			_, err = bucket.Replace(ctx, probeKey, []byte(rand.Text()), "")
 		}
@@ -81,13 +84,18 @@ func checkConditionalWrites(ctx context.Context, bucket objectstore.Bucket) erro
 	return nil
 }
 
-func repeatAfterConflicts(write func() error) (err error) {
-	for range maxConflictCount {
-		if err = write(); !errors.Is(err, objectstore.ErrConflict) {
-			break
+// repeatAfterConflicts waits for a random time, because concurrent writers of a directory can all fail.
+func repeatAfterConflicts(ctx context.Context, write func() error) error {
+	for conflictCount := 0; ; conflictCount++ {
+		if err := write(); !errors.Is(err, objectstore.ErrConflict) || conflictCount == maxConflictCount {
+			return err
+		}
+		select {
+		case <-time.After(mathrand.N(min(time.Millisecond<<conflictCount, maxConflictDelay))):
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
-	return err
 }
 
 // CheckTakeover returns nil if a cluster with partitionCount partitions can take over the archive of description.
@@ -103,7 +111,7 @@ func CheckTakeover(bucket objectstore.Bucket, description *Description, partitio
 // TakeOver makes cluster the only writer of an archive. It removes nothing, and can be repeated.
 // The next Writer of each partition compares every store, as in a new epoch.
 func TakeOver(ctx context.Context, bucket objectstore.Bucket, cluster backupwire.Source) error {
-	err := repeatAfterConflicts(func() error {
+	err := repeatAfterConflicts(ctx, func() error {
 		description, err := ReadDescription(ctx, bucket)
 		if err == nil {
 			err = CheckTakeover(bucket, description, cluster.PartitionCount)
@@ -122,7 +130,7 @@ func TakeOver(ctx context.Context, bucket objectstore.Bucket, cluster backupwire
 	for number := range uint64(cluster.PartitionCount) {
 		takeovers.Go(func() error {
 			objects := partitionObjects{bucket, number}
-			return repeatAfterConflicts(func() error {
+			return repeatAfterConflicts(ctx, func() error {
 				manifest, version, err := objects.readOrStartManifest(ctx, cluster.ClusterID)
 				if err == nil {
 					manifest.ClusterId, manifest.EpochIds = cluster.ClusterID, nil
