@@ -47,6 +47,8 @@ type connection struct {
 	anonymous anonymousEntry
 	isFailed  atomic.Bool
 	hasTLS    bool
+	// isDevice means that Gateway.deviceCount includes the connection.
+	isDevice bool
 	// cancelHandshake is set during the handshake.
 	cancelHandshake atomic.Pointer[context.CancelFunc]
 

@@ -13,8 +13,6 @@ package gateway
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -28,7 +26,6 @@ import (
 	"time"
 
 	"github.com/lxzan/gws"
-	"golang.org/x/time/rate"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
@@ -51,21 +48,21 @@ const (
 
 // Gateway is the http.Handler for wire.Path. It must be mounted behind an auth.OriginPolicy.
 type Gateway struct {
-	backend    backend.Backend
-	config     Config
-	metrics    *metrics
-	upgrader   *gws.Upgrader
-	log        *logread.Reader
-	scheduler  *scheduler.Scheduler
-	poller     *rawsocket.Poller
-	admission  *admission.Controller
-	limiter    *admission.PushLimiter
-	streams    delivery.StreamPool
-	flushes    flushQueue
-	memory     memoryUses
-	shedding   shedding
-	contacts   contactTicker
-	moveGrants *rate.Limiter
+	backend   backend.Backend
+	config    Config
+	metrics   *metrics
+	upgrader  *gws.Upgrader
+	log       *logread.Reader
+	scheduler *scheduler.Scheduler
+	poller    *rawsocket.Poller
+	admission *admission.Controller
+	limiter   *admission.PushLimiter
+	streams   delivery.StreamPool
+	flushes   flushQueue
+	memory    memoryUses
+	shedding  shedding
+	contacts  contactTicker
+	grants    grantRates
 	// anonymous holds the connections before their Hello, and unusedSockets the sockets before their first request.
 	anonymous, unusedSockets anonymousSockets
 	startTime                time.Time
@@ -73,12 +70,13 @@ type Gateway struct {
 	// queuedSize is the sum of the sockets' queues.
 	queuedSize atomic.Int64
 
-	mutex           sync.Mutex
-	feeds           map[string]*feed
-	connections     map[*connection]struct{}
-	httpReaderCount int
-	isDraining      bool
-	readers         sync.WaitGroup
+	mutex       sync.Mutex
+	feeds       map[string]*feed
+	connections map[*connection]struct{}
+	// deviceCount counts the connections whose Hello has passed the limit.
+	deviceCount, httpReaderCount int
+	isDraining                   bool
+	readers                      sync.WaitGroup
 }
 
 // New returns a gateway to the stores of cluster.
@@ -99,7 +97,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	g.config.MaxConnectionCount = config.getMaxConnectionCount(g.memory.connections.GetMaxSize())
 	g.flushes.maxWorkerCount, g.poller = coreCount, rawsocket.NewPoller(g.scheduler.RecordRead)
 	g.admission = admission.New(g.scheduler, coreCount)
-	g.moveGrants = rate.NewLimiter(rate.Limit(moveRatePerCore*coreCount), moveRatePerCore*coreCount)
+	g.grants = newGrantRates(coreCount)
 	g.log = logread.New(cluster, g.admission, config.Memory, 0)
 	g.lendMemoryToCache()
 	g.streams = &streamPool{use: g.memory.streams}
@@ -153,7 +151,7 @@ func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		g.refuseUpgrade(response, http.StatusBadRequest, wire.CodeInvalidRequest, "expected a WebSocket upgrade with the subprotocol "+wire.Subprotocol)
 		return
 	}
-	accepted := &connection{gateway: g, hasTLS: request.TLS != nil, reservation: g.memory.connections.NewReservation(unknownStoreID)}
+	accepted := &connection{gateway: g, hasTLS: request.TLS != nil}
 	if err := g.addConnection(accepted); err != nil {
 		response.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxUpgradeRetryAfterS)))
 		g.refuseUpgrade(response, http.StatusServiceUnavailable, encodeError(err).GetCode(), err.Error())
@@ -188,22 +186,22 @@ func (g *Gateway) refuseUpgrade(response http.ResponseWriter, status int, code, 
 	_ = json.NewEncoder(response).Encode(apiwire.ErrorResponse{Error: &apiwire.Error{Code: code, Message: reason}})
 }
 
-// reserveConnection applies the limits that devices and HTTP readers share. It requires g.mutex.
-func (g *Gateway) reserveConnection(reservation *memory.Reservation, size int) error {
-	if len(g.connections)+g.httpReaderCount >= g.config.MaxConnectionCount && !g.anonymous.evictOldest() {
-		return fmt.Errorf("%w of %d connections", ErrConnectionLimit, g.config.MaxConnectionCount)
-	}
-	return reservation.GrowTo(size)
-}
-
 func (g *Gateway) addConnection(added *connection) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isDraining {
 		return errDraining
 	}
-	if err := g.reserveConnection(&added.reservation, connectionSize); err != nil {
-		if !errors.Is(err, memory.ErrExhausted) || !g.anonymous.evictOldest() {
+	if err := g.checkSocketCount(); err != nil {
+		return err
+	}
+	use := g.memory.connections
+	if g.measureOccupancy().IsFull() {
+		use = g.memory.idleSockets // The limit may be that of the other use.
+	}
+	added.reservation = use.NewReservation(unknownStoreID)
+	if err := added.reservation.GrowTo(connectionSize); err != nil {
+		if !g.anonymous.evictOldest() {
 			return err
 		}
 		added.reservation.Resize(connectionSize)
@@ -217,7 +215,9 @@ func (g *Gateway) removeConnection(removed *connection) {
 	g.anonymous.remove(&removed.anonymous)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	delete(g.connections, removed)
+	if delete(g.connections, removed); removed.isDevice {
+		g.deviceCount--
+	}
 	removed.reservation.Release()
 	g.readers.Done()
 }
@@ -234,12 +234,23 @@ func (g *Gateway) AdmitReader(owner, group string, request *http.Request) (*HTTP
 	reader := &HTTPReader{g, g.memory.connections.NewGroupReservation(owner, group)}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if err := g.reserveConnection(&reader.reservation, EstimateRequestSize(request)); err != nil {
+	if err := reader.reserve(EstimateRequestSize(request)); err != nil {
 		g.metrics.refusals.WithLabelValues(wire.CodeOverloaded).Inc()
 		return nil, err
 	}
 	g.httpReaderCount++
 	return reader, nil
+}
+
+// reserve requires Gateway.mutex.
+func (r *HTTPReader) reserve(size int) error {
+	if r.gateway.measureOccupancy().IsFull() {
+		return r.gateway.newLimitError()
+	}
+	if err := r.gateway.checkSocketCount(); err != nil {
+		return err
+	}
+	return r.reservation.GrowTo(size)
 }
 
 // Grow reserves size further bytes for the rest of the request.

@@ -280,8 +280,9 @@ type fixedSteering struct {
 	replicaURL, catchUpURL string
 }
 
-func (s fixedSteering) FindReplicaURL(string, URLFilter) string                { return s.replicaURL }
-func (s fixedSteering) FindOtherURL(string, URLFilter) string                  { return "" }
+func (s fixedSteering) RequestReplica(string, URLFilter) string                { return s.replicaURL }
+func (fixedSteering) ListFailoverURLs(string, bool, URLFilter) []string        { return nil }
+func (fixedSteering) GetOwnURL() string                                        { return "http://own.test" }
 func (s fixedSteering) FindCatchUpURL(string, time.Duration, URLFilter) string { return s.catchUpURL }
 
 func TestOnlyLongBacklogsMoveWithConsent(t *testing.T) {

@@ -87,11 +87,15 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err != nil {
 		return err
 	}
+	c.recordSteeringConsent(hello)
 	if err := c.checkSteering(hello); err != nil {
 		return err
 	}
 	moveTime, err := c.checkShedding(hello)
 	if err != nil {
+		return err
+	}
+	if err := c.countAsDevice(hello); err != nil {
 		return err
 	}
 
@@ -151,7 +155,7 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 	}
 	now := time.Now()
 	f.state.SetHeadAge(c.gateway.getHeadAge(now))
-	f.state.Add(now, c.id, c, cursor, &wire.Welcome{TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), ReplicaUrls: c.listReplicaURLs()})
+	f.state.Add(now, c.id, c, cursor, &wire.Welcome{TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), ReplicaUrls: c.listFailoverURLs()})
 	if headSeq := f.state.Head().Seq; !logread.IsShortBacklog(cursor.Seq, headSeq) {
 		c.backlogEndSeq = headSeq
 	}

@@ -46,12 +46,6 @@ func (s *shedding) recordRefusal(now time.Time, storeID, clientID string) bool {
 	return true
 }
 
-// MeasureOccupancy returns ConnectionCount, and whether less than a tenth of the limit is free.
-func (g *Gateway) MeasureOccupancy() (count int, isFull bool) {
-	count = g.ConnectionCount()
-	return count, 10*count > 9*g.config.MaxConnectionCount
-}
-
 // SetShedding makes the gateway send connecting devices to other nodes, or ends that.
 func (g *Gateway) SetShedding(isActive bool) {
 	if s := &g.shedding; s.isActive.Swap(isActive) && !isActive {
@@ -68,7 +62,7 @@ func (c *connection) checkShedding(hello *wire.Hello) (moveTime time.Time, err e
 	case !s.isActive.Load():
 		return now, nil
 	case s.recordRefusal(now, hello.GetStoreId(), c.clientID):
-		return now, &refusal{code: wire.CodeRedirect, reason: "the node is degraded; connect to another", redirectURL: c.findOtherURL(hello.GetStoreId())}
+		return now, &refusal{code: wire.CodeRedirect, reason: "the node is degraded; connect to another", redirectURL: c.findOtherURL(hello.GetStoreId(), c.gateway.MeasureOccupancy().ShouldSpill())}
 	}
 	return now.Add(refusalPeriod), nil
 }
@@ -80,27 +74,30 @@ func (c *connection) allowMoves(moveTime time.Time) {
 	c.moveTime = moveTime
 }
 
-func (c *connection) findOtherURL(storeID string) string {
+func (c *connection) findOtherURL(storeID string, shouldSpill bool) string {
 	if !c.steering.acceptsRedirect {
 		return ""
 	}
-	return c.gateway.config.Steering.FindOtherURL(storeID, c.allowsURL)
+	if urls := c.gateway.config.Steering.ListFailoverURLs(storeID, shouldSpill, c.allowsURL); len(urls) > 0 {
+		return urls[0]
+	}
+	return ""
 }
 
 // MoveDevices asks at most maxCount devices to use another node, and returns their number.
 func (g *Gateway) MoveDevices(maxCount int) int {
-	return g.moveDevices(maxCount, func(*connection) bool { return true })
+	return g.moveDevices(maxCount, g.MeasureOccupancy().ShouldSpill(), func(*connection) bool { return true })
 }
 
 // BalanceDevices is like MoveDevices, but counts and skips the devices that follow their store's leader.
 func (g *Gateway) BalanceDevices(maxCount int) int {
-	return g.moveDevices(maxCount, func(c *connection) bool { return !c.followsLeader() })
+	return g.moveDevices(maxCount, false, func(c *connection) bool { return !c.followsLeader() })
 }
 
-func (g *Gateway) moveDevices(maxCount int, shouldMove func(*connection) bool) int {
+func (g *Gateway) moveDevices(maxCount int, shouldSpill bool, shouldMove func(*connection) bool) int {
 	moved := g.selectMovableConnections(time.Now(), maxCount, shouldMove)
 	for _, c := range moved {
-		c.sendMove(&wire.Move{RedirectUrl: c.findOtherURL(c.feed.storeID)})
+		c.sendMove(&wire.Move{RedirectUrl: c.findOtherURL(c.feed.storeID, shouldSpill && c.feed.isSmall())})
 	}
 	return len(moved)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/admission"
 )
 
 // A replica serves every device that reaches it, so that a failover costs one handshake. Later
@@ -22,8 +21,6 @@ const (
 	// maxSmallStoreSize is the number of devices up to which a store gathers on its leader. A larger
 	// one spends little on its further feeds, and spreads its writes over the replicas.
 	maxSmallStoreSize = 64
-	// moveRatePerCore lets the handshakes of moves use about a tenth of the target's processors.
-	moveRatePerCore = 100
 	// One call of SteerDevices examines minExaminedCount connections, and examinedCountPerMove
 	// more for each that the previous call has moved. It moves at most maxSteeredCount.
 	minExaminedCount, examinedCountPerMove = 512, 16
@@ -38,17 +35,20 @@ const (
 // URLFilter reports whether a device may be sent to url.
 type URLFilter func(url string) bool
 
-// Steering chooses nodes for devices. Its methods return "" for this node, and only RequestMoves may block.
+// Steering chooses nodes for devices. Its methods return "" for this node, and only those that begin with Request may block.
 type Steering interface {
-	// FindReplicaURL returns the node that should serve a connecting device.
-	FindReplicaURL(storeID string, isAllowed URLFilter) string
-	// FindOtherURL returns the node for a device that is to leave this one.
-	FindOtherURL(storeID string, isAllowed URLFilter) string
+	// RequestReplica returns a replica of the store that has granted a redirect, unless this node is one.
+	RequestReplica(storeID string, isAllowed URLFilter) string
+	// RequestAnyNode returns the URL of another node that has granted a redirect, or "" if there is none.
+	RequestAnyNode(storeID string, isAllowed URLFilter) string
+	// ListFailoverURLs returns the other nodes in the order in which a device that leaves this one should try them.
+	// Without shouldSpill, it has only the store's replicas.
+	ListFailoverURLs(storeID string, shouldSpill bool, isAllowed URLFilter) []string
+	// GetOwnURL returns the URL of this node.
+	GetOwnURL() string
 	// FindCatchUpURL returns the node from which a device should read the rest of its
 	// backlog, if its next block would wait for laneDelay here.
 	FindCatchUpURL(storeID string, laneDelay time.Duration, isAllowed URLFilter) string
-	// ListReplicaURLs returns Welcome.replica_urls.
-	ListReplicaURLs(storeID string, isAllowed URLFilter) []string
 	// FindLeaderURL returns the store's leader, which may be this node, or "" if it is unknown.
 	FindLeaderURL(storeID string) string
 	// FindMoveTarget returns the node that should serve a store's live devices, or the zero value for this one.
@@ -81,11 +81,10 @@ type deviceSteering struct {
 	urlHashes    []uint32
 }
 
-// checkSteering returns the error that sends a connecting device to a replica of its store.
-func (c *connection) checkSteering(hello *wire.Hello) error {
+func (c *connection) recordSteeringConsent(hello *wire.Hello) {
 	g := c.gateway
 	if g.config.Steering == nil {
-		return nil
+		return
 	}
 	c.steering = deviceSteering{
 		acceptsRedirect: hello.GetAcceptsRedirect(), acceptsOptionalMove: hello.GetAcceptsOptionalMove(),
@@ -94,8 +93,12 @@ func (c *connection) checkSteering(hello *wire.Hello) error {
 	if hashes := hello.GetUrlHashes(); !c.steering.acceptsAnyURL {
 		c.steering.urlHashes = slices.Clone(hashes[:min(len(hashes), wire.MaxURLHashCount)])
 	}
-	if c.steering.acceptsRedirect || g.shouldRepeatRedirect(hello) {
-		if url := g.config.Steering.FindReplicaURL(hello.GetStoreId(), c.allowsURL); url != "" {
+}
+
+// checkSteering returns the error that sends a connecting device to a replica of its store.
+func (c *connection) checkSteering(hello *wire.Hello) error {
+	if g := c.gateway; g.config.Steering != nil && (c.steering.acceptsRedirect || g.shouldRepeatRedirect(hello)) {
+		if url := g.config.Steering.RequestReplica(hello.GetStoreId(), c.allowsURL); url != "" {
 			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
 		}
 	}
@@ -117,11 +120,21 @@ func (s *deviceSteering) hasChoice() bool {
 	return (s.acceptsRedirect || s.acceptsOptionalMove) && (s.acceptsAnyURL || len(s.urlHashes) > 1)
 }
 
-func (c *connection) listReplicaURLs() []string {
+// listFailoverURLs returns Welcome.replica_urls.
+func (c *connection) listFailoverURLs() []string {
 	if !c.steering.acceptsOptionalMove || !c.steering.hasChoice() {
 		return nil
 	}
-	return c.gateway.config.Steering.ListReplicaURLs(c.feed.storeID, c.allowsURL)
+	g := c.gateway
+	shouldSpill := c.feed.isSmall() && g.MeasureOccupancy().ShouldSpill()
+	return append(g.config.Steering.ListFailoverURLs(c.feed.storeID, shouldSpill, c.allowsURL), g.config.Steering.GetOwnURL())
+}
+
+// isSmall reports whether the store may spill. Each further node of a large one would relay all its events.
+func (f *feed) isSmall() bool {
+	f.gateway.mutex.Lock()
+	defer f.gateway.mutex.Unlock()
+	return f.referenceCount <= maxSmallStoreSize
 }
 
 // followsLeader reports whether SteerDevices keeps the device on its store's leader. It requires Gateway.mutex.
@@ -205,29 +218,4 @@ func (g *Gateway) scheduleMoves(connections []*connection, url string) {
 			}
 		})
 	}
-}
-
-// GrantMoves returns how many devices of each request this node takes now. The result may be shorter than requests.
-func (g *Gateway) GrantMoves(requests []MoveRequest) (grantedCounts []int) {
-	// A lane that readers would leave has no capacity for optional handshakes.
-	if admission.GetMoveProbability(g.admission.GetDelay(admission.ClassCatchUp), 0) > 0 {
-		return nil
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	// The rest of the connection limit is for devices that have no node.
-	spareCount := g.config.MaxConnectionCount - g.config.MaxConnectionCount/50 - len(g.connections) - g.httpReaderCount
-	spareCount = min(spareCount, int(g.moveGrants.Tokens()))
-	for _, request := range requests {
-		if spareCount <= 0 || g.isDraining {
-			break
-		}
-		count := min(request.DeviceCount, spareCount)
-		if f := g.feeds[request.StoreID]; f != nil && f.referenceCount > request.MaxOwnCount {
-			count = 0
-		}
-		g.moveGrants.ReserveN(time.Now(), count)
-		grantedCounts, spareCount = append(grantedCounts, count), spareCount-count
-	}
-	return grantedCounts
 }

@@ -18,8 +18,7 @@ type followerSteering struct {
 	grantedCount int
 }
 
-func (followerSteering) ListReplicaURLs(string, URLFilter) []string { return nil }
-func (followerSteering) FindLeaderURL(string) string                { return testLeaderURL }
+func (followerSteering) FindLeaderURL(string) string { return testLeaderURL }
 
 func (followerSteering) FindMoveTarget(_ time.Time, _ string, isSmall bool) MoveTarget {
 	if !isSmall {
@@ -76,17 +75,4 @@ func TestOnlyGrantedDevicesOfSmallStoresMove(t *testing.T) {
 	require.Equal(t, 3, f.gateway.SteerDevices(f.ctx, 0))
 	f.connectSteerable(true)
 	require.Zero(t, f.gateway.SteerDevices(f.ctx, 0))
-}
-
-func TestGrantsRespectTheStoreSizeTheConnectionLimitAndTheRate(t *testing.T) {
-	f := startFixture(t, Config{MaxConnectionCount: 50})
-	f.connect(startCursor, "")
-	f.connect(startCursor, "")
-	requests := []MoveRequest{{testStoreID, 5, 1}, {testStoreID, 5, 2}, {"other", 100, 0}, {"last", 1, 0}}
-	require.Equal(t, []int{0, 5, 42}, f.gateway.GrantMoves(requests))
-
-	f.gateway.moveGrants.SetLimit(1e-9)
-	f.gateway.moveGrants.SetBurst(7)
-	require.Equal(t, []int{0, 5, 2}, f.gateway.GrantMoves(requests))
-	require.Empty(t, f.gateway.GrantMoves(requests))
 }

@@ -118,3 +118,20 @@ func TestRestartedDeviceDialsItsLeaderFirst(t *testing.T) {
 		expectedURL = leaderURL
 	}
 }
+
+func TestDevicesOfALostNodeAreServedByAnotherSetIfTheirOwnIsFull(t *testing.T) {
+	t.Parallel()
+	const limit = 16
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 6, Configure: func(config *node.Config) { config.Gateway.MaxConnectionCount = limit }})
+	// The rest of the store's set has room for fewer.
+	var devices []*client.Store
+	for range 3 * limit {
+		device := openDevice(t, testStoreID, c.URLs()...)
+		require.NoError(t, device.WaitUntilSynced(t.Context()))
+		devices = append(devices, device)
+	}
+	c.Stop(c.FindLeader(testStoreID))
+	for _, device := range devices {
+		require.NoError(t, device.WaitUntilSynced(t.Context()))
+	}
+}

@@ -139,7 +139,7 @@ func (n *Node) openEngine(member startup.Member) (err error) {
 		Self: member.Self, RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
 		HasUnknownSeeds: member.HasUnknownSeeds, MinMapVersion: member.MinMapVersion,
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory, Watermarks: n.watermarks.readWatermarks(member.Placement.ClusterID),
-		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, CountDevices: n.clients.gateway.MeasureOccupancy,
+		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, CountDevices: n.clients.gateway.CountDevices,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
 		TakeReadDelay:     n.readProbe.takeDelay,
 		ObserveCommit:     func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway"
@@ -41,10 +40,12 @@ type observedLeader struct {
 // steering implements gateway.Steering.
 type steering struct {
 	*environment
-	loop         *loop
-	getGateway   func() *gateway.Gateway
-	getLaneDelay procedure[struct{}, time.Duration]
-	grantMoves   procedure[[]gateway.MoveRequest, []int]
+	loop          *loop
+	getGateway    func() *gateway.Gateway
+	getLaneDelay  procedure[struct{}, time.Duration]
+	grantMoves    procedure[grantRequest, []int]
+	grantRedirect procedure[grantRequest, bool]
+	spillNodes    atomic.Pointer[spillNodes]
 	// leaders is indexed by partition.
 	leaders atomic.Pointer[map[uint64]observedLeader]
 	// avoidanceTime is when this node last avoided leaderships. Only steerPeriodically and its calls use it.
@@ -52,23 +53,28 @@ type steering struct {
 
 	mutex sync.Mutex
 	lanes map[uint64]*peerLane
+	// retryTimes holds, by node ID, when a node that has granted no redirect is asked again.
+	retryTimes map[uint64]time.Time
 }
 
 func newSteering(b *Backend, getGateway func() *gateway.Gateway) *steering {
-	s := &steering{environment: b.environment, loop: b.loop, getGateway: getGateway, lanes: map[uint64]*peerLane{}}
+	s := &steering{environment: b.environment, loop: b.loop, getGateway: getGateway, lanes: map[uint64]*peerLane{}, retryTimes: map[uint64]time.Time{}}
 	s.leaders.Store(&map[uint64]observedLeader{})
 	s.getLaneDelay = registerProcedure(b.calls, "get_lane_delay", func(context.Context, struct{}) (time.Duration, error) {
-		if s.health.verdict.Load().State.ShedsDevices() {
+		if s.health.verdict.Load().State.ShedsDevices() || getGateway().MeasureOccupancy().CountSpare() <= 0 {
 			// Its idle lane would attract devices.
-			return 0, callError("the node sheds its devices")
+			return 0, callError("the node takes no devices")
 		}
 		return getGateway().Admission().GetDelay(admission.ClassCatchUp), nil
 	})
-	s.grantMoves = registerProcedure(b.calls, "grant_moves", func(_ context.Context, requests []gateway.MoveRequest) ([]int, error) {
-		if verdict := s.health.verdict.Load(); verdict.State != health.Healthy || verdict.AvoidsLeadership {
+	s.grantMoves = registerProcedure(b.calls, "grant_moves", func(_ context.Context, request grantRequest) ([]int, error) {
+		if s.health.verdict.Load().AvoidsLeadership || !s.takesDevices(request, getGateway().MeasureOccupancy()) {
 			return nil, nil
 		}
-		return getGateway().GrantMoves(requests), nil
+		return getGateway().GrantMoves(request.Moves), nil
+	})
+	s.grantRedirect = registerProcedure(b.calls, "grant_redirect", func(_ context.Context, request grantRequest) (bool, error) {
+		return s.takesDevices(request, getGateway().MeasureOccupancy()) && getGateway().GrantRedirect(request.Occupancy), nil
 	})
 	return s
 }
@@ -117,42 +123,25 @@ func (s *steering) listOtherTargets(storeID string, isAllowed gateway.URLFilter)
 
 // isOwnURL also holds for the nodes that share a load balancer with this one.
 func (s *steering) isOwnURL(member placement.Node) bool {
-	return member.ID == s.config.NodeID || member.URL == strings.TrimRight(s.config.URL, "/")
+	return member.ID == s.config.NodeID || member.URL == s.GetOwnURL()
 }
 
-func (s *steering) ListReplicaURLs(storeID string, isAllowed gateway.URLFilter) (urls []string) {
-	for _, member := range s.listTargets(storeID) {
-		if isAllowed(member.URL) && !slices.Contains(urls, member.URL) {
-			urls = append(urls, member.URL)
-		}
-	}
-	rand.Shuffle(len(urls), func(first, second int) { urls[first], urls[second] = urls[second], urls[first] })
-	return urls
-}
+func (s *steering) GetOwnURL() string { return strings.TrimRight(s.config.URL, "/") }
 
-func (s *steering) FindReplicaURL(storeID string, isAllowed gateway.URLFilter) string {
-	if slices.ContainsFunc(s.listTargets(storeID), s.isOwnURL) {
-		return ""
-	}
-	return s.FindOtherURL(storeID, isAllowed)
-}
-
-func (s *steering) FindOtherURL(storeID string, isAllowed gateway.URLFilter) string {
-	return s.drawLiveTarget(s.listOtherTargets(storeID, isAllowed)).URL
-}
-
-// drawLiveTarget returns the zero Node if targets is empty.
-func (s *steering) drawLiveTarget(targets []placement.Node) placement.Node {
-	if len(targets) == 0 {
-		return placement.Node{}
-	}
-	// A node that is cut off itself finds all its peers silent, and still names one.
+// omitSilentNodes keeps all nodes if all are silent, as they are for a node that is cut off itself.
+func (s *steering) omitSilentNodes(nodes []placement.Node) []placement.Node {
 	silentPeers := s.health.verdict.Load().SilentPeers
-	isSilent := func(member placement.Node) bool { return slices.Contains(silentPeers, member.ID) }
-	if liveTargets := slices.DeleteFunc(slices.Clone(targets), isSilent); len(liveTargets) > 0 {
-		targets = liveTargets
+	if live := slices.DeleteFunc(slices.Clone(nodes), func(member placement.Node) bool { return slices.Contains(silentPeers, member.ID) }); len(live) > 0 {
+		return live
 	}
-	return targets[rand.IntN(len(targets))]
+	return nodes
+}
+
+// listLiveTargets returns the result of listOtherTargets without silent nodes, in random order.
+func (s *steering) listLiveTargets(storeID string, isAllowed gateway.URLFilter) []placement.Node {
+	targets := s.omitSilentNodes(s.listOtherTargets(storeID, isAllowed))
+	rand.Shuffle(len(targets), func(first, second int) { targets[first], targets[second] = targets[second], targets[first] })
+	return targets
 }
 
 func (s *steering) FindLeaderURL(storeID string) string {
@@ -172,16 +161,18 @@ func (s *steering) FindMoveTarget(now time.Time, storeID string, isSmall bool) (
 	if leader.nodeID == 0 || leader.nodeID == s.config.NodeID || now.Sub(leader.startTime) < settleDuration || (isReplica && !isSmall) {
 		return target
 	}
-	targets := s.listOtherTargets(storeID, func(string) bool { return true })
+	targets := s.listLiveTargets(storeID, func(string) bool { return true })
 	if isSmall {
 		targets = slices.DeleteFunc(targets, func(member placement.Node) bool { return member.ID != leader.nodeID })
 	}
-	chosen := s.drawLiveTarget(targets)
-	return gateway.MoveTarget{NodeID: chosen.ID, URL: chosen.URL, IsFromReplica: isReplica}
+	if len(targets) == 0 {
+		return target
+	}
+	return gateway.MoveTarget{NodeID: targets[0].ID, URL: targets[0].URL, IsFromReplica: isReplica}
 }
 
 func (s *steering) RequestMoves(ctx context.Context, nodeID uint64, requests []gateway.MoveRequest) []int {
-	counts, _ := s.grantMoves(ctx, nodeID, requests) // After an error the devices stay.
+	counts, _ := s.grantMoves(ctx, nodeID, s.newGrantRequest(requests)) // After an error the devices stay.
 	return counts
 }
 

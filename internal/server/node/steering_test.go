@@ -22,10 +22,10 @@ func TestSteeringAvoidsSilentNodes(t *testing.T) {
 
 	s.health.publishVerdict(&health.Verdict{SilentPeers: []uint64{1, 3}})
 	for range 50 {
-		require.Equal(t, "http://b", s.FindReplicaURL("store", allowAll))
+		require.Equal(t, []string{"http://b"}, s.ListFailoverURLs("store", false, allowAll))
 	}
 	s.health.publishVerdict(&health.Verdict{State: health.CutOff, SilentPeers: []uint64{1, 2, 3}})
-	require.NotEmpty(t, s.FindOtherURL("store", allowAll))
+	require.NotEmpty(t, s.ListFailoverURLs("store", false, allowAll))
 }
 
 func TestDevicesFollowOnlyASettledLeaderAndLeaveASlowNodeLater(t *testing.T) {

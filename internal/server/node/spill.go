@@ -1,0 +1,174 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/wistera/lineal/internal/core/health"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/gateway"
+)
+
+// The rest of a replica set has neither the room nor the processors for all devices of a lost node.
+// They spill to nodes of other sets, which relay their stores: journal/lost-node.md.
+const (
+	// spillNodeCount gives each about a second of handshakes. More would each add a busy peer to the stores' leaders.
+	spillNodeCount = 16
+	// maxFailoverURLCount leaves a device two further choices. Then it uses its app's URLs.
+	maxFailoverURLCount = 3
+	// A connecting device waits for at most maxGrantCallCount calls and grantTimeout, before it dials a second node.
+	maxGrantCallCount, grantTimeout = 4, 500 * time.Millisecond
+	// A node is asked for a redirect again after deniedRetryDelay, or after failedRetryDelay if it has not answered.
+	deniedRetryDelay, failedRetryDelay = 200 * time.Millisecond, 2 * time.Second
+)
+
+// spillNodes holds the nodes of other sets that take this node's devices, for one map.
+type spillNodes struct {
+	current *placement.Map
+	nodes   []placement.Node
+}
+
+// chooseSpillNodes returns the next nodes on a ring, so that each is chosen by about as many others.
+func chooseSpillNodes(current *placement.Map, nodeID uint64) (chosen []placement.Node) {
+	ring, neighborhood := current.Nodes(), current.ListNeighborhood(nodeID)
+	ownIndex := slices.IndexFunc(ring, func(member placement.Node) bool { return member.ID == nodeID })
+	for step := 1; ownIndex >= 0 && step < len(ring) && len(chosen) < spillNodeCount; step++ {
+		member := ring[(ownIndex+step)%len(ring)]
+		sharesDomain := member.FailureDomain != "" && member.FailureDomain == ring[ownIndex].FailureDomain
+		// Only a cluster that replicates nothing has no set apart from all its nodes.
+		isInSet := current.ReplicaCount > 1 && slices.Contains(neighborhood, member)
+		if member.State == placement.NodeActive && !sharesDomain && !isInSet {
+			chosen = append(chosen, member)
+		}
+	}
+	return chosen
+}
+
+// appendTargets adds those of nodes that targets lacks and to which a device may be sent from here.
+func (s *steering) appendTargets(targets, nodes []placement.Node, isAllowed gateway.URLFilter) []placement.Node {
+	for _, member := range nodes {
+		member.URL = strings.TrimRight(member.URL, "/")
+		if !s.isOwnURL(member) && isAllowed(member.URL) && !slices.ContainsFunc(targets, func(target placement.Node) bool { return target.ID == member.ID }) {
+			targets = append(targets, member)
+		}
+	}
+	return targets
+}
+
+func (s *steering) listSpillNodes() []placement.Node {
+	current, cached := s.placement.Load(), s.spillNodes.Load()
+	if cached == nil || cached.current != current {
+		cached = &spillNodes{current, chooseSpillNodes(current, s.config.NodeID)}
+		s.spillNodes.Store(cached)
+	}
+	return cached.nodes
+}
+
+// sortForStore gives all devices of a store the same order, so that they share a subscription wherever they go.
+func sortForStore(nodes []placement.Node, storeID string) {
+	slices.SortFunc(nodes, func(first, second placement.Node) int {
+		return cmp.Compare(xxh3.HashStringSeed(storeID, first.ID), xxh3.HashStringSeed(storeID, second.ID))
+	})
+}
+
+func (s *steering) ListFailoverURLs(storeID string, shouldSpill bool, isAllowed gateway.URLFilter) (urls []string) {
+	targets := s.listLiveTargets(storeID, isAllowed)
+	if replicaCount := len(targets); shouldSpill {
+		if targets = s.appendTargets(targets, s.listSpillNodes(), isAllowed); len(targets) > replicaCount {
+			sortForStore(targets, storeID)
+			targets = targets[:min(len(targets), maxFailoverURLCount)]
+		}
+	}
+	for _, member := range targets {
+		if !slices.Contains(urls, member.URL) {
+			urls = append(urls, member.URL)
+		}
+	}
+	return urls
+}
+
+func (s *steering) RequestReplica(storeID string, isAllowed gateway.URLFilter) string {
+	if slices.ContainsFunc(s.listTargets(storeID), s.isOwnURL) {
+		return ""
+	}
+	return s.requestRedirect(s.listLiveTargets(storeID, isAllowed))
+}
+
+// RequestAnyNode asks the replicas, then the spill nodes, and then all others. Those that deny are skipped by the next calls.
+func (s *steering) RequestAnyNode(storeID string, isAllowed gateway.URLFilter) string {
+	spill, others := slices.Clone(s.listSpillNodes()), s.placement.Load().Nodes()
+	sortForStore(spill, storeID)
+	rand.Shuffle(len(others), func(first, second int) { others[first], others[second] = others[second], others[first] })
+	others = slices.DeleteFunc(others, func(member placement.Node) bool { return member.State != placement.NodeActive })
+	return s.requestRedirect(s.omitSilentNodes(s.appendTargets(s.listLiveTargets(storeID, isAllowed), append(spill, others...), isAllowed)))
+}
+
+// requestRedirect returns the URL of the first of targets that takes a device, or "".
+func (s *steering) requestRedirect(targets []placement.Node) string {
+	if len(targets) == 0 {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, grantTimeout+s.health.verdict.Load().TimeoutExtension/4)
+	defer cancel()
+	request, callCount := s.newGrantRequest(nil), 0
+	for _, target := range targets {
+		if callCount == maxGrantCallCount || ctx.Err() != nil {
+			break
+		}
+		if !s.mayAsk(target.ID) {
+			continue
+		}
+		callCount++
+		isGranted, err := s.grantRedirect(ctx, target.ID, request)
+		if isGranted {
+			return target.URL
+		}
+		s.recordDenial(target.ID, err)
+	}
+	return ""
+}
+
+func (s *steering) mayAsk(nodeID uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Now().After(s.retryTimes[nodeID])
+}
+
+func (s *steering) recordDenial(nodeID uint64, err error) {
+	delay := deniedRetryDelay
+	if err != nil {
+		delay = failedRetryDelay
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.retryTimes[nodeID] = time.Now().Add(delay)
+}
+
+// grantRequest asks a node to take devices from the node NodeID. Without Moves, it is for one that is connecting.
+type grantRequest struct {
+	NodeID    uint64                `json:"n"`
+	Occupancy gateway.Occupancy     `json:"o"`
+	Moves     []gateway.MoveRequest `json:"m,omitempty"`
+}
+
+func (s *steering) newGrantRequest(moves []gateway.MoveRequest) grantRequest {
+	return grantRequest{s.config.NodeID, s.getGateway().MeasureOccupancy(), moves}
+}
+
+// takesDevices reports whether the health of this node and of its set permits a grant. While the set
+// lacks a node, the others do its work as leaders, so spilled devices stay on nodes that have fewer.
+func (s *steering) takesDevices(request grantRequest, own gateway.Occupancy) bool {
+	verdict := s.health.verdict.Load()
+	if verdict.State != health.Healthy {
+		return request.Occupancy.IsFull() && !verdict.State.ShedsDevices()
+	}
+	lacksNode := len(verdict.SilentPeers)+len(verdict.DegradedPeers)+verdict.SurplusDeviceCount > 0
+	return !lacksNode || !own.ShouldSpill() || !own.Exceeds(request.Occupancy) ||
+		slices.ContainsFunc(s.placement.Load().ListNeighborhood(s.config.NodeID), func(member placement.Node) bool { return member.ID == request.NodeID })
+}

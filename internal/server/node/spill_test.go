@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/health"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/gateway"
+)
+
+func formatNodeURL(nodeID uint64) string { return fmt.Sprint("http://node", nodeID) }
+
+// newSpillSteering returns the steering of node 1 among nodeCount nodes in three failure domains.
+func newSpillSteering(t *testing.T, nodeCount uint64) *steering {
+	var nodes []placement.Node
+	for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
+		nodes = append(nodes, placement.Node{ID: nodeID, URL: formatNodeURL(nodeID), FailureDomain: fmt.Sprint(nodeID % 3)})
+	}
+	current, err := placement.NewInitialMap(nodes, int(2*nodeCount), 3)
+	require.NoError(t, err)
+	idle := gateway.New(nil, gateway.Config{})
+	t.Cleanup(idle.Close)
+	s := &steering{
+		environment: &environment{ctx: t.Context(), config: Config{NodeID: 1, URL: formatNodeURL(1)}, health: newHealthState()},
+		getGateway:  func() *gateway.Gateway { return idle }, retryTimes: map[uint64]time.Time{},
+	}
+	s.placement.Store(current)
+	return s
+}
+
+// listStoreIDs returns count stores that node 1 holds, or that it does not hold.
+func listStoreIDs(s *steering, count int, isHeld bool) (storeIDs []string) {
+	for index := 0; len(storeIDs) < count; index++ {
+		if storeID := strconv.Itoa(index); slices.ContainsFunc(s.listTargets(storeID), s.isOwnURL) == isHeld {
+			storeIDs = append(storeIDs, storeID)
+		}
+	}
+	return storeIDs
+}
+
+func TestStoresSpillEvenlyToOtherDomainsAndKeepTheirDevicesTogether(t *testing.T) {
+	for nodeCount, expectedCount := range map[uint64]int{3: 2, 6: 4, 60: spillNodeCount + 2} {
+		s, storeCounts := newSpillSteering(t, nodeCount), map[string]int{}
+		for _, storeID := range listStoreIDs(s, 100*expectedCount, true) {
+			urls := s.ListFailoverURLs(storeID, true, allowAll)
+			require.Len(t, urls, min(expectedCount, maxFailoverURLCount))
+			if storeCounts[urls[0]]++; nodeCount > 3 {
+				require.Equal(t, urls, s.ListFailoverURLs(storeID, true, allowAll))
+			}
+		}
+		require.Len(t, storeCounts, expectedCount)
+		require.Less(t, slices.Max(slices.Collect(maps.Values(storeCounts))), 150)
+		for nodeID := uint64(1); nodeID <= nodeCount; nodeID += 3 {
+			require.NotContains(t, storeCounts, formatNodeURL(nodeID))
+		}
+	}
+}
+
+func TestDeviceIsRedirectedOnlyToANodeThatGrantsIt(t *testing.T) {
+	s := newSpillSteering(t, 60)
+	var grantingID uint64
+	var calledIDs []uint64
+	s.grantRedirect = func(_ context.Context, nodeID uint64, _ grantRequest) (bool, error) {
+		if calledIDs = append(calledIDs, nodeID); nodeID == grantingID {
+			return true, nil
+		}
+		return false, errConnectionFailed
+	}
+	storeID := listStoreIDs(s, 1, false)[0]
+	grantingID = s.listTargets(storeID)[1].ID
+	require.Equal(t, formatNodeURL(grantingID), s.RequestReplica(storeID, allowAll))
+	grantingID = 0
+	require.Empty(t, s.RequestReplica(storeID, allowAll))
+	require.Empty(t, s.RequestReplica(listStoreIDs(s, 1, true)[0], allowAll))
+
+	// A full node finds the only one with room, which is no spill node, and asks each of the others once.
+	clear(s.retryTimes)
+	grantingID, calledIDs = 58, nil
+	for url, attemptCount := "", 0; url != formatNodeURL(grantingID); attemptCount++ {
+		require.Less(t, attemptCount, 60/maxGrantCallCount+1)
+		url = s.RequestAnyNode(storeID, allowAll)
+		for nodeID := range s.retryTimes {
+			s.retryTimes[nodeID] = time.Now().Add(time.Hour)
+		}
+	}
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(calledIDs))), len(calledIDs))
+}
+
+func TestSetThatLacksANodeTakesNoDevicesFromEmptierSets(t *testing.T) {
+	s := newSpillSteering(t, 6)
+	neighborhood := s.placement.Load().ListNeighborhood(1)
+	peerID, otherID := neighborhood[1].ID, s.listSpillNodes()[0].ID
+	takesDevices := func(nodeID uint64, count int) bool {
+		return s.takesDevices(grantRequest{NodeID: nodeID, Occupancy: gateway.Occupancy{Count: count, Limit: 100}}, gateway.Occupancy{Count: 80, Limit: 100})
+	}
+	require.True(t, takesDevices(otherID, 70))
+	s.health.publishVerdict(&health.Verdict{State: health.Healthy, SilentPeers: []uint64{neighborhood[2].ID}})
+	require.Equal(t, []bool{false, true, true}, []bool{takesDevices(otherID, 70), takesDevices(otherID, 90), takesDevices(peerID, 70)})
+	s.health.publishVerdict(&health.Verdict{State: health.Slow})
+	require.Equal(t, []bool{false, true}, []bool{takesDevices(otherID, 90), takesDevices(otherID, 100)})
+	s.health.publishVerdict(&health.Verdict{State: health.Evicted})
+	require.False(t, takesDevices(otherID, 100))
+}
