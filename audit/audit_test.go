@@ -32,12 +32,13 @@ func TestMain(m *testing.M) {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	histories, err := runAudit(t.Context(), options{
 		seed: 1, duration: 20 * time.Second, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
-		scripts: nodeScripts, hasArchive: true, nodeFlags: []string{"--archive-interval=1s"},
+		scripts: nodeScripts, hasEviction: true,
 	})
 	require.NoError(t, err)
 	t.Log(summarizeHistories(histories))
 	require.Empty(t, checkHistories(histories))
 	require.Positive(t, countRecords(histories)["typescript_outcome"])
+	require.Positive(t, countRecords(histories)["revisit/conflict"])
 
 	// One device and one HTTP writer have every kind of record. Only the log's authors are then incomplete.
 	sample := cloneHistory(histories[0])

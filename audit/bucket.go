@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ const (
 	bucketUp    = "bucketup"
 	bucketDown  = "bucketdown"
 	bucketFlaky = "bucketflaky"
+	// In bucketLossy, some reads of packs find the object missing or damaged.
+	bucketLossy = "bucketlossy"
 )
 
 // bucket is an S3 server in memory.
@@ -81,11 +84,27 @@ func (b *bucket) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	b.mutex.RLock()
 	b.handler.ServeHTTP(recorder, request)
 	b.mutex.RUnlock()
+	if state == bucketLossy && request.Method == http.MethodGet && strings.Contains(request.URL.Path, "/packs/") {
+		recorder = damageResponse(recorder)
+	}
 	for name, values := range recorder.Header() {
 		response.Header()[name] = values
 	}
 	response.WriteHeader(recorder.Code)
 	_, _ = recorder.Body.WriteTo(response) // the client may have left
+}
+
+func damageResponse(original *httptest.ResponseRecorder) *httptest.ResponseRecorder {
+	const faultMissing, faultFlippedBit, drawCount = 0, 1, 4
+	switch fault, content := rand.IntN(drawCount), original.Body.Bytes(); {
+	case fault == faultMissing:
+		missing := httptest.NewRecorder()
+		http.Error(missing, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+		return missing
+	case fault == faultFlippedBit && len(content) > 0:
+		content[rand.IntN(len(content))] ^= 1
+	}
+	return original
 }
 
 // copyObjects writes the objects of one instant into directory.

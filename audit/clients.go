@@ -105,6 +105,9 @@ func (r *run) startSpecializedClients(ctx context.Context) error {
 	if err := errors.Join(r.startBulkStore(ctx), r.openProbes()); err != nil {
 		return err
 	}
+	if r.hasEviction {
+		r.startEvictedStore(ctx)
+	}
 	// An import needs an empty store, so this one has no probe.
 	importer := r.newWriter(r.addHistory("import"), "importer")
 	r.writers.Go(func() error {

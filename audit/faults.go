@@ -92,7 +92,7 @@ func (r *run) runFaultStep(ctx context.Context, random *rand.Rand, permutation [
 	case "storm":
 		r.faultCounts[action]++
 		r.startStorm(ctx)
-	case bucketUp, bucketDown, bucketFlaky:
+	case bucketUp, bucketDown, bucketFlaky, bucketLossy:
 		r.faultCounts[action]++
 		r.archive.setBucketState(action)
 	case "lag":

@@ -30,6 +30,7 @@ const (
 	kindFeed     recordKind = "feed"     // Seq, the store's head in the change feed
 	kindList     recordKind = "list"     // Result, how often a list that began at Start has the store
 	kindSince    recordKind = "since"    // Seq, after which a read from the time in Text began; its event count in Result
+	kindRevisit  recordKind = "revisit"  // Result, the kind of a request for an old position, which got the expected answer
 	kindStale    recordKind = "stale"    // the end of the liveness of a stream whose node was isolated at Start
 	kindStatus   recordKind = "status"   // Result, a device's new state or resultMoved; its node's URL in Text
 	kindProbe    recordKind = "probe"    // Result of a write from Start, which had to be resultAccepted

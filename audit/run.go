@@ -39,6 +39,7 @@ type options struct {
 	scripts               []string
 	keepsDirectory        bool
 	isSecure, hasArchive  bool
+	hasEviction           bool
 	nodeFlags             []string
 	sdkDirectory          string
 	probeTimeout          time.Duration
@@ -103,6 +104,9 @@ func runAudit(ctx context.Context, options options) (histories []*history, err e
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
+	}
+	if options.hasEviction = options.hasEviction || options.usesAction(bucketLossy); options.hasEviction {
+		options.hasArchive, options.nodeFlags = true, slices.Concat(evictionFlags, options.nodeFlags)
 	}
 	r := &run{options: options, executable: executable, random: rand.New(rand.NewPCG(options.seed, 0)), faultCounts: map[string]int{}}
 	if options.hasArchive || options.usesAction(bucketDown, bucketFlaky, "disaster") {

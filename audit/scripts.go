@@ -115,6 +115,15 @@ var archiveScripts = []string{
 	"bucketflaky cut:0-r expire sleep reconnect heal cut:1-02 expire disaster reset bucketup heal",
 }
 
+// evictionScripts restart nodes, which empties their caches, while the only copy of the old events is unreadable.
+var evictionScripts = []string{
+	"bucketlossy kill:0 start:0 heal kill:1 wipe:1 start:1 heal storm expire bucketup",
+	"kill:012 bucketlossy start:012 heal expire expire bucketup disaster",
+	"bucketdown sleep kill:0 wipe:0 start:0 heal kill:1 start:1 heal kill:2 rollback:2 start:2 heal bucketup",
+	// Replicas with different evicted ranges exchange snapshots.
+	"copy:0 expire pause:1 expire expire kill:0 rollback:0 resume:1 start:0 heal kill:2 wipe:2 start:2 heal",
+}
+
 // membershipScripts need a spare node. "join" gives the machine of a removed node a new ID.
 var membershipScripts = []string{
 	"drain:0 sleep kill:1 sleep start:1 remove:0 join:0 heal",
@@ -154,6 +163,8 @@ func selectScripts(faultClass string, nodeCount int) ([]string, error) {
 		return overloadScripts, nil
 	case "archive":
 		return archiveScripts, nil
+	case "eviction":
+		return slices.Concat(archiveScripts, evictionScripts), nil
 	case "system":
 		return systemScripts, nil
 	case "membership":
@@ -164,7 +175,7 @@ func selectScripts(faultClass string, nodeCount int) ([]string, error) {
 	case "all":
 		return slices.Concat(scripts, networkScripts, outageScripts, overloadScripts), nil
 	}
-	return nil, fmt.Errorf("faults=%q: expected nodes, network, outage, overload, all, archive, membership or system", faultClass)
+	return nil, fmt.Errorf("faults=%q: expected nodes, network, outage, overload, all, archive, eviction, membership or system", faultClass)
 }
 
 // generateUpgradeScript stops all nodes and starts them with the new binary. Node 0 then returns on a copy from before.

@@ -35,10 +35,11 @@ type httpWriter struct {
 	eventCount, maxBatchSize int
 	generateEvent            func(random *rand.Rand, eventType string) client.Event
 	// usesUUIDs selects event IDs without a counter, which nodes index separately.
-	// Such a writer also repeats acceptedBatches of any age.
-	usesUUIDs       bool
-	acceptedBatches [][]client.Event
-	onRefusal       func()
+	usesUUIDs bool
+	// With usesUUIDs or repeatsOldBatches, the writer also repeats acceptedBatches of any age.
+	repeatsOldBatches bool
+	acceptedBatches   [][]client.Event
+	onRefusal         func()
 }
 
 // writeEvents starts batches until loadContext ends. The last may use ctx.
@@ -75,7 +76,7 @@ func (w *httpWriter) commitBatch(ctx context.Context, events []client.Event) boo
 		switch result {
 		case resultAccepted:
 			w.repeatPush(ctx, stamped)
-			if w.usesUUIDs {
+			if w.usesUUIDs || w.repeatsOldBatches {
 				w.acceptedBatches = append(w.acceptedBatches, stamped)
 				for range oldBatchDrawCount {
 					w.repeatPush(ctx, pickOne(w.random, w.acceptedBatches))
