@@ -132,6 +132,33 @@ describe("after a restore", () => {
     }
   });
 
+  test.each([false, true])("a drop with an unfinished onOutcome stays a drop, with a restart: %s", async (restarts) => {
+    const [storeId, node, storage] = [createStoreId(), await startOwnNode(), createStorage()];
+    await node.seed(storeId, 1);
+    const url = await restoreBackup(node.url);
+    await confirmEvents(await openDevice(storeId, node.url), createClaim("0"));
+    const onOutcome: Options["onOutcome"] = ({ event }) => event.type === "claim" && new Promise(() => {});
+    const store = await openDevice(storeId, node.url, { storage, onOutcome });
+    await store.waitUntilSynced();
+    const receipts = [
+      await store.commit(createOrder(1)),
+      ...(await store.commitAtomic([createOrder(2), createClaim("0")])),
+      await store.commit(createOrder(3)),
+    ];
+    await store.waitUntilSynced();
+    await store.close();
+
+    const outcomes: string[] = [];
+    const options: Options = { storage, onOutcome: ({ kind, event }) => outcomes.push(`${kind} ${event.id}`) };
+    if (restarts) await (await recoverDevice(storeId, url, { storage, onOutcome })).close();
+    const recovered = await (restarts ? openDevice : recoverDevice)(storeId, url, options);
+    await recovered.waitUntilSynced();
+    const [firstId, , claimId, lastId] = receipts.map(({ id }) => id);
+    expect((await readServerLog(storeId, url)).slice(1).map(({ id }) => id)).toEqual([firstId, lastId]);
+    await expect.poll(() => outcomes).toContain(`confirmed ${lastId}`);
+    expect(outcomes).toEqual([`dropped ${claimId}`, `confirmed ${lastId}`]);
+  });
+
   test("a crash at any transaction of a recovery loses no event", async () => {
     const [node, { url }] = [await startOwnNode(), await startOwnNode()];
     for (let allowedCount = 1; allowedCount <= 9; allowedCount++) {

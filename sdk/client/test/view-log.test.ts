@@ -70,6 +70,28 @@ test.for([1, 2, 3, 4])(
   },
 );
 
+test("an undisturbed owner completes its copies in small checkpoints", async () => {
+  const { log, view } = createTab();
+  const saveKeys = async (startIndex: number, keyCount: number) => {
+    const viewChanges = Array.from(
+      { length: keyCount },
+      (_, index) => [`key/${(startIndex + index) % KEY_COUNT}`, "x".repeat(VALUE_SIZE)] as const,
+    );
+    const batch: Batch = { append: {}, deleteThrough: {}, readAfter: {} };
+    view.applyChanges(viewChanges);
+    await log.addUpdate(batch, { view: view.values, viewChanges }, 0);
+    return batch.append.view?.join("") ?? "";
+  };
+  await saveKeys(0, KEY_COUNT);
+  let completedCount = 0;
+  for (let step = 0; step < 1200; step++) {
+    const text = await saveKeys(6 * step, 6);
+    expect(text.length).toBeLessThan((KEY_COUNT * VALUE_SIZE) / 4);
+    if (text.includes('"weights"')) completedCount++;
+  }
+  expect(completedCount).toBeGreaterThan(5);
+});
+
 test("a small checkpoint after a large one stays small", async () => {
   const { log, view } = createTab();
   const saveKeys = async (startIndex: number, keyCount: number) => {

@@ -1,0 +1,13 @@
+# Review of the tests that changed after 0.3.0
+
+A model that wrote none of these changes compared them with 02d9d12f. It read the tests below, and only the names of the other removed ones.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `scenario.test.ts` | The runner moved to `scenario.ts`. | As strict; a file without steps now fails too. |
+| `recovery.test.ts`, `recovery_storage_test.go` | Recovery snapshots, the waits of a recovery and the replacement of a client ID are withdrawn. | One promise had lost its test: a drop whose `onOutcome` is unfinished stays a drop after a restore. Restored with `recover()`; it passes. |
+| `view-log.test.ts` (78bce6e6) | It no longer bounded each checkpoint, and expected one completed copy instead of six. | Looser. Takeovers and commits may now force a large checkpoint, so both assertions are restored for an undisturbed owner; they pass. |
+| `address_test.go` | An address no longer confers an ID. | Withdrawn. `identity_test.go` has the cases that remain: a replaced directory, a moved copy, a foreign seed and a removed node's peer file. |
+| `foreign_test.go` | Clusters have random IDs. | Replaced by `TestDirectoryOfAPredecessorIsRefused` and `TestHandshakeTellsUpgradedClustersWithOneIDApart`. |
+| `TestAnyDamageNamesItsFile` | A byte after the end of a pack is no longer an error. | Accepted: no reader reaches that byte, so no restore changes. Every flipped bit and truncation is still named. |
+| `TestLaneIsNotBlockedBy…UnavailableStores` | The lane became the admission queue. | `TestGrantsThatNeverEndBlockNothingForLong` covers one store. On real nodes, 200 reads that hung in the archive delayed no other page by over 50 ms. |
