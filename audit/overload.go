@@ -47,6 +47,7 @@ func (r *run) startOverload(ctx context.Context, urls []string) {
 	// Many connections repeat few batches, which exhausts memory but keeps the log small.
 	for batchIndex := range largeBatchCount {
 		var batch []client.Event
+		var finalPushMutex sync.Mutex
 		for range connectionsPerLargeBatch {
 			writer := addWriter(fmt.Sprint("large-writer-", batchIndex))
 			if batch == nil {
@@ -58,6 +59,9 @@ func (r *run) startOverload(ctx context.Context, urls []string) {
 					writer.push(loadContext, events, "")
 					sleep(loadContext, drawDuration(writer.random, 200*time.Millisecond))
 				}
+				// Concurrent retries would continue the overload.
+				finalPushMutex.Lock()
+				defer finalPushMutex.Unlock()
 				writer.pushUntilAccepted(finalContext, events)
 			})
 		}

@@ -11,3 +11,9 @@ A model that wrote none of these changes compared them with 02d9d12f. It read th
 | `foreign_test.go` | Clusters have random IDs. | Replaced by `TestDirectoryOfAPredecessorIsRefused` and `TestHandshakeTellsUpgradedClustersWithOneIDApart`. |
 | `TestAnyDamageNamesItsFile` | A byte after the end of a pack is no longer an error. | Accepted: no reader reaches that byte, so no restore changes. Every flipped bit and truncation is still named. |
 | `TestLaneIsNotBlockedBy…UnavailableStores` | The lane became the admission queue. | `TestGrantsThatNeverEndBlockNothingForLong` covers one store. On real nodes, 200 reads that hung in the archive delayed no other page by over 50 ms. |
+
+## The audit on starved cores
+
+With three audits on three cores, the test with TLS reported that large pushes had no outcome 2 min after the overload had ended. It had not ended: all 48 connections kept sending their 3 MiB, at most 30 ms after each refusal, until each had got its own 200. A record of a milder run shows about two answers a second beside ten refusals, so the node made progress throughout. The connections of a batch now make their last push one at a time. Each must still be accepted within the same 2 min.
+
+In the same run, the longest probe took 13 s and the longest `heal` 6 s, of the 2 min that the tests allow.
