@@ -158,6 +158,15 @@ func TestHangingArchiveDelaysOnlyWhatNeedsIt(t *testing.T) {
 		body, _ := io.ReadAll(response.Body)
 		return response.StatusCode, string(body)
 	}
+	readStores := func(storeIDs ...string) string {
+		response, err := http.Post(f.URL(0)+"/v1/store-events", "application/json", strings.NewReader(`{"stores":[{"store_id":"`+strings.Join(storeIDs, `"},{"store_id":"`)+`"}]}`))
+		if !assert.NoError(t, err) {
+			return ""
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		return string(body)
+	}
 	// These share their lookups with the new events, whose IDs have no counter.
 	var retries sync.WaitGroup
 	for number := range 2 * leader.MaxStoreReadCount {
@@ -174,8 +183,11 @@ func TestHangingArchiveDelaysOnlyWhatNeedsIt(t *testing.T) {
 		require.Equal(t, http.StatusOK, status, answer)
 	}
 	assert.Contains(t, f.mustRun("", "tail", "crew", "--no-follow"), `"seq":1400`)
+	f.mustRun("", "push", "warm", "--type=t", "--data=1")
+	assert.Contains(t, readStores("crew", "warm"), `"store_id":"warm"`)
 	release()
 	retries.Wait()
+	waitUntil(t, func(t *assert.CollectT) { assert.Contains(t, readStores("crew"), `"seq":1,`) })
 }
 
 func TestNodeWithEvictedEventsRefusesAnotherArchive(t *testing.T) {
@@ -197,15 +209,18 @@ func TestNodeWithEvictedEventsRefusesAnotherArchive(t *testing.T) {
 	f.Restart(0)
 	assert.Equal(t, expected, f.mustRun("", "export", "crew"))
 
-	// A node must still serve the rest if the archive is lost, and back that up again once no store needs the lost one.
+	// A node must still serve the rest if the archive is lost, start no second one in its location, and accept a new location once no store needs the lost one.
 	f.Stop(0)
 	require.NoError(t, os.RemoveAll(copied))
 	f.Restart(0)
 	f.mustRun("", "push", "crew", "--type=t", "--data=1")
 	f.mustRun("", "push", "other", "--type=t", "--data=1")
 	f.waitForOutput("delete the stores that need it", "status")
+	assert.NoDirExists(t, copied)
 	f.mustRun("", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m")
-	f.waitForOutput("is intact: 1 events", "verify", "file://"+filepath.ToSlash(copied))
+	bucket = objectstore.OpenDirectory(original)
+	f.Restart(0)
+	f.waitForOutput("is intact: 1 events", "verify", "file://"+filepath.ToSlash(original))
 }
 
 func TestRestoreEvictsBeforeItEnds(t *testing.T) {
@@ -234,7 +249,7 @@ func TestRestoreEvictsBeforeItEnds(t *testing.T) {
 	})
 	defer isBlocked.Store(false)
 	port := reserveDevPort(t)
-	command := f.newCommand("dev", "--nodes=1", "--data-dir=restored", "--port", strconv.Itoa(port), "--from", testArchiveURL, "--take-over",
+	command := f.newCommand("dev", "--nodes=1", "--data-dir=restored", "--port", strconv.Itoa(port), "--from", testArchiveURL, "--take-over", "--allow-partial",
 		"--", "--partition-count=4", "--archive", testArchiveURL, "--archive-interval=100ms", "--local-history-size=1MiB")
 	command.Stderr = os.Stderr
 	require.NoError(t, command.Start())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
@@ -34,12 +35,24 @@ func (f *sourceFlags) verifySource(ctx context.Context) (job *restoreJob, reques
 		return nil, request, err
 	}
 	if job.takesOver, request.BackupID = f.TakeOver, job.source.ID; job.takesOver {
-		err = archive.CheckTakeover(job.source.Bucket, job.source.Description, job.source.PartitionCount)
+		// Only the nodes can say whether the events must be read.
+		return job, request, archive.CheckTakeover(job.source.Bucket, job.source.Description, job.source.PartitionCount)
 	}
-	if err == nil {
-		err = job.verifySource(ctx)
+	return job, request, cmp.Or(job.verifySource(ctx), job.checkInventory())
+}
+
+// takeOverSource leaves the events in the archive if all nodes would evict them anyway.
+func (j *restoreJob) takeOverSource(ctx context.Context, flags *clientFlags) error {
+	var status node.ClusterStatus
+	err := flags.callAdmin(ctx, http.MethodGet, "cluster", nil, &status)
+	keepsHistory := func(member node.MemberStatus) bool { return member.Status != nil && member.Eviction == nil }
+	if j.restoresSummaries = !j.allowsPartial && !slices.ContainsFunc(status.Nodes, keepsHistory); err == nil && !j.restoresSummaries {
+		err = cmp.Or(j.verifySource(ctx), j.checkInventory())
 	}
-	return job, request, cmp.Or(err, job.checkInventory())
+	if err != nil {
+		return err
+	}
+	return takeOverArchive(ctx, flags, j.source.Bucket)
 }
 
 // fillNewCluster restores the backup for which the cluster was created, and then admits clients.
@@ -53,7 +66,7 @@ func (j *restoreJob) fillNewCluster(ctx context.Context, flags *clientFlags) err
 	client, err := flags.newClient()
 	if err == nil && j.takesOver {
 		// This comes first, so that the former cluster uploads nothing that the restore misses.
-		err = takeOverArchive(ctx, flags, j.source.Bucket)
+		err = j.takeOverSource(ctx, flags)
 	}
 	if err == nil {
 		err = j.restoreSource(ctx, client)

@@ -48,8 +48,10 @@ type restoreJob struct {
 	location                 string
 	source                   *backup.Source
 	allowsPartial, takesOver bool
-	inventory                backup.Inventory
-	deletedStoreIDs          []string
+	// restoresSummaries leaves the events in source. Then inventory is the result of the restore.
+	restoresSummaries bool
+	inventory         backup.Inventory
+	deletedStoreIDs   []string
 	// unmatchedStoreIDs holds those of deletedStoreIDs that the backup lacks.
 	unmatchedStoreIDs []string
 	startTime         time.Time
@@ -125,21 +127,30 @@ func (f *restoreFlags) newJob(ctx context.Context, location string) (*restoreJob
 }
 
 func (j *restoreJob) verifySource(ctx context.Context) error {
-	return j.runPhase("Verifying", j.source.EventCount, func(options backup.Options) (err error) {
+	return j.runPhase("Verifying", j.source.EventCount, j.matchDeletedStores(func(options backup.Options) (err error) {
+		j.inventory, err = backup.Verify(ctx, j.source, options)
+		return err
+	}))
+}
+
+// matchDeletedStores makes a pass over all stores set unmatchedStoreIDs.
+func (j *restoreJob) matchDeletedStores(visitStores func(backup.Options) error) func(backup.Options) error {
+	return func(options backup.Options) error {
 		isMatched := make([]atomic.Bool, len(j.deletedStoreIDs))
 		options.ObserveStore = func(storeID string) {
 			if index, isListed := slices.BinarySearch(j.deletedStoreIDs, storeID); isListed {
 				isMatched[index].Store(true)
 			}
 		}
-		j.inventory, err = backup.Verify(ctx, j.source, options)
+		err := visitStores(options)
+		j.unmatchedStoreIDs = nil
 		for index, storeID := range j.deletedStoreIDs {
 			if !isMatched[index].Load() {
 				j.unmatchedStoreIDs = append(j.unmatchedStoreIDs, storeID)
 			}
 		}
 		return err
-	})
+	}
 }
 
 func (j *restoreJob) checkInventory() error {
@@ -154,11 +165,17 @@ func (j *restoreJob) restoreSource(ctx context.Context, client *apiclient.Client
 		return err
 	}
 	var report backup.Report
-	err := j.runPhase("Restoring", j.inventory.EventCount, func(options backup.Options) (err error) {
-		report, err = backup.Restore(ctx, client, j.source, j.allowsPartial, options)
+	err := j.runPhase("Restoring", j.inventory.EventCount, j.matchDeletedStores(func(options backup.Options) (err error) {
+		if !j.restoresSummaries {
+			report, err = backup.Restore(ctx, client, j.source, j.allowsPartial, options)
+		} else if j.inventory, report, err = backup.RestoreSummaries(ctx, client, j.source, options); err == nil && j.inventory.ProblemCount > 0 {
+			err = fmt.Errorf("%w: %w", eventlog.ErrCorrupt, j.inventory.Check())
+		}
 		return err
-	})
-	if err != nil {
+	}))
+	if j.restoresSummaries && archive.IsDamage(err) {
+		return fmt.Errorf("%w; restore the object and run the command again, or add --allow-partial to copy what is readable", err)
+	} else if err != nil {
 		return fmt.Errorf("%w; run the command again to resume", err)
 	}
 	if err := j.printReport(&report); err != nil || report.ConflictCount == 0 {
@@ -189,6 +206,8 @@ func (j *restoreJob) describeSource() string {
 	inventory, state := &j.inventory, "is intact"
 	if inventory.ProblemCount > 0 {
 		state = "is NOT intact. Readable"
+	} else if j.restoresSummaries {
+		state = "keeps its events, which only lineal verify reads in full"
 	}
 	if j.source.IsBackup() {
 		return fmt.Sprintf("The backup of %s %s: %s.\n", j.source.StartTime.Format(time.RFC3339), state, formatTotals(inventory.Totals))

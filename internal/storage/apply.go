@@ -35,7 +35,7 @@ type ApplyRequest struct {
 // Status is the result of one commit or deletion. Except for StatusPostponed, it is the same on every replica.
 type Status int
 
-// Only StatusCommitted, StatusDeleted and StatusRevived change a store.
+// Only StatusCommitted, StatusDeleted, StatusRevived and StatusSummarized change a store.
 const (
 	StatusCommitted Status = iota
 	// StatusDeleted is the result of a deletion, also of a repeated one.
@@ -54,10 +54,12 @@ const (
 	StatusValuesStored
 	// StatusRevived is the result of a revival, also of a store that is not deleted.
 	StatusRevived
+	// StatusSummarized is the result of a Summary, also of one that does not fit its store and is ignored.
+	StatusSummarized
 )
 
 func (s Status) String() string {
-	return [...]string{"committed", "deleted", "refused: store deleted", "head mismatch", "term mismatch", "invalid", "postponed: store damaged", "values stored", "revived"}[s]
+	return [...]string{"committed", "deleted", "refused: store deleted", "head mismatch", "term mismatch", "invalid", "postponed: store damaged", "values stored", "revived", "summarized"}[s]
 }
 
 // ApplyResult is the result of one commit or deletion.
@@ -96,6 +98,9 @@ func (db *DB) Apply(requests []ApplyRequest) ([]ApplyResult, error) {
 		}
 		results[index] = application.applyOperation(&application.operations[index])
 	}
+	if application.summaryErr != nil {
+		return nil, application.summaryErr
+	}
 	for index := range requests {
 		if len(requests[index].Missing) == 0 {
 			application.finishRequest(&requests[index])
@@ -121,6 +126,8 @@ type operation struct {
 	store  *activeStore
 	damage error
 	commit *eventlog.Commit
+	// summary is nil if it is malformed.
+	summary *Summary
 	// command is set only for the operation that stores its values.
 	command *Command
 	// The operation's events and tombstones are application.events[eventStart:eventEnd].
@@ -139,6 +146,9 @@ type application struct {
 	events     []indexedEvent
 	// postponedCount orders the postponed commits of one entry.
 	postponedCount uint64
+	overlays       map[*activeStore]*indexOverlay
+	// summaryErr is a failed read after the first change, so it is no *GroupError and stops the node, like a failed write.
+	summaryErr error
 }
 
 func (a *application) reset() {
@@ -194,7 +204,7 @@ func (a *application) prepareCommand(request *ApplyRequest, space space, entry E
 				request.Missing = append(request.Missing, MissingState{storeID, slices.Clone(events)})
 			} else if current.damage = a.loadOperation(&current); current.damage != nil {
 				// A deletion needs nothing of its store.
-				if !errors.Is(current.damage, eventlog.ErrCorrupt) || (status == StatusCommitted || status == StatusRevived) && !request.MayPostpone {
+				if !errors.Is(current.damage, eventlog.ErrCorrupt) || status == StatusSummarized || (status == StatusCommitted || status == StatusRevived) && !request.MayPostpone {
 					return fmt.Errorf("store %q: %w", storeID, current.damage)
 				}
 			}
@@ -205,6 +215,14 @@ func (a *application) prepareCommand(request *ApplyRequest, space space, entry E
 	for index := range command.Commits {
 		if err := prepare(command.Commits[index].StoreID, &command.Commits[index].Commit, StatusCommitted); err != nil {
 			return err
+		}
+	}
+	for _, encoded := range command.Summaries {
+		if err := prepare(encoded.StoreID, nil, StatusSummarized); err != nil {
+			return err
+		}
+		if summary, err := DecodeSummary(encoded.Data); err == nil {
+			a.operations[len(a.operations)-1].summary = summary
 		}
 	}
 	for _, storeID := range command.DeletedStores {
@@ -290,6 +308,11 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 		}
 		a.deleteStore(store)
 		markErasure(a.batch, result.Group, store.id, result.Entry.Index)
+		a.db.trackers[result.Group].recordChange(store, nil)
+	case result.Status == StatusSummarized && current.summary != nil && !store.head.IsDeleted && store.head.canAppendSummary(current.summary):
+		if err := a.applySummary(store, current.summary); err != nil {
+			a.summaryErr = fmt.Errorf("apply a summary to store %q of group %d: %s", store.id, result.Group, err.Error())
+		}
 		a.db.trackers[result.Group].recordChange(store, nil)
 	case result.Status != StatusCommitted:
 	case store.isLoaded && store.head.IsDeleted:

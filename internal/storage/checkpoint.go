@@ -91,6 +91,7 @@ func (s *activeStore) appendBlock(block *eventlog.Block, blockSize uint64) {
 		head.tailSize += size
 	}
 	head.Advance(block)
+	head.isSummarized = false
 }
 
 // writeCheckpoints adds the buffers of groups to batch and writes it. It requires stateMutex.

@@ -11,11 +11,12 @@ const (
 	// not know one must stop, because skipping it would make the replicas diverge.
 	commandVersion = 2
 
-	operationCommit      = 1
-	operationDeleteStore = 2
-	operationClearValues = 3
-	operationSetValue    = 4
-	operationReviveStore = 5
+	operationCommit        = 1
+	operationDeleteStore   = 2
+	operationClearValues   = 3
+	operationSetValue      = 4
+	operationReviveStore   = 5
+	operationAppendSummary = 6
 
 	maxCommitHeaderSize = 64
 )
@@ -26,12 +27,20 @@ type StoreCommit struct {
 	Commit  eventlog.Commit
 }
 
+// StoreSummary is the result of Summary.Encode for one store.
+type StoreSummary struct {
+	StoreID string
+	Data    []byte
+}
+
 // Command is the content of one Raft entry of a partition.
 type Command struct {
 	// Term is the proposer's term. The command has no effect in an entry of another term.
 	Term    uint64
 	Commits []StoreCommit
-	// DeletedStores lists the stores to delete, after Commits. Then those of RevivedStores that are deleted become empty stores.
+	// Summaries follow Commits.
+	Summaries []StoreSummary
+	// DeletedStores lists the stores to delete, after both. Then those of RevivedStores that are deleted become empty stores.
 	DeletedStores, RevivedStores []string
 	// Values are stored in order, after all earlier ones are deleted if ClearsValues. They have one result together.
 	Values       []Value
@@ -46,7 +55,7 @@ func EncodeCommand(command Command) []byte {
 		size += maxCommitHeaderSize + len(command.Commits[index].StoreID) + len(block.Data) + len(block.Metadata)
 	}
 	data := appendUints(make([]byte, 0, size), commandVersion, command.Term,
-		uint64(len(command.Commits)+len(command.DeletedStores)+len(command.RevivedStores)+len(command.Values))+encodeFlags(command.ClearsValues))
+		uint64(len(command.Commits)+len(command.Summaries)+len(command.DeletedStores)+len(command.RevivedStores)+len(command.Values))+encodeFlags(command.ClearsValues))
 	for index := range command.Commits {
 		storeID, commit := command.Commits[index].StoreID, &command.Commits[index].Commit
 		data = appendBytes(appendUints(data, operationCommit), storeID)
@@ -55,6 +64,9 @@ func EncodeCommand(command Command) []byte {
 		for _, key := range commit.Tombstones {
 			data = appendBytes(appendBytes(data, key.ClientID), key.ID)
 		}
+	}
+	for _, summary := range command.Summaries {
+		data = appendBytes(appendBytes(appendUints(data, operationAppendSummary), summary.StoreID), summary.Data)
 	}
 	for _, storeID := range command.DeletedStores {
 		data = appendBytes(appendUints(data, operationDeleteStore), storeID)
@@ -91,6 +103,8 @@ func DecodeCommand(data []byte) (Command, error) {
 				commit.Tombstones = append(commit.Tombstones, eventlog.EventKey{ClientID: string(decoder.readBytes()), ID: string(decoder.readBytes())})
 			}
 			command.Commits = append(command.Commits, StoreCommit{name, commit})
+		case operationAppendSummary:
+			command.Summaries = append(command.Summaries, StoreSummary{name, decoder.readBytes()})
 		case operationDeleteStore:
 			command.DeletedStores = append(command.DeletedStores, name)
 		case operationReviveStore:

@@ -67,15 +67,17 @@ func decodeSpanPage(page []byte, endSeq uint64) (startSeq uint64, entries []byte
 
 // visitWrites passes the hash of each conflict key of the records of block to visit.
 func visitWrites(block eventlog.Block, visit func(hash, seq uint64)) error {
-	return visitRecords(block, func(record eventlog.Record) {
-		keys := record.ConflictKeys
-		if keys.IsWholeStore() {
-			keys = wholeStoreScope
-		}
-		for _, key := range keys {
-			visit(hashConflictKey(key), record.Seq)
-		}
-	})
+	return visitRecords(block, func(record eventlog.Record) { visitKeyHashes(record, visit) })
+}
+
+func visitKeyHashes(record eventlog.Record, visit func(hash, seq uint64)) {
+	keys := record.ConflictKeys
+	if keys.IsWholeStore() {
+		keys = wholeStoreScope
+	}
+	for _, key := range keys {
+		visit(hashConflictKey(key), record.Seq)
+	}
 }
 
 // spanEntrySize estimates the memory of a key in openSpan.lastSeqs, in bytes.
@@ -161,28 +163,37 @@ func (db *DB) indexSpan(store *activeStore, span *openSpan, maxSeq uint64) error
 			return err
 		}
 	}
-	start, end, lastSeqs := span.start, span.end, span.lastSeqs
-	var pages [1 << shardBitCount][]byte
-	for _, hash := range slices.Sorted(maps.Keys(lastSeqs)) {
-		page := &pages[hash>>fingerprintBitCount]
-		if *page == nil {
-			*page = appendUints(nil, end.seq-start.seq)
-		}
-		*page = appendSpanEntry(*page, uint32(hash), end.seq-lastSeqs[hash])
-	}
+	end, pages := span.end, encodeSpanPages(span.start.seq, span.end.seq, span.lastSeqs)
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()
 	return db.changeStore(store, func(batch *batch) error {
-		if store.head.IsDeleted {
-			return nil
+		if !store.head.IsDeleted {
+			store.writeSpan(batch, end, pages)
 		}
-		for shard, page := range pages {
-			if page != nil {
-				batch.set(store.space.buildShardKey(store.id, uint64(shard), end.seq), page)
-			}
-		}
-		batch.set(store.space.buildKey(tableConflict, store.id), appendUints(nil, end.seq, end.logSize))
-		store.spans, store.openSpan, store.openSpanSize = end, nil, 0
 		return nil
 	})
+}
+
+// encodeSpanPages returns the page of each shard, or nil for one without keys.
+func encodeSpanPages(startSeq, endSeq uint64, lastSeqs map[uint64]uint64) [][]byte {
+	pages := make([][]byte, 1<<shardBitCount)
+	for _, hash := range slices.Sorted(maps.Keys(lastSeqs)) {
+		page := &pages[hash>>fingerprintBitCount]
+		if *page == nil {
+			*page = appendUints(nil, endSeq-startSeq)
+		}
+		*page = appendSpanEntry(*page, uint32(hash), endSeq-lastSeqs[hash])
+	}
+	return pages
+}
+
+// writeSpan requires s.mutex.
+func (s *activeStore) writeSpan(batch *batch, end spanProgress, pages [][]byte) {
+	for shard, page := range pages {
+		if page != nil {
+			batch.set(s.space.buildShardKey(s.id, uint64(shard), end.seq), page)
+		}
+	}
+	batch.set(s.space.buildKey(tableConflict, s.id), appendUints(nil, end.seq, end.logSize))
+	s.spans, s.openSpan, s.openSpanSize = end, nil, 0
 }

@@ -23,6 +23,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
@@ -94,8 +96,9 @@ type Options struct {
 //
 // Lock order: maintenanceMutex, evictions.mutex, raftMutex, stateMutex, generationMutex, activeStore.mutex, activeStores.mutex.
 type DB struct {
-	engine  kv.Engine
-	options Options
+	engine       kv.Engine
+	options      Options
+	searchStates *lru.Cache[searchKey, searchState]
 
 	// raftMutex serializes changes to the Raft logs. It is not held during fsync.
 	raftMutex sync.Mutex
@@ -157,8 +160,9 @@ func Open(engine kv.Engine, options Options) (*DB, error) {
 }
 
 func newDB(engine kv.Engine, options Options) *DB {
+	searchStates, _ := lru.New[searchKey, searchState](maxSearchStateCount) // It fails only without a size.
 	return &DB{
-		engine: engine,
+		engine: engine, searchStates: searchStates,
 		options: Options{
 			BlockSize:            cmp.Or(options.BlockSize, eventlog.TargetBlockSize),
 			IndexFlushEventCount: cmp.Or(options.IndexFlushEventCount, 32768),

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"sync"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -25,6 +26,8 @@ type batch struct {
 	// The following are working memory, which saves allocations.
 	checksum    [checksumSize]byte
 	key, header [maxCommitHeaderSize]byte
+	// written, if set, gets a copy of each value.
+	written map[string][]byte
 }
 
 var batchPool = sync.Pool{New: func() any { return new(batch) }}
@@ -41,6 +44,9 @@ func (b *batch) set(key, value []byte) { b.setWithHeader(key, nil, value) }
 func (b *batch) setWithHeader(key, header, body []byte) {
 	binary.LittleEndian.PutUint32(b.checksum[:], computeChecksum(key, header, body))
 	b.Set(key, header, body, b.checksum[:])
+	if b.written != nil {
+		b.written[string(key)] = slices.Concat(header, body, b.checksum[:])
+	}
 }
 
 func (b *batch) deletePrefix(prefix []byte) { b.DeleteRange(prefix, prefixEnd(prefix)) }

@@ -4,14 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"maps"
 	"slices"
-
-	"github.com/zeebo/xxh3"
-
-	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 // The indexes of evicted events shrink to what a new event needs. A page still says which counters exist, but only roughly where,
@@ -73,7 +67,7 @@ func compactPage(page []byte, evictedSeq uint64) (compacted []byte, _ error) {
 		joined, count := runs[0], 1
 		for ; count < len(runs); count++ {
 			next := runs[count]
-			if next.firstByte != joined.lastByte+1 || next.firstSeq <= joined.lastSeq || next.lastSeq > evictedSeq || next.lastSeq-joined.firstSeq >= maxRunSpan {
+			if !joined.canJoin(next) || next.lastSeq > evictedSeq {
 				break
 			}
 			joined.lastByte, joined.lastSeq = next.lastByte, next.lastSeq
@@ -152,68 +146,4 @@ func mergePages(pages []spanPage) []byte {
 		merged = appendSpanEntry(merged, fingerprint, endSeq-lastSeqs[fingerprint])
 	}
 	return merged
-}
-
-// evictedQuery is a query whose event may be in an interval of evicted events.
-type evictedQuery struct {
-	seqInterval
-	query *lookup.EventQuery
-}
-
-// searchEvictedEvents answers queries from the archive. A failure of that becomes the Err of the queries that it concerns.
-func (db *DB) searchEvictedEvents(group uint64, storeID string, queries []evictedQuery, mayWait bool) error {
-	slices.SortFunc(queries, func(a, b evictedQuery) int { return cmp.Compare(a.afterSeq, b.afterSeq) })
-	for len(queries) > 0 {
-		interval, byKey := queries[0].seqInterval, map[eventlog.EventKey][]*lookup.EventQuery{}
-		for ; len(queries) > 0 && queries[0].afterSeq <= interval.untilSeq && queries[0].afterSeq < interval.afterSeq+maxRunSpan; queries = queries[1:] {
-			query := queries[0].query
-			interval.untilSeq, byKey[query.Key] = max(interval.untilSeq, queries[0].untilSeq), append(byKey[query.Key], query)
-		}
-		err := db.visitEvictedRecords(group, storeID, interval, mayWait, func(record eventlog.Record) (shouldContinue bool) {
-			for _, query := range byKey[record.Key()] {
-				query.IsFound, query.Outcome.Seq, query.RecordHash = true, record.Seq, xxh3.Hash128(record.Bytes)
-			}
-			delete(byKey, record.Key())
-			return len(byKey) > 0
-		})
-		if err != nil && !errors.Is(err, ErrArchiveUnavailable) {
-			return err
-		}
-		for key, unanswered := range byKey {
-			// Only the hash of an ID without a counter may belong to another event.
-			if _, _, hasCounter := lookup.ParseEventKey(key); hasCounter && err == nil {
-				return newMissingIndexedEventError(key, interval)
-			}
-			for _, query := range unanswered {
-				query.Err = cmp.Or(query.Err, err)
-			}
-		}
-	}
-	return nil
-}
-
-// evictedReadSize is the stored size of the blocks that a lookup requests from the archive at once.
-const evictedReadSize = 2 << 20
-
-// visitEvictedRecords visits the blocks that overlap interval, until visit has returned false.
-func (db *DB) visitEvictedRecords(group uint64, storeID string, interval seqInterval, mayWait bool, visit func(eventlog.Record) (shouldContinue bool)) error {
-	for afterSeq, shouldContinue := interval.afterSeq, true; afterSeq < interval.untilSeq && shouldContinue; {
-		blocks, err := db.ReadStoredBlocks(group, storeID, afterSeq, evictedReadSize)
-		if err != nil || len(blocks) == 0 {
-			return cmp.Or(err, errStoreRemoved)
-		}
-		// A snapshot may bring runs for blocks that this replica has kept.
-		if blocks = slices.DeleteFunc(blocks, func(block eventlog.Block) bool { return block.Start.Seq >= interval.untilSeq }); IsEvicted(blocks[0]) {
-			if blocks, err = db.readArchive(group, storeID, blocks, mayWait); err != nil {
-				return err
-			}
-		}
-		for index := 0; index < len(blocks) && shouldContinue; index++ {
-			if err := visitRecords(blocks[index], func(record eventlog.Record) { shouldContinue = shouldContinue && visit(record) }); err != nil {
-				return err
-			}
-			afterSeq = blocks[index].End.Seq
-		}
-	}
-	return nil
 }

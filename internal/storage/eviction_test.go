@@ -237,6 +237,39 @@ func TestIndexesOfEvictedEventsShrink(t *testing.T) {
 	require.Less(t, measureTable(t, db, tableConflict), spanSize/10)
 }
 
+func TestRepeatedLookupContinuesItsSearch(t *testing.T) {
+	const eventCount = 200
+	db, err := Open(kv.NewMemory(), Options{BlockSize: 64 << 10})
+	require.NoError(t, err)
+	head, archived := eventlog.StartCursor("store"), blockArchive{}
+	var batch lookup.Batch
+	for counter := range eventCount {
+		event := eventlog.Event{ClientID: "c", ID: fmt.Sprint("e.", counter), Type: "noted", Data: fmt.Appendf(nil, `"%0130000d"`, counter)}
+		block := eventlog.NewBlock(head, eventlog.AppendRecord(nil, &event), 1)
+		applyCommand(t, db, Command{Term: testTerm, Commits: []StoreCommit{{"store", eventlog.Commit{Block: block}}}})
+		head, batch.Events = block.End, append(batch.Events, lookup.EventQuery{Key: eventlog.EventKey{ClientID: "c", ID: event.ID}})
+	}
+	releaseStores(t, db)
+	archived.evictAll(t, db)
+	// The cache holds one read.
+	var cachedSeq uint64
+	db.options.ReadArchive = func(group uint64, storeID string, evicted []eventlog.Block, mayWait bool) ([]eventlog.Block, error) {
+		if endSeq := evicted[0].End.Seq; endSeq != cachedSeq {
+			cachedSeq = endSeq
+			return nil, lookup.ErrAwaitsArchive
+		}
+		return archived.readBlocks(group, storeID, evicted, mayWait)
+	}
+	hasError := func(query lookup.EventQuery) bool { return query.Err != nil }
+	for attemptCount := 0; attemptCount == 0 || slices.ContainsFunc(batch.Events, hasError); attemptCount++ {
+		require.Less(t, attemptCount, 20)
+		require.NoError(t, db.RunLookupWithoutWait(testGroup, "store", &batch))
+	}
+	for index, query := range batch.Events {
+		require.EqualValues(t, index+1, query.Outcome.Seq)
+	}
+}
+
 func TestStoreBelowOneSpanIsEvicted(t *testing.T) {
 	db, m, archived := openDB(t, kv.NewMemory(), Options{BlockSize: smallOptions.BlockSize}), newEvictionModel(1), blockArchive{}
 	for range 3 {

@@ -101,6 +101,8 @@ func (s *activeStore) addPendingID(batch *batch, event *indexedEvent) (isFirst b
 	return isFirst
 }
 
+func (o *Options) getTrieNodeCapacity() int { return max(o.IndexFlushEventCount/nodesPerFlush, 1) }
+
 // flushIDs moves pending entries to the trie. It reads without a lock, because only maintenance changes the trie.
 func (db *DB) flushIDs(store *activeStore) error {
 	store.mutex.Lock()
@@ -117,7 +119,7 @@ func (db *DB) flushIDs(store *activeStore) error {
 	defer nodes.release()
 	var readErr error
 	if len(entries) > 0 {
-		readErr = idTrie{stateReader{db.engine, store.space}, store.id}.insertEntries(nodes, entries, max(db.options.IndexFlushEventCount/nodesPerFlush, 1))
+		readErr = idTrie{stateReader{db.engine, store.space}, store.id}.insertEntries(nodes, entries, db.options.getTrieNodeCapacity())
 	}
 	db.stateMutex.Lock()
 	defer db.stateMutex.Unlock()

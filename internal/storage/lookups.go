@@ -154,7 +154,7 @@ func (db *DB) readOutcomes(stored []storedQuery) (evicted []evictedQuery, err er
 			var interval seqInterval
 			interval, isFound, err = scanPage(value, int(byte(counter)))
 			if seq = interval.untilSeq; isFound && interval.afterSeq+1 < seq {
-				evicted, isFound = append(evicted, evictedQuery{interval, query}), false
+				evicted, isFound = append(evicted, evictedQuery{seqInterval: interval, query: query}), false
 			}
 		} else {
 			seq, err = decodeNumber(value)
@@ -180,7 +180,7 @@ func (db *DB) readRecords(group uint64, storeID string, queries []lookup.EventQu
 	for len(rest) > 0 {
 		block, err := blocks.readBlock(rest[0].seq - 1)
 		if errors.Is(err, errBlockEvicted) {
-			search.evicted, rest = append(search.evicted, evictedQuery{newSeqInterval(rest[0].seq), rest[0].query}), rest[1:]
+			search.evicted, rest = append(search.evicted, evictedQuery{seqInterval: newSeqInterval(rest[0].seq), query: rest[0].query}), rest[1:]
 			continue
 		} else if err != nil {
 			return err

@@ -91,6 +91,15 @@ func (m *merger) replayEntry(entry *raftpb.Entry) (hasGrown bool, _ error) {
 			hasGrown = hasGrown || hasAppended && covered.isRebuilt
 		}
 	}
+	for _, summary := range command.Summaries {
+		covered, err := m.findCoverage(summary.StoreID)
+		if err == nil && entry.GetIndex() > covered.completeIndex {
+			_, err = m.applyCommand(Command{Summaries: []StoreSummary{summary}})
+		}
+		if err != nil {
+			return false, err
+		}
+	}
 	for _, storeID := range command.DeletedStores {
 		covered, err := m.findCoverage(storeID)
 		if err == nil && entry.GetIndex() > covered.existenceIndex {

@@ -25,6 +25,18 @@ func appendPageRun(page []byte, previousSeq uint64, run pageRun) []byte {
 	return binary.AppendUvarint(append(page, byte(run.lastByte)), run.lastSeq-run.firstSeq)
 }
 
+func appendPageRuns(page []byte, previousSeq uint64, runs []pageRun) []byte {
+	for _, run := range runs {
+		page, previousSeq = appendPageRun(page, previousSeq, run), run.lastSeq
+	}
+	return page
+}
+
+// canJoin reports whether next continues r, and a lookup in both would read few enough events.
+func (r pageRun) canJoin(next pageRun) bool {
+	return next.firstByte == r.lastByte+1 && next.firstSeq > r.lastSeq && next.lastSeq-r.firstSeq < maxRunSpan
+}
+
 var errMalformedPage = fmt.Errorf("index page is malformed: %w", eventlog.ErrCorrupt)
 
 func visitPage(page []byte, visit func(pageRun) (shouldContinue bool)) error {

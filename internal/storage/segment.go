@@ -84,6 +84,16 @@ func (db *DB) ReadBlocks(group uint64, storeID string, afterSeq uint64, maxSize 
 	return db.fetchEvictedBlocks(group, storeID, blocks)
 }
 
+// ReadBlocksWithoutWait is ReadBlocks that only starts the load of evicted blocks, unless they are in memory.
+func (db *DB) ReadBlocksWithoutWait(group uint64, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	blocks, err := db.ReadStoredBlocks(group, storeID, afterSeq, maxSize)
+	if len(blocks) == 0 || !IsEvicted(blocks[0]) {
+		return blocks, err
+	}
+	fetched, err := db.readArchive(group, storeID, blocks, false)
+	return CompleteBlocks(blocks, fetched), err
+}
+
 // ReadStoredBlocks is ReadBlocks that does not read the archive. If a block IsEvicted, all are.
 func (db *DB) ReadStoredBlocks(group uint64, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	return readState(db, group, func(reader stateReader) ([]eventlog.Block, error) {

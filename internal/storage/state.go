@@ -59,6 +59,8 @@ type headRecord struct {
 	openSize uint64
 	// The events up to indexedSeq are in the index on disk.
 	indexedSeq uint64
+	// isSummarized says that all events have arrived in a Summary. Unlike the others, it is the same on every replica.
+	isSummarized bool
 }
 
 func (h *Head) appendEncoding(data []byte) []byte {
@@ -66,7 +68,7 @@ func (h *Head) appendEncoding(data []byte) []byte {
 }
 
 func (h *headRecord) encode() []byte {
-	return appendUints(h.appendEncoding(make([]byte, 0, 48)), encodeFlags(h.isDirty), h.sealedSeq, h.tailSize, h.openSize, h.indexedSeq, uint64(h.CommitTimeMs))
+	return appendUints(h.appendEncoding(make([]byte, 0, 48)), encodeFlags(h.isDirty, h.isSummarized), h.sealedSeq, h.tailSize, h.openSize, h.indexedSeq, uint64(h.CommitTimeMs))
 }
 
 func decodeHead(value []byte) (head headRecord, err error) {
@@ -74,7 +76,7 @@ func decodeHead(value []byte) (head headRecord, err error) {
 	head.Cursor = decoder.readCursor()
 	decoder.readFlags(&head.IsDeleted)
 	head.TombstoneCount, head.LogSize = decoder.readUint(), decoder.readUint()
-	decoder.readFlags(&head.isDirty)
+	decoder.readFlags(&head.isDirty, &head.isSummarized)
 	head.sealedSeq, head.tailSize, head.openSize, head.indexedSeq = decoder.readUint(), decoder.readUint(), decoder.readUint(), decoder.readUint()
 	if len(decoder.data) > 0 { // Formats before 5 end here.
 		head.CommitTimeMs = int64(decoder.readUint())

@@ -164,7 +164,7 @@ func (l *Leader) lowerCut(now time.Time, owner *partition, storeID string, cutSe
 func (l *Leader) prepareWrite(now time.Time, target *store, message *peerwire.Append) {
 	if owner := target.partition; !message.GetIsRestore() {
 		l.lowerCut(now, owner, target.id, target.head.Seq)
-	} else if message.GetImport() != nil && owner.history.CutMode == storage.CutNone && !owner.isRestoring(target.id) {
+	} else if (message.GetImport() != nil || len(message.GetSummary()) > 0) && owner.history.CutMode == storage.CutNone && !owner.isRestoring(target.id) {
 		l.startEpoch(now, owner, storage.CutAtHead)
 	}
 }

@@ -74,7 +74,9 @@ type entry struct {
 	precedingID uint64
 	// requests are answered once the entry is applied.
 	requests []*request
-	receipts []receipt
+	// summaryRequests are answered in order, by the results of the command's Summaries.
+	summaryRequests []*request
+	receipts        []receipt
 }
 
 // StartTerm begins to serve a partition. Every entry of earlier terms must be applied.
@@ -277,16 +279,22 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 			target.head, target.size = result.Head, result.QuotaSize
 			l.markStoreDirty(target)
 		}
+	case storage.StatusSummarized:
+		l.confirmSummary(now, owner, oldest, result)
 	case storage.StatusRevived:
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
 	case storage.StatusDeleted, storage.StatusRefusedDeleted:
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, IsDeleted: true})
 		l.closeDeletedStore(owner, result.StoreID)
 	default:
-		// The store's Sequencer is ahead of the log, so a new term must start from the applied state.
-		if !owner.isFailed {
-			l.failPartition(owner)
-			l.config.Cluster.Resign(owner.id, owner.term, fmt.Errorf("entry %d was not applied to store %q: %v", result.Entry.Index, result.StoreID, result.Status))
-		}
+		l.resignTerm(owner, fmt.Errorf("entry %d was not applied to store %q: %v", result.Entry.Index, result.StoreID, result.Status))
+	}
+}
+
+// resignTerm is for a store whose memory differs from the log, so that a new term must start from the applied state.
+func (l *Leader) resignTerm(owner *partition, cause error) {
+	if !owner.isFailed {
+		l.failPartition(owner)
+		l.config.Cluster.Resign(owner.id, owner.term, cause)
 	}
 }

@@ -68,6 +68,8 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 		case !added.isPending():
 		case target.partition.isRestoring(target.id) && !message.GetIsRestore():
 			l.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
+		case len(message.GetSummary()) > 0:
+			l.queueSummary(now, added, target, message)
 		case isCut && message.GetChecksCut() && message.GetBaseSeq() > cutSeq:
 			l.answerAppend(added, sequencer.AppendResult{Status: sequencer.AppendBaseBeyondCut, HeadSeq: cutSeq})
 		default:

@@ -14,6 +14,7 @@ func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request 
 		Records: request.Records, BaseSeq: request.BaseSeq, Refusal: request.Refusal,
 		WaitForTurn: request.WaitForTurn, Turn: request.Turn, RequiresTurn: request.RequiresTurn,
 		ChecksCut: request.ChecksCut, IsRestore: request.IsRestore, IsLookup: request.IsLookup, MapVersion: request.MapVersion,
+		Summary: request.Summary,
 	}
 	if request.Import != nil {
 		message.Import = wire.EncodeBlockWithMetadata(*request.Import)

@@ -1383,6 +1383,7 @@ type Append struct {
 	IsLookup     bool                   `protobuf:"varint,180,opt,name=is_lookup,json=isLookup,proto3" json:"is_lookup,omitempty"`
 	// As in DeviceInput.
 	MapVersion    uint64 `protobuf:"varint,181,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Summary       []byte `protobuf:"bytes,182,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,6 +1493,13 @@ func (x *Append) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *Append) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
 }
 
 // See sequencer.AppendResult.
@@ -1758,7 +1766,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\tepoch_key\x18( \x01(\fR\bepochKey\x12\x1c\n" +
 	"\acut_seq\x18) \x01(\x04H\x00R\x06cutSeq\x88\x01\x01B\n" +
 	"\n" +
-	"\b_cut_seq\"\xe2\x02\n" +
+	"\b_cut_seq\"\xfd\x02\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
@@ -1773,7 +1781,8 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"is_restore\x18) \x01(\bR\tisRestore\x12\x1c\n" +
 	"\tis_lookup\x18\xb4\x01 \x01(\bR\bisLookup\x12 \n" +
 	"\vmap_version\x18\xb5\x01 \x01(\x04R\n" +
-	"mapVersionJ\x04\b\a\x10\b\"\xdb\x01\n" +
+	"mapVersion\x12\x19\n" +
+	"\asummary\x18\xb6\x01 \x01(\fR\asummaryJ\x04\b\a\x10\b\"\xdb\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x19\n" +

@@ -27,6 +27,8 @@ type AppendRequest struct {
 	// Import holds the events of an import, usually compressed. They commit only if
 	// Import.Start is the head, counting proposed commits, so blocks can be pipelined.
 	Import *eventlog.Block
+	// Summary, in a restore, is an encoded storage.Summary. The leader proposes it without the Sequencer.
+	Summary []byte
 	// WaitForTurn delays a rejection until the request is at the front of the queue.
 	WaitForTurn bool
 	// Turn is the token from such a rejection.

@@ -45,8 +45,10 @@ type Config struct {
 	ListTerms func(context.Context) (map[uint64]uint64, error)
 	// ConfirmLeadership returns nil if term has lasted until after the call began, and DB has everything acknowledged before.
 	ConfirmLeadership func(ctx context.Context, partition, term uint64) error
-	// IsRestoring, if set, reports that the cluster does not have all of its history yet, so that no upload is complete.
-	IsRestoring func() bool
+	// CheckID fails if Bucket had another archive than the one with archiveID, which is empty before one is created.
+	CheckID func(ctx context.Context, archiveID string) error
+	// GetRestoreSource, if set, returns the ID of the backup or archive whose restore has not ended, or "". Until then no upload is complete.
+	GetRestoreSource func() string
 	// ObserveError, if set, gets each failure, which may be damage to DB.
 	ObserveError func(partition uint64, err error)
 	// Pace, if set, waits until the processing of size bytes is admitted.
@@ -156,7 +158,7 @@ func (a *Archiver) claim(ctx context.Context) error {
 	}
 	defer release()
 	if age := callTime.Sub(a.claimTime); age >= a.config.Interval || a.claimErr != nil && age >= a.getMinRetryDelay() {
-		description, err := claimArchive(ctx, a.config.Bucket, a.config.Cluster, a.archiveID)
+		description, err := claimArchive(ctx, &a.config, a.archiveID)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -167,6 +169,21 @@ func (a *Archiver) claim(ctx context.Context) error {
 		}
 	}
 	return a.claimErr
+}
+
+func (a *Archiver) getRestoreSource() string {
+	if a.config.GetRestoreSource == nil {
+		return ""
+	}
+	return a.config.GetRestoreSource()
+}
+
+// isRestoreSource means that a repack would change the summaries from which an interrupted restore must resume.
+func (a *Archiver) isRestoreSource() bool {
+	sourceID := a.getRestoreSource()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return sourceID != "" && sourceID == a.archiveID
 }
 
 func (a *Archiver) getMinRetryDelay() time.Duration { return a.config.Interval / 32 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 const (
@@ -132,6 +133,12 @@ func (b *runBuilder) joinSmallBlocks() {
 	}
 }
 
+func (b *runBuilder) addSummary(summary *storage.Summary) error {
+	b.fragment = &backupwire.Fragment{Summaries: [][]byte{summary.Encode()}, EndSeq: summary.GetEnd().Seq, EndHash: summary.GetEnd().Hash}
+	b.writeFragment()
+	return b.err
+}
+
 func (b *runBuilder) addTombstones(keys []eventlog.EventKey) {
 	for _, key := range keys {
 		if len(b.fragment.Tombstones) == 0 {
@@ -183,7 +190,7 @@ func (b *runBuilder) getOpenPack() *backupwire.Pack {
 
 func (b *runBuilder) writeFragment() {
 	fragment := b.fragment
-	if len(fragment.Blocks)+len(fragment.Tombstones) == 0 {
+	if len(fragment.Blocks)+len(fragment.Summaries)+len(fragment.Tombstones) == 0 {
 		return
 	}
 	fragment.StoreId, b.fragment, b.tombstoneSize = b.storeID, &backupwire.Fragment{}, 0

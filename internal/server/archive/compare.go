@@ -39,7 +39,8 @@ func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreCh
 		local, archived = eventlog.Cursor{}, eventlog.Cursor{}
 	case local.Seq > commonSeq:
 		var blocks []eventlog.Block
-		if blocks, err = u.readLocalBlocks(change.ID, commonSeq-1, 1); err == nil {
+		// The later block is local even if a restore has left the earlier one in the archive.
+		if blocks, err = u.readLocalBlocks(change.ID, commonSeq, 1); err == nil {
 			local, err = findCursor(blocks, commonSeq)
 		}
 	case archived.Seq > commonSeq:

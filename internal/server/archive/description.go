@@ -6,7 +6,7 @@
 //  1. A Writer starts by replacing the manifest with one of a higher generation, and every replacement is
 //     conditional. After one with an unknown outcome the Writer ends, so the next one fences it.
 //  2. A pack is immutable, its name has its Writer's generation, and only that Writer adds it to a run. So a pack
-//     of the same or an earlier generation that no run lists stays garbage, and any Writer may delete it at any time.
+//     of the same or an earlier generation that no run lists stays garbage, and any Writer that was once complete may delete it.
 //  3. A store's timeline grows only from a cursor that is in the Writer's own log. A contradiction within one
 //     epoch of the partition stops the Writer. In a later epoch it starts a new timeline, and the old one stays.
 //

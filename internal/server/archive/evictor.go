@@ -34,6 +34,8 @@ type Evictor struct {
 	DB        *storage.DB
 	Reader    *ColdReader
 	ClusterID string
+	// CheckID is as in Config.
+	CheckID func(ctx context.Context, archiveID string) error
 	// Pace, if set, waits until the processing of size bytes is admitted.
 	Pace func(ctx context.Context, size int)
 	// ObserveError, if set, gets each failure, which may be damage to DB.
@@ -69,6 +71,10 @@ func (e *Evictor) EvictBlocks(ctx context.Context, partitions []uint64, maxSize 
 	}
 	description, err := ReadDescription(ctx, e.Reader.bucket)
 	if err != nil {
+		return localSize, err
+	} else if description.ClusterID != e.ClusterID {
+		return localSize, newOwnerError(e.Reader.bucket, description.ClusterID)
+	} else if err := e.CheckID(ctx, description.ID); err != nil {
 		return localSize, err
 	}
 	maxStoreSize := findEqualShare(sizes, maxSize-maxSize/hysteresisDivisor)

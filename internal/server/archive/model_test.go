@@ -122,7 +122,7 @@ func (w *world) startOnDisk(engine *kv.Memory, clusterID string, log []storage.C
 	w.applyCommands(started, log[applied.Index:]...)
 	w.goroutines.Go(func() {
 		defer reader.Close()
-		for evictor := (&Evictor{DB: db, Reader: reader, ClusterID: clusterID}); ctx.Err() == nil; {
+		for evictor := (&Evictor{DB: db, Reader: reader, ClusterID: clusterID, CheckID: acceptID}); ctx.Err() == nil; {
 			select {
 			case <-ctx.Done():
 			case <-time.After(DefaultInterval + 1234*time.Microsecond):
@@ -135,7 +135,7 @@ func (w *world) startOnDisk(engine *kv.Memory, clusterID string, log []storage.C
 	})
 	started.archiver = NewArchiver(Config{
 		Bucket: w.newBucket(started), Cluster: backupwire.Source{ClusterID: clusterID, PartitionCount: 1}, DB: db,
-		GracePeriod: testGracePeriod, Logger: slog.New(slog.DiscardHandler), limits: w.limits,
+		GracePeriod: testGracePeriod, Logger: slog.New(slog.DiscardHandler), limits: w.limits, CheckID: acceptID,
 		ListTerms: func(context.Context) (map[uint64]uint64, error) { return map[uint64]uint64{0: 1}, nil },
 		ConfirmLeadership: func(context.Context, uint64, uint64) error {
 			if !isCopy && w.leader.Load() != started {
@@ -149,6 +149,8 @@ func (w *world) startOnDisk(engine *kv.Memory, clusterID string, log []storage.C
 	}
 	w.goroutines.Go(func() { started.archiver.Run(ctx) })
 }
+
+func acceptID(context.Context, string) error { return nil }
 
 func (w *world) electLeader() { w.startReplica(w.clusterID, w.log, false) }
 
@@ -171,7 +173,7 @@ func (w *world) applyCommands(target *replica, commands ...storage.Command) {
 	results, err := target.db.Apply([]storage.ApplyRequest{request})
 	require.NoError(w.t, err)
 	for _, result := range results {
-		require.Contains(w.t, []storage.Status{storage.StatusCommitted, storage.StatusDeleted, storage.StatusRevived, storage.StatusValuesStored}, result.Status)
+		require.Contains(w.t, []storage.Status{storage.StatusCommitted, storage.StatusDeleted, storage.StatusRevived, storage.StatusValuesStored, storage.StatusSummarized}, result.Status)
 	}
 	for hasMore := true; hasMore; {
 		hasMore, err = target.db.Maintain(time.Now())
@@ -390,11 +392,53 @@ func (w *world) requireComplete(mayHaveMore bool) {
 	require.False(w.t, status.IsLagging)
 }
 
+// startFromSummaries replaces the cluster with one that takes the archive over, and restores only its summaries and tombstones.
+func (w *world) startFromSummaries() {
+	w.takeOver()
+	bucket := w.openReader().bucket
+	description, err := ReadDescription(context.Background(), bucket)
+	require.NoError(w.t, err)
+	reader, err := OpenSummaryReader(context.Background(), bucket, 0)
+	require.NoError(w.t, err)
+	w.log = []storage.Command{w.newEpochCommand()}
+	for _, store := range reader.ListStores() {
+		if !store.DeletionTime.IsZero() {
+			w.log = append(w.log, storage.Command{DeletedStores: []string{store.ID}})
+			continue
+		}
+		isRestored := map[eventlog.EventKey]bool{}
+		require.NoError(w.t, reader.ReadSummaries(context.Background(), store.ID, description.ID, func(fragment *backupwire.Fragment) error {
+			for _, summary := range fragment.GetSummaries() {
+				w.log = append(w.log, storage.Command{Summaries: []storage.StoreSummary{{StoreID: store.ID, Data: summary}}})
+			}
+			commit := eventlog.Commit{Block: eventlog.Block{Start: fragment.End(), End: fragment.End()}}
+			for _, key := range fragment.GetTombstones() {
+				if !isRestored[key.Decode()] {
+					isRestored[key.Decode()], commit.Tombstones = true, append(commit.Tombstones, key.Decode())
+				}
+			}
+			w.log = append(w.log, storage.Command{Commits: []storage.StoreCommit{{StoreID: store.ID, Commit: commit}}})
+			return nil
+		}))
+	}
+	w.electLeader()
+}
+
 // requireNoGarbage requires that every stored byte is an index or belongs to a store that is not deleted.
 func (w *world) requireNoGarbage() {
 	reader, usedSizes := w.openReader(), map[string]uint64{}
 	for _, run := range reader.manifest.GetRuns() {
 		usedSizes[reader.buildPackKey(run.GetIndexPack())] += run.GetHeadsSize() + run.GetExtentsSize()
+	}
+	for _, run := range reader.manifest.GetRuns() {
+		if condensed := run.GetCondensed(); condensed != nil {
+			usedSizes[reader.buildPackKey(condensed.GetIndexPack())] += condensed.GetHeadsSize() + condensed.GetExtentsSize()
+			stored, err := reader.readCatalog(context.Background(), []*backupwire.Run{condensed}, true)
+			require.NoError(w.t, err)
+			for storeID, extents := range stored.extents {
+				reader.stored.extents[storeID] = append(reader.stored.extents[storeID], extents...)
+			}
+		}
 	}
 	for storeID, extents := range reader.stored.extents {
 		for _, listed := range extents {

@@ -23,12 +23,15 @@ const (
 
 // claimArchive returns the description of the archive of cluster, which it creates in an empty bucket.
 // If this process has used the archive with knownID before, a missing one is an error, because a volume may be unmounted.
-func claimArchive(ctx context.Context, bucket objectstore.Bucket, cluster backupwire.Source, knownID string) (description *Description, err error) {
+func claimArchive(ctx context.Context, config *Config, knownID string) (description *Description, err error) {
+	bucket, cluster := config.Bucket, config.Cluster
 	err = repeatAfterConflicts(ctx, func() error {
 		if description, err = ReadDescription(ctx, bucket); !errors.Is(err, objectstore.ErrNotFound) || knownID != "" {
 			return err
 		}
 		if err := checkNoObjects(ctx, bucket, partitionsPrefix, err); err != nil {
+			return err
+		} else if err := config.CheckID(ctx, ""); err != nil {
 			return err
 		}
 		description = &Description{Summary: Summary{Source: cluster}}
@@ -43,6 +46,9 @@ func claimArchive(ctx context.Context, bucket objectstore.Bucket, cluster backup
 		return nil, newOwnerError(bucket, description.ClusterID)
 	case description.ID == knownID:
 		return description, nil
+	}
+	if err := config.CheckID(ctx, description.ID); err != nil {
+		return nil, err
 	}
 	return description, checkConditionalWrites(ctx, bucket)
 }

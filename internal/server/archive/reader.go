@@ -32,6 +32,8 @@ type Reader struct {
 	manifest *backupwire.Manifest
 	stored   *catalog
 	extents  *extentReader
+	// summaries is set only by OpenSummaryReader, and extents only by OpenReader.
+	summaries *summaryReader
 	// isPlanned selects the stores that the caller will read.
 	isPlanned func(storeID string) bool
 }

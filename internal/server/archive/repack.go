@@ -50,6 +50,12 @@ func (w *writer) repackRuns(ctx context.Context) error {
 	}
 	builder, endBuild := w.beginBuild(ctx, w.repackResources)
 	defer endBuild()
+	// This comes first, because the two builders may have to share one large buffer.
+	condensed, endCondensedBuild, err := w.addCondensedRun(ctx, runs, builder)
+	defer endCondensedBuild()
+	if err != nil {
+		return err
+	}
 	if err := copyStores(ctx, source, builder); err != nil {
 		return err
 	}
@@ -61,6 +67,7 @@ func (w *writer) repackRuns(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	run.Condensed = condensed
 	// Uploads only append, so the runs still have their indexes.
 	err = w.changeManifest(ctx, func(next *backupwire.Manifest) {
 		next.Runs, w.packs[run.GetIndexPack()] = slices.Replace(next.Runs, firstIndex, firstIndex+len(runs), run), builder.heads.Packs
@@ -167,7 +174,8 @@ func copyExtent(ctx context.Context, reader *extentReader, source extent, builde
 	return err
 }
 
-// deleteGarbage applies rule 2 to the packs whose names follow afterName.
+// deleteGarbage applies rule 2 to the packs whose names follow afterName. An operator may have put an earlier
+// manifest back, so a pack that w has never listed stays until w has uploaded everything.
 func (w *writer) deleteGarbage(ctx context.Context, afterName string) error {
 	prefix := w.buildPackKey("")
 	var keys []string
@@ -178,7 +186,12 @@ func (w *writer) deleteGarbage(ctx context.Context, afterName string) error {
 		keys = append(keys, key)
 	}
 	release := w.acquireLock()
-	isListed, listedPacks := map[string]bool{}, map[string][]*backupwire.Pack{}
+	wasListed, isListed, listedPacks := map[string]bool{}, map[string]bool{}, map[string][]*backupwire.Pack{}
+	for _, packs := range w.packs {
+		for _, pack := range packs {
+			wasListed[pack.GetName()] = true
+		}
+	}
 	for _, run := range w.manifest.GetRuns() {
 		listedPacks[run.GetIndexPack()] = w.packs[run.GetIndexPack()]
 		for _, pack := range w.packs[run.GetIndexPack()] {
@@ -189,7 +202,7 @@ func (w *writer) deleteGarbage(ctx context.Context, afterName string) error {
 	keys = slices.DeleteFunc(keys, func(key string) bool {
 		name := strings.TrimPrefix(key, prefix)
 		_, isActive := w.activeBuilds[getBuildName(name)]
-		return w.hasEnded || isListed[name] || isActive || name >= formatBuildName(w.generation+1, 0)
+		return w.hasEnded || isListed[name] || isActive || !w.wasComplete && !wasListed[name] || name >= formatBuildName(w.generation+1, 0)
 	})
 	release()
 	return w.bucket.Delete(ctx, keys)

@@ -120,6 +120,16 @@ func simulateFaults(t *testing.T, seed uint64) *world {
 	w.electLeader()
 	time.Sleep(2 * testGracePeriod)
 	w.requireNoGarbage()
+
+	w.startFromSummaries()
+	w.crashFormerLeaders()
+	for _, store := range w.openReader().ListStores() {
+		require.Equal(t, getCursor(w.openReader().stored.heads[store.ID]).Seq, w.readHead(store.ID).Seq)
+		w.commitEvents(store.ID, 2, 1)
+	}
+	require.NoError(t, w.leader.Load().db.Verify(t.Context(), 0))
+	time.Sleep(3 * time.Minute)
+	w.requireComplete(false)
 	return w
 }
 
@@ -482,6 +492,38 @@ func TestIdlePartitionNoticesAnOlderOrMissingArchive(t *testing.T) {
 		replaceObjects(map[string][]byte{})
 		time.Sleep(5 * time.Minute)
 		assert.Contains(t, w.leader.Load().archiver.GetStatus().Error, DescriptionKey+": the object is missing")
+	})
+}
+
+func TestEarlierManifestDeletesNoEvictedEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.objects.observeChange, w.evictsHistory = nil, true
+		commitAndWait := func(storeID string) (manifest []byte) {
+			w.commitEvents(storeID, 40, 0)
+			time.Sleep(time.Minute + time.Second)
+			return w.readManifest()
+		}
+		replaceManifest := func(manifest []byte) {
+			w.objects.mutex.Lock()
+			defer w.objects.mutex.Unlock()
+			w.objects.objects[partitionObjects{}.buildManifestKey()] = manifest
+		}
+		w.electLeader()
+		earlier, latest := commitAndWait("crew"), commitAndWait("crew")
+		replaceManifest(earlier)
+		for range 2 * minRepackedRunCount {
+			commitAndWait("other")
+		}
+		assert.Contains(t, w.leader.Load().archiver.GetStatus().Error, errNotArchived.Error())
+		replaceManifest(latest)
+		headers, err := w.leader.Load().db.ReadStoredBlocks(0, "crew", 0, 1<<30)
+		require.NoError(t, err)
+		require.EqualValues(t, 80, headers[len(headers)-1].End.Seq)
+		reader := NewColdReader(w.newBucket(nil), 0)
+		defer reader.Close()
+		_, err = reader.ReadBlocks(t.Context(), 0, "crew", headers)
+		require.NoError(t, err)
 	})
 }
 

@@ -124,13 +124,17 @@ func (t *partitionTask) attemptUpload() time.Duration {
 	startTime := time.Now()
 	storeErr, err := t.uploadOnce(startTime)
 	release()
+	isComplete := err == nil && storeErr == nil && len(t.writer.backlog) == 0
+	if isComplete {
+		t.writer.markComplete()
+	}
 	if err != nil {
 		t.closeWriter()
-	} else {
+	} else if !errors.Is(storeErr, storage.ErrArchiveUnavailable) {
+		// The archive lacks evicted events otherwise, and a repack would invalidate the manifest that has them.
 		signal(t.isRepackDue)
 	}
 	err = cmp.Or(err, storeErr)
-	isComplete := err == nil && len(t.writer.backlog) == 0
 	t.reportError(err)
 
 	t.mutex.Lock()
@@ -207,8 +211,8 @@ func (t *partitionTask) runRepacks(ctx context.Context, target *writer) {
 			return
 		}
 		manifest, _ := target.getManifest()
-		isGarbageDue := time.Since(garbageTime) >= garbageInterval
-		if time.Now().Before(retryTime) || !isGarbageDue && selectRepack(manifest.GetRuns(), t.config.limits) < 0 {
+		isGarbageDue := time.Since(garbageTime) >= garbageInterval && target.mayDeleteUnknownPacks()
+		if time.Now().Before(retryTime) || t.isRestoreSource() || !isGarbageDue && selectRepack(manifest.GetRuns(), t.config.limits) < 0 {
 			continue
 		}
 		release, err := acquireSlot(ctx, t.repackSlots)

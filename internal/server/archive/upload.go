@@ -35,7 +35,7 @@ type upload struct {
 // everything that was applied before startTime. storeErr is a failure that has left one store in the backlog.
 func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeErr, _ error) {
 	manifest, hasEnded := w.getManifest()
-	isRestoring := w.config.IsRestoring != nil && w.config.IsRestoring()
+	isRestoring := w.getRestoreSource() != ""
 	changes, err := w.tracker.TakeChanges()
 	if hasEnded || errors.Is(err, storage.ErrTrackerEnded) || err == nil && changes.EpochKey != w.epochKey {
 		return nil, errWriterEnded

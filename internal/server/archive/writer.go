@@ -50,6 +50,8 @@ type writer struct {
 	// activeBuilds is the set of the build names whose packs may still become a run.
 	activeBuilds map[string]struct{}
 	buildCount   uint64
+	// wasComplete means that the runs have had all of the replica's events, so no unlisted pack has the only copy of one.
+	wasComplete bool
 	// hasEnded means that manifest may differ from the stored one.
 	hasEnded bool
 }
@@ -158,6 +160,16 @@ func (w *writer) acquireLock() (release func()) {
 func (w *writer) getManifest() (_ *backupwire.Manifest, hasEnded bool) {
 	defer w.acquireLock()()
 	return w.manifest, w.hasEnded
+}
+
+func (w *writer) markComplete() {
+	defer w.acquireLock()()
+	w.wasComplete = true
+}
+
+func (w *writer) mayDeleteUnknownPacks() bool {
+	defer w.acquireLock()()
+	return w.wasComplete
 }
 
 // checkManifest fails unless the stored manifest is this writer's.

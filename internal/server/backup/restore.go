@@ -61,12 +61,24 @@ func newRestoration(client *apiclient.Client, options Options) *restoration {
 // Restore loads source, which should have passed Verify, into a cluster. It never replaces what a store has, and
 // skips what is present, so it can be repeated. With allowsPartial, a store ends before its first unreadable part.
 func Restore(ctx context.Context, client *apiclient.Client, source *Source, allowsPartial bool, options Options) (Report, error) {
+	return restoreParts(ctx, client, source, readMode{skipsDamage: allowsPartial}, options)
+}
+
+// RestoreSummaries is Restore that leaves the events in source, which a new cluster has taken over.
+// It reads and verifies only the indexes, the summaries and the recent runs.
+func RestoreSummaries(ctx context.Context, client *apiclient.Client, source *Source, options Options) (Inventory, Report, error) {
+	inventory := Inventory{Problems: []string{}, mutex: new(sync.Mutex)}
+	report, err := restoreParts(ctx, client, source, readMode{inventory: &inventory, readsSummaries: true}, options)
+	return inventory, report, err
+}
+
+func restoreParts(ctx context.Context, client *apiclient.Client, source *Source, mode readMode, options Options) (Report, error) {
 	job, parts := newRestoration(client, options), source.listParts()
 	if err := client.CallJSON(ctx, http.MethodPost, backupwire.RestoreStartPath, source.Source, nil); err != nil {
 		return job.report, fmt.Errorf("start the restore: %w", err)
 	}
 	err := options.runTasks(ctx, len(parts), func(ctx context.Context, index int) error {
-		if err := job.restorePages(ctx, source.readPart(ctx, parts[index], readMode{skipsDamage: allowsPartial})); err != nil {
+		if err := job.restorePages(ctx, source.readPart(ctx, parts[index], mode)); err != nil {
 			return fmt.Errorf("restore %s: %w", source.describePart(parts[index]), err)
 		}
 		return nil
@@ -111,6 +123,9 @@ func (r *restoration) restorePages(ctx context.Context, pages iter.Seq2[*backupw
 			return err
 		}
 		for _, fragment := range page.GetFragments() {
+			if r.ObserveStore != nil {
+				r.ObserveStore(fragment.GetStoreId())
+			}
 			if err := current.addFragment(ctx, fragment); err != nil {
 				return err
 			}
@@ -119,8 +134,12 @@ func (r *restoration) restorePages(ctx context.Context, pages iter.Seq2[*backupw
 	return current.sendBatch(ctx)
 }
 
+func measureFragment(fragment *backupwire.Fragment) int {
+	return max(proto.Size(fragment), fragment.GetBlockCost()+len(fragment.GetTombstones())*backupwire.TombstoneCost)
+}
+
 func (r *partitionRestoration) addFragment(ctx context.Context, fragment *backupwire.Fragment) error {
-	size := max(proto.Size(fragment), fragment.GetBlockCost()+len(fragment.GetTombstones())*backupwire.TombstoneCost)
+	size := measureFragment(fragment)
 	if r.batchSize >= targetRequestSize || r.batchSize+size > eventlog.MaxPlainSize || len(r.batch) >= maxRequestStoreCount {
 		if err := r.sendBatch(ctx); err != nil {
 			return err
@@ -140,6 +159,7 @@ func (r *partitionRestoration) addFragment(ctx context.Context, fragment *backup
 	}
 	last := r.batch[len(r.batch)-1]
 	last.Blocks, last.Tombstones = append(last.Blocks, fragment.GetBlocks()...), append(last.Tombstones, fragment.GetTombstones()...)
+	last.Summaries = append(last.Summaries, fragment.GetSummaries()...)
 	last.EndSeq, last.EndHash, last.CutSeq = fragment.GetEndSeq(), fragment.GetEndHash(), cmp.Or(fragment.CutSeq, last.CutSeq)
 	return nil
 }

@@ -76,6 +76,8 @@ type readMode struct {
 	inventory *Inventory
 	// skipsDamage ends a store before a missing or damaged object, and continues with the next one.
 	skipsDamage bool
+	// readsSummaries returns summaries instead of blocks, and verifies no other timeline.
+	readsSummaries bool
 }
 
 // handleError returns the errors that end the read.
@@ -115,7 +117,7 @@ func (b *pageBuilder) addFragment(fragment *backupwire.Fragment) error {
 		b.fragments, b.size = nil, 0
 	}
 	b.fragments = append(b.fragments, fragment)
-	b.size += fragmentOverhead + fragment.GetBlockCost() + len(fragment.GetTombstones())*backupwire.TombstoneCost
+	b.size += fragmentOverhead + measureFragment(fragment)
 	return nil
 }
 
@@ -132,6 +134,9 @@ func (s *Source) readPart(ctx context.Context, read part, mode readMode) iter.Se
 		return readPages(s.Bucket.Locate(""), *read.file)
 	}
 	return buildPages(func(pages *pageBuilder) error {
+		if mode.readsSummaries {
+			return s.readSummaries(ctx, read, mode.inventory, pages)
+		}
 		reader, err := archive.OpenReader(ctx, s.Bucket, read.partition, func(string) bool { return true })
 		if err != nil {
 			return mode.handleError(err)
@@ -144,8 +149,38 @@ func (s *Source) readPart(ctx context.Context, read part, mode readMode) iter.Se
 				return err
 			}
 		}
+		if mode.inventory != nil {
+			return mode.handleError(reader.VerifyCondensedRuns(ctx))
+		}
 		return nil
 	})
+}
+
+func (s *Source) readSummaries(ctx context.Context, read part, inventory *Inventory, pages *pageBuilder) error {
+	reader, err := archive.OpenSummaryReader(ctx, s.Bucket, read.partition)
+	if err != nil {
+		return err
+	}
+	inventory.addPartition(s.describePart(read), reader)
+	var totals archive.Totals
+	defer inventory.update(func() { inventory.Add(totals) })
+	for _, store := range reader.ListStores() {
+		var endSeq uint64
+		if !store.DeletionTime.IsZero() {
+			totals.DeletedStoreCount++
+			err = pages.addFragment(&backupwire.Fragment{StoreId: store.ID, IsDeleted: true})
+		} else if err = reader.ReadSummaries(ctx, store.ID, s.ID, func(fragment *backupwire.Fragment) error {
+			endSeq, totals.TombstoneCount = fragment.GetEndSeq(), totals.TombstoneCount+uint64(len(fragment.GetTombstones()))
+			return pages.addFragment(fragment)
+		}); err == nil {
+			totals.Add(archive.Totals{StoreCount: 1, EventCount: endSeq})
+			err = pages.endStore(store.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func readStore(ctx context.Context, reader *archive.Reader, store archive.StoreInfo, mode readMode, pages *pageBuilder) error {

@@ -36,7 +36,7 @@ type Options struct {
 	Parallelism int
 	// EventCounter is increased as events are handled. It is required.
 	EventCounter *atomic.Uint64
-	// ObserveStore, if set, is called by Verify at least once for each store, concurrently.
+	// ObserveStore, if set, is called at least once for each store, concurrently.
 	ObserveStore func(storeID string)
 }
 

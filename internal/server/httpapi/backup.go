@@ -47,6 +47,8 @@ type RestoreTarget struct {
 	DeleteStore func(ctx context.Context, storeID string) error
 	// CutStore makes a store refuse the sequence numbers beyond seq.
 	CutStore func(ctx context.Context, storeID string, seq uint64) error
+	// CheckSummary refuses an element of Fragment.Summaries, or returns its last event.
+	CheckSummary func(encoded []byte) (endSeq uint64, _ error)
 	// IsReleaseBehind reports that the recently written stores hold too much memory.
 	IsReleaseBehind func() bool
 }
@@ -196,11 +198,34 @@ func (r *pageRestore) restoreEvents(ctx context.Context, fragment *backupwire.Fr
 				return err
 			}
 		}
-		if err := pipeline.importBlocks(ctx, fragment.NewBlockReader()); err != nil {
+		if len(fragment.GetSummaries()) > 0 {
+			return r.restoreSummaries(ctx, fragment, head.Seq)
+		} else if err := pipeline.importBlocks(ctx, fragment.NewBlockReader()); err != nil {
 			return err
 		}
 	}
 	return r.clusterLog.Verify(ctx, storeID, end, pipeline.head)
+}
+
+func (r *pageRestore) restoreSummaries(ctx context.Context, fragment *backupwire.Fragment, headSeq uint64) error {
+	storeID := fragment.GetStoreId()
+	for _, summary := range fragment.GetSummaries() {
+		endSeq, err := r.target.CheckSummary(summary)
+		if err != nil {
+			return err
+		} else if endSeq <= headSeq {
+			continue
+		}
+		result, err := r.config.Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Summary: summary, IsRestore: true})()
+		if err != nil {
+			return err
+		} else if result.Status != sequencer.AppendCommitted {
+			return r.describeRejection(ctx, storeID, 0, result)
+		} else if headSeq = result.HeadSeq; headSeq < endSeq {
+			return fmt.Errorf("store %q has %d events from another restore, which the archive's summaries do not continue; repeat the command with --allow-partial: %w", storeID, headSeq, eventlog.ErrHistoryMismatch)
+		}
+	}
+	return r.clusterLog.Verify(ctx, storeID, fragment.End(), eventlog.Cursor{})
 }
 
 // decodeTombstones returns the keys to restore in a store whose backup ends at headSeq. Version 0.2.0

@@ -14,9 +14,11 @@ func (r *Reader) ResolveTime(ctx context.Context, storeID string, since time.Tim
 	if sinceMs <= 0 {
 		return eventlog.StartCursor(storeID), nil
 	}
-	// The result is from lowSeq to highSeq. Most reads start shortly before the head, so the first probe is there.
+	// The result is from lowSeq to highSeq. Most reads start shortly before the head, and old blocks may be
+	// evicted, so a probe is at most twice as far from the head as highSeq.
 	lowSeq, highSeq := uint64(0), head.Seq
-	for probeSeq := highSeq; lowSeq < highSeq; probeSeq = lowSeq + (highSeq-lowSeq+1)/2 {
+	for lowSeq < highSeq {
+		probeSeq := highSeq - min((highSeq-lowSeq)/2, head.Seq-highSeq)
 		block, err := r.readInLane(ctx, storeID, probeSeq, 0, false)
 		if err == nil {
 			err = block.Metadata.Verify(block.EventCount())

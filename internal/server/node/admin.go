@@ -125,7 +125,8 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	route(http.MethodGet, "backup", a.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, refuseParameters(stores.NewBackupHandler(a.backend.ReadBackupPage)))
 	mux.Handle("POST "+backupwire.RestorePath, refuseParameters(stores.NewRestoreHandler(httpapi.RestoreTarget{
-		ReadHistory: a.backend.readRestoredHistory, DeleteStore: a.backend.DeleteStore, CutStore: a.backend.cutStore, IsReleaseBehind: func() bool { return a.disk.db.IsReleaseBehind() },
+		ReadHistory: a.backend.readRestoredHistory, DeleteStore: a.backend.DeleteStore, CutStore: a.backend.cutStore, CheckSummary: a.backend.checkSummary,
+		IsReleaseBehind: func() bool { return a.disk.db.IsReleaseBehind() },
 	})))
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/storage"
@@ -27,12 +28,13 @@ const (
 // archiveUploader connects an archive.Archiver to the node. Without Config.Archive, it does nothing.
 type archiveUploader struct {
 	*Backend
+	identity       *archiveIdentity
 	archiver       atomic.Pointer[archive.Archiver]
 	flushPartition procedure[uint64, struct{}]
 }
 
 func newArchiveUploader(owner *Backend) *archiveUploader {
-	u := &archiveUploader{Backend: owner}
+	u := &archiveUploader{Backend: owner, identity: newArchiveIdentity(owner)}
 	u.flushPartition = registerProcedure(owner.calls, "flush_archive", func(ctx context.Context, partition uint64) (struct{}, error) {
 		if archiver := u.archiver.Load(); archiver != nil {
 			return struct{}{}, archiver.Flush(ctx, partition)
@@ -51,13 +53,31 @@ func (u *archiveUploader) start() {
 	config.DB, config.Logger, config.ObserveError = u.replicas.disk.db, u.logger, u.reportLocalDamage
 	config.MemorySize = u.config.MemoryBudget / archiveMemoryDivisor
 	config.ListTerms, config.ConfirmLeadership = u.listTerms, u.confirmLeadership
-	config.IsRestoring = func() bool { return u.placement.Load().IsRestoring() }
+	config.GetRestoreSource, config.CheckID = u.getRestoreSource, u.identity.checkID
 	config.Pace = func(ctx context.Context, size int) {
 		u.admission.Charge(ctx, "archive", time.Duration(size)*archiveByteCost)
 	}
 	archiver := archive.NewArchiver(config)
 	u.archiver.Store(archiver)
 	u.goroutines.Go(func() { archiver.Run(u.ctx) })
+}
+
+func (b *Backend) getRestoreSource() string {
+	if current := b.placement.Load(); current.IsRestoring() {
+		return current.BackupID
+	}
+	return ""
+}
+
+// checkSummary returns the last event of an encoded storage.Summary, if the cluster may leave its events in the archive.
+func (b *Backend) checkSummary(encoded []byte) (endSeq uint64, _ error) {
+	summary, err := storage.DecodeSummary(encoded)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", err.Error(), eventlog.ErrInvalid)
+	} else if sourceID := b.getRestoreSource(); sourceID == "" || sourceID != summary.ArchiveID || b.config.Archive.Bucket == nil {
+		return 0, fmt.Errorf("only a node with --archive takes summaries, while lineal init --from restores the archive %.64q: %w", summary.ArchiveID, eventlog.ErrInvalid)
+	}
+	return summary.GetEnd().Seq, nil
 }
 
 // reportLocalDamage keeps damage to the archive from starting the repair of a replica.

@@ -127,10 +127,12 @@ func (r *batchReader) readPage(ctx context.Context, owner string, ranges []apiwi
 		}
 		failed := map[uint64]*partitionRanges{}
 		for _, result := range r.callNodes(ctx, owner, ranges, indexesByNode, maxSize-len(page)) {
-			page = append(page, result.Text...)
+			if page = append(page, result.Text...); result.Failure != "" {
+				failure = errors.New(result.Failure)
+			}
 			for _, storeID := range result.FailedStoreIDs {
 				partition := current.FindPartition(storeID)
-				failed[partition], failure = pending[partition], errors.New(result.Failure)
+				failed[partition] = pending[partition]
 			}
 		}
 		pending = failed

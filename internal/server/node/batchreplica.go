@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,12 +14,15 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/logread"
 	"github.com/wistera/lineal/internal/storage"
+	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 const (
 	// batchBarrierTimeout leaves time for the reply within procedureTimeout.
 	batchBarrierTimeout = procedureTimeout / 2
 	appliedPollInterval = 10 * time.Millisecond
+	// A call waits for the archive until coldBatchTimeout, or until mixedBatchTimeout if it has other events to return.
+	coldBatchTimeout, mixedBatchTimeout = procedureTimeout * 3 / 4, 200 * time.Millisecond
 )
 
 // errNeedsBarrier means that a replica's answer may be due to its lag.
@@ -61,11 +65,18 @@ type batchAnswer struct {
 
 func (r *batchReplica) readRanges(ctx context.Context, call batchCall) (batchResult, error) {
 	answer := &batchAnswer{batchReplica: r, batchCall: call}
+	startTime := time.Now()
 	deferred, err := answer.addRanges(ctx, call.Ranges, nil)
-	if err == nil && len(deferred) > 0 && !answer.isFull {
-		_, err = answer.addRanges(ctx, deferred, r.passBarriers(ctx, deferred))
+	if err != nil || len(deferred) == 0 || answer.isFull {
+		return answer.batchResult, err
 	}
-	return answer.batchResult, err
+	// The wait for the archive is outside the lane, which the caller's other requests need.
+	for barriers := r.passBarriers(ctx, deferred); ; time.Sleep(minArchivePollDelay) {
+		deferred, err = answer.addRanges(ctx, deferred, barriers)
+		if age := time.Since(startTime); err != nil || len(deferred) == 0 || answer.isFull || age >= coldBatchTimeout || age >= mixedBatchTimeout && len(answer.Text) > 0 {
+			return answer.batchResult, err
+		}
+	}
 }
 
 type barrierResult struct {
@@ -103,7 +114,7 @@ func (r *batchReplica) passBarriers(ctx context.Context, ranges []apiwire.StoreR
 	return barriers
 }
 
-// addRanges returns the ranges that need a barrier, if barriers is nil.
+// addRanges returns the ranges that need a barrier, if barriers is nil, and otherwise those that await the archive.
 func (a *batchAnswer) addRanges(ctx context.Context, ranges []apiwire.StoreRange, barriers map[uint64]*barrierResult) (deferred []apiwire.StoreRange, _ error) {
 	err := a.log.RunInLane(ctx, string(a.Owner), func() (int, error) {
 		a.readSize = 0
@@ -115,6 +126,8 @@ func (a *batchAnswer) addRanges(ctx context.Context, ranges []apiwire.StoreRange
 			}
 			if errors.Is(err, errNeedsBarrier) {
 				deferred = append(deferred, current)
+			} else if isAwaitingArchive(err) {
+				deferred, a.Failure = append(deferred, current), err.Error()
 			} else if err != nil {
 				a.FailedStoreIDs, a.Failure = append(a.FailedStoreIDs, current.StoreID), err.Error()
 			}
@@ -171,7 +184,9 @@ func (a *batchAnswer) addRange(current apiwire.StoreRange, isCurrent bool) error
 	// An empty range reads one block too, to verify its cursor.
 	for isVerified := start == head; (cursor.Seq < endSeq || !isVerified) && !a.isFull; isVerified = true {
 		block, err := a.readBlockAt(current.StoreID, cursor)
-		if err != nil {
+		if isAwaitingArchive(err) && cursor != start {
+			break
+		} else if err != nil {
 			return err
 		}
 		cursor = a.addEvents(block, start.Seq, endSeq)
@@ -184,13 +199,18 @@ func (a *batchAnswer) addRange(current apiwire.StoreRange, isCurrent bool) error
 	return nil
 }
 
+// isAwaitingArchive reads the text, because the errors of the archive keep no cause.
+func isAwaitingArchive(err error) bool {
+	return err != nil && strings.Contains(err.Error(), lookup.ErrAwaitsArchive.Error())
+}
+
 func newRangeMismatch(storeID string, seq uint64) error {
 	return fmt.Errorf("cursor at seq %d is from another history than that of store %q: %w", seq, storeID, eventlog.ErrHistoryMismatch)
 }
 
 // readBlockAt returns an uncompressed block that starts at cursor, which is before the head.
 func (a *batchAnswer) readBlockAt(storeID string, cursor eventlog.Cursor) (eventlog.Block, error) {
-	blocks, err := a.replicas.readBlocks(storeID, cursor.Seq, eventlog.TargetBlockSize/8)
+	blocks, err := a.replicas.readBlocksWithoutWait(storeID, cursor.Seq, eventlog.TargetBlockSize/8)
 	if err != nil || len(blocks) == 0 {
 		return eventlog.Block{}, errors.Join(err, fmt.Errorf("node %d lacks event %d of store %q", a.config.NodeID, cursor.Seq+1, storeID))
 	}

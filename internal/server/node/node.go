@@ -116,7 +116,7 @@ func (n *Node) createComponents() (err error) {
 	n.readProbe = &readProbe{environment: env}
 	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership, n.watermarks)
 	n.archive, n.eviction = newArchiveUploader(n.Backend), newHistoryEviction(n.Backend)
-	n.Backend.eviction = n.eviction
+	n.Backend.eviction, n.eviction.evictor.CheckID = n.eviction, n.archive.identity.checkID
 	n.Status = &StatusReporter{
 		environment: env, archive: n.archive, eviction: n.eviction, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
 	}

@@ -53,6 +53,13 @@ func (r *replicaReader) readBlocks(storeID string, afterSeq uint64, maxSize int)
 	})
 }
 
+// readBlocksWithoutWait is readBlocks that starts to load evicted blocks, and then fails with lookup.ErrAwaitsArchive.
+func (r *replicaReader) readBlocksWithoutWait(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
+		return r.disk.db.ReadBlocksWithoutWait(partition, storeID, afterSeq, maxSize)
+	})
+}
+
 // readStoredBlocks is readBlocks that returns evicted blocks as headers.
 func (r *replicaReader) readStoredBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {

@@ -152,7 +152,9 @@ type Run struct {
 	// The size of the packs that are not final.
 	RewriteSize uint64 `protobuf:"varint,7,opt,name=rewrite_size,json=rewriteSize,proto3" json:"rewrite_size,omitempty"`
 	// A head of the run has raised min_timeline, so earlier runs have extents to drop.
-	HasPurge      bool `protobuf:"varint,8,opt,name=has_purge,json=hasPurge,proto3" json:"has_purge,omitempty"`
+	HasPurge bool `protobuf:"varint,8,opt,name=has_purge,json=hasPurge,proto3" json:"has_purge,omitempty"`
+	// A repack also writes the current timelines with summaries instead of blocks. The outer run lists those packs too.
+	Condensed     *Run `protobuf:"bytes,9,opt,name=condensed,proto3" json:"condensed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *Run) GetHasPurge() bool {
 		return x.HasPurge
 	}
 	return false
+}
+
+func (x *Run) GetCondensed() *Run {
+	if x != nil {
+		return x.Condensed
+	}
+	return nil
 }
 
 type RunHeads struct {
@@ -515,7 +524,7 @@ func (x *RunExtents) GetExtents() []*Extent {
 	return nil
 }
 
-// A range of a pack with one Fragment, which has either blocks or tombstones.
+// A range of a pack with one Fragment, which has either blocks, a summary or tombstones.
 type Extent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Indexes of RunHeads.stores and RunHeads.packs.
@@ -627,7 +636,7 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\tepoch_ids\x18\x06 \x03(\x06R\bepochIds\x12(\n" +
 	"\x10complete_time_ms\x18\a \x01(\x03R\x0ecompleteTimeMs\x12\x1b\n" +
 	"\tis_behind\x18\b \x01(\bR\bisBehind\x12)\n" +
-	"\x04runs\x18\t \x03(\v2\x15.lineal.backup.v1.RunR\x04runs\"\x9b\x02\n" +
+	"\x04runs\x18\t \x03(\v2\x15.lineal.backup.v1.RunR\x04runs\"\xd0\x02\n" +
 	"\x03Run\x12\x1d\n" +
 	"\n" +
 	"index_pack\x18\x01 \x01(\tR\tindexPack\x12!\n" +
@@ -638,7 +647,8 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\fextents_size\x18\x05 \x01(\x04R\vextentsSize\x12)\n" +
 	"\x10extents_checksum\x18\x06 \x01(\aR\x0fextentsChecksum\x12!\n" +
 	"\frewrite_size\x18\a \x01(\x04R\vrewriteSize\x12\x1b\n" +
-	"\thas_purge\x18\b \x01(\bR\bhasPurge\"m\n" +
+	"\thas_purge\x18\b \x01(\bR\bhasPurge\x123\n" +
+	"\tcondensed\x18\t \x01(\v2\x15.lineal.backup.v1.RunR\tcondensed\"m\n" +
 	"\bRunHeads\x12,\n" +
 	"\x05packs\x18\x01 \x03(\v2\x16.lineal.backup.v1.PackR\x05packs\x123\n" +
 	"\x06stores\x18\x02 \x03(\v2\x1b.lineal.backup.v1.StoreHeadR\x06stores\"I\n" +
@@ -696,14 +706,15 @@ var file_lineal_backup_v1_archive_proto_goTypes = []any{
 }
 var file_lineal_backup_v1_archive_proto_depIdxs = []int32{
 	1, // 0: lineal.backup.v1.Manifest.runs:type_name -> lineal.backup.v1.Run
-	3, // 1: lineal.backup.v1.RunHeads.packs:type_name -> lineal.backup.v1.Pack
-	4, // 2: lineal.backup.v1.RunHeads.stores:type_name -> lineal.backup.v1.StoreHead
-	6, // 3: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 1: lineal.backup.v1.Run.condensed:type_name -> lineal.backup.v1.Run
+	3, // 2: lineal.backup.v1.RunHeads.packs:type_name -> lineal.backup.v1.Pack
+	4, // 3: lineal.backup.v1.RunHeads.stores:type_name -> lineal.backup.v1.StoreHead
+	6, // 4: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_lineal_backup_v1_archive_proto_init() }

@@ -99,7 +99,9 @@ type Fragment struct {
 	// If present, the store's later sequence numbers named other events before a restore or an accepted loss.
 	CutSeq *uint64 `protobuf:"varint,40,opt,name=cut_seq,json=cutSeq,proto3,oneof" json:"cut_seq,omitempty"`
 	// In a restore: the events come from another store, so no client holds a sequence number of this one.
-	IsCopy        bool `protobuf:"varint,150,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	IsCopy bool `protobuf:"varint,150,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// Instead of blocks: encoded storage.Summary values of consecutive events, which stay in the archive.
+	Summaries     [][]byte `protobuf:"bytes,151,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +211,13 @@ func (x *Fragment) GetIsCopy() bool {
 		return x.IsCopy
 	}
 	return false
+}
+
+func (x *Fragment) GetSummaries() [][]byte {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
 }
 
 type EventKey struct {
@@ -603,7 +612,7 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\x1dlineal/backup/v1/backup.proto\x12\x10lineal.backup.v1\"p\n" +
 	"\x04Page\x128\n" +
 	"\tfragments\x18\x01 \x03(\v2\x1a.lineal.backup.v1.FragmentR\tfragments\x12.\n" +
-	"\x04next\x18\x02 \x01(\v2\x1a.lineal.backup.v1.PositionR\x04next\"\xfa\x02\n" +
+	"\x04next\x18\x02 \x01(\v2\x1a.lineal.backup.v1.PositionR\x04next\"\x99\x03\n" +
 	"\bFragment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12\x17\n" +
@@ -619,7 +628,8 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"plain_size\x18\t \x01(\x04R\tplainSize\x12\x1c\n" +
 	"\acut_seq\x18( \x01(\x04H\x00R\x06cutSeq\x88\x01\x01\x12\x18\n" +
-	"\ais_copy\x18\x96\x01 \x01(\bR\x06isCopyB\n" +
+	"\ais_copy\x18\x96\x01 \x01(\bR\x06isCopy\x12\x1d\n" +
+	"\tsummaries\x18\x97\x01 \x03(\fR\tsummariesB\n" +
 	"\n" +
 	"\b_cut_seq\"7\n" +
 	"\bEventKey\x12\x1b\n" +

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/wistera/lineal/internal/core/placement"
+)
+
+// archiveIDName is the node value with the URL and the ID of the archive that the node has used last.
+const archiveIDName = "archive_id"
+
+// archiveIdentity binds a URL to one archive. An unmounted volume or an emptied bucket looks like a
+// new location, and a second archive there would get the only copy of the events that nodes evict.
+type archiveIdentity struct {
+	*Backend
+	mutex      sync.Mutex
+	readPeerID procedure[string, string]
+}
+
+func newArchiveIdentity(owner *Backend) *archiveIdentity {
+	i := &archiveIdentity{Backend: owner}
+	i.readPeerID = registerProcedure(owner.calls, "read_archive_id", func(_ context.Context, url string) (string, error) { return i.readID(url) })
+	return i
+}
+
+func (i *archiveIdentity) readID(url string) (string, error) {
+	value, err := i.replicas.disk.db.ReadNodeValue(archiveIDName)
+	if id, storedURL, _ := strings.Cut(string(value), " "); storedURL == url {
+		return id, err
+	}
+	return "", err
+}
+
+// checkID records foundID, or fails if the URL had another archive. An empty foundID asks whether one may be created.
+func (i *archiveIdentity) checkID(ctx context.Context, foundID string) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	url := i.config.Archive.Bucket.Locate("")
+	knownID, err := i.readID(url)
+	if err == nil && knownID == "" && foundID == "" {
+		knownID = cmp.Or(mapConcurrently(i.placement.Load().Nodes(), func(member placement.Node) string {
+			peerID, _ := i.readPeerID(ctx, member.ID, url) // A silent node must not prevent the first backup.
+			return peerID
+		})...)
+	}
+	switch {
+	case err != nil || knownID == foundID:
+		return err
+	case knownID == "":
+		return i.replicas.disk.db.WriteNodeValue(archiveIDName, []byte(foundID+" "+url))
+	}
+	return fmt.Errorf("%s had the archive %s, which is missing or replaced; mount or restore its objects, or delete the stores that need it and restart the nodes with another --archive", url, knownID)
+}
