@@ -20,7 +20,8 @@ type commandLine struct {
 	Simulate    simulateCommand    `cmd:"" help:"Run the deterministic simulator."`
 	Download    downloadCommand    `cmd:"" help:"Read whole logs over many connections, to measure catch-up and memory."`
 	Credentials credentialsCommand `cmd:"" help:"Write certificates and a secret for a test cluster on several machines, and print the flags of lineal serve."`
-	Placement   placementCommand   `cmd:"" help:"Record which nodes hold each partition, so that generators can divide the stores by them."`
+	Node        nodeCommand        `cmd:"" help:"Run one node of a run on several machines: sample it, and kill it when the workload says so."`
+	Status      statusCommand      `cmd:"" help:"Print the progress and the verdict of a run on several machines."`
 	Get         getCommand         `cmd:"" help:"Print the response of the first of --urls, such as its metrics or a profile, on a machine without curl."`
 	Generator   generatorCommand   `cmd:"" hidden:"" help:"Run one share of a workload for a parent process."`
 }

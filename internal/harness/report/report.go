@@ -41,7 +41,7 @@ type Run struct {
 	Scale          float64  `json:"scale"`
 	ConflictScope  string   `json:"conflict_scope"`
 	ReportNetworks []string `json:"report_networks,omitempty"`
-	// Placement is the digest of --placement.
+	// Placement is the digest of the replicas by which the generators divided the stores.
 	Placement string `json:"placement,omitempty"`
 	// SDKShare is the value of --sdk-share.
 	SDKShare  float64 `json:"sdk_share"`

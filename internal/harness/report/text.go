@@ -58,7 +58,7 @@ func (r *Report) writeMeasurements(text *strings.Builder) {
 	}
 	for _, fault := range r.Faults {
 		nodes := fmt.Sprintf("node indexes %v", fault.Nodes)
-		if fault.IsExternal {
+		if fault.IsExternal && len(fault.Nodes) == 0 {
 			nodes = "left to the operator"
 		}
 		fmt.Fprintf(text, "Fault at %.1f s for %.1f s: %s of %v (%s); longest acknowledgement gap %.0f ms\n",

@@ -22,8 +22,8 @@ import (
 
 // ChildCommandName is the subcommand of this program that must call RunChild.
 //
-// The parent writes a childInput to the child's input, and the start time once the child is
-// ready. The child runs and checks its share, writes childMessages meanwhile, and exits.
+// The parent writes a childInput to the child's input, true once the child has preloaded, and the start
+// time once it has connected. The child runs and checks its share, writes childMessages meanwhile, and exits.
 const ChildCommandName = "generator"
 
 const (
@@ -49,9 +49,10 @@ type childInput struct {
 	Config     Config
 	Assignment assignment
 	Topology   topology
+	Placement  *Placement
 }
 
-// childMessage has at most one field. Without any, it means that the child is ready.
+// childMessage has at most one field. Without any, it means that the child has preloaded or connected.
 type childMessage struct {
 	Progress *progress
 	Report   *report.Report
@@ -69,13 +70,17 @@ func newChildGroup(parent *run) *childGroup {
 	return &childGroup{parent: parent, latest: make([]atomic.Pointer[timedProgress], len(parent.assignments))}
 }
 
-func (g *childGroup) prepare(ctx context.Context) error {
+func (g *childGroup) preload(ctx context.Context) error {
 	for index, work := range g.parent.assignments {
 		if err := g.startChild(index); err != nil {
 			return fmt.Errorf("start %v: %w", work.Share, err)
 		}
 	}
 	return g.waitForChildren(ctx, (*child).waitForResult)
+}
+
+func (g *childGroup) connect(ctx context.Context) error {
+	return g.waitForChildren(ctx, func(c *child) error { return errors.Join(c.input.Encode(true), c.waitForResult()) })
 }
 
 func (c *child) waitForResult() error {
@@ -141,7 +146,7 @@ func (g *childGroup) startChild(index int) error {
 	}
 	g.children = append(g.children, c)
 	go c.readMessages(output, &g.latest[index])
-	return c.input.Encode(childInput{config, work, g.parent.topology})
+	return c.input.Encode(childInput{config, work, g.parent.topology, g.parent.placement})
 }
 
 // waitForChildren kills all children if wait fails for one or ctx ends.
@@ -199,8 +204,8 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 		return fmt.Errorf("read configuration: %w", err)
 	}
 	share := &work.Assignment.Share
-	r := &run{config: &work.Config, topology: work.Topology, logger: logger.With("process", fmt.Sprintf("%d.%d", share.Index, share.ProcessIndex)), abort: abort}
-	if err := r.loadFiles(); err != nil {
+	r := &run{config: &work.Config, topology: work.Topology, placement: work.Placement, logger: logger.With("process", fmt.Sprintf("%d.%d", share.Index, share.ProcessIndex)), abort: abort}
+	if err := r.loadWorkload(); err != nil {
 		return err
 	}
 	if r.endpoint, err = newEndpoint(&r.config.Target); err != nil {
@@ -226,13 +231,22 @@ func (g *generator) runForParent(ctx context.Context, input *json.Decoder, outpu
 	defer repeatPeriodically(ctx, childProgressInterval, func() {
 		_ = writeMessage(childMessage{Progress: g.readProgress()}) // The report would fail too.
 	})()
-	if err := g.prepare(ctx); err != nil {
+	if err := g.preload(ctx); err != nil {
 		return nil, err
 	}
-	var startTime time.Time
 	if err := writeMessage(childMessage{}); err != nil || g.config.IsPreloadOnly {
 		return nil, err
 	}
+	if err := input.Decode(new(bool)); err != nil {
+		return nil, fmt.Errorf("wait for the other preloads: %w", err)
+	}
+	if err := g.connect(ctx); err != nil {
+		return nil, err
+	}
+	if err := writeMessage(childMessage{}); err != nil {
+		return nil, err
+	}
+	var startTime time.Time
 	if err := input.Decode(&startTime); err != nil {
 		return nil, fmt.Errorf("read start time: %w", err)
 	}

@@ -32,6 +32,7 @@ type Config struct {
 	LocalCluster `embed:"" group:"Local cluster"`
 	Target       `embed:"" group:"Existing cluster"`
 	Share        `embed:"" group:"Several generators"`
+	Fleet        `embed:"" group:"Generators on several machines"`
 }
 
 // Overrides change a workload without an edit of its file.
@@ -69,7 +70,6 @@ type Share struct {
 	GroupNames     []string  `name:"groups" placeholder:"NAME" help:"Run only these groups, so that other generators can run the rest. Default: all."`
 	GeneratorCount int       `default:"1" help:"Number of generators, usually one for each machine. Without --generator-index, all are started on this machine."`
 	GeneratorIndex *int      `help:"Run only this share of the stores, from 0. Requires --urls."`
-	PlacementPath  string    `name:"placement" placeholder:"FILE" help:"Divide the stores by their replicas in this file of the placement command, so that each generator uses few nodes."`
 	StartTime      time.Time `placeholder:"TIME" help:"Time 0, in RFC 3339. Default: as soon as this generator is ready."`
 	IsPreloadOnly  bool      `name:"preload-only" help:"Stop after the preload. A later run verifies it instead of sending it."`
 }

@@ -19,8 +19,8 @@ const (
 	maxConnectingCount = 1024
 )
 
-// connectDevices opens the devices and the readers. With a start time, a device that is not live
-// by then only causes a note, because the generators on other machines do not wait for it.
+// connectDevices opens the devices and the readers. With a start time or a Fleet, a device that is not live
+// in time only causes a note, because the generators on other machines do not wait for it.
 func (g *generator) connectDevices(ctx context.Context) error {
 	// Nodes that still import for other generators would refuse devices, and leave them unevenly spread.
 	startTime := g.config.StartTime
@@ -29,9 +29,13 @@ func (g *generator) connectDevices(ctx context.Context) error {
 	if err := g.updateLocations(ctx); err != nil {
 		return err
 	}
+	dialDuration := time.Duration(dialShare * float64(max(time.Until(startTime), 0)))
+	if g.config.Layout != "" {
+		dialDuration, startTime = g.config.ConnectDuration, time.Now().Add(g.config.ConnectDuration)
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(g.divideConcurrency(maxConnectingCount))
-	dialTime, dialInterval := time.Now(), time.Duration(dialShare*float64(max(time.Until(startTime), 0))/float64(max(g.share.DeviceCount, 1)))
+	dialTime, dialInterval := time.Now(), dialDuration/time.Duration(max(g.share.DeviceCount, 1))
 	var lateCount atomic.Int64
 	for _, s := range g.stores {
 		for _, d := range s.devices {
@@ -57,7 +61,7 @@ func (g *generator) connectDevices(ctx context.Context) error {
 		return err
 	}
 	if lateCount.Load() > 0 {
-		g.report.Notes = append(g.report.Notes, fmt.Sprintf("In %v, %d devices were not live at --start-time.", g.share, lateCount.Load()))
+		g.report.Notes = append(g.report.Notes, fmt.Sprintf("In %v, %d devices were not live at the start.", g.share, lateCount.Load()))
 	}
 	for _, s := range g.stores {
 		if err := s.openReaders(); err != nil {

@@ -84,8 +84,7 @@ func newGenerator(r *run, work assignment) *generator {
 	return g
 }
 
-// prepare preloads the stores and connects their devices.
-func (g *generator) prepare(ctx context.Context) (err error) {
+func (g *generator) preload(ctx context.Context) (err error) {
 	if g.recorder.Spool, err = history.NewSpool(g.config.Directory, g.abort); err != nil {
 		return err
 	}
@@ -93,16 +92,16 @@ func (g *generator) prepare(ctx context.Context) (err error) {
 		// The devices are allocated afterwards, so that they lie on huge pages.
 		g.releaseHeap = PrepareHeap(g.heapSize)
 	}
-	if err := g.preloadStores(ctx); err != nil || g.config.IsPreloadOnly {
-		return err
-	}
-	g.endpoint.httpClient.CloseIdleConnections()
+	defer g.endpoint.httpClient.CloseIdleConnections()
+	return g.preloadStores(ctx)
+}
+
+func (g *generator) connect(ctx context.Context) error {
 	if g.config.HasSnapshots {
 		if err := g.startSnapshotWorker(ctx); err != nil {
 			return err
 		}
 	}
-
 	if err := g.connectDevices(ctx); err != nil {
 		return err
 	}

@@ -110,7 +110,7 @@ func (d *device) getLastURL() string {
 
 // listReaderURLs returns the nodes for a reader with its own link. No node steers it.
 func (s *storeRun) listReaderURLs() (urls []string) {
-	if s.config.PlacementPath == "" {
+	if s.config.Layout == "" {
 		return s.endpoint.URLs
 	}
 	for _, index := range s.location {

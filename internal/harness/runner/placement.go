@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"os"
 	"slices"
 	"strconv"
 
@@ -15,35 +14,23 @@ import (
 )
 
 // Placement is a record of a cluster's replicas, by which generators divide the stores. Each
-// generator would get another answer from a cluster whose replicas move, so they read a file.
+// generator would get another answer from a cluster whose replicas move, so one publishes it.
 type Placement struct {
 	// Replicas holds the sorted node IDs of each partition.
-	Replicas [][]uint64 `json:"replicas"`
+	Replicas [][]uint64
 }
 
-// RecordPlacement asks the cluster for its current placement, and writes that to path.
-func RecordPlacement(ctx context.Context, target *Target, path string) (*Placement, error) {
-	e, err := newEndpoint(target)
-	if err != nil {
-		return nil, err
-	}
-	defer e.httpClient.CloseIdleConnections()
-	// Many generators do this at the same time.
-	api := e.anyNodes[os.Getpid()%len(e.anyNodes)]
-	var layout topology
-	if err := api.CallJSON(ctx, http.MethodGet, clusterStatusPath, nil, &layout); err != nil {
-		return nil, fmt.Errorf("read the cluster's partition count: %w", err)
-	}
-	placement := &Placement{Replicas: make([][]uint64, layout.PartitionCount)}
+func (e *endpoint) readPlacement(ctx context.Context, partitionCount int) (*Placement, error) {
+	placement := &Placement{Replicas: make([][]uint64, partitionCount)}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(placementRequestCount)
-	for number, isAsked := 0, map[int]bool{}; len(isAsked) < layout.PartitionCount; number++ {
+	group.SetLimit(requestCount)
+	for number, isAsked := 0, map[int]bool{}; len(isAsked) < partitionCount; number++ {
 		storeID := "placement-" + strconv.Itoa(number)
-		if partition := findPartition(storeID, layout.PartitionCount); !isAsked[partition] {
+		if partition := findPartition(storeID, partitionCount); !isAsked[partition] {
 			isAsked[partition] = true
 			group.Go(func() error {
 				var status storeStatus
-				err := api.CallJSON(ctx, http.MethodGet, formatStoreStatusPath(storeID), nil, &status)
+				err := e.anyNodes[partition%len(e.anyNodes)].CallJSON(ctx, http.MethodGet, formatStoreStatusPath(storeID), nil, &status)
 				placement.Replicas[partition] = status.Replicas
 				return err
 			})
@@ -52,31 +39,18 @@ func RecordPlacement(ctx context.Context, target *Target, path string) (*Placeme
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("read the replicas of a partition: %w", err)
 	}
-	return placement, os.WriteFile(path, placement.encode(), 0o644)
-}
-
-func readPlacement(path string) (*Placement, error) {
-	placement := new(Placement)
-	data, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(data, placement)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read --placement: %w", err)
-	}
-	if len(placement.Replicas) == 0 {
-		return nil, fmt.Errorf("--placement %s lists no partition: write it with lineal-harness placement", path)
-	}
 	return placement, nil
 }
 
-func (p *Placement) encode() []byte {
-	data, _ := json.Marshal(p) // Integers cannot fail.
+func encodeJSON(value any) []byte {
+	data, _ := json.Marshal(value) // The callers pass only finite numbers and strings.
 	return data
 }
 
-// GetDigest identifies p. The generators of one run need the same.
-func (p *Placement) GetDigest() string { return fmt.Sprintf("%016x", xxh3.Hash(p.encode())) }
+func formatDigest(data []byte) string { return fmt.Sprintf("%016x", xxh3.Hash(data)) }
+
+// GetDigest identifies p.
+func (p *Placement) GetDigest() string { return formatDigest(encodeJSON(p)) }
 
 // ListSets returns the distinct sets of replicas, sorted.
 func (p *Placement) ListSets() [][]uint64 {

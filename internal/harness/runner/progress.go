@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -41,6 +42,8 @@ type progress struct {
 	// DoneCounts holds the events, devices or stores that each phase has finished.
 	DoneCounts                                          [phaseCount]int64
 	LiveCount, PendingCount, DelayedDialCount, PeakSize int64
+	// TotalCounts is set only by a progressLog.
+	TotalCounts [phaseCount]int64 `json:"-"`
 	// CPUCores is the mean since the previous progress.
 	CPUCores float64
 	// Recent covers a progressInterval, by group.
@@ -139,7 +142,7 @@ type progressLog struct {
 	// deadline is zero without --start-time.
 	deadline     time.Time
 	totalCounts  [phaseCount]int64
-	previous     *progress
+	previous     atomic.Pointer[progress]
 	previousTime time.Time
 	machine      machineCounters
 }
@@ -172,17 +175,26 @@ func (r *run) newProgressLog(load load, clock *link.Clock) *progressLog {
 	return l
 }
 
+// readProgress returns the state of the latest line, since each reading starts a new mean of the CPU time.
+func (l *progressLog) readProgress() *progress {
+	p := *cmp.Or(l.previous.Load(), &progress{})
+	p.TotalCounts = l.totalCounts
+	return &p
+}
+
 func (l *progressLog) start(ctx context.Context) (stop func()) {
-	l.previous, l.previousTime, l.machine = l.load.readProgress(), time.Now(), readMachineCounters()
+	l.previous.Store(l.load.readProgress())
+	l.previousTime, l.machine = time.Now(), readMachineCounters()
 	return repeatPeriodically(ctx, progressInterval, func() {
 		current, elapsed := l.load.readProgress(), time.Since(l.previousTime)
 		machine := readMachineCounters()
-		if current.Phase == running {
-			l.logLoad(current, machine.listRates(l.machine, elapsed))
-		} else {
+		if current.Phase != running {
 			l.logPhase(current, elapsed)
+		} else if l.clock.Now() >= 0 {
+			l.logLoad(current, machine.listRates(l.machine, elapsed))
 		}
-		l.previous, l.previousTime, l.machine = current, l.previousTime.Add(elapsed), machine
+		l.previous.Store(current)
+		l.previousTime, l.machine = l.previousTime.Add(elapsed), machine
 	})
 }
 
@@ -193,7 +205,8 @@ func (l *progressLog) logPhase(p *progress, elapsed time.Duration) {
 		attributes = append(attributes, "percent", 100*doneCount/totalCount)
 	}
 	var remaining time.Duration
-	if addedCount := doneCount - l.previous.DoneCounts[p.Phase]; addedCount > 0 && l.previous.Phase == p.Phase {
+	previous := l.previous.Load()
+	if addedCount := doneCount - previous.DoneCounts[p.Phase]; addedCount > 0 && previous.Phase == p.Phase {
 		remaining = time.Duration(float64(elapsed) * float64(totalCount-doneCount) / float64(addedCount)).Round(time.Second)
 		attributes = append(attributes, "remaining", remaining)
 	}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/wistera/lineal/internal/harness/cluster"
 	"github.com/wistera/lineal/internal/harness/link"
+	"github.com/wistera/lineal/internal/harness/rendezvous"
 	"github.com/wistera/lineal/internal/harness/report"
 	"github.com/wistera/lineal/internal/harness/workload"
 )
@@ -30,8 +31,9 @@ const startDelay = 250 * time.Millisecond
 
 // load is a generator, or a set of them in child processes.
 type load interface {
-	// prepare returns when the load can start.
-	prepare(ctx context.Context) error
+	preload(ctx context.Context) error
+	// connect returns when the load can start.
+	connect(ctx context.Context) error
 	// run returns when the load has ended and the final logs are recorded.
 	run(ctx context.Context, startTime time.Time) error
 	// finish returns the checked report, which includes server.
@@ -49,8 +51,9 @@ type run struct {
 	abort    context.CancelCauseFunc
 	endpoint *endpoint
 	topology topology
-	// placement is nil without a PlacementPath.
+	// placement and fleet are nil without a Fleet, and fleet in a child too.
 	placement *Placement
+	fleet     *fleetMember
 	// assignments lists the processes of this machine. It is nil in a child.
 	assignments []assignment
 	// directory holds the files of local nodes and child processes.
@@ -66,10 +69,20 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r := &run{config: &config, logger: logger, abort: abort}
-	if err := r.loadFiles(); err != nil {
-		return nil, err
+	if config.Layout == "" {
+		if err := r.loadWorkload(); err != nil {
+			return nil, err
+		}
+	} else {
+		if r.fleet, err = newFleetMember(r); err != nil {
+			return nil, err
+		}
+		defer func() { r.fleet.finish(ctx, result, err) }()
+		if err := r.fleet.join(ctx); err != nil {
+			return nil, err
+		}
 	}
-	if r.assignments, err = config.listAssignments(r.workload, r.placement, readDescriptorLimit()); err != nil {
+	if err := r.assignStores(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.createDirectory(); err != nil {
@@ -81,23 +94,12 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 		}
 		r.cleanUp(errors.Is(err, context.Canceled) || (err == nil && (result == nil || result.OK)))
 	}()
-	if len(config.URLs) == 0 {
-		if err := r.startCluster(); err != nil {
+	if r.fleet == nil {
+		if err := r.reachCluster(ctx); err != nil {
 			return nil, err
 		}
-	}
-	if r.endpoint, err = newEndpoint(&config.Target); err != nil {
-		return nil, err
 	}
 	defer r.endpoint.httpClient.CloseIdleConnections()
-	if r.cluster != nil {
-		if err := r.endpoint.waitUntilReady(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if r.topology, err = r.endpoint.readTopology(ctx, r.assignments[0].Share.Index); err != nil {
-		return nil, err
-	}
 	return r.runWithinMemory(ctx, func() (*report.Report, error) {
 		if len(r.assignments) > 1 {
 			return r.runLoad(ctx, newChildGroup(r))
@@ -106,28 +108,74 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (result *repor
 	})
 }
 
-func (r *run) loadFiles() (err error) {
-	if r.workload, err = r.config.loadWorkload(); err == nil && r.config.PlacementPath != "" {
-		r.placement, err = readPlacement(r.config.PlacementPath)
+func (r *run) loadWorkload() (err error) {
+	r.workload, err = r.config.loadWorkload()
+	return err
+}
+
+func (r *run) assignStores(ctx context.Context) (err error) {
+	shares := r.config.divideAmongGenerators(r.workload, r.placement)
+	if r.assignments, err = r.config.listAssignments(r.workload, shares, readDescriptorLimit()); err == nil && r.fleet != nil {
+		err = r.fleet.verifyDivision(ctx, shares)
 	}
 	return err
+}
+
+// reachCluster starts a cluster unless there are URLs, and reads the topology.
+func (r *run) reachCluster(ctx context.Context) (err error) {
+	if len(r.config.URLs) == 0 {
+		if err := r.startCluster(); err != nil {
+			return err
+		}
+	}
+	if r.endpoint, err = newEndpoint(&r.config.Target); err != nil {
+		return err
+	}
+	if r.cluster != nil {
+		if err := r.endpoint.waitUntilReady(ctx); err != nil {
+			return err
+		}
+	}
+	r.topology, err = r.endpoint.readTopology(ctx, r.assignments[0].Share.Index)
+	return err
+}
+
+// prepareLoad preloads and connects. It returns the start time that was given or agreed, if any.
+func (r *run) prepareLoad(ctx context.Context, load load, log *progressLog) (time.Time, error) {
+	defer log.start(ctx)()
+	if r.fleet != nil {
+		r.fleet.beginPhase(rendezvous.Preloading, log.readProgress)
+	}
+	if err := load.preload(ctx); err != nil || r.config.IsPreloadOnly {
+		return time.Time{}, err
+	}
+	if r.fleet == nil {
+		return r.config.StartTime, load.connect(ctx)
+	}
+	// Nodes that still import for other generators would refuse devices, and leave them unevenly spread.
+	if _, err := r.fleet.passBarrier(ctx, rendezvous.Preloaded, log.readProgress); err != nil {
+		return time.Time{}, err
+	}
+	if err := load.connect(ctx); err != nil {
+		return time.Time{}, err
+	}
+	return r.fleet.passBarrier(ctx, rendezvous.Connected, log.readProgress)
 }
 
 func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
 	defer load.close()
 	clock := link.NewClock()
-	log := r.newProgressLog(load, clock)
-	stopLog := log.start(ctx)
-	err := load.prepare(ctx)
-	if stopLog(); err != nil || r.config.IsPreloadOnly {
+	log, stopLog := r.newProgressLog(load, clock), func() {}
+	requested, err := r.prepareLoad(ctx, load, log)
+	if err != nil || r.config.IsPreloadOnly {
 		return nil, err
 	}
 	server, startTime := r.newReport(), time.Now().Add(startDelay)
-	if requested := r.config.StartTime; requested.After(startTime) {
+	if requested.After(startTime) {
 		startTime = requested
 	} else if delay := startTime.Sub(requested).Round(time.Second); !requested.IsZero() {
-		r.logger.Warn("missed --start-time", "delay", delay)
-		server.Notes = append(server.Notes, fmt.Sprintf("A generator started %v after --start-time.", delay))
+		r.logger.Warn("missed the start time", "delay", delay)
+		server.Notes = append(server.Notes, fmt.Sprintf("A generator started %v after the start time.", delay))
 	}
 	r.logger.Info("starting the load", "start_time", startTime.UTC(), "duration", r.workload.Duration)
 	server.Run.StartTime = startTime
@@ -153,6 +201,9 @@ func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
 		return nil, ctx.Err()
 	}
 	server.Notes = append(server.Notes, r.listNotes(usageErr)...)
+	if r.fleet != nil {
+		r.fleet.replaceFaults(ctx, server)
+	}
 	result, err := load.finish(server)
 	if err != nil {
 		return nil, err
@@ -165,9 +216,9 @@ func (r *run) listNotes(usageErr error) (notes []string) {
 	if usageErr != nil {
 		notes = append(notes, fmt.Sprintf("The server figures are incomplete: %v.", usageErr))
 	}
-	if r.cluster == nil && len(r.workload.Faults) > 0 {
+	if r.cluster == nil && r.fleet == nil && len(r.workload.Faults) > 0 {
 		notes = append(notes, "The harness did not start the cluster and injected no fault. The report assumes that an operator did, at the stated times.")
-	} else if r.hasFault(workload.PowerLoss) {
+	} else if r.cluster != nil && r.hasFault(workload.PowerLoss) {
 		notes = append(notes, "power_loss ran as kill: unsynced writes were not discarded.")
 	}
 	return notes

@@ -48,7 +48,7 @@ func TestSharesCoverEveryStoreOnceAndAreBalanced(t *testing.T) {
 		isAssigned, loads := map[storeIndex]bool{}, make([]float64, generatorCount)
 		for index := range generatorCount {
 			config := Config{ConflictScope: scope, SDKShare: 1, Share: Share{GeneratorCount: generatorCount, GeneratorIndex: &index}}
-			assignments, err := config.listAssignments(w, nil, descriptorLimit)
+			assignments, err := config.listAssignments(w, config.divideAmongGenerators(w, nil), descriptorLimit)
 			require.NoError(t, err)
 			for _, work := range assignments {
 				loads[index] += work.Share.EstimatedCores
@@ -63,7 +63,8 @@ func TestSharesCoverEveryStoreOnceAndAreBalanced(t *testing.T) {
 		require.Len(t, isAssigned, 5+20+107+19_868)
 		require.InEpsilon(t, slices.Min(loads), slices.Max(loads), 0.01)
 	}
-	_, err := (&Config{Share: Share{GeneratorCount: 1}}).listAssignments(w, nil, 600)
+	config := &Config{Share: Share{GeneratorCount: 1}}
+	_, err := config.listAssignments(w, config.divideAmongGenerators(w, nil), 600)
 	require.ErrorContains(t, err, `store "depot-0" needs 315 connections`)
 }
 
@@ -107,7 +108,7 @@ func TestLeanSharesOfWholeFleetFitDescriptorsAndNeedLessMemory(t *testing.T) {
 	var heapSizes [2]float64
 	for share := range heapSizes {
 		config := Config{ConflictScope: app.KeyScope, SDKShare: float64(share), Share: Share{GeneratorCount: 50, GeneratorIndex: new(7)}}
-		assignments, err := config.listAssignments(w, nil, 20_000)
+		assignments, err := config.listAssignments(w, config.divideAmongGenerators(w, nil), 20_000)
 		require.NoError(t, err)
 		deviceCount := 0
 		for _, work := range assignments {

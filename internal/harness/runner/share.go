@@ -198,22 +198,23 @@ func (c *Config) divideAmongProcesses(stores []costedStore, maxConnectionCount f
 	return plans
 }
 
-// listAssignments returns the work of each process on this machine. Every machine computes
-// the same division among the generators. A store is never split, so each latency is the
-// difference of two readings of one monotonic clock. placement may be nil.
-func (c *Config) listAssignments(w *workload.Workload, placement *Placement, descriptorLimit int) (assignments []assignment, err error) {
-	stores, maxConnectionCount := c.listStores(w), float64(descriptorLimit-reservedDescriptorCount)/descriptorsPerDevice
-	for _, store := range stores {
+// divideAmongGenerators returns the same on every machine. A store is never split, so each
+// latency is the difference of two readings of one monotonic clock. placement may be nil.
+func (c *Config) divideAmongGenerators(w *workload.Workload, placement *Placement) [][]costedStore {
+	if placement != nil {
+		return placement.divideStores(c.listStores(w), c.StorePrefix, c.GeneratorCount)
+	}
+	return divideStores(c.listStores(w), c.GeneratorCount, getLoad)
+}
+
+// listAssignments returns the work of each process on this machine.
+func (c *Config) listAssignments(w *workload.Workload, shares [][]costedStore, descriptorLimit int) (assignments []assignment, err error) {
+	maxConnectionCount := float64(descriptorLimit-reservedDescriptorCount) / descriptorsPerDevice
+	for _, store := range slices.Concat(shares...) {
 		if countConnections(store) > maxConnectionCount {
 			return nil, fmt.Errorf("store %q needs %.0f connections, but a process may open only %d descriptors: raise ulimit -n",
 				store.Name(), countConnections(store), descriptorLimit)
 		}
-	}
-	var shares [][]costedStore
-	if placement != nil {
-		shares = placement.divideStores(stores, c.StorePrefix, c.GeneratorCount)
-	} else {
-		shares = divideStores(stores, c.GeneratorCount, getLoad)
 	}
 	for index, share := range shares {
 		if c.GeneratorIndex != nil && *c.GeneratorIndex != index {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"time"
 
@@ -23,8 +25,6 @@ import (
 const (
 	// requestCount bounds the concurrent requests of a preload or of reading the logs.
 	requestCount = 64
-	// placementRequestCount is lower, because each such request makes a node ask three others.
-	placementRequestCount = 8
 	// retryTimeout is how long a request outside the load may go without progress.
 	retryTimeout = 2 * time.Minute
 	// probeTimeout bounds a request to one node, which may be paused.
@@ -56,6 +56,9 @@ func newEndpoint(target *Target) (*endpoint, error) {
 		if !e.tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
 			return nil, fmt.Errorf("--tls-ca %s holds no PEM certificate", target.CertificatePath)
 		}
+		if err := verifyHosts(certificates, target.URLs); err != nil {
+			return nil, fmt.Errorf("--tls-ca %s: %w", target.CertificatePath, err)
+		}
 	}
 	e.httpClient = &http.Client{Transport: &http.Transport{
 		TLSClientConfig: e.tlsConfig, MaxIdleConns: 4 * requestCount, MaxIdleConnsPerHost: requestCount,
@@ -76,6 +79,22 @@ func newEndpoint(target *Target) (*endpoint, error) {
 		e.nodes, e.anyNodes = append(e.nodes, node), append(e.anyNodes, anyNode)
 	}
 	return e, nil
+}
+
+// verifyHosts refuses a lone self-signed certificate that lacks a host. Requests
+// would fail over to the other nodes, and hide the mistake until the load starts.
+func verifyHosts(certificates []byte, urls []string) error {
+	block, rest := pem.Decode(certificates)
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if next, _ := pem.Decode(rest); err != nil || next != nil || certificate.IsCA {
+		return nil //nolint:nilerr // The handshakes judge a file with other content.
+	}
+	for _, text := range urls {
+		if address, err := url.Parse(text); err == nil && address.Scheme == "https" && certificate.VerifyHostname(address.Hostname()) != nil {
+			return fmt.Errorf("the certificate lacks the host %q of --urls", address.Hostname())
+		}
+	}
+	return nil
 }
 
 // newTokenSource returns nil if the cluster has no authentication.
