@@ -1384,6 +1384,7 @@ type Append struct {
 	// As in DeviceInput.
 	MapVersion    uint64 `protobuf:"varint,181,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	TopicLists    []byte `protobuf:"bytes,170,opt,name=topic_lists,json=topicLists,proto3" json:"topic_lists,omitempty"`
+	Summary       []byte `protobuf:"bytes,182,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1499,13 @@ func (x *Append) GetMapVersion() uint64 {
 func (x *Append) GetTopicLists() []byte {
 	if x != nil {
 		return x.TopicLists
+	}
+	return nil
+}
+
+func (x *Append) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
 	}
 	return nil
 }
@@ -1766,7 +1774,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\tepoch_key\x18( \x01(\fR\bepochKey\x12\x1c\n" +
 	"\acut_seq\x18) \x01(\x04H\x00R\x06cutSeq\x88\x01\x01B\n" +
 	"\n" +
-	"\b_cut_seq\"\x84\x03\n" +
+	"\b_cut_seq\"\x9f\x03\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
@@ -1783,7 +1791,8 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\vmap_version\x18\xb5\x01 \x01(\x04R\n" +
 	"mapVersion\x12 \n" +
 	"\vtopic_lists\x18\xaa\x01 \x01(\fR\n" +
-	"topicListsJ\x04\b\a\x10\b\"\xdb\x01\n" +
+	"topicLists\x12\x19\n" +
+	"\asummary\x18\xb6\x01 \x01(\fR\asummaryJ\x04\b\a\x10\b\"\xdb\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x19\n" +
