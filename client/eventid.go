@@ -3,7 +3,6 @@ package client
 import (
 	"strconv"
 
-	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -15,7 +14,7 @@ const (
 	maxSharedRunSize = eventlog.MaxGroupSize / 2
 )
 
-// idGenerator assigns the event IDs of one Store; see syncstate.MinRunCounter. A copy continues independently.
+// idGenerator assigns the event IDs of one Store; see eventlog.MinRunCounter. A copy continues independently.
 type idGenerator struct {
 	prefix                 string
 	counter                uint64
@@ -24,8 +23,8 @@ type idGenerator struct {
 
 // encodeCommit returns the records of an atomic commit or of a single event, which follows pendingCount others.
 func (g *idGenerator) encodeCommit(events []Event, clientID string, pendingCount int) []Record {
-	if len(events) > 1 && g.counter < syncstate.MinRunCounter {
-		g.counter, g.runEventCount, g.runSize = syncstate.MinRunCounter, 0, 0
+	if len(events) > 1 && g.counter < eventlog.MinRunCounter {
+		g.counter, g.runEventCount, g.runSize = eventlog.MinRunCounter, 0, 0
 	}
 	records, size := make([]Record, len(events)), 0
 	for index, event := range events {
@@ -34,7 +33,7 @@ func (g *idGenerator) encodeCommit(events []Event, clientID string, pendingCount
 		size += records[index].GetSize()
 	}
 	isRunFull := g.runEventCount+len(events) > eventlog.MaxGroupEventCount || g.runSize+size > maxSharedRunSize
-	if g.counter >= syncstate.MinRunCounter && g.runEventCount > 0 && (isRunFull || pendingCount < maxSeparatePendingCount) {
+	if g.counter >= eventlog.MinRunCounter && g.runEventCount > 0 && (isRunFull || pendingCount < maxSeparatePendingCount) {
 		g.counter, g.runEventCount, g.runSize = g.counter+1, 0, 0
 		return g.encodeCommit(events, clientID, pendingCount)
 	}

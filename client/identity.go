@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"regexp"
 
-	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // randomIDPattern matches the results of newRandomID.
@@ -31,5 +31,5 @@ func checkClientID(state, initial *storedState) error {
 // isCopyable reports whether an SDK of schema version 3 can have given a copy of the
 // storage another client ID, under which that pushes the event too.
 func (s *Store) isCopyable(eventID string) bool {
-	return syncstate.IsLegacyID(eventID) && (s.origin.FormerClientID != "" || (!s.origin.IsChosen && randomIDPattern.MatchString(s.options.ClientID)))
+	return eventlog.IsLegacyID(eventID) && (s.origin.FormerClientID != "" || (!s.origin.IsChosen && randomIDPattern.MatchString(s.options.ClientID)))
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/wistera/lineal/internal/device/freshness"
 	"github.com/wistera/lineal/internal/device/snapshotsync"
 	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -130,7 +131,7 @@ func openStore(options Options) (*Store, error) {
 	options.MaxPendingSize = cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)
 
 	s := &Store{
-		options: options, endpoint: endpoint, database: database, ids: idGenerator{prefix: newRandomID()[:syncstate.IDPrefixLength] + "."},
+		options: options, endpoint: endpoint, database: database, ids: idGenerator{prefix: newRandomID()[:eventlog.IDPrefixLength] + "."},
 		drops: state.drops, retained: state.retained, origin: state.origin,
 	}
 	s.topicState = topicState{

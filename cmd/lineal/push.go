@@ -72,11 +72,11 @@ func (c *pushCommand) pushFlagEvent(ctx context.Context, client *apiclient.Clien
 	if err := event.Validate(); err != nil {
 		return err
 	}
-	head, err := client.ReadHead(ctx, c.Store)
+	headSeq, err := c.readHeadSeq(ctx, client)
 	if err != nil {
 		return err
 	}
-	_, err = c.sendBatches(ctx, client, head.Seq, func(yield func([]eventlog.Event, error) bool) { yield([]eventlog.Event{event}, nil) })
+	_, err = c.sendBatches(ctx, client, headSeq, func(yield func([]eventlog.Event, error) bool) { yield([]eventlog.Event{event}, nil) })
 	if err != nil && c.ID == nil && !apiwire.HasCode(err, wire.CodeEventRefused) {
 		// Even a refusal says nothing of an earlier attempt.
 		return fmt.Errorf("%w; retry with --id %s, so that the event is stored at most once", err, event.ID)
@@ -94,11 +94,11 @@ func (c *pushCommand) pushInput(ctx context.Context, client *apiclient.Client) e
 	if err != nil {
 		return fmt.Errorf("%s: %w (nothing was pushed)", c.File.Name(), err)
 	}
-	head, err := client.ReadHead(ctx, c.Store)
+	headSeq, err := c.readHeadSeq(ctx, client)
 	if err != nil {
 		return err
 	}
-	storedCount, err := c.sendBatches(ctx, client, head.Seq, splitBatches(lines))
+	storedCount, err := c.sendBatches(ctx, client, headSeq, splitBatches(lines))
 	switch {
 	case apiwire.HasCode(err, wire.CodeEventRefused):
 		return fmt.Errorf("%w; the first %d events are stored, and a refused ID stays refused, so push the others with new IDs", err, storedCount)
@@ -108,6 +108,15 @@ func (c *pushCommand) pushInput(ctx context.Context, client *apiclient.Client) e
 		return fmt.Errorf("%s has changed during the push: it had %d events, and then %d", c.File.Name(), eventCount, storedCount)
 	}
 	return err
+}
+
+// readHeadSeq returns 0 for a token that is limited to topics. A push that needs a later base then learns it from its rejection.
+func (c *pushCommand) readHeadSeq(ctx context.Context, client *apiclient.Client) (uint64, error) {
+	head, err := client.ReadHead(ctx, c.Store)
+	if apiwire.HasCode(err, wire.CodeTopicForbidden) {
+		return 0, nil
+	}
+	return head.Seq, err
 }
 
 // sendBatches prints the result of each event. headSeq is a recent head of the store.

@@ -180,7 +180,7 @@ func (db *DB) indexSpan(store *activeStore, span *openSpan, maxSeq uint64) error
 	defer db.stateMutex.Unlock()
 	return db.changeStore(store, func(batch *batch) error {
 		if !store.head.IsDeleted {
-			batch.set(store.space.buildShardKey(store.id, topicShard, end.seq), append(appendUints(nil, span.start.seq), span.filters...))
+			store.writeFilters(batch, span.start.seq, end.seq, span.filters)
 			store.writeSpan(batch, end, pages)
 		}
 		return nil

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -21,8 +22,11 @@ const (
 // An archive stores it, so that a restore need not read the events. The zero value is empty.
 type Summary struct {
 	// ArchiveID names the archive with the events. It is empty within that archive.
-	ArchiveID    string
-	headers      []eventlog.Block
+	ArchiveID string
+	headers   []eventlog.Block
+	// topicSizes has Block.GetTopicSize for each header, and filters the entries of the topic index.
+	topicSizes   []int
+	filters      []byte
 	commitTimeMs int64
 	pages        map[pageName][]pageRun
 	ids          []idEntry
@@ -44,10 +48,12 @@ func comparePageNames(a, b pageName) int {
 // SummarizeBlock verifies block, which must not be empty.
 func SummarizeBlock(block eventlog.Block) (*Summary, error) {
 	s := &Summary{
-		headers:      []eventlog.Block{newEvictedBlock(block.Start, block.End, block.PlainSize)},
+		headers: []eventlog.Block{newEvictedBlock(block.Start, block.End, block.PlainSize)}, topicSizes: []int{block.GetTopicSize()},
 		commitTimeMs: block.Metadata.GetLastTimeMs(), pages: map[pageName][]pageRun{}, lastSeqs: map[uint64]uint64{},
 	}
-	return s, visitRecords(block, func(record eventlog.Record) {
+	var filter filterBuilder
+	err := visitRecords(block, func(record eventlog.Record) {
+		filter.addEvent(&record.Event)
 		if source, counter, hasCounter := lookup.ParseEventKey(record.Key()); hasCounter {
 			lowByte := int(byte(counter))
 			s.addRun(pageName{source, counter >> pageShift}, pageRun{lowByte, lowByte, record.Seq, record.Seq})
@@ -56,6 +62,8 @@ func SummarizeBlock(block eventlog.Block) (*Summary, error) {
 		}
 		visitKeyHashes(record, func(hash, seq uint64) { s.lastSeqs[hash] = seq })
 	})
+	s.filters = filter.appendEntry(nil, block.EventCount())
+	return s, err
 }
 
 func newEvictedBlock(start, end eventlog.Cursor, plainSize int) eventlog.Block {
@@ -84,7 +92,7 @@ func (s *Summary) GetStart() eventlog.Cursor { return s.headers[0].Start }
 func (s *Summary) GetEnd() eventlog.Cursor { return s.headers[len(s.headers)-1].End }
 
 func (s *Summary) estimateSize() int {
-	return len(s.headers)*summaryHeaderSize + s.pagesSize + len(s.ids)*idEntrySize + len(s.lastSeqs)*summaryKeySize
+	return len(s.headers)*summaryHeaderSize + len(s.filters) + s.pagesSize + len(s.ids)*idEntrySize + len(s.lastSeqs)*summaryKeySize
 }
 
 // Extend adds next, which must start at the end of s, unless the result might exceed about maxSize bytes or one page of the conflict index.
@@ -92,11 +100,12 @@ func (s *Summary) Extend(next *Summary, maxSize int) (isExtended bool) {
 	if s.estimateSize()+next.estimateSize() > maxSize || next.GetEnd().Seq-s.GetStart().Seq >= 1<<distanceBitCount {
 		return false
 	}
-	for _, header := range next.headers {
-		if last := &s.headers[len(s.headers)-1]; last.PlainSize+header.PlainSize <= eventlog.TargetBlockSize {
-			last.End, last.PlainSize = header.End, last.PlainSize+header.PlainSize
+	for index, header := range next.headers {
+		last, lastTopicSize, topicSize := &s.headers[len(s.headers)-1], &s.topicSizes[len(s.headers)-1], next.topicSizes[index]
+		if last.PlainSize+*lastTopicSize+header.PlainSize+topicSize <= eventlog.TargetBlockSize {
+			last.End, last.PlainSize, *lastTopicSize = header.End, last.PlainSize+header.PlainSize, *lastTopicSize+topicSize
 		} else {
-			s.headers = append(s.headers, header)
+			s.headers, s.topicSizes = append(s.headers, header), append(s.topicSizes, topicSize)
 		}
 	}
 	for name, runs := range next.pages {
@@ -105,7 +114,7 @@ func (s *Summary) Extend(next *Summary, maxSize int) (isExtended bool) {
 		}
 	}
 	maps.Copy(s.lastSeqs, next.lastSeqs)
-	s.ids, s.commitTimeMs = append(s.ids, next.ids...), next.commitTimeMs
+	s.ids, s.filters, s.commitTimeMs = append(s.ids, next.ids...), append(s.filters, next.filters...), next.commitTimeMs
 	return true
 }
 
@@ -113,10 +122,10 @@ func (s *Summary) Extend(next *Summary, maxSize int) (isExtended bool) {
 func (s *Summary) Encode() []byte {
 	data := appendBytes(appendUints(make([]byte, 0, s.estimateSize()), summaryVersion), s.ArchiveID)
 	data = appendUints(appendCursor(data, s.GetStart()), uint64(s.commitTimeMs), uint64(len(s.headers)))
-	for _, header := range s.headers {
-		data = appendUints(appendCursor(data, header.End), uint64(header.PlainSize))
+	for index, header := range s.headers {
+		data = appendUints(appendCursor(data, header.End), uint64(header.PlainSize), uint64(s.topicSizes[index]))
 	}
-	data = appendUints(data, uint64(len(s.pages)))
+	data = appendUints(appendBytes(data, s.filters), uint64(len(s.pages)))
 	var previous pageName
 	for _, name := range slices.SortedFunc(maps.Keys(s.pages), comparePageNames) {
 		if name.Source == previous.Source {
@@ -149,10 +158,14 @@ func DecodeSummary(data []byte) (*Summary, error) {
 	end := start
 	for range d.readCount(1) {
 		header := newEvictedBlock(end, d.readCursor(), int(d.readUint()))
-		if header.End.Seq <= end.Seq || !hasValidPlainSize(&header) {
+		topicSize := d.readUint()
+		if header.End.Seq <= end.Seq || !hasValidPlainSize(&header) || topicSize > eventlog.MaxPlainSize {
 			d.fail()
 		}
-		s.headers, end = append(s.headers, header), header.End
+		s.headers, s.topicSizes, end = append(s.headers, header), append(s.topicSizes, int(topicSize)), header.End
+	}
+	if s.filters = bytes.Clone(d.readBytes()); !hasEventCount(s.filters, end.Seq-start.Seq) {
+		d.fail()
 	}
 	if s.commitTimeMs = int64(timeMs); len(s.headers) == 0 || end.Seq-start.Seq >= 1<<distanceBitCount || timeMs > eventlog.MaxCommitTimeMs {
 		d.fail()

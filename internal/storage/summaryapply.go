@@ -73,11 +73,13 @@ func (a *application) applySummary(store *activeStore, summary *Summary) error {
 	a.db.getBuffer(store.space.group).addStore(store)
 	a.dueGroups = append(a.dueGroups, store.space.group)
 	head := &store.head
-	for _, header := range summary.headers {
+	for index, header := range summary.headers {
 		store.buffered = append(store.buffered, bufferedCommit{segment: segment{header, true, true}})
 		head.Advance(&header)
+		head.LogSize += uint64(summary.topicSizes[index])
 	}
 	head.CommitTimeMs, head.sealedSeq, head.indexedSeq, head.isSummarized = summary.commitTimeMs, end.Seq, end.Seq, true
+	store.writeFilters(a.batch, summary.GetStart().Seq, end.Seq, summary.filters)
 	store.writeSpan(a.batch, spanProgress{end.Seq, head.LogSize}, encodeSpanPages(summary.GetStart().Seq, end.Seq, summary.lastSeqs))
 	a.batch.set(store.space.buildKey(tableEviction, store.id), evictionRecord{end.Seq, head.LogSize, end.Seq, summary.ArchiveID}.encode())
 	// An Eviction that has read the previous record would take these headers for blocks.

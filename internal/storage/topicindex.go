@@ -105,6 +105,24 @@ func (b *filterBuilder) appendEntry(page []byte, eventCount int) []byte {
 	return appendBytes(appendUints(page, uint64(eventCount)), []byte(filter))
 }
 
+// hasEventCount reports whether entries is well formed, and describes eventCount events.
+func hasEventCount(entries []byte, eventCount uint64) bool {
+	decoder := decoder{data: entries}
+	for len(decoder.data) > 0 {
+		entryCount := decoder.readUint()
+		if decoder.readBytes(); entryCount > eventCount {
+			return false
+		}
+		eventCount -= entryCount
+	}
+	return eventCount == 0 && decoder.finish("entries of the topic index") == nil
+}
+
+// writeFilters stores the entries of the events startSeq+1 to endSeq as one page.
+func (s *activeStore) writeFilters(batch *batch, startSeq, endSeq uint64, entries []byte) {
+	batch.set(s.space.buildShardKey(s.id, topicShard, endSeq), append(appendUints(nil, startSeq), entries...))
+}
+
 // hashSubscription returns the values of which a block with a selected event has one, unless a prefix is not indexed.
 func hashSubscription(subscription *eventlog.Subscription) (hashes []uint64, isIndexed bool) {
 	for _, prefix := range subscription.Prefixes() {

@@ -308,7 +308,7 @@ func TestEventConfirmedUnderAnotherClientIDIsNotDropped(t *testing.T) {
 	device.Pending = []eventlog.Record{newRecord("own", id, "a", 0)}
 	device.Unsettled.Append(id)
 	position, confirmed := showBacklog(t, device), device.Pending
-	device = &Device{ClientID: "chosen", IsCopyable: syncstate.IsLegacyID, Cursor: device.Cursor.Advance(confirmed[0].Bytes, 1), Drops: newDrops("Zk3vQ1x9bA2c", MaxDropCount)}
+	device = &Device{ClientID: "chosen", IsCopyable: eventlog.IsLegacyID, Cursor: device.Cursor.Advance(confirmed[0].Bytes, 1), Drops: newDrops("Zk3vQ1x9bA2c", MaxDropCount)}
 	require.Equal(t, []Kind{Confirmed}, listKinds(position.Advance(confirmed, device, apiwire.Filter{})))
 }
 

@@ -117,7 +117,7 @@ func (g group) appendVersions(messages []*wire.Version, config *Config) []*wire.
 // it keeps that part until the next message, and returns the others and their end. If isPartial, it keeps them all.
 // The other blocks of a restored or imported log can end inside a commit too, which only the event IDs show.
 func (m *Machine) holdIncompleteGroup(records []eventlog.Record, end eventlog.Cursor, isPartial bool) ([]eventlog.Record, eventlog.Cursor) {
-	completeCount := len(records) - countOpenRun(records)
+	completeCount := len(records) - eventlog.CountOpenRun(records)
 	if isPartial {
 		completeCount = 0
 	}

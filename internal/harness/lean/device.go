@@ -106,7 +106,7 @@ func Open(config Config) *Device {
 	for index, source := range mathrand.Perm(len(urls)) {
 		urls[index] = strings.TrimRight(config.URLs[source], "/")
 	}
-	d := &Device{config: config, isOffline: config.StartsOffline, idPrefix: base64.RawURLEncoding.EncodeToString(random[:])[:syncstate.IDPrefixLength] + "."}
+	d := &Device{config: config, isOffline: config.StartsOffline, idPrefix: base64.RawURLEncoding.EncodeToString(random[:])[:eventlog.IDPrefixLength] + "."}
 	if config.TLSConfig != nil {
 		d.config.TLSConfig = new(tlssession.Cache).CloneConfig(config.TLSConfig)
 	}

@@ -53,6 +53,9 @@ func (r *Record) GetSize() int { return len(r.Bytes) + r.GetTopicSize() }
 // GetSize returns the sum of Record.GetSize over the events of b.
 func (b Block) GetSize() int { return b.PlainSize + b.GetTopicSize() }
 
+// GetStoredSize returns the bytes that b occupies in its current form.
+func (b Block) GetStoredSize() int { return len(b.Data) + len(b.Metadata) }
+
 // GetTopicSize returns the sum of Event.GetTopicSize over the events of b.
 func (b Block) GetTopicSize() int { return max(len(b.Metadata.getTopicLists())-b.EventCount(), 0) }
 

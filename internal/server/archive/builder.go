@@ -101,11 +101,11 @@ func (b *runBuilder) selectTimeline(storeID string, timeline uint64) {
 }
 
 func (b *runBuilder) addBlock(block eventlog.Block) {
-	isLarge := block.PlainSize >= b.limits.block/2
-	if isLarge || b.smallBlockSum+block.PlainSize > b.limits.block {
+	isLarge := block.GetSize() >= b.limits.block/2
+	if isLarge || b.smallBlockSum+block.GetSize() > b.limits.block {
 		b.joinSmallBlocks()
 	}
-	if b.smallBlocks, b.smallBlockSum = append(b.smallBlocks, block), b.smallBlockSum+block.PlainSize; isLarge {
+	if b.smallBlocks, b.smallBlockSum = append(b.smallBlocks, block), b.smallBlockSum+block.GetSize(); isLarge {
 		b.joinSmallBlocks()
 	}
 }
@@ -125,7 +125,7 @@ func (b *runBuilder) joinSmallBlocks() {
 		block = block.Compress()
 	}
 	// A restore sends an extent in one request, which a block of the maximum size fills.
-	if b.fragment.GetBlockCost()+block.PlainSize > eventlog.MaxPlainSize {
+	if b.fragment.GetBlockCost()+block.GetSize() > eventlog.MaxPlainSize {
 		b.writeFragment()
 	}
 	if b.fragment.AppendBlock(block); b.fragment.GetBlockCost() >= b.limits.extent {

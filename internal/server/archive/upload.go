@@ -180,7 +180,7 @@ func (u *upload) addEvents(head *backupwire.StoreHead, change storage.StoreChang
 				return u.explainMismatch(head, change)
 			}
 			u.builder.addBlock(block)
-			head.Seq, head.Hash, remainingSize = block.End.Seq, block.End.Hash, remainingSize-len(block.Data)
+			head.Seq, head.Hash, remainingSize = block.End.Seq, block.End.Hash, remainingSize-block.GetStoredSize()
 		}
 	}
 	return nil

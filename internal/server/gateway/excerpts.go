@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// An excerpt ends with the block that fills targetExcerptSize, or inside one at maxExcerptSize.
+	// An excerpt ends with the block after the one that fills targetExcerptSize, or inside one at maxExcerptSize.
 	targetExcerptSize = eventlog.TargetBlockSize
 	maxExcerptSize    = 4 * eventlog.TargetBlockSize
 	// maxScanDuration bounds the wait for an excerpt, so that a scan without matches shows progress and survives a disconnect.
@@ -106,17 +106,17 @@ func (u *catchUp) sendExcerpt(ctx context.Context, cursor, head eventlog.Cursor)
 	}
 	reservation := c.gateway.memory.unsent.NewReservation(c.feed.storeID)
 	defer reservation.Release()
-	for deadline, isDue := time.Now().Add(maxScanDuration), false; cursor.Seq < endSeq && !isDue; {
+	for deadline, isLast := time.Now().Add(maxScanDuration), false; cursor.Seq < endSeq && !isLast && !isPartial; {
 		var block eventlog.Block
 		if block, cursor, err = u.readCandidates(ctx, cursor, endSeq, head); err == nil && cursor.Seq < endSeq {
-			cursor, err = scanBlock(builder, block, cursor, endSeq)
+			reservation.Resize(builder.GetSize() + block.GetStoredSize() + block.PlainSize)
+			isLast = builder.GetSize() >= targetExcerptSize || time.Now().After(deadline)
+			cursor, isPartial, err = scanBlock(builder, block, cursor, endSeq, isLast)
 		}
 		if err != nil {
 			return cursor, err
 		}
 		reservation.Resize(builder.GetSize())
-		isPartial = cursor.Seq < min(block.End.Seq, endSeq)
-		isDue = builder.GetSize() >= targetExcerptSize || time.Now().After(deadline)
 	}
 	excerpt := builder.Build(cursor)
 	update := wire.EncodeExcerpt(&excerpt)
@@ -145,7 +145,10 @@ func (u *catchUp) readCandidates(ctx context.Context, cursor eventlog.Cursor, en
 }
 
 // scanBlock adds the selected events of block from cursor up to endSeq, and returns the position that it has reached.
-func scanBlock(builder *eventlog.ExcerptBuilder, block eventlog.Block, cursor eventlog.Cursor, endSeq uint64) (_ eventlog.Cursor, err error) {
+// If isLast, an excerpt ends there. isPartial means that the position may be inside an atomic commit, and that one must end.
+func scanBlock(
+	builder *eventlog.ExcerptBuilder, block eventlog.Block, cursor eventlog.Cursor, endSeq uint64, isLast bool,
+) (_ eventlog.Cursor, isPartial bool, err error) {
 	buffer := scanBuffers.Get().(*[2 * eventlog.TargetBlockSize]byte)
 	defer scanBuffers.Put(buffer)
 	if block, err = block.DecompressInto(buffer[:]); err == nil {
@@ -154,8 +157,23 @@ func scanBlock(builder *eventlog.ExcerptBuilder, block eventlog.Block, cursor ev
 	if err == nil {
 		block, err = block.SliceUntil(endSeq)
 	}
-	if err != nil {
-		return cursor, err
+	if err == nil && isLast && block.End.Seq < endSeq {
+		block, isPartial, err = trimOpenRun(block)
 	}
-	return builder.AddBlock(block, maxExcerptSize)
+	if err == nil {
+		cursor, err = builder.AddBlock(block, maxExcerptSize)
+	}
+	return cursor, isPartial || cursor.Seq < block.End.Seq, err
+}
+
+// trimOpenRun ends block before an atomic commit whose last event it may lack, unless that is all of it.
+// The blocks of a restored or imported log can end inside a commit, and the device does not see the event IDs that show it.
+func trimOpenRun(block eventlog.Block) (_ eventlog.Block, isPartial bool, _ error) {
+	records, err := eventlog.DecodeRecords(block.Data)
+	openCount := eventlog.CountOpenRun(records)
+	if err != nil || openCount == len(records) {
+		return block, true, err
+	}
+	block, err = block.SliceUntil(block.End.Seq - uint64(openCount))
+	return block, false, err
 }

@@ -73,7 +73,7 @@ func (e *exchange) newRangeReader(read *logRead, cursor eventlog.Cursor) blockRe
 			return block, nil
 		}
 		err = read.log.RunInLane(ctx, storeID, func() (size int, err error) {
-			size = 2*len(block.Data) + block.PlainSize
+			size = 2*block.GetStoredSize() + block.PlainSize
 			if err := reserveBuffer(&e.responseMemory, size); err != nil {
 				return 0, err
 			}
@@ -200,7 +200,7 @@ func (s *Server) serveSealedBlock(ctx context.Context, current *exchange) error 
 				Message: fmt.Sprintf("no sealed block of store %q ends at seq %d", current.storeID, end.Seq),
 			}
 		}
-		if err = reserveBuffer(&current.responseMemory, len(block.Data)); err == nil {
+		if err = reserveBuffer(&current.responseMemory, block.GetStoredSize()); err == nil {
 			body = apiwire.AppendBlock(nil, block)
 		}
 		return err

@@ -120,7 +120,7 @@ func (i *blockImport) reserveNextBlock(ctx context.Context, body *bufio.Reader) 
 	// A block is read into one buffer and decoded into another.
 	readSize, windowSize := 2*int(min(blockSize, uint64(i.maxBlockSize))), 0
 	for _, block := range slices.Concat(i.validating, i.submitting) {
-		windowSize += len(block.Data)
+		windowSize += block.GetStoredSize()
 	}
 	i.reservation.Resize(min(i.reservation.Size(), windowSize))
 	if readSize == 0 || !i.reservation.IsContended() && reserveBuffer(i.reservation, readSize+windowSize) == nil {
@@ -200,9 +200,9 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 	}
 	if len(i.submitting) == 0 {
 		// A wait for each block of the window would hide the refusal of its first from the client for too long.
-		i.config.Gateway.WaitForStorage(ctx, len(block.Data))
+		i.config.Gateway.WaitForStorage(ctx, block.GetStoredSize())
 	}
-	work := i.config.Gateway.DescribePush("", i.storeID, "", block.EventCount(), max(len(block.Data), block.PlainSize/plainSizeDivisor))
+	work := i.config.Gateway.DescribePush("", i.storeID, "", block.EventCount(), max(block.GetStoredSize(), block.PlainSize/plainSizeDivisor))
 	grant, err := i.admitAppend(ctx, work, importAdmissionTimeout)
 	if err != nil {
 		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.storeID, err)
@@ -212,7 +212,7 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 	block.waitForAppend = func() (sequencer.AppendResult, error) {
 		// The timeout starts late, because a slow upload delays this call.
 		defer cancel()
-		defer time.AfterFunc(backend.ExtendTimeout(i.config.BackendTimeout, len(block.Data)), cancel).Stop()
+		defer time.AfterFunc(backend.ExtendTimeout(i.config.BackendTimeout, block.GetStoredSize()), cancel).Stop()
 		return wait()
 	}
 	i.submitting = append(i.submitting, block)

@@ -106,5 +106,5 @@ func (e *exchange) prepareBody(ctx context.Context, prepare func() error) error 
 // estimateDecodedSize returns the memory of block together with its eventlog.Records.
 func estimateDecodedSize(block eventlog.Block) int {
 	const recordSize = 160
-	return len(block.Data) + block.PlainSize + recordSize*block.EventCount()
+	return block.GetStoredSize() + block.PlainSize + recordSize*block.EventCount()
 }

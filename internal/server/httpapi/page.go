@@ -156,7 +156,7 @@ func (p *pageBuilder) addBlock(block eventlog.Block) (err error) {
 		p.addEvent(&scan.Record.Event, scan.commitTimeMs, scan.getCursor)
 		return !p.isFull() && scan.Record.Seq < p.getEndSeq()
 	})
-	p.scanSize += block.PlainSize
+	p.scanSize += block.GetSize()
 	return err
 }
 
@@ -188,7 +188,7 @@ func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
 		p.addEvent(&records[index].Event, commitTimesMs[index], func() eventlog.Cursor { return p.cursor })
 		p.cursor = start
 	}
-	p.scanSize += block.PlainSize
+	p.scanSize += block.GetSize()
 	return nil
 }
 

@@ -34,7 +34,7 @@ func newTextCache() textCache {
 }
 
 func isCacheable(block eventlog.Block) bool {
-	return block.EventCount() <= maxCachedEventCount && block.PlainSize <= maxCachedPlainSize
+	return block.EventCount() <= maxCachedEventCount && block.GetSize() <= maxCachedPlainSize
 }
 
 // getText returns the result of encode, or of another caller's for the same block.

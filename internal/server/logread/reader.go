@@ -149,12 +149,12 @@ func (r *Reader) resolve(ctx context.Context, storeID string, seq uint64, head e
 	if err != nil || block.Start.Seq == seq {
 		return block.Start, err
 	}
-	reservation.Resize(cap(block.Data))
+	reservation.Resize(cap(block.Data) + cap(block.Metadata))
 	if err := r.decoders.Acquire(ctx, 1); err != nil {
 		return eventlog.Cursor{}, err
 	}
 	defer r.decoders.Release(1)
-	reservation.Resize(cap(block.Data) + block.PlainSize)
+	reservation.Resize(cap(block.Data) + cap(block.Metadata) + block.PlainSize)
 	cursor, err := findCursor(storeID, block, seq)
 	if err != nil {
 		return eventlog.Cursor{}, fmt.Errorf("resolve seq %d of store %q: %w", seq, storeID, err)

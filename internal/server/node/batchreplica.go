@@ -214,7 +214,7 @@ func (a *batchAnswer) readBlockAt(storeID string, cursor eventlog.Cursor) (event
 	if err != nil || len(blocks) == 0 {
 		return eventlog.Block{}, errors.Join(err, fmt.Errorf("node %d lacks event %d of store %q", a.config.NodeID, cursor.Seq+1, storeID))
 	}
-	a.readSize += blocks[0].PlainSize
+	a.readSize += blocks[0].GetSize()
 	block, err := blocks[0].SliceAfter(cursor.Seq)
 	if err != nil {
 		return block, a.replicas.convertReadError(a.placement.Load().FindPartition(storeID), err)

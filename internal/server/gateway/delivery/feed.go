@@ -140,7 +140,7 @@ func (f *Feed) LiveCount() int { return f.encoders[0].liveCount + f.encoders[1].
 func (f *Feed) GetQueueSize() int { return f.queue.EstimateSize() }
 
 // GetTailSize returns the memory of the recent events that the feed keeps for lagging readers, in bytes.
-func (f *Feed) GetTailSize() int { return cap(f.tail.data) }
+func (f *Feed) GetTailSize() int { return cap(f.tail.data) + f.tail.metadataSize }
 
 // DiscardTail frees that memory.
 func (f *Feed) DiscardTail() { f.tail = tail{} }
@@ -384,7 +384,9 @@ func (f *Feed) apply(now time.Time, update *wire.Update) error {
 	return nil
 }
 
-func (f *Feed) getFrameSize() int { return len(f.encoders[0].envelope) + len(f.encoders[1].envelope) }
+func (f *Feed) getFrameSize() int {
+	return len(f.encoders[0].envelope) + len(f.encoders[1].envelope) + f.router.routedSize
+}
 
 // sendMessages writes to the recipients of messages, with the frames that those follow.
 func (f *Feed) sendMessages(now time.Time, messages []Message) {
@@ -420,7 +422,7 @@ func (f *Feed) fanOut(now time.Time, notices, filteredNotices, restart []byte, i
 		}
 		recipient.sentSize = 0
 	}
-	f.encoders[0].envelope, f.encoders[1].envelope = nil, nil
+	f.encoders[0].envelope, f.encoders[1].envelope, f.router.routedSize = nil, nil, 0
 }
 
 // checkLag returns a live session to its cursor if it cannot get the frames that it lacks.
@@ -430,11 +432,14 @@ func (s *session) checkLag(isDeliverable bool) {
 	}
 	hasUnsentEvents := len(s.encoder.envelope) > s.sentSize
 	if s.filter != nil {
-		hasUnsentEvents, isDeliverable = s.filter.builder.GetSize() > 0, isDeliverable && !s.filter.isFull()
+		hasUnsentEvents, isDeliverable = s.filter.builder.GetSize() > 0, isDeliverable && !s.filter.hasGap
 	}
 	if !isDeliverable || hasUnsentEvents && s.sink.IsCongested() {
 		s.isLive = false
 		s.encoder.liveCount--
+		if s.filter != nil {
+			s.filter.builder = nil // Resume makes a new one.
+		}
 		s.sink.OnLag(s.head)
 	}
 }

@@ -16,10 +16,9 @@ type filter struct {
 	routedSeq uint64
 	// requiredSeq is an event that the device waits for, although it may skip it.
 	requiredSeq uint64
+	// hasGap means that builder lacks an event, so that the session must lag.
+	hasGap bool
 }
-
-// isFull means that the builder may lack events, so that the session must lag.
-func (f *filter) isFull() bool { return f.builder.GetSize() > maxUnsentSize }
 
 // AddFiltered is Add for a connection with a subscription. cursor is not masked. streams may be nil.
 func (f *Feed) AddFiltered(
@@ -58,7 +57,7 @@ func (f *Feed) resumeFiltered(s *session, cursor eventlog.Cursor) (isResumed boo
 		}
 	}
 	excerpt := builder.Build(cursor)
-	s.filter.builder = builder
+	s.filter.builder, s.filter.hasGap = builder, false
 	s.sink.Send(EncodeExcerpt(wire.EncodeExcerpt(&excerpt), s.encoder.isStructured), nil)
 	return true
 }

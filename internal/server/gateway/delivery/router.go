@@ -8,6 +8,9 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
+// maxRoutedSize bounds the copies of events that one flush makes for all filtered sessions together.
+const maxRoutedSize = 8 << 20
+
 type routeKind uint8
 
 const (
@@ -27,6 +30,8 @@ type router struct {
 	sessions map[route][]*session
 	// prefixSizes has the size of each subscribed prefix, in ascending order and with repetitions.
 	prefixSizes []int
+	// routedSize counts the bytes that were added to builders since the last complete flush.
+	routedSize int
 }
 
 func listRoutes(subscription *eventlog.Subscription) iter.Seq[route] {
@@ -107,9 +112,13 @@ func (r *router) routeName(name string, record *eventlog.Record) {
 
 func (r *router) offerRecord(key route, record *eventlog.Record) {
 	for _, s := range r.sessions[key] {
-		if s.isLive && s.filter.routedSeq != record.Seq && !s.filter.isFull() {
-			s.filter.routedSeq = record.Seq
-			s.filter.builder.AddRecord(record)
+		f := s.filter
+		if !s.isLive || f.routedSeq == record.Seq || f.hasGap {
+			continue
+		}
+		if f.routedSeq, f.hasGap = record.Seq, f.builder.GetSize() > maxUnsentSize || r.routedSize > maxRoutedSize; !f.hasGap {
+			f.builder.AddRecord(record)
+			r.routedSize += record.GetSize()
 		}
 	}
 }

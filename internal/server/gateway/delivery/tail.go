@@ -33,6 +33,8 @@ type tail struct {
 	// data holds the records of the segments. Its bytes are never overwritten, so
 	// readers share them: a copy for each was half of all garbage at the end of a storm.
 	data []byte
+	// metadataSize is the sum over the segments. Topics can make it larger than data.
+	metadataSize int
 }
 
 // getDataOffset returns the offset of data[0].
@@ -54,12 +56,14 @@ func (t *tail) add(now time.Time, start, end eventlog.Cursor, records []eventlog
 		t.data = append(t.data, records[index].Bytes...)
 	}
 	t.segments = append(t.segments, segment{start, end, startOffset, dataOffset + len(t.data), now, slices.Clone(metadata)})
+	t.metadataSize += len(metadata)
 }
 
 func (t *tail) trim(now time.Time) {
-	for len(t.segments) > 0 && (len(t.data) > maxTailSize || now.Sub(t.segments[0].addedAt) > maxTailAge) {
+	for len(t.segments) > 0 && (len(t.data)+t.metadataSize > maxTailSize || now.Sub(t.segments[0].addedAt) > maxTailAge) {
 		oldest := t.segments[0]
 		t.segments, t.data = t.segments[1:], t.data[oldest.endOffset-oldest.startOffset:]
+		t.metadataSize -= len(oldest.metadata)
 	}
 	if cap(t.data) >= maxCapacityFactor*len(t.data) {
 		t.data = slices.Clone(t.data)

@@ -130,9 +130,9 @@ export class Replica {
     return this.#unsaved !== undefined;
   }
 
-  /** Whether the view has confirmed events that no checkpoint covers. */
+  /** Whether the view has confirmed events, or a subscription, that no checkpoint covers. */
   get hasUnsavedEvents(): boolean {
-    return (this.#unsaved?.cursor.seq ?? 0) > this.#savedSeq;
+    return (this.#unsaved?.cursor.seq ?? 0) > this.#savedSeq || this.#isHeldReplaced;
   }
 
   /** The commits without an outcome, and the recovered events that wait for their push. */

@@ -1,4 +1,4 @@
-// The log has no mark of an atomic commit, so the event IDs carry the boundaries; a port of Go's syncstate/eventid.go.
+// The log has no mark of an atomic commit, so the event IDs carry the boundaries; a port of Go's eventlog/generatedid.go.
 //
 // An ID is PREFIX.COUNTER, with a random prefix for each open store. From a store's first atomic commit on, its
 // counters exceed MIN_RUN_COUNTER and a skipped one ends a run. A run consists of whole commits, and is within the
