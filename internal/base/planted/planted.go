@@ -71,4 +71,10 @@ const (
 	SwitchWithoutBackfill Bug = "switch_without_backfill"
 	// Neither a filtered device nor its node checks the keys of a replacement.
 	SkipScopeCheck Bug = "skip_scope_check"
+	// A filtered device gets its offer while an event that it depends on is still queued.
+	OfferBeforeDependencies Bug = "offer_before_dependencies"
+	// A live session gets only the events of its keys.
+	RouteWithoutTopics Bug = "route_without_topics"
+	// A filtered device applies an excerpt that ends inside an atomic commit.
+	ApplyPartialExcerpt Bug = "apply_partial_excerpt"
 )

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -27,7 +28,7 @@ func (q *rebaseQueue) setReplayBounds(queued *item, revision uint64) {
 // resolveMinSeq reports whether a replay on the proposed log can validate the filtered item queued.
 func (q *rebaseQueue) resolveMinSeq(queued *item) bool {
 	if queued.minSeq == unknownMinSeq {
-		if _, isDependent := q.findConflictsBefore(queued.position, queued.scope, queued.chain); isDependent {
+		if _, isDependent := q.findConflictsBefore(queued.position, queued.scope, queued.chain); isDependent && !planted.IsActive(planted.OfferBeforeDependencies) {
 			return false
 		}
 		queued.minSeq = q.log.proposedHead.Seq

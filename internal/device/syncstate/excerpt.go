@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/device/decoding"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -77,7 +78,7 @@ func (m *Machine) skipRepeatedEvents(start eventlog.Cursor, records []eventlog.R
 func (m *Machine) applyExcerpt(records []eventlog.Record, end eventlog.Cursor, header *wire.Excerpt) error {
 	e := &m.connection.excerpts
 	records, m.headSeq = decoding.Concatenate(e.unapplied, records), max(m.headSeq, end.Seq)
-	if e.unapplied = nil; header.GetIsPartial() {
+	if e.unapplied = nil; header.GetIsPartial() && !planted.IsActive(planted.ApplyPartialExcerpt) {
 		e.unapplied = records
 		return nil
 	}

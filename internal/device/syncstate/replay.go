@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -64,7 +63,7 @@ func (m *Machine) replayEvent(target *layer, original *eventlog.Record, seq uint
 			replaced.Topics = original.Topics
 		}
 		result.record = eventlog.NewRecord(&replaced)
-		if err = result.record.Validate(); err == nil && !planted.IsActive(planted.SkipScopeCheck) {
+		if err = result.record.Validate(); err == nil {
 			err = m.checkScope(replaced.ConflictKeys)
 		}
 	}

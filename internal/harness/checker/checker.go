@@ -52,6 +52,7 @@ func Check(stores iter.Seq2[*history.Store, error]) (*Result, error) {
 // CheckStore judges the history of one store.
 func CheckStore(store *history.Store) *Result {
 	check := &storeCheck{store: store, commits: map[eventKey]*history.Commit{}, replays: map[eventKey][]history.Replay{}, forbidden: map[eventKey]bool{}}
+	check.hasBeenFiltered = map[string]bool{}
 	check.countChecks(Completeness, 1)
 	if len(store.Logs) == 0 {
 		check.report(Completeness, observation{}, "no replica's log was recorded")
@@ -75,6 +76,8 @@ func CheckStore(store *history.Store) *Result {
 	check.checkEntries()
 	for index := range store.Actors {
 		check.checkSteps(&store.Actors[index])
+	}
+	for index := range store.Actors {
 		check.checkOutcomes(&store.Actors[index])
 	}
 	return &check.result
@@ -91,6 +94,8 @@ type storeCheck struct {
 	commits   map[eventKey]*history.Commit
 	replays   map[eventKey][]history.Replay
 	forbidden map[eventKey]bool
+	// hasBeenFiltered is by client ID.
+	hasBeenFiltered map[string]bool
 	// majorityHeadSeq is the last event that a majority of the replicas hold.
 	majorityHeadSeq uint64
 	result          Result

@@ -336,7 +336,7 @@ var stepCases = []testCase{
 
 // Each history passes through a file, so that the format is tested with every record.
 func TestRules(t *testing.T) {
-	for _, test := range slices.Concat(logCases, replayCases, outcomeCases, groupCases, stepCases) {
+	for _, test := range slices.Concat(logCases, replayCases, outcomeCases, groupCases, stepCases, topicCases) {
 		t.Run(test.name, func(t *testing.T) {
 			s, path := newScenario(test.preloadCount), filepath.Join(t.TempDir(), "history")
 			test.build(s)

@@ -44,4 +44,9 @@
 // of one kind. A drop needs the proof of P6 for one of them. The simulator also checks that the author
 // never shows a part of one. See TestCompetingAtomicCommitsDuringNodeRestarts in package client, and
 // spec/scenarios/atomic*.txt.
+//
+// Topics: Every replica has the topics that the author gave each version. A filtered device receives exactly
+// the selected events (T1), its view is the reducer's result on them at each switch, restart and end (T2), and
+// no cursor divides those of an atomic commit (T3). The rule for P6 finds a blind write (T4). See
+// client/topics_test.go, spec/scenarios/topics*.txt and spec/topics.pml.
 package checker

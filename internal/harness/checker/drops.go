@@ -8,14 +8,15 @@ import (
 
 // checkDrop requires the drop of an event or an atomic group to have been decided on the log as it
 // stood at some position from firstSeq to lastSeq, and the job of one event to have had another revision there.
-func (c *storeCheck) checkDrop(at observation, group []history.Commit, firstSeq, lastSeq uint64) {
+// canRefuse allows that for a replacement too, which a filtered device must refuse if it lacks the keys.
+func (c *storeCheck) checkDrop(at observation, group []history.Commit, canRefuse bool, firstSeq, lastSeq uint64) {
 	c.countChecks(P6, 1)
 	c.countChecks(ConflictRule, 1)
 	var replayed *history.Commit
 	isAllowed := false
 	for index := range group {
 		commit := &group[index]
-		if commit.Condition == nil || commit.OnConflict != history.OnConflictDrop {
+		if commit.Condition == nil || (commit.OnConflict != history.OnConflictDrop && !canRefuse) {
 			continue
 		}
 		isAllowed = true

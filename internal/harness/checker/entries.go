@@ -25,6 +25,7 @@ func (c *storeCheck) checkEntries() {
 			continue
 		}
 		c.checkReplayed(at, entry, commit)
+		c.checkTopics(at, entry, commit)
 		c.checkCondition(at, entry, commit)
 	}
 }

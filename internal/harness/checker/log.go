@@ -185,6 +185,7 @@ func (c *storeCheck) checkReplicas() {
 			at.seq = c.findDivergence(replica)
 			c.report(P2, at, "the log up to seq %d is not a prefix of the longest replica's log", replica.HeadSeq)
 		default:
+			c.checkReplicaTopics(at, &replica)
 			heads[replica.Replica] = max(heads[replica.Replica], replica.HeadSeq)
 		}
 	}

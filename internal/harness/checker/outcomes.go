@@ -87,7 +87,7 @@ func (c *storeCheck) checkCommitOrder(actor *history.Actor, outcomes []*history.
 			if at.time = outcome.Time; outcome.Kind == history.Forbidden {
 				c.checkRefusal(at, group)
 			} else {
-				c.checkDrop(at, group, previousSeq, nextSeqs[start]-1)
+				c.checkDrop(at, group, outcome.Kind == history.Refused && c.hasBeenFiltered[actor.ClientID], previousSeq, nextSeqs[start]-1)
 			}
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	Atomicity = "atomicity"
 	// Rights is the promise of a token that names event types.
 	Rights = "rights"
+	// Topics stands for T1 to T3 of spec/topics.md, and for the storage of topics.
+	Topics = "topics"
 	// ConflictRule is the workload's rule for conditional events.
 	ConflictRule = "conflict_rule"
 	// Completeness means that the run or its record is incomplete, so that the
@@ -39,6 +41,7 @@ var Rules = []Rule{
 	{P7, "Every pending event gets exactly one outcome, in commit order."},
 	{Atomicity, "The events of an atomic commit have one outcome, and consecutive sequence numbers if they are confirmed."},
 	{Rights, "Nodes refuse the events whose type the token lacks, and no others."},
+	{Topics, "A device with a subscription has exactly the events that it selects, in log order."},
 	{ConflictRule, "A conditional event commits only at its expected revision, and is dropped or rewritten only after a conflict."},
 	{Completeness, "The run drained and its record is complete."},
 }

@@ -12,10 +12,11 @@ type consumer struct {
 	*storeCheck
 	actor *history.Actor
 	// rule is P2 for a device and P4 for a reader.
-	rule    string
-	seq     uint64
-	pending []history.Step
-	isShown map[string]bool
+	rule      string
+	seq       uint64
+	pending   []history.Step
+	isShown   map[string]bool
+	selection *selection
 }
 
 // checkSteps checks what an actor received.
@@ -27,14 +28,19 @@ func (c *storeCheck) checkSteps(actor *history.Actor) {
 	for step := range actor.ListSteps {
 		at := observation{actor: actor.Name, time: step.Time, seq: state.seq + 1}
 		switch {
-		case step.Kind == history.StepConfirmed && step.FirstSeq != 0 && step.FirstSeq <= step.LastSeq:
+		case step.Kind == history.StepConfirmed && step.FirstSeq != 0 && step.FirstSeq <= step.LastSeq && state.selection == nil:
 			state.applyConfirmed(at, step)
 		case step.Kind == history.StepPending && actor.IsReader && len(step.IDs) == 1:
 			state.applyPending(at, step)
 		case step.Kind == history.StepRollback && actor.IsReader:
 			state.applyRollback(at, step)
-		case step.Kind == history.StepSnapshot && !actor.IsReader:
+		case step.Kind == history.StepSnapshot && !actor.IsReader && state.selection == nil:
 			state.applySnapshot(at, step)
+		case step.Kind == history.StepExcerpt && state.selection != nil:
+			state.applyExcerpt(at, step)
+		case step.Kind == history.StepView && !actor.IsReader:
+			state.applyView(at, step)
+			c.hasBeenFiltered[actor.ClientID] = c.hasBeenFiltered[actor.ClientID] || state.selection != nil
 		case step.Kind == history.StepRestart && !actor.IsReader:
 			if step.LastSeq > state.seq {
 				c.report(P2, at, "the device restarted at seq %d but had received only seq %d", step.LastSeq, state.seq)

@@ -61,12 +61,12 @@ func (a *ActorRecorder) RecordGroupCommit(now time.Duration, event *eventlog.Eve
 
 // RecordReplay must be called by the rebase function for every result. result is
 // original if the event is kept and nil if it is dropped. Of a replacement, only
-// Type, Data and ConflictKeys are read.
+// Type, Data, ConflictKeys and Topics are read.
 func (a *ActorRecorder) RecordReplay(view View, original, result *eventlog.Event) {
 	replay, version := Replay{ID: original.ID}, *original
 	if result != nil {
 		version.Type, version.Data, version.ConflictKeys = result.Type, result.Data, result.ConflictKeys
-		replay.Hash = HashEvent(&version)
+		replay.Hash, replay.TopicHash = HashEvent(&version), HashTopics(result.Topics)
 	}
 	replay.Position, replay.Seen = a.witness.observe(view, version.ConflictKeys)
 	a.mutex.Lock()

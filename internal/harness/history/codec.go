@@ -43,19 +43,24 @@ func transcodeSlice[T any](c *codec, values *[]T, transcode func(*T, *codec)) {
 	}
 }
 
+// transcodePresence reports whether the fields of an optional value follow.
+func transcodePresence[T any](c *codec, value **T) bool {
+	count := 0
+	if *value != nil {
+		count = 1
+	}
+	if transcodeNumber(c, &count); c.isDecoding && count > 0 {
+		*value = new(T)
+	}
+	return count > 0
+}
+
 func (v *Version) transcode(c *codec) {
 	transcodeString(&v.ID, c)
 	transcodeNumber(c, &v.Hash)
 	transcodeSlice(c, &v.Keys, transcodeString)
-	conditionCount := 0
-	if v.Condition != nil {
-		conditionCount = 1
-	}
-	if transcodeNumber(c, &conditionCount); conditionCount == 0 {
+	if transcodeSlice(c, &v.Topics, transcodeString); !transcodePresence(c, &v.Condition) {
 		return
-	}
-	if c.isDecoding {
-		v.Condition = new(Condition)
 	}
 	transcodeString(&v.Condition.Job, c)
 	transcodeString(&v.Condition.ExpectedRevision, c)
@@ -72,6 +77,7 @@ func (m *Commit) transcode(c *codec) {
 func (r *Replay) transcode(c *codec) {
 	transcodeString(&r.ID, c)
 	transcodeNumber(c, &r.Hash)
+	transcodeNumber(c, &r.TopicHash)
 	transcodeNumber(c, &r.Position)
 	transcodeNumber(c, &r.Seen)
 	transcodeSlice(c, &r.Predecessors, (*Version).transcode)
@@ -91,5 +97,8 @@ func (s *Step) transcode(c *codec) {
 	transcodeNumber(c, &s.FirstSeq)
 	transcodeNumber(c, &s.LastSeq)
 	transcodeNumber(c, &s.Digest)
-	transcodeSlice(c, &s.IDs, transcodeString)
+	if transcodeSlice(c, &s.IDs, transcodeString); transcodePresence(c, &s.Subscription) {
+		transcodeSlice(c, &s.Subscription.Names, transcodeString)
+		transcodeSlice(c, &s.Subscription.Prefixes, transcodeString)
+	}
 }

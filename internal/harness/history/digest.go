@@ -34,7 +34,7 @@ func (d Digest) Chain(next Digest) Digest {
 	return value ^ value>>31
 }
 
-// HashEvent hashes every field of event except its sequence number.
+// HashEvent hashes every field of event except its sequence number and its topics.
 func HashEvent(event *eventlog.Event) Digest {
 	hash := Digest(xxh3.Hash(event.Data))
 	for _, field := range [...]string{event.ClientID, event.ID, event.Type} {
@@ -63,6 +63,9 @@ func describeVersion(event *eventlog.Event) Version {
 		for index, key := range event.ConflictKeys {
 			version.Keys[index] = strings.Clone(key)
 		}
+	}
+	for _, topic := range event.Topics {
+		version.Topics = append(version.Topics, strings.Clone(topic))
 	}
 	return version
 }

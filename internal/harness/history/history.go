@@ -78,6 +78,7 @@ type Version struct {
 	Hash Digest `json:"hash"`
 	// Keys is nil, and absent in JSON, for the whole store.
 	Keys      []string   `json:"keys,omitzero"`
+	Topics    []string   `json:"topics,omitempty"`
 	Condition *Condition `json:"condition,omitempty"`
 }
 
@@ -111,6 +112,8 @@ type Replay struct {
 	ID string `json:"id"`
 	// Hash identifies the resulting version. It is 0 for a drop.
 	Hash Digest `json:"hash,omitempty"`
+	// TopicHash is HashTopics of that version.
+	TopicHash Digest `json:"topic_hash,omitempty"`
 	// Position is the number of events in the view, preloaded ones included.
 	Position uint64 `json:"position"`
 	// Seen is the digest of the view's events within the scope; see Witness.
@@ -151,6 +154,10 @@ const (
 	StepRestart = "restart"
 	// StepSnapshot means that a device skipped to LastSeq, with a view whose sum of DigestEntry is Digest.
 	StepSnapshot = "snapshot"
+	// StepExcerpt moves a filtered device to LastSeq. Digest is ChainExcerpt over the delivered events.
+	StepExcerpt = "excerpt"
+	// StepView states that the device follows Subscription from LastSeq on. Digest is the Witness's for all events of its view.
+	StepView = "view"
 )
 
 // Step is one message, or one run of consecutive events, that an actor received.
@@ -161,6 +168,8 @@ type Step struct {
 	LastSeq  uint64        `json:"last_seq,omitempty"`
 	Digest   Digest        `json:"digest,omitempty"`
 	IDs      []string      `json:"ids,omitempty"`
+	// Subscription is nil for the whole store.
+	Subscription *Subscription `json:"subscription,omitempty"`
 }
 
 // Log is one replica's copy of the log, read after the faults ended.
@@ -169,6 +178,8 @@ type Log struct {
 	HeadSeq uint64 `json:"head_seq"`
 	// Digest is the sum of DigestEvent over the whole log.
 	Digest Digest `json:"digest"`
+	// TopicDigest chains the hash and the HashTopics of each entry that has topics.
+	TopicDigest Digest `json:"topic_digest,omitempty"`
 	// PrefixDigests holds that sum for the end of the preload and for each position
 	// within the preload at which a recorded run of deliveries starts or ends.
 	PrefixDigests map[uint64]Digest `json:"prefix_digests,omitempty"`

@@ -156,7 +156,9 @@ func (l *LogRecorder) Add(event *eventlog.Event) {
 	}
 	log.Digest += DigestEvent(log.HeadSeq, event)
 	if log.HeadSeq > l.store.preload.EventCount {
-		l.addEntry(event)
+		if l.addEntry(event); len(event.Topics) > 0 {
+			log.TopicDigest = log.TopicDigest.Chain(HashEvent(event)).Chain(HashTopics(event.Topics))
+		}
 	}
 	l.replayEvent(event)
 	l.recordMark()
@@ -182,7 +184,7 @@ func (s *StoreRecorder) shareEntry(index int, event *eventlog.Event) (entries []
 	if index == len(s.entries) {
 		s.entries = append(s.entries, newEntry(event))
 	}
-	return slices.Clip(s.entries[:index+1]), s.entries[index].Hash == hash
+	return slices.Clip(s.entries[:index+1]), s.entries[index].Hash == hash && slices.Equal(s.entries[index].Topics, event.Topics)
 }
 
 func newEntry(event *eventlog.Event) Entry {

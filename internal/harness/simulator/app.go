@@ -71,12 +71,14 @@ func (w *world) drawEvent(view history.View, clientID, id string, conditionalTyp
 	if !w.drawChance(w.scenario.conditionalShare) {
 		event.Data = []byte(`"` + strings.Repeat("x", w.drawInt(0, w.scenario.maxPaddingSize)) + `"`)
 		event.ConflictKeys = w.scenario.chooseScope(w.random.Uint64(), "")
+		event.Topics = w.drawTopics(event.ConflictKeys)
 		return event, ""
 	}
 	job := formatJob(w.random.IntN(w.scenario.jobCount))
 	event.Type = drawItem(&w.scheduler, conditionalTypes...)
 	event.Data = formatCondition(history.Condition{Job: job, Revision: id, ExpectedRevision: readRevision(view, job)})
 	event.ConflictKeys = w.scenario.chooseScope(w.random.Uint64(), job)
+	event.Topics = w.drawTopics(event.ConflictKeys)
 	return event, getOnConflict(&event)
 }
 
@@ -110,6 +112,11 @@ func (s *scenario) rebase(view history.View, event *eventlog.Event) *eventlog.Ev
 		result.Data, result.ConflictKeys = formatCondition(condition), s.chooseScope(number, condition.Job)
 	default:
 		return nil
+	}
+	if result.ConflictKeys.IsWholeStore() {
+		result.Topics = nil
+	} else if s.hasTopics && number>>32&1 == 1 {
+		result.Topics = []string{crewTopics[number>>33&1]}
 	}
 	return &result
 }

@@ -168,15 +168,24 @@ func (a *appender) push(target *nodeProcess) {
 	}
 	view, versions := maps.Clone(a.view), slices.Clone(a.pending[:min(len(a.pending), maxBatchLength)])
 	request := sequencer.AppendRequest{BaseSeq: a.cursor.Seq, Turn: a.turn, WaitForTurn: w.isCalm || w.drawChance(0.7)}
+	var topics eventlog.TopicListBuilder
 	for index := range versions {
 		result := w.scenario.rebase(view, &versions[index])
 		a.recorder.RecordReplay(view, &versions[index], result)
 		versions[index] = *result
 		reduce(view, result)
 		request.Records = eventlog.AppendRecord(request.Records, result)
+		topics.AddEvent(result.Topics)
 	}
+	request.TopicLists = topics.Build()
 	if a.turn == "" && !w.isCalm && w.drawChance(w.scenario.importShare) {
-		request = sequencer.AppendRequest{Import: new(eventlog.NewBlock(a.cursor, request.Records, len(versions)).Compress())}
+		block := eventlog.NewBlock(a.cursor, request.Records, len(versions)).Compress()
+		if len(request.TopicLists) > 0 {
+			var metadata eventlog.MetadataBuilder
+			metadata.AddRun(len(versions), eventlog.MaxCommitTimeMs, request.TopicLists)
+			block.Metadata = metadata.Build()
+		}
+		request = sequencer.AppendRequest{Import: &block}
 	}
 	a.turn = ""
 	w.log("%s pushes %d events from %s to %s at seq %d, turn %q", a.name, len(versions), versions[0].ID, target.name, a.cursor.Seq, request.Turn)

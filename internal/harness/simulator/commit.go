@@ -36,6 +36,9 @@ func (d *device) commit() {
 	events := make([]eventlog.Event, eventCount)
 	for index := range events {
 		events[index], _ = w.drawEvent(view, d.clientID, d.newEventID(), deviceTypes)
+		for attempt := 0; attempt < 5 && !d.canCommit(events[index]); attempt++ {
+			events[index], _ = w.drawEvent(view, d.clientID, events[index].ID, deviceTypes)
+		}
 		reduce(view, &events[index])
 	}
 	d.commitEvents(events...)
@@ -48,6 +51,9 @@ func (d *device) newEventID() string {
 
 func (d *device) commitEvents(events ...eventlog.Event) {
 	w, metadata := d.world, syncstate.Metadata{BaseSeq: new(d.machine.Status().Cursor.Seq)}
+	if slices.ContainsFunc(events, func(event eventlog.Event) bool { return !d.canCommit(event) }) {
+		return
+	}
 	if len(events) > 1 {
 		metadata.GroupID = events[0].ID
 	}

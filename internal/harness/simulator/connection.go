@@ -32,6 +32,7 @@ type connection struct {
 	node          *nodeProcess
 	attempt       *failover.Attempt
 	hello         *wire.Hello
+	subscription  *eventlog.Subscription
 	// isBroken discards everything in transit, in both directions.
 	isBroken bool
 	// These are the arrival times of the latest message in each direction.
@@ -162,8 +163,11 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 			c.recordForbiddenVersions(message)
 			wire.RefuseVersions(message, func(event *eventlog.Event) error { return c.checkType(event.Type) })
 		}
+		if c.subscription != nil {
+			wire.RefuseUnfollowedVersions(message, c.subscription)
+		}
 		if push := message.GetPush(); push != nil {
-			push.Order = c.hello.GetOrder()
+			push.Order, push.IsFiltered = c.hello.GetOrder(), c.subscription != nil
 		}
 		if !c.deferMessage(message) {
 			c.forwardMessage(message)
@@ -185,6 +189,9 @@ func (*connection) OnOffer(*wire.Offer) {}
 func (c *connection) AcceptsStructure() bool { return c.id%2 == 0 }
 
 func (c *connection) handleHello(hello *wire.Hello) {
+	var err error
+	c.subscription, err = hello.GetSubscription().Decode()
+	c.world.require(err)
 	c.drawToken()
 	c.id, c.feed = c.world.newID(), c.node.acquireFeed(c.device.store)
 	c.catchUp = &catchUp{cursor: eventlog.Cursor{Seq: hello.GetCursorSeq(), Hash: hello.GetCursorHash()}}
@@ -203,11 +210,19 @@ func (c *connection) verifyCursor() {
 	join := func() {
 		c.isJoined, state.isReading = true, false
 		c.paceCatchUp()
-		c.feed.state.Add(c.node.readClock(), c.id, c, state.cursor, &wire.Welcome{})
+		if c.subscription == nil {
+			c.feed.state.Add(c.node.readClock(), c.id, c, state.cursor, &wire.Welcome{})
+		} else {
+			c.feed.state.AddFiltered(c.node.readClock(), c.id, c, state.cursor, &wire.Welcome{}, c.subscription, nil)
+		}
 		if intervalMs := c.hello.GetContactIntervalMs(); intervalMs != 0 {
 			c.setContactInterval(intervalMs)
 		}
 		c.advanceCatchUp()
+	}
+	if c.subscription != nil {
+		c.unmaskCursor(join)
+		return
 	}
 	if state.cursor.Seq <= c.feed.state.Head().Seq {
 		join()
@@ -233,7 +248,7 @@ func (c *connection) advanceCatchUp() {
 			c.verifyCursor()
 			return
 		}
-		switch action, block := c.feed.state.Resume(c.id, state.cursor); action {
+		switch action, block := c.stepCatchUp(state.cursor); action {
 		case delivery.ActionLive:
 			c.catchUp = nil
 			return
@@ -262,6 +277,10 @@ func (c *connection) sendBlock(block eventlog.Block) {
 	state := c.catchUp
 	if block.End.Seq <= state.cursor.Seq {
 		c.world.fail(checker.P2, c.feed.store, c.node.name, "the block after seq %d ends at seq %d", state.cursor.Seq, block.End.Seq)
+	}
+	if c.subscription != nil {
+		c.sendExcerpt(block)
+		return
 	}
 	state.cursor = block.End
 	c.paceCatchUp()

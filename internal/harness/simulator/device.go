@@ -31,6 +31,8 @@ type deviceDisk struct {
 	syncstate.State
 	log   []eventlog.Record
 	drops []eventstream.Drop
+	// usesTopics marks a device that changes its subscription. It has no log, streams or snapshots.
+	usesTopics bool
 }
 
 func newDeviceDisk(store *store) deviceDisk {
@@ -39,6 +41,7 @@ func newDeviceDisk(store *store) deviceDisk {
 
 func (d deviceDisk) clone() deviceDisk {
 	d.View, d.Pending, d.log, d.drops = keyvalue.NewTable(d.View.Entries()), slices.Clone(d.Pending), slices.Clip(d.log), slices.Clip(d.drops)
+	d.Held = slices.Clone(d.Held)
 	return d
 }
 
@@ -72,6 +75,7 @@ type deviceProcess struct {
 	idCount    int
 	// nextSearchTime is when the device may look for another snapshot.
 	nextSearchTime time.Duration
+	isReadingLog   bool
 }
 
 // addDevice starts a device from disk, which may be the copy of another device's.
@@ -84,7 +88,10 @@ func (w *world) addDevice(store *store, clientID string, disk deviceDisk) *devic
 	for _, pending := range disk.Pending {
 		d.recordCommit(&pending)
 	}
-	for w.drawChance(w.scenario.streamShare) && len(d.streams) < 2 {
+	if disk.usesTopics {
+		d.scheduleRequest(drawItem(&w.scheduler, 200*time.Millisecond, time.Second, 10*time.Second))
+	}
+	for !disk.usesTopics && w.drawChance(w.scenario.streamShare) && len(d.streams) < 2 {
 		d.streams = append(d.streams, newStream(d))
 	}
 	w.devices, w.writers = append(w.devices, d), append(w.writers, d)
@@ -99,6 +106,7 @@ func (d *device) start() {
 	d.machine = syncstate.New(syncstate.Config{
 		StoreID: d.store.id, ClientID: d.clientID, Reduce: d.reduce, Rebase: d.rebase,
 	}, d.disk.clone().State)
+	d.recordView()
 	d.flushTimer.fireWithin(0)
 	d.startPlanner()
 }
@@ -121,6 +129,10 @@ func (d *device) rebase(view syncstate.View, event *eventlog.Event) syncstate.De
 		result.Data = fmt.Appendf(nil, `%s,"process":%q}`, result.Data[:len(result.Data)-1], d.idPrefix)
 	}
 	if !syncstate.IsLocalView(view) {
+		if result != nil && !isFollowed(result.ConflictKeys, d.machine.GetSubscription()) {
+			d.world.cover("device: replacement outside the subscription")
+			d.recorder.RecordReplay(view, event, nil)
+		}
 		d.recorder.RecordReplay(view, event, result)
 	}
 	return toDecision(event, result)
@@ -161,7 +173,9 @@ func (d *device) receive(source *connection, data []byte) {
 		}
 		w.observeServerMessage(d, message)
 		// No fault damages a message, so the client must accept each one.
-		if err := d.machine.Receive(d.readClock(), message); err != nil {
+		if err := d.machine.Receive(d.readClock(), message); errors.Is(err, syncstate.ErrSubscriptionChanged) {
+			d.disconnect(source, err.Error())
+		} else if err != nil {
 			w.fail(checker.P2, d.store, d.name, "the client rejected a message: %v", err)
 			d.disconnect(source, err.Error())
 		}
@@ -173,15 +187,11 @@ func (d *device) flush() {
 	w := d.world
 	// loseAnswer may set d.connection to nil.
 	flushedConnection, effects := d.connection, d.machine.Flush(d.readClock())
-	for index := range effects.Confirmed {
-		event := &effects.Confirmed[index].Event
-		if expectedSeq := uint64(len(d.log) + index + 1); event.Seq != expectedSeq {
-			w.fail(checker.P2, d.store, d.name, "the client delivered seq %d, expected %d", event.Seq, expectedSeq)
-		}
-		d.recorder.RecordDelivery(w.now, event)
-		w.observeEvent(d.store, d.name, event)
+	if d.machine.GetSubscription() != nil {
+		d.recordExcerpt(&effects)
+	} else {
+		d.recordDeliveries(effects.Confirmed)
 	}
-	d.log = append(d.log, effects.Confirmed...)
 	if effects.Checkpoint != nil {
 		d.checkGroups()
 		d.unstored = append(d.unstored, effects.Checkpoint)
@@ -197,17 +207,36 @@ func (d *device) flush() {
 	if err := effects.Err; errors.Is(err, os.ErrDeadlineExceeded) {
 		w.cover("device: delivery timeout")
 		d.disconnect(flushedConnection, err.Error())
-	} else {
+	} else if !errors.Is(err, syncstate.ErrSubscriptionChanged) {
 		w.require(err)
 	}
 	d.flushTimer.setDeadline(d.machine.Deadline())
 	d.wakeStreams()
+	d.advanceSwitch(effects.Err)
+}
+
+func (d *device) recordDeliveries(records []eventlog.Record) {
+	w := d.world
+	for index := range records {
+		event := &records[index].Event
+		if expectedSeq := uint64(len(d.log) + index + 1); event.Seq != expectedSeq && !d.disk.usesTopics {
+			w.fail(checker.P2, d.store, d.name, "the client delivered seq %d, expected %d", event.Seq, expectedSeq)
+		}
+		d.recorder.RecordDelivery(w.now, event)
+		w.observeEvent(d.store, d.name, event)
+	}
+	if !d.disk.usesTopics {
+		d.log = append(d.log, records...)
+	}
 }
 
 func (d *device) storeCheckpoint() {
 	checkpoint, disk := d.unstored[0], &d.disk
 	d.unstored = d.unstored[1:]
-	disk.Cursor, disk.log = checkpoint.Cursor, d.log[:checkpoint.Cursor.Seq]
+	if disk.Cursor = checkpoint.Cursor; !disk.usesTopics {
+		disk.log = d.log[:checkpoint.Cursor.Seq]
+	}
+	disk.ApplyTopicChanges(checkpoint)
 	disk.View.Apply(checkpoint.ViewChanges)
 	findPending := func(id string) int {
 		return slices.IndexFunc(disk.Pending, func(pending syncstate.Pending) bool { return pending.Event.ID == id })
@@ -242,11 +271,15 @@ func (d *device) wakeStreams() {
 
 // isSettled reports whether the device is live, and it and its streams have everything up to headSeq.
 func (d *device) isSettled(headSeq uint64) bool {
-	return d.disk.Cursor.Seq >= headSeq && d.machine.Status().IsLive &&
+	return d.disk.Cursor.Seq >= headSeq && d.machine.Status().IsLive && !d.machine.Status().IsChangingSubscription &&
 		!slices.ContainsFunc(d.streams, func(s *stream) bool { return s.timer.isSet })
 }
 
 func (d *device) recordEnd() {
+	if d.disk.usesTopics {
+		d.flush()
+		d.recordView()
+	}
 	d.recorder.RecordEnd(d.world.now)
 	for _, stream := range d.streams {
 		stream.recorder.RecordEnd(d.world.now)

@@ -94,7 +94,7 @@ func (d *device) acceptEnvelope(source *connection, envelope []*wire.ServerMessa
 			w.cover("device: connections overlap")
 		}
 		d.connection = source
-		if d.machine.Attach(source.hello); w.drawChance(w.scenario.snapshotShare) {
+		if d.machine.Attach(source.hello); !d.disk.usesTopics && w.drawChance(w.scenario.snapshotShare) {
 			d.searchSnapshot(source)
 		}
 	}

@@ -48,6 +48,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		planted.TrustLogReplay:               {checker.P6},
 		planted.IgnoreSkippedOutcomes:        {checker.P4, checker.P6},
 		planted.SplitAtomicGroup:             {checker.Atomicity},
+		planted.SwitchWithoutBackfill:        {checker.Topics},
+		planted.RouteWithoutTopics:           {checker.Topics},
+		planted.ApplyPartialExcerpt:          {checker.Topics},
+		planted.SkipScopeCheck:               {checker.P6},
+		planted.OfferBeforeDependencies:      {checker.P6},
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			planted.Activate(bug)

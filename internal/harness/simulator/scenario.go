@@ -33,6 +33,7 @@ type scenario struct {
 	// isReducerStrict makes the reducer fail on an event whose condition does not hold.
 	// Only a queued version that is still to be replayed can be such an event.
 	isReducerStrict bool
+	hasTopics       bool
 	commitInterval  time.Duration
 
 	// faults lists the faults to draw from, with repetition as the weight.

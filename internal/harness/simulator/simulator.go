@@ -90,6 +90,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w.random = rand.New(rand.NewPCG(seed, xxhash.Sum64String("lineal simulator")))
 	w.scenario = w.drawScenario()
 	w.startArchive(seed)
+	w.enableTopics(seed)
 	return w
 }
 
@@ -150,8 +151,12 @@ func (w *world) setUp() {
 		w.stores[index].recorder.Reduce = replayEvent
 	}
 	for index := range w.scenario.deviceCount {
-		store := w.drawStore()
-		w.addDevice(store, fmt.Sprintf("client%d", index), newDeviceDisk(store))
+		store, clientID := w.drawStore(), fmt.Sprintf("client%d", index)
+		disk := newDeviceDisk(store)
+		if disk.usesTopics = w.scenario.hasTopics && w.drawChance(0.7); disk.usesTopics {
+			disk.RequestedSubscription = w.drawSubscription(clientID)
+		}
+		w.addDevice(store, clientID, disk)
 	}
 	for range w.scenario.appenderCount {
 		w.addAppender(w.drawStore())

@@ -38,6 +38,8 @@ func TestFixedSeeds(t *testing.T) {
 		"startup: power loss during init", "startup: second init refused", "startup: foreign file refused",
 		"device: event forbidden", "device: atomic commit forbidden", "gateway: forbidden replacement",
 		"placement: node changes its set", "placement: group moves between sets", "gateway: paused session gets blocks",
+		"gateway: backfill", "gateway: partial excerpt", "device: switch to the whole store", "device: pending event holds a key",
+		"device: replacement outside the subscription",
 	} {
 		require.Contains(t, summary.PathCounts, path)
 	}

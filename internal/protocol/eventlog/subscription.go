@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/wistera/lineal/internal/base/planted"
 )
 
 // Limits of a Subscription.
@@ -112,6 +114,9 @@ func (s *Subscription) Covers(other *Subscription) bool {
 
 // CheckScope returns the reason for a refusal unless s selects every event that scope depends on.
 func (s *Subscription) CheckScope(scope Scope) error {
+	if planted.IsActive(planted.SkipScopeCheck) {
+		return nil
+	}
 	if s != nil && scope.IsWholeStore() {
 		return errors.New("the conflict scope is the whole store, but the author follows only topics")
 	}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/wistera/lineal/internal/base/planted"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -90,7 +91,9 @@ func (r *router) routeRecords(afterSeq uint64, records []eventlog.Record, metada
 			r.routeName(name, &record)
 		}
 		for _, name := range record.Topics {
-			r.routeName(name, &record)
+			if !planted.IsActive(planted.RouteWithoutTopics) {
+				r.routeName(name, &record)
+			}
 		}
 	}
 	return nil
