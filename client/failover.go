@@ -68,7 +68,9 @@ func (s *Store) removeConnection(attempt *failover.Attempt, err error) {
 		s.setPrimary(nil)
 		s.saveCheckpointIfDisconnected()
 	}
-	if s.connection == nil && !errors.Is(err, failover.ErrUnneeded) && getErrorCode(err) != wire.CodeRedirect {
+	// An added topic usually needs a new token.
+	isRoutine := getErrorCode(err) == wire.CodeRedirect || (getErrorCode(err) == wire.CodeTopicForbidden && !removed.hasRenewedToken)
+	if s.connection == nil && !errors.Is(err, failover.ErrUnneeded) && !isRoutine {
 		s.connectionErr = fmt.Errorf("sync with %s: %w", attempt.URL, err)
 	}
 	s.notifyChange()

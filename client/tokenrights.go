@@ -9,21 +9,39 @@ import (
 	"github.com/wistera/lineal/internal/device/eventstream"
 )
 
+// nameLimit forbids the names that match neither list, unless both are empty.
+type nameLimit struct{ names, prefixes []string }
+
+func (l *nameLimit) add(names, prefixes []string) {
+	l.names, l.prefixes = append(l.names, names...), append(l.prefixes, prefixes...)
+}
+
+func (l *nameLimit) forbids(name string) bool {
+	return len(l.names)+len(l.prefixes) > 0 && !slices.Contains(l.names, name) &&
+		!slices.ContainsFunc(l.prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// writeLimits holds the event types, and the topics and conflict keys, that a token may write.
+type writeLimits struct{ types, topics nameLimit }
+
+func (l *writeLimits) forbids(event *LogEvent) bool {
+	return l.types.forbids(event.Type) || slices.ContainsFunc(event.ConflictKeys, l.topics.forbids) || slices.ContainsFunc(event.Topics, l.topics.forbids)
+}
+
 // tokenRights describes the token that a connection has sent last.
 type tokenRights struct {
-	// The token forbids the types that match neither list, unless both are empty.
-	types, typePrefixes []string
+	limits writeLimits
 	// precedingIDs lists the events that were committed before the token source was called.
 	precedingIDs eventstream.IDList
 	// isRefreshing lasts from the request of canPush until the node accepts a token.
 	isRefreshing bool
 }
 
-// canPush delays an event of a forbidden type until the token is newer than its commit.
+// canPush delays an event of a forbidden type or topic until the token is newer than its commit.
 // A refusal is final, and the token source may have the right by now.
-func (s *Store) canPush(eventID, eventType string) bool {
+func (s *Store) canPush(event *LogEvent) bool {
 	primary := s.connection
-	if primary == nil || primary.rights.permitsType(eventType) || primary.rights.precedingIDs.Contains(eventID) {
+	if primary == nil || !primary.rights.limits.forbids(event) || primary.rights.precedingIDs.Contains(event.ID) {
 		return true
 	}
 	if !primary.rights.isRefreshing {
@@ -34,38 +52,37 @@ func (s *Store) canPush(eventID, eventType string) bool {
 	return false
 }
 
-func (r *tokenRights) permitsType(eventType string) bool {
-	return len(r.types)+len(r.typePrefixes) == 0 || slices.Contains(r.types, eventType) ||
-		slices.ContainsFunc(r.typePrefixes, func(prefix string) bool { return strings.HasPrefix(eventType, prefix) })
-}
-
-// parseWritableTypes returns nothing unless token is a JWT that limits the types for storeID. Only a node verifies it.
-func parseWritableTypes(token, storeID string) (types, typePrefixes []string) {
+// parseWriteLimits returns nothing unless token is a JWT that limits the types or topics for storeID. Only a node verifies it.
+func parseWriteLimits(token, storeID string) (limits writeLimits) {
 	var claims struct {
 		Lineal struct {
 			Rules []struct {
-				Right, Store string
-				StorePrefix  *string  `json:"store_prefix"`
-				Types        []string `json:"write_types"`
-				TypePrefixes []string `json:"write_type_prefixes"`
+				Right, Store  string
+				StorePrefix   *string  `json:"store_prefix"`
+				Types         []string `json:"write_types"`
+				TypePrefixes  []string `json:"write_type_prefixes"`
+				Topics        []string
+				TopicPrefixes []string `json:"topic_prefixes"`
 			}
 		}
 	}
 	segments := strings.Split(token, ".")
 	if len(segments) != 3 {
-		return nil, nil
+		return writeLimits{}
 	}
 	if payload, err := base64.RawURLEncoding.DecodeString(segments[1]); err != nil || json.Unmarshal(payload, &claims) != nil {
-		return nil, nil
+		return writeLimits{}
 	}
 	for _, rule := range claims.Lineal.Rules {
 		if rule.Store != storeID && (rule.StorePrefix == nil || !strings.HasPrefix(storeID, *rule.StorePrefix)) {
 			continue
 		}
 		if rule.Right != "read" && rule.Right != "topics" {
-			return nil, nil
+			return writeLimits{}
 		}
-		types, typePrefixes = append(types, rule.Types...), append(typePrefixes, rule.TypePrefixes...)
+		if limits.types.add(rule.Types, rule.TypePrefixes); len(rule.Types)+len(rule.TypePrefixes) > 0 {
+			limits.topics.add(rule.Topics, rule.TopicPrefixes)
+		}
 	}
-	return types, typePrefixes
+	return limits
 }

@@ -113,14 +113,14 @@ func (s *Store) applyRequest(requested *eventlog.Subscription) {
 	sendSignal(s.wakeup)
 }
 
-// WaitForTopics waits until the view has all requested topics up to its cursor, so that their
-// keys are writable. Added topics need the server. It fails when ctx ends or sync stops.
+// WaitForTopics waits until the view has been rebuilt for the requested topics, so that their keys are
+// writable. It does not wait for pending events. Added topics need the server. It fails when ctx ends or sync stops.
 func (s *Store) WaitForTopics(ctx context.Context) error {
 	for {
 		s.mutex.Lock()
-		isCovered, changed := s.machineStatus.Subscription.Covers(s.requested), s.getChangeSignal()
+		isDone, changed := s.machine.IsAtTarget() && s.machineStatus.Subscription.Covers(s.requested), s.getChangeSignal()
 		s.mutex.Unlock()
-		if isCovered {
+		if isDone {
 			return nil
 		}
 		if err := s.waitForSignal(ctx, changed); err != nil {

@@ -320,7 +320,9 @@ func TestRevokedTopicKeepsItsPendingEvents(t *testing.T) {
 	store := openCounterStore(t, urls, options)
 	confirm(t, store, newKeyedEvent("count", "j1"))
 
-	// An added topic gets a new token.
+	// An event with another topic gets a new token, and so does an added topic.
+	permitted.Store([]string{"j1", "j2", "j4"})
+	confirm(t, store, newKeyedEvent("count", "j1", "j4"))
 	permitted.Store([]string{"j1", "j2", "j3"})
 	require.NoError(t, store.SetTopics(t.Context(), newTopics("j1", "j2", "j3")))
 	require.NoError(t, store.WaitForTopics(newContext(t)))

@@ -40,7 +40,7 @@ func IsEvicted(block eventlog.Block) bool { return block.IsCompressed && len(blo
 
 // evictionRecord is the value of a store in tableEviction.
 type evictionRecord struct {
-	// The blocks up to seq, and no others, are evicted. Their records have logSize bytes.
+	// The blocks up to seq, and no others, are evicted. Their records and topics have logSize bytes.
 	seq, logSize uint64
 	// compactedSeq is the seq of the latest compaction of the indexes.
 	compactedSeq uint64
@@ -281,12 +281,12 @@ func (e *Eviction) Commit(archiveID string, archived []eventlog.Block) (evictedS
 		if archived[index].Start != header.Start || archived[index].End != header.End {
 			return 0, fmt.Errorf("the archive has other events of store %q after seq %d", e.storeID, header.Start.Seq)
 		}
+		record.seq, record.logSize, record.archiveID = header.End.Seq, record.logSize+uint64(header.GetSize()), archiveID
 		// After a loss, the same events may have been committed again at other times than those in the archive.
 		if header.IsCompressed = true; bytes.Equal(header.Metadata, archived[index].Metadata) {
 			header.Metadata = nil
 		}
 		batch.set(keys[index], appendUints(appendBlockHeader(nil, &header), encodeFlags(true, true)))
-		record.seq, record.logSize, record.archiveID = header.End.Seq, record.logSize+uint64(header.PlainSize), archiveID
 	}
 	batch.set(e.space.buildKey(tableEviction, e.storeID), record.encode())
 	if err := e.writeBatch(&batch); err != nil {

@@ -80,7 +80,9 @@ func (m *evictionModel) appendEvents(t *testing.T, eventCount int, replicas ...*
 			ConflictKeys: eventlog.Scope{fmt.Sprint("key-", m.random.IntN(1+m.random.IntN(60)))},
 		}
 		block := eventlog.NewBlock(m.head, eventlog.AppendRecord(nil, &event), 1)
-		block.Metadata = eventlog.NewMetadata(1, int64(block.End.Seq))
+		var metadata eventlog.MetadataBuilder
+		metadata.AddEvent(int64(block.End.Seq), []string{"topic"}[:device%2])
+		block.Metadata = metadata.Build()
 		m.head, m.events, command.Commits = block.End, append(m.events, event), append(command.Commits, StoreCommit{"store", eventlog.Commit{Block: block}})
 	}
 	for _, db := range replicas {

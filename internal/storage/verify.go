@@ -141,12 +141,19 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 		if len(blocks) == 0 {
 			return newMissingEventsError(storeID, actual.Seq, head.Seq)
 		}
+		eviction, err := reader.readEviction(storeID)
+		if err != nil {
+			return err
+		}
 		for _, block := range blocks {
 			if block.Start != actual.Cursor {
 				return fmt.Errorf("block starts at %+v, expected %+v: %w", block.Start, actual.Cursor, eventlog.ErrCorrupt)
 			}
 			if actual.Advance(&block); IsEvicted(block) {
-				actual.CommitTimeMs = head.CommitTimeMs // A header has no commit times.
+				actual.CommitTimeMs = head.CommitTimeMs // A header has no commit times, and no topics.
+				if actual.Seq == min(eviction.seq, head.Seq) {
+					actual.LogSize = min(eviction.logSize, head.LogSize)
+				}
 			} else if err := verifyIndex(&index, block, head.indexedSeq, &ids); err != nil {
 				return err
 			}

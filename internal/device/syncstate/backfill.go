@@ -100,6 +100,11 @@ func (m *Machine) advanceBackfill(end eventlog.Cursor) error {
 
 func (m *Machine) newInitialView() *keyvalue.Table { return keyvalue.NewTable(m.config.InitialView) }
 
+// IsAtTarget reports whether the active subscription is the target.
+func (m *Machine) IsAtTarget() bool {
+	return m.topics == nil || (!m.needsBackfill() && !m.IsSwitchReady())
+}
+
 // IsSwitchReady reports whether the target differs from the active subscription, and needs no more events.
 func (m *Machine) IsSwitchReady() bool {
 	return m.topics != nil && !m.needsBackfill() && !m.topics.target.Equal(m.topics.active)

@@ -262,7 +262,7 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 }
 
 func (m *Machine) isPushDelayed(record *eventlog.Record) bool {
-	return m.config.CanPush != nil && !record.IsTombstone() && !m.config.CanPush(record.ID, record.Type)
+	return m.config.CanPush != nil && !record.IsTombstone() && !m.config.CanPush(&record.Event)
 }
 
 // selectUnsentEvents returns the whole groups that may be pushed now. During catch-up,

@@ -161,7 +161,7 @@ func TestReplayWithADelayedReplacementBecomesANewChain(t *testing.T) {
 			view.Get("job")
 			return Decision{Replacement: &eventlog.Event{Type: replacementType, Data: event.Data}}
 		},
-		CanPush: func(_, eventType string) bool { return isPermitted || eventType == "note" },
+		CanPush: func(event *eventlog.Event) bool { return isPermitted || event.Type == "note" },
 	}, State{})
 	var changes testQueue
 	changes.publish(t, m)

@@ -176,7 +176,7 @@ type Config struct {
 	// GetTime, if not nil, measures the duration of replays; see replayUnlessPaused.
 	GetTime func() time.Time
 	// CanPush, if not nil, can delay the push of an event or its replacement, and so of all later ones, until another Flush.
-	CanPush func(eventID, eventType string) bool
+	CanPush func(event *eventlog.Event) bool
 	// InitialView is the view before the first event, from which a switch of the subscription starts.
 	InitialView []keyvalue.Entry
 	// DecodeCache may be nil.

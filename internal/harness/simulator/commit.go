@@ -54,6 +54,10 @@ func (d *device) commitEvents(events ...eventlog.Event) {
 	if slices.ContainsFunc(events, func(event eventlog.Event) bool { return !d.canCommit(event) }) {
 		return
 	}
+	// The SDKs store a switch before the commits that it has permitted.
+	for slices.ContainsFunc(d.unstored, func(checkpoint *syncstate.Checkpoint) bool { return checkpoint.HasSwitched }) {
+		d.storeCheckpoint()
+	}
 	if len(events) > 1 {
 		metadata.GroupID = events[0].ID
 	}

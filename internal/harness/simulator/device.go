@@ -231,6 +231,9 @@ func (d *device) recordDeliveries(records []eventlog.Record) {
 }
 
 func (d *device) storeCheckpoint() {
+	if len(d.unstored) == 0 {
+		return // A commit has stored it.
+	}
 	checkpoint, disk := d.unstored[0], &d.disk
 	d.unstored = d.unstored[1:]
 	if disk.Cursor = checkpoint.Cursor; !disk.usesTopics {
