@@ -281,13 +281,12 @@ func (e *Eviction) Commit(archiveID string, archived []eventlog.Block) (evictedS
 		if archived[index].Start != header.Start || archived[index].End != header.End {
 			return 0, fmt.Errorf("the archive has other events of store %q after seq %d", e.storeID, header.Start.Seq)
 		}
-		record.logSize += uint64(header.GetSize())
+		record.seq, record.logSize, record.archiveID = header.End.Seq, record.logSize+uint64(header.GetSize()), archiveID
 		// After a loss, the same events may have been committed again at other times than those in the archive.
 		if header.IsCompressed = true; bytes.Equal(header.Metadata, archived[index].Metadata) {
 			header.Metadata = nil
 		}
 		batch.set(keys[index], appendUints(appendBlockHeader(nil, &header), encodeFlags(true, true)))
-		record.seq, record.archiveID = header.End.Seq, archiveID
 	}
 	batch.set(e.space.buildKey(tableEviction, e.storeID), record.encode())
 	if err := e.writeBatch(&batch); err != nil {
