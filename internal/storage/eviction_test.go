@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -221,10 +222,14 @@ func TestPowerLossAtEveryWriteOfAnEviction(t *testing.T) {
 	}
 }
 
+// measureTable omits the topic index, which evicted events keep so that a backfill need not read them all.
 func measureTable(t *testing.T, db *DB, table byte) (size int) {
+	topicPrefix := append(db.getSpace(testGroup).buildKey(tableConflict, "store"), topicShard)
 	prefix := db.getSpace(testGroup).buildKey(table)
-	require.NoError(t, db.engine.Scan(prefix, prefixEnd(prefix), func(_, value []byte) (bool, error) {
-		size += len(value)
+	require.NoError(t, db.engine.Scan(prefix, prefixEnd(prefix), func(key, value []byte) (bool, error) {
+		if !strings.HasPrefix(string(key), string(topicPrefix)) {
+			size += len(value)
+		}
 		return true, nil
 	}))
 	return size

@@ -76,21 +76,25 @@ func TestTopicIndexSkipsOnlyUnselectedEvents(t *testing.T) {
 		batch.Delete([]byte(listKeys(t, engine, prefix[:len(prefix)-8])[0]))
 		require.NoError(t, engine.Write(&batch, false))
 
-		skippedCount, skippableCount := 0, 0
-		for range 2000 {
-			subscription, afterSeq := drawSubscription(t, random), random.Uint64N(head.Seq)
-			seq, err := db.SkipUnselected(testGroup, "store", subscription, afterSeq)
-			require.NoError(t, err)
-			unselectedCount := slices.IndexFunc(expected[afterSeq:], func(record eventlog.Record) bool { return subscription.Selects(&record.Event) })
-			if unselectedCount < 0 {
-				unselectedCount = len(expected[afterSeq:])
-			}
-			require.GreaterOrEqual(t, seq, afterSeq)
-			require.LessOrEqual(t, seq, afterSeq+uint64(unselectedCount), "seed=%d subscription=%v", seed, subscription)
-			skippedCount, skippableCount = skippedCount+int(seq-afterSeq), skippableCount+unselectedCount
-		}
-		require.Greater(t, skippedCount, skippableCount/2)
+		requireSkipsOnlyUnselected(t, db, random, expected)
 	}
+}
+
+func requireSkipsOnlyUnselected(t *testing.T, db *DB, random *rand.Rand, expected []eventlog.Record) {
+	skippedCount, skippableCount := 0, 0
+	for range 2000 {
+		subscription, afterSeq := drawSubscription(t, random), random.Uint64N(uint64(len(expected)))
+		seq, err := db.SkipUnselected(testGroup, "store", subscription, afterSeq)
+		require.NoError(t, err)
+		unselectedCount := slices.IndexFunc(expected[afterSeq:], func(record eventlog.Record) bool { return subscription.Selects(&record.Event) })
+		if unselectedCount < 0 {
+			unselectedCount = len(expected[afterSeq:])
+		}
+		require.GreaterOrEqual(t, seq, afterSeq)
+		require.LessOrEqual(t, seq, afterSeq+uint64(unselectedCount), "subscription=%v", subscription)
+		skippedCount, skippableCount = skippedCount+int(seq-afterSeq), skippableCount+unselectedCount
+	}
+	require.Greater(t, skippedCount, skippableCount/2)
 }
 
 func requireStoredRecords(t *testing.T, db *DB, expected []eventlog.Record) {
@@ -109,4 +113,28 @@ func requireStoredRecords(t *testing.T, db *DB, expected []eventlog.Record) {
 	head, err := db.ReadHead(testGroup, "store")
 	require.NoError(t, err)
 	require.EqualValues(t, expectedSize, head.LogSize)
+}
+
+func TestSummaryKeepsTheTopicIndexAndTheSizeOfTopics(t *testing.T) {
+	random, db, head := rand.New(rand.NewPCG(1, 0)), openDB(t, kv.NewMemory(), smallOptions), eventlog.StartCursor("store")
+	var summary *Summary
+	var expected []eventlog.Record
+	expectedSize := 0
+	for range 100 {
+		commit, records := drawTopicCommit(random, head)
+		next, err := SummarizeBlock(commit.Block)
+		require.NoError(t, err)
+		if head, expected, expectedSize = commit.Block.End, append(expected, records...), expectedSize+commit.Block.GetSize(); summary == nil {
+			summary = next
+		} else {
+			require.True(t, summary.Extend(next, 1<<20))
+		}
+	}
+	summary.ArchiveID = "archive"
+	applyCommand(t, db, Command{Term: testTerm, Summaries: []StoreSummary{{"store", summary.Encode()}}})
+	releaseStores(t, db)
+	stored, err := db.ReadHead(testGroup, "store")
+	require.NoError(t, err)
+	require.EqualValues(t, expectedSize, stored.LogSize)
+	requireSkipsOnlyUnselected(t, db, random, expected)
 }

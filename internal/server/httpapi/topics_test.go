@@ -164,6 +164,28 @@ func TestExcerptThatEndsInsideACommitIsPartial(t *testing.T) {
 	require.Equal(t, 3, excerptCount)
 }
 
+func TestExcerptsOfAnImportedLogEndBetweenAtomicCommits(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	const groupEventCount = 7
+	var events []eventlog.Event
+	for index := range 400 * groupEventCount {
+		id := eventlog.FormatGeneratedID("abcdefghijk", int64(eventlog.MinRunCounter+1+index+index/groupEventCount))
+		data, keys := fmt.Appendf(nil, `"%01000d"`, index), eventlog.Scope{fmt.Sprint("job/", index%2)}
+		events = append(events, eventlog.Event{Seq: uint64(index + 1), ClientID: "other", ID: id, Type: "noted", Data: data, ConflictKeys: keys})
+	}
+	require.NoError(t, f.importEvents(0, events))
+	subscription, endSeqs := newSubscription(t, []string{"job/1"}, nil), map[uint64]bool{}
+	device := f.connectFiltered(0, subscription, &wire.Hello{})
+	device.receiveUntil(func(*wire.ServerMessage) bool {
+		require.False(t, device.header.GetIsPartial())
+		require.Zero(t, device.cursor.Seq%groupEventCount)
+		endSeqs[device.cursor.Seq] = true
+		return device.cursor.Seq == uint64(len(events))
+	})
+	require.Greater(t, len(endSeqs), 3)
+	requireEvents(t, selectSubscribedEvents(events, subscription), device.events)
+}
+
 func TestFilteredDeviceReplaysOnTheLogAndCannotWriteBlindly(t *testing.T) {
 	f := startFaultFreeFixture(t, 3, nil)
 	device := f.connectFiltered((f.FindLeader(storeID)+1)%3, newSubscription(t, []string{"job/1"}, nil), &wire.Hello{})
@@ -225,7 +247,9 @@ func TestTokenLimitsTopics(t *testing.T) {
 		f.requireError(sendLimited(http.MethodGet, "/v1/stores"+path, ""), http.StatusForbidden, wire.CodeForbidden)
 	}
 	require.Equal(t, wire.CodeTopicForbidden, f.connectFiltered(0, nil, &wire.Hello{Token: token}).waitForErrorCode())
-	require.Equal(t, wire.CodeTopicForbidden, f.connectFiltered(0, newSubscription(t, []string{"job/2"}, nil), &wire.Hello{Token: token}).waitForErrorCode())
+	refused := f.connectFiltered(0, newSubscription(t, []string{"job/1", "job/2", "job/4"}, nil), &wire.Hello{Token: token}).receiveMessage().GetError()
+	require.Equal(t, wire.CodeTopicForbidden, refused.GetCode())
+	require.Equal(t, []string{"job/2", "job/4"}, refused.GetForbiddenTopics())
 
 	subscription := newSubscription(t, []string{"job/1"}, []string{"job/33"})
 	f.client = f.newClient(apiclient.Config{URLs: f.URLs(), GetToken: func(context.Context) (string, error) { return token, nil }})
@@ -234,6 +258,12 @@ func TestTokenLimitsTopics(t *testing.T) {
 		body := fmt.Sprintf(`{"client_id":"phone","base_seq":40,"events":[{"id":"h%d","type":"noted","data":1%s}]}`, index, fields)
 		f.requireError(sendLimited(http.MethodPost, eventsPath, body), http.StatusForbidden, wire.CodeEventRefused)
 	}
+
+	require.Contains(t, sendLimited(http.MethodPost, "/v1/stores/crew/drops", `{"client_id":"phone","ids":["h0"]}`).body, `"id":"h0"`)
+	for _, body := range []string{`{"ids":["h0"]}`, `{"client_id":"device-1","ids":["h0"]}`} {
+		f.requireError(sendLimited(http.MethodPost, "/v1/stores/crew/drops", body), http.StatusForbidden, wire.CodeTopicForbidden)
+	}
+	f.requireError(sendLimited(http.MethodPost, "/v1/stores/crew/outcomes", `{"client_id":"phone","ids":["h0"]}`), http.StatusForbidden, wire.CodeForbidden)
 
 	device := f.connectFiltered(0, subscription, &wire.Hello{Token: token})
 	device.waitUntilLive()

@@ -266,6 +266,17 @@ describe("with a token that is limited to topics", () => {
     expect((await reopenStore()).getUnresolvedEvents()[1]?.event.topics).toEqual(["job/2"]);
   });
 
+  test("a stream ends an event that a node has refused", async () => {
+    const { store } = await openTechnician(["job/1"], "job/1");
+    store.goOffline();
+    const { id } = await store.commit(createNote(7, "job/2"));
+    const stream = store.stream({ isLive: true, includePending: true });
+    await readThrough(stream, "pending");
+    store.goOnline();
+    expect((await readThrough(stream, "refused")).at(-1)).toMatchObject({ eventIds: [id] });
+    expect(store.getStatus().unresolvedCount).toBe(1);
+  });
+
   test("a whole-store event does not keep the device from its topics", async () => {
     const { store, permitTopics, reopenStore } = await openTechnician(null);
     store.goOffline();

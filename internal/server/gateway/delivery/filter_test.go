@@ -261,3 +261,21 @@ func TestExcerptMustBeIntactAndContinueTheCursor(t *testing.T) {
 		require.ErrorIs(t, err, eventlog.ErrCorrupt, name)
 	}
 }
+
+func TestFlushBoundsItsCopiesForFilteredSessions(t *testing.T) {
+	log, feed := newTopicLog(0), NewFeed(startTime, "store", nil)
+	require.NoError(t, feed.Flush(startTime, Input{Updates: []*wire.Update{log.buildReset()}}))
+	const dataSize, maxLiveCount = 128 << 10, maxRoutedSize / (128 << 10)
+	var devices []*filteredDevice
+	for id := range uint64(2 * maxLiveCount) {
+		devices = append(devices, addFilteredDevice(t, feed, id+1, nil, nil, nil, nil))
+		devices[id].catchUpFiltered(feed, log)
+	}
+	event := eventlog.Event{ClientID: "other", Data: fmt.Appendf(nil, "%q", strings.Repeat("x", dataSize))}
+	require.NoError(t, feed.Flush(startTime, Input{Updates: []*wire.Update{log.appendEvent(event)}}))
+	for index, device := range devices {
+		require.Equal(t, index < maxLiveCount, device.lagCursor == nil)
+		device.catchUpFiltered(feed, log)
+		require.Len(t, device.records, 1)
+	}
+}

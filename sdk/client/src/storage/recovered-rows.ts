@@ -4,9 +4,9 @@ import type { RecoveredEvent, Recovery } from "../syncstate/recovery.js";
 import type { Json } from "../types.js";
 import type { ViewRow, ViewUpdate } from "./view-log.js";
 
-type StoredEvent = RecordFields & Pick<RecoveredEvent, "groupId" | "reason">;
+type StoredEvent = RecordFields & Pick<RecoveredEvent, "groupId" | "reason" | "isRefused">;
 
-function encodeEvent({ record, groupId, reason }: RecoveredEvent): Json {
+function encodeEvent({ record, groupId, reason, isRefused }: RecoveredEvent): Json {
   const { clientId, id, type, conflictKeys, event } = record;
   return {
     clientId,
@@ -17,6 +17,7 @@ function encodeEvent({ record, groupId, reason }: RecoveredEvent): Json {
     ...(event.topics && { topics: event.topics }),
     groupId: groupId ?? "",
     reason,
+    isRefused,
   };
 }
 
@@ -43,7 +44,12 @@ export class RecoveredRows {
         const stored = value as StoredEvent | undefined;
         recovery.setEvent(
           id,
-          stored && { record: createRecord(stored), groupId: stored.groupId || undefined, reason: stored.reason },
+          stored && {
+            record: createRecord(stored),
+            groupId: stored.groupId || undefined,
+            reason: stored.reason,
+            isRefused: Boolean(stored.isRefused),
+          },
         );
       }
       this.#peakCount = Math.max(this.#peakCount, recovery.events.size);

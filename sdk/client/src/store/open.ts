@@ -1,6 +1,6 @@
 import type { Store, StoreOptions } from "../api.js";
 import { createController, IS_REACT_NATIVE } from "../async.js";
-import { LinealError, wrapError } from "../errors.js";
+import { wrapError } from "../errors.js";
 import { type Cursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { getFirstCursor, parseTopics, type Subscription } from "../eventlog/subscription.js";
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
@@ -25,6 +25,7 @@ import { Replica } from "./replica.js";
 import { DEFAULT_RETAINED_SIZE } from "./retained.js";
 import { DeviceRuntime } from "./runtime.js";
 import { LocalStore } from "./store.js";
+import { checkTopicOptions } from "./switcher.js";
 
 /** Loads a store from its storage and starts to sync in the background. It does not wait for the network. */
 export async function openStore<Events = Untyped, Values = Untyped>(
@@ -57,11 +58,7 @@ async function openRuntime(options: StoreOptions): Promise<{ runtime: DeviceRunt
   validateName("clientId", clientId);
   const subscription =
     options.topics === undefined || options.topics === null ? undefined : parseTopics(options.topics, [clientId]);
-  if (subscription && (options.start || (isViewShared && minSnapshotBacklog !== Infinity)))
-    throw new LinealError(
-      "invalid",
-      "the option topics excludes start, isViewShared and minSnapshotBacklog, which describe the whole store",
-    );
+  if (subscription) checkTopicOptions(options);
   const { initialRows, start } = await parseStart(options, reducerVersion, clientId, subscription).catch((error) => {
     throw wrapError("invalid", "the option start", error);
   });

@@ -183,7 +183,8 @@ export class Replica {
   getDevice(): Device {
     const { config, machine } = this;
     const unsettled = new IdList(this.#unsettled.ranges);
-    for (const id of machine.recovery?.events.keys() ?? []) if (!this.#unsettled.has(id)) unsettled.append(id);
+    for (const [id, { isRefused }] of machine.recovery?.events ?? [])
+      if (!isRefused && !this.#unsettled.has(id)) unsettled.append(id);
     return {
       clientId: config.clientId,
       isCopyable: config.isCopyable,

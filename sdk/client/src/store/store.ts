@@ -27,6 +27,7 @@ import { createIdGenerator, encodeCommit } from "./event-ids.js";
 import type { Replica } from "./replica.js";
 import { measureRecords } from "./retained.js";
 import type { DeviceRuntime } from "./runtime.js";
+import { checkTopicOptions } from "./switcher.js";
 
 const DEFAULT_MAX_PENDING_SIZE = 256 << 20;
 
@@ -223,6 +224,7 @@ export class LocalStore implements Store {
 
   async setTopics(topics: Topics | null): Promise<void> {
     const subscription = topics === null ? undefined : parseTopics(topics, [this.clientId]);
+    if (subscription) checkTopicOptions(this.#runtime.options);
     await this.#runtime.setTopics(subscription?.topics ?? null);
   }
 

@@ -1,10 +1,18 @@
+import type { StoreOptions } from "../api.js";
 import { TimeSlicer, throwIfAborted } from "../async.js";
+import { LinealError } from "../errors.js";
 import { Rebuild } from "../syncstate/rebuild.js";
 import type { StoredView } from "../syncstate/stored-view.js";
 import { TopicSwitch } from "../syncstate/topic-switch.js";
 import type { Replica } from "./replica.js";
 
 const BATCH_EVENT_COUNT = 256;
+
+/** Keeps a view of the whole store from a device that follows a part. */
+export function checkTopicOptions({ start, isViewShared, minSnapshotBacklog = Infinity }: StoreOptions): void {
+  if (start || isViewShared || minSnapshotBacklog < Infinity)
+    throw new LinealError("invalid", "topics exclude the options start, isViewShared and minSnapshotBacklog");
+}
 
 /** Returns the switch that needs no more events, if there is one. An outdated view is first rebuilt from the held events. */
 export function findReadySwitch({ machine, config, isViewOutdated }: Replica): TopicSwitch | undefined {

@@ -521,7 +521,7 @@ export class Machine {
       if (!this.held || !(refusal || sent?.isRevoked)) continue;
       // The author has lost a right, and the app may want to hand the event to someone else.
       this.recovery ??= new Recovery({ count: 0, discarded: EMPTY_RANGE, hasReachedHead: true });
-      this.recovery.setEvent(id, { record: own.original, groupId: own.metadata.groupId, reason, hasTombstone: true });
+      this.recovery.setEvent(id, { record: own.original, groupId: own.metadata.groupId, reason, isRefused: true });
     }
   }
 
@@ -642,7 +642,7 @@ export class Machine {
     this.#retryTime = now + MIN_RETRY_INTERVAL_MS + Math.floor(recovery.events.size / REPEATS_PER_MS);
     const groups: RecoveredEvent[][] = [];
     for (const event of recovery.listUnresolved()) {
-      if (event.hasTombstone || list.findPending(event.record.id)) continue;
+      if (event.hasTombstone || event.isRefused || list.findPending(event.record.id)) continue;
       if (event.groupId && event.groupId === groups.at(-1)?.[0]?.groupId) groups.at(-1)?.push(event);
       else groups.push([event]);
     }
@@ -665,7 +665,11 @@ export class Machine {
     const recovered = own
       .map(({ bytes, groupId, topics }) => ({ record: decodeRecord(bytes, 0, topics), groupId, reason: "" }))
       .filter(({ record }) => !this.#pending.findPending(record.id));
-    const remaining = [...(events?.values() ?? [])].map((event) => ({ ...event, hasTombstone: false }));
+    const remaining = [...(events?.values() ?? [])].map((event) => ({
+      ...event,
+      hasTombstone: false,
+      isRefused: false,
+    }));
     return new Recovery(
       { count: (state?.count ?? 0) + 1, discarded: state ? mergeRanges(state.discarded, discarded) : discarded },
       [...recovered, ...remaining],

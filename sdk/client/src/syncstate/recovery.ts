@@ -23,6 +23,8 @@ export interface RecoveredEvent {
   readonly reason: string;
   /** Is not stored. The server has dropped the event, so a retry is futile. */
   readonly hasTombstone?: boolean;
+  /** Its outcome `refused` is final, and it is only kept for the app. */
+  readonly isRefused?: boolean;
 }
 
 /** Counts a client's events from firstSeq to lastSeq. */
