@@ -44,7 +44,11 @@ func (d *Device) NewEvent(view history.View, event *workload.Event) eventlog.Eve
 	}
 	const typicalPayloadSize = 384
 	payload := event.AppendPayload(make([]byte, 0, typicalPayloadSize), revision)
-	return eventlog.Event{Type: event.Type.Name, Data: payload, ConflictKeys: d.store.getConflictKeys(event)}
+	result := eventlog.Event{Type: event.Type.Name, Data: payload, ConflictKeys: d.store.getConflictKeys(event)}
+	if d.store.Group.FilteredDeviceCount > 0 && !event.Type.IsConditional() {
+		result.Topics = []string{d.store.GetJobTopic(event.Job)}
+	}
+	return result
 }
 
 func (d *Device) getRevision(view history.View, job *job) []byte {

@@ -14,6 +14,12 @@ func (s *Store) ReduceFullView(transaction history.Transaction, event *eventlog.
 
 // UseFullView ends the sharing, because the client has installed a view from ReduceFullView.
 func (d *SharedDevice) UseFullView() {
-	d.hasFullView, d.device.startSeq = true, 0
+	d.UsePrivateView()
+	d.hasFullView = true
+}
+
+// UsePrivateView ends the sharing, for a client whose own view has the effects of all its confirmed events.
+func (d *SharedDevice) UsePrivateView() {
+	d.hasPrivateView, d.device.startSeq = true, 0
 	d.view = layeredView{confirmed: sharedTransaction{state: new(sharedState)}}
 }

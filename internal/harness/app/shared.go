@@ -84,8 +84,8 @@ type SharedDevice struct {
 	clientID string
 	// ownJobs holds the jobs that the device's events have read. Their confirmed changes also go
 	// into the client's own view, because the client repeats a local replay only after such a change.
-	ownJobs     map[string]struct{}
-	hasFullView bool
+	ownJobs                     map[string]struct{}
+	hasFullView, hasPrivateView bool
 }
 
 // layeredView is a client's view on top of the shared state.
@@ -161,6 +161,8 @@ func (d *SharedDevice) Reduce(transaction syncstate.Transaction, event *eventlog
 	}
 	if d.hasFullView {
 		return d.device.store.ReduceFullView(transaction, event)
+	} else if d.hasPrivateView {
+		return d.device.reduce(transaction, event)
 	}
 	if len(d.ownJobs) > 0 && !event.ConflictKeys.IsEmpty() && d.device.store.GetPolicy(event.Type) != workload.Unconditional {
 		if _, isOwn := d.ownJobs[string(findUUID(event.Data, jobKey))]; isOwn {

@@ -61,7 +61,9 @@ func NewStore(store *workload.Store, storeID string, scope ConflictScope) *Store
 	s.jobs, s.jobsByID = make([]job, store.Group.JobCount), make(map[string]*job, store.Group.JobCount)
 	for index := range s.jobs {
 		s.jobs[index] = job{index: index, id: store.GetJobID(index)}
-		if scope == KeyScope {
+		if store.Group.FilteredDeviceCount > 0 {
+			s.jobs[index].conflictKeys = eventlog.Scope{store.GetJobTopic(index)}
+		} else if scope == KeyScope {
 			s.jobs[index].conflictKeys = eventlog.Scope{"job/" + strconv.Itoa(index)}
 		}
 		s.jobsByID[s.jobs[index].id] = &s.jobs[index]

@@ -122,7 +122,7 @@ func (c *delayedConn) Write(data []byte) (int, error) {
 		if c.up.add(now, part); c.up.queue.idleTime > now+minUploadDelay {
 			c.link.trace.addPeriod(Uploading, now, c.up.queue.idleTime)
 		}
-		c.link.byteCount.Add(int64(len(part)))
+		c.link.byteCounts[Up].Add(int64(len(part)))
 		c.updateTimer(now)
 		writtenSize += len(part)
 	}
@@ -237,7 +237,7 @@ func (c *delayedConn) receive(now, maxAge time.Duration, buffer []byte) time.Dur
 		case c.hasEnded:
 			c.down.addEnd(sendTime, err)
 		default:
-			c.link.byteCount.Add(int64(size))
+			c.link.byteCounts[Down].Add(int64(size))
 			c.down.add(sendTime, buffer[:size])
 		}
 	}

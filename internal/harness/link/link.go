@@ -21,10 +21,10 @@ const (
 // Link applies a Model to the TCP connections of one device. An idle connection
 // costs no goroutine and no buffer. A Link is safe for concurrent use.
 type Link struct {
-	model     *Model
-	clock     *Clock
-	loop      *Loop
-	byteCount atomic.Int64
+	model      *Model
+	clock      *Clock
+	loop       *Loop
+	byteCounts [2]atomic.Int64 // by Direction
 
 	// mutex also guards the state of the connections.
 	mutex       sync.Mutex
@@ -84,7 +84,10 @@ func (l *Link) Close() {
 }
 
 // ByteCount returns the bytes that have entered the link, in both directions.
-func (l *Link) ByteCount() int64 { return l.byteCount.Load() }
+func (l *Link) ByteCount() int64 { return l.GetByteCount(Up) + l.GetByteCount(Down) }
+
+// GetByteCount is ByteCount for one direction.
+func (l *Link) GetByteCount(direction Direction) int64 { return l.byteCounts[direction].Load() }
 
 // Dial opens a TCP connection over the link. It has the signature of net.Dialer.DialContext.
 func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -170,7 +173,7 @@ func (c *directConn) Write(data []byte) (int, error) {
 }
 
 func (c *directConn) transmit(direction Direction, size int) {
-	c.link.byteCount.Add(int64(size))
+	c.link.byteCounts[direction].Add(int64(size))
 	c.link.mutex.Lock()
 	now := c.link.clock.Now()
 	delay := c.link.queues[direction].Send(now, size) - now

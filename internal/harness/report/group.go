@@ -125,13 +125,33 @@ type Group struct {
 	// CatchUpPeriod runs from the first return of a device to the end of the last catch-up.
 	CatchUpPeriod Period `json:"catch_up_period,omitzero"`
 	// LagMs is the generator's lag for the events of the group.
-	LagMs   Distribution `json:"lag_ms"`
-	Readers Readers      `json:"readers"`
+	LagMs    Distribution `json:"lag_ms"`
+	Readers  Readers      `json:"readers"`
+	Filtered Filtered     `json:"filtered,omitzero"`
 	// Networks covers all pairs, by "<writer network>><receiver network>".
 	Networks map[string]*Latencies `json:"networks,omitempty"`
 	// Writers covers all receivers, by the network of the writer.
 	Writers map[string]*WriterNetwork `json:"writers,omitempty"`
 	Windows []*Window                 `json:"windows,omitempty"`
+}
+
+// Filtered holds the part of a Group that its devices with a subscription have received.
+type Filtered struct {
+	DeviceCount   int   `json:"device_count"`
+	DownloadBytes int64 `json:"download_bytes"`
+	UploadBytes   int64 `json:"upload_bytes"`
+	DeliveryCount int64 `json:"delivery_count"`
+	Latencies
+	// Report.Finish computes these means of one device.
+	DownloadMBPerHour float64 `json:"download_mb_per_hour"`
+	UploadMBPerHour   float64 `json:"upload_mb_per_hour"`
+	DeliveriesPerS    float64 `json:"deliveries_per_s"`
+}
+
+func (f *Filtered) merge(other *Filtered) {
+	f.DeviceCount, f.DeliveryCount = f.DeviceCount+other.DeviceCount, f.DeliveryCount+other.DeliveryCount
+	f.DownloadBytes, f.UploadBytes = f.DownloadBytes+other.DownloadBytes, f.UploadBytes+other.UploadBytes
+	f.Merge(&other.Latencies)
 }
 
 // WriterNetwork holds the latencies from the writers on one network. Report.Finish computes Latencies.
@@ -190,6 +210,7 @@ func (g *Group) Merge(other *Group) {
 	g.CatchUpPeriod.Extend(other.CatchUpPeriod)
 	g.LagMs.Merge(&other.LagMs)
 	g.Readers.Merge(&other.Readers)
+	g.Filtered.merge(&other.Filtered)
 	for pair, latencies := range other.Networks {
 		getOrCreate(&g.Networks, pair).Merge(latencies)
 	}
@@ -212,6 +233,11 @@ func (g *Group) computeRates(measuredSeconds float64) {
 		g.ScheduledPerS = float64(g.ScheduledCount) / measuredSeconds
 		g.ConfirmedPerS = float64(g.ConfirmedCount) / measuredSeconds
 		g.ResolvedPerS = float64(g.ConfirmedCount+g.DroppedCount) / measuredSeconds
+	}
+	if f, seconds := &g.Filtered, measuredSeconds*float64(g.Filtered.DeviceCount); seconds > 0 {
+		const bytesPerSecond = 1e6 / 3600 // at 1 MB an hour
+		f.DownloadMBPerHour, f.UploadMBPerHour = float64(f.DownloadBytes)/seconds/bytesPerSecond, float64(f.UploadBytes)/seconds/bytesPerSecond
+		f.DeliveriesPerS = float64(f.DeliveryCount) / seconds
 	}
 	if g.DeliveryCount > 0 {
 		g.BytesPerDelivery = float64(g.LinkBytes) / float64(g.DeliveryCount)

@@ -116,6 +116,9 @@ func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks 
 		name, g.ScheduledPerS, g.ConfirmedPerS, g.ResolvedPerS, g.DroppedCount, g.RewrittenCount)
 	fmt.Fprintf(text, "  %d starved writers, longest acknowledgement gap %.0f ms, longest outcome gap %.0f ms (%.0f without an outage), %.0f B per delivery\n",
 		g.StarvedWriterCount, g.LongestAckGapMs, g.LongestOutcomeGapMs, g.ConnectedOutcomeGapMs, g.BytesPerDelivery)
+	if f := &g.Filtered; f.DeviceCount > 0 {
+		fmt.Fprintf(text, "  each of %d filtered devices: %.1f events/s, %.1f MB an hour down and %.1f up\n", f.DeviceCount, f.DeliveriesPerS, f.DownloadMBPerHour, f.UploadMBPerHour)
+	}
 	if g.SnapshotCount > 0 {
 		fmt.Fprintf(text, "  devices installed %d snapshots\n", g.SnapshotCount)
 	}
@@ -155,6 +158,9 @@ func (g *Group) writeSummary(text *strings.Builder, name string, reportNetworks 
 	}
 	fmt.Fprintln(table, "writer>receiver\tsamples\tp50 ms\tp99\tmax\texcess p50\tp99\tmax\tlimit p50\tp99\t")
 	writeRow(formatNetworks(reportNetworks), &g.Latencies, &g.LimitMs)
+	if g.Filtered.DeviceCount > 0 {
+		writeRow("all>filtered", &g.Filtered.Latencies, nil)
+	}
 	if len(reportNetworks) > 0 {
 		writeRow("all", &g.AllNetworks, nil)
 	}

@@ -31,6 +31,8 @@ type device struct {
 	actor *history.ActorRecorder
 	// client is nil before open.
 	client syncClient
+	// filtered is client, or nil for a device that follows the whole store.
+	filtered *filteredClient
 
 	mutex sync.Mutex
 	// dueEvents wait for the goroutine that commits them, which runs if isCommitting.
@@ -77,7 +79,12 @@ func newDevice(store *storeRun, index int, loop *link.Loop) *device {
 
 // open starts the device with its pending events.
 func (d *device) open() (err error) {
-	if !d.store.config.usesSDK(d.store.Store.Store, &d.Device) {
+	if d.store.Group.IsFiltered(d.Index) {
+		if d.filtered, err = d.openFiltered(); err != nil {
+			return err
+		}
+		d.client = d.filtered
+	} else if !d.store.config.usesSDK(d.store.Store.Store, &d.Device) {
 		d.client = d.openLean()
 	} else if d.client, err = d.openSDK(); err != nil {
 		return err
@@ -307,6 +314,10 @@ func (d *device) addLatencies(now time.Duration, records []client.Record, timed 
 		}
 		if event := &events[offset]; event.isSampled && int(event.writer) != d.Index && d.isReceiving(event.scheduledTime) {
 			shard.addLatency(&pairs[event.network], event.scheduledTime, now-event.scheduledTime, now-d.floors.GetFloor(event.serverTime))
+			if d.filtered != nil && event.scheduledTime >= shard.warmup {
+				shard.Filtered.LatencyMs.Add(toMilliseconds(now - event.scheduledTime))
+				shard.Filtered.ExcessMs.Add(toMilliseconds(now - d.floors.GetFloor(event.serverTime)))
+			}
 			if event.stages != nil && pairs[event.network].isReported {
 				if event.confirmedTime != stagesTime {
 					stages, stagesTime = d.splitReceiverTime(event.confirmedTime, entryTime, now), event.confirmedTime
@@ -324,6 +335,9 @@ func (d *device) isReceiving(at time.Duration) bool {
 
 // getProgress returns the device's position and its number of events without an outcome.
 func (d *device) getProgress() (deliveredSeq uint64, unresolvedCount int) {
+	if d.filtered != nil {
+		d.filtered.followCursor()
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.deliveredSeq, len(d.unresolvedTimes)

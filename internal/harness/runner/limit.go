@@ -17,8 +17,8 @@ func (g *generator) addLinkLimits() {
 	deviceCounts := map[string]int{}
 	for _, s := range g.stores {
 		group := g.report.GetGroup(s.Group.Name)
-		// The model has no bursts, and cannot resolve the latencies of a local network.
-		isModelled := len(s.Group.Bursts) == 0 && group.LatencyMs.Quantile(0.5)-group.ExcessMs.Quantile(0.5) > toMilliseconds(linklimit.TickInterval)
+		// The model has no bursts or topics, and cannot resolve the latencies of a local network.
+		isModelled := len(s.Group.Bursts)+s.Group.FilteredDeviceCount == 0 && group.LatencyMs.Quantile(0.5)-group.ExcessMs.Quantile(0.5) > toMilliseconds(linklimit.TickInterval)
 		hasHotKeys := float64(group.DroppedCount+group.RewrittenCount) > maxModelledConflictShare*float64(group.ScheduledCount)
 		if !isModelled || hasHotKeys || group.DeliveryCount == 0 || deviceCounts[s.Group.Name] >= limitDeviceCount {
 			continue

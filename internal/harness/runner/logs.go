@@ -102,9 +102,9 @@ func (r *replicaReader) readLog(ctx context.Context, s *storeRun, nodeID uint64,
 		if err != nil {
 			return err
 		}
-		records := eventlog.NewReader(block.Data)
+		records, topics := eventlog.NewReader(block.Data), block.Metadata.ReadTopics()
 		for seq := block.Start.Seq + 1; records.Next(); seq++ {
-			records.Record.Seq = seq
+			records.Record.Seq, records.Record.Topics = seq, topics.Next()
 			log.Add(&records.Record.Event)
 		}
 		if records.Err() != nil {

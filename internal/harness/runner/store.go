@@ -59,6 +59,9 @@ func (c *Config) sharesDecoding(source *workload.Store) bool {
 
 // preloadStore generates the preloaded events and imports those that the store lacks.
 func (g *generator) preloadStore(ctx context.Context, source *workload.Store) (*storeRun, error) {
+	if err := g.config.checkFilteredDevices(source); err != nil {
+		return nil, err
+	}
 	store := app.NewStore(source, g.config.StorePrefix+source.Name(), g.config.ConflictScope)
 	nodes, err := g.locator.locateStore(ctx, store.ID)
 	if err != nil {
@@ -180,6 +183,9 @@ func (s *storeRun) recordEnd() {
 	const format = "did not drain within %v; the head is %d; %s"
 	now, headSeq := s.clock.Now(), s.timeline.getHeadSeq()
 	for _, d := range s.devices {
+		if d.filtered != nil {
+			d.filtered.recordView(now)
+		}
 		d.actor.RecordEnd(now)
 		d.endWaits(now)
 		if deliveredSeq, unresolvedCount := d.getProgress(); deliveredSeq < headSeq || unresolvedCount > 0 {
@@ -208,12 +214,15 @@ func (s *storeRun) addViolation(rule, actor, format string, arguments ...any) {
 func (s *storeRun) addTraffic(group *report.Group, sign int64) {
 	for _, d := range s.devices {
 		group.LinkBytes += sign * d.link.ByteCount()
-		group.DeliveryCount += sign * d.getDeliveryCount()
+		if group.DeliveryCount += sign * d.getDeliveryCount(); d.filtered != nil {
+			d.filtered.addTraffic(&group.Filtered, sign)
+		}
 	}
 }
 
 // addResults requires that the devices have stopped.
 func (s *storeRun) addResults(group *report.Group) {
+	group.Filtered.DeviceCount += s.Group.FilteredDeviceCount
 	for _, d := range s.devices {
 		group.LongestOutcomeGapMs = max(group.LongestOutcomeGapMs, toMilliseconds(d.longestOutcomeGap))
 		group.ConnectedOutcomeGapMs = max(group.ConnectedOutcomeGapMs, toMilliseconds(d.connectedOutcomeGap))

@@ -25,7 +25,7 @@ type syncClient interface {
 // usesSDK reports whether a device of store is an SDK instance. A lean one has no streams and installs no snapshot.
 func (c *Config) usesSDK(store *workload.Store, device *workload.Device) bool {
 	stream := store.NewStream("sdk", device.Index)
-	return stream.Draw() < c.SDKShare || hasReader(store, device.Index) || (c.HasSnapshots && len(device.OfflinePeriods) > 0)
+	return stream.Draw() < c.SDKShare || store.Group.IsFiltered(device.Index) || hasReader(store, device.Index) || (c.HasSnapshots && len(device.OfflinePeriods) > 0)
 }
 
 const statusFormat = "state %s, node %s, seq %d, %d pending, last error: %v"

@@ -62,7 +62,9 @@ func (d *device) advancePlanner() {
 func (d *device) dialNode(attempt *failover.Attempt) {
 	w := d.world
 	d.planner.RecordDial(d.readClock(), attempt)
-	if d.plannerTimer.fireWithin(0); d.isOffline {
+	// As in the SDKs, no connection moves the cursor while the device reads the log up to it.
+	_, needsLog := d.machine.GetWholeStoreBackfill()
+	if d.plannerTimer.fireWithin(0); d.isOffline || needsLog {
 		d.planner.RecordFailure(d.readClock(), attempt, errors.New("the device is offline"))
 		return
 	}

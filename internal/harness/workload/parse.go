@@ -164,7 +164,7 @@ func readNetwork(name string, index int, v value) *Network {
 
 func (w *Workload) readGroup(v value) *Group {
 	o := v.readObject("name", "store_count", "device_count", "writer_count", "events_per_s", "store_skew", "bursts",
-		"device_skew", "job_count", "job_skew", "event_mix", "network_mix", "preload_events", "offline", "readers")
+		"device_skew", "job_count", "job_skew", "event_mix", "network_mix", "preload_events", "offline", "readers", "filtered_device_count", "job_stride")
 	group := &Group{
 		Name:          o.getRequired("name").readString(),
 		StoreCount:    o.getRequired("store_count").readInteger(1, maxCount),
@@ -193,6 +193,7 @@ func (w *Workload) readGroup(v value) *Group {
 	for _, element := range o.readOptionalList("readers") {
 		group.ReaderRules = append(group.ReaderRules, w.readReaderRule(group, element))
 	}
+	group.readFilterKeys(o)
 	return group
 }
 

@@ -194,7 +194,7 @@ func (s *Store) drawEvent(stream Stream, seconds float64, writer int) Event {
 		writer = s.tables.writers.drawIndex(&stream)
 	}
 	eventType := s.Group.EventMix[s.tables.eventTypes.drawIndex(&stream)].Value
-	job := s.tables.jobs.drawIndex(&stream)
+	job := s.Group.assignJob(s.tables.jobs.drawIndex(&stream), writer)
 	return Event{Time: ToDuration(seconds), Writer: writer, Job: job, Type: eventType, store: s, stream: stream}
 }
 

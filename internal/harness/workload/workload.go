@@ -42,6 +42,8 @@ type Group struct {
 	PreloadEvents                  Distribution
 	OfflineRules                   []OfflineRule
 	ReaderRules                    []ReaderRule
+	// The last FilteredDeviceCount devices each follow one of JobStride jobs.
+	FilteredDeviceCount, JobStride int
 }
 
 // Weighted is one entry of a weighted choice.
