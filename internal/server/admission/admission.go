@@ -89,7 +89,6 @@ type Controller struct {
 	handshakes, background, large *resource
 	// windows maps the ID of each leader to its *resource.
 	windows sync.Map
-	assured assuredRate
 	// wakeUp signals that work waits for a budget.
 	wakeUp, closed chan struct{}
 	closeOnce      sync.Once
@@ -101,7 +100,7 @@ func New(load Load, coreCount int) *Controller {
 	rates := pacing.NewBudgetController(coreCount)
 	c.handshakes = newBudgetResource(0, HandshakeShare*float64(coreCount), handshakeBurst*time.Duration(coreCount))
 	c.background = newBudgetResource(0, rates.GetBudget(), backgroundBurst*time.Duration(coreCount))
-	c.metrics, c.assured.minRate = newMetrics(), assuredPushShare*float64(coreCount)
+	c.metrics = newMetrics()
 	go c.run(rates)
 	return c
 }
@@ -118,7 +117,7 @@ func (c *Controller) findResource(work Work) *resource {
 	}
 	found, isFound := c.windows.Load(work.LeaderID)
 	if !isFound {
-		found, _ = c.windows.LoadOrStore(work.LeaderID, &resource{capacity: &window{getEpochLength: c.load.GetEpochLength, assured: &c.assured, limit: minWindow, usualRates: usualRates{}}})
+		found, _ = c.windows.LoadOrStore(work.LeaderID, &resource{capacity: newWindow(c.load.GetEpochLength)})
 	}
 	return found.(*resource)
 }
@@ -247,9 +246,8 @@ func (c *Controller) run(rates *pacing.BudgetController) {
 			load.Duration = max(load.Duration, pacing.Period)
 			load.SchedulingDelay, load.IsBudgetExhausted = totalDelay/time.Duration(tickCount), 2*exhaustedCount >= tickCount
 			rates.Update(load)
-			c.assured.takeSample(time.Since(periodStartTime))
 			totalDelay, tickCount, exhaustedCount, periodStartTime = 0, 0, 0, time.Now()
-			// Pauses end, and grants expire, only when their resource is locked.
+			// Probes end, and grants expire, only when their resource is locked.
 			for _, stored := range c.windows.Range {
 				r := stored.(*resource)
 				r.unlock(r.lock())

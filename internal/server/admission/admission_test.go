@@ -98,8 +98,7 @@ func TestSharesAreEqualWhateverTheNumberAndSizeOfRequests(t *testing.T) {
 }
 
 func TestClientOfASaturatedStorePassesItsBacklogs(t *testing.T) {
-	// The leader is slower than the assured rate, which ends within the warm-up.
-	runSimulation(t, 2*maxAssuredPeriodCount*period, testDuration, func(t *testing.T, s *simulation) {
+	runSimulation(t, 2*time.Second, testDuration, func(t *testing.T, s *simulation) {
 		leader, light := &testLeader{speed: 0.2}, newPush("store", 1)
 		light.ClientID = "light"
 		heavy := s.startClients(clientGroup{work: newPush("store", 50), storeCount: 1, clientCount: 100, leader: leader})

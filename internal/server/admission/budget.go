@@ -49,11 +49,11 @@ func refillBudget(r *resource, rate float64) (waiterCount int) {
 	return r.waiterCount
 }
 
-func (b *budget) hasRoom(time.Time, usage, int) bool               { return b.credit > 0 }
+func (b *budget) hasRoom(time.Time, usage) bool                    { return b.credit > 0 }
 func (b *budget) chooseBypass(time.Time, usage, *flow, Work) *flow { return nil }
-func (b *budget) startPeriod(time.Time, bool, bool)                {}
+func (b *budget) startPeriod(time.Time, float64)                   {}
 
-func (b *budget) recordStart(_ time.Time, work Work) time.Duration {
+func (b *budget) recordStart(work Work) time.Duration {
 	cost := cmp.Or(work.Cost, b.meanCost)
 	b.credit -= cost
 	return cost

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -22,19 +23,47 @@ func (congestedNode) MeasureLoad() pacing.Load {
 	return pacing.Load{Duration: pacing.Period, NetworkDelay: time.Second}
 }
 
-// testLeader executes pushes in order, at speed times their cost, and answers after a further latency.
+// testLeader executes pushes in order, at speed times their cost, syncs them in batches, and answers after a further latency.
 type testLeader struct {
 	speed float64
 
 	mutex    sync.Mutex
 	latency  time.Duration
 	freeTime time.Time
+	// drawSync, drawLatency and drawPause return the duration of a sync, a further latency, and the
+	// duration of each pause of the processor and of each time between two. Each may be nil.
+	drawSync, drawLatency, drawPause      func() time.Duration
+	syncStartTime, syncEndTime, pauseTime time.Time
+}
+
+// newLogNormal returns seeded random durations with a mean of about 1.4 times median.
+func newLogNormal(seed uint64, median time.Duration) func() time.Duration {
+	random := rand.New(rand.NewPCG(seed, 1))
+	return func() time.Duration { return time.Duration(float64(median) * math.Exp(0.8*random.NormFloat64())) }
 }
 
 func (l *testLeader) execute(cost time.Duration) {
 	l.mutex.Lock()
 	l.freeTime = time.Now().Add(max(time.Until(l.freeTime), 0) + time.Duration(float64(cost)/l.speed))
+	for l.drawPause != nil && l.pauseTime.Before(l.freeTime) {
+		if time.Since(l.pauseTime) > time.Minute {
+			l.pauseTime = time.Now()
+		}
+		endTime := l.pauseTime.Add(l.drawPause())
+		l.freeTime = l.freeTime.Add(max(min(endTime.Sub(l.pauseTime), time.Until(endTime)), 0))
+		l.pauseTime = endTime.Add(l.drawPause())
+	}
 	delay := time.Until(l.freeTime) + l.latency
+	if l.drawSync != nil {
+		if l.freeTime.After(l.syncStartTime) {
+			l.syncStartTime = l.freeTime.Add(max(l.syncEndTime.Sub(l.freeTime), 0))
+			l.syncEndTime = l.syncStartTime.Add(l.drawSync())
+		}
+		delay = time.Until(l.syncEndTime) + l.latency
+	}
+	if l.drawLatency != nil {
+		delay += l.drawLatency()
+	}
 	l.mutex.Unlock()
 	time.Sleep(delay)
 }
@@ -81,6 +110,8 @@ type clientGroup struct {
 	leader *testLeader
 	// controller replaces that of the simulation.
 	controller *Controller
+	// skipsAdmission measures what leader can do.
+	skipsAdmission bool
 }
 
 func (s *simulation) startClients(group clientGroup) *result {
@@ -96,6 +127,7 @@ func (s *simulation) startClients(group clientGroup) *result {
 			for s.ctx.Err() == nil {
 				time.Sleep(time.Microsecond + time.Duration(random.ExpFloat64()*float64(group.pause)))
 				start := time.Now()
+				work.IsBlocking = work.IsBlocking || group.skipsAdmission
 				grant, err := group.controller.Admit(s.ctx, work)
 				if err == nil {
 					if group.leader != nil {

@@ -15,13 +15,14 @@ const period = time.Second
 
 // capacity decides how much work a resource admits. The resource's mutex guards it.
 type capacity interface {
-	hasRoom(now time.Time, used usage, waiterCount int) bool
+	hasRoom(now time.Time, used usage) bool
 	// chooseBypass returns nil, or leaf or an ancestor if work may start at its expense although the resource is full.
 	chooseBypass(now time.Time, used usage, leaf *flow, work Work) (charged *flow)
 	// recordStart returns work.Cost, or an estimate in place of 0.
-	recordStart(now time.Time, work Work) time.Duration
+	recordStart(work Work) time.Duration
 	recordEnd(now time.Time, ended Grant, cost time.Duration)
-	startPeriod(now time.Time, wasContended, hasWaiters bool)
+	// startPeriod takes the share of the previous period in which work waited.
+	startPeriod(now time.Time, backlogShare float64)
 }
 
 // usage describes running work. sparseCost is the part of cost that has bypassed the queue.
@@ -45,6 +46,9 @@ type resource struct {
 	used, currentUsed usage
 	periodNumber      int
 	periodStartTime   time.Time
+	// backlogDuration is the time with waiters in the current period, up to lockTime.
+	backlogDuration time.Duration
+	lockTime        time.Time
 }
 
 // Grant is admitted work. Exactly one call of Finish should follow.
@@ -57,10 +61,9 @@ type Grant struct {
 	charged *flow
 	// hold is nil unless the work is a push of large events.
 	hold *largeHold
-	// usedCost is that of all running work at startTime, with this.
-	usedCost time.Duration
-	// wasAlone means that only sparse work was running at startTime.
-	isSparse, wasAlone, isCommitted bool
+	// usedBefore describes the other work that was running at startTime.
+	usedBefore            usage
+	isSparse, isCommitted bool
 }
 
 // Finish reports that the work has ended and had cost, which is 0 if it was not executed.
@@ -92,14 +95,17 @@ func (g Grant) RecordReceipt(receipt sequencer.Receipt) {
 
 func (r *resource) lock() (now time.Time) {
 	r.mutex.Lock()
-	now = time.Now()
+	if now = time.Now(); r.waiterCount > 0 {
+		r.backlogDuration += now.Sub(r.lockTime)
+	}
+	r.lockTime = now
 	if startTime := now.Truncate(period); !startTime.Equal(r.periodStartTime) {
 		if r.root.advanceTime(); !r.isContended {
 			r.root = flow{}
 		}
-		r.capacity.startPeriod(now, r.isContended, r.waiterCount > 0)
+		r.capacity.startPeriod(now, r.backlogDuration.Seconds()/period.Seconds())
 		r.used, r.currentUsed, r.isContended = r.currentUsed, usage{}, r.waiterCount > 0
-		r.periodNumber, r.periodStartTime = r.periodNumber+1, startTime
+		r.periodNumber, r.periodStartTime, r.backlogDuration = r.periodNumber+1, startTime, 0
 	}
 	return now
 }
@@ -109,7 +115,7 @@ func (r *resource) unlock(now time.Time) {
 	for r.waiterCount > 0 {
 		first := r.root.findFirstWaiter()
 		charged := r.capacity.chooseBypass(now, r.used, first.leaf, first.work)
-		if charged == nil && !r.capacity.hasRoom(now, r.used, r.waiterCount) {
+		if charged == nil && !r.capacity.hasRoom(now, r.used) {
 			break
 		}
 		first.leaf.serveWaiter(first)
@@ -122,11 +128,11 @@ func (r *resource) unlock(now time.Time) {
 
 // startWork charges a flow, unless that is nil.
 func (r *resource) startWork(now time.Time, work Work, charged *flow, isSparse bool) Grant {
-	grant := Grant{resource: r, charged: charged, startTime: now, periodNumber: r.periodNumber, isSparse: isSparse, wasAlone: !isSparse && r.used.cost == r.used.sparseCost}
-	grant.cost = r.capacity.recordStart(now, work)
+	grant := Grant{resource: r, charged: charged, startTime: now, periodNumber: r.periodNumber, isSparse: isSparse, usedBefore: r.used}
+	grant.cost = r.capacity.recordStart(work)
 	r.used.add(grant, 1)
 	r.currentUsed.add(grant, 1)
-	if grant.usedCost = r.used.cost; charged != nil {
+	if charged != nil {
 		charged.addCost(grant.cost)
 	}
 	return grant
@@ -134,7 +140,7 @@ func (r *resource) startWork(now time.Time, work Work, charged *flow, isSparse b
 
 // tryStart requires the mutex. If work must wait, it returns its flow.
 func (r *resource) tryStart(now time.Time, work Work) (grant Grant, blocked *flow) {
-	if r.waiterCount == 0 && r.capacity.hasRoom(now, r.used, r.waiterCount) {
+	if r.waiterCount == 0 && r.capacity.hasRoom(now, r.used) {
 		return r.startWork(now, work, nil, false), nil
 	}
 	leaf := r.root.openLeaf(work)

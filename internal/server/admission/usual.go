@@ -6,9 +6,8 @@ const (
 	// Under overload, a store may push at usualRateFactor times its usual rate, and run usualBurst ahead of that.
 	usualRateFactor = 2
 	usualBurst      = 500 * time.Millisecond
-	// A usual rate is the mean of up to maxSampleCount periods. After minSampleCount, a period counts
-	// with at most usualRateFactor times the mean, so that a burst does not become usual.
-	minSampleCount, maxSampleCount = 2, 60
+	// A usual rate is the mean of up to maxSampleCount periods.
+	maxSampleCount = 60
 	// minUsualCost, for each period, is that of a store whose credit in the fair queue suffices.
 	minUsualCost = flowCredit / 8
 )
@@ -19,7 +18,7 @@ type usualRate struct {
 	// These are the costs of a mean period and of the current one.
 	meanCost, cost time.Duration
 	sampleCount    int
-	// hasExceededShare keeps the current period from raising meanCost, if it ends with waiters.
+	// hasExceededShare keeps the current period from raising meanCost, if pushes waited in it.
 	hasExceededShare bool
 	// paidTime is when the work that take has admitted fits the rate.
 	paidTime time.Time
@@ -48,12 +47,10 @@ func (r usualRates) open(storeID string) *usualRate {
 	return opened
 }
 
-func (r usualRates) finishPeriod(hasWaiters bool) {
+func (r usualRates) finishPeriod(isQuiet bool) {
 	for storeID, u := range r {
-		if u.hasExceededShare && hasWaiters {
+		if u.hasExceededShare && !isQuiet {
 			u.cost = min(u.cost, u.meanCost)
-		} else if u.sampleCount >= minSampleCount {
-			u.cost = min(u.cost, usualRateFactor*u.meanCost)
 		}
 		u.sampleCount = min(u.sampleCount+1, maxSampleCount)
 		u.meanCost += (u.cost - u.meanCost) / time.Duration(u.sampleCount)

@@ -1,90 +1,123 @@
 package admission
 
 import (
-	"math"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/pacing"
 )
 
 const (
-	// targetDelay is the time from admission to receipt under overload. A leader needs about
-	// half of it for the batches of its highest rate. minQueueDelay is left after a long baseDelay.
-	targetDelay, minQueueDelay = 50 * time.Millisecond, 15 * time.Millisecond
-	// sparseDelay is the target of stores below their share. It outlasts a stall of a disk or a process.
-	// Stores within their usual rate get a usualDelayDivisor-th of it.
-	sparseDelay, usualDelayDivisor = 500 * time.Millisecond, 4
-	// minWindow is the cost of about 50 events.
+	// targetDelay is the time from admission to receipt under overload. A leader needs about half of it
+	// for the batches of its highest rate. A slow leader gets baseDelayFactor times its baseDelay, so that
+	// its next batch is ready when one ends, or minQueueDelay.
+	targetDelay, minQueueDelay, baseDelayFactor = 50 * time.Millisecond, 15 * time.Millisecond, 2
+	// While pushes wait, stores below their share may add sparseDelay, which outlasts a stall of a disk or
+	// a process, and stores within their usual rate usualDelay. Until then, both may add steadyDelay.
+	sparseDelay, usualDelay, steadyDelay = 500 * time.Millisecond, 125 * time.Millisecond, 1500 * time.Millisecond
+	// minWindow is the cost of about 50 events. It grows with the target.
 	minWindow = 2 * time.Millisecond
-	// In one round trip, a window at most doubles or halves. Within a period of a late receipt it grows only
-	// by cautiousGain, because much of a push's cost comes later, in compactions and garbage collections.
-	growthGain, cautiousGain, reductionGain = 1, 0.1, 0.5
 	// additiveGrowth for each round trip makes the windows of several nodes converge to equal shares of a leader.
 	additiveGrowth = minWindow / 8
-	// A pause needs more waiters than one import or one writer causes, whose pushes may be slow by their size alone.
-	minPausedWaiterCount = 4
-	maxPause             = 500 * time.Millisecond
-	// A queue that outlasts the assured rate for maxAssuredPeriodCount is an overload, and loses that rate.
-	maxAssuredPeriodCount = 4
-	// maxBaseDelayAgeS bounds how long a full window can hide that the delay without queues has fallen.
-	maxBaseDelayAgeS = 8
+	// A probe divides the window by probeDivisor for as many target delays, in each probePeriodCount-th period.
+	probeDivisor, probePeriodCount = 4, 4
+	// maxUnprobedDelay bounds the queue of a load that exceeds the capacity too slowly to fill the window.
+	maxUnprobedDelay = 500 * time.Millisecond
 )
+
+// meanDelay is that of the commits in some interval.
+type meanDelay struct{ value, count time.Duration }
+
+func (m *meanDelay) add(delay time.Duration) {
+	m.count++
+	m.value += (delay - m.value) / m.count
+}
 
 // window is the capacity of one leader: the cost of the pushes that may be between their admission and
 // their receipt. It grows while they take less than the target delay, and shrinks while they take
 // longer, whichever processor, loop, disk or link they wait for.
 type window struct {
 	getEpochLength func() time.Duration
-	assured        *assuredRate
 	limit          time.Duration
 	usualRates     usualRates
-	// backlogPeriodCount counts the consecutive periods that have ended with waiters.
-	backlogPeriodCount int
-	// lateTime is that of the latest receipt beyond the target delay.
-	lateTime time.Time
-	// A push that exceeds limit is followed by a pause, so that the mean cost in flight is limit.
-	pauseEndTime time.Time
-	// completed is the cost of the receipts within about sparseDelay before decayTime.
-	completed float64
-	decayTime time.Time
-	// baseDelay is the delay without queues, as of a slow disk or a distant majority.
-	baseDelay time.Duration
-	// minDelay is the shortest delay of a commit in the current period beyond an epoch, or 0.
-	minDelay time.Duration
-	// isProbing admits only the assured rate, or one push at a time, from probeTime until one has measured baseDelay.
-	isProbing bool
-	probeTime time.Time
+	// throughput is the recent cost of receipts for each period, and completedCost that of the current one.
+	throughput, completedCost time.Duration
+	// isBacklogged means that pushes waited for most of the previous period.
+	isBacklogged bool
+	// baseDelay is the delay beyond an epoch that a smaller window would not remove, as of a slow disk, a distant
+	// majority or a host that takes the processors. It is a mean, because such a delay varies widely.
+	baseDelay   time.Duration
+	periodDelay meanDelay
+	// measurements of baseDelay, the latest first. It is their median, since one garbage collection can fill a probe.
+	measurements [3]meanDelay
+	// The latest probe admits probeLimit until probeEndTime.
+	probeStartTime, probeEndTime time.Time
+	probeLimit                   time.Duration
+}
+
+func newWindow(getEpochLength func() time.Duration) *window {
+	w := &window{getEpochLength: getEpochLength, limit: minWindow, usualRates: usualRates{}}
+	w.startProbe(time.Now())
+	return w
+}
+
+func (w *window) startProbe(now time.Time) {
+	w.probeStartTime, w.probeEndTime = now, now.Add(min(probeDivisor*w.getTarget(), period))
+	w.probeLimit = max(w.limit/probeDivisor, minWindow)
+	w.addMeasurement(meanDelay{})
+}
+
+func (w *window) addMeasurement(added meanDelay) {
+	if w.measurements[0].count > 0 {
+		copy(w.measurements[1:], w.measurements[:])
+	}
+	w.measurements[0] = added
+}
+
+func (w *window) updateBaseDelay() {
+	a, b, c := w.measurements[0].value, w.measurements[1].value, w.measurements[2].value
+	if w.baseDelay = max(min(a, b), min(max(a, b), c)); w.measurements[2].count == 0 {
+		w.baseDelay = a
+	}
 }
 
 // getTarget ignores the epochs beyond their target length. Those follow from queues, and would prolong them.
 func (w *window) getTarget() time.Duration {
-	return max(targetDelay, min(w.getEpochLength(), pacing.TargetEpochLength)+minQueueDelay+w.baseDelay*5/4)
+	return max(targetDelay, min(w.getEpochLength(), pacing.TargetEpochLength)+max(minQueueDelay, baseDelayFactor*w.baseDelay))
 }
 
-func (w *window) hasRoom(now time.Time, used usage, waiterCount int) bool {
-	isPaused := waiterCount >= minPausedWaiterCount && now.Before(w.pauseEndTime)
-	return !isPaused && (used.cost == used.sparseCost || !w.isProbing && used.cost < w.limit) ||
-		w.assured.hasRoom(now, used.cost) && w.backlogPeriodCount < maxAssuredPeriodCount
+func (w *window) getLimit(now time.Time) time.Duration {
+	if now.Before(w.probeEndTime) {
+		return w.probeLimit
+	}
+	return w.limit
 }
 
-// chooseBypass keeps stores below their share or their usual rate from waiting for the next receipt, or behind one large push.
+func (w *window) hasRoom(now time.Time, used usage) bool {
+	return used.cost == used.sparseCost || used.cost < w.getLimit(now)
+}
+
+// chooseBypass keeps stores below their share or their usual rate from waiting for the next receipt, or behind one
+// large push. A load that has not risen is not the cause of a longer delay, so it also passes a window that is too small.
 func (w *window) chooseBypass(now time.Time, used usage, leaf *flow, work Work) (charged *flow) {
+	isWithin := func(delay time.Duration) bool {
+		if !w.isBacklogged {
+			delay = steadyDelay
+		}
+		return used.sparseCost < w.getLimit(now)+time.Duration(float64(w.throughput)*(delay+w.baseDelay).Seconds()/period.Seconds())
+	}
 	store, tenant := leaf.parent, leaf.parent.parent
 	switch waitingTenants := tenant.parent.waiting; {
-	case used.sparseCost >= w.limit+time.Duration(w.completed):
-		return nil
-	case len(waitingTenants) > 0 && tenant.tag > waitingTenants[0].tag+w.limit:
+	case !isWithin(sparseDelay), len(waitingTenants) > 0 && tenant.tag > waitingTenants[0].tag+w.limit:
 		return nil
 	case store.getLead()+work.Cost <= -flowCredit/4:
 		return leaf
-	case w.usualRates.open(work.StoreID).take(now, work.Cost, used.sparseCost+work.Cost < w.limit+time.Duration(w.completed/usualDelayDivisor)):
+	case w.usualRates.open(work.StoreID).take(now, work.Cost, isWithin(usualDelay)):
 		return tenant
 	}
 	return nil
 }
 
-func (w *window) recordStart(now time.Time, work Work) time.Duration {
-	w.assured.charge(now, work.Cost)
+func (w *window) recordStart(work Work) time.Duration {
 	w.usualRates.open(work.StoreID).cost += work.Cost
 	return work.Cost
 }
@@ -93,46 +126,41 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 	if cost == 0 {
 		return
 	}
-	w.completed = w.completed*math.Exp(-now.Sub(w.decayTime).Seconds()/(sparseDelay+w.baseDelay).Seconds()) + float64(cost)
-	w.decayTime = now
-	delay, weight := now.Sub(ended.startTime), float64(min(cost, w.limit))
-	// A window that is mostly empty proves nothing.
-	isUsed := 2*ended.usedCost >= w.limit
-	if isUsed {
-		w.limit += time.Duration(float64(additiveGrowth) * weight / float64(w.limit))
+	w.completedCost += cost
+	delay := now.Sub(ended.startTime)
+	isProbe := !ended.startTime.Before(w.probeStartTime) && ended.startTime.Before(w.probeEndTime)
+	if sample := max(delay-w.getEpochLength(), 0); ended.isCommitted {
+		if w.periodDelay.add(sample); isProbe && ended.usedBefore.cost-ended.usedBefore.sparseCost < w.probeLimit {
+			w.measurements[0].add(sample)
+			w.updateBaseDelay()
+		}
 	}
-	switch ratio := float64(delay) / float64(w.getTarget()); {
-	case ratio > 1:
-		w.limit, w.lateTime = max(w.limit-time.Duration(reductionGain*weight*(1-1/ratio)), minWindow), now
-	case !isUsed:
-	case now.Sub(w.lateTime) < period:
-		w.limit += time.Duration(cautiousGain * weight * (1 - ratio))
-	default:
-		w.limit += time.Duration(growthGain * weight)
+	// In one round trip, a window at most halves or doubles. One that is mostly empty proves nothing.
+	weight, target := float64(min(cost, w.limit)), w.getTarget()
+	var change float64
+	if usedShare := min(float64(ended.usedBefore.cost+cost)/float64(w.limit), 1); usedShare >= 0.5 {
+		slack := usedShare * min(max(float64(target-delay)/float64(target-w.baseDelay), 0), 1)
+		change = float64(additiveGrowth)/float64(w.limit) + slack*slack
 	}
-	if cost > w.limit {
-		w.pauseEndTime = now.Add(min(time.Duration(float64(delay)*(float64(cost)/float64(w.limit)-1)), maxPause))
+	if delay > target {
+		change -= float64(delay-target) / float64(delay) / 2
 	}
-	if !ended.isCommitted {
-		return
-	}
-	if delay = max(delay-w.getEpochLength(), 1); w.minDelay == 0 || delay < w.minDelay {
-		w.minDelay, w.baseDelay = delay, min(w.baseDelay, delay)
-	}
-	if w.isProbing && (ended.wasAlone || ended.startTime.Sub(w.probeTime) > w.getTarget()) {
-		w.baseDelay, w.isProbing = w.minDelay, false
-	}
+	w.limit = max(w.limit+time.Duration(weight*change), target/(targetDelay/minWindow))
 }
 
-// startPeriod measures baseDelay again. A full window hides it, so that is emptied if the result could
-// matter. Periods follow the wall clock, so all nodes empty their windows at the same time.
-func (w *window) startPeriod(now time.Time, wasContended, hasWaiters bool) {
-	if w.usualRates.finishPeriod(hasWaiters); !wasContended {
-		w.baseDelay = w.minDelay
+// startPeriod measures baseDelay again. A full window hides it, and needs a probe.
+// Periods follow the wall clock, so all nodes probe at the same time.
+func (w *window) startPeriod(now time.Time, backlogShare float64) {
+	isQuiet := backlogShare < 0.25
+	isFalling := w.baseDelay > minQueueDelay && w.measurements[0].value < max(w.baseDelay, w.measurements[2].value)*2/3
+	w.usualRates.finishPeriod(isQuiet)
+	switch w.isBacklogged = backlogShare > 0.75; {
+	case isQuiet && w.periodDelay.count > 0:
+		w.periodDelay.value = min(w.periodDelay.value, max(w.baseDelay, maxUnprobedDelay))
+		w.addMeasurement(w.periodDelay)
+		w.updateBaseDelay()
+	case w.isBacklogged && (now.Unix()%probePeriodCount == 0 || isFalling || w.periodDelay.value > w.getTarget()*3/2):
+		w.startProbe(now)
 	}
-	if w.probeTime, w.backlogPeriodCount = now, w.backlogPeriodCount+1; !hasWaiters {
-		w.backlogPeriodCount = 0
-	}
-	isConfirmed := w.minDelay <= w.baseDelay*9/8 && now.Unix()%maxBaseDelayAgeS != 0
-	w.isProbing, w.minDelay = hasWaiters && w.minDelay > minQueueDelay && !isConfirmed, 0
+	w.throughput, w.completedCost, w.periodDelay = max(w.throughput/2, w.completedCost), 0, meanDelay{}
 }

@@ -56,7 +56,7 @@ func TestImportedBlocksPassAdmission(t *testing.T) {
 	start, body := eventlog.StartCursor("store"), encodeImportBody(target.appendCount, 512<<10)
 	pipeline, startTime := &blockImport{Server: server, storeID: "store", head: start, maxBlockSize: apiwire.MaxImportBlockSize}, time.Now()
 	require.NoError(t, pipeline.importBlocks(t.Context(), body))
-	require.GreaterOrEqual(t, target.startTimes[1].Sub(startTime), 250*time.Millisecond, "without a receipt, the first block holds the window of large events")
+	require.GreaterOrEqual(t, target.startTimes[1].Sub(startTime), time.Second, "without a receipt, the first block holds its leader's window")
 }
 
 // callbackBackend commits each append after it has called onAppend.

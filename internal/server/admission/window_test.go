@@ -1,0 +1,79 @@
+package admission
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// slowdowns delay a leader's commits by a time that varies widely, and that no window can shorten.
+var slowdowns = map[string]func(l *testLeader, seed uint64){
+	"slow disk": func(l *testLeader, seed uint64) { l.drawSync = newLogNormal(seed, 100*time.Millisecond) },
+	"stalling disk": func(l *testLeader, seed uint64) {
+		drawStall := newLogNormal(seed, 100*time.Millisecond)
+		l.drawSync = func() time.Duration { return max(2*(drawStall()-200*time.Millisecond), 5*time.Millisecond) }
+	},
+	"delayed peers": func(l *testLeader, seed uint64) { l.drawLatency = newLogNormal(seed, 120*time.Millisecond) },
+	"stolen time":   func(l *testLeader, seed uint64) { l.drawPause = newLogNormal(seed, 60*time.Millisecond) },
+}
+
+// compareWithUnlimited runs group with and without admission, on a leader that is slow from the start or after the warm-up.
+func compareWithUnlimited(t *testing.T, group clientGroup, duration time.Duration, check func(t *testing.T, admitted, unlimited *result)) {
+	const warmUp = 4 * time.Second
+	for name, slowDown := range slowdowns {
+		for seed, faultDelay := range []time.Duration{0, warmUp} {
+			t.Run(fmt.Sprintf("%d stores, %s after %v", group.storeCount, name, faultDelay), func(t *testing.T) {
+				var results [2]*result
+				for index := range results {
+					runSimulation(t, warmUp, duration, func(_ *testing.T, s *simulation) {
+						group.leader, group.skipsAdmission = &testLeader{speed: 3, latency: 2 * time.Millisecond}, index == 1
+						results[index] = s.startClients(group)
+						time.Sleep(faultDelay)
+						group.leader.mutex.Lock()
+						slowDown(group.leader, uint64(seed))
+						group.leader.mutex.Unlock()
+						s.clients.Wait()
+					})
+				}
+				check(t, results[0], results[1])
+			})
+		}
+	}
+}
+
+func TestImportsKeepASlowLeaderBusy(t *testing.T) {
+	for _, storeCount := range []int{1, 4} {
+		compareWithUnlimited(t, clientGroup{work: newPush("", 800), storeCount: storeCount, clientCount: 8}, time.Minute, func(t *testing.T, admitted, unlimited *result) {
+			minShare := 0.8
+			if storeCount > 1 && strings.Contains(t.Name(), "stalling") {
+				// Between two stalls, this is an overload, and the window is too small to work ahead for the next.
+				minShare = 0.3
+			}
+			require.Greater(t, admitted.cost.Seconds()/unlimited.cost.Seconds(), minShare)
+		})
+	}
+}
+
+func TestSlowLeaderAddsNoQueueToALightLoad(t *testing.T) {
+	devices := clientGroup{work: newPush("", 20), storeCount: 1, clientCount: 600, pause: 2 * time.Second}
+	compareWithUnlimited(t, devices, 3*testDuration, func(t *testing.T, admitted, unlimited *result) {
+		require.Less(t, admitted.getDelay(0.99), unlimited.getDelay(0.99)*3/2)
+	})
+}
+
+func TestTargetReturnsAfterASlowDiskRecoversUnderOverload(t *testing.T) {
+	runSimulation(t, 30*time.Second, testDuration, func(t *testing.T, s *simulation) {
+		leader := &testLeader{speed: 0.5, drawSync: newLogNormal(0, 100*time.Millisecond)}
+		bystanders := s.startClients(clientGroup{work: newPush("bystander", 1), storeCount: 20, clientCount: 1, pause: time.Second, leader: leader})
+		s.startClients(clientGroup{work: newPush("cause", 40), storeCount: 20, clientCount: 20, leader: leader})
+		time.Sleep(10 * time.Second)
+		leader.mutex.Lock()
+		leader.drawSync = nil
+		leader.mutex.Unlock()
+		s.clients.Wait()
+		require.Less(t, bystanders.getDelay(0.99), maxBystanderDelay)
+	})
+}
