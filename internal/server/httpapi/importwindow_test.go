@@ -50,13 +50,15 @@ func encodeImportBody(blockCount, dataSize int) *bufio.Reader {
 }
 
 func TestImportedBlocksPassAdmission(t *testing.T) {
-	target := &slowBackend{appendCount: 2, isComplete: make(chan struct{})}
-	server := New(Config{Backend: target, BackendTimeout: time.Minute, Gateway: gateway.New(target, gateway.Config{})})
-	defer server.config.Gateway.Close()
-	start, body := eventlog.StartCursor("store"), encodeImportBody(target.appendCount, 512<<10)
-	pipeline, startTime := &blockImport{Server: server, storeID: "store", head: start, maxBlockSize: apiwire.MaxImportBlockSize}, time.Now()
-	require.NoError(t, pipeline.importBlocks(t.Context(), body))
-	require.GreaterOrEqual(t, target.startTimes[1].Sub(startTime), time.Second, "without a receipt, the first block holds its leader's window")
+	synctest.Test(t, func(t *testing.T) {
+		target := &slowBackend{appendCount: 2, isComplete: make(chan struct{})}
+		server := New(Config{Backend: target, BackendTimeout: time.Minute, Gateway: gateway.New(target, gateway.Config{})})
+		defer server.config.Gateway.Close()
+		start, body := eventlog.StartCursor("store"), encodeImportBody(target.appendCount, 512<<10)
+		pipeline, startTime := &blockImport{Server: server, storeID: "store", head: start, maxBlockSize: apiwire.MaxImportBlockSize}, time.Now()
+		require.NoError(t, pipeline.importBlocks(t.Context(), body))
+		require.GreaterOrEqual(t, target.startTimes[1].Sub(startTime), time.Second, "without a receipt, the first block holds its leader's window")
+	})
 }
 
 // callbackBackend commits each append after it has called onAppend.
