@@ -29,13 +29,15 @@ type upload struct {
 	// stored is nil until a comparison needs the extents.
 	stored             *catalog
 	hasPurge, isBehind bool
+	// keepsCompleteness leaves the manifest's statement about the former cluster, which the restore reports.
+	keepsCompleteness bool
 }
 
 // uploadChanges writes at most one run. If the result is nil and the backlog is empty, the archive has
 // everything that was applied before startTime. storeErr is a failure that has left one store in the backlog.
 func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeErr, _ error) {
 	manifest, hasEnded := w.getManifest()
-	isRestoring := w.getRestoreSource() != ""
+	isRestoring, isRestoreSource := w.getRestoreSource() != "", w.isRestoreSource()
 	changes, err := w.tracker.TakeChanges()
 	if hasEnded || errors.Is(err, storage.ErrTrackerEnded) || err == nil && changes.EpochKey != w.epochKey {
 		return nil, errWriterEnded
@@ -65,8 +67,8 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeE
 	}
 	// A map keeps its largest size, which here is that of all stores.
 	w.backlog = maps.Collect(maps.All(w.backlog))
-	job.isBehind = len(w.backlog) > 0 || isRestoring
-	if len(builder.heads.Stores) == 0 && manifest.GetIsBehind() == job.isBehind && (job.isBehind || manifest.GetCompleteTimeMs() != 0) {
+	job.isBehind, job.keepsCompleteness = len(w.backlog) > 0 || isRestoring, isRestoreSource
+	if len(builder.heads.Stores) == 0 && (job.keepsCompleteness || manifest.GetIsBehind() == job.isBehind && (job.isBehind || manifest.GetCompleteTimeMs() != 0)) {
 		return storeErr, nil
 	}
 	return storeErr, job.commitRun()
@@ -87,7 +89,9 @@ func (u *upload) commitRun() (err error) {
 		if run != nil {
 			next.Runs, u.packs[run.GetIndexPack()] = append(next.Runs, run), u.builder.heads.Packs
 		}
-		if next.IsBehind = u.isBehind; !next.IsBehind {
+		if u.keepsCompleteness {
+			return
+		} else if next.IsBehind = u.isBehind; !next.IsBehind {
 			next.CompleteTimeMs = u.startTime.UnixMilli()
 		}
 	})
