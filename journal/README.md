@@ -468,3 +468,6 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K463](k463-checkpoint-keeps-confirmed-commit-pending.md) | fixed | A checkpoint stored a commit both in the view and as pending |
 | [K464](k464-term-begins-during-a-read.md) | fixed | A resumed owner applied the log to its successor's view |
 | [K465](k465-dropped-overtakes-queue-frames.md) | fixed | A device replays on its own dropped events after its session stops being live |
+| [K466](k466-earlier-manifest-deletes-evicted-events.md) | fixed | An earlier manifest made garbage of evicted events |
+| [K467](k467-unmounted-archive-is-created-again.md) | fixed | Nodes evicted into a second archive under an unmounted volume |
+| [K468](k468-old-retry-never-ends.md) | fixed | The retry of an evicted event got 503 for ever |

@@ -74,4 +74,4 @@ The simulation runs the real storage and uploader with lost, late and slow reque
 - A revival that leaves the store open, and a deletion after a plain upload, both lost events: K448 to K450.
 - A revival breaks "a deletion wins" in the merge of damaged replicas, which now orders the two by their indexes.
 
-Eviction, and a restore that serves from the heads, are in [eviction.md](eviction.md).
+[Eviction](eviction.md) and [a quick takeover](takeover-from-summaries.md) have their own entries.

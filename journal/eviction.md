@@ -47,7 +47,7 @@ A store has one lookup at a time, and a failure was the whole batch's. So one ol
 
 Peers answer a read with headers, and the node that needs the events reads the archive, so no call between nodes waits for it. That node releases its memory for reads first. The cold reader has its own 16 requests and caches. Unused prefetches take at most half of the cache; without that bound, many readers would displace each other's and request them again.
 
-Batched reads, outcome queries and backups still read the archive on the replica. At most 8 of those wait at a time.
+Outcome queries and backups still read the archive on the replica, and at most 8 of those wait at a time. Batched reads did too, until a test showed that 16 cold ones refused a warm one of the same token; they now poll the cache outside their lane. A read by time began its binary search in the middle of the log, which is cold, and now doubles its distance from the head. The same test found K466 to K468.
 
 ## Measurements
 
@@ -81,18 +81,8 @@ On real processes, `audit -faults archive -node-flags '--archive-interval=1s --l
 | Compactions still rewrite local blocks. The bytes written are measured only for imports, not for live pushes or at 20 GB. | Keep sealed blocks in files outside the LSM tree. Pebble's value separation would need a new proof of erasure. |
 | A run's index is read whole. Above about 800 GB in a partition, with a budget of 8 GiB, it no longer fits its cache. | Pages of extents, with a first level in the manifest |
 | The merge of damaged replicas fetches the whole history of a store that it cannot copy | Append headers, and take the indexes from a replica that has them. |
-| A batched read waits for its cold stores, and no test covers it. Neither do tests cover snapshots of views over evicted events. | Return the warm stores first. |
+| No test covers snapshots of views over evicted events. | |
 | The cost of eviction to live p99 is not measured, nor that of the read-back after a repack. No alert covers a failing eviction. | `scripts/bench-archive.sh` on a quiet machine |
 | Blocks that cold reads assemble are not in the memory account | Reserve again after the load. |
 
-### A restore that serves from the heads
-
-`init --from` still copies the whole history. It now evicts meanwhile, since a cluster could otherwise not be restored onto its own disks.
-
-The heads alone are not enough: a push needs the watermarks, the trie, the last event of each key and the tombstones. That is exactly a replica with all sealed blocks evicted, and a Raft snapshot already encodes one. So:
-
-1. A leader uploads such a snapshot as a further kind of pack whenever its partition has grown by a fixed size. A purge replaces it.
-2. `init --from` makes it each partition's first state, as an accepted loss installs a merge. The present restore then adds the later events. It verifies as it reads, instead of beforehand.
-3. With `--take-over`, that is all. Otherwise the stores' eviction keys name the source. The uploader already copies evicted events through the cold reader, so it fills the cluster's own archive, and a store's key changes after a read-back. A cluster without an archive needs the reverse of an eviction.
-
-The time would still grow with the IDs without a counter, at 10 B each instead of 110.
+[A takeover](takeover-from-summaries.md) starts from the same headers and indexes.
