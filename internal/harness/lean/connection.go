@@ -83,8 +83,25 @@ func (d *Device) startCandidate(attempt *failover.Attempt) {
 		c.createHello(token)
 		header = earlyhello.Encode(c.hello)
 	}
+	permit := d.config.Link.RequestDial()
+	// A move leaves the primary working, and with it the timeouts.
+	stopsClock := permit != nil && !d.planner.IsMoving()
+	if stopsClock {
+		d.waitingDialCount++
+	}
 	go func() {
 		defer cancel()
+		if permit != nil {
+			select {
+			case <-permit:
+			case <-ctx.Done():
+			}
+		}
+		if stopsClock {
+			d.beginStep()
+			d.waitingDialCount--
+			d.endStep()
+		}
 		var opened *socket
 		if err == nil {
 			opened, err = dialSocket(ctx, &d.config, attempt.URL, header)

@@ -77,6 +77,9 @@ type Device struct {
 	isStopped bool
 	// realNow is the start of the current step. now is that on the clock of the timeouts, which omits the generator's own lag.
 	realNow, now time.Time
+	// That clock also stands while dials wait for the generator's processors. stoppedTime is the sum of those waits.
+	waitingDialCount int
+	stoppedTime      time.Duration
 	// busyEndTime is the real time at which isBusy ends, and timerTime that at which the earliest timer is due, or zero.
 	busyEndTime time.Time
 	timerTime   time.Time
@@ -106,7 +109,7 @@ func Open(config Config) *Device {
 	for index, source := range mathrand.Perm(len(urls)) {
 		urls[index] = strings.TrimRight(config.URLs[source], "/")
 	}
-	d := &Device{config: config, isOffline: config.StartsOffline, idPrefix: base64.RawURLEncoding.EncodeToString(random[:])[:syncstate.IDPrefixLength] + "."}
+	d := &Device{config: config, now: config.Loop.GetDeviceTime(readClock()), isOffline: config.StartsOffline, idPrefix: base64.RawURLEncoding.EncodeToString(random[:])[:syncstate.IDPrefixLength] + "."}
 	if config.TLSConfig != nil {
 		d.config.TLSConfig = new(tlssession.Cache).CloneConfig(config.TLSConfig)
 	}
@@ -205,8 +208,10 @@ func (d *Device) Status() Status {
 func (d *Device) beginStep() {
 	d.mutex.Lock()
 	d.realNow = readClock()
-	if now := d.config.Loop.GetDeviceTime(d.realNow); now.After(d.now) {
-		d.now = now
+	if step := d.config.Loop.GetDeviceTime(d.realNow).Sub(d.now) - d.stoppedTime; step > 0 && d.waitingDialCount > 0 {
+		d.stoppedTime += step
+	} else if step > 0 {
+		d.now = d.now.Add(step)
 	}
 }
 
@@ -229,7 +234,7 @@ func (d *Device) scheduleTimer(delay time.Duration) {
 	if !d.timerTime.IsZero() && !d.realNow.Add(delay).Before(d.timerTime) {
 		return
 	}
-	if d.timerTime.IsZero() && delay < minLaggingDelay && link.IsLagging() {
+	if d.timerTime.IsZero() && delay < minLaggingDelay && (d.waitingDialCount > 0 || link.IsLagging()) {
 		delay = minLaggingDelay
 	}
 	d.timerTime = d.realNow.Add(delay)

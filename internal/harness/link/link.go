@@ -88,10 +88,10 @@ func (l *Link) ByteCount() int64 { return l.byteCount.Load() }
 
 // Dial opens a TCP connection over the link. It has the signature of net.Dialer.DialContext.
 func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return l.dial(ctx, network, address, l.isDirect())
+	return l.dial(ctx, network, address, l.isDirect(), l.clock.hasOrigin())
 }
 
-func (l *Link) dial(ctx context.Context, network, address string, isDirect bool) (net.Conn, error) {
+func (l *Link) dial(ctx context.Context, network, address string, isDirect, isLimited bool) (net.Conn, error) {
 	newDownError := func() error { return fmt.Errorf("dial %s: link is down: %w", address, syscall.ENETUNREACH) }
 	l.mutex.Lock()
 	now, outageCount := l.clock.Now(), l.outageCount
@@ -103,7 +103,7 @@ func (l *Link) dial(ctx context.Context, network, address string, isDirect bool)
 	if !l.clock.SleepUntil(ctx, l.model.GetConnectTime(now)) {
 		return nil, fmt.Errorf("dial %s: %w", address, ctx.Err())
 	}
-	raw, err := sockets.openSocket(ctx, network, address, l.clock.hasOrigin())
+	raw, err := sockets.openSocket(ctx, network, address, isLimited)
 	if err != nil {
 		return nil, err
 	}

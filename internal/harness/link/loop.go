@@ -34,6 +34,7 @@ type Loop struct {
 	IsBatching bool
 
 	clock               lagClock
+	gate                dialGate
 	mutex               sync.Mutex
 	isRunning, isClosed bool
 	selector            selector

@@ -16,9 +16,9 @@ type PolledConn interface {
 	ReadArrived(buffer []byte) (int, error)
 }
 
-// DialPolled is Dial for TCP. Its result always passes the link's loop.
+// DialPolled is Dial for TCP. Its result always passes the link's loop. RequestDial replaces the limit on its rate.
 func (l *Link) DialPolled(ctx context.Context, address string) (PolledConn, error) {
-	conn, err := l.dial(ctx, "tcp", address, false)
+	conn, err := l.dial(ctx, "tcp", address, false, false)
 	if err != nil {
 		return nil, err
 	}

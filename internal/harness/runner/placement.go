@@ -61,6 +61,10 @@ func (p *Placement) findReplicas(storeID string) []uint64 {
 	return p.Replicas[findPartition(storeID, len(p.Replicas))]
 }
 
+// sharedSetCount is the number of replica sets whose small stores share their generators. All devices
+// of such a store are on its leader, and one machine would need seconds for the handshakes of a lost node.
+const sharedSetCount = 3
+
 // divideStores gives each of partCount parts an equal load from consecutive replica sets, so that a
 // generator exchanges packets with few nodes. It takes and returns stores by descending load.
 func (p *Placement) divideStores(stores []costedStore, storePrefix string, partCount int) [][]costedStore {
@@ -72,10 +76,14 @@ func (p *Placement) divideStores(stores []costedStore, storePrefix string, partC
 		rank uint64
 	}
 	sets, storeCounts, positions := p.ListSets(), map[class]uint64{}, make([]position, len(stores))
+	unitCount := len(sets)
+	if slices.ContainsFunc(stores, func(store costedStore) bool { return store.Group.DeviceCount <= maxSteeredDeviceCount }) {
+		unitCount = max(1, len(sets)/sharedSetCount)
+	}
 	for index, store := range stores {
 		storeID := storePrefix + store.Name()
 		setIndex, _ := slices.BinarySearchFunc(sets, p.findReplicas(storeID), slices.Compare)
-		positions[index] = position{class{setIndex, store.GroupIndex}, index, xxh3.HashString(storeID)}
+		positions[index] = position{class{setIndex * unitCount / len(sets), store.GroupIndex}, index, xxh3.HashString(storeID)}
 	}
 	// In the order of their loads, one part of a set would get the many devices of all its quiet stores.
 	slices.SortFunc(positions, func(a, b position) int { return cmp.Compare(a.rank, b.rank) })

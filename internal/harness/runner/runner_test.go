@@ -69,9 +69,9 @@ func TestSharesCoverEveryStoreOnceAndAreBalanced(t *testing.T) {
 }
 
 func TestPlacementGivesEachGeneratorFewNodesAndAnEqualLoad(t *testing.T) {
-	const setCount, storePrefix = 32, "run1-"
+	const setCount, storePrefix = 36, "run1-"
 	w, placement := loadWorkload(t, "fleet.json", Overrides{}), &Placement{}
-	for partition := range uint64(1024) {
+	for partition := range uint64(1080) {
 		firstID := 3*(partition%setCount) + 1
 		placement.Replicas = append(placement.Replicas, []uint64{firstID, firstID + 1, firstID + 2})
 	}
@@ -94,7 +94,8 @@ func TestPlacementGivesEachGeneratorFewNodesAndAnEqualLoad(t *testing.T) {
 				regionalCount++
 			}
 		}
-		require.LessOrEqual(t, len(firstIDs), 2)
+		require.GreaterOrEqual(t, len(firstIDs), sharedSetCount)
+		require.LessOrEqual(t, len(firstIDs), 2*sharedSetCount)
 		require.InDelta(t, 4, regionalCount, 2)
 		require.True(t, slices.IsSortedFunc(part, func(a, b costedStore) int { return cmp.Compare(b.load, a.load) }))
 		loads = append(loads, sumWeights(part, getLoad))
