@@ -34,6 +34,8 @@ type testBackend struct {
 	lastID, disconnectCount atomic.Uint64
 	lastReplay              atomic.Pointer[wire.Replay]
 	withholdsReceipts       atomic.Bool
+	// blockEventCount may change before the first read.
+	blockEventCount int
 
 	mutex    sync.Mutex
 	listener backend.Listener
@@ -138,9 +140,9 @@ func (*testBackend) ReportLoss(context.Context, string, uint64, eventlog.EpochKe
 }
 
 func (b *testBackend) ReadBlocks(_ context.Context, _ string, afterSeq uint64, _ int) ([]eventlog.Block, error) {
-	const blockEventCount = 16
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	blockEventCount := b.blockEventCount
 	start := int(afterSeq) / blockEventCount * blockEventCount
 	records := b.records[start:min(start+blockEventCount, len(b.records))]
 	block := eventlog.NewBlock(b.cursors[start], slices.Concat(records...), len(records))
@@ -166,7 +168,7 @@ func startFixtureWith(t *testing.T, config Config, startServer func(*httptest.Se
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	f := &fixture{t: t, ctx: ctx}
-	f.backend = &testBackend{cursors: []eventlog.Cursor{eventlog.StartCursor(testStoreID)}, random: rand.NewChaCha8([32]byte{})}
+	f.backend = &testBackend{blockEventCount: 16, cursors: []eventlog.Cursor{eventlog.StartCursor(testStoreID)}, random: rand.NewChaCha8([32]byte{})}
 	f.gateway = New(f.backend, config)
 	initialFreeSize, _ := f.gateway.Memory().GetStats()
 	f.server = httptest.NewUnstartedServer(f.gateway)

@@ -55,6 +55,7 @@ func TestCatchUpUsesStoredBlocksWithoutCache(t *testing.T) {
 func TestReturningDevicesShareEncodings(t *testing.T) {
 	const deviceCount, eventCount = 17, 18_000
 	f := startFixture(t, Config{})
+	f.backend.blockEventCount = 256 // Each block costs each device a Progress.
 	f.backend.commit(true, f.backend.newRecords(eventCount, 8)...)
 	// Without Progress, each gets two envelopes and remains a reader.
 	var devices []*testDevice

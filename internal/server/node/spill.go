@@ -35,19 +35,24 @@ type spillNodes struct {
 }
 
 // chooseSpillNodes returns the next nodes on a ring, so that each is chosen by about as many others.
-func chooseSpillNodes(current *placement.Map, nodeID uint64) (chosen []placement.Node) {
+// It omits those that may fail together with nodeID, unless there are no others.
+func chooseSpillNodes(current *placement.Map, nodeID uint64) []placement.Node {
 	ring, neighborhood := current.Nodes(), current.ListNeighborhood(nodeID)
 	ownIndex := slices.IndexFunc(ring, func(member placement.Node) bool { return member.ID == nodeID })
-	for step := 1; ownIndex >= 0 && step < len(ring) && len(chosen) < spillNodeCount; step++ {
-		member := ring[(ownIndex+step)%len(ring)]
-		sharesDomain := member.FailureDomain != "" && member.FailureDomain == ring[ownIndex].FailureDomain
-		// Only a cluster that replicates nothing has no set apart from all its nodes.
-		isInSet := current.ReplicaCount > 1 && slices.Contains(neighborhood, member)
-		if member.State == placement.NodeActive && !sharesDomain && !isInSet {
-			chosen = append(chosen, member)
-		}
+	if ownIndex < 0 {
+		return nil
 	}
-	return chosen
+	chosen := slices.DeleteFunc(slices.Concat(ring[ownIndex+1:], ring[:ownIndex]), func(member placement.Node) bool {
+		// With one replica, the neighborhood is the whole cluster.
+		return member.State != placement.NodeActive || (current.ReplicaCount > 1 && slices.Contains(neighborhood, member))
+	})
+	sharesDomain := func(member placement.Node) bool {
+		return member.FailureDomain != "" && member.FailureDomain == ring[ownIndex].FailureDomain
+	}
+	if others := slices.DeleteFunc(slices.Clone(chosen), sharesDomain); len(others) > 0 {
+		chosen = others
+	}
+	return chosen[:min(len(chosen), spillNodeCount)]
 }
 
 // appendTargets adds those of nodes that targets lacks and to which a device may be sent from here.
