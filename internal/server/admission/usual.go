@@ -6,8 +6,9 @@ const (
 	// Under overload, a store may push at usualRateFactor times its usual rate, and run usualBurst ahead of that.
 	usualRateFactor = 2
 	usualBurst      = 500 * time.Millisecond
-	// A usual rate is the mean of up to maxSampleCount periods.
-	maxSampleCount = 60
+	// A usual rate is the mean of up to maxSampleCount periods. After minSampleCount, a period counts
+	// with at most usualRateFactor times the mean, so that a burst does not become usual.
+	minSampleCount, maxSampleCount = 2, 60
 	// minUsualCost, for each period, is that of a store whose credit in the fair queue suffices.
 	minUsualCost = flowCredit / 8
 )
@@ -35,6 +36,22 @@ func (u *usualRate) take(now time.Time, cost time.Duration, hasRoom bool) bool {
 	return true
 }
 
+// finishPeriod reports whether the period's cost was within the rate.
+func (u *usualRate) finishPeriod(isQuiet bool) (isUsual bool) {
+	isUsual = u.sampleCount < minSampleCount || u.cost <= usualRateFactor*u.meanCost
+	if u.hasExceededShare && !isQuiet {
+		u.cost = min(u.cost, u.meanCost)
+	} else if !isUsual {
+		u.cost = usualRateFactor * u.meanCost
+	}
+	u.sampleCount = min(u.sampleCount+1, maxSampleCount)
+	u.meanCost += (u.cost - u.meanCost) / time.Duration(u.sampleCount)
+	if u.cost, u.hasExceededShare = 0, false; u.meanCost < minUsualCost {
+		*u = usualRate{}
+	}
+	return isUsual
+}
+
 // usualRates holds the recently active stores by their IDs.
 type usualRates map[string]*usualRate
 
@@ -45,17 +62,4 @@ func (r usualRates) open(storeID string) *usualRate {
 		r[storeID] = opened
 	}
 	return opened
-}
-
-func (r usualRates) finishPeriod(isQuiet bool) {
-	for storeID, u := range r {
-		if u.hasExceededShare && !isQuiet {
-			u.cost = min(u.cost, u.meanCost)
-		}
-		u.sampleCount = min(u.sampleCount+1, maxSampleCount)
-		u.meanCost += (u.cost - u.meanCost) / time.Duration(u.sampleCount)
-		if u.cost, u.hasExceededShare = 0, false; u.meanCost < minUsualCost {
-			delete(r, storeID)
-		}
-	}
 }

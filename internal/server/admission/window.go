@@ -39,6 +39,8 @@ type window struct {
 	getEpochLength func() time.Duration
 	limit          time.Duration
 	usualRates     usualRates
+	// totalRate is that of all stores.
+	totalRate usualRate
 	// throughput is the recent cost of receipts for each period, and completedCost that of the current one.
 	throughput, completedCost time.Duration
 	// isBacklogged means that pushes waited for most of the previous period.
@@ -119,6 +121,7 @@ func (w *window) chooseBypass(now time.Time, used usage, leaf *flow, work Work) 
 
 func (w *window) recordStart(work Work) time.Duration {
 	w.usualRates.open(work.StoreID).cost += work.Cost
+	w.totalRate.cost += work.Cost
 	return work.Cost
 }
 
@@ -153,10 +156,19 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 func (w *window) startPeriod(now time.Time, backlogShare float64) {
 	isQuiet := backlogShare < 0.25
 	isFalling := w.baseDelay > minQueueDelay && w.measurements[0].value < max(w.baseDelay, w.measurements[2].value)*2/3
-	w.usualRates.finishPeriod(isQuiet)
+	for storeID, rate := range w.usualRates {
+		if rate.finishPeriod(isQuiet); rate.meanCost == 0 {
+			delete(w.usualRates, storeID)
+		}
+	}
+	// A load that has risen may cause its own delay, even if nothing waits.
+	maxDelay := w.baseDelay
+	if w.totalRate.finishPeriod(isQuiet) {
+		maxDelay = max(maxDelay, maxUnprobedDelay)
+	}
 	switch w.isBacklogged = backlogShare > 0.75; {
 	case isQuiet && w.periodDelay.count > 0:
-		w.periodDelay.value = min(w.periodDelay.value, max(w.baseDelay, maxUnprobedDelay))
+		w.periodDelay.value = min(w.periodDelay.value, maxDelay)
 		w.addMeasurement(w.periodDelay)
 		w.updateBaseDelay()
 	case w.isBacklogged && (now.Unix()%probePeriodCount == 0 || isFalling || w.periodDelay.value > w.getTarget()*3/2):
