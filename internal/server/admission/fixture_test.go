@@ -15,10 +15,10 @@ import (
 	"github.com/wistera/lineal/internal/core/sequencer"
 )
 
-// congestedNode has no epochs, and a network delay that keeps the budget at its minimum.
-type congestedNode struct{}
+// congestedNode has a network delay that keeps the budget at its minimum.
+type congestedNode struct{ epochLength time.Duration }
 
-func (congestedNode) GetEpochLength() time.Duration { return 0 }
+func (n congestedNode) GetEpochLength() time.Duration { return n.epochLength }
 func (congestedNode) MeasureLoad() pacing.Load {
 	return pacing.Load{Duration: pacing.Period, NetworkDelay: time.Second}
 }

@@ -9,7 +9,7 @@ import (
 const (
 	// targetDelay is the time from admission to receipt under overload. A leader needs about half of it
 	// for the batches of its highest rate. A slow leader gets baseDelayFactor times its baseDelay, so that
-	// its next batch is ready when one ends, or minQueueDelay.
+	// its next batch is ready when one ends, plus minQueueDelay.
 	targetDelay, minQueueDelay, baseDelayFactor = 50 * time.Millisecond, 15 * time.Millisecond, 2
 	// While pushes wait, stores below their share may add sparseDelay, which outlasts a stall of a disk or
 	// a process, and stores within their usual rate usualDelay. Until then, both may add steadyDelay.
@@ -45,7 +45,7 @@ type window struct {
 	throughput, completedCost time.Duration
 	// isBacklogged means that pushes waited for most of the previous period.
 	isBacklogged bool
-	// baseDelay is the delay beyond an epoch that a smaller window would not remove, as of a slow disk, a distant
+	// baseDelay is the delay beyond a usual epoch that a smaller window would not remove, as of a slow disk, a distant
 	// majority or a host that takes the processors. It is a mean, because such a delay varies widely.
 	baseDelay   time.Duration
 	periodDelay meanDelay
@@ -82,9 +82,8 @@ func (w *window) updateBaseDelay() {
 	}
 }
 
-// getTarget ignores the epochs beyond their target length. Those follow from queues, and would prolong them.
 func (w *window) getTarget() time.Duration {
-	return max(targetDelay, min(w.getEpochLength(), pacing.TargetEpochLength)+max(minQueueDelay, baseDelayFactor*w.baseDelay))
+	return max(targetDelay, minQueueDelay+baseDelayFactor*w.baseDelay)
 }
 
 func (w *window) getLimit(now time.Time) time.Duration {
@@ -132,7 +131,7 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 	w.completedCost += cost
 	delay := now.Sub(ended.startTime)
 	isProbe := !ended.startTime.Before(w.probeStartTime) && ended.startTime.Before(w.probeEndTime)
-	if sample := max(delay-w.getEpochLength(), 0); ended.isCommitted {
+	if sample := max(delay-min(w.getEpochLength(), pacing.TargetEpochLength), 0); ended.isCommitted {
 		if w.periodDelay.add(sample); isProbe && ended.usedBefore.cost-ended.usedBefore.sparseCost < w.probeLimit {
 			w.measurements[0].add(sample)
 			w.updateBaseDelay()

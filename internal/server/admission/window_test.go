@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/core/pacing"
 )
 
 // slowdowns delay a leader's commits by a time that varies widely, and that no window can shorten.
@@ -62,6 +64,19 @@ func TestSlowLeaderAddsNoQueueToALightLoad(t *testing.T) {
 	compareWithUnlimited(t, devices, 3*testDuration, func(t *testing.T, admitted, unlimited *result) {
 		require.Less(t, admitted.getDelay(0.99), unlimited.getDelay(0.99)*3/2)
 	})
+}
+
+// Queues in the network keep epochs long, however little the node admits.
+func TestLongEpochsDoNotLimitThroughput(t *testing.T) {
+	for _, length := range []time.Duration{pacing.TargetEpochLength, 2 * pacing.TargetEpochLength, pacing.MaxEpochLength} {
+		runSimulation(t, 5*time.Second, testDuration, func(t *testing.T, s *simulation) {
+			controller, leader := New(congestedNode{length}, 4), &testLeader{speed: 1, drawSync: func() time.Duration { return length * 2 / 3 }}
+			defer controller.Close()
+			busy := s.startClients(clientGroup{work: newPush("", 40), storeCount: 10, clientCount: 30, leader: leader, controller: controller})
+			s.clients.Wait()
+			require.Greater(t, busy.cost, testDuration*7/10, "epoch %v", length)
+		})
+	}
 }
 
 func TestTargetReturnsAfterASlowDiskRecoversUnderOverload(t *testing.T) {
