@@ -19,7 +19,7 @@ type usualRate struct {
 	// These are the costs of a mean period and of the current one.
 	meanCost, cost time.Duration
 	sampleCount    int
-	// hasExceededShare keeps the current period from raising meanCost, if it ends with waiters.
+	// hasExceededShare keeps the current period from raising meanCost, if pushes waited in it.
 	hasExceededShare bool
 	// paidTime is when the work that take has admitted fits the rate.
 	paidTime time.Time
@@ -36,6 +36,22 @@ func (u *usualRate) take(now time.Time, cost time.Duration, hasRoom bool) bool {
 	return true
 }
 
+// finishPeriod reports whether the period's cost was within the rate.
+func (u *usualRate) finishPeriod(isQuiet bool) (isUsual bool) {
+	isUsual = u.sampleCount < minSampleCount || u.cost <= usualRateFactor*u.meanCost
+	if u.hasExceededShare && !isQuiet {
+		u.cost = min(u.cost, u.meanCost)
+	} else if !isUsual {
+		u.cost = usualRateFactor * u.meanCost
+	}
+	u.sampleCount = min(u.sampleCount+1, maxSampleCount)
+	u.meanCost += (u.cost - u.meanCost) / time.Duration(u.sampleCount)
+	if u.cost, u.hasExceededShare = 0, false; u.meanCost < minUsualCost {
+		*u = usualRate{}
+	}
+	return isUsual
+}
+
 // usualRates holds the recently active stores by their IDs.
 type usualRates map[string]*usualRate
 
@@ -46,19 +62,4 @@ func (r usualRates) open(storeID string) *usualRate {
 		r[storeID] = opened
 	}
 	return opened
-}
-
-func (r usualRates) finishPeriod(hasWaiters bool) {
-	for storeID, u := range r {
-		if u.hasExceededShare && hasWaiters {
-			u.cost = min(u.cost, u.meanCost)
-		} else if u.sampleCount >= minSampleCount {
-			u.cost = min(u.cost, usualRateFactor*u.meanCost)
-		}
-		u.sampleCount = min(u.sampleCount+1, maxSampleCount)
-		u.meanCost += (u.cost - u.meanCost) / time.Duration(u.sampleCount)
-		if u.cost, u.hasExceededShare = 0, false; u.meanCost < minUsualCost {
-			delete(r, storeID)
-		}
-	}
 }
