@@ -163,6 +163,16 @@ test("streams and pages start again after a switch, and resume from the cursor o
   expect(describeMessages((await store.readPage({ after })).messages)).toEqual(["reset"]);
 });
 
+test("an app that alternates between two subscriptions starts few backfills", async () => {
+  const [storeId, { url }] = [createStoreId(), getNode()];
+  await openDispatcher(storeId, url);
+  const store = await openDevice(storeId, url, { topics: [] });
+  await store.waitUntilSynced();
+  const startTime = performance.now();
+  for (let index = 0; index < 10; index++) await switchTopics(store, [`job/${index % 2}`]);
+  expect(performance.now() - startTime).toBeGreaterThan(1900);
+});
+
 test("a reader takes topics", async () => {
   const [storeId, { url }] = [createStoreId(), getNode()];
   await openDispatcher(storeId, url);

@@ -27,6 +27,7 @@ import { createRecord, type LogRecord, type RecordFields } from "../eventlog/rec
 import type { Subscription } from "../eventlog/subscription.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/drops.js";
 import type { Progress } from "../store/progress.js";
+import type { HeldLog } from "../syncstate/held-log.js";
 import type { Checkpoint } from "../syncstate/machine.js";
 import type { Commit, Resolution } from "../syncstate/pending.js";
 import type { RecoveryState } from "../syncstate/recovery.js";
@@ -42,7 +43,7 @@ import {
   type Row,
   type RowValue,
 } from "./database.js";
-import { encodeHeldRow, type HeldRow, HeldRows, type HeldUpdate } from "./held-rows.js";
+import { encodeHeldRow, type HeldRow, HeldRows } from "./held-rows.js";
 import { type OwnEvents, OwnRows } from "./own-rows.js";
 import { decodePendingRow, encodePendingRows, PENDING_ROW_RECORD_COUNT, type PendingCommit } from "./pending-rows.js";
 import { encodeViewRows, ViewLog, type ViewRow, type ViewUpdate, weighRow } from "./view-log.js";
@@ -132,7 +133,8 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly deferred: readonly Resolution[];
   /** The retained events since the previous checkpoint. */
   readonly confirmed: RecordBatch | undefined;
-  readonly held?: HeldUpdate | undefined;
+  /** Is set if the device has a subscription. */
+  readonly held?: HeldLog | undefined;
   /** Is read before runTransaction first yields. */
   readonly own: OwnEvents & { readonly size: number };
   readonly recovery: RecoveryState | undefined;
@@ -167,7 +169,6 @@ export function mergeCheckpoints(first: SavedCheckpoint, second: SavedCheckpoint
     recovered: second.recovered ? mergeViewUpdates(first.recovered, second.recovered) : first.recovered,
     isConfirmedUnread: second.isConfirmedUnread ?? first.isConfirmedUnread,
     confirmed: undefined,
-    held: first.held?.isReplaced ? { log: second.held?.log, isReplaced: true } : second.held,
     isMinimal: true,
   };
 }
@@ -212,7 +213,7 @@ export async function encodeInitialRows(
     device: [formatJson({ ...identity, initialView: cursor.seq === 0 ? view : undefined })],
     view: await encodeViewRows(view, true, header),
     pending: encodePendingRows(pending),
-    ...(subscription && { held: [encodeHeldRow({ subscription: subscription.fields, records: [] })] }),
+    ...(subscription && { held: [encodeHeldRow({ isCopy: true, subscription: subscription.fields, records: [] })] }),
   };
 }
 
@@ -364,7 +365,7 @@ export class SavedState {
       deleteThrough[name] = this.#indexes[name].obsoleteKey;
     };
     deleteThrough.pending = Math.floor(resolvedKey / PENDING_ROW_RECORD_COUNT);
-    if (checkpoint.isMinimal || checkpoint.held?.isReplaced) {
+    if (checkpoint.isMinimal || (checkpoint.held && !checkpoint.viewChanges)) {
       // The retained events must lead up to the cursor.
       this.#indexes.confirmed.clear();
       deleteThrough.confirmed = this.#indexes.confirmed.obsoleteKey;
@@ -403,7 +404,7 @@ export class SavedState {
       this.#indexes.view.addUpdate(batch, checkpoint, header),
       rebuild && this.#indexes.rebuild.addUpdate(batch, rebuild, rebuild.header),
       checkpoint.recovered && this.#indexes.recovered.addUpdate(batch, checkpoint.recovered, undefined),
-      checkpoint.held && this.#indexes.held.addUpdate(batch, checkpoint.held, checkpoint.cursor.seq),
+      this.#indexes.held.addUpdate(batch, checkpoint.held, checkpoint.cursor.seq, checkpoint.recovery?.count),
     ]);
     this.checkpointSize = viewSize + rebuildSize;
   }

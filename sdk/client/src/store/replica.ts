@@ -2,10 +2,11 @@ import type { RecordBatch } from "../eventlog/batch.js";
 import { areCursorsEqual, type Cursor, formatCursor, getStartCursor, parseCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
 import { decodeRecord, type LogRecord } from "../eventlog/record.js";
-import { getFirstCursor, parseTopics, Subscription } from "../eventlog/subscription.js";
+import { getFirstCursor, parseTopics, type Subscription } from "../eventlog/subscription.js";
 import type { Device } from "../eventstream/advance.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/drops.js";
 import { IdList } from "../eventstream/id-list.js";
+import { applyHeldRows } from "../storage/held-rows.js";
 import type { PendingCommit } from "../storage/pending-rows.js";
 import { RecoveredRows } from "../storage/recovered-rows.js";
 import {
@@ -68,8 +69,6 @@ export class Replica {
   #viewVersion = DEFAULT_REDUCER_VERSION;
   /** Whether the next checkpoint must store the whole view. */
   #isViewReplaced = false;
-  /** The same for the held events. */
-  #isHeldReplaced = false;
   /** The stored form of requested. */
   #requestedTopics: Topics | null | undefined;
   /** Whether the storage has an incomplete view, of any version. */
@@ -130,9 +129,9 @@ export class Replica {
     return this.#unsaved !== undefined;
   }
 
-  /** Whether the view has confirmed events, or a subscription, that no checkpoint covers. */
+  /** Whether the view has confirmed events that no checkpoint covers, or has replaced the stored one. */
   get hasUnsavedEvents(): boolean {
-    return (this.#unsaved?.cursor.seq ?? 0) > this.#savedSeq || this.#isHeldReplaced;
+    return (this.#unsaved?.cursor.seq ?? 0) > this.#savedSeq || this.#isViewReplaced;
   }
 
   /** The commits without an outcome, and the recovered events that wait for their push. */
@@ -227,12 +226,6 @@ export class Replica {
     this.progress = header.progress ?? { headSeq: cursor.seq, startSeq: cursor.seq, hasSynced: rows.drops.length > 0 };
     this.#retainBatches(rows.confirmed);
     if (!areCursorsEqual(this.retained.end ?? cursor, cursor)) this.retained.clear();
-    let { held } = this.machine;
-    for (const { subscription, records } of rows.held) {
-      if (subscription !== undefined)
-        held = subscription ? new HeldLog(storeId, new Subscription(subscription)) : undefined;
-      held?.addRecords(records);
-    }
     this.#addDrops(rows.drops);
     this.#snapshotSeq = header.snapshotSeq;
     this.#applyOwnRows(rows);
@@ -261,7 +254,7 @@ export class Replica {
       const resolution = findResolution(record);
       if (resolution) this.#deferred.set(record.id, resolution);
     }
-    this.#replaceMachine(cursor, held);
+    this.#replaceMachine(cursor, applyHeldRows(storeId, this.machine.held, rows.held));
   }
 
   #replaceMachine(cursor: Cursor, held: HeldLog | undefined): void {
@@ -284,7 +277,6 @@ export class Replica {
   recover(view: StoredView): void {
     const [{ storeId }, subscription] = [this.config, this.machine.held?.subscription];
     const cursor = getFirstCursor(storeId, subscription);
-    this.#isHeldReplaced ||= subscription !== undefined;
     this.#recovered = new RecoveredRows(this.machine.createRecovery(this.own.events, this.own.discarded), false);
     this.#forgetHistory();
     this.progress = { headSeq: 0, startSeq: 0, hasSynced: false };
@@ -352,7 +344,6 @@ export class Replica {
   /** Is like replaceView for the subscription of held, or for the whole store. cursor is masked for that. */
   switchSubscription(cursor: Cursor, view: StoredView, held: HeldLog | undefined): void {
     for (const log of [this.retained, ...this.streamBacklogs]) log.clear();
-    this.#isHeldReplaced = true;
     this.machine.switchSubscription(cursor, view, held);
     this.#adoptView(view);
     this.markUnsaved().cursor = cursor;
@@ -397,7 +388,7 @@ export class Replica {
     this.#drops = [];
     this.own = new OwnLog(this.own.maxSize, this.own.recoveryCount);
     this.rebuild = this.#recovered = undefined;
-    this.#isViewReplaced = this.#isHeldReplaced = false;
+    this.#isViewReplaced = false;
     this.#unsaved = this.unreportedCursor = undefined;
     this.#unreported = [];
     this.machine = new Machine(this.config, { cursor: this.machine.cursor, view: this.#view, pending: [] });
@@ -490,8 +481,7 @@ export class Replica {
     this.#savedSeq = unsaved.cursor.seq;
     const viewChanges = this.#isViewReplaced ? undefined : unsaved.viewChanges;
     const isConfirmedUnread = this.#hasNewUnlistedIds ? (id: string) => this.isConfirmedUnread(id) : undefined;
-    const [log, isReplaced] = [this.machine.held, this.#isHeldReplaced];
-    this.#isViewReplaced = this.#isHeldReplaced = this.#hasNewUnlistedIds = false;
+    this.#isViewReplaced = this.#hasNewUnlistedIds = false;
     return {
       ...unsaved,
       isConfirmedUnread,
@@ -503,7 +493,7 @@ export class Replica {
       resolvedKey: this.#resolvedKey,
       deferred: [...this.#unreported.map(({ resolution }) => resolution), ...this.#deferred.values()],
       confirmed,
-      held: log || isReplaced ? { log, isReplaced } : undefined,
+      held: this.machine.held,
       own: this.own,
       recovery: this.#recovered?.recovery.state,
       recovered: this.#recovered?.takeUpdate(),

@@ -37,6 +37,9 @@ const MIN_REFRESH_DELAY_MS = 100;
 /** A socket cannot be paused, so it is closed when the callbacks have held up sync for this long. */
 const CALLBACK_TIMEOUT_MS = 5000;
 const MAX_TIME_SLICE_MS = 250;
+// An app whose topics follow its view can alternate between two subscriptions. Beyond a burst, backfills keep an interval.
+const BACKFILL_INTERVAL_MS = 1000;
+const BACKFILL_BURST_COUNT = 8;
 const MAX_REPORTED_ERROR_LENGTH = 256;
 
 /** The state of a device's connection, which the owner shares with the other tabs. */
@@ -86,6 +89,8 @@ export class Syncer {
   readonly #planner: Planner;
   /** Identifies the target of the last flush. */
   #targetKey: string | undefined;
+  /** The time from which the latest backfill was permitted. */
+  #backfillTime = -Infinity;
   /** Whether a node has refused the topics since the last Welcome, so that the next token is a new one. */
   #wasTopicForbidden = false;
   #session: Session | undefined;
@@ -390,6 +395,7 @@ export class Syncer {
       }
       this.flush();
     };
+    if (this.machine.topics?.change?.needsBackfill) await this.#waitForBackfillTurn(signal);
     if (!this.#reducerError) await this.host.snapshots.load(signal, reportProgress);
     if (this.rebuilder.isNeeded && !this.#reducerError) {
       await this.#runRebuild(signal, () => {
@@ -399,6 +405,13 @@ export class Syncer {
     }
     const { callbacks } = this.host;
     await callbacks.waitUntil(() => !callbacks.isFull, signal);
+  }
+
+  async #waitForBackfillTurn(signal: AbortSignal): Promise<void> {
+    const now = performance.now();
+    const time = Math.max(this.#backfillTime, now - BACKFILL_BURST_COUNT * BACKFILL_INTERVAL_MS) + BACKFILL_INTERVAL_MS;
+    if (time > now) await sleep(time - now, signal);
+    this.#backfillTime = time;
   }
 
   /** The connection still pushes and detects a dead link. The next session installs the snapshot, or reads the log. */

@@ -289,6 +289,15 @@ class Simulation {
         const logs = [...this.#server.logsByCursor.values()].filter(({ length }) => length === seq);
         const expected = logs.map((log) => replayLog(viewVersion, selectEvents(log, store, topics)));
         assert(expected.includes(JSON.stringify(view.scan(""))), `the confirmed view at seq ${seq} is wrong`);
+        const held = replayLog(
+          viewVersion,
+          store.getRetainedEvents().map((event) => createRecord(event)),
+        );
+        assert.equal(
+          held,
+          JSON.stringify(view.scan("")),
+          `the confirmed view at seq ${seq} is wrong for the held events`,
+        );
         return;
       }
       const log = this.#server.logsByCursor.get(cursor);

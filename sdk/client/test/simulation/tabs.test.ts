@@ -74,9 +74,15 @@ test(
   120_000 + 1000 * SEED_COUNT,
 );
 
-test("the simulation finds that a switch stores no held events", async () => {
-  const bug: SourceEdit = ["store/replica.ts", "this.#isHeldReplaced = true;", ""];
-  expect(await findFailure(await compileSdk(bug), PLANTED_BUG_SEED_COUNT, true)).toBeDefined();
+test("the simulation finds that a switch does not store its backfill", async () => {
+  const bug: SourceEdit = [
+    "storage/held-rows.ts",
+    "const records = additions ??",
+    "const records = (isSwitch && additions ? [] : additions) ??",
+  ];
+  expect(await findFailure(await compileSdk(bug), PLANTED_BUG_SEED_COUNT, true)).toMatch(
+    /the confirmed view at seq \d+ is wrong/,
+  );
 });
 
 test("the simulation finds that a rolling copy omits a key", async () => {
