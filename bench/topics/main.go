@@ -51,17 +51,18 @@ func main() {
 			return func(plain []byte) *wire.Frame { return wire.CompressUpdate(plain, isStructured) }
 		}
 	}
-	compressInStream := func(isStructured bool) func() encoder {
+	compressInStream := func(newStream func() *wire.FrameStream, isStructured bool) func() encoder {
 		return func() encoder {
-			stream := wire.NewFrameStream()
+			stream := newStream()
 			stream.Reset(isStructured)
 			return stream.EncodeUpdate
 		}
 	}
 	measureEncoder("zstd", compressAlone(false), subscription, records)
 	measureEncoder("structured", compressAlone(true), subscription, records)
-	measureEncoder("zstd stream", compressInStream(false), subscription, records)
-	measureEncoder("structured stream", compressInStream(true), subscription, records)
+	measureEncoder("zstd stream", compressInStream(wire.NewFrameStream, false), subscription, records)
+	measureEncoder("structured stream", compressInStream(wire.NewFrameStream, true), subscription, records)
+	measureEncoder("without zstd, bounded", compressInStream(wire.NewExcerptStream, true), subscription, records)
 }
 
 func requireValue[T any](value T, err error) T {

@@ -123,10 +123,38 @@ func (e *Encoder) AddRecords(records []byte) {
 	}
 }
 
-func (e *Encoder) encodeRecord(record *record) {
+// AddTopicLists adds concatenated topic lists, whose names share the values of keys and payloads. It adds a malformed rest like AddBytes.
+func (e *Encoder) AddTopicLists(lists []byte) {
+	for e.defineNameFields(); len(lists) > 0; e.finishItem() {
+		topicCount, rest, isValid := cutLength(lists)
+		names := rest
+		for index := 0; index < topicCount && isValid; index++ {
+			_, rest, isValid = cutString(rest)
+		}
+		if !isValid {
+			e.AddBytes(lists)
+			return
+		}
+		e.addInstruction(opUvarint, 0, topicCount)
+		for lists = rest; len(names) > len(rest); {
+			var name []byte
+			name, names, _ = cutString(names)
+			e.encodeName(e.keyField, name)
+		}
+	}
+}
+
+// GetValueCount returns the number of values that e has learned since its Reset.
+func (e *Encoder) GetValueCount() int { return e.values.getCount() }
+
+func (e *Encoder) defineNameFields() {
 	if e.idField == 0 {
 		e.idField, e.typeField, e.keyField = e.defineField(nil), e.defineField(nil), e.defineField(nil)
 	}
+}
+
+func (e *Encoder) encodeRecord(record *record) {
+	e.defineNameFields()
 	e.encodeAuthor(record.clientID)
 	e.encodeName(e.idField, record.id)
 	e.encodeName(e.typeField, record.eventType)

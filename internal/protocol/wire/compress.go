@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -23,10 +24,14 @@ const (
 	// header, which the decoder reads at once.
 	minStreamStartSize = 64
 	minFirstChunkSize  = 18
+	// rawFrameHeader starts a zstd frame with a window of maxRawBlockSize, as in RFC 8878, section 3.1.1.
+	rawFrameHeader, maxRawBlockSize = "\x28\xb5\x2f\xfd\x00\x20", 16 << 10
+	// maxExcerptValueCount restarts a stream of excerpts. Twice as many save 3 to 6% of the bytes, for 350 KB more.
+	maxExcerptValueCount = 4000
 )
 
-// updateRecordsPath holds the field numbers of Update.changes and Change.records.
-var updateRecordsPath = []protowire.Number{2, 5}
+// These hold the field numbers of Update.changes and Change.records, and of Update.excerpt and Excerpt.topic_lists.
+var updateRecordsPath, updateTopicsPath = []protowire.Number{2, 5}, []protowire.Number{170, 3}
 
 // encodeStructure encodes the protobuf message plain, whose records are in the nested fields of path.
 func encodeStructure(encoder *structure.Encoder, plain []byte, path []protowire.Number) structure.Message {
@@ -36,6 +41,13 @@ func encodeStructure(encoder *structure.Encoder, plain []byte, path []protowire.
 		encoder.AddRecords(plain[startOffset:endOffset])
 		encodedSize = endOffset
 	})
+	if slices.Equal(path, updateRecordsPath) {
+		visitPath(plain, encodedSize, updateTopicsPath, func(startOffset, endOffset int) {
+			encoder.AddBytes(plain[encodedSize:startOffset])
+			encoder.AddTopicLists(plain[startOffset:endOffset])
+			encodedSize = endOffset
+		})
+	}
 	encoder.AddBytes(plain[encodedSize:])
 	return encoder.Finish()
 }
@@ -97,6 +109,7 @@ func CompressUpdate(plain []byte, isStructured bool) *Frame {
 
 // FrameStream compresses consecutive frames against each other.
 type FrameStream struct {
+	// compressor is nil in a result of NewExcerptStream.
 	compressor *zstd.Encoder
 	// structure is nil if the stream uses zstd alone.
 	structure *structure.Encoder
@@ -106,6 +119,10 @@ type FrameStream struct {
 
 // NewFrameStream allocates a stream that uses zstd alone.
 func NewFrameStream() *FrameStream { return &FrameStream{compressor: newCompressor(1)} }
+
+// NewExcerptStream allocates a stream for one filtered connection. Its frames are too small to gain much by zstd, which
+// would take most of its memory. So it writes raw zstd blocks, and must be structured. See journal/topics.md.
+func NewExcerptStream() *FrameStream { return &FrameStream{} }
 
 // Reset restarts the stream, frees its tables, and selects whether it is structured.
 func (s *FrameStream) Reset(isStructured bool) {
@@ -149,26 +166,42 @@ func (s *FrameStream) encode(plain []byte, maxSize int, recordsPath []protowire.
 	}
 	frame := &Frame{Encoding: Encoding_ENCODING_ZSTD_STREAM_NEXT, PlainSize: uint32(len(plain))}
 	s.output.Reset()
-	if s.structure != nil && (!s.isStarted || s.structure.IsFull()) {
+	if s.structure != nil && (!s.isStarted || s.structure.IsFull() || (s.compressor == nil && s.structure.GetValueCount() > maxExcerptValueCount)) {
 		s.isStarted = false
 		s.structure.Reset()
 	}
 	if !s.isStarted {
 		frame.Encoding = Encoding_ENCODING_ZSTD_STREAM_START
-		s.compressor.Reset(&s.output)
+		if s.compressor == nil {
+			s.output.WriteString(rawFrameHeader)
+		} else {
+			s.compressor.Reset(&s.output)
+		}
 	}
 	if s.structure == nil {
 		s.writeBlocks(plain)
 	} else {
 		message := encodeStructure(s.structure, plain, recordsPath)
 		frame.StructuredSize = uint32(len(message.Data))
-		s.writeBlocks(message.Parts[:]...)
+		if s.compressor == nil {
+			s.writeRawBlocks(message.Data)
+		} else {
+			s.writeBlocks(message.Parts[:]...)
+		}
 	}
 	if !s.isStarted && s.output.Len() < minFirstChunkSize {
 		return nil
 	}
 	s.isStarted, frame.Data = true, s.output.Bytes()
 	return frame
+}
+
+func (s *FrameStream) writeRawBlocks(data []byte) {
+	for block := range slices.Chunk(data, maxRawBlockSize) {
+		header := len(block) << 3
+		s.output.Write([]byte{byte(header), byte(header >> 8), byte(header >> 16)})
+		s.output.Write(block)
+	}
 }
 
 // writeBlocks ends a zstd block after each part.

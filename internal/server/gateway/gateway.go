@@ -100,7 +100,7 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	g.grants = newGrantRates(coreCount)
 	g.log = logread.New(cluster, g.admission, config.Memory, 0)
 	g.lendMemoryToCache()
-	g.streams, g.filteredStreams = &streamPool{use: g.memory.streams}, &streamPool{use: g.memory.filteredStreams}
+	g.streams, g.filteredStreams = &streamPool{use: g.memory.streams}, &streamPool{use: g.memory.filteredStreams, isFiltered: true}
 	g.metrics = newMetrics(g)
 	g.scheduleIdleSweep()
 	return g

@@ -14,6 +14,8 @@ const (
 	connectionSize = 16 << 10
 	RequestSize    = 48 << 10
 	streamSize     = 2 << 20
+	// minExcerptStreamSize is reserved at once, so that a lack of memory restarts a stream only after hundreds of events.
+	minExcerptStreamSize = 512 << 10
 )
 
 // EstimateRequestSize returns RequestSize, or more for a request with unusually large headers.
@@ -104,19 +106,30 @@ func (m *inboxMemory) release() {
 
 // streamPool implements delivery.StreamPool.
 type streamPool struct {
-	use  *memory.Use
-	idle sync.Pool
+	use *memory.Use
+	// isFiltered selects wire.NewExcerptStream.
+	isFiltered bool
+	idle       sync.Pool
 	// reservations maps each acquired stream to its *memory.Reservation.
 	reservations sync.Map
 }
 
+func (p *streamPool) getSize(tableSize int) int {
+	if p.isFiltered {
+		return max(minExcerptStreamSize, tableSize)
+	}
+	return streamSize + tableSize
+}
+
 func (p *streamPool) Acquire() *wire.FrameStream {
 	reservation := p.use.NewReservation(unknownStoreID)
-	if reservation.GrowTo(streamSize) != nil {
+	if reservation.GrowTo(p.getSize(0)) != nil {
 		return nil
 	}
 	stream, isFound := p.idle.Get().(*wire.FrameStream)
-	if !isFound {
+	if !isFound && p.isFiltered {
+		stream = wire.NewExcerptStream()
+	} else if !isFound {
 		stream = wire.NewFrameStream()
 	}
 	p.reservations.Store(stream, &reservation)
@@ -125,7 +138,7 @@ func (p *streamPool) Acquire() *wire.FrameStream {
 
 func (p *streamPool) ReserveTables(stream *wire.FrameStream) bool {
 	reservation, _ := p.reservations.Load(stream)
-	return reservation.(*memory.Reservation).GrowTo(streamSize+stream.GetTableSize()) == nil
+	return reservation.(*memory.Reservation).GrowTo(p.getSize(stream.GetTableSize())) == nil
 }
 
 func (p *streamPool) Release(stream *wire.FrameStream) {

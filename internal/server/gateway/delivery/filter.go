@@ -24,7 +24,10 @@ type filter struct {
 func (f *Feed) AddFiltered(
 	now time.Time, connectionID uint64, sink Sink, cursor eventlog.Cursor, welcome *wire.Welcome, subscription *eventlog.Subscription, streams StreamPool,
 ) {
-	encoder := &frameEncoder{pool: streams, isStructured: sink.AcceptsStructure(), isFiltered: true}
+	encoder := &frameEncoder{isStructured: sink.AcceptsStructure(), isFiltered: true}
+	if encoder.isStructured {
+		encoder.pool = streams
+	}
 	added := &session{sink: sink, encoder: encoder, filter: &filter{subscription: subscription}}
 	f.router.addSession(added)
 	welcome.HasSubscription = true

@@ -128,7 +128,7 @@ func (p *countingPool) Acquire() *wire.FrameStream {
 		return nil
 	}
 	p.acquiredCount++
-	return wire.NewFrameStream()
+	return wire.NewExcerptStream()
 }
 
 func (*countingPool) ReserveTables(*wire.FrameStream) bool { return true }
