@@ -5,7 +5,7 @@
 //
 //   - Pushes wait for the window of their store's leader, which bounds their delay up to the receipt.
 //     Those of large events first wait for a window of the whole node.
-//   - Handshakes wait for a budget of processor time, and catch-up and maintenance for a second
+//   - Handshakes wait for a budget of processor time, and reads and maintenance for a second
 //     one. The budgets get what live work leaves, and never less than a fixed share.
 //   - Replication and live delivery do not wait, and neither does work that others wait for.
 //
@@ -30,6 +30,8 @@ type Class string
 const (
 	ClassPush      Class = "push"
 	ClassHandshake Class = "handshake"
+	// ClassRecentPage covers the HTTP pages near a store's head, which a writer reads before it can use its turn.
+	ClassRecentPage Class = "recent_page"
 	// ClassCatchUp covers reads of history, and the uploads of returning devices.
 	ClassCatchUp     Class = "catch_up"
 	ClassMaintenance Class = "maintenance"
@@ -112,7 +114,7 @@ func (c *Controller) findResource(work Work) *resource {
 	switch work.Class {
 	case ClassHandshake:
 		return c.handshakes
-	case ClassCatchUp, ClassMaintenance:
+	case ClassRecentPage, ClassCatchUp, ClassMaintenance:
 		return c.background
 	}
 	found, isFound := c.windows.Load(work.LeaderID)
@@ -124,16 +126,8 @@ func (c *Controller) findResource(work Work) *resource {
 
 // TryAdmit admits work unless it would have to wait.
 func (c *Controller) TryAdmit(work Work) (grant Grant, isAdmitted bool) {
-	hold, isAdmitted := c.tryHoldLarge(work)
-	if !isAdmitted {
-		return Grant{}, false
-	}
-	if grant, isAdmitted = c.findResource(work).tryAdmit(work); !isAdmitted {
-		hold.release(false)
-		return Grant{}, false
-	}
-	grant.hold = hold
-	return grant, true
+	grant, err := c.admit(context.Background(), work, false)
+	return grant, err == nil
 }
 
 // Admit waits until work may start, or returns the cause of the end of ctx.
@@ -141,23 +135,29 @@ func (c *Controller) Admit(ctx context.Context, work Work) (Grant, error) {
 	if work.Tenant == "" {
 		work.Tenant, _ = ctx.Value(tenantKey{}).(string)
 	}
-	hold, err := c.holdLarge(ctx, work)
-	if err != nil {
-		return Grant{}, err
-	}
-	grant, err := c.waitForResource(ctx, c.findResource(work), work)
-	if err != nil {
-		hold.release(false)
-		return Grant{}, err
-	}
-	grant.hold = hold
-	return grant, nil
+	return c.admit(ctx, work, true)
 }
 
-func (c *Controller) waitForResource(ctx context.Context, r *resource, work Work) (Grant, error) {
-	grant, added := r.startOrQueue(work)
+func (c *Controller) admit(ctx context.Context, work Work, mayWait bool) (Grant, error) {
+	var hold *largeHold
+	if work.IsLarge && work.Class == ClassPush && !work.IsBlocking {
+		grant, err := c.acquire(ctx, c.large, work, mayWait)
+		if err != nil {
+			return Grant{}, err
+		}
+		hold = startLargeHold(grant)
+	}
+	grant, err := c.acquire(ctx, c.findResource(work), work, mayWait)
+	if grant.hold = hold; err != nil {
+		hold.release(false)
+	}
+	return grant, err
+}
+
+func (c *Controller) acquire(ctx context.Context, r *resource, work Work, mayWait bool) (Grant, error) {
+	grant, added, err := r.startOrQueue(work, mayWait)
 	if added == nil {
-		return grant, nil
+		return grant, err
 	}
 	if work.Class != ClassPush {
 		select {

@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 const (
 	// MinLargeEventSize is the mean size of a push's events, in bytes, from which it has Work.IsLarge.
@@ -35,33 +32,8 @@ type largeHold struct {
 	timer *time.Timer
 }
 
-func (w Work) needsLargeHold() bool { return w.IsLarge && w.Class == ClassPush && !w.IsBlocking }
-
 func startLargeHold(grant Grant) *largeHold {
 	return &largeHold{grant, time.AfterFunc(min(holdFactor*grant.cost, maxHoldTimeout), func() { grant.Finish(grant.cost) })}
-}
-
-// tryHoldLarge returns a nil hold for work that needs none.
-func (c *Controller) tryHoldLarge(work Work) (hold *largeHold, isAdmitted bool) {
-	if !work.needsLargeHold() {
-		return nil, true
-	}
-	grant, isAdmitted := c.large.tryAdmit(work)
-	if !isAdmitted {
-		return nil, false
-	}
-	return startLargeHold(grant), true
-}
-
-// holdLarge returns a nil hold for work that needs none.
-func (c *Controller) holdLarge(ctx context.Context, work Work) (hold *largeHold, err error) {
-	if work.needsLargeHold() {
-		var grant Grant
-		if grant, err = c.waitForResource(ctx, c.large, work); err == nil {
-			hold = startLargeHold(grant)
-		}
-	}
-	return hold, err
 }
 
 // release ends h, which may be nil, after the pause for a push that wasExecuted.

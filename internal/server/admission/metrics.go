@@ -33,7 +33,7 @@ func (m *metrics) startWait(class Class) (end func()) {
 
 // RegisterMetrics publishes the queues and the budget.
 func (c *Controller) RegisterMetrics(registerer prometheus.Registerer) {
-	for _, class := range []Class{ClassPush, ClassHandshake, ClassCatchUp, ClassMaintenance} {
+	for _, class := range []Class{ClassPush, ClassHandshake, ClassRecentPage, ClassCatchUp, ClassMaintenance} {
 		c.metrics.waiters.WithLabelValues(string(class))
 		c.metrics.waits.WithLabelValues(string(class))
 	}

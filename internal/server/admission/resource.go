@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 // period is the interval of a resource's housekeeping. A Grant stops counting in the period after the
 // next, because it then waits for something other than capacity, such as an unavailable store.
 const period = time.Second
+
+var errFull = errors.New("the resource is full")
 
 // capacity decides how much work a resource admits. The resource's mutex guards it.
 type capacity interface {
@@ -138,38 +141,25 @@ func (r *resource) startWork(now time.Time, work Work, charged *flow, isSparse b
 	return grant
 }
 
-// tryStart requires the mutex. If work must wait, it returns its flow.
-func (r *resource) tryStart(now time.Time, work Work) (grant Grant, blocked *flow) {
+// startOrQueue returns a waiter if work cannot start, or errFull unless it mayWait.
+func (r *resource) startOrQueue(work Work, mayWait bool) (Grant, *waiter, error) {
+	now := r.lock()
+	defer r.unlock(now)
 	if r.waiterCount == 0 && r.capacity.hasRoom(now, r.used) {
-		return r.startWork(now, work, nil, false), nil
+		return r.startWork(now, work, nil, false), nil, nil
 	}
 	leaf := r.root.openLeaf(work)
 	r.isContended = true
 	if charged := r.capacity.chooseBypass(now, r.used, leaf, work); charged != nil || work.IsBlocking {
-		return r.startWork(now, work, cmp.Or(charged, leaf), charged != nil), nil
+		return r.startWork(now, work, cmp.Or(charged, leaf), charged != nil), nil, nil
 	}
-	return Grant{}, leaf
-}
-
-func (r *resource) tryAdmit(work Work) (grant Grant, isAdmitted bool) {
-	now := r.lock()
-	defer r.unlock(now)
-	grant, blocked := r.tryStart(now, work)
-	return grant, blocked == nil
-}
-
-// startOrQueue returns a waiter if work cannot start.
-func (r *resource) startOrQueue(work Work) (Grant, *waiter) {
-	now := r.lock()
-	defer r.unlock(now)
-	grant, blocked := r.tryStart(now, work)
-	if blocked == nil {
-		return grant, nil
+	if !mayWait {
+		return Grant{}, nil, errFull
 	}
-	added := &waiter{work: work, leaf: blocked, admitted: make(chan struct{})}
-	blocked.addWaiter(added)
+	added := &waiter{work: work, leaf: leaf, admitted: make(chan struct{})}
+	leaf.addWaiter(added)
 	r.waiterCount++
-	return Grant{}, added
+	return Grant{}, added, nil
 }
 
 func (r *resource) waitForGrant(ctx context.Context, added *waiter) (Grant, error) {

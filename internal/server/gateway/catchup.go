@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -21,6 +23,8 @@ const (
 	readRetryInterval = 200 * time.Millisecond
 	// readFailureTimeout is how long reads may fail before the device should try another node.
 	readFailureTimeout = 15 * time.Second
+	// The allowance for bytes that bypass the lane keeps an import in it.
+	urgentRate, urgentBurstSize = 1 << 20, 2 << 20
 )
 
 // catchUp sends blocks to a lagging connection until it is live.
@@ -29,7 +33,7 @@ type catchUp struct {
 	cancel     context.CancelFunc
 	// wakeUp signals that the window may have opened or the socket's queue has emptied.
 	wakeUp    chan struct{}
-	allowance *logread.Allowance
+	allowance *rate.Limiter
 	streams   *blockstream.Reader
 
 	mutex  sync.Mutex
@@ -38,7 +42,7 @@ type catchUp struct {
 
 func (c *connection) startCatchUp(cursor eventlog.Cursor) {
 	ctx, cancel := context.WithCancel(admission.WithTenant(context.Background(), c.catchUpTenant))
-	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), allowance: logread.NewAllowance()}
+	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), allowance: rate.NewLimiter(urgentRate, urgentBurstSize)}
 	c.catchUp.Store(started)
 	c.device.appliedSeq.Store(cursor.Seq)
 	metrics, start := c.gateway.metrics, time.Now()
@@ -149,9 +153,13 @@ func (u *catchUp) getRoundTrip() time.Duration {
 	return time.Duration(u.connection.minRoundTrip.Load()) + u.connection.gateway.scheduler.GetEpochLength()/2
 }
 
-// isUrgent reports whether the events after afterSeq bypass the lane. u.allowance.Charge must then follow.
+// isUrgent reports whether the events after afterSeq bypass the lane. chargeAllowance must then follow.
 func (u *catchUp) isUrgent(afterSeq uint64) bool {
-	return afterSeq >= u.connection.backlogEndSeq && u.allowance.HasRoom()
+	return afterSeq >= u.connection.backlogEndSeq && u.allowance.Tokens() > 0
+}
+
+func (u *catchUp) chargeAllowance(size int) {
+	u.allowance.ReserveN(time.Now(), min(size, urgentBurstSize))
 }
 
 // waitForCapacity keeps at most one envelope of a connection in this process.
@@ -202,7 +210,7 @@ func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Bloc
 	for {
 		block, err := read(ctx, storeID, afterSeq)
 		if isUrgent {
-			u.allowance.Charge(len(block.Data))
+			u.chargeAllowance(len(block.Data))
 		}
 		switch {
 		case err == nil || ctx.Err() != nil || errors.Is(err, backend.ErrStoreDeleted):

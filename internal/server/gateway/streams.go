@@ -151,7 +151,7 @@ func (u *catchUp) sendFromStream(ctx context.Context, cursor eventlog.Cursor) (e
 		return len(envelope)
 	}
 	if u.isUrgent(cursor.Seq) {
-		u.allowance.Charge(send())
+		u.chargeAllowance(send())
 		return cursor, nil
 	}
 	err := c.gateway.log.RunInLane(ctx, c.feed.storeID, func() (int, error) { return send() / logread.SendCostDivisor, nil })

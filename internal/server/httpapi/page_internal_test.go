@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,10 +21,11 @@ import (
 	"github.com/wistera/lineal/internal/server/logread"
 )
 
-type idleLoad struct{}
+// congestedLoad keeps the budget at its assured share.
+type congestedLoad struct{}
 
-func (idleLoad) GetEpochLength() time.Duration { return 0 }
-func (idleLoad) MeasureLoad() pacing.Load      { return pacing.Load{} }
+func (congestedLoad) GetEpochLength() time.Duration { return 0 }
+func (congestedLoad) MeasureLoad() pacing.Load      { return pacing.Load{CPUTime: time.Second} }
 
 // fixedLog gives every store the same block.
 type fixedLog struct{ block eventlog.Block }
@@ -34,16 +37,28 @@ func (l fixedLog) ReadBlocks(context.Context, string, uint64, int) ([]eventlog.B
 	return []eventlog.Block{l.block}, nil
 }
 
-// runWithFullLane gives test a function that reads a page of a log with eventCount events, or fails after 10 ms.
-func runWithFullLane(t *testing.T, eventCount int, test func(t *testing.T, blockSize int, readPage func(storeID string, isBackward bool) error)) {
+// runWithFullLane gives test a function that reads a page of a log with eventCount events, or fails after timeout.
+// 200 other stores catch up meanwhile, so that each waits over 200 ms for a block.
+func runWithFullLane(t *testing.T, eventCount int, test func(t *testing.T, blockSize int, readPage func(storeID string, isBackward bool, timeout time.Duration) error)) {
 	synctest.Test(t, func(t *testing.T) {
-		controller, account, log := admission.New(idleLoad{}, 2), memory.NewAccount(1<<30), fixedLog{buildBlock(t, "a", 0, eventCount)}
+		controller, account, log := admission.New(congestedLoad{}, 2), memory.NewAccount(1<<30), fixedLog{buildBlock(t, "a", 0, eventCount)}
 		defer controller.Close()
-		_, isAdmitted := controller.TryAdmit(admission.Work{Class: admission.ClassCatchUp, Cost: time.Hour})
-		require.True(t, isAdmitted)
+		defer time.Sleep(time.Millisecond) // A shared read outlives its caller.
+		for index := range 200 {
+			go func() {
+				for work := (admission.Work{Class: admission.ClassCatchUp, StoreID: strconv.Itoa(index)}); ; {
+					grant, err := controller.Admit(t.Context(), work)
+					if err != nil {
+						return
+					}
+					grant.Finish(200 * time.Microsecond)
+				}
+			}()
+		}
+		time.Sleep(time.Second)
 		server := &Server{localLog: logSource{log, logread.New(log, controller, account, 1<<20), time.Minute}, memory: addMemoryUses(account)}
-		test(t, len(log.block.Data)+log.block.PlainSize, func(storeID string, isBackward bool) error {
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		test(t, len(log.block.Data)+log.block.PlainSize, func(storeID string, isBackward bool, timeout time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			current := &exchange{
 				server: server, response: httptest.NewRecorder(), request: httptest.NewRequestWithContext(ctx, "", "/", nil), storeID: storeID,
@@ -55,42 +70,39 @@ func runWithFullLane(t *testing.T, eventCount int, test func(t *testing.T, block
 	})
 }
 
-func TestOnlyPagesNearTheHeadBypassAFullLane(t *testing.T) {
-	runWithFullLane(t, logread.MaxShortBacklogCount, func(t *testing.T, _ int, readPage func(string, bool) error) {
-		require.NoError(t, readPage("crew", false))
+const pageTimeout = 10 * time.Millisecond
+
+func TestOnlyPagesNearTheHeadPassAFullLane(t *testing.T) {
+	runWithFullLane(t, logread.MaxShortBacklogCount, func(t *testing.T, _ int, readPage func(string, bool, time.Duration) error) {
+		require.NoError(t, readPage("crew", false, pageTimeout))
 	})
-	runWithFullLane(t, logread.MaxShortBacklogCount+1, func(t *testing.T, _ int, readPage func(string, bool) error) {
-		require.ErrorIs(t, readPage("crew", false), context.DeadlineExceeded)
-		require.NoError(t, readPage("crew", true))
+	runWithFullLane(t, logread.MaxShortBacklogCount+1, func(t *testing.T, _ int, readPage func(string, bool, time.Duration) error) {
+		// A store's first read passes by its credit in the fair queue.
+		isRefused := func() bool { return errors.Is(readPage("crew", false, pageTimeout), context.DeadlineExceeded) }
+		require.True(t, isRefused() || isRefused() || isRefused())
+		require.NoError(t, readPage("crew", true, pageTimeout))
 	})
 }
 
-func TestRepeatedPagesExhaustOnlyTheAllowanceOfTheirStore(t *testing.T) {
-	runWithFullLane(t, 2000, func(t *testing.T, blockSize int, readPage func(string, bool) error) {
-		size := 0
-		for ; readPage("crew", false) == nil; size += blockSize {
-			require.Less(t, size, 3<<20)
-		}
-		require.Greater(t, size, 1<<20)
-		require.NoError(t, readPage("other", true))
-		time.Sleep(time.Second)
-		require.NoError(t, readPage("crew", false))
-	})
-}
-
-func TestConcurrentPagesCannotExceedTheAllowance(t *testing.T) {
-	runWithFullLane(t, 2000, func(t *testing.T, _ int, readPage func(string, bool) error) {
-		var readers sync.WaitGroup
-		var servedCount atomic.Int64
-		for range 500 {
-			readers.Go(func() {
-				if readPage("crew", false) == nil {
-					servedCount.Add(1)
-				}
-			})
-		}
-		readers.Wait()
-		require.Positive(t, servedCount.Load())
-		require.Less(t, servedCount.Load(), int64(100))
-	})
+func TestPagesOfManyReadersKeepToTheirShareAndDelayNoOtherStore(t *testing.T) {
+	for _, storeCount := range []int{1, 500} {
+		runWithFullLane(t, 2000, func(t *testing.T, blockSize int, readPage func(string, bool, time.Duration) error) {
+			var readers sync.WaitGroup
+			var servedCount atomic.Int64
+			endTime := time.Now().Add(time.Second)
+			for index := range 500 {
+				readers.Go(func() {
+					for time.Now().Before(endTime) && readPage("crew"+strconv.Itoa(index%storeCount), true, time.Until(endTime)) == nil {
+						servedCount.Add(1)
+					}
+				})
+			}
+			if time.Sleep(500 * time.Millisecond); storeCount == 1 {
+				require.NoError(t, readPage("other", true, pageTimeout))
+			}
+			readers.Wait()
+			// The class gets half of a tenth of two cores.
+			require.InEpsilon(t, 100*time.Millisecond, time.Duration(servedCount.Load())*pacing.EstimateCost(blockSize), 0.25, "%d pages of %d bytes from %d stores", servedCount.Load(), blockSize, storeCount)
+		})
+	}
 }

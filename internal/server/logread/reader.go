@@ -35,7 +35,13 @@ const (
 	SendCostDivisor = 3
 	// minBlockCacheDivisor sets the share of the cache that streams leave to the stored blocks.
 	minBlockCacheDivisor = 4
+	// MaxShortBacklogCount is the number of events before the head that are live traffic, even if blocks carry them.
+	// Behind long backlogs, a busy store could outrun its lagging readers, and a writer's turn could expire.
+	MaxShortBacklogCount = 8192
 )
+
+// IsShortBacklog reports whether the events after afterSeq are within MaxShortBacklogCount.
+func IsShortBacklog(afterSeq, headSeq uint64) bool { return headSeq <= afterSeq+MaxShortBacklogCount }
 
 // Source is the part of backend.Backend that a Reader uses.
 type Source interface {
@@ -52,7 +58,6 @@ type Reader struct {
 
 	source      Source
 	admission   *admission.Controller
-	allowances  requestAllowances
 	cache       cache
 	recent      cache // of CompressRecent
 	reads       singleflight.Group
@@ -67,7 +72,7 @@ type Reader struct {
 func New(source Source, controller *admission.Controller, account *memory.Account, cacheSize int) *Reader {
 	r := &Reader{
 		source: source, admission: controller, cache: cache{stores: map[string][]*cacheEntry{}}, recent: cache{stores: map[string][]*cacheEntry{}},
-		allowances: newRequestAllowances(), plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 		loadMemory: account.AddUse("log_reads", 0.25), excessMemory: account.AddUse("large_block_reads", 0.25),
 		checkMemory: account.AddUse("cursor_checks", 0.25), Encoders: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 	}
@@ -96,6 +101,23 @@ func (r *Reader) ReadIfAdmitted(ctx context.Context, storeID string, afterSeq ui
 		if err = admit(); err == nil {
 			block, err = r.read(ctx, storeID, afterSeq+1, readAheadSize)
 		}
+		return len(block.Data) + block.PlainSize, err
+	})
+	return block, err
+}
+
+// ReadForPage is like ReadBefore if isBackward, and else like ReadAfter, and charges the caller's
+// work on the uncompressed events. A short backlog has its own class, and so passes the lane's waiters.
+func (r *Reader) ReadForPage(ctx context.Context, storeID string, seq, headSeq uint64, isBackward bool) (block eventlog.Block, err error) {
+	class, eventSeq, maxSize := admission.ClassCatchUp, seq+1, readAheadSize
+	if isBackward {
+		eventSeq, maxSize = seq, 0
+	}
+	if IsShortBacklog(seq, headSeq) {
+		class = admission.ClassRecentPage
+	}
+	err = r.runInClass(ctx, class, storeID, func() (int, error) {
+		block, err = r.read(ctx, storeID, eventSeq, maxSize)
 		return len(block.Data) + block.PlainSize, err
 	})
 	return block, err
@@ -195,10 +217,14 @@ func (r *Reader) EvictAll() {
 }
 
 // RunInLane runs work, which returns its cost in bytes, once it is admitted as catch-up.
-func (r *Reader) RunInLane(ctx context.Context, storeID string, work func() (size int, err error)) (err error) {
+func (r *Reader) RunInLane(ctx context.Context, storeID string, work func() (size int, err error)) error {
+	return r.runInClass(ctx, admission.ClassCatchUp, storeID, work)
+}
+
+func (r *Reader) runInClass(ctx context.Context, class admission.Class, storeID string, work func() (size int, err error)) (err error) {
 	size := 0
 	if r.admission != nil {
-		grant, err := r.admission.Admit(ctx, admission.Work{Class: admission.ClassCatchUp, StoreID: storeID})
+		grant, err := r.admission.Admit(ctx, admission.Work{Class: class, StoreID: storeID})
 		if err != nil {
 			return err
 		}
