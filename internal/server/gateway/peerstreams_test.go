@@ -18,7 +18,7 @@ func TestFetchedStreamIsUsedOnlyIfItIsOfTheSameHistory(t *testing.T) {
 	defer f.gateway.releaseFeed(own)
 
 	for isSameHistory, ownerRecords := range map[bool][][]byte{true: records, false: f.backend.newRecords(200, 10)} {
-		ownerBackend := &testBackend{cursors: []eventlog.Cursor{startCursor}}
+		ownerBackend := &testBackend{blockEventCount: f.backend.blockEventCount, cursors: []eventlog.Cursor{startCursor}}
 		ownerBackend.commit(true, ownerRecords...)
 		owner := New(ownerBackend, Config{})
 		defer owner.Close()

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"errors"
 	"net/http/httptest"
 	"strconv"
 	"sync"
@@ -77,9 +76,9 @@ func TestOnlyPagesNearTheHeadPassAFullLane(t *testing.T) {
 		require.NoError(t, readPage("crew", false, pageTimeout))
 	})
 	runWithFullLane(t, logread.MaxShortBacklogCount+1, func(t *testing.T, _ int, readPage func(string, bool, time.Duration) error) {
-		// A store's first read passes by its credit in the fair queue.
-		isRefused := func() bool { return errors.Is(readPage("crew", false, pageTimeout), context.DeadlineExceeded) }
-		require.True(t, isRefused() || isRefused() || isRefused())
+		// A store's first reads may pass by its credit in the fair queue.
+		_, _ = readPage("crew", false, pageTimeout), readPage("crew", false, pageTimeout)
+		require.ErrorIs(t, readPage("crew", false, pageTimeout), context.DeadlineExceeded)
 		require.NoError(t, readPage("crew", true, pageTimeout))
 	})
 }
