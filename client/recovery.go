@@ -139,7 +139,7 @@ func (s *Store) DiscardUnresolved(ids ...string) error {
 func (s *Store) listUnsettledIDs() eventstream.IDList {
 	ids := slices.Clone(s.unsettled)
 	for _, event := range s.machine.ListRecovered() {
-		if !s.unsettled.Contains(event.Event.ID) {
+		if !event.IsRefused && !s.unsettled.Contains(event.Event.ID) {
 			ids.Append(event.Event.ID)
 		}
 	}

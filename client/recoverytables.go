@@ -68,8 +68,9 @@ func (t *sqliteTransaction) saveRecovered(changes []syncstate.RecoveredChange) {
 			t.deleteRecovered(change.Event.ID)
 			continue
 		}
-		t.execute(`INSERT INTO recovered (event_id, record, group_id, reason) VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET reason = excluded.reason`,
-			change.Event.ID, encodeStoredEvent(&change.Event), change.GroupID, change.Reason)
+		t.execute(`INSERT INTO recovered (event_id, record, group_id, reason, is_refused) VALUES (?, ?, ?, ?, ?)
+			ON CONFLICT DO UPDATE SET reason = excluded.reason`,
+			change.Event.ID, encodeStoredEvent(&change.Event), change.GroupID, change.Reason, change.IsRefused)
 	}
 }
 
@@ -84,7 +85,7 @@ func (t *sqliteTransaction) loadRecovered() (events []syncstate.RecoveredEvent) 
 		data  []byte
 		event syncstate.RecoveredEvent
 	)
-	t.scanRows(`SELECT record, group_id, reason FROM recovered ORDER BY position`, []any{&data, &event.GroupID, &event.Reason}, func() error {
+	t.scanRows(`SELECT record, group_id, reason, is_refused FROM recovered ORDER BY position`, []any{&data, &event.GroupID, &event.Reason, &event.IsRefused}, func() error {
 		record, err := eventlog.DecodeStoredEvent(data)
 		event.Event = record.Event
 		events = append(events, event)

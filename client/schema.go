@@ -26,7 +26,8 @@ CREATE TABLE own_events (seq INTEGER PRIMARY KEY, record BLOB NOT NULL, group_id
 CREATE TABLE properties (name TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
 `, `
 CREATE TABLE recovered (
-	position INTEGER PRIMARY KEY, event_id TEXT NOT NULL UNIQUE, record BLOB NOT NULL, group_id TEXT NOT NULL, reason TEXT NOT NULL);
+	position INTEGER PRIMARY KEY, event_id TEXT NOT NULL UNIQUE, record BLOB NOT NULL, group_id TEXT NOT NULL, reason TEXT NOT NULL,
+	is_refused INTEGER NOT NULL);
 CREATE TABLE held (seq INTEGER PRIMARY KEY, record BLOB NOT NULL);
 DELETE FROM properties WHERE name = 'recovered_ids';
 `}

@@ -170,11 +170,12 @@ func (s *Store) beginSession(shouldResetBackoff bool) *connection {
 // prepareSession makes the HTTP reads that must precede a connection.
 func (s *Store) prepareSession(ctx context.Context) error {
 	s.mutex.Lock()
-	// The switch after a backfill replaces an outdated view too.
-	canSkip := s.reducerErr != nil || s.machine.IsBackfilling()
+	hasFailed, isBackfilling := s.reducerErr != nil, s.machine.IsBackfilling()
 	s.mutex.Unlock()
-	if canSkip {
+	if hasFailed {
 		return nil
+	} else if isBackfilling {
+		return s.waitForBackfill(ctx) // Its switch replaces an outdated view too.
 	}
 	if err := s.backfillWholeStore(ctx); err != nil {
 		return err

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -45,6 +47,8 @@ type topicState struct {
 	// isTopicForbidden reports a topic_forbidden since the last Welcome.
 	isTopicForbidden bool
 	switchCount      int
+	// backfillLimiter is nil before the first backfill. Only the sync goroutine uses it.
+	backfillLimiter *rate.Limiter
 }
 
 // checkTopicOptions keeps a view of the whole store from a device that follows a part.
@@ -156,6 +160,15 @@ func (s *Store) switchIfReady() {
 	s.deliverEffects()
 	s.resumeSkippedEvents()
 	s.deliverEffects()
+}
+
+// waitForBackfill protects the nodes from an app whose view and topics change each other in a loop.
+func (s *Store) waitForBackfill(ctx context.Context) error {
+	const backfillsPerSecond, burstCount = 1, 8
+	if s.backfillLimiter == nil {
+		s.backfillLimiter = rate.NewLimiter(backfillsPerSecond, burstCount)
+	}
+	return s.backfillLimiter.Wait(ctx)
 }
 
 // backfillWholeStore reads the log up to the cursor for a Store that leaves its topics, and switches.

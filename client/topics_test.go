@@ -339,6 +339,9 @@ func TestRevokedTopicKeepsItsPendingEvents(t *testing.T) {
 	require.ErrorContains(t, status.LastError, "topic_forbidden")
 	require.Equal(t, 2, status.PendingCount)
 
+	shown, err := store.ReadPage(newContext(t), client.PageOptions{After: client.Head, IncludePending: true})
+	require.NoError(t, err)
+
 	require.NoError(t, store.SetTopics(t.Context(), newTopics("j3")))
 	require.NoError(t, store.WaitUntilSynced(newContext(t)))
 	require.Equal(t, []client.OutcomeKind{client.Refused, client.Confirmed}, []client.OutcomeKind{(<-outcomes).Kind, (<-outcomes).Kind})
@@ -346,6 +349,12 @@ func TestRevokedTopicKeepsItsPendingEvents(t *testing.T) {
 	store = openCounterStore(t, nil, options)
 	require.Equal(t, []string{revoked.ID}, listUnresolvedIDs(store))
 	require.Equal(t, []string{"j3"}, store.UnresolvedEvents()[0].Event.Topics)
+	var stream timeline
+	for message, err := range store.Stream(newContext(t), client.StreamOptions{After: shown.Cursor, IncludePending: true}) {
+		require.NoError(t, err)
+		stream.kinds = append(stream.kinds, message.Kind)
+	}
+	require.Contains(t, stream.kinds, client.MessageRefused)
 }
 
 func TestRecoveryKeepsTopics(t *testing.T) {

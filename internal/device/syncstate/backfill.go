@@ -15,16 +15,14 @@ type backfill struct {
 	// subscription has the added values, and cursor is masked for it.
 	subscription *eventlog.Subscription
 	cursor       eventlog.Cursor
+	endSeq       uint64
 	records      []eventlog.Record
 	// view replaces records if subscription is nil.
 	view *keyvalue.Table
 }
 
-// route is what a connection is for.
-type route struct {
-	subscription *eventlog.Subscription
-	// backfillEndSeq is 0 unless the connection is a backfill.
-	backfillEndSeq uint64
+func (m *Machine) newBackfill(added *eventlog.Subscription) *backfill {
+	return &backfill{subscription: added, cursor: m.getStartCursor(added), endSeq: m.cursor.Seq}
 }
 
 func (m *Machine) needsBackfill() bool {
@@ -32,27 +30,21 @@ func (m *Machine) needsBackfill() bool {
 	return m.topics.backfill != nil && m.topics.backfill.cursor.Seq < m.cursor.Seq
 }
 
-// getRoute returns the route of the next connection.
-func (m *Machine) getRoute() route {
-	if m.topics != nil && m.needsBackfill() && m.topics.target != nil {
-		return route{m.topics.backfill.subscription, m.cursor.Seq}
-	}
-	return route{subscription: m.GetSubscription()}
-}
-
 // IsBackfilling reports whether the next connection is a backfill.
-func (m *Machine) IsBackfilling() bool { return m.getRoute().backfillEndSeq != 0 }
+func (m *Machine) IsBackfilling() bool {
+	return m.topics != nil && m.needsBackfill() && m.topics.target != nil
+}
 
 // isConnectionOutdated reports whether the connection must end, for a backfill or a switch.
 func (m *Machine) isConnectionOutdated() bool {
-	if m.topics == nil {
+	t, e := m.topics, &m.connection.excerpts
+	switch {
+	case t == nil:
 		return false
+	case e.backfill != nil:
+		return !m.needsBackfill() || e.backfill != t.backfill
 	}
-	actual, expected := m.connection.route, m.getRoute()
-	if !actual.subscription.Equal(expected.subscription) || actual.backfillEndSeq != expected.backfillEndSeq {
-		return true
-	}
-	return expected.backfillEndSeq == 0 && !m.topics.target.Equal(m.topics.active)
+	return !m.IsAtTarget() || !e.subscription.Equal(t.active)
 }
 
 // GetWholeStoreBackfill reports whether the caller must pass the log from start up to the cursor to AddWholeStoreRecords.
@@ -91,7 +83,7 @@ func (m *Machine) advanceBackfill(end eventlog.Cursor) error {
 		expected = added.RebindCursor(m.cursor, t.active)
 	}
 	if actual != expected {
-		t.backfill, t.isTargetStale = nil, true
+		*t.backfill = *m.newBackfill(t.backfill.subscription)
 		return fmt.Errorf("the backfill ends with hash %016x at seq %d, expected %016x at seq %d: %w",
 			actual.Hash, actual.Seq, expected.Hash, expected.Seq, eventlog.ErrHistoryMismatch)
 	}
@@ -113,7 +105,7 @@ func (m *Machine) IsSwitchReady() bool {
 // SwitchSubscription makes the target active, and rebuilds the view. The next checkpoint has the change. It requires
 // IsSwitchReady, and a Machine that is disconnected and flushed. A *ReducerError leaves that unchanged.
 func (m *Machine) SwitchSubscription() error {
-	t, b := m.topics, cmp.Or(m.topics.backfill, &backfill{cursor: m.getStartCursor(nil)})
+	t, b := m.topics, cmp.Or(m.topics.backfill, m.newBackfill(nil))
 	view, cursor := cmp.Or(b.view, m.newInitialView()), b.cursor
 	var records []eventlog.Record
 	if t.target != nil {

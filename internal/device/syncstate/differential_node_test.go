@@ -1,7 +1,10 @@
 package syncstate_test
 
 import (
+	"cmp"
 	"encoding/base64"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -28,6 +31,8 @@ type simulatedLink struct {
 	isOpen, isSubscribed, hasFailed bool
 	upstream                        []*wire.ClientMessage
 	downstream                      [][]byte
+	// excerpts is nil unless the Hello has a subscription.
+	excerpts *scriptedServer
 }
 
 func (l *simulatedLink) sendEffects(effects syncstate.Effects) {
@@ -101,8 +106,32 @@ func (n *simulatedNode) send(link *simulatedLink, message *wire.ServerMessage) {
 }
 
 func (n *simulatedNode) sendUpdate(link *simulatedLink, update *wire.Update) {
-	if update != nil {
+	if link.excerpts != nil {
+		if link.excerpts.hello.GetBackfillEndSeq() == 0 && link.excerpts.excerptSeq < uint64(len(n.generator.server.log)) {
+			n.sendExcerpt(link, "excerpt")
+		}
+	} else if update != nil {
 		n.send(link, &wire.ServerMessage{Body: &wire.ServerMessage_Frame{Frame: &wire.Frame{Data: n.encode(update)}}})
+	}
+}
+
+func (n *simulatedNode) sendExcerpt(link *simulatedLink, line string) {
+	link.excerpts.log = n.generator.server.log
+	message, err := link.excerpts.runCommand(parseCommand(line))
+	require.NoError(n.generator.t, err)
+	n.send(link, message)
+}
+
+func (n *simulatedNode) sendBacklogAsExcerpts(link *simulatedLink, hello *wire.Hello) {
+	link.excerpts = &scriptedServer{}
+	link.excerpts.attach(hello)
+	n.sendExcerpt(link, "welcome")
+	for endSeq := cmp.Or(hello.GetBackfillEndSeq(), uint64(len(n.generator.server.log))); link.excerpts.excerptSeq < endSeq; {
+		seq := min(link.excerpts.excerptSeq+8, endSeq)
+		n.sendExcerpt(link, fmt.Sprintf("excerpt to=%d catch_up partial=%d", seq, min(endSeq-seq, n.generator.random.Uint64N(2))))
+	}
+	if hello.GetBackfillEndSeq() == 0 {
+		n.sendExcerpt(link, "excerpt")
 	}
 }
 
@@ -128,7 +157,7 @@ func (n *simulatedNode) applyCommits() {
 	g := n.generator
 	for ; len(n.proposed) > 0 && g.random.IntN(5) > 0; n.proposed = n.proposed[1:] {
 		records, err := eventlog.DecodeRecords(n.proposed[0].Block.Data)
-		require.NoError(g.t, err)
+		require.NoError(g.t, errors.Join(err, eventlog.AttachTopics(records, n.proposed[0].TopicLists)))
 		for _, record := range records {
 			g.addCommand("append %s", formatEvent(&record.Event))
 		}
@@ -155,6 +184,11 @@ func (n *simulatedNode) openLink(link *simulatedLink) {
 	if link.isOpen, link.origin = true, (sequencer.Origin{NodeID: 1, ID: n.connectionCount}); link.peer != nil {
 		link.peer.Connect(n.generator.now, "")
 	} else {
+		if n.generator.hasTopics {
+			n.generator.addCommand("switch")
+			n.generator.addCommand("save")
+			link.upstream, link.hasFailed = nil, false
+		}
 		n.generator.addCommand("connect")
 	}
 }
@@ -203,6 +237,9 @@ func (n *simulatedNode) deliverMessage(link *simulatedLink, data []byte) {
 
 func (n *simulatedNode) receiveMessage(link *simulatedLink, message *wire.ClientMessage) {
 	g := n.generator
+	if push := message.GetPush(); push != nil {
+		push.IsFiltered = link.excerpts != nil
+	}
 	if message.GetPush() != nil || message.GetReplay() != nil {
 		n.sequencer.Receive(g.now, link.origin, link.clientID, 50*time.Millisecond, message)
 	}
@@ -210,7 +247,10 @@ func (n *simulatedNode) receiveMessage(link *simulatedLink, message *wire.Client
 		return
 	}
 	n.flushSequencer()
-	link.isSubscribed = true
+	if link.isSubscribed = true; message.GetHello().GetSubscription() != nil {
+		n.sendBacklogAsExcerpts(link, message.GetHello())
+		return
+	}
 	headSeq := uint64(len(g.server.log))
 	n.send(link, &wire.ServerMessage{Body: &wire.ServerMessage_Welcome{Welcome: &wire.Welcome{HeadSeq: headSeq}}})
 	const blockEventCount = 8

@@ -54,6 +54,7 @@ type generator struct {
 	ownSizes []int
 	// eventCount and recoveryCount keep event IDs and stream names unique.
 	eventCount, recoveryCount int
+	hasTopics                 bool
 }
 
 func newGenerator(t *testing.T, seed uint64) *generator {
@@ -65,6 +66,9 @@ func newGenerator(t *testing.T, seed uint64) *generator {
 
 func generateScenario(t *testing.T, seed uint64) (text []byte) {
 	g := newGenerator(t, seed)
+	if g.hasTopics = seed%3 == 0; g.hasTopics {
+		g.ownSizes = []int{0} // The SDKs store topics in different forms.
+	}
 	for range generatedStepCount {
 		g.commands, g.output = nil, nil
 		for g.random.IntN(4) > 0 {
@@ -79,7 +83,7 @@ func generateScenario(t *testing.T, seed uint64) (text []byte) {
 }
 
 func (g *generator) addCommand(format string, arguments ...any) {
-	line := fmt.Sprintf(format, arguments...)
+	line := strings.TrimSpace(fmt.Sprintf(format, arguments...))
 	g.commands = append(g.commands, line)
 	g.runCommand(g.t, parseCommand(line))
 }
@@ -90,6 +94,9 @@ func drawElement[Element any](g *generator, elements ...Element) Element {
 
 func (g *generator) runRandomAction() {
 	link := drawElement(g, g.node.links...)
+	if g.hasTopics && g.random.IntN(60) == 0 {
+		g.changeTopics()
+	}
 	switch percentile := g.random.IntN(100); {
 	case percentile < 70:
 		g.node.advanceLink(link)
@@ -100,10 +107,18 @@ func (g *generator) runRandomAction() {
 	case percentile < 95:
 		g.addCommand("%s", drawElement(g, "show", "show", "save"))
 	case percentile < 98:
-		g.addCommand("stream %d%s", g.recoveryCount, drawElement(g, "a", "a resume", "a resume limit=2", "a confirmed", "b resume type=claim"))
+		g.addCommand("stream %t%d%s", g.machine.GetSubscription() == nil, g.recoveryCount, drawElement(g, "a", "a resume", "a resume limit=2", "a confirmed", "b resume type=claim"))
 	default:
 		g.injectFault(link)
 	}
+}
+
+func (g *generator) changeTopics() {
+	names := make([]string, g.random.IntN(8))
+	for index := range names {
+		names[index] = drawElement(g, "a", "a", "a", "é", "\uff21", "\U0001f600", "__proto__", "__*", "t")
+	}
+	g.addCommand("%s %s", drawElement(g, "topics", "topics", "topics", "topics", "forbid", "whole-store"), strings.Join(names, " "))
 }
 
 func (g *generator) injectFault(link *simulatedLink) {
@@ -146,8 +161,12 @@ func (g *generator) commitEvents(link *simulatedLink) {
 		if g.random.IntN(20) == 0 {
 			eventType, data = drawElement(g, "fail", "invalid", "throw", "note"), drawElement(g, data, "#36000")
 		}
+		scope := drawElement(g, "", "", "@", "@"+key, "@"+key, "@a,"+key)
+		if g.hasTopics && g.random.IntN(4) > 0 {
+			eventType, scope = drawElement(g, eventType, eventType, eventType, "retopic", "widen"), drawElement(g, "@", "@a", "@"+key)+drawElement(g, "", "^t", "^t,"+key)
+		}
 		g.eventCount++
-		words[index] = fmt.Sprintf("%s/e.%d:%s:%s%s", link.clientID, g.eventCount, eventType, data, drawElement(g, "", "", "@", "@"+key, "@"+key, "@a,"+key))
+		words[index] = fmt.Sprintf("%s/e.%d:%s:%s%s", link.clientID, g.eventCount, eventType, data, scope)
 	}
 	if link.peer == nil {
 		g.addCommand("%s %s", drawElement(g, "commit", "commit-atomic"), strings.Join(words, " "))

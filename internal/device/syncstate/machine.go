@@ -56,7 +56,6 @@ type Machine struct {
 // connection is the state that ends with a connection.
 type connection struct {
 	isWelcomed, isCurrent bool
-	route                 route
 	excerpts              excerptState
 	decoder               decoding.Decoder
 	queue                 tentative.Queue
@@ -133,7 +132,7 @@ func (m *Machine) Flush(now time.Time) Effects {
 	if m.connection.isWelcomed && m.isConnectionOutdated() {
 		m.effects.Err = ErrSubscriptionChanged
 	} else if m.connection.isWelcomed {
-		if m.connection.overlap == nil && m.connection.route.backfillEndSeq == 0 {
+		if m.connection.overlap == nil && m.connection.excerpts.backfill == nil {
 			m.retryUnresolved(now)
 			m.advanceChain(now)
 		}

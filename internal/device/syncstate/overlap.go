@@ -12,14 +12,14 @@ import (
 
 // NewHello returns the first message for another connection. The current one is unaffected.
 func (m *Machine) NewHello(token string) *wire.Hello {
-	route, cursor := m.getRoute(), m.cursor
-	if route.backfillEndSeq != 0 {
-		cursor = m.topics.backfill.cursor
+	subscription, cursor, backfillEndSeq := m.GetSubscription(), m.cursor, uint64(0)
+	if m.IsBackfilling() {
+		subscription, cursor, backfillEndSeq = m.topics.backfill.subscription, m.topics.backfill.cursor, m.cursor.Seq
 	}
 	return &wire.Hello{
 		StoreId: m.config.StoreID, ClientId: m.config.ClientID, CursorSeq: cursor.Seq, CursorHash: cursor.Hash, Token: token,
 		StructureVersion: structure.Version, AcceptsPartialBlocks: true,
-		Subscription: wire.EncodeSubscription(route.subscription), BackfillEndSeq: route.backfillEndSeq,
+		Subscription: wire.EncodeSubscription(subscription), BackfillEndSeq: backfillEndSeq,
 	}
 }
 
@@ -31,9 +31,7 @@ func (m *Machine) NewHello(token string) *wire.Hello {
 func (m *Machine) Attach(hello *wire.Hello) {
 	m.Disconnect()
 	m.connection.decoder.Cache = m.config.DecodeCache
-	subscription, _ := hello.GetSubscription().Decode() // NewHello has encoded a valid one.
-	m.connection.route = route{subscription, hello.GetBackfillEndSeq()}
-	m.connection.excerpts.position = eventlog.Cursor{Seq: hello.GetCursorSeq(), Hash: hello.GetCursorHash()}
+	m.connection.excerpts = m.newExcerptState(hello)
 	if hello.GetCursorSeq() != m.cursor.Seq && hello.GetBackfillEndSeq() == 0 {
 		m.connection.overlap = new(tentative.Queue)
 	}

@@ -157,7 +157,7 @@ func (m *Machine) resolveDropped(resolved *pendingEvent, dropped *wire.Dropped) 
 	if refusal := dropped.GetRefusal(); refusal != "" {
 		outcome.Kind, outcome.Reason, isKept = Refused, refusal, m.GetSubscription() != nil
 	}
-	if isKept {
+	if isKept && !resolved.isRecovered {
 		m.keepRefused(resolved, outcome.Reason)
 	}
 	m.resolve(resolved, outcome, dropped.GetSeq())

@@ -24,7 +24,7 @@ const (
 // Receive handles one message. After an error, the caller must close the
 // connection; the state up to the error stays valid.
 func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
-	if err := m.checkRoute(message); err != nil {
+	if err := m.checkMessageKind(message); err != nil {
 		return err
 	}
 	switch body := message.GetBody().(type) {

@@ -48,6 +48,8 @@ type RecoveredEvent struct {
 	GroupID string
 	// Reason says why the event is unresolved. It is empty while the event is pending.
 	Reason string
+	// IsRefused marks an event of a filtered device with the outcome Refused. It is only kept for the app, and never retried.
+	IsRefused bool
 }
 
 // RecoveredChange appends Event to State.Recovered, or replaces the entry with its ID, or removes that.
@@ -239,7 +241,7 @@ func (r *recoveryProgress) recordResolution(resolved *pendingEvent) {
 	case outcome.Kind == Confirmed:
 		r.removeEntry(resolved.original.ID)
 	case outcome.Kind == Unresolved || resolved.isRecovered:
-		event := RecoveredEvent{resolved.original.Event, resolved.metadata.GroupID, cmp.Or(outcome.Reason, reasonDropped)}
+		event := RecoveredEvent{Event: resolved.original.Event, GroupID: resolved.metadata.GroupID, Reason: cmp.Or(outcome.Reason, reasonDropped)}
 		r.setEntry(event).hasTombstone = outcome.Kind != Unresolved
 	}
 }
@@ -295,7 +297,7 @@ func (m *Machine) retryUnresolved(now time.Time) {
 	}
 	r.retryTime = now.Add(minRetryInterval + time.Duration(len(r.entryByID)/repeatsPerMillisecond)*time.Millisecond)
 	events := slices.DeleteFunc(m.ListRecovered(), func(event RecoveredEvent) bool {
-		return event.Reason == "" || r.entryByID[event.Event.ID].hasTombstone || m.pending.byID[event.Event.ID] != nil
+		return event.Reason == "" || event.IsRefused || r.entryByID[event.Event.ID].hasTombstone || m.pending.byID[event.Event.ID] != nil
 	})
 	for target, seq := (&layer{base: m.confirmed}), m.cursor.Seq+1; len(events) > 0; {
 		var members group

@@ -328,7 +328,7 @@ func (s *scenario) advanceStream(t *testing.T, c command) {
 		device.Unsettled.Append(pending.Event.ID)
 	}
 	for _, event := range s.machine.ListRecovered() {
-		if !device.Unsettled.Contains(event.Event.ID) {
+		if !event.IsRefused && !device.Unsettled.Contains(event.Event.ID) {
 			device.Unsettled.Append(event.Event.ID)
 		}
 	}

@@ -67,7 +67,7 @@ func (m *Machine) RequestSubscription(requested *eventlog.Subscription) {
 		m.topics = &topicState{}
 	}
 	if t := m.topics; t != nil {
-		t.requested, t.isTargetStale, t.releasedKeys, t.isWholeStoreReleased = requested, true, nil, false
+		t.requested, t.isTargetStale, t.releasedKeys, t.isWholeStoreReleased, t.backfill = requested, true, nil, false, nil
 	}
 }
 
@@ -93,18 +93,21 @@ func (t *topicState) invalidateTarget(pending *pendingEvent) {
 	}
 }
 
-// updateTarget keeps the progress of a backfill that the new target needs too.
+// updateTarget starts the backfill again if the target or the cursor has changed.
 func (m *Machine) updateTarget() {
 	t := m.topics
-	if !t.isTargetStale {
+	isOutdated := t.backfill != nil && t.backfill.endSeq != m.cursor.Seq
+	if t.isTargetStale {
+		previous := t.target
+		t.target, t.isTargetStale = m.computeTarget(), false
+		isOutdated = isOutdated || t.backfill == nil || !t.target.Equal(previous)
+	}
+	if !isOutdated {
 		return
 	}
-	t.target, t.isTargetStale = m.computeTarget(), false
-	switch added, isMissing := findMissing(t.target, t.active); {
-	case !isMissing:
-		t.backfill = nil
-	case t.backfill == nil || !t.backfill.subscription.Equal(added):
-		t.backfill = &backfill{subscription: added, cursor: m.getStartCursor(added)}
+	t.backfill = nil
+	if added, isMissing := findMissing(t.target, t.active); isMissing {
+		t.backfill = m.newBackfill(added)
 	}
 }
 
@@ -146,7 +149,9 @@ func (m *Machine) ReleasePendingKeys(forbiddenKeys []string) (isReleased bool) {
 	if t == nil || t.requested == nil {
 		return false
 	}
-	t.isWholeStoreReleased = t.isWholeStoreReleased || m.getRoute().subscription == nil
+	if m.updateTarget(); t.target == nil {
+		t.isWholeStoreReleased, forbiddenKeys = true, nil
+	}
 	if t.releasedKeys == nil {
 		t.releasedKeys = map[string]bool{}
 	}
@@ -172,5 +177,5 @@ func (m *Machine) keepRefused(refused *pendingEvent, reason string) {
 	if m.recovery == nil {
 		m.recovery = &recoveryProgress{Recovery: Recovery{HasReachedHead: true}, entryByID: map[string]*recoveredEntry{}}
 	}
-	m.recovery.setEntry(RecoveredEvent{refused.original.Event, refused.metadata.GroupID, reason}).hasTombstone = true
+	m.recovery.setEntry(RecoveredEvent{refused.original.Event, refused.metadata.GroupID, reason, true})
 }

@@ -181,7 +181,9 @@ export class Machine {
   switchSubscription(cursor: Cursor, view: StoredView, held: HeldLog | undefined): void {
     [this.cursor, this.held, this.failedCursor] = [cursor, held, undefined];
     this.topics?.updateTarget(cursor, held);
+    const { chain } = this.#connection;
     this.replaceView(view);
+    this.#connection = this.#createConnectionState(chain);
   }
 
   /** Takes a request that is already durable. Undefined is the whole store. */
@@ -668,7 +670,6 @@ export class Machine {
     const remaining = [...(events?.values() ?? [])].map((event) => ({
       ...event,
       hasTombstone: false,
-      isRefused: false,
     }));
     return new Recovery(
       { count: (state?.count ?? 0) + 1, discarded: state ? mergeRanges(state.discarded, discarded) : discarded },

@@ -130,6 +130,7 @@ class Scenario {
         break;
       }
       case "forbid": {
+        machine.topics?.updateTarget(machine.cursor, machine.held);
         const previousKey = machine.topics?.target?.topicKey;
         machine.topics?.releasePendingKeys(command.words);
         machine.topics?.updateTarget(machine.cursor, machine.held);
@@ -310,7 +311,8 @@ class Scenario {
       unsettled: new IdList(),
       drops: this.#drops,
     };
-    for (const { record } of [...this.#saved.pending, ...(this.#machine.recovery?.events.values() ?? [])])
+    const recovered = [...(this.#machine.recovery?.events.values() ?? [])].filter(({ isRefused }) => !isRefused);
+    for (const { record } of [...this.#saved.pending, ...recovered])
       if (!device.unsettled.has(record.id)) device.unsettled.append(record.id);
     const confirmed =
       held?.listRecords(position.confirmed.seq, cursor.seq) ?? this.#readLog(position.confirmed.seq, cursor.seq);
