@@ -51,6 +51,23 @@ test("the scenarios of the sync protocol pass", async () => {
   }
 });
 
+test("a phone leaves the whole store for topics, and keeps them", async () => {
+  const [storeId, phone, { url }] = [createStoreId(), startPhone(), getNode()];
+  const dispatcher = await openDevice(storeId, url);
+  const keys = ["a", "b", "é😀"];
+  await dispatcher.commitAll(
+    keys.map((key) => ({ type: "set", data: { key }, conflictKeys: [], topics: [key] }) as never),
+  );
+  await dispatcher.waitUntilSynced();
+  await phone.run("open", { storeId, url });
+  await phone.run("waitUntilSynced");
+  await phone.run("switchTopics", ["a"]);
+  await phone.run("switchTopics", ["a", { prefix: "é" }]);
+  await phone.run("close");
+  await phone.run("open", { storeId, url, startOffline: true });
+  expect((await phone.run("scan")).map(([key]) => key)).toEqual(["a", "é😀"]);
+});
+
 describe.each(["current", "legacy"])("with the %s AbortController", (kind) => {
   async function startConfiguredPhone(options?: Partial<PhoneOptions>): Promise<Phone> {
     const phone = startPhone(options);

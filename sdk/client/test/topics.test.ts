@@ -5,8 +5,10 @@ import { promisify } from "node:util";
 import { describe, expect, onTestFinished, test } from "vitest";
 import { getHash } from "../src/eventlog/cursor.js";
 import { getFirstCursor, Subscription } from "../src/eventlog/subscription.js";
+import { Encoding, ServerEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
 import { createReader, HEAD, type Message, type Store, type StoreOptions, type Topics } from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
+import { createSocket } from "../src/transport/socket-node.js";
 import { describeBrowsers } from "./support/browser-fixture.js";
 import { createTemporaryPath, openDevice, readServerLog, shareNode, startOwnNode } from "./support/fixture.js";
 import { collect, type Events, jobsApp, listEvents, readThrough, type Values } from "./support/jobs.js";
@@ -161,6 +163,19 @@ test("streams and pages start again after a switch, and resume from the cursor o
     expect(listEvents(await readThrough(stream, "caught_up")).map(({ seq }) => seq)).toEqual(seqs);
   }
   expect(describeMessages((await store.readPage({ after })).messages)).toEqual(["reset"]);
+  await switchTopics(store, null);
+  expect(describeMessages((await store.readPage({ after })).messages)).toEqual(["reset"]);
+  expect(describeMessages(await collect(store.stream({ after }))).slice(0, -1)).toEqual([
+    "reset",
+    1,
+    2,
+    3,
+    4,
+    5,
+    6,
+    7,
+    8,
+  ]);
 });
 
 test("an app that alternates between two subscriptions starts few backfills", async () => {
@@ -171,6 +186,30 @@ test("an app that alternates between two subscriptions starts few backfills", as
   const startTime = performance.now();
   for (let index = 0; index < 10; index++) await switchTopics(store, [`job/${index % 2}`]);
   expect(performance.now() - startTime).toBeGreaterThan(1900);
+});
+
+test("a busy subscription is decoded from its connection's stream", async () => {
+  const [storeId, { url }] = [createStoreId(), getNode()];
+  const [writer, encodings] = [await openDevice(storeId, url), new Set<Encoding>()];
+  const createObservedSocket = (socketUrl: string, subprotocol: string) => {
+    const socket = createSocket(socketUrl, subprotocol);
+    socket.addEventListener("message", (event) => {
+      for (const { body } of ServerEnvelope.decode(new Uint8Array((event as MessageEvent).data)).messages)
+        if (body?.$case === "excerpt") encodings.add(body.value.encoding);
+    });
+    return socket;
+  };
+  const server = { urls: [url], createSocket: createObservedSocket };
+  const store = await openDevice(storeId, url, { server, topics: ["job/1"] });
+  const codes = new Set<string | undefined>();
+  store.subscribe(() => codes.add(store.getStatus().lastError?.code));
+  for (let index = 0; !encodings.has(Encoding.ZSTD_STREAM_NEXT) || index < 2000; index += 20) {
+    await writer.commitAll(Array.from({ length: 20 }, (_, offset) => createNote(index + offset, "job/1")));
+    await writer.waitUntilSynced();
+  }
+  await store.waitUntilSynced();
+  expect(listNotes(store)).toEqual(listNotes(writer));
+  expect(codes).not.toContain("corrupt");
 });
 
 test("a reader takes topics", async () => {

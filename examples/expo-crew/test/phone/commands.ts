@@ -58,6 +58,11 @@ export const commands = {
     return { kind, reason };
   },
 
+  async switchTopics(topics: sdk.Topics | null) {
+    await store.setTopics(topics);
+    await store.waitForTopics();
+  },
+
   async waitUntilSynced(timeoutMs?: number) {
     const controller = new AbortController();
     if (timeoutMs) setTimeout(() => controller.abort(), timeoutMs);

@@ -10,6 +10,14 @@ export type RecordFields = Pick<LogEvent, "clientId" | "id" | "type" | "conflict
 
 const NO_TOPICS: readonly string[] = Object.freeze([]);
 
+/** Returns the bytes that topics add to an empty topic list. */
+export function measureTopics(topics: readonly string[]): number {
+  return topics.reduce((sum, topic) => {
+    const size = /^[ -~]*$/.test(topic) ? topic.length : encodeText(topic).length;
+    return sum + size + (size < 0x80 ? 1 : 2);
+  }, 0);
+}
+
 /** An event with its canonical encoding. It is immutable, and parses its payload on first use. */
 export class LogRecord {
   #event: LogEvent | undefined;
@@ -29,12 +37,7 @@ export class LogRecord {
     /** They are not in bytes, and a device without a subscription knows only those of its own events. */
     readonly topics = NO_TOPICS,
   ) {
-    this.size = bytes.length;
-    for (let index = 0; index < topics.length; index++) {
-      const topic = topics[index] as string;
-      const size = /^[ -~]*$/.test(topic) ? topic.length : encodeText(topic).length;
-      this.size += size + (size < 0x80 ? 1 : 2);
-    }
+    this.size = bytes.length + (topics.length > 0 ? measureTopics(topics) : 0);
   }
 
   get isTombstone(): boolean {

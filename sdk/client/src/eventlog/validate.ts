@@ -55,7 +55,7 @@ export function createValidRecord(clientId: string, id: string, event: NewEvent)
     }
     for (const key of conflictKeys) validateName("conflict key", key);
   }
-  if (topics !== undefined) validateTopics(topics, conflictKeys);
+  if (topics !== undefined && topics !== null) validateTopics(topics, conflictKeys);
   validateName("type", type);
   try {
     return createRecord({ clientId, id, type, conflictKeys, topics, dataJson: encodeData(event) });

@@ -50,6 +50,8 @@ interface ReadSnapshot {
   /** With held, it is the local cursor of the last event. */
   readonly cursor: Cursor;
   readonly held: HeldLog | undefined;
+  /** The device's position, which may follow the last held event. */
+  readonly seq: number;
   readonly version: number;
   /** Is undefined for a read without pending events. */
   readonly device: Device | undefined;
@@ -74,13 +76,19 @@ export class DeviceReader implements Reader {
     const { held, cursor: end } = replica.machine;
     const device = includePending ? replica.getDevice() : undefined;
     const cursor = held?.getLocalCursor(end.seq) ?? end;
-    return { status: this.#source.getStatus(), cursor, held, version: notifier.version, device };
+    return { status: this.#source.getStatus(), cursor, held, seq: end.seq, version: notifier.version, device };
   }
 
   /** Returns `reset` if position is not in the held events. After a crash the device is behind its consumers for a while. */
-  #alignPosition(position: Position, { held, status }: ReadSnapshot): Message[] {
-    if (!held || (position.confirmed.seq > status.seq && !isAtHead(status.state))) return [];
+  #alignPosition(position: Position, { held, seq, status }: ReadSnapshot): Message[] {
+    if (!held || (position.confirmed.seq > seq && !isAtHead(status.state))) return [];
     return alignPosition(this.#source.remoteLog.endpoint.storeId, held, position);
+  }
+
+  /** Reports whether error means that a read of the whole store has started from a cursor of an earlier subscription. */
+  #needsReset(error: unknown, { confirmed }: Position, first: Cursor, { status }: ReadSnapshot): boolean {
+    const isForeign = confirmed === first && hasCode(error, "history_mismatch") && status.state !== "stopped";
+    return isForeign && this.#source.replica.hasHadTopics;
   }
 
   /** The cursor may be that of another tab, whose commits would be unknown until this one has read them. */
@@ -132,14 +140,12 @@ export class DeviceReader implements Reader {
   ): AsyncGenerator<Message | Iterable<Message>> {
     const { isLive, filter, signal } = options;
     snapshot = await this.#refreshSnapshot(position, snapshot, options);
-    for (let { held } = snapshot; ; snapshot = isLive ? this.#takeSnapshot(options) : snapshot) {
+    const [first, start] = [position.confirmed, getStartCursor(this.#source.remoteLog.endpoint.storeId)];
+    for (let isLocal = Boolean(snapshot.held); ; snapshot = isLive ? this.#takeSnapshot(options) : snapshot) {
       try {
-        const { storeId } = this.#source.remoteLog.endpoint;
         const resets =
-          held && !snapshot.held
-            ? resetPosition(position, getStartCursor(storeId))
-            : this.#alignPosition(position, snapshot);
-        held = snapshot.held;
+          isLocal && !snapshot.held ? resetPosition(position, start) : this.#alignPosition(position, snapshot);
+        isLocal = Boolean(snapshot.held);
         if (resets.length > 0) {
           // The end of the repeated events is announced too.
           consumer.lastSignal = undefined;
@@ -156,6 +162,8 @@ export class DeviceReader implements Reader {
         yield reportFreshness(consumer, snapshot.status, !isLive);
         if (!isLive) return;
       } catch (error) {
+        isLocal ||= this.#needsReset(error, position, first, snapshot);
+        if (isLocal && !snapshot.held) continue;
         if (!hasCode(error, "offline") || !isLive) {
           if (this.#source.stopSignal.aborted) throw error;
           yield* consumer.waitAfterFailure(this.#source.remoteLog, error);
@@ -298,9 +306,15 @@ export class DeviceReader implements Reader {
     const snapshot = await this.#refreshSnapshot(position, initial, options);
     const scanCount = isFilterEmpty(options.filter) ? limit : Math.max(limit, BATCH_EVENT_COUNT);
     if (options.before) return this.#readBackwardPage(position.confirmed, options, limit, scanCount);
-    const resets = this.#alignPosition(position, snapshot).slice(0, limit);
+    let [resets, records] = [this.#alignPosition(position, snapshot), [] as readonly LogRecord[]];
+    try {
+      records = await this.#readConfirmed(position.confirmed, snapshot, scanCount, options.signal);
+    } catch (error) {
+      if (!this.#needsReset(error, position, position.confirmed, snapshot)) throw error;
+      resets = resetPosition(position, getStartCursor(this.#source.remoteLog.endpoint.storeId));
+    }
+    resets = resets.slice(0, limit);
     if (resets.length > 0) return { messages: resets, cursor: (resets.at(-1) as Message).cursor, isEnd: false };
-    const records = await this.#readConfirmed(position.confirmed, snapshot, scanCount, options.signal);
     const messages: Message[] = [];
     const slice = new TimeSlice();
     for (const getMessages of [

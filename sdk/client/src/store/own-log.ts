@@ -1,8 +1,13 @@
+import { measureTopics } from "../eventlog/record.js";
 import { getLastSeq, type OwnEvents } from "../storage/own-rows.js";
 import { inferGroupId } from "../syncstate/event-ids.js";
 import { EMPTY_RANGE, type EventRange, mergeRanges, type OwnEvent } from "../syncstate/recovery.js";
 
 export const DEFAULT_RECOVERY_SIZE = 16 << 20;
+
+function measureEvent({ bytes, topics }: OwnEvent): number {
+  return bytes.length + (topics ? measureTopics(topics) : 0);
+}
 
 /** Holds the client's latest confirmed events, for a recovery. The events of other clients never displace them. */
 export class OwnLog implements OwnEvents {
@@ -23,10 +28,11 @@ export class OwnLog implements OwnEvents {
 
   #discardBeyond(maxSize: number): void {
     let [discardCount, lastGroupId] = [0, ""];
-    for (const { seq, bytes, groupId } of this.events) {
+    for (const event of this.events) {
+      const { seq, groupId } = event;
       if (this.size <= maxSize && groupId !== lastGroupId) break;
       this.discarded = mergeRanges(this.discarded, { firstSeq: seq, lastSeq: seq, eventCount: 1 });
-      this.size -= bytes.length;
+      this.size -= measureEvent(event);
       [discardCount, lastGroupId] = [discardCount + 1, groupId ?? ""];
     }
     this.events.splice(0, discardCount);
@@ -34,7 +40,7 @@ export class OwnLog implements OwnEvents {
 
   discardThrough(seq: number): void {
     if (seq <= this.discarded.lastSeq) return;
-    this.#discardBeyond(this.events.reduce((size, event) => size + (event.seq > seq ? event.bytes.length : 0), 0));
+    this.#discardBeyond(this.events.reduce((size, event) => size + (event.seq > seq ? measureEvent(event) : 0), 0));
   }
 
   /** Returns a copy with the latest events that fit into maxSize bytes. */
@@ -70,14 +76,14 @@ export class OwnLog implements OwnEvents {
     if (discarded.lastSeq <= this.discarded.lastSeq) return;
     this.discarded = discarded;
     while ((this.events[0]?.seq ?? Infinity) <= discarded.lastSeq)
-      this.size -= (this.events.shift() as OwnEvent).bytes.length;
+      this.size -= measureEvent(this.events.shift() as OwnEvent);
   }
 
   #append(events: readonly OwnEvent[]): void {
     for (const event of events) {
       if (event.seq <= getLastSeq(this)) continue;
       this.events.push(event.isFromOtherStorage ? { ...event, groupId: inferGroupId(event, this.events) } : event);
-      this.size += event.bytes.length;
+      this.size += measureEvent(event);
     }
   }
 }

@@ -47,6 +47,8 @@ export class Replica {
   own: OwnLog;
   /** The app's latest request, which machine.held follows. It is undefined for the whole store. */
   requested: Subscription | undefined;
+  /** Whether the storage has ever had a subscription, so that the app may have cursors of that. */
+  hasHadTopics = false;
   /** The latest answer of a node. */
   isStoreDeleted = false;
   /** The latest from a heartbeat, as base64. It lets a cluster that has lost the device's cursor notice that. */
@@ -198,10 +200,7 @@ export class Replica {
   applyRows(rows: LoadedRows, onResolved: (id: string, resolution: Resolution | undefined) => void): void {
     const { clientId, storeId } = this.config;
     const topics = rows.identity?.topics;
-    if (topics !== this.#requestedTopics) {
-      [this.#requestedTopics, this.requested] = [topics, topics ? parseTopics(topics, [clientId]) : undefined];
-      this.machine.requestSubscription(this.requested);
-    }
+    if (topics !== this.#requestedTopics) this.#applyRequest(topics);
     for (let row of rows.pending) {
       if (row.record.clientId !== clientId) row = { ...row, record: row.record.withClientId(clientId) };
       this.pending.push(row);
@@ -254,7 +253,17 @@ export class Replica {
       const resolution = findResolution(record);
       if (resolution) this.#deferred.set(record.id, resolution);
     }
+    this.hasHadTopics ||= rows.held.length > 0;
     this.#replaceMachine(cursor, applyHeldRows(storeId, this.machine.held, rows.held));
+  }
+
+  /** A repeated request must not restart its backfill. */
+  #applyRequest(topics: Topics | null | undefined): void {
+    const requested = topics ? parseTopics(topics, [this.config.clientId]) : undefined;
+    this.#requestedTopics = topics;
+    if (requested?.topicKey === this.requested?.topicKey) return;
+    this.requested = requested;
+    this.machine.requestSubscription(requested);
   }
 
   #replaceMachine(cursor: Cursor, held: HeldLog | undefined): void {
@@ -344,6 +353,7 @@ export class Replica {
   /** Is like replaceView for the subscription of held, or for the whole store. cursor is masked for that. */
   switchSubscription(cursor: Cursor, view: StoredView, held: HeldLog | undefined): void {
     for (const log of [this.retained, ...this.streamBacklogs]) log.clear();
+    this.hasHadTopics = true;
     this.machine.switchSubscription(cursor, view, held);
     this.#adoptView(view);
     this.markUnsaved().cursor = cursor;
