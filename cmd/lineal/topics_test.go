@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/harness/testbucket"
+	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/archive"
 )
@@ -84,5 +86,31 @@ func TestTopicsSurviveTheArchive(t *testing.T) {
 			require.Equal(t, expected[index], f.mustRun("", append(arguments, url)...), directory)
 		}
 		stop()
+	}
+}
+
+func TestEveryNodeReadsATopicWithoutTheOtherEvictedBlocks(t *testing.T) {
+	t.Parallel()
+	server := testbucket.StartServer(t)
+	bucket := server.OpenBucket(t, "production")
+	f := startEvictingCluster(t, testcluster.Options{SpareNodeCount: 1}, &bucket)
+	f.waitForEviction(3)
+	f.Restart(3)
+	f.mustRun("", "admin", "drain", "1", "--retry-timeout=1m")
+	f.waitForOutput("drained", "status")
+	f.waitForOutput(`"seq":1201`, "push", "crew", "--id=last", "--type=t", "--data=1", "--conflict-key=last")
+	server.InjectFaults(func(*http.Request) testbucket.Fault { return testbucket.Fault{Status: http.StatusForbidden} })
+	// The first node has no replica.
+	for index := range 4 {
+		f.Restart(index) // That empties the caches.
+		f.WaitUntilReady()
+		f.waitForOutput(`"seq":1201`, "tail", "crew", "--no-follow", "--after-seq=0", "--topic=last", "--retry-timeout=2s", "--url", f.URL(index))
+		device, err := client.Open(client.Options{
+			StoreID: "crew", ClientID: "phone", Storage: client.InMemory(),
+			Server: client.Server{URLs: []string{f.URL(index)}}, Topics: &client.Topics{Names: []string{"last"}},
+		})
+		require.NoError(t, err)
+		f.waitForSeq(device, 1201)
+		require.NoError(t, device.Close())
 	}
 }

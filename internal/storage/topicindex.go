@@ -141,15 +141,18 @@ func hashSubscription(subscription *eventlog.Subscription) (hashes []uint64, isI
 	return hashes, true
 }
 
-// SkipUnselected returns a seq from afterSeq on, such that subscription selects no event between the two.
+// SkipUnselected returns a seq from afterSeq on, such that the query selects no event between the two.
 // It skips only whole blocks that this replica has indexed, so the next event need not be selected either.
-func (db *DB) SkipUnselected(group uint64, storeID string, subscription *eventlog.Subscription, afterSeq uint64) (uint64, error) {
-	hashes, isIndexed := hashSubscription(subscription)
+func (db *DB) SkipUnselected(group uint64, query eventlog.TopicQuery, afterSeq uint64) (uint64, error) {
+	hashes, isIndexed := hashSubscription(query.Subscription)
 	if !isIndexed {
 		return afterSeq, nil
 	}
 	return readState(db, group, func(reader stateReader) (uint64, error) {
-		seq, pageCount := afterSeq, 0
+		if epoch, err := reader.readEpoch(); err != nil || epoch.Key != query.Key {
+			return afterSeq, err
+		}
+		storeID, seq, pageCount := query.StoreID, afterSeq, 0
 		start, end := reader.space.buildShardKey(storeID, topicShard, afterSeq+1), reader.space.buildShardKey(storeID, topicShard+1, 0)
 		err := scanValues(reader, start, end, func(key, page []byte) (_ bool, err error) {
 			endSeq := binary.BigEndian.Uint64(key[len(key)-8:])
@@ -159,6 +162,10 @@ func (db *DB) SkipUnselected(group uint64, storeID string, subscription *eventlo
 			pageCount++
 			return seq == endSeq && pageCount < maxSearchedPageCount, err
 		})
+		// The store may have been restored during the scan.
+		if epoch, epochErr := reader.readEpoch(); epochErr != nil || epoch.Key != query.Key {
+			return afterSeq, epochErr
+		}
 		return seq, err
 	})
 }

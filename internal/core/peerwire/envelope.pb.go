@@ -651,7 +651,11 @@ type ReadBlocks struct {
 	// A replica that has applied no entry of this term or a later one holds a history that a reset has replaced.
 	MinAppliedTerm uint64 `protobuf:"varint,4,opt,name=min_applied_term,json=minAppliedTerm,proto3" json:"min_applied_term,omitempty"`
 	// Asks only for the sealed block with event after_seq + 1, even if the replica has yet to store it in that form.
-	ShouldSeal    bool `protobuf:"varint,5,opt,name=should_seal,json=shouldSeal,proto3" json:"should_seal,omitempty"`
+	ShouldSeal bool `protobuf:"varint,5,opt,name=should_seal,json=shouldSeal,proto3" json:"should_seal,omitempty"`
+	// Asks for no blocks, but for Reply.skipped_seq.
+	Subscription *wire.Subscription `protobuf:"bytes,170,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// With subscription: a replica in another epoch skips nothing.
+	EpochKey      []byte `protobuf:"bytes,171,opt,name=epoch_key,json=epochKey,proto3" json:"epoch_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +725,20 @@ func (x *ReadBlocks) GetShouldSeal() bool {
 	return false
 }
 
+func (x *ReadBlocks) GetSubscription() *wire.Subscription {
+	if x != nil {
+		return x.Subscription
+	}
+	return nil
+}
+
+func (x *ReadBlocks) GetEpochKey() []byte {
+	if x != nil {
+		return x.EpochKey
+	}
+	return nil
+}
+
 // An operator's query or command, with its argument and result in JSON.
 type Procedure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -783,7 +801,9 @@ type Reply struct {
 	Blocks    []*wire.Block `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	Result    []byte        `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
 	// For each of blocks, whether it is sealed.
-	IsSealed      []bool `protobuf:"varint,6,rep,packed,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	IsSealed []bool `protobuf:"varint,6,rep,packed,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// ReadBlocks.subscription selects no event from after_seq + 1 to this one.
+	SkippedSeq    uint64 `protobuf:"varint,170,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +880,13 @@ func (x *Reply) GetIsSealed() []bool {
 	return nil
 }
 
+func (x *Reply) GetSkippedSeq() uint64 {
+	if x != nil {
+		return x.SkippedSeq
+	}
+	return 0
+}
+
 var File_lineal_peer_v1_envelope_proto protoreflect.FileDescriptor
 
 const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
@@ -916,7 +943,7 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\vread_blocks\x18\x02 \x01(\v2\x1a.lineal.peer.v1.ReadBlocksH\x00R\n" +
 	"readBlocks\x129\n" +
 	"\tprocedure\x18\x03 \x01(\v2\x19.lineal.peer.v1.ProcedureH\x00R\tprocedureB\x06\n" +
-	"\x04body\"\xaa\x01\n" +
+	"\x04body\"\x86\x02\n" +
 	"\n" +
 	"ReadBlocks\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
@@ -924,10 +951,12 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\bmax_size\x18\x03 \x01(\x04R\amaxSize\x12(\n" +
 	"\x10min_applied_term\x18\x04 \x01(\x04R\x0eminAppliedTerm\x12\x1f\n" +
 	"\vshould_seal\x18\x05 \x01(\bR\n" +
-	"shouldSeal\";\n" +
+	"shouldSeal\x12<\n" +
+	"\fsubscription\x18\xaa\x01 \x01(\v2\x17.lineal.v1.SubscriptionR\fsubscription\x12\x1c\n" +
+	"\tepoch_key\x18\xab\x01 \x01(\fR\bepochKey\";\n" +
 	"\tProcedure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bargument\x18\x02 \x01(\fR\bargument\"\xcc\x01\n" +
+	"\bargument\x18\x02 \x01(\fR\bargument\"\xee\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x128\n" +
@@ -935,7 +964,9 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"error_code\x18P \x01(\x0e2\x19.lineal.peer.v1.ErrorCodeR\terrorCode\x12(\n" +
 	"\x06blocks\x18\x04 \x03(\v2\x10.lineal.v1.BlockR\x06blocks\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12\x1b\n" +
-	"\tis_sealed\x18\x06 \x03(\bR\bisSealedJ\x04\b\x03\x10\x04*\xa1\x01\n" +
+	"\tis_sealed\x18\x06 \x03(\bR\bisSealed\x12 \n" +
+	"\vskipped_seq\x18\xaa\x01 \x01(\x04R\n" +
+	"skippedSeqJ\x04\b\x03\x10\x04*\xa1\x01\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x01\x12\x1c\n" +
@@ -958,20 +989,21 @@ func file_lineal_peer_v1_envelope_proto_rawDescGZIP() []byte {
 var file_lineal_peer_v1_envelope_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_lineal_peer_v1_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_lineal_peer_v1_envelope_proto_goTypes = []any{
-	(ErrorCode)(0),        // 0: lineal.peer.v1.ErrorCode
-	(*Envelope)(nil),      // 1: lineal.peer.v1.Envelope
-	(*Forwarded)(nil),     // 2: lineal.peer.v1.Forwarded
-	(*Probe)(nil),         // 3: lineal.peer.v1.Probe
-	(*TransferProbe)(nil), // 4: lineal.peer.v1.TransferProbe
-	(*DataLoss)(nil),      // 5: lineal.peer.v1.DataLoss
-	(*Call)(nil),          // 6: lineal.peer.v1.Call
-	(*ReadBlocks)(nil),    // 7: lineal.peer.v1.ReadBlocks
-	(*Procedure)(nil),     // 8: lineal.peer.v1.Procedure
-	(*Reply)(nil),         // 9: lineal.peer.v1.Reply
-	(*RelayBatch)(nil),    // 10: lineal.peer.v1.RelayBatch
-	(*LeaderBatch)(nil),   // 11: lineal.peer.v1.LeaderBatch
-	(*Location)(nil),      // 12: lineal.peer.v1.Location
-	(*wire.Block)(nil),    // 13: lineal.v1.Block
+	(ErrorCode)(0),            // 0: lineal.peer.v1.ErrorCode
+	(*Envelope)(nil),          // 1: lineal.peer.v1.Envelope
+	(*Forwarded)(nil),         // 2: lineal.peer.v1.Forwarded
+	(*Probe)(nil),             // 3: lineal.peer.v1.Probe
+	(*TransferProbe)(nil),     // 4: lineal.peer.v1.TransferProbe
+	(*DataLoss)(nil),          // 5: lineal.peer.v1.DataLoss
+	(*Call)(nil),              // 6: lineal.peer.v1.Call
+	(*ReadBlocks)(nil),        // 7: lineal.peer.v1.ReadBlocks
+	(*Procedure)(nil),         // 8: lineal.peer.v1.Procedure
+	(*Reply)(nil),             // 9: lineal.peer.v1.Reply
+	(*RelayBatch)(nil),        // 10: lineal.peer.v1.RelayBatch
+	(*LeaderBatch)(nil),       // 11: lineal.peer.v1.LeaderBatch
+	(*Location)(nil),          // 12: lineal.peer.v1.Location
+	(*wire.Subscription)(nil), // 13: lineal.v1.Subscription
+	(*wire.Block)(nil),        // 14: lineal.v1.Block
 }
 var file_lineal_peer_v1_envelope_proto_depIdxs = []int32{
 	10, // 0: lineal.peer.v1.Envelope.relay_batch:type_name -> lineal.peer.v1.RelayBatch
@@ -986,13 +1018,14 @@ var file_lineal_peer_v1_envelope_proto_depIdxs = []int32{
 	1,  // 9: lineal.peer.v1.Forwarded.envelope:type_name -> lineal.peer.v1.Envelope
 	7,  // 10: lineal.peer.v1.Call.read_blocks:type_name -> lineal.peer.v1.ReadBlocks
 	8,  // 11: lineal.peer.v1.Call.procedure:type_name -> lineal.peer.v1.Procedure
-	0,  // 12: lineal.peer.v1.Reply.error_code:type_name -> lineal.peer.v1.ErrorCode
-	13, // 13: lineal.peer.v1.Reply.blocks:type_name -> lineal.v1.Block
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 12: lineal.peer.v1.ReadBlocks.subscription:type_name -> lineal.v1.Subscription
+	0,  // 13: lineal.peer.v1.Reply.error_code:type_name -> lineal.peer.v1.ErrorCode
+	14, // 14: lineal.peer.v1.Reply.blocks:type_name -> lineal.v1.Block
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_lineal_peer_v1_envelope_proto_init() }

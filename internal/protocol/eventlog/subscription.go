@@ -27,6 +27,14 @@ type Subscription struct {
 	digest                   uint64
 }
 
+// TopicQuery asks a replica's topic index about one history of a store.
+type TopicQuery struct {
+	StoreID string
+	// Key names that history. No hash would show that a lagging replica has answered for an earlier one.
+	Key          EpochKey
+	Subscription *Subscription
+}
+
 // NewSubscription follows the topics and conflict keys with one of names or prefixes, and the
 // events of the client IDs authors. The order and duplicates of the lists are irrelevant.
 func NewSubscription(names, prefixes, authors []string) (*Subscription, error) {

@@ -108,7 +108,7 @@ func (u *catchUp) sendExcerpt(ctx context.Context, cursor, head eventlog.Cursor)
 	defer reservation.Release()
 	for deadline, isLast := time.Now().Add(maxScanDuration), false; cursor.Seq < endSeq && !isLast && !isPartial; {
 		var block eventlog.Block
-		if block, cursor, err = u.readCandidates(ctx, cursor, endSeq, head); err == nil && cursor.Seq < endSeq {
+		if block, cursor, err = u.readCandidates(ctx, cursor, endSeq, head); err == nil {
 			reservation.Resize(builder.GetSize() + block.GetStoredSize() + block.PlainSize)
 			isLast = builder.GetSize() >= targetExcerptSize || time.Now().After(deadline)
 			cursor, isPartial, err = scanBlock(builder, block, cursor, endSeq, isLast)
@@ -125,22 +125,21 @@ func (u *catchUp) sendExcerpt(ctx context.Context, cursor, head eventlog.Cursor)
 	return cursor, nil
 }
 
-// readCandidates skips unselected events after cursor, and returns the block with the next event, or none at endSeq.
+// readCandidates skips unselected events after cursor, and returns the block with the next event.
 func (u *catchUp) readCandidates(ctx context.Context, cursor eventlog.Cursor, endSeq uint64, head eventlog.Cursor) (_ eventlog.Block, _ eventlog.Cursor, err error) {
 	c, f := u.connection, u.connection.feed
 	f.mutex.Lock()
 	action, block := f.state.Read(cursor)
+	query := eventlog.TopicQuery{StoreID: f.storeID, Key: f.state.Key(), Subscription: c.subscription}
 	f.mutex.Unlock()
 	if action == delivery.ActionSendBlock {
 		return block, cursor, nil
 	}
 	// If the skip fails, readBlock meets the cause too, and retries.
-	if skipped, err := c.gateway.log.SkipUnselected(ctx, f.storeID, c.subscription, cursor, endSeq, head); err == nil {
+	if skipped, err := c.gateway.log.SkipUnselected(ctx, query, cursor, endSeq, head); err == nil {
 		cursor = skipped
 	}
-	if cursor.Seq < endSeq {
-		block, err = u.readBlock(ctx, cursor.Seq)
-	}
+	block, err = u.readBlock(ctx, cursor.Seq)
 	return block, cursor, err
 }
 

@@ -133,13 +133,11 @@ func (p *pageBuilder) readPlainBlock(ctx context.Context) (eventlog.Block, error
 }
 
 func (p *pageBuilder) addNextBlock(ctx context.Context) error {
-	skipped, err := p.log.SkipUnselected(ctx, p.storeID, p.Subscription, p.cursor, p.getEndSeq(), p.head)
+	skipped, err := p.log.SkipUnselected(ctx, p.topicQuery, p.cursor, p.getEndSeq(), p.head)
 	if err != nil {
 		return err
 	}
-	if p.cursor = skipped; !p.hasMore() {
-		return nil
-	}
+	p.cursor = skipped
 	block, err := p.readPlainBlock(ctx)
 	if err == nil {
 		block, err = block.ResumeAt(p.cursor)

@@ -59,6 +59,7 @@ type logRead struct {
 	storeID     string
 	start, head eventlog.Cursor
 	signer      cursorSigner
+	topicQuery  eventlog.TopicQuery
 }
 
 // startRead verifies the start position of the request.
@@ -76,6 +77,7 @@ func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRea
 	if read.head = history.Head; err != nil {
 		return nil, err
 	}
+	read.topicQuery = eventlog.TopicQuery{StoreID: storeID, Key: history.Key, Subscription: query.Subscription}
 	if query.IsUntilHead {
 		read.UntilSeq, read.IsUntilHead = new(read.head.Seq), false
 	}

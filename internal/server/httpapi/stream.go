@@ -126,6 +126,7 @@ func (s *eventStream) sendNextBatch(ctx context.Context) error {
 	stopKeepAlives := callPeriodically(apiwire.KeepAliveInterval, func() {
 		_ = current.flushText([]byte(": keep-alive\n\n")) // A failed write cancels ctx.
 	})
+	s.skipUnselected(ctx)
 	var batch gateway.Batch
 	var encoded encodedEvents
 	err := current.prepareBody(ctx, func() (err error) {
@@ -151,6 +152,18 @@ func (s *eventStream) sendNextBatch(ctx context.Context) error {
 	s.follower.Advance(batch)
 	s.cursor, s.sentCursor = encoded.cursor, encoded.sentCursor
 	return current.flushText(encoded.text, s.encodeSignals(batch))
+}
+
+// skipUnselected passes blocks of the backlog that the subscription's index excludes. The next batch reports that progress.
+func (s *eventStream) skipUnselected(ctx context.Context) {
+	if s.status != "" {
+		return
+	}
+	// After a failure, the follower meets the cause too.
+	if skipped, err := s.log.SkipUnselected(ctx, s.topicQuery, s.cursor, s.getEndSeq(), s.head); err == nil && skipped != s.cursor {
+		s.cursor = skipped
+		s.follower.Advance(gateway.Batch{Block: eventlog.Block{End: skipped}})
+	}
 }
 
 // admitBlock reserves the memory for decompressing and encoding block.

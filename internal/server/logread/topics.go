@@ -9,8 +9,8 @@ import (
 
 // TopicIndex is an optional interface of a Source.
 type TopicIndex interface {
-	// SkipUnselected returns a seq from afterSeq on, such that subscription selects no event between the two.
-	SkipUnselected(storeID string, subscription *eventlog.Subscription, afterSeq uint64) uint64
+	// SkipUnselected returns a seq from afterSeq on, such that the query selects no event between the two.
+	SkipUnselected(ctx context.Context, query eventlog.TopicQuery, afterSeq uint64) uint64
 }
 
 // Unmask is Verify for a cursor that is masked for subscription. It returns the position that the cursor names.
@@ -22,14 +22,14 @@ func (r *Reader) Unmask(ctx context.Context, storeID string, subscription *event
 	return cursor, err
 }
 
-// SkipUnselected returns a position from cursor up to event endSeq, such that subscription selects no event
-// between the two. It returns cursor unless the source has an index. endSeq must not be beyond head.
+// SkipUnselected returns a position from cursor to before event endSeq, such that the query selects no event
+// between the two. It returns cursor unless the source has an index. endSeq must not be beyond head, whose hash is not used.
 func (r *Reader) SkipUnselected(
-	ctx context.Context, storeID string, subscription *eventlog.Subscription, cursor eventlog.Cursor, endSeq uint64, head eventlog.Cursor,
+	ctx context.Context, query eventlog.TopicQuery, cursor eventlog.Cursor, endSeq uint64, head eventlog.Cursor,
 ) (eventlog.Cursor, error) {
-	if index, hasIndex := r.source.(TopicIndex); hasIndex && subscription != nil {
-		if seq := min(index.SkipUnselected(storeID, subscription, cursor.Seq), endSeq); seq > cursor.Seq {
-			return r.Resolve(ctx, storeID, seq, head)
+	if index, hasIndex := r.source.(TopicIndex); hasIndex && query.Subscription != nil && cursor.Seq+1 < endSeq {
+		if seq := min(index.SkipUnselected(ctx, query, cursor.Seq), endSeq-1); seq > cursor.Seq {
+			return r.Resolve(ctx, query.StoreID, seq, head)
 		}
 	}
 	return cursor, nil

@@ -101,22 +101,6 @@ func (b *Backend) readRemoteBlocks(ctx context.Context, nodeID uint64, call *pee
 	return blocks, err
 }
 
-var _ logread.TopicIndex = (*Backend)(nil)
-
-// SkipUnselected implements logread.TopicIndex. It skips nothing without a current local replica.
-func (b *Backend) SkipUnselected(storeID string, subscription *eventlog.Subscription, afterSeq uint64) uint64 {
-	partition := b.placement.Load().FindPartition(storeID)
-	if b.replicas.checkEpoch(partition, 0) != nil {
-		return afterSeq
-	}
-	seq, err := b.replicas.disk.db.SkipUnselected(partition, storeID, subscription, afterSeq)
-	if err != nil {
-		b.replicas.reportDamage(partition, err)
-		return afterSeq
-	}
-	return seq
-}
-
 // FindSealedBlock implements httpapi.Replica. A replica may lag, so it asks all.
 func (b *Backend) FindSealedBlock(ctx context.Context, storeID string, seq uint64) (_ eventlog.Block, failures error) {
 	partition := b.placement.Load().FindPartition(storeID)

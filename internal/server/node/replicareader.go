@@ -99,10 +99,16 @@ func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.R
 		return err
 	}
 	var blocks []eventlog.Block
-	var err error
-	if call.GetShouldSeal() {
+	subscription, err := call.GetSubscription().Decode()
+	switch {
+	case err != nil:
+	case subscription != nil:
+		query := eventlog.TopicQuery{StoreID: call.GetStoreId(), Subscription: subscription}
+		copy(query.Key[:], call.GetEpochKey())
+		reply.SkippedSeq = r.skipUnselected(query, call.GetAfterSeq())
+	case call.GetShouldSeal():
 		blocks, err = r.readSealedBlock(call.GetStoreId(), call.GetAfterSeq())
-	} else {
+	default:
 		blocks, err = r.readStoredBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), maxForwardedReadSize)))
 	}
 	for _, block := range blocks {

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/logread"
+)
+
+const (
+	// A larger subscription matches most blocks, so a call for each of them would cost more than it skips.
+	maxForwardedValueCount = 32
+	// skipCallTimeout is short, because the caller can read the blocks instead.
+	skipCallTimeout = 250 * time.Millisecond
+)
+
+var _ logread.TopicIndex = (*Backend)(nil)
+
+// SkipUnselected implements logread.TopicIndex. After any failure it skips nothing.
+func (b *Backend) SkipUnselected(ctx context.Context, query eventlog.TopicQuery, afterSeq uint64) uint64 {
+	current := b.placement.Load()
+	partition := current.FindPartition(query.StoreID)
+	if slices.Contains(current.Replicas(partition), b.config.NodeID) {
+		return b.replicas.skipUnselected(query, afterSeq)
+	}
+	nodeIDs := b.calls.listRemoteReplicas(partition)
+	if len(nodeIDs) == 0 || len(query.Subscription.Names())+len(query.Subscription.Prefixes()) > maxForwardedValueCount {
+		return afterSeq
+	}
+	call := &peerwire.ReadBlocks{
+		StoreId: query.StoreID, AfterSeq: afterSeq, MinAppliedTerm: b.getEpochStart(partition),
+		Subscription: wire.EncodeSubscription(query.Subscription), EpochKey: query.Key[:],
+	}
+	reply, _ := b.calls.callPeer(ctx, nodeIDs[0], skipCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
+	return max(reply.GetSkippedSeq(), afterSeq)
+}
+
+func (r *replicaReader) skipUnselected(query eventlog.TopicQuery, afterSeq uint64) uint64 {
+	partition := r.placement.Load().FindPartition(query.StoreID)
+	if r.checkEpoch(partition, 0) != nil {
+		return afterSeq
+	}
+	seq, err := r.disk.db.SkipUnselected(partition, query, afterSeq)
+	if err != nil {
+		r.reportDamage(partition, err)
+		return afterSeq
+	}
+	return seq
+}
