@@ -2,13 +2,18 @@
 // A conditional event has its job as its conflict key, and any other has it as its topic.
 //
 //	go run ./bench/topics workloads/depot.json
+//
+// With -lineal, it times the first sync of such a device and the addition of a job, on three nodes with TLS and tokens.
+//
+//	go run ./bench/topics -lineal bin/lineal workloads/depot.json
 package main
 
 import (
+	"flag"
 	"fmt"
+	"iter"
 	"log"
 	"math"
-	"os"
 	"runtime"
 	"strconv"
 	"time"
@@ -25,15 +30,21 @@ const (
 )
 
 func main() {
-	if len(os.Args) != 2 {
-		log.Fatal("usage: topics WORKLOAD.json")
+	executable, serverCores := flag.String("lineal", "", "the server's binary"), flag.String("server-cores", "", "cores for the nodes, such as 0-5")
+	if flag.Parse(); flag.NArg() != 1 {
+		log.Fatal("usage: topics [-lineal PATH [-server-cores LIST]] WORKLOAD.json")
 	}
-	loaded := requireValue(workload.Load(os.Args[1]))
-	store := workload.NewGenerator(loaded).NewStore(0, 0)
+	store := workload.NewGenerator(requireValue(workload.Load(flag.Arg(0)))).NewStore(0, 0)
+	if *executable != "" {
+		if err := measureSyncs(store, *executable, *serverCores); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	blocks := generateBlocks(store)
 	var names []string
 	for index := jobStride / 2; index < store.Group.JobCount; index += jobStride {
-		names = append(names, "job/"+store.GetJobID(index))
+		names = append(names, store.GetJobTopic(index))
 	}
 	var recordSize, topicSize, compressedTopicSize int
 	for _, block := range blocks {
@@ -72,25 +83,37 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
+// generateEvents yields each event with the index of its job.
+func generateEvents(store *workload.Store, eventCount int) iter.Seq2[int, *eventlog.Event] {
+	return func(yield func(int, *eventlog.Event) bool) {
+		counters := map[int]int{}
+		for index := range eventCount {
+			drawn := store.GetPreloadEvent(index)
+			counters[drawn.Writer]++
+			clientID, job := store.GetDevice(drawn.Writer).ID, []string{store.GetJobTopic(drawn.Job)}
+			event := eventlog.Event{
+				Seq: uint64(index + 1), ClientID: clientID, ID: clientID[24:] + "." + strconv.Itoa(counters[drawn.Writer]), Type: drawn.Type.Name,
+				Data: drawn.AppendPayload(nil, nil), ConflictKeys: eventlog.Scope{}, Topics: job,
+			}
+			if drawn.Type.IsConditional() {
+				event.ConflictKeys, event.Topics = job, nil
+			}
+			if !yield(drawn.Job, &event) {
+				return
+			}
+		}
+	}
+}
+
 func generateBlocks(store *workload.Store) (blocks []eventlog.Block) {
 	var records []byte
 	var metadata eventlog.MetadataBuilder
-	start, size, counters := eventlog.StartCursor("depot"), 0, map[int]int{}
-	for index := range eventCount {
-		drawn := store.GetPreloadEvent(index)
-		counters[drawn.Writer]++
-		clientID, job := store.GetDevice(drawn.Writer).ID, []string{"job/" + store.GetJobID(drawn.Job)}
-		event := eventlog.Event{
-			ClientID: clientID, ID: clientID[24:] + "." + strconv.Itoa(counters[drawn.Writer]), Type: drawn.Type.Name,
-			Data: drawn.AppendPayload(nil, nil), ConflictKeys: eventlog.Scope{}, Topics: job,
-		}
-		if drawn.Type.IsConditional() {
-			event.ConflictKeys, event.Topics = job, nil
-		}
-		record := eventlog.NewRecord(&event)
+	start, size := eventlog.StartCursor("depot"), 0
+	for _, event := range generateEvents(store, eventCount) {
+		record := eventlog.NewRecord(event)
 		metadata.AddEvent(1, event.Topics)
-		if records, size = append(records, record.Bytes...), size+record.GetSize(); size >= eventlog.TargetBlockSize || index == eventCount-1 {
-			block := eventlog.NewBlock(start, records, index+1-int(start.Seq)).Compress()
+		if records, size = append(records, record.Bytes...), size+record.GetSize(); size >= eventlog.TargetBlockSize || event.Seq == eventCount {
+			block := eventlog.NewBlock(start, records, int(event.Seq-start.Seq)).Compress()
 			block.Metadata = metadata.Build()
 			blocks, start, records, size = append(blocks, block), block.End, nil, 0
 		}

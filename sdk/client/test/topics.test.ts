@@ -86,6 +86,19 @@ test("a device gets its part, changes it, and keeps it over a restart", async ()
   expect(listNotes(store)).toEqual([2, 3, 5, 8]);
 });
 
+test("a busy device decodes the stream of its connection", async () => {
+  const [storeId, { url }] = [createStoreId(), getNode()];
+  const store = await openDevice(storeId, url, { topics: ["job/1"] });
+  const indexes = Array.from({ length: 300 }, (_, index) => index + 100);
+  for (let start = 0; start < indexes.length; start += 100) {
+    await store.waitUntilSynced();
+    await store.commitAll(indexes.slice(start, start + 100).map((index) => createNote(index, "job/1", "crew/7")));
+  }
+  await store.waitUntilSynced();
+  expect(listNotes(store)).toEqual(indexes);
+  expect(store.getStatus().lastError).toBeFalsy();
+});
+
 test("devices with topics settle a conflict through a cluster that loses a node", async () => {
   const nodes = await TestNode.startCluster(3);
   onTestFinished(async () => void (await Promise.all(nodes.map((node) => node.destroy()))));
