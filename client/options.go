@@ -27,7 +27,7 @@ type Server struct {
 	// RestrictToURLs ignores the nodes that the cluster advertises, unless URLs lists them.
 	RestrictToURLs bool
 	// Token, if not nil, returns an access token. It is called for the first
-	// request, before the token expires, before the push of an event type that the
+	// request, before the token expires, before a push or a subscription that the
 	// token forbids, and after a node rejects it. Errors are
 	// retried with backoff.
 	Token func(ctx context.Context) (string, error)

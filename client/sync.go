@@ -259,7 +259,7 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 	case *wire.ServerMessage_Welcome:
 		s.connectionErr, s.isTopicForbidden = nil, false
 		s.setStoreDeleted(false)
-		connection.rights.limits = parseWriteLimits(connection.hello.GetToken(), s.options.StoreID)
+		connection.rights.limits = parseTokenLimits(connection.hello.GetToken(), s.options.StoreID)
 		if savedNode := failover.EncodeSavedNode(s.endpoint.urls, connection.attempt.URL); savedNode != s.header.SavedNode {
 			s.header.SavedNode = savedNode
 			s.openCheckpoint()
@@ -315,7 +315,7 @@ func (s *Store) refreshToken(connection *connection, failureCount int) {
 	default:
 		connection.send(&wire.ClientMessage{Body: &wire.ClientMessage_RefreshToken{RefreshToken: &wire.RefreshToken{Token: token}}})
 		// The node's answer causes the next push.
-		connection.rights.limits = parseWriteLimits(token, s.options.StoreID)
+		connection.rights.limits = parseTokenLimits(token, s.options.StoreID)
 		connection.rights.precedingIDs = precedingIDs
 	}
 }

@@ -21,16 +21,16 @@ func (l *nameLimit) forbids(name string) bool {
 		!slices.ContainsFunc(l.prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
-// writeLimits holds the event types, and the topics and conflict keys, that a token may write.
-type writeLimits struct{ types, topics nameLimit }
+// tokenLimits holds the event types, and the topics and conflict keys, that a token may write, and the topics that it may read.
+type tokenLimits struct{ types, topics, readableTopics nameLimit }
 
-func (l *writeLimits) forbids(event *LogEvent) bool {
+func (l *tokenLimits) forbids(event *LogEvent) bool {
 	return l.types.forbids(event.Type) || slices.ContainsFunc(event.ConflictKeys, l.topics.forbids) || slices.ContainsFunc(event.Topics, l.topics.forbids)
 }
 
 // tokenRights describes the token that a connection has sent last.
 type tokenRights struct {
-	limits writeLimits
+	limits tokenLimits
 	// precedingIDs lists the events that were committed before the token source was called.
 	precedingIDs eventstream.IDList
 	// isRefreshing lasts from the request of canPush until the node accepts a token.
@@ -52,8 +52,8 @@ func (s *Store) canPush(event *LogEvent) bool {
 	return false
 }
 
-// parseWriteLimits returns nothing unless token is a JWT that limits the types or topics for storeID. Only a node verifies it.
-func parseWriteLimits(token, storeID string) (limits writeLimits) {
+// parseTokenLimits returns nothing unless token is a JWT that limits the types or topics for storeID. Only a node verifies it.
+func parseTokenLimits(token, storeID string) (limits tokenLimits) {
 	var claims struct {
 		Lineal struct {
 			Rules []struct {
@@ -68,18 +68,19 @@ func parseWriteLimits(token, storeID string) (limits writeLimits) {
 	}
 	segments := strings.Split(token, ".")
 	if len(segments) != 3 {
-		return writeLimits{}
+		return tokenLimits{}
 	}
 	if payload, err := base64.RawURLEncoding.DecodeString(segments[1]); err != nil || json.Unmarshal(payload, &claims) != nil {
-		return writeLimits{}
+		return tokenLimits{}
 	}
 	for _, rule := range claims.Lineal.Rules {
 		if rule.Store != storeID && (rule.StorePrefix == nil || !strings.HasPrefix(storeID, *rule.StorePrefix)) {
 			continue
 		}
 		if rule.Right != "read" && rule.Right != "topics" {
-			return writeLimits{}
+			return tokenLimits{}
 		}
+		limits.readableTopics.add(rule.Topics, rule.TopicPrefixes)
 		if limits.types.add(rule.Types, rule.TypePrefixes); len(rule.Types)+len(rule.TypePrefixes) > 0 {
 			limits.topics.add(rule.Topics, rule.TopicPrefixes)
 		}

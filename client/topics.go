@@ -109,6 +109,12 @@ func (s *Store) applyRequest(requested *eventlog.Subscription) {
 	}
 	s.storedRequest = requested
 	s.machine.RequestSubscription(requested)
+	// A new token saves the connection which a node would refuse.
+	if token := s.endpoint.token.Load(); token != nil && requested != nil {
+		if limits := parseTokenLimits(*token, s.options.StoreID); slices.ContainsFunc(requested.Names(), limits.readableTopics.forbids) {
+			s.endpoint.discardToken()
+		}
+	}
 	// The event that Reduce has failed on may leave the view. This also disconnects.
 	if s.mismatchErr == nil {
 		s.resumeAfterFailure()
