@@ -11,7 +11,7 @@ A crew's seven devices sat on all three replicas. Each event therefore cost thre
 | Who paces the moves? | Each follower; the leader | The leader grants 100 a second for each core, unless it is busy, slow or full. Two followers cannot know its load. |
 | Which URLs are safe with default flags? | Infer it from the `Host` header; a flag; the app's list | The `Hello` has hashes of the app's URLs. A proxy can rewrite `Host`, and a listed URL is a stated fact. |
 | Which stores? | All; small ones | Up to 64 devices. A depot on one node saturated [that node's link](storm-on-separate-machines.md), and its leader's death would reconnect all its devices instead of a third. |
-| A returning device | A random URL; its last node | Its last node, which its storage keeps. `Welcome` lists the other replicas for a failover. |
+| A returning device | A random URL; its last node | Its last node, which its storage keeps. `Welcome` lists [nodes for a failover](lost-node.md). |
 
 A `Move` of 0.3.0 costs up to five attempts at any URL. So a move for steering is optional: one attempt, whose failure changes no backoff. An old SDK gets the plain one, and only to an advertised URL. With the harness of 0.3.0, 100 crews ended with 104 feeds on three nodes.
 

@@ -17,6 +17,9 @@ const (
 	moveRatePerCore, redirectRatePerCore = 100, 250
 	// Grants leave a reserveDivisor-th of the connection limit to the devices that have no node.
 	reserveDivisor = 20
+	// A store with more than largeStoreShare devices on one replica has so many events that each node
+	// that relays it costs its leader more than a device does.
+	largeStoreShare = maxSmallStoreSize / 2
 	// The rest of a replica set accepts minSpillCount devices of a lost node at once, and has room for a spillDivisor-th of its limit.
 	minSpillCount, spillDivisor = 1000, 4
 	// Beyond its limit, a node holds a surplusDivisor-th more connections, up to maxSurplusCount, until it has redirected them.
@@ -108,16 +111,34 @@ func newGrantRates(coreCount int) grantRates {
 	return grantRates{rate.NewLimiter(rate.Limit(moveRatePerCore*coreCount), burst), rate.NewLimiter(rate.Limit(redirectRatePerCore*coreCount), burst)}
 }
 
-// GrantRedirect reports whether this node takes a device that is connecting to a node with the occupancy source.
-func (g *Gateway) GrantRedirect(source Occupancy) bool {
+// GrantRedirect reports whether this node takes a device of a store that is connecting to a node with the occupancy
+// source. Without takesSmallStores, it takes only those of a store that has many here. An error means that it takes none.
+func (g *Gateway) GrantRedirect(storeID string, source Occupancy, takesSmallStores bool) (bool, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	own := g.measureOccupancy()
-	return !g.isDraining && !own.IsFull() && (own.CountSpare() > 0 || source.IsFull()) && g.grants.redirects.Allow()
+	switch own := g.measureOccupancy(); {
+	case g.isDraining:
+		return false, errDraining
+	case own.IsFull():
+		return false, g.newLimitError()
+	case g.countStoreDevices(storeID) > largeStoreShare:
+		return true, nil
+	default:
+		return takesSmallStores && (own.CountSpare() > 0 || source.IsFull()) && g.grants.redirects.Allow(), nil
+	}
 }
 
-// GrantMoves returns how many devices of each request this node takes now. The result may be shorter than requests.
-func (g *Gateway) GrantMoves(requests []MoveRequest) (grantedCounts []int) {
+// countStoreDevices requires g.mutex.
+func (g *Gateway) countStoreDevices(storeID string) int {
+	if f := g.feeds[storeID]; f != nil {
+		return f.referenceCount
+	}
+	return 0
+}
+
+// GrantMoves returns how many devices of each request this node takes now. The result may be
+// shorter than requests. takesSmallStores is as for GrantRedirect.
+func (g *Gateway) GrantMoves(requests []MoveRequest, takesSmallStores bool) (grantedCounts []int) {
 	// A lane that readers would leave has no capacity for optional handshakes.
 	if admission.GetMoveProbability(g.admission.GetDelay(admission.ClassCatchUp), 0) > 0 {
 		return nil
@@ -130,7 +151,7 @@ func (g *Gateway) GrantMoves(requests []MoveRequest) (grantedCounts []int) {
 			break
 		}
 		count := min(request.DeviceCount, spareCount)
-		if f := g.feeds[request.StoreID]; f != nil && f.referenceCount > request.MaxOwnCount {
+		if ownCount := g.countStoreDevices(request.StoreID); ownCount > request.MaxOwnCount || (!takesSmallStores && ownCount <= largeStoreShare) {
 			count = 0
 		}
 		g.grants.moves.ReserveN(time.Now(), count)

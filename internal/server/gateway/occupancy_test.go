@@ -84,20 +84,25 @@ func TestOnlySmallStoresOfALoadedNodeSpill(t *testing.T) {
 func TestRedirectGrantsLeaveAReserveForFullNodesAndArePaced(t *testing.T) {
 	f := startFixture(t, Config{MaxConnectionCount: reserveDivisor})
 	idle, full := Occupancy{0, 100}, Occupancy{100, 100}
+	isGranted := func(source Occupancy) bool {
+		isGranted, err := f.gateway.GrantRedirect(testStoreID, source, true)
+		require.Equal(t, f.gateway.MeasureOccupancy().IsFull(), err != nil)
+		return isGranted
+	}
 	for range reserveDivisor - 1 {
-		require.True(t, f.gateway.GrantRedirect(idle))
+		require.True(t, isGranted(idle))
 		f.connect(startCursor, "")
 	}
-	require.False(t, f.gateway.GrantRedirect(idle))
+	require.False(t, isGranted(idle))
 	f.gateway.grants.redirects.SetLimit(1e-9)
 	f.gateway.grants.redirects.SetBurst(2)
-	require.True(t, f.gateway.GrantRedirect(full))
+	require.True(t, isGranted(full))
 	device := f.connect(startCursor, "")
-	require.False(t, f.gateway.GrantRedirect(full))
+	require.False(t, isGranted(full))
 	require.NoError(t, device.conn.CloseNow())
 	f.waitUntil(func() bool { return !f.gateway.MeasureOccupancy().IsFull() })
-	require.True(t, f.gateway.GrantRedirect(full))
-	require.False(t, f.gateway.GrantRedirect(full), "the burst is used up")
+	require.True(t, isGranted(full))
+	require.False(t, isGranted(full), "the burst is used up")
 }
 
 func TestGrantsRespectTheStoreSizeTheConnectionLimitAndTheRate(t *testing.T) {
@@ -105,10 +110,21 @@ func TestGrantsRespectTheStoreSizeTheConnectionLimitAndTheRate(t *testing.T) {
 	f.connect(startCursor, "")
 	f.connect(startCursor, "")
 	requests := []MoveRequest{{testStoreID, 5, 1}, {testStoreID, 5, 2}, {"other", 100, 0}, {"last", 1, 0}}
-	require.Equal(t, []int{0, 5, 41}, f.gateway.GrantMoves(requests))
+	require.Equal(t, []int{0, 5, 41}, f.gateway.GrantMoves(requests, true))
 
 	f.gateway.grants.moves.SetLimit(1e-9)
 	f.gateway.grants.moves.SetBurst(7)
-	require.Equal(t, []int{0, 5, 2}, f.gateway.GrantMoves(requests))
-	require.Empty(t, f.gateway.GrantMoves(requests))
+	require.Equal(t, []int{0, 5, 2}, f.gateway.GrantMoves(requests, true))
+	require.Empty(t, f.gateway.GrantMoves(requests, true))
+}
+
+func TestNodeWithoutCapacityForSmallStoresStillTakesLargeOnes(t *testing.T) {
+	f := startFixture(t, Config{})
+	for count := 1; count <= largeStoreShare+1; count++ {
+		f.connect(startCursor, "")
+		isGranted, err := f.gateway.GrantRedirect(testStoreID, Occupancy{0, 100}, false)
+		require.NoError(t, err)
+		require.Equal(t, count > largeStoreShare, isGranted)
+		require.Equal(t, count > largeStoreShare, f.gateway.GrantMoves([]MoveRequest{{testStoreID, 1, 100}}, false)[0] == 1)
+	}
 }

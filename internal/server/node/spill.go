@@ -24,7 +24,7 @@ const (
 	maxFailoverURLCount = 3
 	// A connecting device waits for at most maxGrantCallCount calls and grantTimeout, before it dials a second node.
 	maxGrantCallCount, grantTimeout = 4, 500 * time.Millisecond
-	// A node is asked for a redirect again after deniedRetryDelay, or after failedRetryDelay if it has not answered.
+	// A node is asked for a redirect again after deniedRetryDelay, or after failedRetryDelay if it takes no devices or has not answered.
 	deniedRetryDelay, failedRetryDelay = 200 * time.Millisecond, 2 * time.Second
 )
 
@@ -98,30 +98,32 @@ func (s *steering) ListFailoverURLs(storeID string, shouldSpill bool, isAllowed 
 	return urls
 }
 
+// RequestReplica takes the first answer, because a set that has lost a node is asked for each of its devices.
 func (s *steering) RequestReplica(storeID string, isAllowed gateway.URLFilter) string {
 	if slices.ContainsFunc(s.listTargets(storeID), s.isOwnURL) {
 		return ""
 	}
-	return s.requestRedirect(s.listLiveTargets(storeID, isAllowed))
+	return s.requestRedirect(storeID, s.listLiveTargets(storeID, isAllowed), false)
 }
 
-// RequestAnyNode asks the replicas, then the spill nodes, and then all others. Those that deny are skipped by the next calls.
+// RequestAnyNode asks the replicas, then the spill nodes, and then all others.
 func (s *steering) RequestAnyNode(storeID string, isAllowed gateway.URLFilter) string {
 	spill, others := slices.Clone(s.listSpillNodes()), s.placement.Load().Nodes()
 	sortForStore(spill, storeID)
 	rand.Shuffle(len(others), func(first, second int) { others[first], others[second] = others[second], others[first] })
 	others = slices.DeleteFunc(others, func(member placement.Node) bool { return member.State != placement.NodeActive })
-	return s.requestRedirect(s.omitSilentNodes(s.appendTargets(s.listLiveTargets(storeID, isAllowed), append(spill, others...), isAllowed)))
+	targets := s.appendTargets(s.listLiveTargets(storeID, isAllowed), append(spill, others...), isAllowed)
+	return s.requestRedirect(storeID, s.omitSilentNodes(targets), true)
 }
 
-// requestRedirect returns the URL of the first of targets that takes a device, or "".
-func (s *steering) requestRedirect(targets []placement.Node) string {
+// requestRedirect returns the URL of the first of targets that takes a device, or "". Only if isFull does it continue after a denial.
+func (s *steering) requestRedirect(storeID string, targets []placement.Node, isFull bool) string {
 	if len(targets) == 0 {
 		return ""
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, grantTimeout+s.health.verdict.Load().TimeoutExtension/4)
 	defer cancel()
-	request, callCount := s.newGrantRequest(nil), 0
+	request, callCount := grantRequest{NodeID: s.config.NodeID, Occupancy: s.getGateway().MeasureOccupancy(), StoreID: storeID}, 0
 	for _, target := range targets {
 		if callCount == maxGrantCallCount || ctx.Err() != nil {
 			break
@@ -130,11 +132,16 @@ func (s *steering) requestRedirect(targets []placement.Node) string {
 			continue
 		}
 		callCount++
-		isGranted, err := s.grantRedirect(ctx, target.ID, request)
-		if isGranted {
+		switch isGranted, err := s.grantRedirect(ctx, target.ID, request); {
+		case isGranted:
 			return target.URL
+		case err != nil:
+			s.skipNode(target.ID, failedRetryDelay)
+		case isFull:
+			s.skipNode(target.ID, deniedRetryDelay)
+		default:
+			return ""
 		}
-		s.recordDenial(target.ID, err)
 	}
 	return ""
 }
@@ -145,33 +152,26 @@ func (s *steering) mayAsk(nodeID uint64) bool {
 	return time.Now().After(s.retryTimes[nodeID])
 }
 
-func (s *steering) recordDenial(nodeID uint64, err error) {
-	delay := deniedRetryDelay
-	if err != nil {
-		delay = failedRetryDelay
-	}
+func (s *steering) skipNode(nodeID uint64, duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.retryTimes[nodeID] = time.Now().Add(delay)
+	s.retryTimes[nodeID] = time.Now().Add(duration)
 }
 
-// grantRequest asks a node to take devices from the node NodeID. Without Moves, it is for one that is connecting.
+// grantRequest asks a node to take devices from the node NodeID: those of Moves, or one that is connecting to StoreID.
 type grantRequest struct {
 	NodeID    uint64                `json:"n"`
 	Occupancy gateway.Occupancy     `json:"o"`
+	StoreID   string                `json:"s,omitempty"`
 	Moves     []gateway.MoveRequest `json:"m,omitempty"`
 }
 
-func (s *steering) newGrantRequest(moves []gateway.MoveRequest) grantRequest {
-	return grantRequest{s.config.NodeID, s.getGateway().MeasureOccupancy(), moves}
-}
-
-// takesDevices reports whether the health of this node and of its set permits a grant. While the set
-// lacks a node, the others do its work as leaders, so spilled devices stay on nodes that have fewer.
-func (s *steering) takesDevices(request grantRequest, own gateway.Occupancy) bool {
+// takesSmallStores reports whether the health of this node and of its set permits a grant for any store. While
+// the set lacks a node, the others do its work as leaders, so spilled devices stay on nodes that have fewer.
+func (s *steering) takesSmallStores(request grantRequest, own gateway.Occupancy) bool {
 	verdict := s.health.verdict.Load()
 	if verdict.State != health.Healthy {
-		return request.Occupancy.IsFull() && !verdict.State.ShedsDevices()
+		return request.Occupancy.IsFull()
 	}
 	lacksNode := len(verdict.SilentPeers)+len(verdict.DegradedPeers)+verdict.SurplusDeviceCount > 0
 	return !lacksNode || !own.ShouldSpill() || !own.Exceeds(request.Occupancy) ||

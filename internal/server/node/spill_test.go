@@ -99,13 +99,11 @@ func TestSetThatLacksANodeTakesNoDevicesFromEmptierSets(t *testing.T) {
 	neighborhood := s.placement.Load().ListNeighborhood(1)
 	peerID, otherID := neighborhood[1].ID, s.listSpillNodes()[0].ID
 	takesDevices := func(nodeID uint64, count int) bool {
-		return s.takesDevices(grantRequest{NodeID: nodeID, Occupancy: gateway.Occupancy{Count: count, Limit: 100}}, gateway.Occupancy{Count: 80, Limit: 100})
+		return s.takesSmallStores(grantRequest{NodeID: nodeID, Occupancy: gateway.Occupancy{Count: count, Limit: 100}}, gateway.Occupancy{Count: 80, Limit: 100})
 	}
 	require.True(t, takesDevices(otherID, 70))
 	s.health.publishVerdict(&health.Verdict{State: health.Healthy, SilentPeers: []uint64{neighborhood[2].ID}})
 	require.Equal(t, []bool{false, true, true}, []bool{takesDevices(otherID, 70), takesDevices(otherID, 90), takesDevices(peerID, 70)})
 	s.health.publishVerdict(&health.Verdict{State: health.Slow})
 	require.Equal(t, []bool{false, true}, []bool{takesDevices(otherID, 90), takesDevices(otherID, 100)})
-	s.health.publishVerdict(&health.Verdict{State: health.Evicted})
-	require.False(t, takesDevices(otherID, 100))
 }

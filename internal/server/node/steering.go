@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway"
@@ -25,6 +26,8 @@ const (
 	// recovery. Until then, its devices follow only a leader that has lasted for slowSettleDuration.
 	returnDuration, slowSettleDuration = 20 * time.Second, time.Minute
 )
+
+const errTakesNoDevices = callError("the node takes no devices")
 
 type peerLane struct {
 	delay                   time.Duration
@@ -63,18 +66,21 @@ func newSteering(b *Backend, getGateway func() *gateway.Gateway) *steering {
 	s.getLaneDelay = registerProcedure(b.calls, "get_lane_delay", func(context.Context, struct{}) (time.Duration, error) {
 		if s.health.verdict.Load().State.ShedsDevices() || getGateway().MeasureOccupancy().CountSpare() <= 0 {
 			// Its idle lane would attract devices.
-			return 0, callError("the node takes no devices")
+			return 0, errTakesNoDevices
 		}
 		return getGateway().Admission().GetDelay(admission.ClassCatchUp), nil
 	})
 	s.grantMoves = registerProcedure(b.calls, "grant_moves", func(_ context.Context, request grantRequest) ([]int, error) {
-		if s.health.verdict.Load().AvoidsLeadership || !s.takesDevices(request, getGateway().MeasureOccupancy()) {
+		if verdict := s.health.verdict.Load(); verdict.State != health.Healthy || verdict.AvoidsLeadership {
 			return nil, nil
 		}
-		return getGateway().GrantMoves(request.Moves), nil
+		return getGateway().GrantMoves(request.Moves, s.takesSmallStores(request, getGateway().MeasureOccupancy())), nil
 	})
 	s.grantRedirect = registerProcedure(b.calls, "grant_redirect", func(_ context.Context, request grantRequest) (bool, error) {
-		return s.takesDevices(request, getGateway().MeasureOccupancy()) && getGateway().GrantRedirect(request.Occupancy), nil
+		if s.health.verdict.Load().State.ShedsDevices() {
+			return false, errTakesNoDevices
+		}
+		return getGateway().GrantRedirect(request.StoreID, request.Occupancy, s.takesSmallStores(request, getGateway().MeasureOccupancy()))
 	})
 	return s
 }
@@ -172,7 +178,7 @@ func (s *steering) FindMoveTarget(now time.Time, storeID string, isSmall bool) (
 }
 
 func (s *steering) RequestMoves(ctx context.Context, nodeID uint64, requests []gateway.MoveRequest) []int {
-	counts, _ := s.grantMoves(ctx, nodeID, s.newGrantRequest(requests)) // After an error the devices stay.
+	counts, _ := s.grantMoves(ctx, nodeID, grantRequest{NodeID: s.config.NodeID, Occupancy: s.getGateway().MeasureOccupancy(), Moves: requests}) // After an error the devices stay.
 	return counts
 }
 

@@ -1,0 +1,50 @@
+# The devices of a lost node
+
+## Problem
+At the fleet's density, a node has 14,000 devices and a limit of 16,928. In [a trial](full-fleet.md), the devices of a killed node had a p99 of 8 to 9 s for 20 s, and after a power loss some waited for 73 s.
+
+It reproduces on one machine, with 12 nodes at 82% of `--max-connections`. The nodes' connection counts then show the cause: 10 s after a kill, the set's two other nodes were full, the other nine had hardly gained a device, and 2,400 devices had no node. Three things sent them to the full nodes again and again:
+
+1. `Welcome` listed only the replicas for a failover.
+2. Every other node redirected to a random replica, whether that was full or dead. A busy node repeated this for nine in ten.
+3. A full node answered the upgrade with 503 and `Retry-After` of 1 to 5 s.
+
+## The roofline
+[An opening](tls-connections.md) costs 1.1 ms, so 14,000 cost 15 s of processor time. Two nodes with an idle core each need 8 s for that, **even if they have room**. A redirect from a full node does not help, because that node has by then paid for the handshake. So the first dial must already go elsewhere.
+
+## Design
+| Question | Options | Choice |
+|---|---|---|
+| Where does the first dial go? | The replicas; any of the app's URLs; a list from the node | The list in `Welcome`, which needs no change to the SDKs. It follows from the map alone, since it may be hours old |
+| Over how many nodes? | All; a few | The two replicas and 16 others, about 800 devices each. Each of them becomes a busy peer of two leaders, and [a hundred peers](full-fleet.md) cost a machine two thirds of its packet rate |
+| By device or by store? | | By store, so that a crew has one subscription. Stores above 64 devices list only their replicas |
+| Always? | | Only above 1,000 devices on the node. Below, the replicas take all at once, without relaying |
+| How does a node know where there is room? | The controller publishes counts; a cached query; a grant for each device | A grant. The others are 0.5 to 4 s old, and the whole failover takes a second. A dead, full or stalled node grants nothing, and the device is then served where it is |
+| Never redirect, and only move later? | | No. After a restart, all devices of 0.3.0 would be relayed for a minute, which is the load of [the first collapse](full-fleet.md) |
+| When do spilled devices return? | As soon as the leaders have room; when the set is whole | When it is whole. Meanwhile its nodes lead half as many partitions again, and take devices only from fuller nodes |
+| A full node | 503 at the upgrade; a redirect after `Hello` | It holds up to 768 further connections until their `Hello`, and names a node that has granted. Behind a load balancer it names none, but imposes no delay |
+| Fewer reserved descriptors | | Not changed. Of the 3,072, Pebble may use 1,000, peers 512 and those redirects 768. The rest would add under 5% |
+
+A store with over 32 devices on a replica is always granted. In the first version, a set that lacked a node denied them too. By arithmetic, a depot's 100 devices of 0.3.0 would then have stayed on up to 60 nodes, each with a subscription of 2,000 events/s.
+
+## Result
+The crews' excess p99 on fast links, in the worst window of 5 s. The stores are the crews, branches and regional stores of `fleet.json`, in key scope with TLS, on 12 nodes. Each cell has three alternating runs, and all passed the checker. A silent node is stopped with SIGSTOP.
+
+| Setup | Fault | Before, s | After, s |
+|---|---|---|---|
+| 50,000 devices at 82% of the limit, a core for each node, a quiet EPYC guest | Kill | 21.9, 21.6, 21.1 | 0.93, 1.42, 1.05 |
+| | Silent node | 24.4, 24.7, 25.0 | 3.9, 4.0, 4.0 |
+| 11,400 devices at 79%, four cores there. Four nodes are stopped for 30 to 65% of the time, up to 0.65 s at once | Kill | 16.8, 20.1, 21.6 | 0.87, 0.83, 0.77 |
+| 5,700 devices of release 0.3.0 at 82%, two cores of a busy machine | Kill | 12.0, 12.7, 18.3 | 0.79, 0.41, 0.57 |
+| | Silent node | 21.4, 20.9, 19.8 | 4.3, 4.4, 4.0 |
+
+Before, the delay lasted as long as the fault. Now it is one window, or two in some runs with 0.3.0. In the first setup, refusals fell from 16,000 to 0, and the nodes used 4.1 to 4.2 cores instead of 4.5 to 4.8. The 4 s are the [heartbeat interval](contact-interval.md) of a quiet store.
+
+Devices of 0.3.0 ignore the list and try their next URL, so their rows are the gain of the grants and of the full node's redirect alone.
+
+By accident, one run lost four nodes of 12, so that 900 devices had no room anywhere. They were refused about 100 times a second in all, and the others kept their connections.
+
+## Costs
+- A redirect waits for a call between nodes, and for at most 0.5 s if its target has just gone silent.
+- A device that replaces its own dead link may first dial a node of another set, and is redirected from there.
+- A spilled device has one more hop, and makes a second handshake when it returns.
