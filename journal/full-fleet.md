@@ -121,3 +121,7 @@ What the progress lines and the remaining reports show:
 - The storm's catch-up p99 was 41 to 205 s on the 40 generators, with a median of 82 s.
 - **Imports stall on a slow disk.** While the preloads saturated the hosts' disks, single depots fell from about 100,000 to under 5,000 events/s. On one such set, a node's pushes had waited 6 s each for admission, while its commits took 0.24 s.
 - Slow nodes gave up leaderships, which left 7,000 to 16,900 devices on a node. The limit is 16,928.
+
+## Without an operator
+
+**Questions for a trial at 10%** on 12 nodes of three cores: does the default scope hold on separate machines, do a lost node's devices find room in other sets, and does a run complete without manual steps? The full size then asks again whether the fleet passes, in both scopes.
