@@ -181,6 +181,9 @@ func (j *restoreJob) restoreSource(ctx context.Context, client *apiclient.Client
 	if err := j.printReport(&report); err != nil || report.ConflictCount == 0 {
 		return err
 	}
+	if j.restoresSummaries {
+		return fmt.Errorf("%d stores are not restored; run the command again with --allow-partial, which copies their events", report.ConflictCount)
+	}
 	return fmt.Errorf("%d stores are not restored, because the cluster has other content for them; start a new cluster with lineal init --from", report.ConflictCount)
 }
 

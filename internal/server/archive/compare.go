@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -72,6 +73,15 @@ func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreCh
 		return archiveHasMore, nil, err
 	}
 	return storesDiverge, nil, err
+}
+
+// isLastingDamage reports whether err is damage to the archive, and not the result of a repack since the upload began.
+func (u *upload) isLastingDamage(err error) bool {
+	if _, isLocal := errors.AsType[*storage.GroupError](err); isLocal || !IsDamage(err) {
+		return false
+	}
+	manifest, _ := u.getManifest()
+	return slices.EqualFunc(u.runs, manifest.GetRuns(), func(a, b *backupwire.Run) bool { return a.GetIndexPack() == b.GetIndexPack() })
 }
 
 // findCursor returns the cursor after event seq, which blocks must hold.

@@ -422,6 +422,27 @@ func TestRevivedStoreIsNotPurged(t *testing.T) {
 	})
 }
 
+func TestStoreThatEndsBeforeADamagedPackStartsATimeline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.objects.observeChange = nil
+		w.electLeader()
+		for range 2 {
+			w.commitEvents("crew", 3, 0)
+			time.Sleep(time.Minute)
+		}
+		w.leader.Load().crash()
+		synctest.Wait()
+		w.objects.objects[partitionObjects{}.buildPackKey(w.openReader().manifest.Runs[1].GetIndexPack())][1] ^= 1
+		w.log = append(w.log[:2], w.newEpochCommand())
+		w.electLeader()
+		w.commitEvents("crew", 1, 0)
+		time.Sleep(time.Minute)
+		w.requireComplete(false)
+		assert.Equal(t, 1, w.forkCount)
+	})
+}
+
 func TestOtherTombstonesStartATimeline(t *testing.T) {
 	for _, isRevived := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

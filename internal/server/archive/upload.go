@@ -132,7 +132,11 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 	var archivedKeys keySet
 	if head.GetEpoch() != u.epoch {
 		var order storeOrder
-		if order, archivedKeys, err = u.compareStore(head, change); err != nil {
+		// A restore with --allow-partial leaves a store that ends before a damaged pack. A new timeline removes nothing.
+		isPartial := change.Head.Seq < head.GetSeq() || change.Head.TombstoneCount < head.GetTombstoneCount()
+		if order, archivedKeys, err = u.compareStore(head, change); isPartial && u.getRestoreSource() == "" && u.isLastingDamage(err) {
+			order = storesDiverge
+		} else if err != nil {
 			return false, err
 		}
 		switch head.DeletionTimeMs = 0; order {
