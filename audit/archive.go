@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"time"
 )
 
@@ -70,13 +73,26 @@ func (r *run) readArchives(ctx context.Context) (err error) {
 		return nil
 	}
 	last := disaster{archiveURL, r.archive.updateCompleteTime()}
+	var description struct {
+		Backup struct {
+			PartitionCount int `json:"partition_count"`
+		} `json:"backup"`
+	}
+	object, err := r.archive.bucket.objects.GetObject(bucketName, "manifest.json", nil)
+	if err == nil {
+		err = json.NewDecoder(object.Contents).Decode(&description)
+	}
 	r.cluster.stop()
 	for _, node := range r.cluster.Nodes {
 		err = errors.Join(err, os.RemoveAll(node.DataDirectory))
 	}
 	for index, current := range append(r.archive.disasters, last) {
 		err = errors.Join(err, r.readRestored(ctx, fmt.Sprint("archive ", index), current.completeTime, func(directory string) (*cluster, error) {
-			return startCluster(ctx, r.binary, directory, 1, "--from", current.source)
+			flags := []string{"--from", current.source}
+			if r.hasEviction && current == last { // The events then stay in the archive.
+				flags = slices.Concat(flags, []string{"--take-over", "--", "--archive", archiveURL, "--partition-count", strconv.Itoa(description.Backup.PartitionCount)}, evictionFlags)
+			}
+			return startCluster(ctx, r.binary, directory, 1, flags...)
 		}))
 	}
 	return err
