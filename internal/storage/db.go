@@ -132,6 +132,7 @@ type DB struct {
 	maintenanceMutex sync.Mutex
 	mergedSize       int
 	mergeBuffer      []byte
+	runBuffer        []byte
 	dueGroups        []uint64
 	// releaseErr is a failure of releaseOldestStores, which the next Maintain returns.
 	releaseErr error

@@ -119,7 +119,7 @@ func (db *DB) prepareRewrite(store *activeStore) (rewrite tailRewrite, err error
 	rewrite = tailRewrite{store: store, bufferStart: commits[0].Start}
 	var open run
 	if afterSeq < rewrite.bufferStart.Seq {
-		if open, err = db.readRun(store, afterSeq); err != nil || open.isComplete || len(open.segments) == 0 || open.getEnd() != rewrite.bufferStart {
+		if open, err = db.readRun(store, afterSeq, nil); err != nil || open.isComplete || len(open.segments) == 0 || open.getEnd() != rewrite.bufferStart {
 			return rewrite, err
 		}
 	}

@@ -64,10 +64,13 @@ func (r *run) addSegment(added *segment, blockSize int) (isAdded bool) {
 func (r *run) getEnd() eventlog.Cursor { return r.segments[len(r.segments)-1].End }
 
 // readRun returns the engine's segments from event afterSeq+1 to the end of its block.
-func (db *DB) readRun(store *activeStore, afterSeq uint64) (result run, err error) {
+// Their Data uses the memory of buffer as far as that suffices.
+func (db *DB) readRun(store *activeStore, afterSeq uint64, buffer []byte) (result run, err error) {
 	err = stateReader{db.engine, store.space}.scanSegments(store.id, afterSeq, func(current *segment) (bool, error) {
 		if result.addSegment(current, db.options.BlockSize) {
-			result.segments[len(result.segments)-1] = current.clone()
+			added, usedSize := &result.segments[len(result.segments)-1], min(len(current.Data), len(buffer))
+			added.Data, added.Metadata = append(buffer[:0:usedSize], current.Data...), bytes.Clone(current.Metadata)
+			buffer = buffer[usedSize:]
 		}
 		return !result.isComplete, nil
 	})
@@ -79,7 +82,7 @@ func (db *DB) readRun(store *activeStore, afterSeq uint64) (result run, err erro
 
 // rewriteTail seals the first block of a store's tail in the engine if it is complete. Otherwise, if
 // shouldCompact, it merges the newest segments and returns the last sequence number
-// that needs no more work. It compresses without holding a lock.
+// that needs no more work. It requires maintenanceMutex, and compresses without another lock.
 func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq uint64, isSealed bool, err error) {
 	if err := db.loadForMaintenance(store); err != nil {
 		return 0, false, err
@@ -90,7 +93,10 @@ func (db *DB) rewriteTail(store *activeStore, shouldCompact bool) (compactedSeq 
 	if !isLoaded || !head.isDirty || head.sealedSeq == head.Seq {
 		return max(head.sealedSeq, expiredSeq), false, nil
 	}
-	run, err := db.readRun(store, head.sealedSeq)
+	if db.runBuffer == nil {
+		db.runBuffer = make([]byte, 2*db.options.BlockSize)
+	}
+	run, err := db.readRun(store, head.sealedSeq, db.runBuffer)
 	if err != nil || len(run.segments) == 0 {
 		return head.sealedSeq, false, err
 	}

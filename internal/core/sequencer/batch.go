@@ -89,10 +89,15 @@ func (p *proposalLog) closeBatch() {
 	if open := p.getLastBatch(); open != nil && open.isOpen {
 		open.isOpen = false
 		block := &open.commit.Block
-		block.End, block.Data = p.proposedHead, slices.Grow(block.Data, block.PlainSize)
+		block.End = p.proposedHead
 		for _, proposed := range open.items {
-			if !proposed.record.IsTombstone() {
-				block.Data = append(block.Data, proposed.record.Bytes...)
+			switch record := proposed.record.Bytes; {
+			case proposed.record.IsTombstone():
+			case len(record) == block.PlainSize:
+				// Records are immutable, so a block with only one shares its memory.
+				block.Data = slices.Clip(record)
+			default:
+				block.Data = append(slices.Grow(block.Data, block.PlainSize-len(block.Data)), record...)
 			}
 		}
 		p.output.effects.Commits = append(p.output.effects.Commits, open.commit)

@@ -89,6 +89,8 @@ func New(cluster backend.Backend, config Config) *Gateway {
 			SubProtocols: []string{wire.Subprotocol}, ReadBufferSize: readBufferSize,
 			// readEnvelope applies the limit, so that the device learns the reason.
 			ReadMaxPayloadSize: math.MaxInt32,
+			// The gateway uses no session, and the default is two objects for each connection.
+			NewSession: func() gws.SessionStorage { return nil },
 		}),
 		scheduler: scheduler.New(),
 		limiter:   admission.NewPushLimiter(config.ClientEventRate, config.StoreEventRate),
@@ -164,7 +166,7 @@ func (g *Gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		return
 	}
 	accepted.openSocket(conn)
-	if accepted.websocket, err = g.upgrader.UpgradeFromConn(&accepted.socket, accepted.input.reader, request); err != nil {
+	if accepted.websocket, err = g.upgrader.UpgradeFromConn(&accepted.socket, &accepted.input.reader, request); err != nil {
 		g.removeConnection(accepted)
 		return
 	}

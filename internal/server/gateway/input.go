@@ -11,7 +11,7 @@ import (
 
 // input is the receiving side of a connection.
 type input struct {
-	reader *bufio.Reader
+	reader bufio.Reader
 	// polled is nil if the connection needs a goroutine that waits for its messages.
 	polled *rawsocket.Socket
 
@@ -26,15 +26,16 @@ func (g *Gateway) Poller() *rawsocket.Poller { return g.poller }
 // openSocket passes conn to the gateway's poller, if that can take it.
 func (c *connection) openSocket(conn net.Conn) {
 	// The adopted socket keeps the share of the descriptors that conn releases.
-	countSocket := func(int64) {}
-	if counted, isCounted := rawsocket.Unwrap(conn).(*countedConn); isCounted {
+	onClose := func() {}
+	counted, isCounted := rawsocket.Unwrap(conn).(*countedConn)
+	if isCounted {
 		openCount := &counted.listener.openCount
-		countSocket = func(difference int64) { openCount.Add(difference) }
+		onClose = func() { openCount.Add(-1) }
 	}
-	if conn, c.input.polled = c.gateway.poller.Adopt(conn, func() { countSocket(-1) }); c.input.polled != nil {
-		countSocket(1)
+	if conn, c.input.polled = c.gateway.poller.Adopt(conn, onClose); c.input.polled != nil && isCounted {
+		counted.listener.openCount.Add(1)
 	}
-	c.input.reader = bufio.NewReaderSize(rawsocket.NewReader(conn), readBufferSize)
+	c.input.reader = *bufio.NewReaderSize(rawsocket.NewReader(conn), readBufferSize)
 	c.socket.open(conn, c)
 }
 
@@ -53,7 +54,7 @@ func (c *connection) readMessages() (isOpen bool) {
 		rawsocket.LendReadBuffer(c.socket.Conn)
 		defer rawsocket.ReclaimReadBuffers(c.socket.Conn)
 	}
-	for c.input.polled == nil || c.input.polled.HasInput(c.input.reader) {
+	for c.input.polled == nil || c.input.polled.HasInput(&c.input.reader) {
 		if err := c.readEnvelope(wire.MaxClientEnvelopeSize, idleTimeout, c.handleMessage); err != nil {
 			c.finish(err)
 			return false

@@ -127,7 +127,7 @@ func (p *Poller) collectSockets(set *int, events []unix.EpollEvent, ready []*Soc
 }
 
 // Adopt takes the socket below conn away from the Go runtime, and returns the connection that replaces conn.
-// conn is a socket, or a tls.Conn above WrapForTLS, and nothing may use it meanwhile. onClose follows the closing
+// conn is a TCP socket, or a tls.Conn above WrapForTLS, and nothing may use it meanwhile. onClose follows the closing
 // of the Socket. If conn cannot be adopted, Adopt returns it unchanged, and nil.
 func (p *Poller) Adopt(conn net.Conn, onClose func()) (net.Conn, *Socket) {
 	original := Unwrap(conn)
@@ -141,7 +141,12 @@ func (p *Poller) Adopt(conn net.Conn, onClose func()) (net.Conn, *Socket) {
 	if raw == nil {
 		return conn, nil
 	}
-	adopted := &Socket{poller: p, localAddress: original.LocalAddr(), remoteAddress: original.RemoteAddr(), onClose: onClose, isServing: true}
+	localAddress, isTCP := original.LocalAddr().(*net.TCPAddr)
+	if !isTCP {
+		return conn, nil
+	}
+	remoteAddress, _ := original.RemoteAddr().(*net.TCPAddr)
+	adopted := &Socket{poller: p, localAddress: localAddress.AddrPort(), remoteAddress: remoteAddress.AddrPort(), onClose: onClose, isServing: true}
 	var err error
 	if raw.Control(func(descriptor uintptr) { adopted.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
 		return conn, nil

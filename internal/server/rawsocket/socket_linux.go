@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"syscall"
@@ -32,8 +33,9 @@ type Socket struct {
 	handle                  func() (isOpen bool)
 	reader, writer          waiter
 
-	poller                      *Poller
-	localAddress, remoteAddress net.Addr
+	poller *Poller
+	// As net.Addr, these would be four more objects for the garbage collector to mark.
+	localAddress, remoteAddress netip.AddrPort
 	onClose                     func()
 }
 
@@ -226,10 +228,10 @@ func (s *Socket) Close() error {
 }
 
 // LocalAddr implements net.Conn.
-func (s *Socket) LocalAddr() net.Addr { return s.localAddress }
+func (s *Socket) LocalAddr() net.Addr { return net.TCPAddrFromAddrPort(s.localAddress) }
 
 // RemoteAddr implements net.Conn.
-func (s *Socket) RemoteAddr() net.Addr { return s.remoteAddress }
+func (s *Socket) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(s.remoteAddress) }
 
 // SetDeadline implements net.Conn.
 func (s *Socket) SetDeadline(deadline time.Time) error {

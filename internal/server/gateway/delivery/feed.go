@@ -30,11 +30,14 @@ const (
 	// maxUnsentSize bounds the frames that partial flushes leave for the next full one.
 	maxUnsentSize = 256 << 10
 	// A typical update fits these, and so needs no allocation besides its frame.
-	updateBufferSize   = 32 << 10
-	typicalRecordCount = 8
+	updateBufferSize  = 32 << 10
+	recordBufferCount = 256
 )
 
-var updateBuffers = sync.Pool{New: func() any { return new([updateBufferSize]byte) }}
+var (
+	updateBuffers = sync.Pool{New: func() any { return new([updateBufferSize]byte) }}
+	recordBuffers = sync.Pool{New: func() any { return new([recordBufferCount]eventlog.Record) }}
+)
 
 // Sink is a connection as its feed sees it. Its methods must not block or call the feed.
 type Sink interface {
@@ -329,8 +332,12 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 }
 
 func (f *Feed) apply(now time.Time, update *wire.Update) error {
-	start := f.queue.Head
-	confirmed, err := f.queue.Apply(update, make([]eventlog.Record, 0, typicalRecordCount))
+	start, buffer := f.queue.Head, recordBuffers.Get().(*[recordBufferCount]eventlog.Record)
+	confirmed, err := f.queue.Apply(update, buffer[:0])
+	defer func() {
+		clear(buffer[:min(len(confirmed), recordBufferCount)])
+		recordBuffers.Put(buffer)
+	}()
 	for index := 0; index < len(confirmed) && f.OnConfirmed != nil; index++ {
 		f.OnConfirmed(now, confirmed[index].Key())
 	}
