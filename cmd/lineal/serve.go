@@ -22,6 +22,7 @@ import (
 	"github.com/wistera/lineal/internal/server/certificates"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/scheduler"
 )
 
 type serveCommand struct {
@@ -99,6 +100,7 @@ func (c *serveCommand) runNode(ctx context.Context) error {
 	if err := node.RestrictDataDirectory(config.DataDirectory); err != nil {
 		config.Logger.Warn("cannot restrict the data files to their owner", "error", err)
 	}
+	scheduler.SlowRuntimeMonitor()
 	node.TuneHeap(ctx, config.MemoryBudget)
 	running, err := node.Start(ctx, config)
 	if ctx.Err() != nil && startup.HasCode(err, startup.CodeWaiting) {

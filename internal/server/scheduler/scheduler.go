@@ -167,6 +167,7 @@ func (s *Scheduler) run() {
 		s.recordTickTime(now)
 		s.finishPeriod(now.Sub(startTime), cpuTime-startCPUTime, now.Sub(waitStartTime)-pacing.Period)
 		s.notifyObservers()
+		restoreTimerSlack() // SlowRuntimeMonitor misses threads that were idle or start later.
 		startTime, startCPUTime = now, cpuTime
 	}
 }
