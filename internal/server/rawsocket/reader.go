@@ -19,12 +19,16 @@ type reader struct {
 	unread    []byte
 
 	raw syscall.RawConn
+	// recorder is nil unless the connection is a Socket.
+	recorder readRecorder
 	// The argument and the results of tryRead, kept here to avoid allocations.
 	buffer   []byte
 	size     int
 	errno    syscall.Errno
 	readFunc func(descriptor uintptr) bool
 }
+
+type readRecorder interface{ recordRead(isDrained bool) }
 
 // NewReader returns a reader of conn, which honors its read deadline. It is conn
 // itself unless that is a socket without a layer such as TLS. It is not safe for
@@ -35,6 +39,7 @@ func NewReader(conn net.Conn) io.Reader {
 		return conn
 	}
 	r.readFunc = r.tryRead
+	r.recorder, _ = conn.(readRecorder)
 	return r
 }
 
@@ -68,6 +73,9 @@ func (r *reader) tryRead(descriptor uintptr) (isDone bool) {
 	}
 	for r.errno = syscall.EINTR; r.errno == syscall.EINTR; {
 		r.size, r.errno = receive(descriptor, target)
+	}
+	if r.recorder != nil {
+		r.recorder.recordRead(r.size > 0 && r.size < len(target))
 	}
 	if r.readAhead != nil {
 		r.unread = target[:max(r.size, 0)]

@@ -28,7 +28,10 @@ type Socket struct {
 	// isServing means that a goroutine reads, or that no handler may run. hasNewInput makes it look again.
 	isServing, hasNewInput bool
 	// isPeeking makes a read fail instead of waiting.
-	isPeeking               bool
+	isPeeking bool
+	// isDrained means that a read has emptied the socket since its latest event, so that a peek needs no system call.
+	// Any later input causes an event, but the end of the stream may have shared one with the data: see hasEnded.
+	isDrained, hasEnded     bool
 	isUrgent, isInUrgentSet bool
 	handle                  func() (isOpen bool)
 	reader, writer          waiter
@@ -98,6 +101,7 @@ func (s *Socket) handleEvent(events uint32, isFromUrgentSet bool) (mustServe boo
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if events&inputEvents != 0 {
+		s.isDrained, s.hasEnded = false, s.hasEnded || events&inputEvents&^unix.EPOLLIN != 0
 		mustServe = s.recordInput()
 	}
 	if events&^(unix.EPOLLIN|unix.EPOLLRDHUP) != 0 {
@@ -150,6 +154,8 @@ func (s *Socket) callWhenReady(w *waiter, call func(descriptor uintptr) (isDone 
 			return net.ErrClosed
 		case !isPeeking && !w.deadline.IsZero() && !time.Now().Before(w.deadline):
 			return os.ErrDeadlineExceeded
+		case isPeeking && s.isDrained && !s.hasEnded:
+			return errNoInput
 		case call(uintptr(s.descriptor)):
 			return nil
 		case isPeeking:
@@ -200,6 +206,9 @@ func (s *Socket) Write(data []byte) (writtenSize int, err error) {
 	}
 	return writtenSize, err
 }
+
+// recordRead is called within callWhenReady.
+func (s *Socket) recordRead(isDrained bool) { s.isDrained = isDrained }
 
 func (s *Socket) sendVector(parts *[3][]byte) (size int) {
 	s.mutex.Lock()
