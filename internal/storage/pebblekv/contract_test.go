@@ -119,7 +119,9 @@ func TestPebbleWriteCategoriesIdentifyLogAndCompaction(t *testing.T) {
 
 	flushOverlappingTables(t, db, 2)
 	_, isFound := files.extensions.Load(compactionCategory)
-	require.False(t, isFound, "pacedFS would slow down flushes")
+	require.False(t, isFound, "pacedFS would pace flushes as compactions")
+	extension, _ = files.extensions.Load(flushCategory)
+	require.Equal(t, ".sst", extension)
 	require.NoError(t, db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	extension, _ = files.extensions.Load(compactionCategory)
 	require.Equal(t, ".sst", extension)

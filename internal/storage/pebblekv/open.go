@@ -70,7 +70,7 @@ func Open(directory string, options Options) (*Pebble, error) {
 	p.background.Go(func() { p.compactor.serveRequests(ctx, p.db) })
 	p.background.Go(func() { p.runLogReleaser(ctx) })
 	p.background.Go(func() { p.runReclaimer(ctx) })
-	p.background.Go(func() { p.runCompactionPacer(ctx) })
+	p.background.Go(func() { p.runCompactionPacer(ctx, options.MemTableSize) })
 	p.background.Go(func() { p.retryCompactions(ctx) })
 	return p, nil
 }
@@ -91,7 +91,7 @@ func (p *Pebble) recoverDirectory(directory string, options Options) error {
 	pebbleOptions, scheduler := buildPebbleOptions(options, p.failureMonitor, syncLog), newGatedScheduler()
 	p.scheduler = scheduler
 	scheduler.isStopped = func() bool { return p.compactionDamage.Load() != nil || p.space.isCompactionRefused.Load() }
-	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, pacedFS{guardedFS{pebbleOptions.FS, p}, &p.isPacing, options.PauseCompaction}
+	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.FS = scheduler, p.newPacedFS(guardedFS{pebbleOptions.FS, p}, options.PauseCompaction)
 	_, volumeSize := p.space.measureSpace()
 	scaleLevels(pebbleOptions, volumeSize)
 	p.blockCache = pebble.NewCache(pebbleOptions.CacheSize)

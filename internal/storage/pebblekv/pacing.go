@@ -10,6 +10,7 @@ import (
 
 const (
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
 
 	pacingCheckInterval = 250 * time.Millisecond
 	// compactionSlice is the work of a paced compaction between two pauses.
@@ -17,52 +18,76 @@ const (
 	// Beyond these, compactions are behind and run at full speed.
 	maxPacedSublevelCount = 16
 	maxPacedDebt          = 2 << 30
+	// A flush pauses for flushPause after each slice, unless the next memtable could be full within minFillDuration.
+	// The replicas of a partition flush at the same time, so no majority would be undisturbed.
+	flushPause      = 3 * compactionSlice
+	minFillDuration = time.Second
 )
 
-// pacedFS slows compactions down while isPacing is set. At full speed, one takes more than
+// pacer pauses between the slices of background work while isPacing is set.
+type pacer struct {
+	isPacing *atomic.Bool
+	pause    func(workDuration time.Duration)
+}
+
+// pacedFS slows compactions and flushes down. At full speed, a compaction takes more than
 // a processor from a busy node's live work for seconds. See journal/small-stores.md.
 type pacedFS struct {
 	vfs.FS
-	isPacing *atomic.Bool
-	pause    func(workDuration time.Duration)
+	pacers map[vfs.DiskWriteCategory]pacer
+}
+
+func (p *Pebble) newPacedFS(files vfs.FS, pauseCompaction func(workDuration time.Duration)) pacedFS {
+	if pauseCompaction == nil {
+		return pacedFS{FS: files}
+	}
+	return pacedFS{files, map[vfs.DiskWriteCategory]pacer{
+		compactionCategory: {&p.isPacing, pauseCompaction},
+		flushCategory:      {&p.isPacingFlushes, func(time.Duration) { time.Sleep(flushPause) }},
+	}}
 }
 
 func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || category != compactionCategory || fs.pause == nil {
+	found, isPaced := fs.pacers[category]
+	if err != nil || !isPaced {
 		return file, err
 	}
-	return &pacedFile{File: file, fs: fs, sliceStart: time.Now()}, nil
+	return &pacedFile{File: file, pacer: found, sliceStart: time.Now()}, nil
 }
 
 type pacedFile struct {
 	vfs.File
-	fs         pacedFS
+	pacer
 	sliceStart time.Time
 }
 
 // Write holds up the whole compaction, because Pebble queues no blocks for its writer.
 func (f *pacedFile) Write(data []byte) (int, error) {
-	if duration := time.Since(f.sliceStart); duration >= compactionSlice && f.fs.isPacing.Load() {
-		f.fs.pause(duration)
+	if duration := time.Since(f.sliceStart); duration >= compactionSlice && f.isPacing.Load() {
+		f.pause(duration)
 		f.sliceStart = time.Now()
 	}
 	return f.File.Write(data)
 }
 
-// runCompactionPacer paces compactions while the engine is busy and they are not behind.
-func (p *Pebble) runCompactionPacer(ctx context.Context) {
+// runCompactionPacer paces compactions while the engine is busy and they are not behind, and flushes likewise.
+func (p *Pebble) runCompactionPacer(ctx context.Context, memTableSize uint64) {
 	defer p.isPacing.Store(false)
+	defer p.isPacingFlushes.Store(false)
 	for position := p.log.End(); sleep(ctx, pacingCheckInterval) && p.Err() == nil; {
 		previousPosition := position
 		position = p.log.End()
-		shouldPace := float64(position-previousPosition) > minBusyRate*pacingCheckInterval.Seconds()
+		writeRate := float64(position-previousPosition) / pacingCheckInterval.Seconds()
+		shouldPace, shouldPaceFlushes := writeRate > minBusyRate, false
 		if shouldPace {
 			metrics := p.db.Metrics()
 			shouldPace = metrics.Levels[0].Sublevels <= maxPacedSublevelCount && metrics.Compact.EstimatedDebt <= maxPacedDebt
+			shouldPaceFlushes = metrics.MemTable.Count < maxMemTableCount-1 && writeRate*minFillDuration.Seconds() < float64(memTableSize)
 		}
+		p.isPacingFlushes.Store(shouldPaceFlushes)
 		p.isPacing.Store(shouldPace)
 	}
 }

@@ -36,7 +36,8 @@ type Pebble struct {
 	compactor      manualCompactor
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
-	isPacing       atomic.Bool
+	// isPacing is for compactions.
+	isPacing, isPacingFlushes atomic.Bool
 	// splitKeys is sorted. A new table does not continue beyond any of them.
 	splitKeys atomic.Pointer[[][]byte]
 
