@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -102,7 +103,7 @@ func DecodeCommand(data []byte) (Command, error) {
 			for range decoder.readCount(2) {
 				commit.Tombstones = append(commit.Tombstones, eventlog.EventKey{ClientID: string(decoder.readBytes()), ID: string(decoder.readBytes())})
 			}
-			command.Commits = append(command.Commits, StoreCommit{name, commit})
+			command.Commits = append(slices.Grow(command.Commits, remainingCount), StoreCommit{name, commit})
 		case operationAppendSummary:
 			command.Summaries = append(command.Summaries, StoreSummary{name, decoder.readBytes()})
 		case operationDeleteStore:

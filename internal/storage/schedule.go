@@ -19,6 +19,8 @@ const (
 	// or by bufferedTailDivisor if that much is still in memory.
 	plainTailDivisor    = 4
 	bufferedTailDivisor = 16
+	// typicalSegmentCount bounds the commits of a block for which memory is reserved at once.
+	typicalSegmentCount = 512
 )
 
 // chooseCheckpointTime returns the group's next phase of interval. The phases spread the
@@ -124,6 +126,7 @@ func (db *DB) prepareRewrite(store *activeStore) (rewrite tailRewrite, err error
 		}
 	}
 	for len(commits) > 0 && !commits[0].isSealed {
+		open.segments = slices.Grow(open.segments, min(len(commits), typicalSegmentCount))
 		for len(commits) > 0 && !open.isComplete && open.addSegment(&commits[0].segment, db.options.BlockSize) {
 			commits, restSize = commits[1:], restSize-uint64(commits[0].PlainSize)
 			// A run that starts within its block cannot find the boundary by its size.
