@@ -3,6 +3,8 @@ package sequencer
 import (
 	"slices"
 	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
 )
 
 // getNextSearchTime spaces the searches for blocking chains by 1 ms for each 100
@@ -26,6 +28,11 @@ func (s *scheduler) getEvictionTime(c *chain) time.Time {
 	return c.offers[0].sendTime.Add(timeout)
 }
 
+// getMinTimeout lets a Flush skip most chains with one comparison.
+func (s *scheduler) getMinTimeout() time.Duration {
+	return min(s.config.TimeoutMargin, s.config.MaxTimeout)
+}
+
 func (c *chain) canTimeOut() bool { return len(c.offers) > 0 && c.queuedCount > 0 }
 
 // evictOverdueChains evicts the overdue chains that another device waits for. If
@@ -36,8 +43,9 @@ func (s *scheduler) evictOverdueChains(now time.Time) {
 	}
 	var overdue []*chain
 	s.links.updateThresholds(now)
+	latestSendTime := now.Add(-s.getMinTimeout())
 	for _, c := range s.queue.active {
-		if c.canTimeOut() && !s.getEvictionTime(c).After(now) && c.findInvalidOffset() < c.queuedCount {
+		if c.canTimeOut() && !c.offers[0].sendTime.After(latestSendTime) && !s.getEvictionTime(c).After(now) && c.findInvalidOffset() < c.queuedCount {
 			overdue = append(overdue, c)
 		}
 	}
@@ -78,11 +86,15 @@ func (s *scheduler) scheduleEvictions(now time.Time) {
 	}
 	s.links.updateThresholds(now)
 	needsSearch := s.queue.needsSearch || s.queue.isWindowContended()
+	latestSendTime := now // A later offer times out after the deadline.
 	for _, c := range s.queue.active {
-		if !c.canTimeOut() {
+		if !c.canTimeOut() || c.offers[0].sendTime.After(latestSendTime) {
 			continue
 		}
 		evictionTime := s.getEvictionTime(c)
+		if evictionTime.After(now) {
+			latestSendTime = deadline.Earliest(latestSendTime, evictionTime.Add(-s.getMinTimeout()))
+		}
 		if t := &s.links.thresholds; t.peak > t.usual && evictionTime.After(now) {
 			// The timeout may be shorter by then.
 			s.output.setDeadline(slices.MaxFunc([]time.Time{t.peakEndTime, t.updateTime.Add(thresholdLifetime)}, time.Time.Compare))

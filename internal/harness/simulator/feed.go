@@ -53,7 +53,7 @@ func (f *feed) removeConnection(removed *connection) {
 func (f *feed) OnUpdate(update *wire.Update) {
 	f.node.world.log("%s receives for %s: %v", f.node.name, f.store.id, update)
 	f.input.Updates = append(f.input.Updates, update)
-	f.schedule.RecordUpdate(f.node.readClock(), update.GetHeadSeq() != f.state.Head().Seq || update.GetResetTerm() != 0)
+	f.schedule.RecordUpdate(f.node.readClock(), update)
 	f.requestFlush()
 }
 
@@ -74,7 +74,7 @@ func (f *feed) OnStatus(err error) {
 		f.node.schedule(0, f.closeConnections)
 	}
 	f.input.IsStale = err != nil
-	f.schedule.RecordUpdate(f.node.readClock(), true)
+	f.schedule.RecordUpdate(f.node.readClock(), nil)
 	f.requestFlush()
 }
 
@@ -98,7 +98,7 @@ func (f *feed) flush() {
 	if input.IsPartial = f.schedule.StartFlush(f.node.readClock()); input.IsPartial && len(input.Updates) > 0 {
 		w.cover("gateway: partial flush")
 	}
-	f.schedule.SetInterval(f.node.epochs.GetLength())
+	f.schedule.EndFlush(f.node.epochs.GetLength(), f.state.GetQueuedCount())
 	if err := f.state.Flush(f.node.readClock(), input); err != nil {
 		w.fail(checker.P2, f.store, f.node.name, "the feed rejected an update: %v", err)
 		return

@@ -44,8 +44,6 @@ type feed struct {
 		input  delivery.Input
 		memory inboxMemory
 		err    error
-		// headSeq is the head after the latest update.
-		headSeq uint64
 		// isFlushing means that a flush will look at the inbox without further action.
 		isFlushing bool
 		// claimTime is when the latest flush was found to be due. heartbeatTime is zero before the first.
@@ -122,8 +120,7 @@ func (f *feed) OnUpdate(update *wire.Update) {
 	f.inbox.input.Updates = append(f.inbox.input.Updates, update)
 	f.inbox.memory.addUpdate(size)
 	now := time.Now()
-	f.inbox.schedule.RecordUpdate(now, update.GetHeadSeq() != f.inbox.headSeq || update.GetResetTerm() != 0)
-	f.inbox.headSeq = update.GetHeadSeq()
+	f.inbox.schedule.RecordUpdate(now, update)
 	f.scheduleFlush(now)
 }
 
@@ -153,7 +150,7 @@ func (f *feed) OnStatus(err error) {
 		f.inbox.err = fmt.Errorf("store %q: %w", f.storeID, err)
 	}
 	now := time.Now()
-	f.inbox.schedule.RecordUpdate(now, true)
+	f.inbox.schedule.RecordUpdate(now, nil)
 	f.scheduleFlush(now)
 }
 
@@ -257,7 +254,9 @@ func (f *feed) flushOnce() (isDue bool) {
 		f.fail(err)
 		return false
 	}
-	f.reserveTail()
+	if !input.IsPartial {
+		f.reserveTail()
+	}
 	f.notifyWaiters()
 	duration := time.Since(start)
 	f.gateway.metrics.flushDuration.Observe(duration.Seconds())
@@ -269,7 +268,7 @@ func (f *feed) flushOnce() (isDue bool) {
 
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
-	inbox.schedule.SetInterval(f.cost.ChooseInterval(f.gateway.scheduler.GetEpochLength()))
+	inbox.schedule.EndFlush(f.cost.ChooseInterval(f.gateway.scheduler.GetEpochLength()), f.state.GetQueuedCount())
 	inbox.heartbeatTime = f.state.Deadline()
 	return f.claimDueInput(start.Add(duration))
 }

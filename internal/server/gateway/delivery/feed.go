@@ -134,6 +134,9 @@ func (f *Feed) Key() eventlog.EpochKey { return f.signer.key }
 // LiveCount returns the number of live sessions.
 func (f *Feed) LiveCount() int { return f.encoders[0].liveCount + f.encoders[1].liveCount }
 
+// GetQueuedCount returns the number of events in the rebase queue.
+func (f *Feed) GetQueuedCount() int { return len(f.queue.Entries) }
+
 // GetQueueSize returns the memory of the copy of the rebase queue, in bytes.
 func (f *Feed) GetQueueSize() int { return f.queue.EstimateSize() }
 

@@ -4,10 +4,18 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/base/deadline"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-// partialFlushDivisor bounds the partial flushes in an interval, because small frames compress less.
-const partialFlushDivisor = 8
+const (
+	// partialFlushDivisor bounds the partial flushes in an interval, because small frames compress less.
+	partialFlushDivisor = 8
+	// The changes of a rebase queue with minLongQueueCount events wait until one in confirmedShareDivisor of
+	// them is confirmed, which adds about half that share to their time in the queue. They wait
+	// at most longQueueFactor intervals or maxLongQueueDelay. journal/queue-flushes.md has the measurements.
+	minLongQueueCount, confirmedShareDivisor = 100, 8
+	longQueueFactor, maxLongQueueDelay       = 4, 40 * time.Millisecond
+)
 
 // FlushSchedule says when a feed's input is due, and for which sessions.
 //
@@ -17,24 +25,45 @@ const partialFlushDivisor = 8
 // flush at once, which writes only to its recipient. The zero value is ready for use.
 type FlushSchedule struct {
 	interval time.Duration
+	// queuedCount is the length of the queue at the latest flush, and confirmedCount its confirmations since startTime.
+	queuedCount, confirmedCount int
 	// startTime is that of the latest full flush with updates, and partialTime that of the latest partial flush.
 	startTime, partialTime time.Time
 	// Each due time is zero without such input.
 	fullDueTime, partialDueTime time.Time
 }
 
-// RecordUpdate takes an update or a change of the status. Devices wait for it if isAwaited, as for a commit.
-func (s *FlushSchedule) RecordUpdate(now time.Time, isAwaited bool) {
+// RecordUpdate takes an update, or nil for a change of the status.
+func (s *FlushSchedule) RecordUpdate(now time.Time, update *wire.Update) {
+	isAwaited, confirmedCount := update == nil || update.GetResetTerm() != 0, 0
+	for _, change := range update.GetChanges() {
+		if change.GetKind() == wire.ChangeKind_CHANGE_KIND_CONFIRM_QUEUED {
+			confirmedCount += int(change.GetCount())
+		}
+		isAwaited = isAwaited || change.GetKind() == wire.ChangeKind_CHANGE_KIND_CONFIRM_RECORDS
+	}
+	s.confirmedCount += confirmedCount
 	dueTime := getLatest(now, s.startTime.Add(s.interval/2))
-	if !isAwaited {
+	switch {
+	case isAwaited:
+	case s.queuedCount >= minLongQueueCount && s.confirmedCount*confirmedShareDivisor < s.queuedCount:
+		dueTime = getLatest(now, s.startTime.Add(s.getQueueInterval()))
+	case confirmedCount == 0:
 		dueTime = getLatest(now.Add(s.interval/2), s.startTime.Add(s.interval+s.interval/4))
 	}
 	s.fullDueTime = deadline.Earliest(s.fullDueTime, dueTime)
 }
 
+func (s *FlushSchedule) getQueueInterval() time.Duration {
+	if s.queuedCount < minLongQueueCount {
+		return s.interval
+	}
+	return max(min(longQueueFactor*s.interval, maxLongQueueDelay), s.interval)
+}
+
 // RecordMessage takes a message for one session.
 func (s *FlushSchedule) RecordMessage(now time.Time) {
-	s.partialDueTime = getLatest(now, s.partialTime.Add(s.interval/partialFlushDivisor))
+	s.partialDueTime = getLatest(now, s.partialTime.Add(s.getQueueInterval()/partialFlushDivisor))
 }
 
 // GetDueTime returns when the next flush must start, or the zero time.
@@ -50,14 +79,16 @@ func (s *FlushSchedule) StartFlush(now time.Time) (isPartial bool) {
 	if isPartial = !s.partialDueTime.IsZero() && !deadline.IsDue(s.fullDueTime, now); isPartial {
 		s.partialTime = now
 	} else if !s.fullDueTime.IsZero() {
-		s.startTime, s.fullDueTime = now, time.Time{}
+		s.startTime, s.fullDueTime, s.confirmedCount = now, time.Time{}, 0
 	}
 	s.partialDueTime = time.Time{}
 	return isPartial
 }
 
-// SetInterval takes the result of FlushCost.ChooseInterval.
-func (s *FlushSchedule) SetInterval(interval time.Duration) { s.interval = interval }
+// EndFlush takes the results of FlushCost.ChooseInterval and Feed.GetQueuedCount.
+func (s *FlushSchedule) EndFlush(interval time.Duration, queuedCount int) {
+	s.interval, s.queuedCount = interval, queuedCount
+}
 
 func getLatest(first, second time.Time) time.Time {
 	if second.After(first) {
