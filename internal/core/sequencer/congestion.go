@@ -22,7 +22,8 @@ const (
 	// count as congested only after a leader change, or after a commit with an excess of minCongestedDelay.
 	minCongestedDelay = 2 * time.Second
 	// baselinePeriod is the least time for which the fastest commit counts. Then a constant delay is no queue.
-	baselinePeriod = 5 * time.Second
+	// Without slow links there is no such queue, and the window grows after floorPeriod already.
+	baselinePeriod, floorPeriod = 5 * time.Second, time.Second
 	// The window doubles in each round. On a congested network, it grows only by slowGrowth
 	// while commits have an excess of minQueueDelay, and not at all beyond maxCommitDelay.
 	slowGrowth    = 0.25
@@ -39,11 +40,10 @@ type congestionControl struct {
 	// progressTime is when the window last had room, a proposal or a reduction.
 	progressTime, reductionTime time.Time
 	hasProposed                 bool
-	// minLatencies holds the fastest commits of the current and the previous period, or 0.
-	minLatencies [2]time.Duration
-	periodTime   time.Time
+	// baseline and floor follow the fastest commit for baselinePeriod and floorPeriod.
+	baseline, floor minLatency
 	// commitDelay is the excess of the latest commit over baseline.
-	commitDelay, baseline time.Duration
+	commitDelay time.Duration
 	// confirmedTime is the proposal time of the oldest commit that was confirmed since the last Flush.
 	confirmedTime time.Time
 }
@@ -58,7 +58,7 @@ func (s *Sequencer) SetSlowLinks(hasSlowLinks bool) {
 
 // hasLongQueue reports whether the latest commit has waited on a congested network.
 func (c *congestionControl) hasLongQueue() bool {
-	return c.isCongested && c.commitDelay > max(maxCommitDelay, c.baseline/2)
+	return c.isCongested && c.commitDelay > max(maxCommitDelay, c.baseline.value/2)
 }
 
 // scaleSize takes ChainWindowSize or StagingSize, which never grow.
@@ -76,20 +76,34 @@ func (c *congestionControl) recordProposal(size, windowSize int) {
 	switch {
 	case c.hasLongQueue():
 		growth = 0
-	case c.isCongested && c.commitDelay >= max(minQueueDelay, c.baseline/4):
+	case c.isCongested && c.commitDelay >= max(minQueueDelay, c.baseline.value/4):
 		growth *= slowGrowth
 	}
-	maxShare := min(max(float64(c.baseline)/float64(delayPerWindow), 1), maxWindowShare)
+	constantDelay := c.floor.value
+	if c.hasSlowLinks {
+		constantDelay = c.baseline.value
+	}
+	maxShare := min(max(float64(constantDelay)/float64(delayPerWindow), 1), maxWindowShare)
 	c.share, c.hasProposed = min(c.share+growth, maxShare), true
 }
 
-func (c *congestionControl) recordLatency(now time.Time, latency time.Duration) {
-	if now.Sub(c.periodTime) >= baselinePeriod {
-		c.minLatencies, c.periodTime = [2]time.Duration{latency, c.minLatencies[0]}, now
+// minLatency is the lowest latency of the current and the previous period.
+type minLatency struct {
+	value, periodValue time.Duration
+	periodTime         time.Time
+}
+
+func (m *minLatency) addSample(now time.Time, latency, period time.Duration) {
+	if now.Sub(m.periodTime) >= period {
+		m.value, m.periodValue, m.periodTime = cmp.Or(m.periodValue, latency), latency, now
 	}
-	c.minLatencies[0] = min(c.minLatencies[0], latency)
-	c.baseline = min(c.minLatencies[0], cmp.Or(c.minLatencies[1], latency))
-	c.commitDelay = latency - c.baseline
+	m.value, m.periodValue = min(m.value, latency), min(m.periodValue, latency)
+}
+
+func (c *congestionControl) recordLatency(now time.Time, latency time.Duration) {
+	c.baseline.addSample(now, latency, baselinePeriod)
+	c.floor.addSample(now, latency, floorPeriod)
+	c.commitDelay = latency - c.baseline.value
 }
 
 // controlCongestion reduces the window after a stall, and at most once per commit for a queue on the network.
@@ -105,7 +119,7 @@ func (q *rebaseQueue) controlCongestion(now time.Time) {
 	}
 	// Replays go on while commits wait, and the window must not grow with them.
 	if batches := q.log.batches; len(batches) > 0 && !batches[0].proposalTime.IsZero() {
-		if delay := now.Sub(batches[0].proposalTime) - c.baseline; delay > c.commitDelay {
+		if delay := now.Sub(batches[0].proposalTime) - c.baseline.value; delay > c.commitDelay {
 			c.commitDelay, proposalTime = delay, batches[0].proposalTime
 		}
 	}

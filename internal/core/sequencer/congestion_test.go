@@ -70,18 +70,27 @@ func TestStalledWindowShrinks(t *testing.T) {
 	require.Len(t, s.sequencer.queue.items, 25)
 }
 
-// The window stands for one second of load, and a delay between the nodes makes each round take two.
-func TestWindowGrowsWithAConstantDelayOfCommits(t *testing.T) {
+// The window stands for one second of load, and a delay makes each round take two (K18).
+func TestBacklogDoesNotGrowWhileRoundsAreSlow(t *testing.T) {
 	const roundCount, eventsPerRound = 6, 200
-	for _, hasFastCommit := range []bool{false, true} {
-		s := newBackloggedStore(t, false)
-		if s.sequencer.config.TimeoutMargin = s.config.MaxTimeout; !hasFastCommit {
-			s.sequencer.queue.congestion = congestionControl{share: 1}
-		}
-		for range roundCount {
-			s.runRound(t, 2*time.Second)
-		}
-		// Within two baseline periods of a fast commit, the delay may be a queue that a larger window would lengthen.
-		require.Equal(t, !hasFastCommit, s.head.Seq > (roundCount-1)*eventsPerRound, "seq %d", s.head.Seq)
+	s := newBackloggedStore(t, false)
+	s.sequencer.config.TimeoutMargin = s.config.MaxTimeout
+	for range roundCount {
+		s.runRound(t, 2*time.Second)
+	}
+	require.Greater(t, s.head.Seq, uint64((roundCount-1)*eventsPerRound))
+}
+
+// On slow links, the delay may be a queue that a larger window would lengthen.
+func TestWindowOnSlowLinksGrowsOnlyAfterTheBaselinePeriod(t *testing.T) {
+	const latency = time.Second
+	s := newBackloggedStore(t, false)
+	s.sequencer.config.TimeoutMargin = s.config.MaxTimeout
+	s.sequencer.SetSlowLinks(true)
+	for range baselinePeriod / latency {
+		require.Equal(t, 100, s.runRound(t, latency))
+	}
+	for s.runRound(t, latency) <= 100 {
+		require.Less(t, s.head.Seq, uint64(1200), "the window does not grow")
 	}
 }
