@@ -471,3 +471,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K466](k466-earlier-manifest-deletes-evicted-events.md) | fixed | An earlier manifest made garbage of evicted events |
 | [K467](k467-unmounted-archive-is-created-again.md) | fixed | Nodes evicted into a second archive under an unmounted volume |
 | [K468](k468-old-retry-never-ends.md) | fixed | The retry of an evicted event got 503 for ever |
+| [K469](k469-removed-replica-keeps-its-leader.md) | fixed | A removed replica kept its leader, and was deleted 40 s late |

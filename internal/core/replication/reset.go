@@ -218,7 +218,7 @@ func (r *replica) changeID(id replicaID) {
 
 // markObsolete stops a replica that is no longer a member. It keeps probing, and so learns when it may be deleted.
 func (r *replica) markObsolete() {
-	if r.reset == nil && (r.dataState != dataLost || r.isCaughtUp()) {
+	if r.reset == nil && (r.dataState != dataLost || !r.recovery.isComparing) {
 		r.dataState = dataLost
 		r.recovery.repeatComparison()
 	}
