@@ -139,7 +139,7 @@ func (v *localView) invalidateKey(key string, position int) {
 func (v *localView) invalidateWrites(firstWrite int) {
 	if len(v.accesses)+len(v.scans) > 0 {
 		for _, write := range v.confirmed.undo.items[firstWrite-v.confirmed.firstWrite:] {
-			v.invalidateKey(write.key, 0)
+			v.invalidateKey(write.slot.key, 0)
 		}
 	}
 }

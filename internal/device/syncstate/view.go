@@ -26,7 +26,9 @@ type layer struct {
 	base source
 	// stored is set if base is nil.
 	stored *keyvalue.Table
-	values map[string]slot
+	values map[string]*slot
+	// recent is nil or the slot of values that was used last. A reducer often reads a key and then writes it.
+	recent *slot
 	// sortedKeys has the keys of values, from the first search by range on.
 	sortedKeys *keyvalue.KeySet
 	// mergedCount is the number of keys in the last merge, and so the likely size of values.
@@ -42,14 +44,31 @@ type layer struct {
 }
 
 type slot struct {
-	value []byte // nil hides the key of the layers below
-	write int
+	key string
+	slotVersion
 }
 
+type slotVersion struct {
+	value []byte // nil hides the key of the layers below
+	write int    // -1 before the first
+}
+
+// undoRecord points to its slot, so that a rollback or a release needs no lookup.
 type undoRecord struct {
-	key      string
-	previous slot
-	isFound  bool
+	slot     *slot
+	previous slotVersion
+}
+
+// findSlot returns nil if l has not written key.
+func (l *layer) findSlot(key string) *slot {
+	if l.recent != nil && l.recent.key == key {
+		return l.recent
+	}
+	found := l.values[key]
+	if found != nil {
+		l.recent = found
+	}
+	return found
 }
 
 func (l *layer) GetSeq() uint64 {
@@ -59,7 +78,7 @@ func (l *layer) GetSeq() uint64 {
 
 func (l *layer) Get(key string) ([]byte, bool) {
 	l.hasRead = true
-	if found, isFound := l.values[key]; isFound {
+	if found := l.findSlot(key); found != nil {
 		return found.value, found.value != nil
 	}
 	if l.base == nil {
@@ -79,20 +98,26 @@ func (l *layer) Delete(key string) { l.write(key, nil) }
 
 func (l *layer) write(key string, value []byte) {
 	if l.values == nil {
-		l.values = make(map[string]slot, l.mergedCount)
+		l.values = make(map[string]*slot, l.mergedCount)
 		l.undo.items = slices.Grow(l.undo.items, l.mergedCount)
 	}
-	previous, isFound := l.values[key]
-	l.values[key] = slot{value, l.getNextWrite()}
-	if !isFound {
+	written := l.findSlot(key)
+	if written == nil {
+		written = &slot{key, slotVersion{write: -1}}
+		l.values[key] = written
 		l.sortedKeys.Add(key)
 	}
-	l.undo.push(undoRecord{key, previous, isFound})
+	previous := written.slotVersion
+	written.slotVersion = slotVersion{value, l.getNextWrite()}
+	l.undo.push(undoRecord{written, previous})
 }
 
-func (l *layer) forgetKey(key string) {
-	delete(l.values, key)
-	l.sortedKeys.Delete(key)
+func (l *layer) forgetSlot(forgotten *slot) {
+	if l.recent == forgotten {
+		l.recent = nil
+	}
+	delete(l.values, forgotten.key)
+	l.sortedKeys.Delete(forgotten.key)
 }
 
 func (l *layer) getNextWrite() int { return l.firstWrite + len(l.undo.items) }
@@ -110,7 +135,7 @@ func (l *layer) clearForReuse() {
 		l.values, l.undo = nil, deque[undoRecord]{}
 	}
 	clear(l.values)
-	l.sortedKeys = nil
+	l.sortedKeys, l.recent = nil, nil
 	l.undo.truncate(0)
 }
 
@@ -136,10 +161,10 @@ func (l *layer) reduce(reducer Reducer, event *eventlog.Event, seq uint64) (err 
 func (l *layer) rollBack(start int) {
 	for _, record := range slices.Backward(l.undo.items[start-l.firstWrite:]) {
 		// Only the earliest write of a key needs to be undone.
-		if !record.isFound || record.previous.write < l.firstWrite {
-			l.forgetKey(record.key)
+		if record.previous.write < l.firstWrite {
+			l.forgetSlot(record.slot)
 		} else if record.previous.write < start {
-			l.values[record.key] = record.previous
+			record.slot.slotVersion = record.previous
 		}
 	}
 	l.undo.truncate(start - l.firstWrite)
@@ -148,8 +173,8 @@ func (l *layer) rollBack(start int) {
 // release forgets the writes before number end, whose event the base now has.
 func (l *layer) release(end int) {
 	for _, record := range l.undo.items[:end-l.firstWrite] {
-		if l.values[record.key].write < end {
-			l.forgetKey(record.key)
+		if record.slot.write < end {
+			l.forgetSlot(record.slot)
 		}
 	}
 	l.undo.removeFirst(end - l.firstWrite)
