@@ -22,8 +22,8 @@ type connection struct {
 	// socket is the zero value until the handshakes have ended.
 	socket socket
 	// inputTime is when bytes last arrived.
-	inputTime                  time.Time
-	isClosed, acceptsStructure bool
+	inputTime                              time.Time
+	isClosed, acceptsStructure, needsFlush bool
 
 	attempt *failover.Attempt
 	// cancelDial is nil once socket is open.
@@ -154,7 +154,13 @@ func (c *connection) handleInput() {
 }
 
 func (c *connection) receive() {
-	if err := c.socket.receive(c); err != nil {
+	err := c.socket.receive(c)
+	// A generator that lags would otherwise spend its time on replays for offers that are already outdated.
+	if c.needsFlush {
+		c.needsFlush = false
+		c.device.flush()
+	}
+	if err != nil {
 		c.device.recordFailure(c, err)
 	}
 }
@@ -187,7 +193,8 @@ func (c *connection) handleMessage(data []byte) error {
 		d.freshness.Receive(convertTime(d.realNow), messages[index])
 		err = d.machine.Receive(d.now, messages[index])
 	}
-	d.flush()
+	d.deliverConfirmed(d.machine.TakeConfirmed())
+	c.needsFlush = true
 	return err
 }
 
