@@ -30,6 +30,9 @@ type delayedConn struct {
 	// writeSize is the number of bytes for which a Write waits.
 	writeSize int
 	readCount int
+	// receiveTime is that of the latest read of the socket. delaysAcks is whether the kernel should still be in that mode.
+	receiveTime time.Duration
+	delaysAcks  bool
 	// timerTime is when the earliest timer is due, or Forever.
 	timerTime time.Duration
 
@@ -239,9 +242,21 @@ func (c *delayedConn) receive(now, maxAge time.Duration, buffer []byte) time.Dur
 		default:
 			c.link.byteCount.Add(int64(size))
 			c.down.add(sendTime, buffer[:size])
+			c.updateAckMode(sendTime)
 		}
 	}
 	return now
+}
+
+// updateAckMode lets a busy connection acknowledge only every other segment. On a virtual
+// network, an ACK costs as much as the frame. The kernel ends that mode after each ackDelay of silence.
+func (c *delayedConn) updateAckMode(receiveTime time.Duration) {
+	const ackDelay = 40 * time.Millisecond
+	isBusy := receiveTime-c.receiveTime < ackDelay
+	if isBusy && !c.delaysAcks {
+		delayAcks(c.descriptor)
+	}
+	c.receiveTime, c.delaysAcks = receiveTime, isBusy
 }
 
 // flush writes the segments that have arrived at the server's end to the socket.

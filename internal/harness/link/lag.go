@@ -18,6 +18,9 @@ const (
 // lagEndTime is relative to processStart.
 var lagEndTime atomic.Int64
 
+// waitingTaskCount is the number of tasks that have left the loops and wait for a thread.
+var waitingTaskCount atomic.Int64
+
 // IsLagging reports whether a loop of this process has recently lacked processor time.
 func IsLagging() bool { return time.Since(processStart) < time.Duration(lagEndTime.Load()) }
 
@@ -58,7 +61,9 @@ func (l *Loop) GetDeviceTime(now time.Time) time.Time {
 // Go runs task on another thread, and counts its wait as the loop's lag.
 func (l *Loop) Go(task func()) {
 	startTime := time.Since(processStart)
+	waitingTaskCount.Add(1)
 	go func() {
+		waitingTaskCount.Add(-1)
 		if delay := int64(time.Since(processStart) - startTime); delay > l.clock.taskDelay.Load() {
 			l.clock.taskDelay.Store(delay)
 		}

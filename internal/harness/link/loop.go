@@ -159,8 +159,9 @@ func (l *Loop) checkDelay(start time.Time, taskIndex int) {
 func (l *Loop) IsBehind() bool { return !l.IsBatching && l.isBehind.Load() }
 
 // sleep blocks the thread if other threads can run the goroutines. A timer of the runtime would wake a second thread in each tick.
+// While tasks wait, the thread is needed for them: the runtime would take milliseconds to replace it.
 func sleep(duration time.Duration) {
-	if duration > 0 && hasSeveralThreads {
+	if duration > 0 && hasSeveralThreads && waitingTaskCount.Load() == 0 {
 		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(duration)))) // A signal only shortens a tick.
 		return
 	}

@@ -58,6 +58,10 @@ func prepareSocket(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
+func delayAcks(socket int) {
+	_ = unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // A failure only costs ACKs.
+}
+
 // writeSocket is unix.Write without a notice to the scheduler, since the socket cannot block.
 func writeSocket(socket int, data []byte) (int, error) {
 	result, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(socket), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))

@@ -51,3 +51,5 @@ func readSocket(socket int, buffer []byte) (size int, receiveTime time.Time, err
 func writeSocket(socket int, data []byte) (int, error) { return unix.Write(socket, data) }
 
 func prepareSocket(_, _ string, _ syscall.RawConn) error { return nil }
+
+func delayAcks(int) {}
