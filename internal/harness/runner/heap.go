@@ -28,6 +28,8 @@ const (
 	replayHeapSize = 48
 	// skippedEventHeapSize stands for the view of its own that a device gets with a snapshot.
 	skippedEventHeapSize = 256
+	// fleetHeapFactor uses the memory of a machine that has no nodes.
+	fleetHeapFactor = 3
 	// heapDuration is the time for which the prepared heap should last.
 	heapDuration = 30 * time.Second
 
@@ -68,8 +70,11 @@ func (c *Config) estimateHeapSize(s costedStore) float64 {
 // limitHeapSizes takes all processes of this machine.
 func (c *Config) limitHeapSizes(assignments []assignment) {
 	totalSize := 1.0
-	for _, work := range assignments {
-		totalSize += work.HeapSize
+	for index := range assignments {
+		if c.Layout != "" {
+			assignments[index].HeapSize *= fleetHeapFactor
+		}
+		totalSize += assignments[index].HeapSize
 	}
 	factor := min(1, maxTotalMemoryShare*float64(memorylimit.ReadCapacity())/totalSize)
 	for index := range assignments {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -102,8 +103,18 @@ func (e *endpoint) newTokenSource(permissions auth.Permissions) func(context.Con
 	if e.AuthSecret == "" {
 		return nil
 	}
-	return func(context.Context) (string, error) {
-		return auth.Mint(auth.Config{Secret: []byte(e.AuthSecret)}, auth.Grant{Permissions: permissions, ExpiresAt: time.Now().Add(tokenLifetime)})
+	// A device without a link asks for its token in each attempt.
+	var mutex sync.Mutex
+	var token string
+	var renewalTime time.Time
+	return func(context.Context) (_ string, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if now := time.Now(); token == "" || now.After(renewalTime) {
+			token, err = auth.Mint(auth.Config{Secret: []byte(e.AuthSecret)}, auth.Grant{Permissions: permissions, ExpiresAt: now.Add(tokenLifetime)})
+			renewalTime = now.Add(tokenLifetime / 2)
+		}
+		return token, err
 	}
 }
 
