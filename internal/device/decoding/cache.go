@@ -56,10 +56,11 @@ func computeKey(data []byte, parameters ...uint64) xxh3.Uint128 {
 	return xxh3.Hash128(input)
 }
 
-// internClientIDs spares each device a cache miss per event, when it looks for its own.
+// internClientIDs spares each device a cache miss per event, when it looks for its own or compares the type.
 func internClientIDs(records []eventlog.Record) {
 	for index := range records {
 		records[index].ClientID = unique.Make(records[index].ClientID).Value()
+		records[index].Type = unique.Make(records[index].Type).Value()
 	}
 }
 

@@ -76,6 +76,9 @@ func IsLocalView(view View) bool {
 	return isLayer
 }
 
+// GetPredictedSeq is for test apps. It takes the view of a reducer or a rebase function that is not local, and unlike GetSeq changes no scope.
+func GetPredictedSeq(view View) uint64 { return view.(*layer).seq }
+
 func areValuesEqual(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
 
 func searchAccesses(accesses []*access, position int) (index int, isFound bool) {

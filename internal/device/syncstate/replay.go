@@ -40,6 +40,7 @@ func newTombstone(original *eventlog.Record, kind OutcomeKind, reason string) ve
 // replayEvent rebases original on target and applies the result to it. A drop has no record yet.
 // seq is the predicted Seq, or 0.
 func (m *Machine) replayEvent(target *layer, original *eventlog.Record, seq uint64) version {
+	target.seq = seq
 	decision, err := m.callRebase(target, original.Event)
 	if decision.IsDropped {
 		return version{dropKind: Dropped, dropReason: decision.Reason}

@@ -39,7 +39,7 @@ type layer struct {
 	firstWrite int
 	// hasRead reports a read since the last call of reduce began, and hasReadSeq a GetSeq.
 	hasRead, hasReadSeq bool
-	// seq is the parameter of the last call of reduce.
+	// seq is the parameter of the last call of reduce or replayEvent.
 	seq uint64
 }
 

@@ -121,12 +121,12 @@ func TestFindPayloadIDSkipsNestedKeys(t *testing.T) {
 
 func TestEffectFollowsAnotherVersionAtSameAddress(t *testing.T) {
 	store, event := loadStore(t, "smoke.json", StoreScope), &eventlog.Event{Data: []byte("1")}
-	first, err := store.findEffect(event)
+	first, err := store.findEffect(event, "own")
 	require.NoError(t, err)
-	repeated, _ := store.findEffect(event)
+	repeated, _ := store.findEffect(event, "own")
 	require.Same(t, first, repeated)
 	event.Data = []byte("2")
-	replaced, _ := store.findEffect(event)
+	replaced, _ := store.findEffect(event, "own")
 	require.Equal(t, history.HashEvent(event), replaced.hash)
 }
 

@@ -19,8 +19,10 @@ type effect struct {
 	data []byte
 	hash history.Digest
 	// job is nil for an unconditional event.
-	job      *job
-	revision []byte
+	job *job
+	// jobNumber is job.index + 1, or 0.
+	jobNumber int32
+	revision  []byte
 }
 
 // effectTable remembers effects by the address of the immutable event, since every device of a
@@ -28,11 +30,15 @@ type effect struct {
 // slots; with a hash, the cache misses would cost what the table saves.
 type effectTable []atomic.Pointer[effect]
 
-func (s *Store) findEffect(event *eventlog.Event) (found *effect, err error) {
+// findEffect does not remember the events of ownClientID, which no other device reduces.
+func (s *Store) findEffect(event *eventlog.Event, ownClientID string) (found *effect, err error) {
 	slot := &s.effects[uintptr(unsafe.Pointer(event))/unsafe.Sizeof(*event)%uintptr(len(s.effects))]
 	if found = slot.Load(); found == nil || found.event != event || !bytes.Equal(found.data, event.Data) {
 		found = &effect{event: event, data: event.Data, hash: history.HashEvent(event)}
-		if found.job, found.revision, err = s.parseRevision(event); err == nil {
+		if found.job, found.revision, err = s.parseRevision(event); found.job != nil {
+			found.jobNumber = int32(found.job.index + 1)
+		}
+		if err == nil && event.ClientID != ownClientID {
 			slot.Store(found)
 		}
 	}

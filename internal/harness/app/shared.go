@@ -86,6 +86,8 @@ type SharedDevice struct {
 	// into the client's own view, because the client repeats a local replay only after such a change.
 	ownJobs     map[string]struct{}
 	hasFullView bool
+	// chain is nil without ListReplays.
+	chain *replayChain
 }
 
 // layeredView is a client's view on top of the shared state.
@@ -132,6 +134,10 @@ func (d *SharedDevice) Rebase(view syncstate.View, event *eventlog.Event) syncst
 	}
 	// Only a replay for the server is evidence for the checker.
 	if d.view.overlay = view; !syncstate.IsLocalView(view) {
+		if d.chain != nil {
+			d.chain.beginReplay(syncstate.GetPredictedSeq(view))
+			return d.device.rebase(d.chain, event)
+		}
 		return d.device.rebase(&d.view, event)
 	}
 	if d.device.store.GetPolicy(event.Type) != workload.Unconditional {
@@ -146,14 +152,18 @@ func (d *SharedDevice) Rebase(view syncstate.View, event *eventlog.Event) syncst
 // Reduce is the syncstate.Reducer. It fails if confirmed events are out of sequence.
 func (d *SharedDevice) Reduce(transaction syncstate.Transaction, event *eventlog.Event) error {
 	if event.Seq == 0 {
-		d.view.overlay, d.view.writable = transaction, transaction
-		if syncstate.IsLocalView(transaction) {
+		isLocal := syncstate.IsLocalView(transaction)
+		if d.chain != nil && !isLocal {
+			d.chain.addEvent(syncstate.GetPredictedSeq(transaction), event)
+			return nil
+		}
+		if d.view.overlay, d.view.writable = transaction, transaction; isLocal {
 			return d.device.reduceRevision(&d.view, event)
 		}
 		if event.ClientID == d.clientID {
 			return d.device.reduce(&d.view, event)
 		}
-		effect, err := d.device.store.findEffect(event)
+		effect, err := d.device.store.findEffect(event, d.clientID)
 		if d.device.witness.ReduceHash(&d.view, effect.hash, event.ConflictKeys); effect.job != nil {
 			transaction.Set(effect.job.id, effect.revision)
 		}

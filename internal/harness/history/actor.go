@@ -68,7 +68,7 @@ func (a *ActorRecorder) RecordReplay(view View, original, result *eventlog.Event
 		version.Type, version.Data, version.ConflictKeys = result.Type, result.Data, result.ConflictKeys
 		replay.Hash = HashEvent(&version)
 	}
-	replay.Position, replay.Seen = a.witness.observe(view, version.ConflictKeys)
+	replay.Position, replay.Seen = a.witness.Observe(view, version.ConflictKeys)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if groupID := a.groupIDs[replay.ID]; groupID != "" {

@@ -96,8 +96,16 @@ func (w Witness) ReduceHash(transaction Transaction, hash Digest, keys []string)
 	}
 }
 
-// observe returns Replay.Position and Replay.Seen for a scope.
-func (w Witness) observe(view View, keys []string) (position uint64, seen Digest) {
+// WholeStoreView is a View that computes the digest of all its events by itself.
+type WholeStoreView interface {
+	ObserveWholeStore() (position uint64, seen Digest)
+}
+
+// Observe returns Replay.Position and Replay.Seen for a scope.
+func (w Witness) Observe(view View, keys []string) (position uint64, seen Digest) {
+	if own, isOwn := view.(WholeStoreView); isOwn && keys == nil {
+		return own.ObserveWholeStore()
+	}
 	state := w.readSummary(view)
 	switch {
 	case keys == nil:

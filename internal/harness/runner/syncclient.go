@@ -84,6 +84,7 @@ func (c sdkClient) close() { _ = c.Close() } // In-memory storage has nothing to
 type leanClient struct{ *lean.Device }
 
 func (d *device) openLean() syncClient {
+	d.app.ListReplays()
 	server := d.store.endpoint.newServer(d.store.ID, d.ID, d.link)
 	return leanClient{lean.Open(lean.Config{
 		StoreID: d.store.ID, ClientID: d.ID, URLs: server.URLs, LastURL: d.getLastURL(), GetToken: server.Token, TLSConfig: server.TLSConfig, Link: d.link, Loop: d.link.Loop(),
