@@ -76,6 +76,9 @@ func IsLocalView(view View) bool {
 	return isLayer
 }
 
+// GetPredictedSeq is for test apps. It takes the view of a reducer or a rebase function that is not local, and unlike GetSeq changes no scope.
+func GetPredictedSeq(view View) uint64 { return view.(*layer).seq }
+
 func areValuesEqual(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
 
 func searchAccesses(accesses []*access, position int) (index int, isFound bool) {
@@ -139,7 +142,7 @@ func (v *localView) invalidateKey(key string, position int) {
 func (v *localView) invalidateWrites(firstWrite int) {
 	if len(v.accesses)+len(v.scans) > 0 {
 		for _, write := range v.confirmed.undo.items[firstWrite-v.confirmed.firstWrite:] {
-			v.invalidateKey(write.key, 0)
+			v.invalidateKey(write.slot.key, 0)
 		}
 	}
 }

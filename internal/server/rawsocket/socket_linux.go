@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"syscall"
@@ -27,13 +28,17 @@ type Socket struct {
 	// isServing means that a goroutine reads, or that no handler may run. hasNewInput makes it look again.
 	isServing, hasNewInput bool
 	// isPeeking makes a read fail instead of waiting.
-	isPeeking               bool
+	isPeeking bool
+	// isDrained means that a read has emptied the socket since its latest event, so that a peek needs no system call.
+	// Any later input causes an event, but the end of the stream may have shared one with the data: see hasEnded.
+	isDrained, hasEnded     bool
 	isUrgent, isInUrgentSet bool
 	handle                  func() (isOpen bool)
 	reader, writer          waiter
 
-	poller                      *Poller
-	localAddress, remoteAddress net.Addr
+	poller *Poller
+	// As net.Addr, these would be four more objects for the garbage collector to mark.
+	localAddress, remoteAddress netip.AddrPort
 	onClose                     func()
 }
 
@@ -96,6 +101,7 @@ func (s *Socket) handleEvent(events uint32, isFromUrgentSet bool) (mustServe boo
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if events&inputEvents != 0 {
+		s.isDrained, s.hasEnded = false, s.hasEnded || events&inputEvents&^unix.EPOLLIN != 0
 		mustServe = s.recordInput()
 	}
 	if events&^(unix.EPOLLIN|unix.EPOLLRDHUP) != 0 {
@@ -148,6 +154,8 @@ func (s *Socket) callWhenReady(w *waiter, call func(descriptor uintptr) (isDone 
 			return net.ErrClosed
 		case !isPeeking && !w.deadline.IsZero() && !time.Now().Before(w.deadline):
 			return os.ErrDeadlineExceeded
+		case isPeeking && s.isDrained && !s.hasEnded:
+			return errNoInput
 		case call(uintptr(s.descriptor)):
 			return nil
 		case isPeeking:
@@ -199,6 +207,9 @@ func (s *Socket) Write(data []byte) (writtenSize int, err error) {
 	return writtenSize, err
 }
 
+// recordRead is called within callWhenReady.
+func (s *Socket) recordRead(isDrained bool) { s.isDrained = isDrained }
+
 func (s *Socket) sendVector(parts *[3][]byte) (size int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -226,10 +237,10 @@ func (s *Socket) Close() error {
 }
 
 // LocalAddr implements net.Conn.
-func (s *Socket) LocalAddr() net.Addr { return s.localAddress }
+func (s *Socket) LocalAddr() net.Addr { return net.TCPAddrFromAddrPort(s.localAddress) }
 
 // RemoteAddr implements net.Conn.
-func (s *Socket) RemoteAddr() net.Addr { return s.remoteAddress }
+func (s *Socket) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(s.remoteAddress) }
 
 // SetDeadline implements net.Conn.
 func (s *Socket) SetDeadline(deadline time.Time) error {

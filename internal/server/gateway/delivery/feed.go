@@ -32,11 +32,14 @@ const (
 	// maxUnsentSize bounds the frames that partial flushes leave for the next full one.
 	maxUnsentSize = 256 << 10
 	// A typical update fits these, and so needs no allocation besides its frame.
-	updateBufferSize   = 32 << 10
-	typicalRecordCount = 8
+	updateBufferSize  = 32 << 10
+	recordBufferCount = 256
 )
 
-var updateBuffers = sync.Pool{New: func() any { return new([updateBufferSize]byte) }}
+var (
+	updateBuffers = sync.Pool{New: func() any { return new([updateBufferSize]byte) }}
+	recordBuffers = sync.Pool{New: func() any { return new([recordBufferCount]eventlog.Record) }}
+)
 
 // Sink is a connection as its feed sees it. Its methods must not block or call the feed.
 type Sink interface {
@@ -135,6 +138,9 @@ func (f *Feed) Key() eventlog.EpochKey { return f.signer.key }
 
 // LiveCount returns the number of live sessions that get the shared frames.
 func (f *Feed) LiveCount() int { return f.encoders[0].liveCount + f.encoders[1].liveCount }
+
+// GetQueuedCount returns the number of events in the rebase queue.
+func (f *Feed) GetQueuedCount() int { return len(f.queue.Entries) }
 
 // GetQueueSize returns the memory of the copy of the rebase queue, in bytes.
 func (f *Feed) GetQueueSize() int { return f.queue.EstimateSize() }
@@ -367,8 +373,12 @@ func (f *Feed) Flush(now time.Time, input Input) error {
 }
 
 func (f *Feed) apply(now time.Time, update *wire.Update) error {
-	start := f.queue.Head
-	confirmed, err := f.queue.Apply(update, make([]eventlog.Record, 0, typicalRecordCount))
+	start, buffer := f.queue.Head, recordBuffers.Get().(*[recordBufferCount]eventlog.Record)
+	confirmed, err := f.queue.Apply(update, buffer[:0])
+	defer func() {
+		clear(buffer[:min(len(confirmed), recordBufferCount)])
+		recordBuffers.Put(buffer)
+	}()
 	for index := 0; index < len(confirmed) && f.OnConfirmed != nil; index++ {
 		f.OnConfirmed(now, confirmed[index].Key())
 	}
