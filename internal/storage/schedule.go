@@ -19,6 +19,8 @@ const (
 	// or by bufferedTailDivisor if that much is still in memory.
 	plainTailDivisor    = 4
 	bufferedTailDivisor = 16
+	// typicalSegmentCount bounds the commits of a block for which memory is reserved at once.
+	typicalSegmentCount = 512
 )
 
 // chooseCheckpointTime returns the group's next phase of interval. The phases spread the
@@ -119,11 +121,12 @@ func (db *DB) prepareRewrite(store *activeStore) (rewrite tailRewrite, err error
 	rewrite = tailRewrite{store: store, bufferStart: commits[0].Start}
 	var open run
 	if afterSeq < rewrite.bufferStart.Seq {
-		if open, err = db.readRun(store, afterSeq); err != nil || open.isComplete || len(open.segments) == 0 || open.getEnd() != rewrite.bufferStart {
+		if open, err = db.readRun(store, afterSeq, nil); err != nil || open.isComplete || len(open.segments) == 0 || open.getEnd() != rewrite.bufferStart {
 			return rewrite, err
 		}
 	}
 	for len(commits) > 0 && !commits[0].isSealed {
+		open.segments = slices.Grow(open.segments, min(len(commits), typicalSegmentCount))
 		for len(commits) > 0 && !open.isComplete && open.addSegment(&commits[0].segment, db.options.BlockSize) {
 			commits, restSize = commits[1:], restSize-uint64(commits[0].GetSize())
 			// A run that starts within its block cannot find the boundary by its size.
