@@ -1,6 +1,6 @@
 # Topics
 
-[`spec/topics.md`](../spec/topics.md) has the rules. This file has the reasons, the state of the work and what remains.
+[`spec/topics.md`](../spec/topics.md) has the rules. This file has the reasons. [`topics-typescript.md`](topics-typescript.md) has those of the TypeScript SDK and of the server's later parts.
 
 ## Problem
 
@@ -24,7 +24,7 @@ A technician who needs 1% of a depot's events downloads all of them: 440 MB an h
 | zstd stream | 189 | 129 | 96 | 0.8 MB |
 | Structured stream | 125 | 81 | 56 | 2.6 MB after 9,700 events |
 
-TLS and WebSocket add 26 B to a write, and heartbeats about 0.7 MB an hour (both computed). Without state, a technician thus gets 28 MB an hour, with a zstd stream 16, and with a structured stream 11.6. Batching four events would add 100 ms. So a busy connection gets a structured stream of its own while memory lasts, and catch-up uses structured frames without state.
+TLS and WebSocket add 26 B to a write, and heartbeats about 0.7 MB an hour (both computed). Without state, a technician thus gets 28 MB an hour, with a zstd stream 16, and with a structured stream 11.6. Batching four events would add 100 ms. So a busy connection gets a structured stream of its own, which is [kept small](#the-stream-of-a-filtered-connection), and catch-up uses structured frames without state.
 
 ## Decisions
 
@@ -102,65 +102,83 @@ One node on two cores, the million events above as an import, and a backfill ove
 | 200 jobs, 9,732 events | 2.24, 1.56 and 1.54 s | 0.78 MB |
 | The same, decompressing into new memory and the shared cache | 2.82, 1.95 and 1.94 s | |
 
-Five times that is 7.7 to 11 s for a first sync, so **P2 has no margin yet**. The scan of one connection is sequential. P1, P2 at full size, and the cost of the filters and of `Event.Topics` to the main job are not measured.
+## The device
 
-## What is done
-
-| Part | Files under `internal/` | Tests |
+| Question | Options | Choice |
 |---|---|---|
-| Formats, selection, masks, excerpts | `protocol/eventlog/{topics,subscription,excerpt,metadata}.go`, `protocol/wire/topics.go`, `sync.proto` with its Go and TypeScript code | `eventlog/topics_test.go`, with vectors from a second implementation |
-| Write path: devices, HTTP, import, export, backup | `core/sequencer`, `core/leader`, `storage`, `protocol/api*` | `httpapi/topics_test.go`, `cmd/lineal/topics_test.go` |
-| The queue's rule | `core/sequencer/filtered.go` | `spec/topics.pml`; `TestFilteredDevicesKeepPromises`, which fails at seed 2 without the wait for dependencies |
-| Index | `storage/topicindex.go`, `server/logread/topics.go` | `storage/topicindex_test.go` |
-| Live delivery, catch-up, backfill | `server/gateway/delivery/{filter,router}.go`, `server/gateway/excerpts.go` | `delivery/filter_test.go`; `httpapi/filtereddevice_test.go` is a minimal device |
-| HTTP reads and pushes with a subscription; tokens; `push`, `tail` and `token` | `server/httpapi`, `server/auth/topics.go`, `cmd/lineal` | The above, and `auth/topics_test.go` |
+| Who switches | `Flush`, or a call of the owner | The owner. `Flush` runs on any goroutine, and a rebuild of 50,000 events must not run on the one that saves commits. |
+| How a switch is stored | A new table that replaces the view, as for a snapshot; or the difference | The difference, in an ordinary checkpoint. One more job writes about 200 rows instead of 50,000, and needs no new order of writes. |
+| Topics in SQLite | A column in four tables; or a topic list after the stored record | After the record. Old rows stay valid, so the migration only adds the table of held events. |
+| Progress of a backfill | Stored; or in memory | In memory. A backfill is usually tens of kilobytes. The return to the whole store starts again after a crash. |
+| The former client ID as an author | The first draft had it | Removed. `Restart.duplicates` confirms such events, and a limited token would refuse the ID for ever. |
+| Which keys a revocation releases | All that only pending events hold; or those that the node names | The first version released all, and so refused the events of a removed topic that the token still permitted. `Error.forbidden_topics` replaced that guess. |
+| An imported block that ends inside an atomic commit | A rule for event IDs in both SDKs; or in the server | The first version held each catch-up excerpt until the next one showed that its run had ended. The server sees all records, so the rule moved there. |
+| A stream's cursor after a switch | A counter of switches; or a hash | The hash of the held records from the masked start. It needs no state, and a return to the same topics keeps it valid. |
 
-No SDK can subscribe or commit topics. Their signatures are only in the specification, so that no stub is public. The manual does not mention topics. `client.LogEvent` has gained `Topics`, which its JSON omits while it is empty. The only tested fault is a stopped leader.
+A replay checks the event's own keys before it calls the rebase function. Otherwise a drop could be decided on a view that lacks them.
 
-## Work packages
+## What the tests found
 
-They share no files. 4 needs the state machine of 2 for its devices, and can start with the checker and the minimal device above.
+| Test | Finding |
+|---|---|
+| Simulator, 10 of its first 200 seeds with topics | Topics and eviction were written apart. An evicted block keeps no metadata, so the scrub's size of the log lacked the topics, and every such replica was rebuilt again and again. The record of the eviction now counts them. |
+| Simulator, seed 238 | A crash lost a switch to the whole store, but kept a whole-store event that was committed after it. The device then refused its pending events. The first fix made such an event force the whole store again, which would have stopped a device with a limited token for ever. Go already stored a switch before any later commit, so that became a rule of the specification and the simulator. |
+| Simulator, 4 of 6,000 seeds | A device never finished its return to the whole store, because connections kept moving its cursor. The SDKs do not connect meanwhile; the simulated device did. With that corrected, 5,200 seeds that include those four passed. |
+| Differential test, 28 of 150 scenarios | No wrong view. The SDKs differed in when a backfill starts again, in a partial excerpt's progress, and in the reported wait after a switch. 450 scenarios now agree. |
+| The audit | A refused event that was kept for the app counted as unsettled, so its stream never ended it. `IsRefused` is now stored. A recovery at first made it eligible again, which could have confirmed an event after its refusal. |
 
-### 1. Server
+The five planted bugs are caught at seeds 3 to 83. The simulator has no limited tokens, and its filtered devices have no streams; the scenarios, the SDKs' tests and the audit cover those.
 
-Files: `internal/server`, `internal/storage`, `internal/core`, `cmd/lineal`.
+## The stream of a filtered connection
 
-- `authors`, `outcomes` and `drops` refuse limited tokens, and `outcomes` takes no masked cursor. Recovery needs both (`httpapi/authors.go`). So do `push` and `export` with a limited token, which read the plain head.
-- First sync: scan several blocks in parallel, and avoid the allocation of keys in `eventlog.Reader`.
-- A node without a replica skips nothing. Forward `SkipUnselected` in `node/blocks.go`. HTTP streams and backward pages do not use it either.
-- A stream reserves 2 MiB and its tables for one connection, and without one P1 is missed. Measure the structured state with zstd frames that have none; that needs a new `Encoding` in both SDKs.
-- Sealed metadata is not compressed: 34 B for each event instead of 16.
-- Memory: a filtered session's builder (up to 256 KiB and one event, between flushes), the scan's buffer and the topics in `delivery/tail.go` are not in the account. The sizes in `httpapi/{blocks,import,memory}.go` and `archive/upload.go` omit the metadata.
-- Redirects during catch-up, `failed_seq`, the archive and reads of all stores have no test with topics.
+The first run of `workloads/technicians.json` gave 23.4 MB an hour, and 10.1 with a memory budget of 16 GiB. A stream reserved 2 MiB and its tables, so the default budget had room for few of the 280 devices.
+
+The zstd encoder takes 0.8 MB, and on frames of one event it mostly finds the previous use of a topic. The structured encoding can do that with its existing instructions. A zstd stream of raw blocks needs no encoder and no change in any decoder, unlike the new `Encoding` that was planned.
+
+| Encoding, one event in a frame | Bytes, with 23 authors | State, KiB | Bytes, with 300 authors | State, KiB |
+|---|---|---|---|---|
+| Structured stream with zstd, before the change | | | 125 | 2,650 |
+| The same, with topics as values | 117 | 2,323 | 124 | 2,651 |
+| Raw blocks; restart at 1,000 values | 156 | 163 | 186 | 394 |
+| At 2,000 | 144 | 257 | 160 | 696 |
+| **At 4,000** | 137 | 409 | 147 | 928 |
+| At 8,000 | 133 | 752 | 138 | 1,270 |
+| At 60,000 | 129 | 1,551 | 134 | 1,878 |
+
+The default budget then gave 12.1 MB an hour. A node with many more busy filtered devices still runs out of streams, and the others get about 28 MB an hour.
+
+## Results
+
+Commit d8010b69 against 5420613f, which lacks topics, alternately on a quiet AMD EPYC guest with seeds 41 to 43. Every run passed the checker or the check of the view. The loads ran side by side on separate cores, and d8010b69 had four of them against two, so its CPU times include more contention.
+
+| With TLS, and limited tokens | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| A technician's download, MB an hour, at 20.3 to 20.5 events/s | 12.6 | 12.5 | 12.6 |
+| Its upload, at 6.7 commits/s | 10.1 | 10.0 | 10.1 |
+| Latency to the 280 technicians, p50; p99, ms | 72.5; 556 | 68.5; 430 | 69.5; 474 |
+| To all 300 devices, of which 20 get 91% of the deliveries | 85.5; 1,192 | 71.5; 346 | 71.5; 932 |
+| The depot without topics, on the same commit | 72.5; 692 | 70.5; 548 | 71.5; 548 |
+| Cores of the nodes, with technicians; without | 1.06; 1.21 | 1.02; 1.19 | 0.98; 1.17 |
+| First sync of 5 million events, three devices, s | 7.8 to 8.7 | 7.2 to 8.6 | 7.4 to 8.6 |
+| One more job, nine times, s | 0.53 to 0.95 | 0.55 to 0.90 | 0.50 to 0.96 |
+
+The p99 of all devices depends on how many of the 20 have a poor link. The first sync has 48,000 events in 3.5 MB, at 20 Mbit/s and 60 ms. Before the Go SDK read its token's topics, one more job cost a refused connection and a backoff: 1.0 to 1.6 s on a busy machine, which was not repeated on the quiet one.
+
+| Without topics: before; after | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Depot in key scope, p99, ms | 692; 692 | 548; 548 | 564; 548 |
+| Its nodes' cores | 1.27; 1.21 | 1.12; 1.19 | 1.15; 1.17 |
+| Its devices' cores | 1.97; 2.07 | 1.88; 2.02 | 1.91; 2.04 |
+| `lan.json`, p99, ms | 37.2; 13.7 | 10.2; 12.1 | 12.1; 11.9 |
+| Its nodes' cores | 1.85; 1.79 | 1.70; 1.77 | 1.73; 1.76 |
+| Its devices' cores | 2.25; 2.28 | 2.05; 2.27 | 2.11; 2.26 |
+
+The host delayed the first run of 5420613f.
+
+## What remains
+
+- The scan of one connection is sequential, and limits the first sync.
+- Sealed metadata is not compressed: 34 B for each event instead of 16. Backward pages do not use the index.
+- The harness has no filtered lean devices, and no filtered devices on a preloaded log.
+- The eviction that is described under the rebase queue is not measured.
 - A masked cursor is never a proof, so a store with only filtered devices cannot prove a loss.
-
-### 2. Go SDK
-
-Files: `client`, `internal/device`, `spec/scenarios`, `examples` in Go.
-
-- Topics on pending events, replacements, versions and own confirmed events, in memory and SQLite. They count towards size limits, and never reach the reducer. `LogEvent` already has the field, and `eventstream/message.go` omits it from JSON.
-- `syncstate`: excerpts, held events, the empty queue, the scope checks, the switch and its backfill, `reset`, recovery, and `topic_forbidden`.
-- `client/tokenrights.go` takes the right `topics` for one that writes every type.
-- `Reader` with topics: `apiwire.Query.Subscription` works with `apiclient` already.
-- Write the scenarios first, because package 3 runs them too.
-
-### 3. TypeScript SDK
-
-Files: `sdk/client`, `examples` in TypeScript. The same as 2, and:
-
-- The digest and the delivery hash, checked against `spec/topics-vectors.json`. Sort by UTF-8 bytes. SHA-256 must work without `crypto.subtle`.
-- One subscription for all tabs; held events in IndexedDB, SQLite and React Native; a storage mark that 0.3.0 refuses.
-- A rebuild of 50,000 held events must fit P2's second.
-
-### 4. Checker, simulator, harness and audit
-
-Files: `internal/harness`, `cmd/lineal-harness`, `internal/base/planted`, `workloads`, `audit`.
-
-- The history's records and the rules T1 to T5, each with a case in `TestRules`.
-- Filtered devices and switches in the simulator, through `Feed.AddFiltered`. Planted bugs: an offer before the dependencies are proposed, a switch without a backfill, a router that omits topics, and no scope check.
-- Measure the eviction that is described under the rebase queue.
-- `workloads/technicians.json`, filtered lean devices, and P1 and P2 with TLS and tokens. Compare `lan.json` and `depot.json` without topics against the previous commit.
-
-### 5. Manual, last
-
-A new `docs/topics.md`, and `guarantees`, `protocol`, `http`, `security`, `storage-format`, `limits`, `cli`, `streams`, `architecture` and the changelog. Then a tester builds a technician's app from the manual alone.
