@@ -6,11 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/base/knownbug"
 )
 
@@ -39,6 +41,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	require.Empty(t, checkHistories(histories))
 	require.Positive(t, countRecords(histories)["typescript_outcome"])
 	require.Positive(t, countRecords(histories)["revisit/conflict"])
+
+	t.Run("detects a wrong filtered view", func(t *testing.T) {
+		mutated := cloneHistory(histories[slices.IndexFunc(histories, func(h *history) bool { return strings.HasSuffix(h.StoreID, "topics") })])
+		editRecords(kindView, "", func(r *record) { r.Topics = &client.Topics{} })(mutated)
+		require.True(t, slices.ContainsFunc(checkHistories([]*history{mutated}), func(v violation) bool { return v.promise == "T2" }))
+	})
 
 	// One device and one HTTP writer have every kind of record. Only the log's authors are then incomplete.
 	sample := cloneHistory(histories[0])

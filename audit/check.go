@@ -24,8 +24,10 @@ type checker struct {
 	*history
 	seqByIdentity map[string]uint64
 	// states[seq] is the app's state after the event seq.
-	states        []scopeDigests
-	dropPositions map[string][]uint64
+	states []scopeDigests
+	// filteredDigests holds the wholeStore digest after each event, by subscription.
+	filteredDigests map[string][]string
+	dropPositions   map[string][]uint64
 	// isDropReason holds the reasons that replays gave, by the event's identity.
 	isDropReason map[string]map[string]bool
 	// atomicCommits holds the events of each atomic commit, by the DataDigest of any of them.
@@ -38,6 +40,7 @@ type checker struct {
 func checkHistories(histories []*history) (violations []violation) {
 	for _, history := range histories {
 		c := &checker{history: history, isReported: map[[2]string]bool{}, seqByIdentity: map[string]uint64{}, dropPositions: map[string][]uint64{}, isDropReason: map[string]map[string]bool{}}
+		c.filteredDigests = map[string][]string{}
 		c.checkLog()
 		c.findDropPositions()
 		c.findFirstOutcomes()
@@ -220,9 +223,13 @@ func (c *checker) checkFreshness() {
 }
 
 func (c *checker) checkDeliveries(observer *observer) {
+	if observer.HasChangingTopics {
+		c.checkFilteredRecords(observer)
+		return
+	}
 	var position uint64
 	skipFiltered := func() {
-		for observer.ScopeKey != "" && position < uint64(len(c.Log)) && !strings.Contains(c.Log[position].Scope, observer.ScopeKey) {
+		for position < uint64(len(c.Log)) && (!strings.Contains(c.Log[position].Scope, observer.ScopeKey) || !isSelected(observer.Topics, "", c.Log[position])) {
 			position++
 		}
 	}

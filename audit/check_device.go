@@ -111,6 +111,7 @@ func (c *checker) checkOutcomeOrder(process *observer, records []record) {
 // checkPendingStream applies the messages as docs/streams.md tells a consumer to.
 func (c *checker) checkPendingStream(process *observer) {
 	var position uint64
+	var seqs []uint64
 	var pending []eventSummary
 	isOpen, hasEnded := map[string]bool{}, map[string]bool{}
 	var processes []*observer
@@ -127,7 +128,17 @@ func (c *checker) checkPendingStream(process *observer) {
 		}
 		previousSource = source
 		switch event := message.Event; client.MessageKind(message.Result) {
+		case client.MessageReset:
+			if !process.HasChangingTopics {
+				c.report("P4", process, message, "a device without topics has reset its stream")
+			}
+			// A storage from before the cursor resets the stream too, and may have confirmed events as pending.
+			maps.DeleteFunc(hasEnded, func(id string, _ bool) bool { return c.seqByIdentity[process.ClientID+" "+id] != 0 })
+			position, seqs, pending = 0, nil, nil
 		case client.MessageConfirmed:
+			if seqs = append(seqs, event.Seq); process.HasChangingTopics {
+				position = max(position, event.Seq-1)
+			}
 			if position++; event != c.getEvent(position) {
 				c.report("P4", process, message, "expected %+v, got %+v", c.getEvent(position), event)
 			}
@@ -163,6 +174,10 @@ func (c *checker) checkPendingStream(process *observer) {
 			delete(isOpen, id)
 			hasEnded[id] = true
 		}
+	}
+	if process.HasChangingTopics {
+		c.checkFilteredStream(process, seqs)
+		position = uint64(len(c.Log))
 	}
 	if position != uint64(len(c.Log)) || len(isOpen) > 0 {
 		c.report("P4", process, record{}, "the stream ended at seq=%d of %d, without an end of %v", position, len(c.Log), slices.Sorted(maps.Keys(isOpen)))

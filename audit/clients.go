@@ -38,6 +38,9 @@ func (r *run) buildDeviceConfig(h *history, clientID string, profile deviceProfi
 	if r.isSecure {
 		config.Credentials, config.Rights, config.TokenLifetime = new(getCredentials()), buildDeviceRights(h.StoreID, clientID), deviceTokenLifetime
 		config.Credentials.CertificatePath = r.cluster.certificatePath
+		if profile == profileLimited {
+			config.Rights = buildLimitedRights(h.StoreID, clientID)
+		}
 	}
 	return config
 }
@@ -114,6 +117,9 @@ func (r *run) startSpecializedClients(ctx context.Context) error {
 		r.waitForUpgrade()
 		return importer.importWithKills(r.loadContext, ctx, r.cluster, r.binary, filepath.Join(r.directory, "import.jsonl"))
 	})
+	if r.oldBinary == "" {
+		r.startTopicStore(ctx)
+	}
 	r.startClusterReaders(ctx)
 	return nil
 }

@@ -80,7 +80,12 @@ func (d *device) run() (err error) {
 		server.TLSConfig = d.Credentials.buildTLSConfig()
 		server.Token = func(context.Context) (string, error) { return d.Credentials.signToken(d.TokenLifetime, d.Rights), nil }
 	}
+	var topics *client.Topics
+	if d.Profile == profileLimited {
+		topics = d.Profile.drawTopics(random)
+	}
 	d.store, err = client.Open(client.Options{
+		Topics:  topics,
 		StoreID: d.StoreID, ClientID: d.ClientID, Storage: client.SQLite(d.Path), Server: server,
 		MinSnapshotBacklog: minSnapshotBacklog, StartOffline: true, RetainedSize: pickOne(random, []int{0, 0, -1, 2000}),
 		Reduce: reduceEvent, Rebase: d.rebaseEvent,
@@ -111,6 +116,10 @@ func (d *device) run() (err error) {
 }
 
 func (d *device) writeView() {
+	if d.Profile.hasTopics() {
+		d.writeFilteredView()
+		return
+	}
 	callbackLag := d.store.Status().CallbackLag
 	d.store.QueryConfirmed(func(view client.View, at client.Cursor) {
 		d.writeRecord(record{Kind: kindView, Seq: at.Seq, CallbackLag: callbackLag, Text: readDigests(view)[wholeStore]})
@@ -124,7 +133,7 @@ func (d *device) drain() error {
 		return errors.Join(err, d.store.Status().LastError)
 	}
 	for status := range d.store.Changes(ctx) {
-		if status.Cursor.Seq >= d.FinalSeq && status.CallbackLag == 0 {
+		if status.Cursor.Seq >= d.FinalSeq && status.CallbackLag == 0 && !status.IsChangingTopics {
 			break
 		}
 	}
@@ -139,7 +148,10 @@ func (d *device) commitAndStream(random *rand.Rand) error {
 	for ctx.Err() == nil {
 		commit := d.planCommit(random)
 		receipts, err := d.commitEvents(commit)
-		if err != nil {
+		if errors.Is(err, client.ErrNotSubscribed) && d.Profile.hasTopics() {
+			sleep(ctx, commit.Delay)
+			continue
+		} else if err != nil {
 			return err
 		}
 		for index, event := range commit.Events {

@@ -172,9 +172,13 @@ async function runDevice() {
       writeRecord({ Kind: "outcome", Result: kind, Event: summarizeEvent(event), Text: reason }),
   });
   const writeView = () => {
-    const CallbackLag = store.getStatus().callbackLag;
+    const { callbackLag: CallbackLag, topics } = store.getStatus();
+    const Topics = topics && {
+      names: topics.filter((topic) => typeof topic === "string"),
+      prefixes: topics.flatMap((topic) => topic.prefix ?? []),
+    };
     store.queryConfirmed((view, cursor) =>
-      writeRecord({ Kind: "view", Seq: decodeSeq(cursor), CallbackLag, Text: view.get(WHOLE_STORE) }),
+      writeRecord({ Kind: "view", Seq: decodeSeq(cursor), CallbackLag, Topics, Text: view.get(WHOLE_STORE) }),
     );
   };
   let after = config.StreamCursor || undefined;
@@ -201,16 +205,20 @@ async function runDevice() {
     }
   };
   const commitEvents = async (signal) => {
-    for (const { Connection, IsAtomic, Events, Delay } of JSON.parse(readFileSync(0, "utf8"))) {
+    for (const { Connection, SetsTopics, Topics, IsAtomic, Events, Delay } of JSON.parse(readFileSync(0, "utf8"))) {
       if (signal.aborted) break;
       if (Connection === "offline") store.goOffline();
       if (Connection === "online") store.goOnline();
+      if (SetsTopics) await store.setTopics(Topics && [...(Topics.names ?? []), ...(Topics.prefixes ?? []).map((prefix) => ({ prefix }))]);
       writeView();
-      const events = Events.map(({ Type, Data, ConflictKeys }) => {
-        return { type: Type, dataJson: Buffer.from(Data, "base64").toString(), conflictKeys: ConflictKeys };
+      const events = Events.map(({ Type, Data, ConflictKeys, Topics }) => {
+        return { type: Type, dataJson: Buffer.from(Data, "base64").toString(), conflictKeys: ConflictKeys, topics: Topics ?? undefined };
       });
       writeRecord({ Kind: IsAtomic ? "atomic" : "attempt", Events: events.map(summarizeEvent) });
-      const receipts = await (IsAtomic ? store.commitAtomic(events) : store.commitAll(events));
+      const receipts = await (IsAtomic ? store.commitAtomic(events) : store.commitAll(events)).catch((error) => {
+        if (error.code !== "not_subscribed" || config.Profile !== "filtered") throw error;
+        return [];
+      });
       for (const [index, { id }] of receipts.entries()) {
         writeRecord({ Kind: "commit", Event: summarizeEvent({ ...events[index], clientId: config.ClientID, id }) });
       }
@@ -229,7 +237,9 @@ async function runDevice() {
   } else {
     const signal = AbortSignal.timeout(RECOVERY_TIMEOUT_MS);
     await store.waitUntilSynced({ signal });
-    for await (const { seq, callbackLag } of store.changes({ signal })) if (seq >= config.FinalSeq && callbackLag === 0) break;
+    for await (const { seq, callbackLag, isChangingTopics } of store.changes({ signal })) {
+      if (seq >= config.FinalSeq && callbackLag === 0 && !isChangingTopics) break;
+    }
     await readStream(signal, false);
   }
   writeView();

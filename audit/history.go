@@ -34,6 +34,7 @@ const (
 	kindStale    recordKind = "stale"    // the end of the liveness of a stream whose node was isolated at Start
 	kindStatus   recordKind = "status"   // Result, a device's new state or resultMoved; its node's URL in Text
 	kindProbe    recordKind = "probe"    // Result of a write from Start, which had to be resultAccepted
+	kindSample   recordKind = "sample"   // Event, which a read of Topics returned
 	kindFailure  recordKind = "failure"  // Text, a response that no promise allows
 )
 
@@ -63,6 +64,7 @@ type record struct {
 	EventIDs    []string       `json:",omitzero"`
 	IsDuplicate bool           `json:",omitzero"`
 	Result      string         `json:",omitzero"`
+	Topics      *client.Topics `json:",omitzero"` // of a view, nil for the whole store
 	Text        string         `json:",omitzero"`
 }
 
@@ -71,6 +73,9 @@ type observer struct {
 	Name string
 	// ScopeKey, if not empty, is the conflict key by which deliveries are filtered.
 	ScopeKey string
+	// Topics, if not nil, is the subscription of a reader. HasChangingTopics marks a client whose records have theirs.
+	Topics            *client.Topics `json:",omitzero"`
+	HasChangingTopics bool           `json:",omitzero"`
 	// IsComplete requires the deliveries to reach the end of the log.
 	IsComplete bool
 	// IsDevice marks a process of a device. Parent is the process whose storage it opened.

@@ -26,6 +26,9 @@ const (
 	profileSnapshot deviceProfile = "snapshot"
 	// profileWholeStore names no conflict keys.
 	profileWholeStore deviceProfile = "whole-store"
+	// profileFiltered keeps changing its topics, at times to the whole store. profileLimited stays within limitedNames.
+	profileFiltered deviceProfile = "filtered"
+	profileLimited  deviceProfile = "limited"
 )
 
 const (
@@ -47,6 +50,9 @@ var eventTypes = []string{typePlain, typePlain, typePlain, typeStamped, typeStam
 // plannedCommit is one step of a device of either SDK.
 type plannedCommit struct {
 	Connection string // "offline", "online" or unchanged
+	// Topics replaces the device's topics before the commit, if SetsTopics.
+	SetsTopics bool
+	Topics     *client.Topics
 	IsAtomic   bool
 	Events     []client.Event
 	Delay      time.Duration // after the commit
@@ -62,7 +68,10 @@ func (d *deviceConfig) planCommit(random *rand.Rand) plannedCommit {
 	case 1, 2, 3, 4, 5:
 		commit.Connection = "online"
 	}
-	commit.IsAtomic = d.Profile == profileAtomic && random.IntN(2) == 0 || (d.Profile.isLagging() || d.Profile == profileKeyed) && random.IntN(10) == 0
+	if d.Profile.hasTopics() && random.IntN(commitsPerTopicChange) == 0 {
+		commit.SetsTopics, commit.Topics = true, d.Profile.drawTopics(random)
+	}
+	commit.IsAtomic = d.Profile == profileAtomic && random.IntN(2) == 0 || (d.Profile.isLagging() || d.Profile.hasTopics() || d.Profile == profileKeyed) && random.IntN(10) == 0
 	if commit.IsAtomic {
 		commit.Events = d.generateAtomicEvents(random)
 	} else {
@@ -84,6 +93,11 @@ func (d *device) commitEvents(commit plannedCommit) ([]*client.Receipt, error) {
 		d.store.GoOffline()
 	case "online":
 		d.store.GoOnline()
+	}
+	if commit.SetsTopics {
+		if err := d.store.SetTopics(context.Background(), commit.Topics); err != nil {
+			return nil, err
+		}
 	}
 	d.writeView()
 	attempt, commitEvents := record{Kind: kindAttempt}, d.store.CommitAll
@@ -117,6 +131,9 @@ func generateBulkEvent(random *rand.Rand, eventType string) client.Event {
 func (d *deviceConfig) generateProfileEvent(random *rand.Rand, eventType string) client.Event {
 	if d.Profile == profileDefault {
 		return generateEvent(random, eventType)
+	}
+	if d.Profile.hasTopics() {
+		return d.Profile.generateFilteredEvent(random, eventType)
 	}
 	event := generateSmallEvent(random, eventType)
 	if d.Profile == profileKeyed && random.IntN(keyedDrawsPerWholeStore) > 0 {
@@ -153,6 +170,9 @@ func (d *deviceConfig) generateAtomicEvents(random *rand.Rand) []client.Event {
 			events[index].Type, events[index].ConflictKeys = typeStamped, conflictKeys[:1]
 			events[causeIndex].ConflictKeys = conflictKeys[1:2]
 		}
+	}
+	for index := 0; index < len(events) && d.Profile.hasTopics(); index++ {
+		events[index].Topics = deriveTopics(summarizeEvent(new(events[index].ToLogEvent())))
 	}
 	return events
 }

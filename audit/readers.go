@@ -127,6 +127,9 @@ func (a *actor) followServerSentEvents(ctx, finalContext context.Context, finalS
 	if a.ScopeKey != "" {
 		query += "&conflict_key=" + url.QueryEscape(a.ScopeKey)
 	}
+	if a.Topics != nil {
+		query += "&" + encodeTopics(a.Topics)
+	}
 	for ctx.Err() == nil {
 		connectionContext, cancel := context.WithTimeout(ctx, drawDuration(a.random, 6*time.Second))
 		a.readServerSentEvents(connectionContext, query, &lastEventID)

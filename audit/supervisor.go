@@ -102,7 +102,7 @@ func (s *deviceSupervisor) runProcess(ctx context.Context, commitDuration time.D
 	}
 	s.observer = s.history.addObserver(&observer{
 		Name: fmt.Sprintf("%s@%s", filepath.Base(s.directory), time.Now().Format("15:04:05.000")), ClientID: config.ClientID,
-		IsDevice: true, Parent: s.observer, StreamParent: s.streamObserver, IsComplete: finalSeq > 0,
+		IsDevice: true, HasChangingTopics: config.Profile.hasTopics(), Parent: s.observer, StreamParent: s.streamObserver, IsComplete: finalSeq > 0,
 	})
 	s.streamObserver = s.observer
 	err = s.recordProcess(ctx, command, config, input)

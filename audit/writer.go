@@ -163,7 +163,11 @@ func (w *httpWriter) encodePush(events []client.Event, turn string) *bytes.Buffe
 	separator := `"events": [`
 	for _, event := range events {
 		keys, _ := json.Marshal(event.ConflictKeys) // strings always encode
-		fmt.Fprintf(body, `%s{"id": %q, "type": %q, "data": %s, "conflict_keys": %s}`, separator, event.ID, event.Type, event.Data, keys)
+		fmt.Fprintf(body, `%s{"id": %q, "type": %q, "data": %s, "conflict_keys": %s`, separator, event.ID, event.Type, event.Data, keys)
+		if topics, _ := json.Marshal(event.Topics); event.Topics != nil {
+			fmt.Fprintf(body, `, "topics": %s`, topics)
+		}
+		body.WriteString("}")
 		separator = ", "
 	}
 	body.WriteString("]}")
