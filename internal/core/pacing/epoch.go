@@ -25,6 +25,10 @@ const (
 	maxLoopShare      = 0.6
 	maxContendedShare = 0.15
 	maxSchedulingWait = 1400 * time.Microsecond
+	// Beyond BusyEpochLength, a doubling saves roundCoreCount for each replica set and half of the large feeds' flushes.
+	// If that is below minSavedShare of the live work, as with many events of small stores, the limits are higher.
+	roundCoreCount, minSavedShare       = 0.08, 0.1
+	maxUnbatchedShare, maxUnbatchedWait = 0.7, 2 * maxSchedulingWait
 	// That wait has one sample in each period, so its average is longer and its samples are capped.
 	schedulingPeriodCount = 10
 	// minQueueDelay is above the jitter of an idle node's timers and wake-ups.
@@ -41,13 +45,24 @@ const (
 	// Otherwise more nodes would only shorten the epochs of the same work: journal/replica-sets.md.
 	maxSetCount = 4
 
+	// At TargetEpochLength, large feeds skip every other epoch once work waits for maxFanOutDelay on average, and until
+	// it waits for less than minFanOutDelay. The average is slow, and its samples are capped, so that a garbage
+	// collection is no cause. journal/slow-fan-out.md has the measurements.
+	minFanOutDelay, maxFanOutDelay = TargetEpochLength / 20, TargetEpochLength / 8
+	fanOutPeriodCount              = 20
+
 	// marginFactor is about the ratio of the p99 latency to the length.
 	marginFactor = 8
 )
 
 // getLiveCoreLimit returns the cores of live work from which an epoch of length is doubled to save
 // processor time, although processors are idle. Below getLiveCoreLimit(0), batching has nothing to save.
-func getLiveCoreLimit(length time.Duration) float64 { return 0.15 + 0.045*length.Seconds()*1000 }
+func getLiveCoreLimit(length time.Duration) float64 {
+	if length == 0 {
+		return 0.15
+	}
+	return 0.24
+}
 
 // EpochController chooses the length of a node's epochs. Its zero value is that of an idle node.
 type EpochController struct {
@@ -55,22 +70,33 @@ type EpochController struct {
 	// periodCount counts the periods since length changed.
 	periodCount int
 	// These are moving averages.
-	liveCoreCount, liveShare, loopShare float64
-	queueDelay, schedulingWait          time.Duration
+	liveCoreCount, liveShare, loopShare, savedShare float64
+	queueDelay, fanOutDelay, schedulingWait         time.Duration
+	isFanOutSlow                                    bool
 }
 
 // GetLength returns the time for which live input is collected, or 0.
 func (c *EpochController) GetLength() time.Duration { return c.length }
 
+// IsFanOutSlow reports whether large feeds should be flushed only in every other epoch. That saves
+// most of what a longer epoch would, and delays no small store.
+func (c *EpochController) IsFanOutSlow() bool { return c.isFanOutSlow && c.length == TargetEpochLength }
+
 // Update takes the latest period.
 func (c *EpochController) Update(load Load) {
 	liveCoreCount := load.LiveTime.Seconds() / load.Duration.Seconds()
-	c.liveCoreCount += (liveCoreCount*float64(min(max(load.SetCount, 1), maxSetCount)) - c.liveCoreCount) / averagedPeriodCount
+	setCount := float64(min(max(load.SetCount, 1), maxSetCount))
+	c.liveCoreCount += (liveCoreCount*setCount - c.liveCoreCount) / averagedPeriodCount
+	savedCoreCount := roundCoreCount*setCount + load.FanOutTime.Seconds()/load.Duration.Seconds()/2
+	c.savedShare += (savedCoreCount/max(liveCoreCount, savedCoreCount) - c.savedShare) / averagedPeriodCount
 	c.liveShare += (liveCoreCount/float64(load.CoreCount) - c.liveShare) / averagedPeriodCount
 	c.loopShare += (load.LoopTime.Seconds()/load.Duration.Seconds() - c.loopShare) / averagedPeriodCount
 	// The cap keeps one stall from being taken for load.
 	queueDelay := min(max(load.LoopDelay, load.FlushDelay, load.NetworkDelay), 2*(c.length+minQueueDelay))
 	c.queueDelay += (queueDelay - c.queueDelay) / averagedPeriodCount
+	c.fanOutDelay += (min(queueDelay, 2*maxFanOutDelay) - c.fanOutDelay) / fanOutPeriodCount
+	isWaiting := c.fanOutDelay > maxFanOutDelay || c.isFanOutSlow && c.fanOutDelay > minFanOutDelay
+	c.isFanOutSlow = isWaiting && c.length >= TargetEpochLength && c.liveCoreCount > getLiveCoreLimit(0)
 
 	c.schedulingWait += (min(load.SchedulingDelay, 4*maxSchedulingWait) - c.schedulingWait) / schedulingPeriodCount
 
@@ -78,7 +104,7 @@ func (c *EpochController) Update(load Load) {
 	switch c.periodCount++; {
 	case c.periodCount >= lengtheningPeriodCount && c.isTooShort(c.length, 1, load.DeviceRoundTrip):
 		c.length, c.periodCount = max(2*c.length, MinEpochLength), 0
-	case c.periodCount >= shorteningPeriodCount && c.length > 0 && !c.isTooShort(shorter, shorteningMargin, load.DeviceRoundTrip):
+	case c.periodCount >= shorteningPeriodCount && c.length > 0 && !c.IsFanOutSlow() && !c.isTooShort(shorter, shorteningMargin, load.DeviceRoundTrip):
 		c.length, c.periodCount = shorter, 0
 	}
 }
@@ -90,14 +116,18 @@ func (c *EpochController) isTooShort(length time.Duration, margin float64, devic
 		return false
 	case 2*length <= min(max(deviceRoundTrip/roundTripDivisor, maxNearLength), BusyEpochLength) && c.liveCoreCount > margin*getLiveCoreLimit(length):
 		return true
-	case length < TargetEpochLength && c.areProcessorsScarce(margin):
+	case length < TargetEpochLength && c.areProcessorsScarce(length, margin):
 		return true
 	}
 	// The burst of a node that keeps up delays its work by at most half an epoch on average.
 	return length < MaxEpochLength && float64(c.queueDelay-length/2) > margin*float64(length/2+minQueueDelay)
 }
 
-func (c *EpochController) areProcessorsScarce(margin float64) bool {
+func (c *EpochController) areProcessorsScarce(length time.Duration, margin float64) bool {
+	if length == BusyEpochLength && c.savedShare < minSavedShare {
+		margin = max(margin, 1-minSavedShare)
+		return c.liveShare > margin*maxUnbatchedShare || float64(c.schedulingWait) > margin*float64(maxUnbatchedWait)
+	}
 	isContended := c.liveShare > margin*maxContendedShare && float64(c.schedulingWait) > margin*float64(maxSchedulingWait)
 	return isContended || c.liveShare > margin*maxLiveShare || c.loopShare > margin*maxLoopShare
 }

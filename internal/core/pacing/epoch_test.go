@@ -26,8 +26,9 @@ func (m *machine) run(duration time.Duration, socketCount, eventCoreCount float6
 		packetCount := socketCount * float64(Period) / float64(max(m.GetLength(), time.Millisecond))
 		m.queuedCount = min(max(m.queuedCount+packetCount-m.linkCapacity*Period.Seconds(), 0), m.linkCapacity)
 		delay := time.Duration(m.queuedCount / m.linkCapacity * float64(time.Second))
-		liveTime := min(time.Duration(packetCount*float64(writeCost)+eventCoreCount*float64(Period)), time.Duration(m.coreCount)*Period)
-		m.Update(Load{Duration: Period, CoreCount: m.coreCount, SetCount: m.setCount, LiveTime: liveTime, SchedulingDelay: m.schedulingDelay, NetworkDelay: delay, DeviceRoundTrip: m.roundTrip})
+		fanOutTime := time.Duration(packetCount * float64(writeCost))
+		liveTime := min(fanOutTime+time.Duration(eventCoreCount*float64(Period)), time.Duration(m.coreCount)*Period)
+		m.Update(Load{Duration: Period, CoreCount: m.coreCount, SetCount: m.setCount, LiveTime: liveTime, FanOutTime: fanOutTime, SchedulingDelay: m.schedulingDelay, NetworkDelay: delay, DeviceRoundTrip: m.roundTrip})
 		lengths, delays = append(lengths, m.GetLength()), append(delays, delay)
 	}
 	return lengths, delays
@@ -39,12 +40,15 @@ func TestLengthSettlesAtTheLatencyThatTheLoadJustifies(t *testing.T) {
 		socketCount, eventCoreCount                float64
 		roundTrip, schedulingDelay, expectedLength time.Duration
 	}{
-		"idle node":                   {4, 1, 0.01, distantRoundTrip, time.Second, 0},
-		"near devices":                {8, 300, 0.1, time.Millisecond, 0, maxNearLength},
-		"distant devices":             {8, 1000, 0.2, distantRoundTrip, 0, BusyEpochLength},
-		"scarce processors":           {2, 1000, 0.5, time.Millisecond, 0, TargetEpochLength},
-		"contended processors":        {2, 500, 0.2, time.Millisecond, 5 * time.Millisecond, TargetEpochLength},
-		"batching cannot free a core": {2, 10, 1.5, time.Millisecond, 0, TargetEpochLength},
+		"idle node":                    {4, 1, 0.01, distantRoundTrip, time.Second, 0},
+		"near devices":                 {8, 300, 0.1, time.Millisecond, 0, maxNearLength},
+		"distant devices":              {8, 1000, 0.2, distantRoundTrip, 0, BusyEpochLength},
+		"scarce processors":            {2, 1000, 0.5, time.Millisecond, 0, TargetEpochLength},
+		"contended processors":         {2, 500, 0.2, time.Millisecond, 5 * time.Millisecond, TargetEpochLength},
+		"one large store":              {2, 100, 0.2, distantRoundTrip, 0, BusyEpochLength},
+		"small stores with idle cores": {8, 10, 4.5, time.Millisecond, 1500 * time.Microsecond, BusyEpochLength},
+		"small stores on shared cores": {8, 10, 2, time.Millisecond, 4 * time.Millisecond, TargetEpochLength},
+		"batching cannot free a core":  {2, 10, 1.5, time.Millisecond, 0, TargetEpochLength},
 	} {
 		m := machine{coreCount: test.coreCount, roundTrip: test.roundTrip, schedulingDelay: test.schedulingDelay, linkCapacity: 1e9}
 		m.run(2*time.Second, test.socketCount, test.eventCoreCount)
@@ -91,6 +95,27 @@ func TestOneStallIsNotLoad(t *testing.T) {
 		controller.Update(Load{Duration: Period, CoreCount: 4})
 		require.LessOrEqual(t, controller.GetLength(), maxNearLength)
 	}
+	require.Zero(t, controller.GetLength())
+}
+
+func TestFanOutIsSlowOnlyWhileWorkKeepsWaiting(t *testing.T) {
+	var controller EpochController
+	run := func(duration, liveTime, flushDelay time.Duration) (slowCount int) {
+		for range duration / Period {
+			controller.Update(Load{Duration: Period, CoreCount: 2, LiveTime: liveTime, FanOutTime: liveTime / 2, FlushDelay: flushDelay})
+			if controller.IsFanOutSlow() {
+				slowCount++
+			}
+		}
+		return slowCount
+	}
+	require.Zero(t, run(10*time.Second, Period, 2*time.Millisecond))
+	require.Equal(t, TargetEpochLength, controller.GetLength())
+	require.Zero(t, run(500*time.Millisecond, 2*Period, 30*time.Millisecond), "a garbage collection is no cause")
+	require.Positive(t, run(3*time.Second, Period, 6*time.Millisecond))
+	require.Equal(t, 100, run(10*time.Second, Period/2, 2*time.Millisecond), "its own saving does not end it")
+	run(5*time.Second, 0, 0)
+	require.False(t, controller.IsFanOutSlow())
 	require.Zero(t, controller.GetLength())
 }
 

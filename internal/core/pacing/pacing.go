@@ -17,8 +17,8 @@ type Load struct {
 	// SetCount is the number of replica sets in the cluster, or 0.
 	SetCount int
 	// LiveTime is the sum of the durations of reads from devices, iterations of the node's loop and flushes.
-	// It includes their preemptions. LoopTime is the part of the iterations.
-	LiveTime, LoopTime time.Duration
+	// It includes their preemptions. LoopTime is the part of the iterations, and FanOutTime that of the flushes of large feeds.
+	LiveTime, LoopTime, FanOutTime time.Duration
 	// CPUTime is that of the whole process.
 	CPUTime time.Duration
 	// SchedulingDelay is the mean wait for a processor, whether the cause is this

@@ -99,6 +99,9 @@ func (f *feed) flush() {
 		w.cover("gateway: partial flush")
 	}
 	f.schedule.EndFlush(f.node.epochs.GetLength(), f.state.GetQueuedCount())
+	if f.schedule.SetSlow(f.node.epochs.IsFanOutSlow()); f.node.epochs.IsFanOutSlow() {
+		w.cover("gateway: slow fan-out")
+	}
 	if err := f.state.Flush(f.node.readClock(), input); err != nil {
 		w.fail(checker.P2, f.store, f.node.name, "the feed rejected an update: %v", err)
 		return

@@ -25,6 +25,10 @@ func (n *nodeProcess) scheduleLoad() {
 		if !w.isCalm {
 			load.LiveTime, load.NetworkDelay = w.drawDuration(0, pacing.Period), w.drawDuration(0, maxNetworkDelay)
 		}
+		if w.result.Seed/loadedSeedDivisor%2 == 0 {
+			// A node that keeps up with such delays stays at the target length, and slows its fan-out.
+			load.NetworkDelay = min(load.NetworkDelay, pacing.TargetEpochLength/2)
+		}
 		n.epochs.Update(load)
 		n.state.Leader.SetEpochLength(n.epochs.GetLength())
 		n.scheduleLoad()

@@ -36,7 +36,7 @@ func TestFixedSeeds(t *testing.T) {
 		"device: switch of connections", "device: connections overlap", "device: ping after a push",
 		"device: snapshot installed", "device: snapshot holds a pending event",
 		"startup: power loss during init", "startup: second init refused", "startup: foreign file refused",
-		"device: event forbidden", "device: atomic commit forbidden", "gateway: forbidden replacement",
+		"device: event forbidden", "device: atomic commit forbidden", "gateway: forbidden replacement", "gateway: slow fan-out",
 		"placement: node changes its set", "placement: group moves between sets", "gateway: paused session gets blocks",
 	} {
 		require.Contains(t, summary.PathCounts, path)

@@ -265,10 +265,14 @@ func (f *feed) flushOnce() (isDue bool) {
 		f.cost.RecordFlush(duration)
 		f.isCostly.Store(f.cost.IsHigh())
 	}
+	if f.cost.IsHigh() {
+		f.gateway.scheduler.RecordFanOut(duration)
+	}
 
 	inbox.mutex.Lock()
 	defer inbox.mutex.Unlock()
 	inbox.schedule.EndFlush(f.cost.ChooseInterval(f.gateway.scheduler.GetEpochLength()), f.state.GetQueuedCount())
+	inbox.schedule.SetSlow(f.cost.IsHigh() && f.gateway.scheduler.IsFanOutSlow())
 	inbox.heartbeatTime = f.state.Deadline()
 	return f.claimDueInput(start.Add(duration))
 }

@@ -15,6 +15,12 @@ func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return read(s.GetState()) })
 	}
 	addGauge("interval_seconds", "Length of the node's epochs, in which it collects pushes.", func(state State) float64 { return state.EpochLength.Seconds() })
+	addGauge("slow_fan_out", "1 while large stores are flushed only in every other epoch.", func(State) float64 {
+		if s.IsFanOutSlow() {
+			return 1
+		}
+		return 0
+	})
 	addGauge("live_cores", "Processors that live work occupies, with its preemptions.", func(state State) float64 {
 		return state.Load.LiveTime.Seconds() / max(state.Load.Duration, pacing.Period).Seconds()
 	})

@@ -40,11 +40,12 @@ type State struct {
 
 // Scheduler is the scheduler of one node.
 type Scheduler struct {
-	setCount atomic.Int64
+	setCount     atomic.Int64
+	isFanOutSlow atomic.Bool
 	// These are in nanoseconds.
 	deviceRoundTrip, epochLength atomic.Int64
 	// These are sums over the current period. loopDelayIntegral is in square microseconds.
-	liveTime, loopTime, flushDelay, flushCount, loopDelayIntegral atomic.Int64
+	liveTime, loopTime, fanOutTime, flushDelay, flushCount, loopDelayIntegral atomic.Int64
 	// tickTime and resumeTime, the end of the latest stall, are in nanoseconds after startTime.
 	tickTime, resumeTime atomic.Int64
 	startTime            time.Time
@@ -99,6 +100,11 @@ func (s *Scheduler) RecordFlush(delay, duration time.Duration) {
 	s.flushCount.Add(1)
 }
 
+// RecordFanOut follows RecordFlush for a large feed.
+func (s *Scheduler) RecordFanOut(duration time.Duration) {
+	s.fanOutTime.Add(int64(min(duration, maxTypicalFlush)))
+}
+
 // RecordRoundTrip takes that of a device. It may lose a concurrent sample, which a mean tolerates.
 func (s *Scheduler) RecordRoundTrip(roundTrip time.Duration) {
 	mean := s.deviceRoundTrip.Load()
@@ -114,6 +120,9 @@ func (s *Scheduler) RecordIteration(duration time.Duration) {
 
 // GetEpochLength returns the time for which live input is collected, or 0.
 func (s *Scheduler) GetEpochLength() time.Duration { return time.Duration(s.epochLength.Load()) }
+
+// IsFanOutSlow returns pacing.EpochController.IsFanOutSlow.
+func (s *Scheduler) IsFanOutSlow() bool { return s.isFanOutSlow.Load() }
 
 // MeasureUptime returns how long before now the latest stall of the process ended, or the longest duration if it had none.
 func (s *Scheduler) MeasureUptime(now time.Time) time.Duration {
@@ -192,7 +201,7 @@ func (s *Scheduler) finishPeriod(duration, cpuTime, schedulingDelay time.Duratio
 	loopTime := time.Duration(s.loopTime.Swap(0))
 	s.load = pacing.Load{
 		Duration: duration, CoreCount: runtime.GOMAXPROCS(0), SetCount: int(s.setCount.Load()), CPUTime: cpuTime,
-		LiveTime: time.Duration(s.liveTime.Swap(0)) + loopTime, LoopTime: loopTime,
+		LiveTime: time.Duration(s.liveTime.Swap(0)) + loopTime, LoopTime: loopTime, FanOutTime: time.Duration(s.fanOutTime.Swap(0)),
 		SchedulingDelay: schedulingDelay,
 		LoopDelay:       time.Duration(s.loopDelayIntegral.Swap(0)/duration.Microseconds()) * time.Microsecond,
 		FlushDelay:      time.Duration(s.flushDelay.Swap(0) / max(s.flushCount.Swap(0), 1)),
@@ -200,4 +209,5 @@ func (s *Scheduler) finishPeriod(duration, cpuTime, schedulingDelay time.Duratio
 	}
 	s.epochs.Update(s.load)
 	s.epochLength.Store(int64(s.epochs.GetLength()))
+	s.isFanOutSlow.Store(s.epochs.IsFanOutSlow())
 }

@@ -31,6 +31,7 @@ type FlushSchedule struct {
 	startTime, partialTime time.Time
 	// Each due time is zero without such input.
 	fullDueTime, partialDueTime time.Time
+	isSlow                      bool
 }
 
 // RecordUpdate takes an update, or nil for a change of the status.
@@ -51,6 +52,10 @@ func (s *FlushSchedule) RecordUpdate(now time.Time, update *wire.Update) {
 	case confirmedCount == 0:
 		dueTime = getLatest(now.Add(s.interval/2), s.startTime.Add(s.interval+s.interval/4))
 	}
+	if s.isSlow && dueTime.Before(s.startTime.Add(s.interval+s.interval/2)) {
+		// Normally the next epoch's commit starts the flush earlier.
+		dueTime = s.startTime.Add(2 * s.interval)
+	}
 	s.fullDueTime = deadline.Earliest(s.fullDueTime, dueTime)
 }
 
@@ -65,6 +70,9 @@ func (s *FlushSchedule) getQueueInterval() time.Duration {
 func (s *FlushSchedule) RecordMessage(now time.Time) {
 	s.partialDueTime = getLatest(now, s.partialTime.Add(s.getQueueInterval()/partialFlushDivisor))
 }
+
+// SetSlow makes updates skip the epoch after a flush; see pacing.EpochController.IsFanOutSlow. Messages do not wait for that.
+func (s *FlushSchedule) SetSlow(isSlow bool) { s.isSlow = isSlow }
 
 // GetDueTime returns when the next flush must start, or the zero time.
 func (s *FlushSchedule) GetDueTime() time.Time {

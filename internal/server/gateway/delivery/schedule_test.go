@@ -88,3 +88,26 @@ func TestLongQueueIsFlushedByTheShareOfItsConfirmations(t *testing.T) {
 		require.Equal(t, test.expectedDelay, schedule.GetDueTime().Sub(start), name)
 	}
 }
+
+func TestSlowScheduleSkipsTheEpochAfterAFlush(t *testing.T) {
+	const jitter = 3 * time.Millisecond
+	start := time.Unix(1, 0)
+	schedule := startSchedule(t, start, testInterval)
+	schedule.SetSlow(true)
+	schedule.RecordUpdate(start.Add(testInterval+jitter), testCommit)
+	require.Equal(t, start.Add(2*testInterval), schedule.GetDueTime(), "the next epoch may have no commit")
+
+	now := start.Add(testInterval + 2*jitter)
+	schedule.RecordMessage(now)
+	require.Equal(t, now, schedule.GetDueTime(), "an offer does not wait")
+	require.True(t, schedule.StartFlush(now))
+
+	now = start.Add(2*testInterval - jitter)
+	schedule.RecordUpdate(now, testCommit)
+	require.Equal(t, now, schedule.GetDueTime())
+	require.False(t, schedule.StartFlush(now))
+
+	now = now.Add(time.Second)
+	schedule.RecordUpdate(now, testCommit)
+	require.Equal(t, now, schedule.GetDueTime(), "a commit after a pause does not wait")
+}
