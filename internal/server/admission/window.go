@@ -16,6 +16,11 @@ const (
 	sparseDelay, usualDelay, steadyDelay = 500 * time.Millisecond, 125 * time.Millisecond, 1500 * time.Millisecond
 	// minWindow is the cost of about 50 events. It grows with the target.
 	minWindow = 2 * time.Millisecond
+	// In one round trip, a window shrinks by at most reductionGain. That of a slow leader may double. Others
+	// grow by at most cautiousGain, because much of a push's cost comes later, in compactions and garbage collections.
+	reductionGain, cautiousGain = 0.8, 0.3
+	// minThroughput, for each period, is assumed of a leader that has had no recent pushes.
+	minThroughput = 100 * time.Millisecond
 	// additiveGrowth for each round trip makes the windows of several nodes converge to equal shares of a leader.
 	additiveGrowth = minWindow / 8
 	// A probe divides the window by probeDivisor for as many target delays, in each probePeriodCount-th period.
@@ -45,7 +50,7 @@ type window struct {
 	throughput, completedCost time.Duration
 	// isBacklogged means that pushes waited for most of the previous period.
 	isBacklogged bool
-	// baseDelay is the delay beyond a usual epoch that a smaller window would not remove, as of a slow disk, a distant
+	// baseDelay is the delay beyond most of a usual epoch that a smaller window would not remove, as of a slow disk, a distant
 	// majority or a host that takes the processors. It is a mean, because such a delay varies widely.
 	baseDelay   time.Duration
 	periodDelay meanDelay
@@ -131,21 +136,24 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 	w.completedCost += cost
 	delay := now.Sub(ended.startTime)
 	isProbe := !ended.startTime.Before(w.probeStartTime) && ended.startTime.Before(w.probeEndTime)
-	if sample := max(delay-min(w.getEpochLength(), pacing.TargetEpochLength), 0); ended.isCommitted {
+	if sample := max(delay-min(w.getEpochLength(), pacing.TargetEpochLength)*3/4, 0); ended.isCommitted {
 		if w.periodDelay.add(sample); isProbe && ended.usedBefore.cost-ended.usedBefore.sparseCost < w.probeLimit {
 			w.measurements[0].add(sample)
 			w.updateBaseDelay()
 		}
 	}
-	// In one round trip, a window at most halves or doubles. One that is mostly empty proves nothing.
 	weight, target := float64(min(cost, w.limit)), w.getTarget()
 	var change float64
+	// A window that is mostly empty proves nothing.
 	if usedShare := min(float64(ended.usedBefore.cost+cost)/float64(w.limit), 1); usedShare >= 0.5 {
 		slack := usedShare * min(max(float64(target-delay)/float64(target-w.baseDelay), 0), 1)
-		change = float64(additiveGrowth)/float64(w.limit) + slack*slack
+		if change = slack * slack; target == targetDelay {
+			change *= cautiousGain
+		}
+		change += float64(additiveGrowth) / float64(w.limit)
 	}
 	if delay > target {
-		change -= float64(delay-target) / float64(delay) / 2
+		change -= reductionGain * float64(delay-target) / float64(delay)
 	}
 	w.limit = max(w.limit+time.Duration(weight*change), target/(targetDelay/minWindow))
 }
@@ -173,5 +181,5 @@ func (w *window) startPeriod(now time.Time, backlogShare float64) {
 	case w.isBacklogged && (now.Unix()%probePeriodCount == 0 || isFalling || w.periodDelay.value > w.getTarget()*3/2):
 		w.startProbe(now)
 	}
-	w.throughput, w.completedCost, w.periodDelay = max(w.throughput/2, w.completedCost), 0, meanDelay{}
+	w.throughput, w.completedCost, w.periodDelay = max(w.throughput/2, w.completedCost, minThroughput), 0, meanDelay{}
 }

@@ -68,7 +68,7 @@ func TestSlowLeaderAddsNoQueueToALightLoad(t *testing.T) {
 
 // Queues in the network keep epochs long, however little the node admits.
 func TestLongEpochsDoNotLimitThroughput(t *testing.T) {
-	for _, length := range []time.Duration{pacing.TargetEpochLength, 2 * pacing.TargetEpochLength, pacing.MaxEpochLength} {
+	for _, length := range []time.Duration{pacing.TargetEpochLength, 40 * time.Millisecond, 2 * pacing.TargetEpochLength, pacing.MaxEpochLength} {
 		runSimulation(t, 5*time.Second, testDuration, func(t *testing.T, s *simulation) {
 			controller, leader := New(congestedNode{length}, 4), &testLeader{speed: 1, drawSync: func() time.Duration { return length * 2 / 3 }}
 			defer controller.Close()
@@ -77,6 +77,15 @@ func TestLongEpochsDoNotLimitThroughput(t *testing.T) {
 			require.Greater(t, busy.cost, testDuration*7/10, "epoch %v", length)
 		})
 	}
+}
+
+func TestSmallStoresDoNotWaitForANewWindowToGrow(t *testing.T) {
+	runSimulation(t, 0, testDuration, func(t *testing.T, s *simulation) {
+		leader := &testLeader{speed: 1, latency: 100 * time.Millisecond}
+		small := s.startClients(clientGroup{work: newPush("", 1), storeCount: 1000, clientCount: 1, pause: time.Second, leader: leader})
+		s.clients.Wait()
+		require.Less(t, small.getDelay(1), leader.latency*11/10)
+	})
 }
 
 func TestTargetReturnsAfterASlowDiskRecoversUnderOverload(t *testing.T) {
