@@ -28,7 +28,7 @@ const (
 	minGCPercent            = 50
 	// minBaseSize keeps a tiny heap that grows quickly from being multiplied by a large percentage.
 	minBaseSize    = 32 << 20
-	minRuntimeSize = 64 << 20
+	minRuntimeSize = 80 << 20
 )
 
 // TuneHeap adapts the heap and the garbage collector of this process to a node with memoryBudget
