@@ -21,8 +21,8 @@ type connection struct {
 	device *Device
 	// socket is the zero value until the handshakes have ended.
 	socket socket
-	// inputTime is when bytes last arrived.
-	inputTime                              time.Time
+	// inputTime is when bytes last arrived, on the clock of the timeouts.
+	inputTime, realInputTime               time.Time
 	isClosed, acceptsStructure, needsFlush bool
 
 	attempt *failover.Attempt
@@ -33,12 +33,12 @@ type connection struct {
 	helloTime time.Time
 }
 
-// measureSilence returns 0 without a primary.
+// measureSilence returns 0 without a primary. Under lag, the clock of the timeouts alone would need minutes for a heartbeat's.
 func (d *Device) measureSilence() time.Duration {
 	if d.primary == nil {
 		return 0
 	}
-	return d.now.Sub(d.primary.inputTime)
+	return max(d.now.Sub(d.primary.inputTime), d.config.Loop.GetServedTime(d.realNow).Sub(d.primary.realInputTime))
 }
 
 // advancePlanner returns when it is due without further input, or the zero time.
@@ -127,7 +127,8 @@ func (c *connection) createHello(token string) {
 
 func (c *connection) open(opened *socket, token string) {
 	d := c.device
-	c.socket, c.cancelDial, c.inputTime = *opened, nil, d.now
+	c.socket, c.cancelDial = *opened, nil
+	c.recordInput()
 	c.socket.setReceiver(c)
 	if d.planner.RecordOpen(d.now, c.attempt); c.hello == nil {
 		c.createHello(token)
@@ -165,7 +166,7 @@ func (c *connection) receive() {
 	}
 }
 
-func (c *connection) recordInput() { c.inputTime = c.device.now }
+func (c *connection) recordInput() { c.inputTime, c.realInputTime = c.device.now, c.device.realNow }
 
 func (c *connection) handleMessage(data []byte) error {
 	d := c.device

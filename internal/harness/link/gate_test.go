@@ -25,7 +25,13 @@ func TestGateAdmitsABurstAndThenAFewDialsInEachTick(t *testing.T) {
 				require.GreaterOrEqual(t, index, tickCount*dialsPerTick)
 			}
 		}
-		(*gateTimer)(loop).Run()
+		(*gateTimer)(loop).admitDials(loop.gate.tickTime.Add(batchingTickInterval))
 	}
 	require.Nil(t, loop.requestDial())
+
+	for len(loop.gate.waiters) < 100 {
+		loop.requestDial()
+	}
+	(*gateTimer)(loop).admitDials(loop.gate.tickTime.Add(60 * maxDialInterval))
+	require.Len(t, loop.gate.waiters, 40, "a long tick")
 }

@@ -13,6 +13,8 @@ const (
 	laggingClockDivisor = 8
 	// minLag is the delay of a loop's work from which the process counts as lagging, for as long again.
 	minLag = 150 * time.Millisecond
+	// unservedTickCount covers the four ticks of an exchange, and the queues of a machine that lacks processors.
+	unservedTickCount = 6
 )
 
 // lagEndTime is relative to processStart.
@@ -31,6 +33,8 @@ type lagClock struct {
 	tickTime, omittedTime atomic.Int64
 	// taskDelay is the longest wait of a task that has started on another thread since then.
 	taskDelay atomic.Int64
+	// recentLag is the longest recent tick or taskDelay. It falls at half the speed of the time.
+	recentLag atomic.Int64
 	// slowEndTime is until when the latest long taskDelay slows the clock. Only the loop uses it.
 	slowEndTime time.Duration
 }
@@ -48,6 +52,9 @@ func (c *lagClock) beginTick(now time.Duration, isFirst bool) {
 	if lag := max(period, taskDelay); lag > minLag && !isFirst {
 		lagEndTime.Store(int64(now + min(lag, time.Second)))
 	}
+	if !isFirst {
+		c.recentLag.Store(int64(max(period, taskDelay, time.Duration(c.recentLag.Load())-period/2)))
+	}
 	c.omittedTime.Add(int64(period - step))
 	c.tickTime.Store(int64(now))
 }
@@ -56,6 +63,13 @@ func (c *lagClock) beginTick(now time.Duration, isFirst bool) {
 func (l *Loop) GetDeviceTime(now time.Time) time.Time {
 	elapsed := min(now.Sub(processStart), time.Duration(l.clock.tickTime.Load())+maxClockStep)
 	return processStart.Add(elapsed - time.Duration(l.clock.omittedTime.Load()))
+}
+
+// GetServedTime returns a real time whose input the devices have handled by now. Unlike
+// GetDeviceTime, it stays within a few ticks of now however long the lag lasts.
+func (l *Loop) GetServedTime(now time.Time) time.Time {
+	lag := max(time.Duration(l.clock.recentLag.Load()), now.Sub(processStart)-time.Duration(l.clock.tickTime.Load()))
+	return now.Add(-unservedTickCount * lag)
 }
 
 // Go runs task on another thread, and counts its wait as the loop's lag.

@@ -23,9 +23,12 @@ func TestDeviceClockOmitsLag(t *testing.T) {
 	}
 	require.Equal(t, time.Second, measureTicks(100, 10*time.Millisecond, time.Millisecond))
 	require.Equal(t, 3*maxClockStep, measureTicks(3, 5*time.Second, 0), "long ticks")
+	require.Equal(t, processStart.Add(now-unservedTickCount*5*time.Second), loop.GetServedTime(processStart.Add(now)))
 	require.Equal(t, time.Second/laggingClockDivisor, measureTicks(100, 10*time.Millisecond, time.Second), "waiting tasks")
 	measureTicks(1, time.Second, 0)
 	require.Equal(t, time.Second, measureTicks(100, 10*time.Millisecond, 0), "after the lag")
+	measureTicks(1000, 10*time.Millisecond, 0)
+	require.Equal(t, processStart.Add(now-unservedTickCount*10*time.Millisecond), loop.GetServedTime(processStart.Add(now)))
 	tickStart := loop.GetDeviceTime(processStart.Add(now))
 	require.Equal(t, maxClockStep, loop.GetDeviceTime(processStart.Add(now+time.Minute)).Sub(tickStart), "within a long tick")
 }
