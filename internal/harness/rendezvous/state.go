@@ -39,10 +39,10 @@ type Plan struct {
 	// Parameters holds the flags, by name.
 	Parameters map[string]string
 	// NodeIDs holds the node behind each URL, and Replicas the sorted node IDs of each partition.
-	NodeIDs                    []uint64
-	Replicas                   [][]uint64
-	GeneratorCount, StoreCount int
-	Warmup, Duration           time.Duration
+	NodeIDs                                []uint64
+	Replicas                               [][]uint64
+	GeneratorCount, StoreCount, FaultCount int
+	Warmup, Duration                       time.Duration
 	// OperatorFaults lists the faults that no node's supervisor injects.
 	OperatorFaults []report.Fault
 }

@@ -92,6 +92,9 @@ func TestVerdictNeedsEveryStoreAndNoExit(t *testing.T) {
 	finish(2, 10)
 	l.addRounds(1, Checking)
 	requireVerdict("PASSED: 30 of 30 stores passed")
+	l.Plan.FaultCount = 2
+	requireVerdict("PASSED: 30 of 30 stores passed; the load had 0 faults in place of 2")
+	l.Plan.FaultCount = 0
 	l.add(0, Message{Incident: &Incident{NodeIndex: 1, Action: Exit}})
 	requireVerdict("FAILED: 30 of 30 stores passed; exits of node indexes [1]")
 }

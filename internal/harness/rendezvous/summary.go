@@ -150,6 +150,9 @@ func (s *State) GetVerdict() (verdict string, hasPassed bool) {
 		verdict = "UNFINISHED"
 	}
 	verdict += fmt.Sprintf(": %d of %d stores passed", storeCount, s.Plan.StoreCount)
+	if faultCount := len(s.ListFaults()); s.HasEnded() && faultCount != s.Plan.FaultCount {
+		verdict += fmt.Sprintf("; the load had %d faults in place of %d", faultCount, s.Plan.FaultCount)
+	}
 	appendIndexes := func(label string, indexes []int) {
 		if len(indexes) > 0 {
 			verdict += fmt.Sprintf("; %s %v", label, indexes)

@@ -176,7 +176,7 @@ func (m *fleetMember) newPlan(ctx context.Context, parameters map[string]string)
 	}
 	plan := &rendezvous.Plan{
 		Parameters: parameters, NodeIDs: layout.NodeIDs, Replicas: placement.Replicas, GeneratorCount: m.generatorCount,
-		StoreCount: m.newReport().Run.WorkloadStoreCount, Warmup: m.workload.Warmup, Duration: m.workload.Duration,
+		StoreCount: m.newReport().Run.WorkloadStoreCount, Warmup: m.workload.Warmup, Duration: m.workload.Duration, FaultCount: len(m.listFaults()),
 	}
 	for index, fault := range m.listFaults() {
 		if !isSupervised(&fault) {
