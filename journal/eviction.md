@@ -63,6 +63,8 @@ Outcome queries and backups still read the archive on the replica, and at most 8
 
 The runs with one store preceded the early writing of indexes. Without that, 400 stores kept up to 192 MiB of history, and wrote 7.0 to 7.9 bytes for each archived one. With it they kept 9 to 91 MiB, because a store loses whole blocks and its share was smaller than one.
 
+Live pushes write more: 14 bytes for each archived one, on the followers, in one run of `lan.json` with 20 devices at 15,000 events/s, a limit of 64 MiB and 240 s. Their records reach the write-ahead log uncompressed, which alone is about 3 of those; I did not trace the rest. In that run the history grew to 16 times the limit, while the nodes' memory stayed between 300 and 700 MiB.
+
 The memory rises to the budget in both cases, as the caches fill, and falls to 270 to 510 MiB when idle. A longer run has not shown that it stays there.
 
 A cold export of 200,000 events had 0.31 to 0.95 of a warm one's speed, with a median of 0.68 in nine pairs. A push with an old ID was answered in 82 and 121 ms. With a hanging bucket and 64 cold requests, pushes to the same store had medians of 1.7 and 4.8 ms, against 1.6 and 4.4, and warm reads 1.3 and 1.5 ms, against 1.2 and 3.1. All cold requests got 503 within 10.1 s.
@@ -78,7 +80,7 @@ On real processes, `audit -faults archive -node-flags '--archive-interval=1s --l
 | Gap | Plan |
 |---|---|
 | A store's open block stays, so many tiny stores still fill a disk | Seal the tail of an idle store through the log, so that all replicas keep the same boundaries. |
-| Compactions still rewrite local blocks. The bytes written are measured only for imports, not for live pushes or at 20 GB. | Keep sealed blocks in files outside the LSM tree. Pebble's value separation would need a new proof of erasure. |
+| Compactions still rewrite local blocks. The bytes written are not measured at 20 GB. | Keep sealed blocks in files outside the LSM tree. Pebble's value separation would need a new proof of erasure. |
 | A run's index is read whole. Above about 800 GB in a partition, with a budget of 8 GiB, it no longer fits its cache. | Pages of extents, with a first level in the manifest |
 | The merge of damaged replicas fetches the whole history of a store that it cannot copy | Append headers, and take the indexes from a replica that has them. |
 | No test covers snapshots of views over evicted events. | |
