@@ -26,6 +26,8 @@ So the fleet has about 9% fewer bytes and 8% fewer objects. **That cannot bring 
 
 A connection also has up to eight objects fewer: four for its addresses, two for the WebSocket library's unused session, the header of its `bufio.Reader`, and a closure.
 
+On a quiet machine, small stores at 32,000 events/s took 155 µs for each event at a p99 of 159 ms with this change alone, and 156 µs at 157 ms without it, in one run each. So **it has no gain in time beyond the noise**, and is kept for the bytes and objects.
+
 ## Tried and not kept
 | Option | Result |
 |---|---|

@@ -53,6 +53,8 @@ A socket with an unanswered offer is read at once. The offer itself used to wait
 So the latency is unchanged within the noise, at 11 to 19% more CPU time and 6% more bytes. The epochs were 8 and 16 ms. The gain should be at 32 ms and more, where offers would otherwise wait longer; that was not measured.
 
 ## Not built: several loops
+[Shards of the leader](leader-shards.md) is the simpler design that was built instead.
+
 One node's loop is saturated at 36,000 to 50,000 events/s of small stores. Three quarters of it are the leader, the sequencers and the relay, as cache misses on each store's state. A design that keeps one Raft host:
 
 1. Divide the partitions into a fixed number of shards, the same on all nodes. Each shard has a `Leader`, a `Relay` and sequencer counters, and a link is then between two nodes' shards. One envelope carries the batches of all shards.

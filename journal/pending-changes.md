@@ -5,5 +5,3 @@ A capability lands whole or not at all. These are kept as parents of a merge tha
 | Commits | Change | What it lacks |
 |---|---|---|
 | `2a2cd7ef^..f73b5f70` | Topics: specification, model and server | Both SDKs, the checker, the simulator and the manual |
-| `cd78c321` | 8% fewer allocated bytes for each event | A measurement of latency |
-| `4c6fc2a5` | The leader's stores run in parallel shards | A measurement of throughput, and of a depot |

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/placement"
@@ -27,6 +28,8 @@ const (
 
 // capacityRefusals records the pushes that CheckCapacity has refused.
 type capacityRefusals struct {
+	// mutex serializes the calls of CheckCapacity from concurrent shards. No other access overlaps them.
+	mutex                     sync.Mutex
 	diskFullCount, quotaCount uint64
 	// quotaTimes holds the time of the last refusal, by message.
 	quotaTimes map[string]time.Time
@@ -45,13 +48,17 @@ func (c collaborator) CheckCapacity(partition uint64, storeID string, size uint6
 		return sequencer.Refusal{Code: wire.CodeQuotaExceeded, Message: message}
 	}
 	if nodeID := c.Host.FindFullNode(partition); nodeID != 0 {
+		c.refusals.mutex.Lock()
 		c.refusals.diskFullCount++
+		c.refusals.mutex.Unlock()
 		return sequencer.Refusal{Code: wire.CodeDiskFull, Message: fmt.Sprintf("the disk of node %d, which holds the store, is full; an operator must free space", nodeID)}
 	}
 	return sequencer.Refusal{}
 }
 
 func (e *Engine) recordQuotaRefusal(message string) {
+	e.refusals.mutex.Lock()
+	defer e.refusals.mutex.Unlock()
 	e.refusals.quotaCount++
 	if e.expireQuotaRefusals(); e.refusals.quotaTimes == nil {
 		e.refusals.quotaTimes = map[string]time.Time{}

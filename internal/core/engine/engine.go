@@ -50,9 +50,11 @@ type Config struct {
 	Tuning          replication.Tuning
 	Watermarks      replication.Watermarks
 	Logger          *slog.Logger
-	// Memory and ObserveCommit are optional; see leader.Config.
+	// Memory, ObserveCommit, ShardCount and RunTasks are optional; see leader.Config.
 	Memory        *memory.Account
 	ObserveCommit func(latency time.Duration)
+	ShardCount    int
+	RunTasks      func(taskCount int, run func(index int))
 	// ObserveReset is optional; see relay.Relay.
 	ObserveReset func(partition, epochStart uint64)
 	// MinOutlierDelay and MinTimeoutExtension are optional; see health.Config.
@@ -139,6 +141,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 		NodeID: config.NodeID, Cluster: collaborator{e}, Sequencer: config.Sequencer, Random: random, Logger: config.Logger,
 		KeySeed: sha256.Sum256(fmt.Append(nil, config.Secret, config.Seed, config.NodeID)),
 		Memory:  cmp.Or(config.Memory, memory.NewAccount(defaultMemorySize)), ObserveCommit: config.ObserveCommit,
+		ShardCount: config.ShardCount, RunTasks: config.RunTasks,
 	})
 	e.Relay = relay.New(collaborator{e}, random.Uint64())
 	e.Relay.ObserveReset = config.ObserveReset
@@ -279,9 +282,7 @@ func (e *Engine) flushHost(now time.Time) bool {
 		e.fenceEarlierEpochs(now)
 	}
 	e.output.Results = append(e.output.Results, effects.Results...)
-	for _, result := range output.Applied {
-		e.Leader.Apply(now, result)
-	}
+	e.Leader.Apply(now, output.Applied...)
 	for _, leadership := range output.Leaderships {
 		if leadership.Group != replication.MetadataGroup {
 			e.updateLeadership(now, leadership)

@@ -46,7 +46,7 @@ func (l *Leader) recordChange(now time.Time, owner *partition, change StoreChang
 	if element == nil {
 		element = l.storeChanges.PushBack(&StoreChange{StoreID: strings.Clone(change.StoreID), log: log})
 		log.latest[getChange(element).StoreID] = element
-		l.stateMemory.addSize(storeChangeSize + len(change.StoreID))
+		l.changeMemory.addSize(storeChangeSize + len(change.StoreID))
 	}
 	l.storeChanges.MoveToBack(element)
 	l.lastChangeID++
@@ -65,7 +65,7 @@ func getChange(element *list.Element) *StoreChange { return element.Value.(*Stor
 func (l *Leader) removeChange(element *list.Element) *StoreChange {
 	change := l.storeChanges.Remove(element).(*StoreChange)
 	delete(change.log.latest, change.StoreID)
-	l.stateMemory.addSize(-storeChangeSize - len(change.StoreID))
+	l.changeMemory.addSize(-storeChangeSize - len(change.StoreID))
 	return change
 }
 

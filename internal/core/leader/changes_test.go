@@ -10,7 +10,7 @@ import (
 func TestFullChangeLogsKeepTheReadersWithinTheirLimit(t *testing.T) {
 	const partitionCount, pageSize = 2, 10_000
 	f := newFixture(t, partitionCount)
-	initialSize := f.stateMemory.reservation.Size()
+	initialSize := f.changeMemory.reservation.Size()
 	start, _ := f.ResumeChanges(f.now, 0, ChangePosition{})
 	f.ResumeChanges(f.now, 1, ChangePosition{})
 	changeStore := func(index, headSeq uint64) ChangePosition {
@@ -48,5 +48,5 @@ func TestFullChangeLogsKeepTheReadersWithinTheirLimit(t *testing.T) {
 		f.discardChanges(owner)
 	}
 	require.Zero(t, f.storeChanges.Len())
-	require.Equal(t, initialSize, f.stateMemory.reservation.Size())
+	require.Equal(t, initialSize, f.changeMemory.reservation.Size())
 }

@@ -7,32 +7,32 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// getWallTimeMs converts a time of l.clock, which skips the pauses of the process and the steps of the system clock.
-func (l *Leader) getWallTimeMs(now time.Time) int64 {
-	return min(max(l.clock.ConvertDeadline(now).UnixMilli(), 1), eventlog.MaxCommitTimeMs)
+// getWallTimeMs converts a time of s.clock, which skips the pauses of the process and the steps of the system clock.
+func (s *shard) getWallTimeMs(now time.Time) int64 {
+	return min(max(s.clock.ConvertDeadline(now).UnixMilli(), 1), eventlog.MaxCommitTimeMs)
 }
 
 // setImportTimes gives an imported block Metadata. Only a restore may claim a time after now, which all later events would inherit.
-func (l *Leader) setImportTimes(now time.Time, request *sequencer.AppendRequest) {
+func (s *shard) setImportTimes(now time.Time, request *sequencer.AppendRequest) {
 	switch block := request.Import; {
 	case block == nil:
 	case len(block.Metadata) == 0 && request.IsRestore:
 		block.Metadata = eventlog.NewMetadata(block.EventCount(), 0)
 	case len(block.Metadata) == 0:
-		block.Metadata = eventlog.NewMetadata(block.EventCount(), l.getWallTimeMs(now))
+		block.Metadata = eventlog.NewMetadata(block.EventCount(), s.getWallTimeMs(now))
 	case !request.IsRestore && block.Metadata.Verify(block.EventCount()) == nil:
-		block.Metadata = block.Metadata.ClampTimes(0, l.getWallTimeMs(now))
+		block.Metadata = block.Metadata.ClampTimes(0, s.getWallTimeMs(now))
 	}
 }
 
 // setCommitTimes keeps the times of target from decreasing, whatever the clocks of its leaders show.
-func (l *Leader) setCommitTimes(now time.Time, target *store, block *eventlog.Block) {
+func (s *shard) setCommitTimes(now time.Time, target *store, block *eventlog.Block) {
 	switch {
 	case len(block.Metadata) > 0:
 		block.Metadata = block.Metadata.ClampTimes(target.proposedTimeMs, eventlog.MaxCommitTimeMs)
 		target.proposedTimeMs = block.Metadata.GetLastTimeMs()
 	case block.EventCount() > 0:
-		target.proposedTimeMs = max(target.proposedTimeMs, l.getWallTimeMs(now))
+		target.proposedTimeMs = max(target.proposedTimeMs, s.getWallTimeMs(now))
 		block.Metadata = eventlog.NewMetadata(block.EventCount(), target.proposedTimeMs)
 	}
 }

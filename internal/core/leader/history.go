@@ -63,9 +63,9 @@ func (l *Leader) DescribeHistories() (status HistoryStatus) {
 	return status
 }
 
-func (l *Leader) readHistory(owner *partition) {
+func (s *shard) readHistory(owner *partition) {
 	owner.historyRetryTime = time.Time{}
-	l.queuedReads = append(l.queuedReads, &StoreRead{Partition: owner.id, historyOwner: owner})
+	s.queuedReads = append(s.queuedReads, &StoreRead{Partition: owner.id, historyOwner: owner})
 }
 
 func (l *Leader) completeHistoryRead(now time.Time, read *StoreRead) {
@@ -78,7 +78,7 @@ func (l *Leader) completeHistoryRead(now time.Time, read *StoreRead) {
 		return
 	case read.Err != nil && !isDamaged:
 		owner.historyRetryTime = now.Add(headRetryDelay)
-		l.markPartitionDirty(owner)
+		owner.shard.markPartitionDirty(owner)
 		return
 	}
 	history := &read.history
@@ -87,15 +87,15 @@ func (l *Leader) completeHistoryRead(now time.Time, read *StoreRead) {
 	switch {
 	case isDamaged, isMissing && isReset:
 		// Earlier cuts may have been lost too.
-		l.startEpoch(now, owner, storage.CutAtStart)
+		owner.shard.startEpoch(now, owner, storage.CutAtStart)
 	case isReset:
-		l.startEpoch(now, owner, storage.CutAtHead)
+		owner.shard.startEpoch(now, owner, storage.CutAtHead)
 	case isMissing:
-		l.startEpoch(now, owner, storage.CutNone)
+		owner.shard.startEpoch(now, owner, storage.CutNone)
 	}
-	l.logProvenLoss(owner)
+	owner.shard.logProvenLoss(owner)
 	for _, waiting := range ordered.ListValues(owner.stores) {
-		l.markStoreDirty(waiting)
+		owner.shard.markStoreDirty(waiting)
 	}
 	for _, resume := range owner.historyWaiters {
 		resume(now)
@@ -104,36 +104,36 @@ func (l *Leader) completeHistoryRead(now time.Time, read *StoreRead) {
 }
 
 // startEpoch never relaxes a cut.
-func (l *Leader) startEpoch(now time.Time, owner *partition, mode storage.CutMode) *entry {
+func (s *shard) startEpoch(now time.Time, owner *partition, mode storage.CutMode) *entry {
 	history := owner.history
-	_, _ = l.keySource.Read(history.Key[:]) // It never fails.
+	_, _ = s.keySource.Read(history.Key[:]) // It never fails.
 	history.ResetTerm, history.CutMode = replication.GetEpochStart(owner.term), max(history.CutMode, mode)
 	for _, attached := range owner.attachments {
 		for _, subscriber := range ordered.ListValues(attached.subscriptions) {
 			if subscriber.hasReset {
-				l.sendEpochKey(subscriber)
+				s.sendEpochKey(subscriber)
 			}
 		}
 	}
-	return l.storeEpoch(now, owner)
+	return s.storeEpoch(now, owner)
 }
 
-func (l *Leader) sendEpochKey(subscriber *subscription) {
+func (s *shard) sendEpochKey(subscriber *subscription) {
 	key := subscriber.attachment.partition.history.Key
-	l.send(subscriber.attachment.session, &peerwire.LeaderMessage{Id: subscriber.id, Body: &peerwire.LeaderMessage_EpochKey{EpochKey: key[:]}})
+	s.send(subscriber.attachment.session, &peerwire.LeaderMessage{Id: subscriber.id, Body: &peerwire.LeaderMessage_EpochKey{EpochKey: key[:]}})
 }
 
 // storeEpoch also discards the recorded cuts if the mode has no use for them.
-func (l *Leader) storeEpoch(now time.Time, owner *partition) *entry {
+func (s *shard) storeEpoch(now time.Time, owner *partition) *entry {
 	if owner.history.CutMode == storage.CutAtStart {
-		return l.discardCuts(now, owner)
+		return s.discardCuts(now, owner)
 	}
-	return l.queueValue(now, owner, storage.NewEpochValue(owner.history.Epoch))
+	return s.queueValue(now, owner, storage.NewEpochValue(owner.history.Epoch))
 }
 
 // discardCuts replaces all values of a partition with its epoch and its phases.
-func (l *Leader) discardCuts(now time.Time, owner *partition) *entry {
-	open := l.queueValue(now, owner, storage.NewEpochValue(owner.history.Epoch))
+func (s *shard) discardCuts(now time.Time, owner *partition) *entry {
+	open := s.queueValue(now, owner, storage.NewEpochValue(owner.history.Epoch))
 	command := &open.command
 	owner.history.CutSeqs, command.ClearsValues, command.Values = map[string]uint64{}, true, command.Values[len(command.Values)-1:]
 	for _, storeID := range slices.Sorted(maps.Keys(owner.history.Phases)) {
@@ -142,8 +142,8 @@ func (l *Leader) discardCuts(now time.Time, owner *partition) *entry {
 	return open
 }
 
-func (l *Leader) queueValue(now time.Time, owner *partition, value storage.Value) *entry {
-	open := l.getOpenEntry(now, owner, commitOverhead+len(value.Key), true)
+func (s *shard) queueValue(now time.Time, owner *partition, value storage.Value) *entry {
+	open := s.getOpenEntry(now, owner, commitOverhead+len(value.Key), true)
 	if open.command.Values = append(open.command.Values, value); len(open.command.Values) > 1 {
 		open.resultCount-- // The values of an entry have one result together.
 	}
@@ -151,32 +151,32 @@ func (l *Leader) queueValue(now time.Time, owner *partition, value storage.Value
 }
 
 // lowerCut returns nil if the store is already cut at cutSeq or before.
-func (l *Leader) lowerCut(now time.Time, owner *partition, storeID string, cutSeq uint64) *entry {
+func (s *shard) lowerCut(now time.Time, owner *partition, storeID string, cutSeq uint64) *entry {
 	recordsCut := owner.history.CutMode == storage.CutAtHead || owner.history.CutMode == storage.CutNone && owner.isRestoring(storeID)
 	if recorded, isRecorded := owner.history.CutSeqs[storeID]; !recordsCut || isRecorded && recorded <= cutSeq {
 		return nil
 	}
 	owner.history.CutSeqs[storeID] = cutSeq
-	return l.queueValue(now, owner, storage.NewCutValue(storeID, cutSeq))
+	return s.queueValue(now, owner, storage.NewCutValue(storeID, cutSeq))
 }
 
 // prepareWrite applies rules 2 and 4 before a push or an append reaches the Sequencer of target.
-func (l *Leader) prepareWrite(now time.Time, target *store, message *peerwire.Append) {
+func (s *shard) prepareWrite(now time.Time, target *store, message *peerwire.Append) {
 	if owner := target.partition; !message.GetIsRestore() {
-		l.lowerCut(now, owner, target.id, target.head.Seq)
+		s.lowerCut(now, owner, target.id, target.head.Seq)
 	} else if (message.GetImport() != nil || len(message.GetSummary()) > 0) && owner.history.CutMode == storage.CutNone && !owner.isRestoring(target.id) {
-		l.startEpoch(now, owner, storage.CutAtHead)
+		s.startEpoch(now, owner, storage.CutAtHead)
 	}
 }
 
 // changeHistory answers a request once its change is applied.
-func (l *Leader) changeHistory(now time.Time, added *request, change *peerwire.HistoryChange) {
+func (s *shard) changeHistory(now time.Time, added *request, change *peerwire.HistoryChange) {
 	owner := added.attachment.partition
 	history := owner.history
 	if history == nil {
 		owner.historyWaiters = append(owner.historyWaiters, func(now time.Time) {
 			if added.isPending() {
-				l.changeHistory(now, added, change)
+				s.changeHistory(now, added, change)
 			}
 		})
 		return
@@ -185,43 +185,43 @@ func (l *Leader) changeHistory(now time.Time, added *request, change *peerwire.H
 	switch change.GetKind() {
 	case peerwire.HistoryChange_KIND_REPORT_LOSS:
 		if history.LostSeq != 0 || string(change.GetEpochKey()) != string(history.Key[:]) {
-			l.answerRequest(added, &peerwire.Response{})
+			s.answerRequest(added, &peerwire.Response{})
 			return
 		}
 		history.LostStoreID, history.LostSeq = added.storeID, change.GetSeq()
-		l.logProvenLoss(owner)
+		s.logProvenLoss(owner)
 	case peerwire.HistoryChange_KIND_ACCEPT_LOSS:
 		history.LostStoreID, history.LostSeq = "", 0
-		open = l.startEpoch(now, owner, storage.CutAtStart)
+		open = s.startEpoch(now, owner, storage.CutAtStart)
 	case peerwire.HistoryChange_KIND_CUT_PARTITION:
-		open = l.startEpoch(now, owner, storage.CutAtHead)
+		open = s.startEpoch(now, owner, storage.CutAtHead)
 	case peerwire.HistoryChange_KIND_CUT_STORE:
 		if history.CutMode == storage.CutNone && !owner.isRestoring(added.storeID) {
-			l.startEpoch(now, owner, storage.CutAtHead)
+			s.startEpoch(now, owner, storage.CutAtHead)
 		}
-		open = l.lowerCut(now, owner, added.storeID, change.GetSeq())
+		open = s.lowerCut(now, owner, added.storeID, change.GetSeq())
 	case peerwire.HistoryChange_KIND_REVIVE_STORE, peerwire.HistoryChange_KIND_END_REVIVAL,
 		peerwire.HistoryChange_KIND_BEGIN_DELETION, peerwire.HistoryChange_KIND_END_DELETION:
 		if change.GetKind() == peerwire.HistoryChange_KIND_END_REVIVAL && owner.getPhase(added.storeID) == storage.PhaseDeleting {
 			// The store cannot open again, because its sequencer may hold commits that the phase has discarded.
-			l.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
+			s.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
 			return
 		}
-		open = l.changePhase(now, owner, added.storeID, change)
+		open = s.changePhase(now, owner, added.storeID, change)
 	case peerwire.HistoryChange_KIND_LIFT_CUTS:
 		history.CutMode = storage.CutNone
-		open = l.discardCuts(now, owner)
+		open = s.discardCuts(now, owner)
 	default:
 	}
 	if open == nil {
-		open = l.storeEpoch(now, owner)
+		open = s.storeEpoch(now, owner)
 	}
 	open.requests = append(open.requests, added)
 }
 
-func (l *Leader) logProvenLoss(owner *partition) {
+func (s *shard) logProvenLoss(owner *partition) {
 	if history := owner.history; history.LostSeq != 0 {
-		l.config.Logger.Error("acknowledged events are lost; the partition refuses pushes until an operator runs: lineal admin accept-data-loss",
+		s.config.Logger.Error("acknowledged events are lost; the partition refuses pushes until an operator runs: lineal admin accept-data-loss",
 			"partition", owner.id, "store_id", history.LostStoreID, "seq", history.LostSeq)
 	}
 }

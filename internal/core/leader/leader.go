@@ -8,6 +8,10 @@
 //
 // A Leader reads no clock and does no I/O: a store that needs the disk waits for a
 // StoreRead, and the others continue. A Leader is not safe for concurrent use.
+//
+// The partitions are divided into shards. Within one call, the shards handle their device
+// inputs, applied commits and store flushes through Config.RunTasks, which may be parallel.
+// Their output is merged in a fixed order. Only the shared memory account depends on their timing.
 package leader
 
 import (
@@ -24,6 +28,7 @@ import (
 )
 
 // Cluster is what a Leader needs from its node. No method may call the Leader.
+// Calls of IsCongested, CheckCapacity and GetSchemaVersion may overlap each other, but nothing else.
 type Cluster interface {
 	// Propose appends an entry in the given term. If it returns false, the entry was
 	// not appended and the Leader tries again.
@@ -52,8 +57,9 @@ type Cluster interface {
 
 // Config holds the settings and collaborators of a Leader.
 type Config struct {
-	NodeID    uint64
-	Cluster   Cluster
+	NodeID  uint64
+	Cluster Cluster
+	// Sequencer.Counters is not used; see SumCounters. The shards divide Sequencer.MaxKeyIndexSize.
 	Sequencer sequencer.Config
 	Random    *rand.Rand
 	// KeySeed generates the keys of epochs. It must be secret and new for each Leader.
@@ -64,6 +70,10 @@ type Config struct {
 	Memory *memory.Account
 	// ObserveCommit, if set, receives the time from each entry's first commit to its application.
 	ObserveCommit func(latency time.Duration)
+	// ShardCount is at most 256, and 0 means 1. Other nodes do not depend on it.
+	ShardCount int
+	// RunTasks, if set, calls run once for each index below taskCount, in any order or concurrently, and waits for the calls.
+	RunTasks func(taskCount int, run func(index int))
 }
 
 const (
@@ -78,8 +88,7 @@ type Leader struct {
 	// TimeoutExtension prolongs the timeout of the sessions. It may change at any time.
 	TimeoutExtension time.Duration
 
-	config    Config
-	keySource *rand.ChaCha8
+	config Config
 	// clock converts the time that each exported method receives.
 	clock            deadline.Clock
 	slowLinksEndTime time.Time
@@ -88,19 +97,20 @@ type Leader struct {
 	dirtyPartitions []*partition
 	retryTime       time.Time
 	round           round
-	unappliedSize   int
-	eventMemory     *memory.Use
-	stateMemory     stateMemory
-	lastID          uint64
+	shards          []*shard
+	// busyShards is the buffer of runShards.
+	busyShards []*shard
+
+	stateUse *memory.Use
+	// minIdleSize is the idle state of all shards that is never released.
+	minIdleSize  int
+	changeMemory stateMemory
 
 	// id is drawn at the first read of changes.
 	id           uint64
 	lastChangeID uint64
 	// storeChanges holds each *StoreChange of the change logs, in the order of their IDs.
 	storeChanges list.List
-
-	dirtyStores []*store
-	timers      timerHeap
 
 	queuedReads      []*StoreRead
 	runningReadCount int
@@ -113,16 +123,16 @@ type Leader struct {
 // New returns a Leader that leads no partition.
 func New(config Config) *Leader {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Leader{
-		config: config, keySource: rand.NewChaCha8(config.KeySeed), clock: deadline.NewClock(time.Time{}, deadline.MaxClockStep),
-		partitions: map[uint64]*partition{}, sessions: map[uint64]*session{},
-		eventMemory: config.Memory.AddUse("unconfirmed_events", 0.5), stateMemory: newStateMemory(config.Memory),
+	config.ShardCount = max(config.ShardCount, 1)
+	l := &Leader{
+		clock: deadline.NewClock(time.Time{}, deadline.MaxClockStep), partitions: map[uint64]*partition{}, sessions: map[uint64]*session{},
+		config: config, stateUse: config.Memory.AddUse("store_state", 0.5),
 	}
-}
-
-func (l *Leader) newID() uint64 {
-	l.lastID++
-	return l.lastID
+	l.minIdleSize, l.changeMemory.reservation = l.stateUse.GetMaxSize()/minIdleDivisor, l.stateUse.NewReservation(stateOwner)
+	for range config.ShardCount {
+		l.addShard()
+	}
+	return l
 }
 
 // Flush runs the timers that are due, proposes the new commits and sends everything
@@ -136,17 +146,19 @@ func (l *Leader) Flush(now time.Time) {
 	if deadline.IsDue(l.sessionCheckTime, now) {
 		l.expireSessions(now)
 	}
-	for len(l.timers) > 0 && deadline.IsDue(l.timers[0].deadline, now) {
-		due := l.timers[0]
-		l.timers.setDeadline(due, time.Time{})
-		l.markStoreDirty(due)
+	for _, s := range l.shards {
+		s.markDueStores(now)
 	}
 	l.releaseIdleState()
 	// These flushes may start reads, for which the round waits.
-	l.flushStores(now)
-	l.closeRoundIfDue(now)
-	l.flushStores(now)
+	l.runShards(now, flushStep)
+	l.collectOutput()
+	if l.closeRoundIfDue(now) {
+		l.runShards(now, roundStep)
+		l.collectOutput()
+	}
 	l.flushPartitions(now)
+	l.collectOutput()
 	l.startStoreReads()
 	for _, dirty := range l.dirtySessions {
 		l.flushSession(dirty)
@@ -154,19 +166,13 @@ func (l *Leader) Flush(now time.Time) {
 	l.dirtySessions = truncate(l.dirtySessions)
 }
 
-func (l *Leader) flushStores(now time.Time) {
-	// A failure of one store marks the others of its partition.
-	for index := 0; index < len(l.dirtyStores); index++ {
-		l.flushStore(now, l.dirtyStores[index])
-	}
-	l.dirtyStores = truncate(l.dirtyStores)
-}
-
 // Deadline returns when Flush must be called without further input, or the zero time.
 func (l *Leader) Deadline() time.Time {
 	earliest := deadline.Earliest(l.sessionCheckTime, l.retryTime, l.round.dueTime)
-	if len(l.timers) > 0 {
-		earliest = deadline.Earliest(earliest, l.timers[0].deadline)
+	for _, s := range l.shards {
+		if len(s.timers) > 0 {
+			earliest = deadline.Earliest(earliest, s.timers[0].deadline)
+		}
 	}
 	return l.clock.ConvertDeadline(earliest)
 }

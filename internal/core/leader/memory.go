@@ -24,39 +24,39 @@ const (
 )
 
 // admitPush reserves the memory for push, or counts a refusal.
-func (l *Leader) admitPush(target *store, push *wire.Push) bool {
+func (s *shard) admitPush(target *store, push *wire.Push) bool {
 	versions := push.GetVersions()
 	groupEnd := slices.IndexFunc(versions, func(version *wire.Version) bool { return !version.HasSuccessor() })
 	isMinimal := len(versions) > 0 && groupEnd == len(versions)-1 && versions[0].GetChainIndex() == 0
-	return l.reserveMemory(target, push.SizeVT(), isMinimal)
+	return s.reserveMemory(target, push.SizeVT(), isMinimal)
 }
 
 // reserveMemory admits size bytes to target. If isMinimal, their writer cannot send less, and has
 // nothing else in flight. It would starve if it had to wait until the others' backlogs left room.
-func (l *Leader) reserveMemory(target *store, size int, isMinimal bool) (isAdmitted bool) {
+func (s *shard) reserveMemory(target *store, size int, isMinimal bool) (isAdmitted bool) {
 	switch totalSize := target.reservation.Size() + eventCopyCount*size; {
-	case totalSize > maxCongestedSize && l.config.Cluster.IsCongested(target.partition.id):
+	case totalSize > maxCongestedSize && s.config.Cluster.IsCongested(target.partition.id):
 	case isMinimal:
 		isAdmitted = target.reservation.OverdrawTo(totalSize, minimalPushHeadroom) == nil
 	default:
 		isAdmitted = target.reservation.GrowTo(totalSize) == nil
 	}
 	if !isAdmitted {
-		l.config.Sequencer.Counters.RefusalCount++
+		s.counters.RefusalCount++
 	}
 	return isAdmitted
 }
 
 // admitAppend is admitPush for an append, which may hold a turn.
-func (l *Leader) admitAppend(now time.Time, target *store, message *peerwire.Append) bool {
+func (s *shard) admitAppend(now time.Time, target *store, message *peerwire.Append) bool {
 	size, isMinimal := max(message.SizeVT(), int(message.GetImport().GetPlainSize())), message.GetImport() == nil
 	if message.GetTurn() == "" || target.sequencer == nil {
-		return l.reserveMemory(target, size, isMinimal)
+		return s.reserveMemory(target, size, isMinimal)
 	}
-	if (size <= maxExemptTurnSize && target.sequencer.HasTurn(now, message.Decode())) || l.reserveMemory(target, size, isMinimal) {
+	if (size <= maxExemptTurnSize && target.sequencer.HasTurn(now, message.Decode())) || s.reserveMemory(target, size, isMinimal) {
 		return true
 	}
-	l.startSequencer(target).ReleaseTurn(now, message.Decode())
+	s.startSequencer(target).ReleaseTurn(now, message.Decode())
 	return false
 }
 

@@ -22,7 +22,7 @@ func TestOverloadRefusesOnlyTheLargeStore(t *testing.T) {
 		if isCongested {
 			f.config.Cluster = congestedCluster{f}
 		}
-		counters := f.config.Sequencer.Counters
+		counters := &f.shards[0].counters
 		for counters.RefusalCount == 0 {
 			f.pushEvent(0, 1000)
 		}
@@ -41,7 +41,7 @@ func TestOverloadRefusesOnlyTheLargeStore(t *testing.T) {
 
 func TestFullStoreAdmitsOnlyMinimalPushes(t *testing.T) {
 	f := newFixture(t, 1)
-	for f.config.Sequencer.Counters.RefusalCount == 0 {
+	for f.SumCounters().RefusalCount == 0 {
 		f.pushEvent(0, 1000)
 	}
 	full := f.partitions[0].stores["store"]
@@ -51,13 +51,13 @@ func TestFullStoreAdmitsOnlyMinimalPushes(t *testing.T) {
 		for _, index := range indexes {
 			push.Versions = append(push.Versions, &wire.Version{Index: index, Record: make([]byte, recordSize)})
 		}
-		return f.admitPush(full, push)
+		return f.shards[0].admitPush(full, push)
 	}
 	require.False(t, admitPush(1200, 0, 1), "two events")
 	require.False(t, admitPush(1200, 1), "the continuation of a chain")
 	require.True(t, admitPush(1200, 0), "one event")
 	require.True(t, admitPush(1200, wire.SuccessorFlag, 1), "one atomic group")
-	require.True(t, f.admitAppend(f.now, full, peerwire.NewAppendRequest("store", sequencer.AppendRequest{Records: make([]byte, 1200)}).GetAppend()))
+	require.True(t, f.shards[0].admitAppend(f.now, full, peerwire.NewAppendRequest("store", sequencer.AppendRequest{Records: make([]byte, 1200)}).GetAppend()))
 	require.True(t, admitPush(100_000, 0), "an event that is larger than the headroom")
 	require.False(t, admitPush(1, 0), "the headroom is exhausted")
 	require.Less(t, full.reservation.Size(), shareSize+minimalPushHeadroom+eventCopyCount*100_000)
@@ -94,7 +94,7 @@ func TestOverloadDoesNotMakeAClientMissItsTurn(t *testing.T) {
 				f.Flush(f.now)
 			}
 			require.Equal(t, test.isCommitted, len(f.commitSizes) == 2)
-			require.Equal(t, test.isTurnMissed, f.config.Sequencer.Counters.EvictionCount > 0)
+			require.Equal(t, test.isTurnMissed, f.SumCounters().EvictionCount > 0)
 		})
 	}
 }

@@ -25,6 +25,7 @@ const (
 // partition is one term of this node's leadership.
 type partition struct {
 	id, term uint64
+	shard    *shard
 	// isServing is false while the leader lacks recent contact with a majority.
 	isServing bool
 	// endTime is set once the term is closing: it ignores input and proposes nothing.
@@ -70,7 +71,7 @@ type entry struct {
 	proposalTime time.Time
 	// resultCount counts the commits and deletions that are not applied yet.
 	resultCount int
-	// precedingID is the last ID that the Leader issued before it proposed the entry.
+	// precedingID is the last ID that the shard issued before the proposal of the entry.
 	precedingID uint64
 	// requests are answered once the entry is applied.
 	requests []*request
@@ -86,8 +87,9 @@ func (l *Leader) StartTerm(now time.Time, partitionID, term uint64) {
 		l.Flush(now)
 	}
 	l.endTerm(partitionID)
-	l.partitions[partitionID] = &partition{id: partitionID, term: term, isServing: true, stores: map[string]*store{}, appends: map[uint64]*request{}}
-	l.readHistory(l.partitions[partitionID])
+	started := &partition{id: partitionID, term: term, shard: l.getShard(partitionID), isServing: true, stores: map[string]*store{}, appends: map[uint64]*request{}}
+	l.partitions[partitionID] = started
+	started.shard.readHistory(started)
 }
 
 // GetTerm returns the term in which this node leads a partition, or 0.
@@ -110,7 +112,7 @@ func (l *Leader) CloseTerm(now time.Time, partitionID uint64) {
 		l.endTerm(partitionID)
 	default:
 		closing.endTime, closing.unstartedReads, closing.reads = now.Add(closingTimeout), nil, nil
-		l.markPartitionDirty(closing)
+		closing.shard.markPartitionDirty(closing)
 	}
 }
 
@@ -129,12 +131,12 @@ func (l *Leader) endTerm(partitionID uint64) {
 	}
 	delete(l.partitions, partitionID)
 	for _, discarded := range ordered.ListValues(ended.stores) {
-		l.removeStore(discarded)
+		ended.shard.removeStore(discarded)
 	}
 	l.detachAll(ended)
 	l.discardChanges(ended)
 	for _, lost := range ended.entries {
-		l.unappliedSize -= lost.size
+		ended.shard.unappliedSize -= lost.size
 	}
 	ended.entries, ended.proposedCount, ended.unstartedReads = nil, 0, nil
 }
@@ -162,7 +164,7 @@ func (l *Leader) failPartition(failed *partition) {
 }
 
 // getOpenEntry returns an unproposed entry to which the caller adds one result of the given size.
-func (l *Leader) getOpenEntry(now time.Time, owner *partition, size int, isUrgent bool) *entry {
+func (s *shard) getOpenEntry(now time.Time, owner *partition, size int, isUrgent bool) *entry {
 	// An entry's deletions are applied after its commits, so they close the entry.
 	count := len(owner.entries)
 	if count == owner.proposedCount || owner.entries[count-1].size >= targetEntrySize || len(owner.entries[count-1].command.DeletedStores) > 0 {
@@ -172,25 +174,25 @@ func (l *Leader) getOpenEntry(now time.Time, owner *partition, size int, isUrgen
 	open.isUrgent = open.isUrgent || isUrgent
 	open.resultCount++
 	open.size += size
-	l.unappliedSize += size
-	l.markPartitionDirty(owner)
+	s.unappliedSize += size
+	s.markPartitionDirty(owner)
 	return open
 }
 
-func (l *Leader) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
-	open := l.getOpenEntry(now, target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)), false)
+func (s *shard) queueCommit(now time.Time, target *store, commit eventlog.Commit) {
+	open := s.getOpenEntry(now, target.partition, len(commit.Block.Data)+commitOverhead*(1+len(commit.Tombstones)), false)
 	open.command.Commits = append(open.command.Commits, storage.StoreCommit{StoreID: target.id, Commit: commit})
 }
 
-func (l *Leader) queueDeletion(now time.Time, owner *partition, storeID string) {
-	open := l.getOpenEntry(now, owner, commitOverhead, true)
+func (s *shard) queueDeletion(now time.Time, owner *partition, storeID string) {
+	open := s.getOpenEntry(now, owner, commitOverhead, true)
 	open.command.DeletedStores = append(open.command.DeletedStores, storeID)
 }
 
-func (l *Leader) markPartitionDirty(target *partition) {
+func (s *shard) markPartitionDirty(target *partition) {
 	if !target.isDirty {
 		target.isDirty = true
-		l.dirtyPartitions = append(l.dirtyPartitions, target)
+		s.dirtyPartitions = append(s.dirtyPartitions, target)
 	}
 }
 
@@ -203,7 +205,7 @@ func (l *Leader) flushPartitions(now time.Time) {
 		}
 		l.startReads(target)
 		if deadline.IsDue(target.historyRetryTime, now) {
-			l.readHistory(target)
+			target.shard.readHistory(target)
 		} else if !target.historyRetryTime.IsZero() {
 			l.retryTime = deadline.Earliest(l.retryTime, target.historyRetryTime)
 			return false
@@ -218,7 +220,7 @@ func (l *Leader) flushPartitions(now time.Time) {
 				l.retryTime = deadline.Earliest(l.retryTime, now.Add(proposalRetryDelay))
 				return false
 			}
-			next.command, next.precedingID, next.proposalTime = storage.Command{}, l.lastID, now
+			next.command, next.precedingID, next.proposalTime = storage.Command{}, target.shard.lastID, now
 		}
 		target.isDirty = false
 		return true
@@ -243,22 +245,33 @@ func (l *Leader) flushClosingPartition(now time.Time, closing *partition) bool {
 	return true
 }
 
-// Apply reports the result of one applied commit or deletion, in log order.
-func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
+// Apply reports the results of applied commits and deletions, in log order.
+func (l *Leader) Apply(now time.Time, results ...storage.ApplyResult) {
 	now = l.clock.AdvanceTime(now)
+	for index := range results {
+		// Any other result may depend on the earlier commits.
+		if results[index].Status != storage.StatusCommitted {
+			l.runShards(now, commitStep)
+		}
+		l.applyResult(now, &results[index])
+	}
+	l.runShards(now, commitStep)
+}
+
+func (l *Leader) applyResult(now time.Time, result *storage.ApplyResult) {
 	owner := l.partitions[result.Group]
 	if owner == nil || owner.term != result.Entry.Term || owner.proposedCount == 0 || result.Entry.Index <= owner.finishedIndex {
 		return
 	}
 	owner.appliedIndex = result.Entry.Index
-	oldest := owner.entries[0]
+	s, oldest := owner.shard, owner.entries[0]
 	owner.confirmedID = oldest.precedingID
 	if oldest.resultCount--; oldest.resultCount == 0 {
 		owner.entries = slices.Delete(owner.entries, 0, 1)
 		owner.proposedCount--
 		owner.finishedIndex = result.Entry.Index
-		l.unappliedSize -= oldest.size
-		l.sendReceipts(oldest.receipts)
+		s.unappliedSize -= oldest.size
+		s.dueReceipts = append(s.dueReceipts, oldest.receipts...)
 		if l.config.ObserveCommit != nil && result.Status != storage.StatusValuesStored {
 			l.config.ObserveCommit(now.Sub(oldest.startTime))
 		}
@@ -267,17 +280,13 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 	case storage.StatusValuesStored:
 		for _, answered := range oldest.requests {
 			if answered.isPending() {
-				l.answerRequest(answered, &peerwire.Response{})
+				s.answerRequest(answered, &peerwire.Response{})
 			}
 		}
 	case storage.StatusCommitted:
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
-		if target := owner.stores[result.StoreID]; target != nil && target.sequencer != nil && !owner.isFailed {
-			target.sequencer.Confirm()
-			target.eventRate.add(now, result.Head.Seq-target.head.Seq)
-			target.confirmedMetadata.AddRun(int(result.Head.Seq-target.head.Seq), result.CommitTimeMs)
-			target.head, target.size = result.Head, result.QuotaSize
-			l.markStoreDirty(target)
+		if !owner.isFailed {
+			s.commits = append(s.commits, appliedCommit{owner, result})
 		}
 	case storage.StatusSummarized:
 		l.confirmSummary(now, owner, oldest, result)
@@ -285,7 +294,7 @@ func (l *Leader) Apply(now time.Time, result storage.ApplyResult) {
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
 	case storage.StatusDeleted, storage.StatusRefusedDeleted:
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, IsDeleted: true})
-		l.closeDeletedStore(owner, result.StoreID)
+		s.closeDeletedStore(owner, result.StoreID)
 	default:
 		l.resignTerm(owner, fmt.Errorf("entry %d was not applied to store %q: %v", result.Entry.Index, result.StoreID, result.Status))
 	}

@@ -22,31 +22,31 @@ func (p *partition) isRestoring(storeID string) bool {
 	return p.getPhase(storeID) == storage.PhaseRestoring
 }
 
-func (l *Leader) setPhase(now time.Time, owner *partition, storeID string, phase storage.StorePhase) *entry {
+func (s *shard) setPhase(now time.Time, owner *partition, storeID string, phase storage.StorePhase) *entry {
 	if owner.history.Phases[storeID] = phase; phase == storage.PhaseOpen {
 		delete(owner.history.Phases, storeID)
 	}
-	return l.queueValue(now, owner, storage.NewPhaseValue(storeID, phase))
+	return s.queueValue(now, owner, storage.NewPhaseValue(storeID, phase))
 }
 
 // changePhase returns nil if change does not apply to the store's phase.
-func (l *Leader) changePhase(now time.Time, owner *partition, storeID string, change *peerwire.HistoryChange) *entry {
+func (s *shard) changePhase(now time.Time, owner *partition, storeID string, change *peerwire.HistoryChange) *entry {
 	switch kind, phase := change.GetKind(), owner.getPhase(storeID); {
 	case kind == peerwire.HistoryChange_KIND_BEGIN_DELETION && phase == storage.PhaseOpen:
-		return l.setPhase(now, owner, storeID, storage.PhaseDeleting)
+		return s.setPhase(now, owner, storeID, storage.PhaseDeleting)
 	case kind == peerwire.HistoryChange_KIND_END_DELETION && phase == storage.PhaseDeleting,
 		// An unfinished revival has no events of clients to upload.
 		kind == peerwire.HistoryChange_KIND_BEGIN_DELETION && phase == storage.PhaseRestoring:
-		l.queueDeletion(now, owner, storeID)
-		return l.setPhase(now, owner, storeID, storage.PhaseOpen)
+		s.queueDeletion(now, owner, storeID)
+		return s.setPhase(now, owner, storeID, storage.PhaseOpen)
 	case kind == peerwire.HistoryChange_KIND_END_REVIVAL && phase == storage.PhaseRestoring:
-		l.lowerCut(now, owner, storeID, change.GetSeq())
-		return l.setPhase(now, owner, storeID, storage.PhaseOpen)
+		s.lowerCut(now, owner, storeID, change.GetSeq())
+		return s.setPhase(now, owner, storeID, storage.PhaseOpen)
 	case kind == peerwire.HistoryChange_KIND_REVIVE_STORE && string(change.GetEpochKey()) == string(owner.history.Key[:]):
 		// The key keeps a late copy of the request from closing the store again.
-		l.setPhase(now, owner, storeID, storage.PhaseRestoring)
+		s.setPhase(now, owner, storeID, storage.PhaseRestoring)
 		// One entry has the new key and the revival, so that no store shrinks within an epoch, and no old position proves a loss.
-		open := l.startEpoch(now, owner, storage.CutNone)
+		open := s.startEpoch(now, owner, storage.CutNone)
 		open.command.RevivedStores = append(open.command.RevivedStores, storeID)
 		open.resultCount++
 		return open
@@ -55,9 +55,9 @@ func (l *Leader) changePhase(now time.Time, owner *partition, storeID string, ch
 }
 
 // refuseSubscriptions tells the subscribers of target that it is deleted.
-func (l *Leader) refuseSubscriptions(target *store) {
+func (s *shard) refuseSubscriptions(target *store) {
 	for _, subscriber := range slices.Clone(target.subscriptions) {
-		l.unsubscribe(subscriber)
-		l.send(subscriber.attachment.session, &peerwire.LeaderMessage{Id: subscriber.id, Body: &peerwire.LeaderMessage_StoreDeleted{StoreDeleted: &peerwire.Empty{}}})
+		s.unsubscribe(subscriber)
+		s.send(subscriber.attachment.session, &peerwire.LeaderMessage{Id: subscriber.id, Body: &peerwire.LeaderMessage_StoreDeleted{StoreDeleted: &peerwire.Empty{}}})
 	}
 }

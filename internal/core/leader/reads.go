@@ -47,9 +47,9 @@ func (r *StoreRead) Run(db *storage.DB) {
 	}
 }
 
-func (l *Leader) queueStoreRead(target *store, batch *lookup.Batch) {
+func (s *shard) queueStoreRead(target *store, batch *lookup.Batch) {
 	target.isReading = true
-	l.queuedReads = append(l.queuedReads, &StoreRead{Partition: target.partition.id, StoreID: target.id, Lookup: batch, store: target})
+	s.queuedReads = append(s.queuedReads, &StoreRead{Partition: target.partition.id, StoreID: target.id, Lookup: batch, store: target})
 }
 
 func (l *Leader) startStoreReads() {
@@ -73,7 +73,7 @@ func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
 		return
 	}
 	target.isReading = false
-	l.markStoreDirty(target)
+	owner.shard.markStoreDirty(target)
 	isDamaged := errors.Is(read.Err, eventlog.ErrCorrupt)
 	if isDamaged && l.config.Cluster.ReportDamage(owner.id, read.Err) {
 		l.failPartition(owner)
@@ -82,20 +82,20 @@ func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
 	case read.Lookup != nil:
 		target.sequencer.CompleteLookup(read.Err)
 	case isDamaged:
-		l.failHeadWaiters(target, read.Err)
+		owner.shard.failHeadWaiters(target, read.Err)
 		if target.headRetryTime = now.Add(damagedHeadRetryDelay); len(target.subscriptions) == 0 {
-			l.removeStore(target)
+			owner.shard.removeStore(target)
 		}
 	case read.Err != nil:
 		target.headRetryTime = now.Add(headRetryDelay)
 	case read.head.IsDeleted:
-		l.closeDeletedStore(owner, target.id)
+		owner.shard.closeDeletedStore(owner, target.id)
 	default:
 		waiting := target.headWaiters
 		target.head, target.size, target.hasHead, target.headWaiters = read.head.Cursor, read.head.QuotaSize(), true, nil
 		target.proposedTimeMs = read.head.CommitTimeMs
 		// The resets come first, because a subscriber without one gets no message for its devices.
-		l.sendResets(target)
+		owner.shard.sendResets(target)
 		for _, waiter := range waiting {
 			waiter.resume(now)
 		}
@@ -103,12 +103,12 @@ func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
 }
 
 // readHead starts to read the head of target if that is due. It returns the time of the next attempt, if any.
-func (l *Leader) readHead(now time.Time, target *store) time.Time {
+func (s *shard) readHead(now time.Time, target *store) time.Time {
 	if now.Before(target.headRetryTime) {
 		return target.headRetryTime
 	}
 	if !target.isReading && target.partition.history != nil {
-		l.queueStoreRead(target, nil)
+		s.queueStoreRead(target, nil)
 	}
 	return time.Time{}
 }
@@ -121,11 +121,11 @@ type headWaiter struct {
 }
 
 // failHeadWaiters answers the requests for a store whose head is unreadable. Its devices keep waiting.
-func (l *Leader) failHeadWaiters(target *store, cause error) {
+func (s *shard) failHeadWaiters(target *store, cause error) {
 	target.headWaiters = slices.DeleteFunc(target.headWaiters, func(waiter headWaiter) bool {
 		if failed := waiter.request; failed != nil && failed.isPending() {
-			l.removeRequest(failed)
-			l.send(failed.attachment.session, &peerwire.LeaderMessage{Id: failed.id, Body: &peerwire.LeaderMessage_Failure{
+			s.removeRequest(failed)
+			s.send(failed.attachment.session, &peerwire.LeaderMessage{Id: failed.id, Body: &peerwire.LeaderMessage_Failure{
 				Failure: fmt.Sprintf("its only replica is damaged (%+.300q); see lineal status", cause.Error()),
 			}})
 		}

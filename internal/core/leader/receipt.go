@@ -11,18 +11,25 @@ type receipt struct {
 	isCommitted bool
 }
 
-// queueReceipt follows the handling of message.
-func (l *Leader) queueReceipt(source *session, message *peerwire.RelayMessage) {
+// queueMessageReceipt follows the handling of message, which is not the input of a subscribed device.
+func (l *Leader) queueMessageReceipt(source *session, message *peerwire.RelayMessage) {
 	var target *store
 	if current := source.subscriptions[message.GetId()]; current != nil {
 		target = current.store
 	} else if pending := source.requests[message.GetId()]; pending != nil {
 		target = pending.attachment.partition.stores[pending.storeID]
 	}
-	queued := receipt{session: source, id: message.GetReceiptId()}
+	if queued := (receipt{session: source, id: message.GetReceiptId()}); target == nil {
+		l.sendReceipt(queued)
+	} else {
+		target.partition.shard.queueReceipt(target, queued)
+	}
+}
+
+func (s *shard) queueReceipt(target *store, queued receipt) {
 	// Without a sequencer, no flush of the store need follow.
-	if target == nil || (target.hasHead && target.sequencer == nil) {
-		l.sendReceipts([]receipt{queued})
+	if target.hasHead && target.sequencer == nil {
+		s.dueReceipts = append(s.dueReceipts, queued)
 	} else {
 		target.receipts = append(target.receipts, queued)
 	}
@@ -30,25 +37,25 @@ func (l *Leader) queueReceipt(source *session, message *peerwire.RelayMessage) {
 
 // flushReceipts follows a flush of the sequencer of target. A store has one lookup at a time, and
 // the next one covers all input that arrived meanwhile.
-func (l *Leader) flushReceipts(target *store, hasStartedLookup, hasCommit bool) {
+func (s *shard) flushReceipts(target *store, hasStartedLookup, hasCommit bool) {
 	switch {
 	case hasStartedLookup:
-		l.sendReceiptsAfterEntries(target.partition, target.lookupReceipts, hasCommit)
+		s.sendReceiptsAfterEntries(target.partition, target.lookupReceipts, hasCommit)
 		target.lookupReceipts, target.receipts = target.receipts, nil
 	case !target.isReading:
-		l.releaseReceipts(target, hasCommit)
+		s.releaseReceipts(target, hasCommit)
 	}
 }
 
-func (l *Leader) releaseReceipts(target *store, hasCommit bool) {
-	l.sendReceiptsAfterEntries(target.partition, target.lookupReceipts, hasCommit)
-	l.sendReceiptsAfterEntries(target.partition, target.receipts, hasCommit)
+func (s *shard) releaseReceipts(target *store, hasCommit bool) {
+	s.sendReceiptsAfterEntries(target.partition, target.lookupReceipts, hasCommit)
+	s.sendReceiptsAfterEntries(target.partition, target.receipts, hasCommit)
 	target.lookupReceipts, target.receipts = nil, nil
 }
 
-func (l *Leader) sendReceiptsAfterEntries(owner *partition, receipts []receipt, hasCommit bool) {
+func (s *shard) sendReceiptsAfterEntries(owner *partition, receipts []receipt, hasCommit bool) {
 	if len(owner.entries) == 0 {
-		l.sendReceipts(receipts)
+		s.dueReceipts = append(s.dueReceipts, receipts...)
 		return
 	}
 	latest := owner.entries[len(owner.entries)-1]
@@ -57,13 +64,11 @@ func (l *Leader) sendReceiptsAfterEntries(owner *partition, receipts []receipt, 
 	}
 }
 
-func (l *Leader) sendReceipts(receipts []receipt) {
-	for _, sent := range receipts {
-		if sent.isCommitted {
-			sent.session.committedReceiptIDs = append(sent.session.committedReceiptIDs, sent.id)
-		} else {
-			sent.session.receiptIDs = append(sent.session.receiptIDs, sent.id)
-		}
-		l.markSessionDirty(sent.session)
+func (l *Leader) sendReceipt(sent receipt) {
+	if sent.isCommitted {
+		sent.session.committedReceiptIDs = append(sent.session.committedReceiptIDs, sent.id)
+	} else {
+		sent.session.receiptIDs = append(sent.session.receiptIDs, sent.id)
 	}
+	l.markSessionDirty(sent.session)
 }

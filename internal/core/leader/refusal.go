@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/sequencer"
@@ -17,7 +18,7 @@ const (
 
 // findRefusal returns why target accepts no new events, or the zero value. Every push,
 // import and restore passes it, once the head of target is known. Deletions do not.
-func (l *Leader) findRefusal(target *store) sequencer.Refusal {
+func (s *shard) findRefusal(target *store) sequencer.Refusal {
 	if owner := target.partition; owner.history.LostSeq != 0 {
 		// The message names no store, which may be another tenant's.
 		message := fmt.Sprintf("partition %d has lost acknowledged events, and refuses pushes until an operator runs: lineal admin accept-data-loss", owner.id)
@@ -30,21 +31,21 @@ func (l *Leader) findRefusal(target *store) sequencer.Refusal {
 	if target.sequencer != nil {
 		size += uint64(target.sequencer.UnconfirmedSize())
 	}
-	return l.config.Cluster.CheckCapacity(target.partition.id, target.id, size)
+	return s.config.Cluster.CheckCapacity(target.partition.id, target.id, size)
 }
 
 var outdatedSchemaRefusal = sequencer.Refusal{Code: wire.CodeUnavailable, Message: "the node has not received the latest schemas yet"}
 
 // usesOutdatedSchemas reports whether a node has checked events against the schemas of an earlier map, as after a pause or a restart.
-func (l *Leader) usesOutdatedSchemas(mapVersion uint64) bool {
-	return mapVersion != 0 && mapVersion < l.config.Cluster.GetSchemaVersion()
+func (s *shard) usesOutdatedSchemas(mapVersion uint64) bool {
+	return mapVersion != 0 && mapVersion < s.config.Cluster.GetSchemaVersion()
 }
 
 // restartChain ends the chain of a refused message. Its device keeps the events pending, and reports refusal.
-func (l *Leader) restartChain(source *subscription, origin sequencer.Origin, chain uint64, refusal sequencer.Refusal, minDelay time.Duration) {
-	l.disconnectOrigin(source.store, origin)
-	delay := minDelay + time.Duration(l.config.Random.Int64N(int64(minDelay)))
-	l.sendToDevice(source, origin.ID, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{
+func (s *shard) restartChain(source *subscription, origin sequencer.Origin, chain uint64, refusal sequencer.Refusal, minDelay time.Duration) {
+	s.disconnectOrigin(source.store, origin)
+	delay := minDelay + time.Duration(rand.New(s.keySource).Int64N(int64(minDelay)))
+	s.sendToDevice(source, origin.ID, &wire.ServerMessage{Body: &wire.ServerMessage_Restart{Restart: &wire.Restart{
 		Chain: chain, RetryAfterMs: uint32(delay.Milliseconds()), Code: refusal.Code, Message: refusal.Message,
 	}}})
 }

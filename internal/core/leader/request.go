@@ -33,7 +33,7 @@ type readBatch struct {
 	requests []*request
 }
 
-func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, message *peerwire.Request) {
+func (s *shard) executeRequest(now time.Time, attached *attachment, id uint64, message *peerwire.Request) {
 	owner := attached.partition
 	if owner.isClosing() {
 		// The request is not counted, so its relay repeats it after the detachment.
@@ -44,46 +44,46 @@ func (l *Leader) executeRequest(now time.Time, attached *attachment, id uint64, 
 	attached.requests[id], attached.session.requests[id] = added, added
 	switch body := message.GetBody().(type) {
 	case *peerwire.Request_Append:
-		l.executeAppend(now, added, body.Append)
+		s.executeAppend(now, added, body.Append)
 	case *peerwire.Request_ReadHead:
-		l.queueRead(added)
+		s.queueRead(added)
 	case *peerwire.Request_DeleteStore:
-		if l.queueDeletion(now, owner, added.storeID); owner.getPhase(added.storeID) != storage.PhaseOpen {
-			l.setPhase(now, owner, added.storeID, storage.PhaseOpen)
+		if s.queueDeletion(now, owner, added.storeID); owner.getPhase(added.storeID) != storage.PhaseOpen {
+			s.setPhase(now, owner, added.storeID, storage.PhaseOpen)
 		}
 	case *peerwire.Request_ChangeHistory:
-		l.changeHistory(now, added, body.ChangeHistory)
+		s.changeHistory(now, added, body.ChangeHistory)
 	}
 }
 
-func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.Append) {
-	target := l.getStore(added.attachment.partition, added.storeID)
-	if !l.admitAppend(now, target, message) {
+func (s *shard) executeAppend(now time.Time, added *request, message *peerwire.Append) {
+	target := s.getStore(added.attachment.partition, added.storeID)
+	if !s.admitAppend(now, target, message) {
 		result := sequencer.AppendResult{Status: sequencer.AppendUnavailable, Message: overloadMessage}
-		l.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})
+		s.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})
 		return
 	}
 	target.awaitHead(now, added, func(now time.Time) {
 		switch cutSeq, isCut := target.partition.history.FindCut(target.id, target.head.Seq); {
 		case !added.isPending():
 		case target.partition.isRestoring(target.id) && !message.GetIsRestore():
-			l.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
+			s.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
 		case len(message.GetSummary()) > 0:
-			l.queueSummary(now, added, target, message)
+			s.queueSummary(now, added, target, message)
 		case isCut && message.GetChecksCut() && message.GetBaseSeq() > cutSeq:
-			l.answerAppend(added, sequencer.AppendResult{Status: sequencer.AppendBaseBeyondCut, HeadSeq: cutSeq})
+			s.answerAppend(added, sequencer.AppendResult{Status: sequencer.AppendBaseBeyondCut, HeadSeq: cutSeq})
 		default:
-			added.origin.ID = l.newID()
+			added.origin.ID = s.newID()
 			target.partition.appends[added.origin.ID] = added
 			request := message.Decode()
-			l.setImportTimes(now, &request)
-			if request.StoreRefusal = l.findRefusal(target); l.usesOutdatedSchemas(message.GetMapVersion()) {
+			s.setImportTimes(now, &request)
+			if request.StoreRefusal = s.findRefusal(target); s.usesOutdatedSchemas(message.GetMapVersion()) {
 				request.StoreRefusal = outdatedSchemaRefusal
 			}
 			if request.StoreRefusal.Code == "" && !request.IsLookup {
-				l.prepareWrite(now, target, message)
+				s.prepareWrite(now, target, message)
 			}
-			l.startSequencer(target).Append(now, added.origin, request)
+			s.startSequencer(target).Append(now, added.origin, request)
 		}
 	})
 }
@@ -91,57 +91,57 @@ func (l *Leader) executeAppend(now time.Time, added *request, message *peerwire.
 // answerAppend holds an answer that rests on what the log lacks until a majority has
 // confirmed the term after the request arrived. A deposed leader lacks its successor's
 // events and tombstones, and would reject the retry of a committed event.
-func (l *Leader) answerAppend(answered *request, result sequencer.AppendResult) {
+func (s *shard) answerAppend(answered *request, result sequencer.AppendResult) {
 	response := &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)}
 	isReadOfLog := result.Status == sequencer.AppendServerAhead || result.Status == sequencer.AppendBaseUnknown || result.Status == sequencer.AppendDuplicate
 	if isReadOfLog && answered.origin.ID > answered.attachment.partition.confirmedID {
 		answered.heldResponse = response
-		l.queueRead(answered)
+		s.queueRead(answered)
 	} else {
-		l.answerRequest(answered, response)
+		s.answerRequest(answered, response)
 	}
 }
 
-func (l *Leader) removeRequest(removed *request) {
+func (s *shard) removeRequest(removed *request) {
 	attached := removed.attachment
 	delete(attached.requests, removed.id)
-	delete(attached.session.requests, removed.id)
+	attached.session.removeRequest(removed.id)
 	delete(attached.partition.appends, removed.origin.ID)
 }
 
-func (l *Leader) answerRequest(answered *request, response *peerwire.Response) {
-	l.removeRequest(answered)
-	l.send(answered.attachment.session, &peerwire.LeaderMessage{Id: answered.id, Body: &peerwire.LeaderMessage_Response{Response: response}})
+func (s *shard) answerRequest(answered *request, response *peerwire.Response) {
+	s.removeRequest(answered)
+	s.send(answered.attachment.session, &peerwire.LeaderMessage{Id: answered.id, Body: &peerwire.LeaderMessage_Response{Response: response}})
 }
 
-func (l *Leader) withdrawRequest(withdrawn *request) {
-	l.removeRequest(withdrawn)
+func (s *shard) withdrawRequest(withdrawn *request) {
+	s.removeRequest(withdrawn)
 	if target := withdrawn.attachment.partition.stores[withdrawn.storeID]; target != nil && withdrawn.origin.ID != 0 {
-		l.disconnectOrigin(target, withdrawn.origin)
+		s.disconnectOrigin(target, withdrawn.origin)
 	}
 }
 
 // refuseRequests answers every request for a deleted store, deletions included.
-func (l *Leader) refuseRequests(owner *partition, storeID string) {
+func (s *shard) refuseRequests(owner *partition, storeID string) {
 	for _, attached := range owner.attachments {
 		for _, pending := range ordered.ListValues(attached.requests) {
 			if pending.storeID == storeID {
-				l.answerRequest(pending, &peerwire.Response{IsStoreDeleted: true})
+				s.answerRequest(pending, &peerwire.Response{IsStoreDeleted: true})
 			}
 		}
 	}
 }
 
 // queueRead leaves read unanswered in a closing term, so that its relay repeats it.
-func (l *Leader) queueRead(read *request) {
+func (s *shard) queueRead(read *request) {
 	owner := read.attachment.partition
 	owner.unstartedReads = append(owner.unstartedReads, read)
-	l.markPartitionDirty(owner)
+	s.markPartitionDirty(owner)
 }
 
 func (l *Leader) startReads(owner *partition) {
 	if len(owner.unstartedReads) > 0 {
-		batch := readBatch{id: l.newID(), requests: owner.unstartedReads}
+		batch := readBatch{id: owner.shard.newID(), requests: owner.unstartedReads}
 		owner.reads, owner.unstartedReads = append(owner.reads, batch), nil
 		l.config.Cluster.StartRead(owner.id, batch.id)
 	}
@@ -161,25 +161,25 @@ func (l *Leader) CompleteRead(partition, readID uint64) {
 				continue
 			}
 			if read.heldResponse != nil {
-				l.answerRequest(read, read.heldResponse)
+				owner.shard.answerRequest(read, read.heldResponse)
 			} else {
-				l.answerHeadRead(owner, read)
+				owner.shard.answerHeadRead(owner, read)
 			}
 		}
 	}
 }
 
-func (l *Leader) answerHeadRead(owner *partition, read *request) {
-	if target := l.getStore(owner, read.storeID); !target.hasHead {
-		target.headWaiters = append(target.headWaiters, headWaiter{read, func(time.Time) { l.answerHeadRead(owner, read) }})
+func (s *shard) answerHeadRead(owner *partition, read *request) {
+	if target := s.getStore(owner, read.storeID); !target.hasHead {
+		target.headWaiters = append(target.headWaiters, headWaiter{read, func(time.Time) { s.answerHeadRead(owner, read) }})
 	} else if read.isPending() && owner.isRestoring(target.id) && !read.isRestore {
-		l.answerRequest(read, &peerwire.Response{IsStoreDeleted: true})
+		s.answerRequest(read, &peerwire.Response{IsStoreDeleted: true})
 	} else if read.isPending() {
 		key := owner.history.Key
 		response := &peerwire.Response{HeadSeq: target.head.Seq, HeadHash: target.head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex, EpochKey: key[:]}
 		if cutSeq, isCut := owner.history.FindCut(target.id, target.head.Seq); isCut {
 			response.CutSeq = new(cutSeq)
 		}
-		l.answerRequest(read, response)
+		s.answerRequest(read, response)
 	}
 }

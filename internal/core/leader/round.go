@@ -28,8 +28,6 @@ type round struct {
 	// endTime is the end of this node's latest epoch. isEnding means that the round belongs to that epoch.
 	endTime  time.Time
 	isEnding bool
-	// deferredStores are uncontended. One flush turns the pushes of each into one commit.
-	deferredStores []*store
 }
 
 func (r *round) isOpen() bool { return !r.dueTime.IsZero() }
@@ -82,17 +80,17 @@ func (l *Leader) awaitsRelay() bool {
 
 // scheduleFlush follows a device's input to the sequencer of target. A contended store
 // is flushed at once, so that its offers do not wait for the round.
-func (l *Leader) scheduleFlush(target *store) {
-	if !l.round.isOpen() || !target.sequencer.CanDeferFlush() {
-		l.markStoreDirty(target)
+func (s *shard) scheduleFlush(target *store) {
+	if !s.round.isOpen() || !target.sequencer.CanDeferFlush() {
+		s.markStoreDirty(target)
 	} else if !target.isDeferred {
 		target.isDeferred = true
-		l.round.deferredStores = append(l.round.deferredStores, target)
+		s.deferredStores = append(s.deferredStores, target)
 	}
 }
 
-// closeRoundIfDue marks the deferred stores as dirty if it closes the round.
-func (l *Leader) closeRoundIfDue(now time.Time) {
+// closeRoundIfDue reports whether it has closed the round. The flush of the deferred stores must then follow.
+func (l *Leader) closeRoundIfDue(now time.Time) (hasClosed bool) {
 	r := &l.round
 	if r.isEnding && !l.awaitsRelay() {
 		if l.runningReadCount+len(l.queuedReads) == 0 {
@@ -101,12 +99,8 @@ func (l *Leader) closeRoundIfDue(now time.Time) {
 		r.dueTime = deadline.Earliest(r.dueTime, r.endTime.Add(r.epochLength/readGraceDivisor))
 	}
 	if !deadline.IsDue(r.dueTime, now) {
-		return
+		return false
 	}
-	for _, deferred := range r.deferredStores {
-		if deferred.isDeferred {
-			l.markStoreDirty(deferred)
-		}
-	}
-	r.dueTime, r.isEnding, r.deferredStores = time.Time{}, false, truncate(r.deferredStores)
+	r.dueTime, r.isEnding = time.Time{}, false
+	return true
 }

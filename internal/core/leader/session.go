@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"sync"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/ordered"
@@ -29,6 +30,20 @@ type session struct {
 	attachments   map[uint64]*attachment
 	subscriptions map[uint64]*subscription
 	requests      map[uint64]*request
+	// removalMutex serializes the removals from these maps, which are the only access of shards that run concurrently.
+	removalMutex sync.Mutex
+}
+
+func (s *session) removeSubscription(id uint64) {
+	s.removalMutex.Lock()
+	defer s.removalMutex.Unlock()
+	delete(s.subscriptions, id)
+}
+
+func (s *session) removeRequest(id uint64) {
+	s.removalMutex.Lock()
+	defer s.removalMutex.Unlock()
+	delete(s.requests, id)
 }
 
 // attachment is a session's access to one partition.
@@ -71,10 +86,28 @@ func (l *Leader) Receive(now time.Time, from uint64, batch *peerwire.RelayBatch)
 		l.markSessionDirty(source)
 	}
 	for _, message := range batch.GetMessages() {
+		if l.queueDeviceInput(now, source, message) {
+			continue
+		}
+		// message may depend on the earlier inputs.
+		l.runShards(now, inputStep)
 		if l.receiveMessage(now, source, message); message.GetReceiptId() != 0 {
-			l.queueReceipt(source, message)
+			l.queueMessageReceipt(source, message)
 		}
 	}
+	l.runShards(now, inputStep)
+}
+
+// queueDeviceInput leaves message to its shard if it is the input of a subscribed device.
+func (l *Leader) queueDeviceInput(now time.Time, source *session, message *peerwire.RelayMessage) (isQueued bool) {
+	input, current := message.GetDeviceInput(), source.subscriptions[message.GetId()]
+	if input == nil || current == nil {
+		return false
+	}
+	l.round.recordInput(now, time.Duration(input.GetEpochLengthNs()), source.nodeID == l.config.NodeID)
+	s := current.attachment.partition.shard
+	s.inputs = append(s.inputs, deviceInput{current, input, message.GetReceiptId()})
+	return true
 }
 
 func (l *Leader) refuseBatch(from uint64, batch *peerwire.RelayBatch) {
@@ -84,29 +117,25 @@ func (l *Leader) refuseBatch(from uint64, batch *peerwire.RelayBatch) {
 func (l *Leader) receiveMessage(now time.Time, source *session, message *peerwire.RelayMessage) {
 	id := message.GetId()
 	switch body := message.GetBody().(type) {
-	case *peerwire.RelayMessage_DeviceInput:
-		if current := source.subscriptions[id]; current != nil {
-			l.receiveDeviceInput(now, current, body.DeviceInput)
-		}
 	case *peerwire.RelayMessage_DisconnectedId:
 		if current := source.subscriptions[id]; current != nil {
-			l.disconnectOrigin(current.store, current.getOrigin(body.DisconnectedId))
+			current.store.partition.shard.disconnectOrigin(current.store, current.getOrigin(body.DisconnectedId))
 		}
 	case *peerwire.RelayMessage_Request:
 		if attached := source.attachments[body.Request.GetAttachmentId()]; attached != nil {
-			l.executeRequest(now, attached, id, body.Request)
+			attached.partition.shard.executeRequest(now, attached, id, body.Request)
 		}
 	case *peerwire.RelayMessage_Withdraw:
 		if withdrawn := source.requests[id]; withdrawn != nil {
-			l.withdrawRequest(withdrawn)
+			withdrawn.attachment.partition.shard.withdrawRequest(withdrawn)
 		}
 	case *peerwire.RelayMessage_Subscribe:
 		if attached := source.attachments[body.Subscribe.GetAttachmentId()]; attached != nil {
-			l.subscribe(attached, id, body.Subscribe.GetStoreId())
+			attached.partition.shard.subscribe(attached, id, body.Subscribe.GetStoreId())
 		}
 	case *peerwire.RelayMessage_Unsubscribe:
 		if current := source.subscriptions[id]; current != nil {
-			l.unsubscribe(current)
+			current.store.partition.shard.unsubscribe(current)
 		}
 	case *peerwire.RelayMessage_Attach:
 		l.attach(source, id, body.Attach)
@@ -175,15 +204,15 @@ func (l *Leader) attach(source *session, id uint64, message *peerwire.Attach) {
 	attached := &attachment{id: id, session: source, partition: target, subscriptions: map[uint64]*subscription{}, requests: map[uint64]*request{}}
 	source.attachments[id] = attached
 	target.attachments = append(target.attachments, attached)
-	l.send(source, &peerwire.LeaderMessage{Id: id, Body: &peerwire.LeaderMessage_AttachedTerm{AttachedTerm: target.term}})
+	target.shard.send(source, &peerwire.LeaderMessage{Id: id, Body: &peerwire.LeaderMessage_AttachedTerm{AttachedTerm: target.term}})
 }
 
 func (l *Leader) detach(attached *attachment) {
 	for _, ended := range ordered.ListValues(attached.subscriptions) {
-		l.unsubscribe(ended)
+		attached.partition.shard.unsubscribe(ended)
 	}
 	for _, abandoned := range ordered.ListValues(attached.requests) {
-		l.withdrawRequest(abandoned)
+		attached.partition.shard.withdrawRequest(abandoned)
 	}
 	delete(attached.session.attachments, attached.id)
 	attached.partition.attachments = remove(attached.partition.attachments, attached)
@@ -191,14 +220,9 @@ func (l *Leader) detach(attached *attachment) {
 }
 
 func (l *Leader) sendDetached(target *session, attachmentID, partition, requestCount uint64) {
-	l.send(target, &peerwire.LeaderMessage{Id: attachmentID, Body: &peerwire.LeaderMessage_Detached{
+	l.getShard(partition).send(target, &peerwire.LeaderMessage{Id: attachmentID, Body: &peerwire.LeaderMessage_Detached{
 		Detached: &peerwire.Detached{RequestCount: requestCount, Location: l.config.Cluster.FindLeader(partition)},
 	}})
-}
-
-func (l *Leader) send(target *session, message *peerwire.LeaderMessage) {
-	target.outbox = append(target.outbox, message)
-	l.markSessionDirty(target)
 }
 
 func (l *Leader) markSessionDirty(target *session) {

@@ -14,7 +14,8 @@ const (
 	storeChangeSize  = 160
 	// minIdleDivisor selects the part of the use's maximum that may stay idle even if other uses
 	// have taken the memory. Without it, a busy store would lose its state after each commit.
-	minIdleDivisor = 32
+	minIdleDivisor    = 32
+	stateSlackDivisor = 256
 	// stateOwner owns the state of all stores. It is no cause for a refusal, so it needs no shares.
 	stateOwner = ""
 )
@@ -22,9 +23,8 @@ const (
 // stateMemory accounts for the state of the stores apart from their events. What no device or request
 // is using is a cache of the log, and gives way when the total exceeds its share.
 type stateMemory struct {
-	use                   *memory.Use
-	reservation           memory.Reservation
-	idleSize, minIdleSize int
+	reservation    memory.Reservation
+	size, idleSize int
 	// idleStores holds each *store whose idleSize is positive, the least recently flushed first.
 	idleStores list.List
 }
@@ -35,12 +35,12 @@ type stateUsage struct {
 	element        *list.Element
 }
 
-func newStateMemory(account *memory.Account) stateMemory {
-	use := account.AddUse("store_state", 0.5)
-	return stateMemory{use: use, reservation: use.NewReservation(stateOwner), minIdleSize: use.GetMaxSize() / minIdleDivisor}
+// addSize reserves up to a 256th more than size, because concurrent shards would otherwise lock the account for each event.
+func (m *stateMemory) addSize(growth int) {
+	if m.size += growth; m.size > m.reservation.Size() || m.size+m.size/stateSlackDivisor < m.reservation.Size() {
+		m.reservation.Resize(m.size + m.size/stateSlackDivisor/2)
+	}
 }
-
-func (m *stateMemory) addSize(growth int) { m.reservation.Resize(m.reservation.Size() + growth) }
 
 func (m *stateMemory) setUsage(target *store, size, idleSize int) {
 	usage := &target.stateUsage
@@ -73,18 +73,28 @@ func (m *stateMemory) updateStore(target *store) {
 
 // releaseIdleState must precede the flush of the dirty stores, which discards those that it leaves idle.
 func (l *Leader) releaseIdleState() {
-	for m := &l.stateMemory; m.idleSize > m.minIdleSize && !m.use.HasRoom(stateOwner); {
+	for {
+		largest, idleSize := l.shards[0], 0
+		for _, s := range l.shards {
+			if idleSize += s.stateMemory.idleSize; s.stateMemory.idleSize > largest.stateMemory.idleSize {
+				largest = s
+			}
+		}
+		if idleSize <= l.minIdleSize || l.stateUse.HasRoom(stateOwner) {
+			return
+		}
+		m := &largest.stateMemory
 		oldest := m.idleStores.Front().Value.(*store)
 		oldest.sequencer.ReleaseIdleState()
 		m.setUsage(oldest, oldest.stateUsage.size-oldest.stateUsage.idleSize, 0)
-		l.markStoreDirty(oldest)
+		largest.markStoreDirty(oldest)
 	}
 }
 
 // removeStore ends the state of target, whose outstanding commits become irrelevant.
-func (l *Leader) removeStore(target *store) {
-	l.discardSequencer(target)
-	l.releaseReceipts(target, false)
-	l.stateMemory.setUsage(target, 0, 0)
+func (s *shard) removeStore(target *store) {
+	s.discardSequencer(target)
+	s.releaseReceipts(target, false)
+	s.stateMemory.setUsage(target, 0, 0)
 	delete(target.partition.stores, target.id)
 }

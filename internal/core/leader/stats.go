@@ -31,14 +31,37 @@ type StoreActivity struct {
 
 // Stats returns the current counts, without visiting idle stores.
 func (l *Leader) Stats() Stats {
-	stats := Stats{PartitionCount: len(l.partitions), SequencerCount: len(l.timers), UnappliedSize: l.unappliedSize}
+	stats := Stats{PartitionCount: len(l.partitions)}
 	for _, led := range l.partitions {
 		stats.StoreCount += len(led.stores)
 	}
-	for _, active := range l.timers {
+	for _, s := range l.shards {
+		stats.UnappliedSize += s.unappliedSize
+	}
+	for active := range l.visitActiveStores {
+		stats.SequencerCount++
 		stats.QueueDepth += active.getQueueDepth()
 	}
 	return stats
+}
+
+// visitActiveStores yields the stores that have a deadline.
+func (l *Leader) visitActiveStores(yield func(*store) bool) {
+	for _, s := range l.shards {
+		for _, active := range s.timers {
+			if !yield(active) {
+				return
+			}
+		}
+	}
+}
+
+// SumCounters returns the counts of all sequencers since New.
+func (l *Leader) SumCounters() (sum sequencer.Counters) {
+	for _, s := range l.shards {
+		sum.Add(&s.counters)
+	}
+	return sum
 }
 
 func (s *store) getQueueDepth() int {
@@ -52,7 +75,7 @@ func (s *store) getQueueDepth() int {
 func (l *Leader) ListBusiestStores(now time.Time, maxCount int) []StoreActivity {
 	now = l.clock.AdvanceTime(now)
 	var busiest []StoreActivity
-	for _, active := range l.timers {
+	for active := range l.visitActiveStores {
 		activity := StoreActivity{active.id, active.head.Seq, active.getQueueDepth(), active.eventRate.getRate(now)}
 		index, _ := slices.BinarySearchFunc(busiest, activity, CompareActivity)
 		if index < maxCount {

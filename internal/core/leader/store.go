@@ -62,53 +62,55 @@ func remove[T comparable](values []T, removed T) []T {
 }
 
 // getStore returns a store that the next flush visits, and discards if it is unused.
-func (l *Leader) getStore(owner *partition, storeID string) *store {
+func (s *shard) getStore(owner *partition, storeID string) *store {
 	target := owner.stores[storeID]
 	if target == nil {
-		target = &store{id: storeID, partition: owner, reservation: l.eventMemory.NewReservation(storeID)}
+		target = &store{id: storeID, partition: owner, reservation: s.eventMemory.NewReservation(storeID)}
 		owner.stores[storeID] = target
 	}
-	l.markStoreDirty(target)
+	s.markStoreDirty(target)
 	return target
 }
 
-func (l *Leader) markStoreDirty(target *store) {
+func (s *shard) markStoreDirty(target *store) {
 	if !target.isDirty {
 		target.isDirty = true
-		l.dirtyStores = append(l.dirtyStores, target)
+		s.dirtyStores = append(s.dirtyStores, target)
 	}
 }
 
 // startSequencer returns the Sequencer of target, whose head must be known, for new input.
-func (l *Leader) startSequencer(target *store) *sequencer.Sequencer {
+func (s *shard) startSequencer(target *store) *sequencer.Sequencer {
 	if target.sequencer == nil {
-		target.sequencer = sequencer.New(l.config.Sequencer, target.partition.term, target.head)
+		config := s.config.Sequencer
+		config.Counters, config.MaxKeyIndexSize = &s.counters, config.MaxKeyIndexSize/s.config.ShardCount
+		target.sequencer = sequencer.New(config, target.partition.term, target.head)
 	}
-	l.markStoreDirty(target)
+	s.markStoreDirty(target)
 	return target.sequencer
 }
 
-func (l *Leader) subscribe(attached *attachment, id uint64, storeID string) {
-	added := &subscription{id: id, attachment: attached, store: l.getStore(attached.partition, storeID)}
+func (s *shard) subscribe(attached *attachment, id uint64, storeID string) {
+	added := &subscription{id: id, attachment: attached, store: s.getStore(attached.partition, storeID)}
 	if previous := added.store.findSubscription(attached.session.nodeID); previous != nil {
-		l.unsubscribe(previous)
+		s.unsubscribe(previous)
 	}
 	added.store.subscriptions = append(added.store.subscriptions, added)
 	attached.subscriptions[id], attached.session.subscriptions[id] = added, added
 	if attached.partition.isRestoring(storeID) {
-		l.refuseSubscriptions(added.store)
+		s.refuseSubscriptions(added.store)
 	}
 }
 
-func (l *Leader) unsubscribe(removed *subscription) {
+func (s *shard) unsubscribe(removed *subscription) {
 	attached, target := removed.attachment, removed.store
 	delete(attached.subscriptions, removed.id)
-	delete(attached.session.subscriptions, removed.id)
+	attached.session.removeSubscription(removed.id)
 	target.subscriptions = remove(target.subscriptions, removed)
 	if target.sequencer != nil {
 		target.sequencer.DisconnectNode(attached.session.nodeID)
 	}
-	l.markStoreDirty(target)
+	s.markStoreDirty(target)
 }
 
 func (s *store) findSubscription(nodeID uint64) *subscription {
@@ -120,139 +122,138 @@ func (s *store) findSubscription(nodeID uint64) *subscription {
 	return nil
 }
 
-func (l *Leader) receiveDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
-	l.round.recordInput(now, time.Duration(input.GetEpochLengthNs()), source.attachment.session.nodeID == l.config.NodeID)
+func (s *shard) receiveDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
 	target, origin := source.store, source.getOrigin(input.GetConnectionId())
 	if target.partition.isClosing() {
 		return
 	}
-	if message := input.GetMessage(); l.usesOutdatedSchemas(input.GetMapVersion()) {
-		l.restartChain(source, origin, max(message.GetPush().GetChain(), message.GetReplay().GetChain()), outdatedSchemaRefusal, overloadRetryDelay)
+	if message := input.GetMessage(); s.usesOutdatedSchemas(input.GetMapVersion()) {
+		s.restartChain(source, origin, max(message.GetPush().GetChain(), message.GetReplay().GetChain()), outdatedSchemaRefusal, overloadRetryDelay)
 		return
 	}
-	if push := input.GetMessage().GetPush(); push != nil && !l.admitPush(target, push) {
-		l.restartChain(source, origin, push.GetChain(), sequencer.Refusal{Code: wire.CodeOverloaded, Message: overloadMessage}, overloadRetryDelay)
+	if push := input.GetMessage().GetPush(); push != nil && !s.admitPush(target, push) {
+		s.restartChain(source, origin, push.GetChain(), sequencer.Refusal{Code: wire.CodeOverloaded, Message: overloadMessage}, overloadRetryDelay)
 		return
 	}
 	if target.hasHead {
-		l.sequenceDeviceInput(now, source, input)
+		s.sequenceDeviceInput(now, source, input)
 	} else if input.GetMessage().GetPush() != nil { // Without a sequencer, there is no offer to answer.
 		target.awaitHead(now, nil, func(now time.Time) {
 			if source.isActive() {
-				l.sequenceDeviceInput(now, source, input)
+				s.sequenceDeviceInput(now, source, input)
 			}
 		})
 	}
 }
 
-func (l *Leader) sequenceDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
+func (s *shard) sequenceDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
 	origin := source.getOrigin(input.GetConnectionId())
 	if push := input.GetMessage().GetPush(); len(push.GetVersions()) > 0 {
-		if refusal := l.findRefusal(source.store); refusal.Code != "" {
-			l.restartChain(source, origin, push.GetChain(), refusal, refusalRetryDelay)
-			l.markStoreDirty(source.store)
+		if refusal := s.findRefusal(source.store); refusal.Code != "" {
+			s.restartChain(source, origin, push.GetChain(), refusal, refusalRetryDelay)
+			s.markStoreDirty(source.store)
 			return
 		}
-		l.prepareWrite(now, source.store, nil)
+		s.prepareWrite(now, source.store, nil)
 	}
 	if source.store.sequencer == nil {
-		l.startSequencer(source.store)
+		s.startSequencer(source.store)
 	}
 	source.store.sequencer.Receive(now, origin, input.GetClientId(), time.Duration(input.GetRoundTripNs()), input.GetMessage())
-	l.scheduleFlush(source.store)
+	s.scheduleFlush(source.store)
 }
 
-func (l *Leader) disconnectOrigin(target *store, origin sequencer.Origin) {
+func (s *shard) disconnectOrigin(target *store, origin sequencer.Origin) {
 	if target.sequencer != nil {
 		target.sequencer.Disconnect(origin)
-		l.markStoreDirty(target)
+		s.markStoreDirty(target)
 	} else if len(target.headWaiters) > 0 {
-		target.headWaiters = append(target.headWaiters, headWaiter{resume: func(time.Time) { l.disconnectOrigin(target, origin) }})
+		target.headWaiters = append(target.headWaiters, headWaiter{resume: func(time.Time) { s.disconnectOrigin(target, origin) }})
 	}
 }
 
-func (l *Leader) sendToDevice(target *subscription, connectionID uint64, message *wire.ServerMessage) {
-	l.send(target.attachment.session, &peerwire.LeaderMessage{Id: target.id, Body: &peerwire.LeaderMessage_DeviceOutput{
+func (s *shard) sendToDevice(target *subscription, connectionID uint64, message *wire.ServerMessage) {
+	s.send(target.attachment.session, &peerwire.LeaderMessage{Id: target.id, Body: &peerwire.LeaderMessage_DeviceOutput{
 		DeviceOutput: &peerwire.DeviceOutput{ConnectionId: connectionID, Message: message},
 	}})
 }
 
-func (l *Leader) sendUpdate(target *subscription, update *wire.Update) {
-	l.send(target.attachment.session, &peerwire.LeaderMessage{Id: target.id, Body: &peerwire.LeaderMessage_Update{Update: update}})
+func (s *shard) sendUpdate(target *subscription, update *wire.Update) {
+	s.send(target.attachment.session, &peerwire.LeaderMessage{Id: target.id, Body: &peerwire.LeaderMessage_Update{Update: update}})
 }
 
 // flushStore keeps target marked as dirty while it runs, so it is not listed again.
-func (l *Leader) flushStore(now time.Time, target *store) {
+func (s *shard) flushStore(now time.Time, target *store) {
 	if target.partition.stores[target.id] != target {
 		return
 	}
 	if !target.hasHead {
-		l.timers.setDeadline(target, l.readHead(now, target))
-		l.stateMemory.updateStore(target)
+		s.timers.setDeadline(target, s.readHead(now, target))
+		s.stateMemory.updateStore(target)
 		target.isDirty = false
 		return
 	}
 	wasReading, hasCommit := target.isReading, false
 	if target.sequencer != nil {
-		target.sequencer.SetSlowLinks(now.Before(l.slowLinksEndTime))
+		target.sequencer.SetSlowLinks(now.Before(*s.slowLinksEndTime))
 		effects := target.sequencer.Flush(now)
-		l.dispatchEffects(now, target, effects)
+		s.dispatchEffects(now, target, effects)
 		hasCommit = len(effects.Commits) > 0
 	}
 	target.isDeferred = false
-	l.flushReceipts(target, target.isReading && !wasReading, hasCommit)
-	l.sendResets(target)
+	s.flushReceipts(target, target.isReading && !wasReading, hasCommit)
+	s.sendResets(target)
 	if target.sequencer != nil && target.sequencer.IsIdle() {
-		l.discardSequencer(target)
+		s.discardSequencer(target)
 	}
 	target.updateReservation()
-	l.stateMemory.updateStore(target)
+	s.stateMemory.updateStore(target)
 	if target.sequencer != nil {
-		l.timers.setDeadline(target, target.sequencer.Deadline())
-	} else if l.timers.setDeadline(target, time.Time{}); len(target.subscriptions) == 0 {
-		l.removeStore(target)
+		s.timers.setDeadline(target, target.sequencer.Deadline())
+	} else if s.timers.setDeadline(target, time.Time{}); len(target.subscriptions) == 0 {
+		s.removeStore(target)
 	}
 	target.isDirty = false
 }
 
-func (l *Leader) dispatchEffects(now time.Time, target *store, effects sequencer.Effects) {
+func (s *shard) dispatchEffects(now time.Time, target *store, effects sequencer.Effects) {
 	if target.partition.getPhase(target.id) == storage.PhaseDeleting {
 		// These were queued before the phase. The deletion answers them.
 		effects.Commits = nil
 	}
 	for _, commit := range effects.Commits {
-		l.setCommitTimes(now, target, &commit.Block)
-		l.queueCommit(now, target, commit)
+		s.setCommitTimes(now, target, &commit.Block)
+		s.queueCommit(now, target, commit)
 	}
 	if effects.Lookup != nil {
-		l.queueStoreRead(target, effects.Lookup)
+		s.queueStoreRead(target, effects.Lookup)
 	}
 	if metadata := target.confirmedMetadata.Build(); effects.Update != nil {
 		effects.Update.Metadata = metadata
 		for _, subscriber := range target.subscriptions {
 			if subscriber.hasReset {
-				l.sendUpdate(subscriber, effects.Update)
+				s.sendUpdate(subscriber, effects.Update)
 			}
 		}
 	}
 	for _, addressed := range effects.Messages {
 		if subscriber := target.findSubscription(addressed.To.NodeID); subscriber != nil && subscriber.hasReset {
-			l.sendToDevice(subscriber, addressed.To.ID, addressed.Message)
+			s.sendToDevice(subscriber, addressed.To.ID, addressed.Message)
 		}
 	}
 	for _, reply := range effects.Replies {
 		if answered := target.partition.appends[reply.To.ID]; answered != nil {
-			l.answerAppend(answered, reply.Result)
+			s.answerAppend(answered, reply.Result)
 		}
 	}
 }
 
-func (l *Leader) sendResets(target *store) {
+func (s *shard) sendResets(target *store) {
 	if target.partition.isClosing() {
 		return
 	}
 	if target.partition.isRestoring(target.id) {
-		l.refuseSubscriptions(target)
+		s.refuseSubscriptions(target)
 	}
 	var reset *wire.Update
 	for _, subscriber := range target.subscriptions {
@@ -265,26 +266,26 @@ func (l *Leader) sendResets(target *store) {
 			reset = &wire.Update{ResetTerm: target.partition.term, HeadSeq: target.head.Seq, HeadHash: target.head.Hash}
 		}
 		subscriber.hasReset = true
-		l.sendEpochKey(subscriber)
-		l.sendUpdate(subscriber, reset)
+		s.sendEpochKey(subscriber)
+		s.sendUpdate(subscriber, reset)
 	}
 }
 
 // discardSequencer makes the results of target's outstanding commits irrelevant.
-func (l *Leader) discardSequencer(target *store) {
+func (s *shard) discardSequencer(target *store) {
 	if target.sequencer != nil {
 		target.sequencer.Close()
 	}
 	target.sequencer = nil
 	target.updateReservation()
-	l.stateMemory.updateStore(target)
-	l.timers.setDeadline(target, time.Time{})
+	s.stateMemory.updateStore(target)
+	s.timers.setDeadline(target, time.Time{})
 }
 
-func (l *Leader) closeDeletedStore(owner *partition, storeID string) {
+func (s *shard) closeDeletedStore(owner *partition, storeID string) {
 	if deleted := owner.stores[storeID]; deleted != nil {
-		l.removeStore(deleted)
-		l.refuseSubscriptions(deleted)
+		s.removeStore(deleted)
+		s.refuseSubscriptions(deleted)
 	}
-	l.refuseRequests(owner, storeID)
+	s.refuseRequests(owner, storeID)
 }

@@ -10,22 +10,22 @@ import (
 )
 
 // queueSummary needs no Sequencer, because a cluster that takes summaries serves no client yet.
-func (l *Leader) queueSummary(now time.Time, added *request, target *store, message *peerwire.Append) {
-	if refusal := l.findRefusal(target); refusal.Code != "" {
-		l.answerAppend(added, sequencer.AppendResult{Status: sequencer.AppendRefused, Code: refusal.Code, Message: refusal.Message})
+func (s *shard) queueSummary(now time.Time, added *request, target *store, message *peerwire.Append) {
+	if refusal := s.findRefusal(target); refusal.Code != "" {
+		s.answerAppend(added, sequencer.AppendResult{Status: sequencer.AppendRefused, Code: refusal.Code, Message: refusal.Message})
 		return
 	}
-	l.prepareWrite(now, target, message)
-	open := l.getOpenEntry(now, target.partition, len(message.GetSummary())+commitOverhead, false)
+	s.prepareWrite(now, target, message)
+	open := s.getOpenEntry(now, target.partition, len(message.GetSummary())+commitOverhead, false)
 	open.command.Summaries = append(open.command.Summaries, storage.StoreSummary{StoreID: target.id, Data: message.GetSummary()})
 	open.summaryRequests = append(open.summaryRequests, added)
 }
 
 // confirmSummary answers with the store's head, which shows whether the summary has fitted.
-func (l *Leader) confirmSummary(now time.Time, owner *partition, applied *entry, result storage.ApplyResult) {
+func (l *Leader) confirmSummary(now time.Time, owner *partition, applied *entry, result *storage.ApplyResult) {
 	answered := applied.summaryRequests[0]
 	if applied.summaryRequests = applied.summaryRequests[1:]; answered.isPending() {
-		l.answerAppend(answered, sequencer.AppendResult{Status: sequencer.AppendCommitted, HeadSeq: result.Head.Seq})
+		owner.shard.answerAppend(answered, sequencer.AppendResult{Status: sequencer.AppendCommitted, HeadSeq: result.Head.Seq})
 	}
 	l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
 	// An unused store has left the memory, so only a concurrent request leads here.

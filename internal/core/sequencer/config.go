@@ -35,7 +35,7 @@ type Config struct {
 	MaxProposedSize int
 	// GenerationKeyCount bounds each of the two generations of remembered conflict keys.
 	GenerationKeyCount int
-	// MaxKeyIndexSize bounds the remembered conflict keys and counter limits of all stores of a node, in bytes.
+	// MaxKeyIndexSize bounds the remembered conflict keys and counter limits of the stores that share Counters, in bytes.
 	MaxKeyIndexSize int
 	// MaxLagEventCount is the distance from the head beyond which a conflicting
 	// push gets a plain rejection.
@@ -61,7 +61,7 @@ type Config struct {
 	TimeoutFactor float64
 	// MaxTimeout bounds the timeout of every offer and turn.
 	MaxTimeout time.Duration
-	// Counters must be the same for all sequencers of a node.
+	// Counters must be the same for all sequencers of a store in one term. Those that share it must not run concurrently.
 	Counters *Counters
 }
 
@@ -78,7 +78,7 @@ func DefaultConfig() Config {
 	}
 }
 
-// Counters accumulates over the sequencers of a node. It is not safe for concurrent use.
+// Counters accumulates over several sequencers. It is not safe for concurrent use.
 type Counters struct {
 	ConfirmedEventCount uint64
 	DroppedEventCount   uint64
@@ -100,4 +100,21 @@ type Counters struct {
 	highestRevision uint64
 	keys            keyAccount
 	missedTurnCount int // of all turnTable.missed
+}
+
+// Add adds the exported counts of other to c.
+func (c *Counters) Add(other *Counters) {
+	c.ConfirmedEventCount += other.ConfirmedEventCount
+	c.DroppedEventCount += other.DroppedEventCount
+	c.DuplicateEventCount += other.DuplicateEventCount
+	c.RejectionCount += other.RejectionCount
+	c.RefusalCount += other.RefusalCount
+	c.OfferCount += other.OfferCount
+	c.ReplacementCount += other.ReplacementCount
+	c.EvictionCount += other.EvictionCount
+	c.TurnCount += other.TurnCount
+	c.AdoptionCount += other.AdoptionCount
+	c.SupersededCount += other.SupersededCount
+	c.LazyEventCount += other.LazyEventCount
+	c.LatePublicationCount += other.LatePublicationCount
 }

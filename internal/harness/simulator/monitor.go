@@ -97,7 +97,7 @@ func (w *world) cover(path string) { w.result.Paths[path] = true }
 
 func (w *world) coverCounters() {
 	for _, process := range w.processes {
-		counters, host := process.counters, process.state.Host.Counters()
+		counters, host := process.state.Leader.SumCounters(), process.state.Host.Counters()
 		for path, count := range map[string]uint64{
 			"sequencer: offer": counters.OfferCount, "sequencer: replacement": counters.ReplacementCount,
 			"sequencer: eviction": counters.EvictionCount, "sequencer: turn": counters.TurnCount, "sequencer: adoption": counters.AdoptionCount,

@@ -16,7 +16,6 @@ import (
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/relay"
 	"github.com/wistera/lineal/internal/core/replication"
-	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/harness/checker"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -76,7 +75,6 @@ type nodeProcess struct {
 	db         *storage.DB
 	state      *engine.Engine
 	relay      *relay.Relay
-	counters   sequencer.Counters
 	flushTimer timer
 	epochs     pacing.EpochController
 	// unreadInputs holds the messages from devices that wait for the end of the epoch.
@@ -124,13 +122,13 @@ func (n *node) run(db *storage.DB, member startup.Member) error {
 
 func (n *nodeProcess) openEngine(member startup.Member) (err error) {
 	w := n.world
-	config := w.scenario.sequencer
-	config.Counters = &n.counters
 	n.state, err = engine.New(n.readClock(), engine.Config{
 		NodeID: member.Self.ID, Seed: w.random.Uint64(), Placement: member.Placement, RebuildDelay: w.scenario.rebuildDelay,
 		Self: member.Self, HasUnknownSeeds: member.HasUnknownSeeds, MinMapVersion: member.MinMapVersion,
-		DB: n.db, Sequencer: config, Tuning: w.scenario.replication, Watermarks: n.node.watermarks,
+		DB: n.db, Sequencer: w.scenario.sequencer, Tuning: w.scenario.replication, Watermarks: n.node.watermarks,
 		Logger: slog.New(logHandler{world: w, name: n.name}), Memory: memory.NewAccount(w.scenario.memorySize),
+		// The nodes of a cluster differ in their shards.
+		ShardCount: 1 + int(member.Self.ID%3),
 	})
 	return err
 }

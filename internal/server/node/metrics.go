@@ -91,7 +91,7 @@ func (c stateCollector) collectCertificates(output chan<- prometheus.Metric) {
 }
 
 func (c stateCollector) collectEngine() []prometheus.Metric {
-	events, replicas := c.config.Sequencer.Counters, c.status.countReplicas()
+	events, replicas := c.loop.engine.Leader.SumCounters(), c.status.countReplicas()
 	leader, relay := c.loop.engine.Leader.Stats(), c.loop.engine.Relay.Stats()
 	histories := c.loop.engine.Leader.DescribeHistories()
 	diskFullCount, quotaCount := c.loop.engine.CountCapacityRefusals()

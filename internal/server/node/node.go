@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -141,8 +142,9 @@ func (n *Node) openEngine(member startup.Member) (err error) {
 		Tuning: config.Replication, Logger: n.logger, Memory: n.memory, Watermarks: n.watermarks.readWatermarks(member.Placement.ClusterID),
 		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, CountDevices: n.clients.gateway.CountDevices,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
-		TakeReadDelay:     n.readProbe.takeDelay,
-		ObserveCommit:     func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },
+		ShardCount:        chooseShardCount(runtime.GOMAXPROCS(0), config.MemoryBudget), RunTasks: n.loop.runTasks,
+		TakeReadDelay: n.readProbe.takeDelay,
+		ObserveCommit: func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },
 	})
 	if err != nil {
 		return fmt.Errorf("data directory %s: %w", config.DataDirectory, err)

@@ -118,6 +118,11 @@ func (s *Scheduler) RecordIteration(duration time.Duration) {
 	s.loopDelayIntegral.Add(duration.Microseconds() * duration.Microseconds() / 2)
 }
 
+// RecordParallelWork takes the time by which the tasks of an iteration have exceeded their share of its duration.
+func (s *Scheduler) RecordParallelWork(duration time.Duration) {
+	s.liveTime.Add(int64(min(duration, maxTypicalIteration)))
+}
+
 // GetEpochLength returns the time for which live input is collected, or 0.
 func (s *Scheduler) GetEpochLength() time.Duration { return time.Duration(s.epochLength.Load()) }
 
