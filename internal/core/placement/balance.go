@@ -18,6 +18,9 @@ const (
 	// to lastingLoadDuration. That outlasts most imports, which are not worth a large copy.
 	minLoadDuration, lastingLoadDuration = time.Minute, 5 * time.Minute
 	loadCopyRate                         = 4 << 20
+	// An optional move of a hot group copies at loadCopyRate plus copyLoadFactor times its load. At full speed, it
+	// takes most of a core at each end, one of which is overloaded already: journal/lost-node.md.
+	copyLoadFactor = 3
 	// maxTransfersPerNode bounds the leaderships that a node hands over in one plan.
 	maxTransfersPerNode = 64
 )
@@ -73,10 +76,13 @@ func (p *planner) balanceLeaders() []*plannedNode {
 	b := balancer{
 		role: leaderRole, loadTolerance: 1.25, minLoadGap: 4 * hotGroupLoad,
 		canMove: func(group *plannedGroup, source *plannedNode) bool {
-			return !group.isMoving && !group.health.isDegraded && len(source.transfers) < maxTransfersPerNode
+			return !group.isMoving && len(source.transfers) < maxTransfersPerNode
 		},
-		canAccept: func(group *plannedGroup, _, destination *plannedNode) bool {
-			return slices.Contains(group.replicas, destination)
+		canAccept: func(group *plannedGroup, source, destination *plannedNode) bool {
+			// While a replica is down, only a large gap is worth a handover that its return will reverse.
+			hasLargeGap := source.getCount(leaderRole) > 1.5*destination.getCount(leaderRole)+2
+			return slices.Contains(group.replicas, destination) &&
+				(!group.health.isDegraded || (hasLargeGap && slices.Contains(group.health.transferees, destination.ID)))
 		},
 		move: func(group *plannedGroup, source, destination *plannedNode) {
 			source.roles[leaderRole].removeGroup(group)
@@ -85,12 +91,16 @@ func (p *planner) balanceLeaders() []*plannedNode {
 			source.transfers = append(source.transfers, transfer{Group: p.next.getGroupID(group.index), To: destination.ID})
 		},
 		getCost: func(group *plannedGroup, destination *plannedNode) int {
-			if group.health.formerLeader == destination.ID {
+			switch group.health.homeLeader {
+			case destination.ID:
 				return 0
+			case group.health.leader:
+				return 2
 			}
 			return 1
 		},
 	}
+	p.returnLeaders(b)
 	// Devices follow their leader, so the counts in a set differ by at most one.
 	for _, set := range p.sets {
 		p.balance(b, set.members)
@@ -99,6 +109,22 @@ func (p *planner) balanceLeaders() []*plannedNode {
 	b.countTolerance = 0.1
 	p.balance(b, p.nodes)
 	return slices.DeleteFunc(slices.Clone(p.nodes), func(node *plannedNode) bool { return len(node.transfers) == 0 })
+}
+
+// returnLeaders moves cold groups to their home leader, wherever that also improves the counts.
+func (p *planner) returnLeaders(b balancer) {
+	for _, group := range p.groups[:p.next.PartitionCount()] {
+		source := group.leader
+		if source == nil || !source.isAvailable || group.isHot || !b.canMove(group, source) {
+			continue
+		}
+		for _, home := range group.replicas {
+			isEmptier := len(home.roles[leaderRole].groups)+1 < len(source.roles[leaderRole].groups)
+			if home.ID == group.health.homeLeader && home.isAvailable && isEmptier && b.canAccept(group, source, home) {
+				b.move(group, source, home)
+			}
+		}
+	}
 }
 
 func (p *planner) balance(b balancer, members []*plannedNode) {

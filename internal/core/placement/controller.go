@@ -12,6 +12,8 @@ const (
 	loadTimeConstant = 20 * time.Second
 	// A node's start, or its return from a silence, is recent for Config.RebuildDelay divided by stableUptimeDivisor.
 	stableUptimeDivisor = 10
+	// homeDuration is about the time in which devices follow a new leader.
+	homeDuration = time.Minute
 )
 
 // controller turns reports and requests into new versions of the Map. It exists while
@@ -64,14 +66,17 @@ type nodeHealth struct {
 }
 
 type groupHealth struct {
-	// formerLeader preceded leader. The group's devices may still be there.
-	leader, formerLeader uint64
-	reportTime           time.Duration
-	load, size           float64
-	isDegraded           bool
-	neededNodes          []uint64
-	incomingNodes        []uint64
-	awaitedNodes         []uint64
+	// homeLeader is the latest that has led for homeDuration while no replica was down. The group's devices are probably there.
+	leader, homeLeader uint64
+	// leaderTime is when leader began to lead with all replicas.
+	leaderTime    time.Duration
+	transferees   []uint64
+	reportTime    time.Duration
+	load, size    float64
+	isDegraded    bool
+	neededNodes   []uint64
+	incomingNodes []uint64
+	awaitedNodes  []uint64
 	// reset is the latest that the map lacks, or nil.
 	reset *resetReport
 	// arrivedVersion is the version of the map whose target the group has reached.
@@ -191,11 +196,14 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 		if led.Load < hotGroupLoad/8 {
 			group.quietTime = now
 		}
-		if group.leader != from {
-			group.formerLeader = group.leader
+		if group.leader != from || led.IsDegraded {
+			group.leaderTime = now
+		}
+		if group.homeLeader == 0 || now-group.leaderTime >= homeDuration {
+			group.homeLeader = from
 		}
 		group.leader, group.reportTime, group.isDegraded, group.neededNodes = from, now, led.IsDegraded, led.NeededNodes
-		group.incomingNodes, group.awaitedNodes = led.IncomingNodes, led.AwaitedNodes
+		group.incomingNodes, group.awaitedNodes, group.transferees = led.IncomingNodes, led.AwaitedNodes, led.Transferees
 		if led.Reset != nil && led.Reset.EpochStart > c.current.groups[groupIndex].EpochStart {
 			group.reset = led.Reset
 			c.planTime = min(c.planTime, c.lastPlanTime+c.current.getReportInterval()/4)

@@ -64,6 +64,7 @@ func (f *fleet) sendReports() {
 		reports[f.leaders[index]] = append(reports[f.leaders[index]], groupReport{
 			Group: f.current.getGroupID(index), DiskSize: f.sizes[index], Load: uint64(float64(f.loads[index]) * (0.7 + 0.6*f.random.Float64())),
 			HasArrived: group.Target != nil && !isBlocked && f.random.IntN(3) == 0, IsDegraded: len(live) < len(group.Replicas),
+			Transferees: live,
 		})
 	}
 	for _, node := range f.current.Nodes() {

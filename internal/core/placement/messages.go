@@ -43,6 +43,8 @@ type groupReport struct {
 	HasArrived bool `json:"a,omitempty"`
 	// IsDegraded means that a replica lags, or that the membership differs from the map.
 	IsDegraded bool `json:"d,omitempty"`
+	// Transferees lists the voters that do not lag, if IsDegraded.
+	Transferees []uint64 `json:"t,omitempty"`
 	// NeededNodes lists the nodes that must not be removed: both of two voters, or those that are yet to be excluded.
 	NeededNodes []uint64 `json:"x,omitempty"`
 	// IncomingNodes lists the members and destinations that are not settled replicas in the reporter's map.

@@ -243,3 +243,39 @@ func TestDrainKeepsTheReplicasOfAnExcludedNode(t *testing.T) {
 	c.drainNode(1)
 	require.Equal(t, len(expectedGroups), len(getManager(c.GetNode(3)).Map().ListGroups(2)))
 }
+
+func TestBusyPartitionIsCopiedSlowlyUnlessItsNodeMustBeEmptied(t *testing.T) {
+	const eventSize, eventCount = 256 << 10, 96
+	for _, shouldDrain := range []bool{false, true} {
+		c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 2})
+		c.PayloadSize = eventSize
+		for range eventCount {
+			c.Write(0)
+			c.Write(1)
+			c.Run(10 * time.Millisecond)
+		}
+		c.PayloadSize = 0
+		stopWrites := c.StartWrites(2*time.Millisecond, c.groups...)
+		if c.joinNodes(1); shouldDrain {
+			require.NoError(t, c.submit(placement.ActionDrain, 1).Err)
+		}
+		waitForCopiedSize := func(size uint64) time.Duration {
+			return c.RunUntil(time.Minute, func() error {
+				var copiedSize uint64
+				for _, n := range c.Nodes {
+					copiedSize += n.Host.Counters().SnapshotByteCount
+				}
+				if copiedSize < size {
+					return fmt.Errorf("copied %d of %d bytes", copiedSize, size)
+				}
+				return nil
+			})
+		}
+		waitForCopiedSize(eventSize)
+		duration := waitForCopiedSize(eventSize * eventCount)
+		require.Equal(t, shouldDrain, duration < time.Second, "the copy took %v in simulated time", duration)
+		stopWrites()
+		c.waitUntilSettled()
+		c.requirePlacementHolds()
+	}
+}

@@ -15,7 +15,7 @@ func (m *Manager) sendReport(isDue bool) {
 		MapVersion: m.current.Version, IsAvailable: !m.host.AvoidsLeadership(), IsOnProbation: m.isOnProbation, Node: m.findOwnChange(),
 		Silences: m.silences, IsUnanswered: !m.HasControllerContact(), Uptime: m.now - m.uptimeStart,
 	}
-	loads := make(map[uint64]replication.Load, len(leaders))
+	loads, copyRates := make(map[uint64]replication.Load, len(leaders)), map[uint64]int{}
 	for _, leader := range leaders {
 		groupIndex := m.current.findGroupIndex(leader.Group)
 		if groupIndex < 0 {
@@ -26,6 +26,13 @@ func (m *Manager) sendReport(isDue bool) {
 		group := groupReport{
 			Group: leader.Group, Load: measureLoad(m.reportedLoads[leader.Group], leader.Load, m.now-m.lastReportTime),
 			HasArrived: assigned.isMoveFinished(leader.GroupStatus), IsDegraded: !isPlaced || len(leader.LaggingNodes) > 0,
+		}
+		currentVoters := subtractNodes(leader.Voters, leader.LaggingNodes)
+		if group.IsDegraded {
+			group.Transferees = currentVoters
+		}
+		if group.Load >= hotGroupLoad && m.current.isMoveOptional(assigned, currentVoters) {
+			copyRates[leader.Group] = loadCopyRate + copyLoadFactor*int(group.Load)
 		}
 		if len(leader.Voters) == 2 {
 			group.NeededNodes = leader.Voters
@@ -40,7 +47,7 @@ func (m *Manager) sendReport(isDue bool) {
 		outgoing.LedGroups, loads[leader.Group] = append(outgoing.LedGroups, group), leader.Load
 		isDue = isDue || ((group.HasArrived || group.Reset != nil) && m.attemptCount == 0)
 	}
-	if !isDue {
+	if m.host.LimitCopyRates(copyRates); !isDue {
 		return
 	}
 	m.addUsage(outgoing)
@@ -52,6 +59,14 @@ func (m *Manager) sendReport(isDue bool) {
 	}
 	m.attemptCount = m.attemptCount%maxAttemptCount + 1
 	m.sendMessage(m.controllerID, message{Report: outgoing})
+}
+
+// isMoveOptional reports whether assigned has a move that neither restores redundancy nor empties a node.
+func (m *Map) isMoveOptional(assigned assignment, currentVoters []uint64) bool {
+	return assigned.Target != nil && len(assigned.Replicas) >= m.ReplicaCount && !slices.ContainsFunc(assigned.Replicas, func(nodeID uint64) bool {
+		node, _ := m.FindNode(nodeID)
+		return node.State != NodeActive || !slices.Contains(currentVoters, nodeID)
+	})
 }
 
 // mergeSilences inherits those of a report's silences that began before the controller's own.

@@ -197,3 +197,34 @@ func TestLeadershipsAreEvenAndReturnToTheirNode(t *testing.T) {
 	}
 	require.LessOrEqual(t, changedCount, 3)
 }
+
+func TestLeadershipsReturnToTheirNodesAfterOverlappingFaults(t *testing.T) {
+	f := newFleet(t, 1, buildMap(t, 3, 3, 60))
+	f.run(3 * homeDuration)
+	previous := slices.Clone(f.leaders[:60])
+	for _, nodeID := range []uint64{1, 2, 3, 1} {
+		f.isDown[nodeID] = true
+		f.run(10 * time.Second)
+		f.isDown[nodeID] = false
+		f.run(time.Second)
+	}
+	f.run(30 * time.Second)
+	changedCount := 0
+	for index, leaderID := range previous {
+		if leaderID != f.leaders[index] {
+			changedCount++
+		}
+	}
+	require.LessOrEqual(t, changedCount, 6)
+}
+
+func TestOneNodeDoesNotKeepAllLeadershipsWhileAnotherIsDown(t *testing.T) {
+	f := newFleet(t, 1, buildMap(t, 3, 3, 30))
+	f.run(time.Minute)
+	f.isDown[3] = true
+	for index := range f.leaders {
+		f.leaders[index] = 1
+	}
+	f.run(15 * time.Second)
+	require.InDelta(t, 15, f.controller.describeCluster(f.now, f.current).Nodes[1].LeaderCount, 4)
+}

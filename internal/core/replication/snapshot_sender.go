@@ -43,6 +43,19 @@ type snapshotSender struct {
 	outgoing []*outgoingSnapshot
 	// readTime is the time before which reading more would exceed Tuning.SnapshotRate.
 	readTime time.Duration
+	// copyRates is the argument of Host.LimitCopyRates.
+	copyRates map[uint64]int
+}
+
+// LimitCopyRates bounds the bytes per second of the snapshots for learners, by group. It replaces the previous limits.
+func (h *Host) LimitCopyRates(rates map[uint64]int) { h.snapshotSender.copyRates = rates }
+
+// getCopyRate returns 0 if only Tuning.SnapshotRate limits t.
+func (s *snapshotSender) getCopyRate(t *outgoingSnapshot) int {
+	if t.to.isVoter {
+		return 0
+	}
+	return s.copyRates[t.replica.group]
 }
 
 type outgoingSnapshot struct {
@@ -58,6 +71,8 @@ type outgoingSnapshot struct {
 	startTime         time.Duration
 	retryTime         time.Duration
 	retryCount        int
+	// readTime is the time before which reading more would exceed the group's limit from Host.LimitCopyRates.
+	readTime time.Duration
 	// bulkSequence is that of the last chunk that was sent. wasInflight: the previous timer found it unacknowledged.
 	bulkSequence uint64
 	wasInflight  bool
@@ -139,7 +154,11 @@ func (s *snapshotSender) queueOperations() {
 		// The transfers to one peer share the element of the first.
 		reservedSize := &reservedSizes[slices.IndexFunc(s.outgoing, func(other *outgoingSnapshot) bool { return other.to.peer == t.to.peer })]
 		count = min(count, (t.to.peer.link.bulk.getFreeSize()-*reservedSize+nominalChunkSize-1)/nominalChunkSize)
-		if count > 0 && !t.isRead && s.host.isDue(s.readTime) {
+		isLimited := s.getCopyRate(t) > 0
+		if isLimited {
+			count = min(count, 1)
+		}
+		if count > 0 && !t.isRead && s.host.isDue(s.readTime) && (!isLimited || s.host.isDue(t.readTime)) {
 			*reservedSize += count * nominalChunkSize
 			s.host.taskQueues.snapshots = append(s.host.taskQueues.snapshots, &readChunksOperation{transfer: t, group: t.replica.group, maxCount: count, inventory: t.inventory})
 			t.inventory = nil
@@ -161,6 +180,9 @@ func (s *snapshotSender) sendChunks(t *outgoingSnapshot, firstOffset int) {
 		s.host.counters.SnapshotByteCount += uint64(size)
 		// The credit of one timer step keeps the rounding of deadlines from lowering the rate.
 		s.readTime = max(s.readTime, s.host.now-timerResolution) + time.Duration(size)*time.Second/time.Duration(s.host.tuning.SnapshotRate)
+		if rate := s.getCopyRate(t); rate > 0 {
+			t.readTime = max(t.readTime, s.host.now-timerResolution) + time.Duration(size)*time.Second/time.Duration(rate)
+		}
 	}
 }
 

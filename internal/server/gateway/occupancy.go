@@ -15,6 +15,7 @@ import (
 const (
 	// The handshakes of moves use about a tenth of the target's processors, and those of redirects their assured share.
 	moveRatePerCore, redirectRatePerCore = 100, 250
+	maxFullRateEpochLength               = 8 * time.Millisecond
 	// Grants leave a reserveDivisor-th of the connection limit to the devices that have no node.
 	reserveDivisor = 20
 	// A store with more than largeStoreShare devices on one replica has so many events that each node
@@ -35,9 +36,9 @@ type Occupancy struct {
 // ShouldSpill reports whether the node has too many devices for the rest of its replica set to take them alone.
 func (o Occupancy) ShouldSpill() bool { return o.Count > min(minSpillCount, o.Limit/spillDivisor) }
 
-// Exceeds compares the used shares of the limits.
-func (o Occupancy) Exceeds(other Occupancy) bool {
-	return int64(o.Count)*int64(other.Limit) > int64(other.Count)*int64(o.Limit)
+// IsEmptierThan reports whether the used share of the limit is at least a reserveDivisor-th below that of other.
+func (o Occupancy) IsEmptierThan(other Occupancy) bool {
+	return int64(o.Count+o.Limit/reserveDivisor)*int64(other.Limit) <= int64(other.Count)*int64(o.Limit)
 }
 
 // IsFull reports whether the node accepts no further device.
@@ -136,6 +137,11 @@ func (g *Gateway) countStoreDevices(storeID string) int {
 	return 0
 }
 
+// getMoveTokenCount slows the moves to a node by its load. They save less than they cost for the first minutes.
+func getMoveTokenCount(epochLength time.Duration) int {
+	return max(int(epochLength/maxFullRateEpochLength), 1)
+}
+
 // GrantMoves returns how many devices of each request this node takes now. The result may be
 // shorter than requests. takesSmallStores is as for GrantRedirect.
 func (g *Gateway) GrantMoves(requests []MoveRequest, takesSmallStores bool) (grantedCounts []int) {
@@ -145,7 +151,8 @@ func (g *Gateway) GrantMoves(requests []MoveRequest, takesSmallStores bool) (gra
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	spareCount := min(g.measureOccupancy().CountSpare(), int(g.grants.moves.Tokens()))
+	tokenCount := getMoveTokenCount(g.scheduler.GetEpochLength())
+	spareCount := min(g.measureOccupancy().CountSpare(), int(g.grants.moves.Tokens())/tokenCount)
 	for _, request := range requests {
 		if spareCount <= 0 || g.isDraining {
 			break
@@ -154,7 +161,7 @@ func (g *Gateway) GrantMoves(requests []MoveRequest, takesSmallStores bool) (gra
 		if ownCount := g.countStoreDevices(request.StoreID); ownCount > request.MaxOwnCount || (!takesSmallStores && ownCount <= largeStoreShare) {
 			count = 0
 		}
-		g.grants.moves.ReserveN(time.Now(), count)
+		g.grants.moves.ReserveN(time.Now(), count*tokenCount)
 		grantedCounts, spareCount = append(grantedCounts, count), spareCount-count
 	}
 	return grantedCounts

@@ -123,7 +123,7 @@ func (s *steering) requestRedirect(storeID string, targets []placement.Node, isF
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, grantTimeout+s.health.verdict.Load().TimeoutExtension/4)
 	defer cancel()
-	request, callCount := grantRequest{NodeID: s.config.NodeID, Occupancy: s.getGateway().MeasureOccupancy(), StoreID: storeID}, 0
+	request, callCount := grantRequest{Occupancy: s.getGateway().MeasureOccupancy(), StoreID: storeID}, 0
 	for _, target := range targets {
 		if callCount == maxGrantCallCount || ctx.Err() != nil {
 			break
@@ -158,22 +158,17 @@ func (s *steering) skipNode(nodeID uint64, duration time.Duration) {
 	s.retryTimes[nodeID] = time.Now().Add(duration)
 }
 
-// grantRequest asks a node to take devices from the node NodeID: those of Moves, or one that is connecting to StoreID.
+// grantRequest asks a node to take devices from one with Occupancy: those of Moves, or one that is connecting to StoreID.
 type grantRequest struct {
-	NodeID    uint64                `json:"n"`
 	Occupancy gateway.Occupancy     `json:"o"`
 	StoreID   string                `json:"s,omitempty"`
 	Moves     []gateway.MoveRequest `json:"m,omitempty"`
 }
 
 // takesSmallStores reports whether the health of this node and of its set permits a grant for any store. While
-// the set lacks a node, the others do its work as leaders, so spilled devices stay on nodes that have fewer.
-func (s *steering) takesSmallStores(request grantRequest, own gateway.Occupancy) bool {
+// the set lacks a node, the others do its work as leaders, and devices that followed them would soon move again.
+func (s *steering) takesSmallStores(source, own gateway.Occupancy) bool {
 	verdict := s.health.verdict.Load()
-	if verdict.State != health.Healthy {
-		return request.Occupancy.IsFull()
-	}
 	lacksNode := len(verdict.SilentPeers)+len(verdict.DegradedPeers)+verdict.SurplusDeviceCount > 0
-	return !lacksNode || !own.ShouldSpill() || !own.Exceeds(request.Occupancy) ||
-		slices.ContainsFunc(s.placement.Load().ListNeighborhood(s.config.NodeID), func(member placement.Node) bool { return member.ID == request.NodeID })
+	return source.IsFull() || (verdict.State == health.Healthy && (!lacksNode || !own.ShouldSpill() || own.IsEmptierThan(source)))
 }

@@ -94,16 +94,17 @@ func TestDeviceIsRedirectedOnlyToANodeThatGrantsIt(t *testing.T) {
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(calledIDs))), len(calledIDs))
 }
 
-func TestSetThatLacksANodeTakesNoDevicesFromEmptierSets(t *testing.T) {
+func TestSetThatLacksANodeTakesSmallStoresOnlyFromFullerNodes(t *testing.T) {
 	s := newSpillSteering(t, 6)
-	neighborhood := s.placement.Load().ListNeighborhood(1)
-	peerID, otherID := neighborhood[1].ID, s.listSpillNodes()[0].ID
-	takesDevices := func(nodeID uint64, count int) bool {
-		return s.takesSmallStores(grantRequest{NodeID: nodeID, Occupancy: gateway.Occupancy{Count: count, Limit: 100}}, gateway.Occupancy{Count: 80, Limit: 100})
+	listGrants := func(verdict health.Verdict) (grants []bool) {
+		s.health.publishVerdict(&verdict)
+		for _, sourceCount := range []int{70, 84, 85, 100} {
+			grants = append(grants, s.takesSmallStores(gateway.Occupancy{Count: sourceCount, Limit: 100}, gateway.Occupancy{Count: 80, Limit: 100}))
+		}
+		return grants
 	}
-	require.True(t, takesDevices(otherID, 70))
-	s.health.publishVerdict(&health.Verdict{State: health.Healthy, SilentPeers: []uint64{neighborhood[2].ID}})
-	require.Equal(t, []bool{false, true, true}, []bool{takesDevices(otherID, 70), takesDevices(otherID, 90), takesDevices(peerID, 70)})
-	s.health.publishVerdict(&health.Verdict{State: health.Slow})
-	require.Equal(t, []bool{false, true}, []bool{takesDevices(otherID, 90), takesDevices(otherID, 100)})
+	require.Equal(t, []bool{true, true, true, true}, listGrants(health.Verdict{State: health.Healthy}))
+	require.Equal(t, []bool{false, false, true, true}, listGrants(health.Verdict{State: health.Healthy, SilentPeers: []uint64{2}}))
+	require.Equal(t, []bool{false, false, true, true}, listGrants(health.Verdict{State: health.Healthy, DegradedPeers: []uint64{2}}))
+	require.Equal(t, []bool{false, false, false, true}, listGrants(health.Verdict{State: health.Slow}))
 }

@@ -74,13 +74,13 @@ func newSteering(b *Backend, getGateway func() *gateway.Gateway) *steering {
 		if verdict := s.health.verdict.Load(); verdict.State != health.Healthy || verdict.AvoidsLeadership {
 			return nil, nil
 		}
-		return getGateway().GrantMoves(request.Moves, s.takesSmallStores(request, getGateway().MeasureOccupancy())), nil
+		return getGateway().GrantMoves(request.Moves, s.takesSmallStores(request.Occupancy, getGateway().MeasureOccupancy())), nil
 	})
 	s.grantRedirect = registerProcedure(b.calls, "grant_redirect", func(_ context.Context, request grantRequest) (bool, error) {
 		if s.health.verdict.Load().State.ShedsDevices() {
 			return false, errTakesNoDevices
 		}
-		return getGateway().GrantRedirect(request.StoreID, request.Occupancy, s.takesSmallStores(request, getGateway().MeasureOccupancy()))
+		return getGateway().GrantRedirect(request.StoreID, request.Occupancy, s.takesSmallStores(request.Occupancy, getGateway().MeasureOccupancy()))
 	})
 	return s
 }
@@ -178,7 +178,7 @@ func (s *steering) FindMoveTarget(now time.Time, storeID string, isSmall bool) (
 }
 
 func (s *steering) RequestMoves(ctx context.Context, nodeID uint64, requests []gateway.MoveRequest) []int {
-	counts, _ := s.grantMoves(ctx, nodeID, grantRequest{NodeID: s.config.NodeID, Occupancy: s.getGateway().MeasureOccupancy(), Moves: requests}) // After an error the devices stay.
+	counts, _ := s.grantMoves(ctx, nodeID, grantRequest{Occupancy: s.getGateway().MeasureOccupancy(), Moves: requests}) // After an error the devices stay.
 	return counts
 }
 
