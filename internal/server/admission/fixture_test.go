@@ -26,6 +26,8 @@ func (congestedNode) MeasureLoad() pacing.Load {
 // testLeader executes pushes in order, at speed times their cost, syncs them in batches, and answers after a further latency.
 type testLeader struct {
 	speed float64
+	// epochLength, unless it is 0, makes a push wait for the end of its epoch first.
+	epochLength time.Duration
 
 	mutex    sync.Mutex
 	latency  time.Duration
@@ -43,6 +45,9 @@ func newLogNormal(seed uint64, median time.Duration) func() time.Duration {
 }
 
 func (l *testLeader) execute(cost time.Duration) {
+	if l.epochLength > 0 {
+		time.Sleep(pacing.GetEpochDelay(time.Now(), l.epochLength))
+	}
 	l.mutex.Lock()
 	l.freeTime = time.Now().Add(max(time.Until(l.freeTime), 0) + time.Duration(float64(cost)/l.speed))
 	for l.drawPause != nil && l.pauseTime.Before(l.freeTime) {

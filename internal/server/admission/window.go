@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/pacing"
@@ -23,8 +24,8 @@ const (
 	minThroughput = 100 * time.Millisecond
 	// additiveGrowth for each round trip makes the windows of several nodes converge to equal shares of a leader.
 	additiveGrowth = minWindow / 8
-	// A probe divides the window by probeDivisor for as many target delays, in each probePeriodCount-th period.
-	probeDivisor, probePeriodCount = 4, 4
+	// A probe divides the window by probeDivisor for probeTargetCount target delays, in each probePeriodCount-th period.
+	probeDivisor, probeTargetCount, probePeriodCount = 6, 4, 4
 	// maxUnprobedDelay bounds the queue of a load that exceeds the capacity too slowly to fill the window.
 	maxUnprobedDelay = 500 * time.Millisecond
 )
@@ -50,26 +51,26 @@ type window struct {
 	throughput, completedCost time.Duration
 	// isBacklogged means that pushes waited for most of the previous period.
 	isBacklogged bool
-	// baseDelay is the delay beyond most of a usual epoch that a smaller window would not remove, as of a slow disk, a distant
+	// baseDelay is the delay beyond half a usual epoch that a smaller window would not remove, as of a slow disk, a distant
 	// majority or a host that takes the processors. It is a mean, because such a delay varies widely.
 	baseDelay   time.Duration
 	periodDelay meanDelay
 	// measurements of baseDelay, the latest first. It is their median, since one garbage collection can fill a probe.
 	measurements [3]meanDelay
-	// The latest probe admits probeLimit until probeEndTime.
+	// The latest probe admits probeLimit until probeEndTime. Its result is at most maxProbeDelay.
 	probeStartTime, probeEndTime time.Time
-	probeLimit                   time.Duration
+	probeLimit, maxProbeDelay    time.Duration
 }
 
 func newWindow(getEpochLength func() time.Duration) *window {
 	w := &window{getEpochLength: getEpochLength, limit: minWindow, usualRates: usualRates{}}
-	w.startProbe(time.Now())
+	w.startProbe(time.Now(), math.MaxInt64)
 	return w
 }
 
-func (w *window) startProbe(now time.Time) {
-	w.probeStartTime, w.probeEndTime = now, now.Add(min(probeDivisor*w.getTarget(), period))
-	w.probeLimit = max(w.limit/probeDivisor, minWindow)
+func (w *window) startProbe(now time.Time, maxDelay time.Duration) {
+	w.probeStartTime, w.probeEndTime = now, now.Add(min(probeTargetCount*w.getTarget(), period))
+	w.probeLimit, w.maxProbeDelay = w.limit/probeDivisor, maxDelay
 	w.addMeasurement(meanDelay{})
 }
 
@@ -136,9 +137,10 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 	w.completedCost += cost
 	delay := now.Sub(ended.startTime)
 	isProbe := !ended.startTime.Before(w.probeStartTime) && ended.startTime.Before(w.probeEndTime)
-	if sample := max(delay-min(w.getEpochLength(), pacing.TargetEpochLength)*3/4, 0); ended.isCommitted {
+	if sample := max(delay-min(w.getEpochLength(), pacing.TargetEpochLength)/2, 0); ended.isCommitted {
 		if w.periodDelay.add(sample); isProbe && ended.usedBefore.cost-ended.usedBefore.sparseCost < w.probeLimit {
 			w.measurements[0].add(sample)
+			w.measurements[0].value = min(w.measurements[0].value, w.maxProbeDelay)
 			w.updateBaseDelay()
 		}
 	}
@@ -178,8 +180,11 @@ func (w *window) startPeriod(now time.Time, backlogShare float64) {
 		w.periodDelay.value = min(w.periodDelay.value, maxDelay)
 		w.addMeasurement(w.periodDelay)
 		w.updateBaseDelay()
-	case w.isBacklogged && (now.Unix()%probePeriodCount == 0 || isFalling || w.periodDelay.value > w.getTarget()*3/2):
-		w.startProbe(now)
+	case w.isBacklogged && (now.Unix()%probePeriodCount == 0 || w.periodDelay.value > w.getTarget()*3/2):
+		w.startProbe(now, math.MaxInt64)
+	case w.isBacklogged && isFalling:
+		// Other nodes may not probe now, and their queue must not raise the target.
+		w.startProbe(now, w.baseDelay)
 	}
 	w.throughput, w.completedCost, w.periodDelay = max(w.throughput/2, w.completedCost, minThroughput), 0, meanDelay{}
 }

@@ -68,14 +68,17 @@ func TestSlowLeaderAddsNoQueueToALightLoad(t *testing.T) {
 
 // Queues in the network keep epochs long, however little the node admits.
 func TestLongEpochsDoNotLimitThroughput(t *testing.T) {
-	for _, length := range []time.Duration{pacing.TargetEpochLength, 40 * time.Millisecond, 2 * pacing.TargetEpochLength, pacing.MaxEpochLength} {
-		runSimulation(t, 5*time.Second, testDuration, func(t *testing.T, s *simulation) {
-			controller, leader := New(congestedNode{length}, 4), &testLeader{speed: 1, drawSync: func() time.Duration { return length * 2 / 3 }}
-			defer controller.Close()
-			busy := s.startClients(clientGroup{work: newPush("", 40), storeCount: 10, clientCount: 30, leader: leader, controller: controller})
-			s.clients.Wait()
-			require.Greater(t, busy.cost, testDuration*7/10, "epoch %v", length)
-		})
+	for length := pacing.TargetEpochLength; length <= pacing.MaxEpochLength; length *= 2 {
+		for _, syncDuration := range []time.Duration{15 * time.Millisecond, 30 * time.Millisecond} {
+			runSimulation(t, 0, time.Minute, func(t *testing.T, s *simulation) {
+				controller := New(congestedNode{length}, 4)
+				defer controller.Close()
+				leader := &testLeader{speed: 1, epochLength: length, drawSync: newLogNormal(0, syncDuration)}
+				busy := s.startClients(clientGroup{work: newPush("", 100), storeCount: 10, clientCount: 15, leader: leader, controller: controller})
+				s.clients.Wait()
+				require.Greater(t, busy.cost, time.Minute/2, "epoch %v, sync %v", length, syncDuration)
+			})
+		}
 	}
 }
 
