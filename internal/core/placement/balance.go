@@ -88,6 +88,9 @@ func (p *planner) balanceLeaders() []*plannedNode {
 			source.roles[leaderRole].removeGroup(group)
 			destination.roles[leaderRole].addGroup(group)
 			group.isMoving = true
+			if !slices.ContainsFunc(group.replicas, func(replica *plannedNode) bool { return !replica.isAvailable }) {
+				group.health.homeLeader = destination.ID
+			}
 			source.transfers = append(source.transfers, transfer{Group: p.next.getGroupID(group.index), To: destination.ID})
 		},
 		getCost: func(group *plannedGroup, destination *plannedNode) int {

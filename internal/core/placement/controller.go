@@ -66,7 +66,7 @@ type nodeHealth struct {
 }
 
 type groupHealth struct {
-	// homeLeader is the latest that has led for homeDuration while no replica was down. The group's devices are probably there.
+	// homeLeader is the latest that was chosen, or has led for homeDuration, while no replica was down. The group's devices gather there.
 	leader, homeLeader uint64
 	// leaderTime is when leader began to lead with all replicas.
 	leaderTime    time.Duration
