@@ -20,6 +20,8 @@ What a checkpoint must write follows from the stored rows: their subscription, h
 
 The request is a row of the `device` log, which the owner already reads in each transaction. A log of its own would have cost every device one more read for each commit. Format version 4 was unreleased, so the new log needed no further version.
 
+An open with other topics first failed at a full quota, where only an open store can free space (seed 5176 of the tab simulation). It now opens with the stored subscription, and repeats the request.
+
 ### Cost without a subscription
 
 Decoding and reducing 1,000 events took 2.08 and 2.18 ms, against 2.18 and 2.13 ms before (the best of 1,500, in both orders). The bundle grew from under 82 to 89 KB gzipped. A dynamic import would keep the code out of other apps, but an offline `setTopics` or open would then depend on a chunk that the browser may never have loaded. SHA-256 is from `@noble/hashes`, since `crypto.subtle` is asynchronous and absent without https.

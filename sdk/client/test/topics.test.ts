@@ -6,8 +6,17 @@ import { describe, expect, onTestFinished, test } from "vitest";
 import { getHash } from "../src/eventlog/cursor.js";
 import { getFirstCursor, Subscription } from "../src/eventlog/subscription.js";
 import { Encoding, ServerEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
-import { createReader, HEAD, type Message, type Store, type StoreOptions, type Topics } from "../src/index.js";
+import {
+  createReader,
+  HEAD,
+  type Message,
+  type StorageBackend,
+  type Store,
+  type StoreOptions,
+  type Topics,
+} from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
+import { QuotaError } from "../src/storage/database.js";
 import { createSocket } from "../src/transport/socket-node.js";
 import { describeBrowsers } from "./support/browser-fixture.js";
 import { createTemporaryPath, openDevice, readServerLog, shareNode, startOwnNode } from "./support/fixture.js";
@@ -223,6 +232,29 @@ test("a busy subscription is decoded from its connection's stream", async () => 
   await store.waitUntilSynced();
   expect(listNotes(store)).toEqual(listNotes(writer));
   expect(codes).not.toContain("corrupt");
+});
+
+test("a store opens with other topics at a full quota, and follows them once they fit", async () => {
+  const [storeId, { url }, file] = [createStoreId(), getNode(), createStorage()];
+  await openDispatcher(storeId, url);
+  await (await openDevice(storeId, url, { storage: file, topics: ["job/1"] })).close();
+  let isFull = true;
+  const storage: StorageBackend = {
+    async open(initialRows) {
+      const database = await file.open(initialRows);
+      return {
+        runBatch: (batch) =>
+          isFull && batch.append.device ? Promise.reject(new QuotaError("store")) : database.runBatch(batch),
+        close: () => database.close(),
+      };
+    },
+  };
+  const store = await openDevice(storeId, url, { storage, topics: ["job/2"] });
+  expect(store.getStatus()).toMatchObject({ topics: ["job/1"], isChangingTopics: true });
+  expect((await (await store.commit(createNote(7))).wait()).kind).toBe("confirmed");
+  isFull = false;
+  await store.waitForTopics();
+  expect(listNotes(store)).toEqual([2, 3, 5, 7]);
 });
 
 test("a reader takes topics", async () => {

@@ -6,7 +6,7 @@ import { getFirstCursor, parseTopics, type Subscription } from "../eventlog/subs
 import { createValidRecord, validateName, validatePositiveInteger } from "../eventlog/validate.js";
 import { createMissingError, platform } from "../platform.js";
 import { QueryEngine, validateIndexes } from "../query/engine.js";
-import type { Batch, Database } from "../storage/database.js";
+import { type Batch, type Database, ignoreQuotaError } from "../storage/database.js";
 import { encodeInitialRows, type Identity, SavedState } from "../storage/saved-state.js";
 import { isLegacyId } from "../syncstate/event-ids.js";
 import { DEFAULT_REDUCER_VERSION } from "../syncstate/rebuild.js";
@@ -96,8 +96,10 @@ async function openRuntime(options: StoreOptions): Promise<{ runtime: DeviceRunt
     };
     const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
     replica.applyRows(rows, () => {});
-    if (options.topics !== undefined && subscription?.topicKey !== replica.requested?.topicKey) {
-      await state.saveTopics(subscription?.topics ?? null);
+    const lacksTopics = () => options.topics !== undefined && subscription?.topicKey !== replica.requested?.topicKey;
+    if (lacksTopics()) {
+      // A store must open at a full quota, so that its uploads can free space.
+      await state.saveTopics(subscription?.topics ?? null).catch(ignoreQuotaError);
       replica.applyRows(await state.runTransaction([], undefined, true), () => {});
     }
     const queries = new QueryEngine(replica, indexes);
@@ -108,6 +110,7 @@ async function openRuntime(options: StoreOptions): Promise<{ runtime: DeviceRunt
     runtime = new DeviceRuntime(options, endpoint, replica, rebuilder, marks, state, isOwner ? term : undefined);
     if (newerVersion > reducerVersion) runtime.saver.checkVersion(newerVersion);
     else if (database.tabs && claimedVersion !== reducerVersion) runtime.saver.claimVersion();
+    if (lacksTopics()) runtime.retryTopics(subscription?.topics ?? null);
     return { runtime, queries };
   } catch (error) {
     term.abort();

@@ -49,6 +49,7 @@ const CALLBACK_GRACE_MS = 1000;
 const MAX_PROMPT_OUTCOME_COUNT = 1024;
 /** A request is repeated after this time, because its owner may have closed. */
 const REQUEST_INTERVAL_MS = 500;
+const TOPIC_RETRY_DELAY_MS = 1000;
 const INITIAL_LINK: LinkState = {
   recoveryCount: 0,
   state: "connecting",
@@ -98,6 +99,7 @@ export class DeviceRuntime {
   /** Resolves when sync has stopped and the ownership is given up. */
   readonly #ownership: Promise<void>;
   #closing: Promise<void> | undefined;
+  #topicRetry: AbortController | undefined;
   /** The setting that all tabs share. A tab without a server is offline regardless. */
   #isOffline: boolean;
   /** The time of the OfflineSetting that #isOffline follows. */
@@ -258,8 +260,35 @@ export class DeviceRuntime {
   /** Implements Store.setTopics for validated topics. */
   async setTopics(topics: Topics | null): Promise<void> {
     if (this.isClosed) throw this.stopSignal.reason;
+    this.#topicRetry?.abort();
+    this.#topicRetry = undefined;
+    await this.#saveTopics(topics);
+  }
+
+  async #saveTopics(topics: Topics | null): Promise<void> {
     await this.saver.saveTopics(topics);
     this.#tabs.send({ kind: "saved" });
+  }
+
+  /** Stores the topics of an open at a full quota once they fit, unless setTopics replaces them. */
+  retryTopics(topics: Topics | null): void {
+    const controller = deriveController(this.stopSignal);
+    const retry = async () => {
+      await sleep(TOPIC_RETRY_DELAY_MS, controller.signal);
+      await this.#saveTopics(topics);
+      this.#topicRetry = undefined;
+      this.#publishStatus(true);
+    };
+    this.#topicRetry = controller;
+    this.#publishStatus(false);
+    retry()
+      .catch(() => controller.signal.aborted || this.retryTopics(topics))
+      .finally(() => controller.abort());
+  }
+
+  /** Whether the view has the topics of the open, or of the latest setTopics. */
+  get hasRequestedTopics(): boolean {
+    return !this.#topicRetry && this.replica.hasRequestedTopics;
   }
 
   /** Resolves once isDone holds for the stored state. */
@@ -630,7 +659,7 @@ export class DeviceRuntime {
       hasSynced: progress.hasSynced || hasCaughtUp,
       isViewOutdated,
       topics: held?.subscription.topics ?? null,
-      isChangingTopics: held?.subscription.topicKey !== requested?.topicKey,
+      isChangingTopics: held?.subscription.topicKey !== requested?.topicKey || this.#topicRetry !== undefined,
       isLoadingSnapshot: snapshotProgress !== undefined,
       callbackLag: cursor.seq - (this.replica.reportedCursor ?? cursor).seq,
       pendingCount: this.replica.pendingCount,

@@ -217,7 +217,7 @@ export class LocalStore implements Store {
       if (state === "stopped") throw lastError;
       // headSeq may be that of the lost history.
       if (runtime.replica.recoveryCount !== recoveryCount) return this.waitUntilSynced({ signal });
-      const isCurrent = runtime.isLive && runtime.replica.hasRequestedTopics;
+      const isCurrent = runtime.isLive && runtime.hasRequestedTopics;
       if (isCurrent && seq >= headSeq && pendingCount === 0 && runtime.saver.unsavedSize === 0) return;
     }
   }
@@ -232,7 +232,7 @@ export class LocalStore implements Store {
     // A call of setTopics may still be in progress.
     await this.#runtime.saver.refresh();
     for await (const { state, lastError } of this.changes(options)) {
-      if (this.#runtime.replica.hasRequestedTopics) return;
+      if (this.#runtime.hasRequestedTopics) return;
       if (state === "stopped") throw lastError;
     }
   }

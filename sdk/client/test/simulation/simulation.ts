@@ -183,7 +183,6 @@ class Simulation {
       reducerVersion: version,
       minSnapshotBacklog: Infinity,
       startOffline,
-      // The first tab creates the storage, so that no full quota can fail its open.
       ...(this.hasTopics && this.#trace.length === 0 && { topics: this.#drawTopics() }),
       reduce: (transaction, { data }) => reduceEvent(version, transaction, data as Payload),
       rebase: (view, { data }) => (view.get(`job/${(data as Payload).job}`) ? sdk.drop("taken") : sdk.keep()),
