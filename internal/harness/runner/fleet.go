@@ -131,7 +131,11 @@ func (m *fleetMember) join(ctx context.Context) error {
 		return err
 	}
 	if plan == nil {
-		if plan, err = m.newPlan(ctx, parameters); err != nil {
+		// One node that answers late must not cost the run this generator.
+		if !waitUntil(ctx, time.Now().Add(clusterTimeout), func() bool {
+			plan, err = m.newPlan(ctx, parameters)
+			return err == nil
+		}) {
 			return err
 		}
 		if err := errors.Join(store.Publish(ctx, rendezvous.Message{Plan: plan}), store.WaitUntil(ctx, readPlan)); err != nil {
