@@ -64,6 +64,8 @@ A depot whose nodes all got 60 ms of disk delay had a p99 of 147 to 157 ms, and 
 
 ## A longer delay is no overload
 
+This rate and the pauses of the leaders' windows were [later replaced](slow-leaders.md).
+
 The window first throttled a steady depot whenever its commits became slow: `degraded_node.json` had a worst window of 2.0 s with a slow disk, against 0.22 s before. `baseDelay` follows only after 2 to 3 s, and never follows a delay that varies. My run with 60 ms on all disks had hidden this, because the store's usual rate covers 125 ms.
 
 A fault does not raise the rate of pushes, and an overload does. So a node now admits 1.5 times its usual rate, plus 5% of its cores, whatever the delay. It stops after 4 s of waiters, or a leader slower than that rate would delay its other stores by 1 s for ever.
@@ -122,17 +124,34 @@ The cost is a quarter of the large events' throughput. One run of a shortened `d
 
 ## Pages near the head
 
-In an audit on a busy machine, HTTP writers waited 4 to 12 s as `catch_up` for the page that must follow a turn, and the turn expired. Devices bypass that queue within 8,192 events of the head, at 1 MiB/s for each catch-up. `logread.Allowance` now holds this rule for both.
+In an audit on a busy machine, HTTP writers waited 4 to 12 s as `catch_up` for the page that must follow a turn, and the turn expired. Devices bypass that queue within 8,192 events of the head, at 1 MiB/s for each catch-up. Pages then got the same rule.
 
 - An allowance for each request would bound nothing, so each store has one on each node.
 - The whole log of a small store is near its head, so the node has a second one for all stores.
 - A read is charged 32 KiB while it runs. Otherwise any number of concurrent reads would pass the same check.
 - Only a read that finds the queue full uses the allowances.
 
-Other readers of the same store can still exhaust its allowance, and the writer then waits as before. Streams and block downloads do not use it.
+Those allowances were later replaced by the class `recent_page`, since the fair queue already gives a class and each of its stores a share. A page now waits for the budget's next credit, but not behind other reads.
+
+With the allowances, other readers of the same store could still exhaust them. Streams and block downloads use neither.
 
 `go run ./audit -seed 302 -secure -faults overload` then ran twice at the lowest priority, at a load of 120 to 200. The first run still failed its probe of 30 s, and its TypeScript devices lacked their SQLite binding. That writer's pages took at most 0.6 s each, but it waited 23 s for its turn, and then read small pages for 2.7 s. The second run had no violation, with a longest probe of 25 s. The wait for the turn was not traced.
 
 ## Size
 
-The files that hold or call this logic had 1,990 lines, and now have about 2,800. The configured rates with their waivers, the wait for compactions and the memory uses for waiting HTTP pushes remain. Each fixes a bug that a queue does not: only the leader can verify a turn, and a waiter holds memory.
+**The code is not smaller than that of 0.3.0.** The count is of whole files without tests: `core/pacing`, `server/scheduler`, both packages `admission`, `logread/allowance.go`, `wire/pushqueue.go`, `push.go` and `memory.go` of `httpapi`, and the gateway's `attempts.go`, `connection.go`, `largepush.go`, `push.go`, `ratelimit.go` and `upload.go`.
+
+| | Lines | Without comments and blank lines |
+|---|---|---|
+| 0.3.0 | 2,038 | 1,528 |
+| Before the last deletions | 3,078 | 2,317 |
+| Now | 3,013 | 2,260 |
+
+Deleted since 0.3.0 are the lane, the connection gate, the queue of large pushes, the admission of uploads, the assured rate, the windows' pauses and the pages' allowances. New are the window with its usual rates (255 lines), deferral (about 250), four levels of fairness instead of one, and TLS handshakes. I found nothing else that the queue makes redundant:
+
+| Kept | Why a queue does not replace it |
+|---|---|
+| The configured rates, their waivers and credit | They are documented limits that hold on an idle cluster too. Only the leader can verify a turn |
+| `turn_waiters`, `independent_pushes` | Those requests wait for another client's turn, after admission |
+| The wait for compactions, `large_block_reads` | They bound memory, which no delay shows |
+| The window of large events | [Measured above](#large-events) |
