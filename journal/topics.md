@@ -173,7 +173,7 @@ The p99 of all devices depends on how many of the 20 have a poor link. The first
 | Its nodes' cores | 1.85; 1.79 | 1.70; 1.77 | 1.73; 1.76 |
 | Its devices' cores | 2.25; 2.28 | 2.05; 2.27 | 2.11; 2.26 |
 
-The host delayed the first run of 5420613f.
+The host delayed the first run of 5420613f. Whether the CPU times differ by more than the contention is open. On a busy machine, three alternating runs of `lan.json` and of the SDK's `BenchmarkCatchUp` showed no difference beyond their spread of 20%. That catch-up allocates 3.6% more bytes, because `Event.Topics` adds 24 B to each record and to each call of the reducer.
 
 ## What remains
 
