@@ -45,7 +45,13 @@ func (r *run) buildDeviceConfig(h *history, clientID string, profile deviceProfi
 	return config
 }
 
-func (r *run) getGoCommand() []string { return []string{r.executable} }
+func (r *run) getGoCommand() []string {
+	if r.usesAction("overload") {
+		// On few cores, dozens of devices with the race detector would leave the nodes too little time to work off an overload.
+		return []string{"nice", "-n", "7", r.executable}
+	}
+	return []string{r.executable}
+}
 
 func (r *run) getOldCommand() []string { return []string{r.oldAuditBinary} }
 

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"hash/fnv"
 	"maps"
 	"math/rand/v2"
 	"strings"
@@ -65,13 +64,19 @@ func formatScope(keys []string) string {
 	return strings.Join(keys, ",")
 }
 
+// computeDigest is FNV-1a with a zero byte after each part. The race detector would instrument each byte that hash/fnv reads.
+//
+//go:norace
 func computeDigest(parts ...string) string {
-	hash := fnv.New64a()
+	const offsetBasis, prime = 0xcbf29ce484222325, 0x100000001b3
+	hash := uint64(offsetBasis)
 	for _, part := range parts {
-		hash.Write([]byte(part))
-		hash.Write([]byte{0})
+		for index := range len(part) {
+			hash = (hash ^ uint64(part[index])) * prime
+		}
+		hash *= prime
 	}
-	return fmt.Sprintf("%016x", hash.Sum64())
+	return fmt.Sprintf("%016x", hash)
 }
 
 func isRejectedStamp(stamp string) bool { return stamp[len(stamp)-3]%3 == 0 }
@@ -139,10 +144,16 @@ func generateEvent(random *rand.Rand, eventType string) client.Event {
 }
 
 // generatePayload has enough random padding to be unique, or more to reach minSize.
+//
+//go:norace
 func generatePayload(random *rand.Rand, value string, minSize int) []byte {
 	data := fmt.Appendf(nil, `%s%s", "value": %s,"padding":"`, stampPrefix, emptyStamp, value)
-	for size := max(minSize, len(data)+16); len(data) < size-len(`"}`); {
-		data = append(data, byte('a'+random.IntN(26)))
+	const letterCount, lettersPerDraw = 26, 12
+	for size := max(minSize, len(data)+16) - len(`"}`); len(data) < size; {
+		letters := random.Uint64()
+		for range min(lettersPerDraw, size-len(data)) {
+			data, letters = append(data, byte('a'+letters%letterCount)), letters/letterCount
+		}
 	}
 	return append(data, `"}`...)
 }

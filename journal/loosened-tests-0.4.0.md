@@ -17,3 +17,5 @@ A model that wrote none of these changes compared them with 02d9d12f. It read th
 With three audits on three cores, the test with TLS reported that large pushes had no outcome 2 min after the overload had ended. It had not ended: all 48 connections kept sending their 3 MiB, at most 30 ms after each refusal, until each had got its own 200. A record of a milder run shows about two answers a second beside ten refusals, so the node made progress throughout. The connections of a batch now make their last push one at a time. Each must still be accepted within the same 2 min.
 
 In the same run, the longest probe took 13 s and the longest `heal` 6 s, of the 2 min that the tests allow.
+
+With `-race` on three cores the test still failed, after probes of up to 43 s and waits for healing of 22 s. A profile showed why: the audit's own processes took 70% of the cores, its Node.js devices 22%, and all three nodes 7%. So the audit was at fault, and not the nodes. In runs with an overload, the Go devices now have a lower priority, and the race detector skips the audit's loops over payload bytes. No limit changed, and the longest probe then took 12 s. A lower priority for the Node.js devices too left them without any outcome in the shorter test.
