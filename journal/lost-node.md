@@ -21,7 +21,7 @@ It reproduces on one machine, with 12 nodes at 82% of `--max-connections`. The n
 | Always? | | Only above 1,000 devices on the node. Below, the replicas take all at once, without relaying |
 | How does a node know where there is room? | The controller publishes counts; a cached query; a grant for each device | A grant. The others are 0.5 to 4 s old, and the whole failover takes a second. A dead, full or stalled node grants nothing, and the device is then served where it is |
 | Never redirect, and only move later? | | No. After a restart, all devices of 0.3.0 would be relayed for a minute, which is the load of [the first collapse](full-fleet.md) |
-| When do spilled devices return? | As soon as the leaders have room; when the set is whole | When it is whole. Meanwhile its nodes lead half as many partitions again, and take devices only from fuller nodes |
+| When do spilled devices return? | As soon as the leaders have room; when the set is whole | When it is whole. Meanwhile its nodes lead half as many partitions again, and take small stores only from fuller nodes |
 | A full node | 503 at the upgrade; a redirect after `Hello` | It holds up to 768 further connections until their `Hello`, and names a node that has granted. Behind a load balancer it names none, but imposes no delay |
 | Fewer reserved descriptors | | Not changed. Of the 3,072, Pebble may use 1,000, peers 512 and those redirects 768. The rest would add under 5% |
 
@@ -48,3 +48,19 @@ By accident, one run lost four nodes of 12, so that 900 devices had no room anyw
 - A redirect waits for a call between nodes, and for at most 0.5 s if its target has just gone silent.
 - A device that replaces its own dead link may first dial a node of another set, and is redirected from there.
 - A spilled device has one more hop, and makes a second handshake when it returns.
+
+## A trial on separate machines
+Six nodes of three cores then ran 4% of the fleet in store scope. It passed, but the time after the killed node's return was worse than the kill, and the set with the power loss committed nothing for 5 s.
+
+I first suspected the leaderships, which changed up to five times in 35 s. The bytes between nodes showed the cause. Both depots were in one set, so the controller moved one, of about 900 MB, between 155 and 225 s. At 20 to 37 MB/s, that took 0.8 cores at each end. The sender and then a receiver judged their disks slow and gave up their leaderships, and the receiver's disk stalled just when the power loss had left it as the only other voter.
+
+| Seen | Change | Its own effect |
+|---|---|---|
+| That copy | A move that neither repairs nor drains copies a busy partition at 4 MiB/s plus three times its load | On one machine, a depot's three replicas moved at 6 to 8 MB/s, and the crews' windows stayed under 180 ms. Not compared with the old rate there |
+| A node got back other partitions than it had led, since the controller knew only each one's previous leader | It remembers the last leader that it chose, or that lasted a minute, with no replica down | In its model, four overlapping faults left 34 of 60 partitions with another leader, and now at most 6 |
+| One survivor led 30 partitions and the other 1 for 45 s, because no degraded group was balanced | They are, above a gap of 1.5 times | 30 to 0 in the model before, and now at most 19 to 11 |
+| Steering moved 300 devices a second to saturated machines for 45 s, and between the survivors during a failover | The rate falls with the target's epochs, to a quarter at 32 ms. A set that lacks a node takes small stores only from nodes that are 5% fuller | Not measured by itself |
+
+Balancing all degraded groups failed a test of an assertion, in which a handover left a group without a leader at the checked moment. The gap keeps handovers out of such recoveries.
+
+A slow copy has a cost: a change of the leader restarts it, and so it needs a leader that lasts for minutes. Unexplained: a disk stall of 1.1 to 1.7 s on a survivor, 2 s after the killed node had returned.

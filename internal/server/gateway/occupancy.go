@@ -92,16 +92,15 @@ func (c *connection) countAsDevice(hello *wire.Hello) error {
 	if g.config.Steering == nil {
 		return g.newLimitError()
 	}
-	canFollow := c.steering.hasChoice() && (hello.GetAcceptsRedirect() || hello.GetAcceptsRepeatedRedirect())
+	redirect := &refusal{code: wire.CodeRedirect, reason: g.newLimitError().Error() + "; connect to another"}
+	if hello.GetAcceptsRedirect() || hello.GetAcceptsRepeatedRedirect() {
+		redirect.redirectURL = g.config.Steering.RequestAnyNode(hello.GetStoreId(), c.allowsURL)
+	}
 	// A device that chooses its next node itself, as through a load balancer, need not wait either if one has room.
-	url := g.config.Steering.RequestAnyNode(hello.GetStoreId(), func(url string) bool { return !canFollow || c.allowsURL(url) })
-	if url == "" {
+	if redirect.redirectURL == "" && g.config.Steering.RequestAnyNode(hello.GetStoreId(), nil) == "" {
 		return g.newLimitError()
 	}
-	if !canFollow {
-		url = ""
-	}
-	return &refusal{code: wire.CodeRedirect, reason: g.newLimitError().Error() + "; connect to another", redirectURL: url}
+	return redirect
 }
 
 // grantRates pace the handshakes that other nodes cause.

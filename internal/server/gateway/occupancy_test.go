@@ -18,7 +18,7 @@ type spillSteering struct {
 }
 
 func (s *spillSteering) RequestAnyNode(_ string, isAllowed URLFilter) string {
-	if s.isClusterFull.Load() || !isAllowed(testSpillURL) {
+	if s.isClusterFull.Load() || (isAllowed != nil && !isAllowed(testSpillURL)) {
 		return ""
 	}
 	return testSpillURL
@@ -59,6 +59,7 @@ func TestFullNodeRedirectsWithoutADelayWhileAnotherHasRoom(t *testing.T) {
 	}
 	expectError(&wire.Error{Code: wire.CodeRedirect, RedirectUrl: testSpillURL}, "http://own.test", testSpillURL)
 	expectError(&wire.Error{Code: wire.CodeRedirect}, "http://balancer.test")
+	expectError(&wire.Error{Code: wire.CodeRedirect}, "http://balancer.test", "http://second-balancer.test")
 	steering.isClusterFull.Store(true)
 	expectError(&wire.Error{Code: wire.CodeOverloaded, RetryAfterMs: 1000}, "http://own.test", testSpillURL)
 	require.Equal(t, Occupancy{limit, limit}, f.gateway.MeasureOccupancy())

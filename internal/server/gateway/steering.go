@@ -40,6 +40,7 @@ type Steering interface {
 	// RequestReplica returns a replica of the store that has granted a redirect, unless this node is one.
 	RequestReplica(storeID string, isAllowed URLFilter) string
 	// RequestAnyNode returns the URL of another node that has granted a redirect, or "" if there is none.
+	// If isAllowed is nil, it also asks the nodes that share their URL with this one.
 	RequestAnyNode(storeID string, isAllowed URLFilter) string
 	// ListFailoverURLs returns the other nodes in the order in which a device that leaves this one should try them.
 	// Without shouldSpill, it has only the store's replicas.

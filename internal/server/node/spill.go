@@ -112,6 +112,10 @@ func (s *steering) RequestAnyNode(storeID string, isAllowed gateway.URLFilter) s
 	sortForStore(spill, storeID)
 	rand.Shuffle(len(others), func(first, second int) { others[first], others[second] = others[second], others[first] })
 	others = slices.DeleteFunc(others, func(member placement.Node) bool { return member.State != placement.NodeActive })
+	if isAllowed == nil {
+		others = slices.DeleteFunc(others, func(member placement.Node) bool { return member.ID == s.config.NodeID })
+		return s.requestRedirect(storeID, s.omitSilentNodes(others), true)
+	}
 	targets := s.appendTargets(s.listLiveTargets(storeID, isAllowed), append(spill, others...), isAllowed)
 	return s.requestRedirect(storeID, s.omitSilentNodes(targets), true)
 }

@@ -94,6 +94,14 @@ func TestDeviceIsRedirectedOnlyToANodeThatGrantsIt(t *testing.T) {
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(calledIDs))), len(calledIDs))
 }
 
+func TestFullNodeFindsRoomOnANodeWithItsOwnURL(t *testing.T) {
+	s := newSpillSteering(t, 3)
+	s.config.URL = formatNodeURL(2)
+	s.grantRedirect = func(_ context.Context, nodeID uint64, _ grantRequest) (bool, error) { return nodeID != 3, nil }
+	require.Empty(t, s.RequestAnyNode("store", allowAll))
+	require.Equal(t, s.config.URL, s.RequestAnyNode("store", nil))
+}
+
 func TestSetThatLacksANodeTakesSmallStoresOnlyFromFullerNodes(t *testing.T) {
 	s := newSpillSteering(t, 6)
 	listGrants := func(verdict health.Verdict) (grants []bool) {
