@@ -69,7 +69,11 @@ func newWindow(getEpochLength func() time.Duration) *window {
 }
 
 func (w *window) startProbe(now time.Time, maxDelay time.Duration) {
-	w.probeStartTime, w.probeEndTime = now, now.Add(min(probeTargetCount*w.getTarget(), period))
+	// The pushes of a probe without a result may still be in flight.
+	if w.measurements[0].count > 0 {
+		w.probeStartTime = now
+	}
+	w.probeEndTime = now.Add(min(probeTargetCount*w.getTarget(), period))
 	w.probeLimit, w.maxProbeDelay = w.limit/probeDivisor, maxDelay
 	w.addMeasurement(meanDelay{})
 }

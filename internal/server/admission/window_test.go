@@ -91,6 +91,19 @@ func TestSmallStoresDoNotWaitForANewWindowToGrow(t *testing.T) {
 	})
 }
 
+func TestDelayOfSeveralPeriodsIsMeasured(t *testing.T) {
+	runSimulation(t, 30*time.Second, 4*testDuration, func(t *testing.T, s *simulation) {
+		leader := &testLeader{speed: 1, latency: time.Millisecond}
+		busy := s.startClients(clientGroup{work: newPush("", 100), storeCount: 10, clientCount: 30, leader: leader})
+		time.Sleep(2 * time.Second)
+		leader.mutex.Lock()
+		leader.latency = 1300 * time.Millisecond
+		leader.mutex.Unlock()
+		s.clients.Wait()
+		require.Greater(t, busy.cost, 4*testDuration*4/10)
+	})
+}
+
 func TestTargetReturnsAfterASlowDiskRecoversUnderOverload(t *testing.T) {
 	runSimulation(t, 30*time.Second, testDuration, func(t *testing.T, s *simulation) {
 		leader := &testLeader{speed: 0.5, drawSync: newLogNormal(0, 100*time.Millisecond)}
