@@ -84,7 +84,7 @@ func (s *scheduler) rejectChain(c *chain) bool {
 // enqueueEntry moves waiting items of c into the queue, as one entry, until
 // the window is full. It completes an append or an atomic group.
 func (s *scheduler) enqueueEntry(now time.Time, c *chain) {
-	if c.deferralTime = (time.Time{}); c.queuedCount == 0 {
+	if c.isDeferred = false; c.queuedCount == 0 {
 		c.entryTime, c.timeoutFactor = now, 0
 	}
 	c.timeoutFactor = max(c.timeoutFactor, s.getTimeoutFactor(now, c))

@@ -20,6 +20,8 @@ const (
 	windowsPerPhase            = 7
 	maxFastPhase, maxSlowPhase = 5 * time.Second, 4 * time.Second
 	minDeferral                = 1500 * time.Millisecond
+	// The chains of a slow phase enter with equal shares of windowsPerSlowPhase windows, so that none waits until its end.
+	windowsPerSlowPhase = 2
 	// A slow phase is exclusive if minLateShare of the deferred chains are late, and the backlog is too long to end by itself sooner.
 	minLateShare, minExclusiveWindowCount = 0.4, 3
 	// One late chain is enough once it has been deferred for stragglerDeferral.
@@ -63,7 +65,7 @@ func (s *scheduler) advanceBacklogPhase(now time.Time) {
 		}
 		p.backlogTime = now
 		isOverdue := func(c *chain) bool {
-			return c.isDeferred() && now.Sub(c.deferralTime) >= minDeferral && c.isAnswering(now)
+			return c.isDeferred && c.hasBeenDeferredFor(now, minDeferral) && c.isAnswering(now)
 		}
 		if (now.Sub(p.startTime) >= maxFastPhase || p.admittedSize >= windowsPerPhase*s.config.WindowSize) && slices.ContainsFunc(s.queue.waiting, isOverdue) {
 			s.beginSlowPhase(now)
@@ -82,11 +84,11 @@ func (s *scheduler) hasBacklog() bool {
 func (s *scheduler) beginSlowPhase(now time.Time) {
 	p, lateCount, hasStraggler := &s.phase, 0, false
 	for _, c := range s.queue.waiting {
-		if c.isDeferred() {
+		if c.isDeferred {
 			c.slowEndIndex, p.slowChains = c.getNextIndex(), append(p.slowChains, c)
 			if c.isLate(now, s.links.getSlowThreshold(now)) {
 				lateCount++
-				hasStraggler = hasStraggler || (c.isAnswering(now) && now.Sub(c.deferralTime) >= stragglerDeferral)
+				hasStraggler = hasStraggler || (c.isAnswering(now) && c.hasBeenDeferredFor(now, stragglerDeferral))
 			}
 		}
 	}
@@ -103,9 +105,9 @@ func (c *chain) isLate(now time.Time, threshold time.Duration) bool {
 // belongsToSlowPhase reports whether c still has an item that was deferred when the current slow phase began.
 func (c *chain) belongsToSlowPhase() bool { return len(c.items) > 0 && c.firstIndex < c.slowEndIndex }
 
-// keepsPosition exempts c from a demotion, after which it might miss its slow phase.
-func (c *chain) keepsPosition(now time.Time, threshold time.Duration) bool {
-	return c.belongsToSlowPhase() && !c.isStalled(now, threshold)
+// keepsPosition exempts c from a demotion, after which it might miss its slow phase. That may have ended while c was queued.
+func (p *backlogPhase) keepsPosition(now time.Time, c *chain, threshold time.Duration) bool {
+	return (c.belongsToSlowPhase() || (p.isFast(now, threshold) && c.hasBeenDeferredFor(now, maxSlowPhase))) && !c.isStalled(now, threshold)
 }
 
 // isAnswering reports whether c answers its offers, however late, or will once it has read the blocks that
@@ -125,7 +127,7 @@ func (p *backlogPhase) restrictDelayLimit(now time.Time, c *chain, limit, thresh
 	case p.isExclusive && c.isLate(now, threshold) && now.Sub(p.startTime) < min(2*c.estimateDelay(now), maxSlowPhase/2):
 		// The link is still behind the log, and would lengthen the round of all that have caught up.
 		return 0
-	case p.isFast(now, threshold) && (!c.isDeferred() || now.Sub(c.deferralTime) < maxDeferral):
+	case p.isFast(now, threshold) && !c.hasBeenDeferredFor(now, maxDeferral):
 		return min(limit, scaleDuration(threshold, minUnitFactor))
 	}
 	return limit
@@ -134,7 +136,10 @@ func (p *backlogPhase) restrictDelayLimit(now time.Time, c *chain, limit, thresh
 // getEntrySize returns the queued bytes up to which c may enter. With more, an event would wait for a long turn of every backlog.
 func (s *scheduler) getEntrySize(c *chain) int {
 	size := s.config.ChainWindowSize
-	if len(s.queue.waiting) > windowsPerPhase && !c.belongsToSlowPhase() {
+	switch {
+	case c.belongsToSlowPhase():
+		size = min(size, windowsPerSlowPhase*s.config.WindowSize/len(s.phase.slowChains))
+	case len(s.queue.waiting) > windowsPerPhase:
 		size = min(size, windowsPerPhase*s.config.WindowSize/len(s.queue.waiting))
 	}
 	return s.queue.congestion.scaleSize(size)

@@ -99,7 +99,9 @@ type chain struct {
 	entryTime       time.Time // when it last went from no queued items to some
 	// isEvicted keeps the chain out of the queue until it answers.
 	isEvicted bool
-	// deferralTime is since when the chain has been too slow to enter, or zero. It gets probes meanwhile.
+	// isDeferred means that the chain is too slow to enter. It gets probes meanwhile.
+	isDeferred bool
+	// deferralTime is that of the first deferral since its latest proposal, or zero. An entry that is demoted does not reset it.
 	deferralTime time.Time
 	// slowEndIndex is 0, or the end of the items that the current slow phase serves; see backlog.go.
 	slowEndIndex uint64

@@ -60,7 +60,7 @@ func (s *scheduler) sendLogOffer(now time.Time, c *chain) bool {
 		return false
 	}
 	s.config.Counters.RejectionCount++
-	c.needsOffer, c.deferralTime = false, time.Time{}
+	c.needsOffer, c.isDeferred = false, false
 	s.addOffer(now, c, &wire.Offer{FirstIndex: c.firstIndex, MinSeq: s.index.findRequiredSeq(first)})
 	return true
 }

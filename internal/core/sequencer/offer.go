@@ -49,11 +49,11 @@ func (s *scheduler) sendOffers(now time.Time) {
 func (s *scheduler) sendOffer(now time.Time, c *chain) {
 	c.needsOffer = false
 	offset := c.findInvalidOffset()
-	if offset == c.queuedCount && !c.isDeferred() {
+	if offset == c.queuedCount && !c.isDeferred {
 		return
 	}
 	minSeq := s.log.reorderedSeq
-	if c.isDeferred() {
+	if c.isDeferred {
 		s.queue.stageItems(c)
 	}
 	if offset < c.queuedCount && s.queue.byScope.wholeStoreCount == 0 {

@@ -96,8 +96,8 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 	t.unproposedSize -= len(first.record.Bytes)
 	t.removeUnproposed(first)
 	c.link.recordProgress()
-	if len(c.items) == 0 {
-		c.isEvicted, c.deferralTime = false, time.Time{}
+	if c.deferralTime = (time.Time{}); len(c.items) == 0 {
+		c.isEvicted, c.isDeferred = false, false
 		if c.isAppend {
 			delete(t.byOrigin, c.origin)
 		}

@@ -114,12 +114,14 @@ func (s *scheduler) getTimeoutFactor(now time.Time, c *chain) float64 {
 	return s.config.TimeoutFactor * float64(delay) / float64(threshold)
 }
 
-func (c *chain) isDeferred() bool { return !c.deferralTime.IsZero() }
+func (c *chain) hasBeenDeferredFor(now time.Time, duration time.Duration) bool {
+	return !c.deferralTime.IsZero() && now.Sub(c.deferralTime) >= duration
+}
 
 // deferChain keeps c outside the queue and its measurement fresh. Probes leave half of
 // MaxOfferCount for the offers that follow its admission.
 func (s *scheduler) deferChain(now time.Time, c *chain) {
-	if !c.isDeferred() {
+	if c.isDeferred = true; c.deferralTime.IsZero() {
 		c.deferralTime = now
 	}
 	if 2*len(c.offers) >= s.config.MaxOfferCount {
@@ -144,7 +146,7 @@ func (s *scheduler) demoteSlowChains(now time.Time) {
 		if !wasInvalidated || queued.isRemoved || queued.demotionCount >= s.config.MaxDemotionCount {
 			continue
 		}
-		if c := queued.chain; c.predictDelay(now, threshold, s.config.MaxTimeout) > threshold && !c.keepsPosition(now, threshold) {
+		if c := queued.chain; c.predictDelay(now, threshold, s.config.MaxTimeout) > threshold && !s.phase.keepsPosition(now, c, threshold) {
 			queued.demotionCount++
 			s.queue.releaseItems(c, slices.Index(c.items, queued))
 			s.queue.markWaiting(c)
