@@ -237,6 +237,9 @@ func (w *world) loseDiskBesideLaggingReplica() bool {
 	}
 	w.random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	lagging, forgetful, complete := replicas[0], replicas[1], replicas[2]
+	if forgetful.hasForeignDisk {
+		return false // Its copy would return after the operator has removed the original.
+	}
 	replacement, duration := drawItem(&w.scheduler, kv.NewMemory(), forgetful.engine.Crash(0)), w.drawDuration(200*time.Millisecond, 2*time.Second)
 	w.isolateNode(lagging, duration)
 	w.schedule(nil, duration, func() {

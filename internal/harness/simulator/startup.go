@@ -58,15 +58,19 @@ func (n *node) open() {
 		if n.isDamage(err) {
 			w.cover("storage: damage prevents the start")
 			n.hasLostData = true
-			w.require(n.repeatWhileWaiting(r, env, func() error {
+			if err = n.repeatWhileWaiting(r, env, func() error {
 				if w.shouldEmptyDamagedDisk() {
 					return nil
 				}
 				return env.RequestRebuild(storage.Identity{}, nil)
-			}))
-			n.engine, n.hasFirstDisk, n.hasForeignDisk = kv.NewMemory(), false, false
-			n.open()
-			return
+			}); err == nil {
+				n.engine, n.hasFirstDisk, n.hasForeignDisk = kv.NewMemory(), false, false
+				n.open()
+				return
+			}
+			if listed, _ := w.newestMap.FindNode(n.id); listed.State != placement.NodeRemoved {
+				w.require(err)
+			}
 		}
 		if p.foreignMap != nil {
 			return
