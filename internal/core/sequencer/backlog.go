@@ -24,7 +24,7 @@ const (
 	windowsPerSlowPhase = 2
 	// A slow phase is exclusive if minLateShare of the deferred chains are late, and the backlog is too long to end by itself sooner.
 	minLateShare, minExclusiveWindowCount = 0.4, 3
-	// One late chain is enough once it has been deferred for stragglerDeferral.
+	// One late chain is enough once it has been deferred for stragglerDeferral. Each chain then gets one entry.
 	stragglerDeferral = 5 * time.Second
 	// maxDeferral is the time after which a chain that no slow phase has served may enter in a fast one.
 	maxDeferral = 12 * time.Second
@@ -95,6 +95,12 @@ func (s *scheduler) beginSlowPhase(now time.Time) {
 	// If delay has caused the backlog, the links have room, and a pause would only cost throughput.
 	hasLateLinks := hasStraggler || float64(lateCount) >= minLateShare*float64(len(p.slowChains))
 	p.startTime, p.isExclusive = now, hasLateLinks && s.chains.unproposedSize >= minExclusiveWindowCount*s.queue.getWindowSize()
+	if hasStraggler && p.isExclusive {
+		// The backlogs of the other slow chains would commit almost as fast as the straggler's link can read them.
+		for _, c := range p.slowChains {
+			c.slowEndIndex = c.firstIndex + uint64(c.queuedCount) + 1
+		}
+	}
 }
 
 // isLate reports whether the delay of c suggests that its link is behind the log.

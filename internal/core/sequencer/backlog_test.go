@@ -160,3 +160,56 @@ func TestEvictionDemotesNoChainOfTheSlowPhase(t *testing.T) {
 		require.Equal(t, isInSlowPhase, s.sequencer.chains.byOrigin[s.getOrigin("slow")].items[0].demotionCount == 0)
 	}
 }
+
+// newSlowPhaseTest begins a slow phase for slowCount chains of eventCount events, in a window of 8 events. The first has been deferred for firstDeferral.
+func newSlowPhaseTest(t *testing.T, slowCount, eventCount int, firstDeferral time.Duration) (s *testStore, chains []*chain) {
+	s = newTestStore()
+	s.config.WindowSize = 8 * len(parseEvent("slow0", "e.100"))
+	s.startTerm(1)
+	s.runLine(t, "add-fast-links")
+	s.runLine(t, "push client=first events=(first)")
+	s.runLine(t, "push client=fast events=(fast)")
+	events := "e.100"
+	for counter := 101; counter < 100+eventCount; counter++ {
+		events += fmt.Sprint(",e.", counter)
+	}
+	for index := range slowCount {
+		name := fmt.Sprint("slow", index)
+		s.runLine(t, fmt.Sprintf("push client=%s rtt=1000 events=(%s)", name, events))
+		chains = append(chains, s.sequencer.chains.byOrigin[s.getOrigin(name)])
+	}
+	chains[0].deferralTime = s.now.Add(-firstDeferral)
+	s.sequencer.scheduler.beginSlowPhase(s.now)
+	require.Len(t, s.sequencer.scheduler.phase.slowChains, slowCount)
+	return s, chains
+}
+
+func TestChainsOfASlowPhaseEnterWithEqualShares(t *testing.T) {
+	const slowCount = 8
+	s, chains := newSlowPhaseTest(t, slowCount, 20, 0)
+	s.sequencer.scheduler.enqueueEntry(s.now, chains[0])
+	require.Equal(t, windowsPerSlowPhase*8/slowCount, chains[0].queuedCount)
+}
+
+func TestStragglerLimitsEachChainOfItsPhaseToOneEntry(t *testing.T) {
+	for _, hasStraggler := range []bool{false, true} {
+		s, chains := newSlowPhaseTest(t, 8, 20, map[bool]time.Duration{true: stragglerDeferral}[hasStraggler])
+		s.sequencer.scheduler.enqueueEntry(s.now, chains[1])
+		s.runLine(t, "replay client=fast")
+		s.runLine(t, "replay client=slow1")
+		require.Positive(t, chains[1].firstIndex)
+		require.Equal(t, !hasStraggler, s.sequencer.scheduler.phase.admitsChain(chains[1]))
+	}
+}
+
+func TestLongDeferredChainKeepsItsPositionAfterTheSlowPhase(t *testing.T) {
+	s, chains := newSlowPhaseTest(t, 2, 1, maxSlowPhase)
+	for _, c := range chains {
+		s.sequencer.scheduler.enqueueEntry(s.now, c)
+		c.slowEndIndex = 0
+	}
+	fastPhase := backlogPhase{backlogTime: s.now}
+	require.True(t, fastPhase.keepsPosition(s.now, chains[0], time.Second))
+	require.False(t, fastPhase.keepsPosition(s.now, chains[1], time.Second))
+	require.False(t, new(backlogPhase).keepsPosition(s.now, chains[0], time.Second), "without a backlog, fast links pass it")
+}
