@@ -113,7 +113,10 @@ func (c *chain) belongsToSlowPhase() bool { return len(c.items) > 0 && c.firstIn
 
 // keepsPosition exempts c from a demotion, after which it might miss its slow phase. That may have ended while c was queued.
 func (p *backlogPhase) keepsPosition(now time.Time, c *chain, threshold time.Duration) bool {
-	return (c.belongsToSlowPhase() || (p.isFast(now, threshold) && c.hasBeenDeferredFor(now, maxSlowPhase))) && !c.isStalled(now, threshold)
+	if (p.isSlow() || p.isFast(now, threshold)) && c.hasBeenDeferredFor(now, maxSlowPhase) {
+		return true // The download of a full window makes its answer later than its last one, which looks like a stall.
+	}
+	return c.belongsToSlowPhase() && !c.isStalled(now, threshold)
 }
 
 // isAnswering reports whether c answers its offers, however late, or will once it has read the blocks that
