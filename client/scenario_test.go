@@ -32,15 +32,21 @@ func TestRejectionWithoutLiveNotification(t *testing.T) {
 	var isLossy atomic.Bool
 	firstIsConfirmed := make(chan struct{})
 	second := openStore(t, startProxy(t, cluster.URL(1), proxyRules{
-		forwardUp: func(_ socket, message *wire.ClientMessage) bool {
-			if message.GetPush() != nil && !isLossy.Swap(true) {
+		forwardUp: func(device socket, message *wire.ClientMessage) bool {
+			// The device may repeat its push on a second connection meanwhile.
+			if message.GetPush() != nil {
+				isLossy.Store(true)
 				first.GoOnline()
-				<-firstIsConfirmed
+				select {
+				case <-firstIsConfirmed:
+				case <-device.ctx.Done():
+				}
 			}
 			return true
 		},
 		forwardDown: func(connectionNumber int64, message *wire.ServerMessage) bool {
-			return connectionNumber > 1 || !isLossy.Load() || message.GetFrame() == nil
+			// After a block, as in a leader change, the device would wait for the reset that this rule discards.
+			return connectionNumber > 1 || !isLossy.Load() || (message.GetFrame() == nil && message.GetBlock() == nil)
 		},
 	}), client.Options{StartOffline: true})
 	firstReceipt, secondReceipt := commit(t, first, newEvent("note", 1)), commit(t, second, newEvent("stamp", 2))

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
@@ -329,15 +330,20 @@ func TestLaggingStreamReadsItsBacklogWithoutTheServer(t *testing.T) {
 }
 
 func TestStreamBeyondItsBacklogReadsFromTheServer(t *testing.T) {
-	server := client.Server{URLs: startCluster(t).URLs()}
-	store := openStore(t, server.URLs, client.Options{})
+	t.Parallel()
+	store := openStore(t, testcluster.Start(t, testcluster.Options{NodeCount: 1}).URLs(), client.Options{})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	readTimer := time.AfterFunc(testTimeout, cancel)
 	var view timeline
-	readUntil := pullStream(t, &view, store.Stream(newContext(t), client.StreamOptions{IsLive: true}))
+	readUntil := pullStream(t, &view, store.Stream(ctx, client.StreamOptions{IsLive: true}))
 	readUntil(client.MessageCaughtUp)
+	readTimer.Stop() // Each commit has its own timeout.
 	const eventCount = 40
 	for range eventCount {
 		confirm(t, store, newEvent("note", strings.Repeat("a", 1_000_000)))
 	}
+	readTimer.Reset(testTimeout)
 	store.GoOffline()
 	readUntil(client.MessageStale)
 	require.Empty(t, view.confirmed, "40 MB exceed the backlog")
