@@ -42,6 +42,8 @@ Before, the delay lasted as long as the fault. Now it is one window, or two in s
 
 Devices of 0.3.0 ignore the list and try their next URL, so their rows are the gain of the grants and of the full node's redirect alone.
 
+Behind a round-robin TCP balancer, the 5,700 devices were lean ones, and the silent node stayed in the rotation. The worst window after it was 9.8, 12.0 and 17.3 s before, with 800 to 1,900 refusals. My first version had 6.2 and 6.1 s and as many refusals: it took a list of several balancers for a choice of nodes, and found none of them with room. Corrected, one run had 4.4 s and 23 refusals.
+
 By accident, one run lost four nodes of 12, so that 900 devices had no room anywhere. They were refused about 100 times a second in all, and the others kept their connections.
 
 ## Costs

@@ -60,3 +60,20 @@ The spare first needed 96, because it joined another set and took replicas there
 
 ## Depots
 In that model, with 96 nodes and 50 depots in different partitions, no set has more than two after three minutes, and no node leads more than one. A small hot partition moves after one minute, and no longer after five. Imports had [skewed the counts](full-fleet.md) before, so a move for load now needs both sets' counts within their tolerance.
+
+## Where 12 nodes spend more
+The load above on four cores of a busy Xeon guest, from 15 to 39 s, one run each. Cores by `perf`:
+
+| Part | 3 nodes | 12 nodes |
+|---|---|---|
+| Flushes to devices; most of the 12 had epochs of 32 ms, the 3 of 16 | 0.97 | 0.78 |
+| First touches of new heap pages, which end when each heap has grown | 0.03 | 0.30 |
+| Go's scheduler and its monitor thread | 0.29 | 0.54 |
+| The loop | 0.27 | 0.43 |
+| Write-ahead log | 0.14 | 0.28 |
+| Peers | 0.14 | 0.27 |
+| Applying and maintenance | 0.21 | 0.32 |
+| The rest | 0.47 | 0.57 |
+| Total | 2.52 | 3.49 |
+
+Apart from the pages, the difference is the fixed cost of an epoch, which every process pays: about 7 disk tasks, 15 iterations and 7 writes to peers, and the wake-ups for them. That is 0.1 cores for each further node here, where 1.25 times would allow 0.07 with no other growth. Placement cannot lower it, since a node already has only two peers. Only longer epochs do, and they cost latency. A node at the fleet's density has five times the work of these 12, so there it is about a tenth of its cost.

@@ -38,3 +38,18 @@ What would help, by size:
 2. One budget for the nodes that share cores. Most of the storm's stores were on three nodes, which could not use the others' shares.
 3. Fewer handshakes. I estimate over two for each returning device, from redirects and from attempts beside one that waits.
 4. Streams for single readers on nodes that relay a store: 0.8 million events were encoded for a few devices.
+
+## A second profile
+Six nodes on three cores of a busy Xeon guest, at scale 0.02 with 1,000 returning devices. Cores by `perf`, from one run with the storm at 20 s:
+
+| Part | Before | First 6 s | 10 to 20 s |
+|---|---|---|---|
+| Live work | 2.0 | 1.7 | 2.0 |
+| **First touches of new heap pages** | 0.06 | 0.32 | 0.30 |
+| Encoding | 0.03 | 0.28 | 0.11 |
+| Sending, and checks of cursors | 0.05 | 0.17 | 0.28 |
+| Handshakes and HTTP | 0.17 | 0.32 | 0.09 |
+
+I had expected handshakes to lead, but the largest item is the growth of the heap, which costs 4 s for each GiB on such a machine and which no budget is charged for. The pacer lets garbage grow to half of `--memory-budget` over a minute, and a storm's allocations then fill that. With the workload's real timing, more had been filled before, and it took 0.12 cores in the storm's first 10 s. It is paid once in a process's life, so I changed nothing; a larger budget makes it worse. The allocations themselves are flat, with no site above 7%.
+
+In these runs the first two windows had 0.8 to 2.2 s, and the later ones mostly 0.2 to 0.8. The three cores were full, and the nodes' assured shares add up to 4.2 whatever the machine has.
