@@ -26,4 +26,6 @@ A quiet machine of 32 cores did not confirm that. In three alternating runs of t
 
 **Rerun.** `repro/overload/starvation-on-confined-nodes` held in three runs at a load of 80 to 220, with 8,500 to 11,900 events/s. The longest waits were 4.1 and 4.2 s in a crew, and 17.6 and 16.4 s in the depot; an earlier version had 5.5 and 29.8 s. The depot's waits are in admission: it gets the share of one store, about 250 events/s for 100 devices.
 
+**A second cause.** On a slower machine, where the nodes carried only 6,000 to 9,000 events/s, that script failed again with a wait of 97 s. After [the window's redesign](slow-leaders.md) it had 28, 49, 66 and 75 s. The starved devices were connected and deferred: 400 of them waited at a leader that admitted 130 ms of cost a second, each with a batch of 2.5 ms and then its replays. Equal shares were right, but one round took most of a minute. A connection's batch now shrinks, by up to eight, while it waits over 2 s. Three runs then had 20, 25 and 28 s, at the same throughput, so the script's limit of 30 s is still near. The guess that bypassing pushes starve the queue was wrong: in simulated time, a share for the queue changed 6.9 s to 5.6.
+
 **Not covered.** This does not show that [the full fleet](full-fleet.md) passes.

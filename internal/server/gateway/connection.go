@@ -70,6 +70,8 @@ type connection struct {
 	// pushMutex guards the fields from here to roundTrip against the goroutine of a deferral.
 	pushMutex sync.Mutex
 	deferral  *deferral
+	// batchDivisor outlasts a deferral, which ends with each chain.
+	batchDivisor float32
 	// writeErr is why the token does not allow pushes, or nil.
 	writeErr error
 	// writableTypes is nil if the token may write all types.

@@ -24,6 +24,9 @@ const (
 	// clients of its store wait, it forwards less, so that each gets an outcome in good time.
 	minBatchSize, maxBatchSize = 2 << 10, 16 << 10
 	fullBatchClientCount       = 4
+	// After a longer wait than batchInterval, a batch shrinks in proportion, by at most maxBatchDivisor.
+	// That is the queue of many stores at a leader that is far too slow for them.
+	batchInterval, maxBatchDivisor = 2 * time.Second, 8
 	// The device hears of a deferral after noticeDelay, and again well within its timeout of a push.
 	noticeDelay, noticeInterval = 50 * time.Millisecond, 4 * time.Second
 	// overflowRetryAfter is the least delay for a chain that exceeds the memory for deferred pushes.
@@ -177,7 +180,7 @@ func (c *connection) startDeferral(isBacklog bool) {
 func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBacklog bool) {
 	g := c.gateway
 	clientCount := max(g.admission.CountWaitingClients(c.describeWork(0, 0)), fullBatchClientCount)
-	pushCount := current.pushes.SplitBatch(max(maxBatchSize*fullBatchClientCount/clientCount, minBatchSize))
+	pushCount := current.pushes.SplitBatch(int(float32(max(maxBatchSize*fullBatchClientCount/clientCount, minBatchSize)) / max(c.batchDivisor, 1)))
 	batch := &wire.Push{Chain: current.chain}
 	for _, push := range current.pushes[:pushCount] {
 		batch.Versions = append(batch.Versions, push.GetVersions()...)
@@ -196,6 +199,7 @@ func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBack
 		c.pushMutex.Lock()
 		return
 	}
+	startTime := time.Now()
 	grant, err := g.admission.Admit(ctx, queued)
 	if c.pushMutex.Lock(); err != nil {
 		return
@@ -208,6 +212,8 @@ func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBack
 	if isBacklog {
 		grant.Finish(work.Cost)
 		onReceipt = c.admitBlocking(work)
+	} else {
+		c.batchDivisor = adaptBatchDivisor(c.batchDivisor, time.Since(startTime))
 	}
 	// The wait may have outlasted the time for which a push keeps a device with batches live.
 	c.advanceContact(time.Now(), true)
@@ -223,6 +229,11 @@ func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBack
 	} else {
 		current.reservation.Resize(current.measureMemory())
 	}
+}
+
+// adaptBatchDivisor takes the time for which the latest batch has waited for admission.
+func adaptBatchDivisor(divisor float32, wait time.Duration) float32 {
+	return min(max(divisor, 1)*max(float32(wait)/float32(batchInterval), 0.75), maxBatchDivisor)
 }
 
 func (d *deferral) measureMemory() (size int) {

@@ -237,3 +237,17 @@ func TestDeferredPushEndsThePauseOfADeviceWithBatches(t *testing.T) {
 	release()
 	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 1 })
 }
+
+func TestBatchesShrinkUntilARoundOfTheQueueIsShortAndRecover(t *testing.T) {
+	divisor := float32(1)
+	// Each step is the duration of a round of full batches, and the divisor that it needs.
+	for _, step := range []struct {
+		fullRound time.Duration
+		expected  float32
+	}{{time.Second, 1}, {5 * batchInterval, 5}, {time.Hour, maxBatchDivisor}, {2 * batchInterval, 2}, {0, 1}} {
+		for range 10 {
+			divisor = max(adaptBatchDivisor(divisor, time.Duration(float32(step.fullRound)/divisor)), 1)
+		}
+		require.InEpsilon(t, step.expected, divisor, 0.01, "round of %v", step.fullRound)
+	}
+}
