@@ -24,7 +24,7 @@ type response struct {
 	dialDuration, welcomeDuration time.Duration
 	err                           error
 	isStale                       bool
-	replicaURLs                   []string
+	failoverURLs                  []string
 }
 
 var healthy = response{dialDuration: 180 * time.Millisecond, welcomeDuration: 60 * time.Millisecond}
@@ -162,7 +162,7 @@ func (m *model) dial(attempt *failover.Attempt) {
 		m.record("open", attempt.Number)
 		m.planner.RecordOpen(m.readClock(), attempt)
 		scheduleStep(result.welcomeDuration, result.err != nil, func() {
-			welcome := &wire.Welcome{HeartbeatIntervalMs: 500, ReplicaUrls: result.replicaURLs}
+			welcome := &wire.Welcome{HeartbeatIntervalMs: 500, FailoverUrls: result.failoverURLs}
 			envelope := []*wire.ServerMessage{{Body: &wire.ServerMessage_Welcome{Welcome: welcome}}, newHeartbeat(!result.isStale, 0)}
 			silence := m.now - m.receiveTime
 			isPromoted := m.planner.RecordWelcome(m.readClock(), attempt, envelope, silence)
@@ -243,7 +243,7 @@ func runRandomFaults(seed uint64, stepCount int) *model {
 		result := healthy
 		result.dialDuration = drawItem(random, 180*time.Millisecond, 180*time.Millisecond, 700*time.Millisecond, 3500*time.Millisecond, never)
 		result.isStale = random.IntN(4) == 0
-		result.replicaURLs = drawItem(random, nil, []string{"http://d", "http://a", "http://e"})
+		result.failoverURLs = drawItem(random, nil, []string{"http://d", "http://a", "http://e"})
 		switch random.IntN(12) {
 		case 0, 1, 2:
 			result.dialDuration, result.err = drawItem(random, 0, 0, 60*time.Millisecond), errRefused

@@ -7,7 +7,7 @@
 // costs no timeout.
 //
 // A device returns to the node that it used last, which steering has made its store's leader. If that
-// fails, it tries the store's other replicas, and then the configured URLs.
+// fails, it tries the substitutes that this node has named, and then the configured URLs.
 //
 // The package does no I/O and reads no clock. A Planner is not safe for concurrent use.
 // sdk/client/src/transport/failover.ts has the same logic.
@@ -173,7 +173,7 @@ func (p *Planner) RecordWelcome(now time.Time, attempt *Attempt, envelope []*wir
 	p.CloseAll()
 	p.primary, attempt.welcomeTime = attempt, now
 	p.hasRedirectFailed, p.redirectURL, p.offlineTime, p.unopenedRedirectCount = false, "", time.Time{}, 0
-	p.recordNodes(attempt, envelope[0].GetWelcome().GetReplicaUrls())
+	p.recordNodes(attempt, envelope[0].GetWelcome().GetFailoverUrls())
 	p.RecordEnvelope(now, envelope)
 	return true
 }

@@ -150,9 +150,9 @@ func TestHungOptionalMoveDelaysNoFailover(t *testing.T) {
 }
 
 func TestDeviceTriesTheOtherReplicasOnlyIfItHasReachedOne(t *testing.T) {
-	for expectedURL, replicaURLs := range map[string][]string{"http://d": {"http://a", "http://d"}, "http://b": {"http://d", "http://e"}} {
+	for expectedURL, failoverURLs := range map[string][]string{"http://d": {"http://a", "http://d"}, "http://b": {"http://d", "http://e"}} {
 		replica := healthy
-		replica.replicaURLs = replicaURLs
+		replica.failoverURLs = failoverURLs
 		m := newModel(func(string) response { return replica })
 		m.deliverFor(5*time.Second, 100*time.Millisecond)
 		m.fail(m.primary, errRefused)

@@ -37,9 +37,9 @@ type redialState struct {
 	failureCount int
 	failedURL    string
 	redirectURL  string
-	// lastURL is the node of the latest Welcome, or "". replicaURLs holds the other replicas that are untried since then.
-	lastURL     string
-	replicaURLs []string
+	// lastURL is the node of the latest Welcome, or "". failoverURLs holds its substitutes that are untried since then.
+	lastURL      string
+	failoverURLs []string
 	// hasRedirectFailed reports that the last redirect led to another one, or to an
 	// address that this device cannot reach.
 	hasRedirectFailed     bool
@@ -116,31 +116,31 @@ func (p *Planner) chooseTarget(attempt *Attempt) {
 	}
 }
 
-// takeKnownURL returns the last node, else an untried replica, else "".
+// takeKnownURL returns the last node, else an untried substitute, else "".
 func (p *Planner) takeKnownURL(attemptNumber uint32) string {
 	isOffline := !p.offlineTime.IsZero() && attemptNumber%offlineRotationPeriod != 0
 	if p.lastURL != "" && !p.isInUse(p.lastURL) && (p.lastURL != p.failedURL || isOffline) {
 		return p.lastURL
 	}
-	for len(p.replicaURLs) > 0 {
-		url := p.replicaURLs[0]
-		if p.replicaURLs = p.replicaURLs[1:]; url != p.failedURL && !p.isInUse(url) {
+	for len(p.failoverURLs) > 0 {
+		url := p.failoverURLs[0]
+		if p.failoverURLs = p.failoverURLs[1:]; url != p.failedURL && !p.isInUse(url) {
 			return url
 		}
 	}
 	return ""
 }
 
-// recordNodes takes a new primary and its Welcome.replica_urls.
-func (p *Planner) recordNodes(primary *Attempt, replicaURLs []string) {
-	p.lastURL, p.replicaURLs = primary.URL, nil
+// recordNodes takes a new primary and its Welcome.failover_urls.
+func (p *Planner) recordNodes(primary *Attempt, failoverURLs []string) {
+	p.lastURL, p.failoverURLs = primary.URL, nil
 	// A device that has come through a load balancer may be unable to reach the nodes.
-	if !slices.Contains(replicaURLs, primary.URL) {
+	if !slices.Contains(failoverURLs, primary.URL) {
 		return
 	}
-	for _, url := range replicaURLs {
+	for _, url := range failoverURLs {
 		if url = p.checkURL(primary, url); url != "" && url != primary.URL {
-			p.replicaURLs = append(p.replicaURLs, url)
+			p.failoverURLs = append(p.failoverURLs, url)
 		}
 	}
 }

@@ -1334,8 +1334,8 @@ type Welcome struct {
 	AcceptsPing    bool `protobuf:"varint,13,opt,name=accepts_ping,json=acceptsPing,proto3" json:"accepts_ping,omitempty"`
 	// The version of the structured encoding that both sides may send, or 0.
 	StructureVersion uint32 `protobuf:"varint,10,opt,name=structure_version,json=structureVersion,proto3" json:"structure_version,omitempty"`
-	// The nodes that hold the store. If the device has reached one under its URL, it tries the others first after a failure.
-	ReplicaUrls []string `protobuf:"bytes,110,rep,name=replica_urls,json=replicaUrls,proto3" json:"replica_urls,omitempty"`
+	// This node and its substitutes. If the device has reached it under its URL, it first tries those in order after a failure.
+	FailoverUrls []string `protobuf:"bytes,110,rep,name=failover_urls,json=failoverUrls,proto3" json:"failover_urls,omitempty"`
 	// The node applies Hello.subscription. A device that has sent one must disconnect without this.
 	HasSubscription bool `protobuf:"varint,170,opt,name=has_subscription,json=hasSubscription,proto3" json:"has_subscription,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1414,9 +1414,9 @@ func (x *Welcome) GetStructureVersion() uint32 {
 	return 0
 }
 
-func (x *Welcome) GetReplicaUrls() []string {
+func (x *Welcome) GetFailoverUrls() []string {
 	if x != nil {
-		return x.ReplicaUrls
+		return x.FailoverUrls
 	}
 	return nil
 }
@@ -3398,7 +3398,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0fConnectionOrder\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\aR\n" +
 	"instanceId\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\xcc\x02\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\xce\x02\n" +
 	"\aWelcome\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
@@ -3406,8 +3406,8 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0faccepts_reports\x18\f \x01(\bR\x0eacceptsReports\x12!\n" +
 	"\faccepts_ping\x18\r \x01(\bR\vacceptsPing\x12+\n" +
 	"\x11structure_version\x18\n" +
-	" \x01(\rR\x10structureVersion\x12!\n" +
-	"\freplica_urls\x18n \x03(\tR\vreplicaUrls\x12*\n" +
+	" \x01(\rR\x10structureVersion\x12#\n" +
+	"\rfailover_urls\x18n \x03(\tR\ffailoverUrls\x12*\n" +
 	"\x10has_subscription\x18\xaa\x01 \x01(\bR\x0fhasSubscription\"o\n" +
 	"\x06Report\x12'\n" +
 	"\x0freducer_version\x18\x01 \x01(\x04R\x0ereducerVersion\x12\x1d\n" +

@@ -1402,11 +1402,11 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if len(m.ReplicaUrls) > 0 {
-		for iNdEx := len(m.ReplicaUrls) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ReplicaUrls[iNdEx])
-			copy(dAtA[i:], m.ReplicaUrls[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplicaUrls[iNdEx])))
+	if len(m.FailoverUrls) > 0 {
+		for iNdEx := len(m.FailoverUrls) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FailoverUrls[iNdEx])
+			copy(dAtA[i:], m.FailoverUrls[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailoverUrls[iNdEx])))
 			i--
 			dAtA[i] = 0x6
 			i--
@@ -3698,8 +3698,8 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.AcceptsPing {
 		n += 2
 	}
-	if len(m.ReplicaUrls) > 0 {
-		for _, s := range m.ReplicaUrls {
+	if len(m.FailoverUrls) > 0 {
+		for _, s := range m.FailoverUrls {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -7181,7 +7181,7 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.AcceptsPing = bool(v != 0)
 		case 110:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaUrls", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverUrls", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -7209,7 +7209,7 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ReplicaUrls = append(m.ReplicaUrls, string(dAtA[iNdEx:postIndex]))
+			m.FailoverUrls = append(m.FailoverUrls, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 170:
 			if wireType != 0 {

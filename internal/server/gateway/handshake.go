@@ -153,7 +153,7 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 	}
 	now := time.Now()
 	f.state.SetHeadAge(c.gateway.getHeadAge(now))
-	welcome := &wire.Welcome{TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), ReplicaUrls: c.listFailoverURLs()}
+	welcome := &wire.Welcome{TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), FailoverUrls: c.listFailoverURLs()}
 	if c.subscription == nil {
 		f.state.Add(now, c.id, c, cursor, welcome)
 	} else {

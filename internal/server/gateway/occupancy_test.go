@@ -78,7 +78,7 @@ func TestOnlySmallStoresOfALoadedNodeSpill(t *testing.T) {
 			expectedURL = testSpillURL
 		}
 		_, answer := f.sendSteerableHello()
-		require.Equal(t, []string{expectedURL, "http://own.test"}, answer.GetWelcome().GetReplicaUrls(), "device %d", count)
+		require.Equal(t, []string{expectedURL, "http://own.test"}, answer.GetWelcome().GetFailoverUrls(), "device %d", count)
 	}
 }
 

@@ -121,7 +121,7 @@ func (s *deviceSteering) hasChoice() bool {
 	return (s.acceptsRedirect || s.acceptsOptionalMove) && (s.acceptsAnyURL || len(s.urlHashes) > 1)
 }
 
-// listFailoverURLs returns Welcome.replica_urls.
+// listFailoverURLs returns Welcome.failover_urls.
 func (c *connection) listFailoverURLs() []string {
 	if !c.steering.acceptsOptionalMove || !c.steering.hasChoice() {
 		return nil

@@ -117,7 +117,7 @@ export class Planner {
     attempt.welcomeTime = now;
     this.primary = new PrimaryWatch(attempt);
     const body = envelope[0]?.body;
-    this.redialer.recordSuccess(attempt, body?.$case === "welcome" ? body.value.replicaUrls : []);
+    this.redialer.recordSuccess(attempt, body?.$case === "welcome" ? body.value.failoverUrls : []);
     this.recordEnvelope(now, envelope);
     return true;
   }

@@ -82,8 +82,8 @@ export class Redialer {
   unopenedRedirectCount = 0;
   /** The node of the latest Welcome. */
   #lastUrl: string | undefined;
-  /** The other replicas that are untried since then. */
-  #replicaUrls: string[] = [];
+  /** Its substitutes that are untried since then. */
+  #failoverUrls: string[] = [];
   /** Declines every node that is not in urls. */
   readonly isRestricted: boolean;
 
@@ -117,13 +117,13 @@ export class Redialer {
     return { number, url, dialTimeoutMs, isRedirect, acceptsRedirect, acceptsRepeatedRedirect };
   }
 
-  /** Returns the last node, else an untried replica. */
+  /** Returns the last node, else an untried substitute. */
   #takeKnownUrl(usedUrls: readonly (string | undefined)[]): string | undefined {
     const isOffline = this.offlineTime !== undefined && this.#lastNumber % OFFLINE_ROTATION_PERIOD !== 0;
     const lastUrl = this.#lastUrl;
     if (lastUrl && !usedUrls.includes(lastUrl) && (lastUrl !== this.#failedUrl || isOffline)) return lastUrl;
     for (;;) {
-      const url = this.#replicaUrls.shift();
+      const url = this.#failoverUrls.shift();
       if (url === undefined || (url !== this.#failedUrl && !usedUrls.includes(url))) return url;
     }
   }
@@ -165,12 +165,12 @@ export class Redialer {
     this.#hasRedirectFailed ||= this.#redirectUrl === undefined;
   }
 
-  /** Takes a new primary and its Welcome.replicaUrls. */
-  recordSuccess(primary: Attempt, replicaUrls: readonly string[]): void {
+  /** Takes a new primary and its Welcome.failoverUrls. */
+  recordSuccess(primary: Attempt, failoverUrls: readonly string[]): void {
     this.#lastUrl = primary.url;
-    const checkedUrls = replicaUrls.flatMap((url) => this.checkUrl(primary, url) ?? []);
+    const checkedUrls = failoverUrls.flatMap((url) => this.checkUrl(primary, url) ?? []);
     // A device that has come through a load balancer may be unable to reach the nodes.
-    this.#replicaUrls = checkedUrls.includes(primary.url) ? checkedUrls.filter((url) => url !== primary.url) : [];
+    this.#failoverUrls = checkedUrls.includes(primary.url) ? checkedUrls.filter((url) => url !== primary.url) : [];
     this.#hasRedirectFailed = false;
     this.unopenedRedirectCount = 0;
     this.#redirectUrl = this.offlineTime = undefined;

@@ -138,7 +138,7 @@ export class ScriptedServer {
             tokenLifetimeMs: 0n,
             acceptsReports: false,
             acceptsPing: false,
-            replicaUrls: [],
+            failoverUrls: [],
             structureVersion: 0,
             hasSubscription: this.#subscription !== undefined && !get("old"),
           },

@@ -244,8 +244,8 @@ export interface Welcome {
   acceptsPing: boolean;
   /** The version of the structured encoding that both sides may send, or 0. */
   structureVersion: number;
-  /** The nodes that hold the store. If the device has reached one under its URL, it tries the others first after a failure. */
-  replicaUrls: string[];
+  /** This node and its substitutes. If the device has reached it under its URL, it first tries those in order after a failure. */
+  failoverUrls: string[];
   /** The node applies Hello.subscription. A device that has sent one must disconnect without this. */
   hasSubscription: boolean;
 }
@@ -861,7 +861,7 @@ export const Welcome: MessageFns<Welcome> = {
     if (message.structureVersion !== 0) {
       writer.uint32(80).uint32(message.structureVersion);
     }
-    for (const v of message.replicaUrls) {
+    for (const v of message.failoverUrls) {
       writer.uint32(882).string(v!);
     }
     if (message.hasSubscription !== false) {

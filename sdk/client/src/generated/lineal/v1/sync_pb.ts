@@ -244,8 +244,8 @@ export interface Welcome {
   acceptsPing: boolean;
   /** The version of the structured encoding that both sides may send, or 0. */
   structureVersion: number;
-  /** The nodes that hold the store. If the device has reached one under its URL, it tries the others first after a failure. */
-  replicaUrls: string[];
+  /** This node and its substitutes. If the device has reached it under its URL, it first tries those in order after a failure. */
+  failoverUrls: string[];
   /** The node applies Hello.subscription. A device that has sent one must disconnect without this. */
   hasSubscription: boolean;
 }
@@ -1424,7 +1424,7 @@ function createBaseWelcome(): Welcome {
     acceptsReports: false,
     acceptsPing: false,
     structureVersion: 0,
-    replicaUrls: [],
+    failoverUrls: [],
     hasSubscription: false,
   };
 }
@@ -1496,7 +1496,7 @@ export const Welcome: MessageFns<Welcome> = {
               break;
             }
 
-            message.replicaUrls.push(reader.string());
+            message.failoverUrls.push(reader.string());
             continue;
           }
           case 170: {
