@@ -26,9 +26,10 @@ const (
 	maxContendedShare = 0.15
 	maxSchedulingWait = 1400 * time.Microsecond
 	// Beyond BusyEpochLength, a doubling saves roundCoreCount for each replica set and half of the large feeds' flushes.
-	// If that is below minSavedShare of the live work, as with many events of small stores, the limits are higher.
-	roundCoreCount, minSavedShare       = 0.08, 0.1
-	maxUnbatchedShare, maxUnbatchedWait = 0.7, 2 * maxSchedulingWait
+	// If that is below minSavedShare of the live work, as with many events of small stores, processors
+	// count as scarce only without an idle core, or from maxUnbatchedWait.
+	roundCoreCount, minSavedShare = 0.08, 0.1
+	maxUnbatchedWait              = 2 * maxSchedulingWait
 	// That wait has one sample in each period, so its average is longer and its samples are capped.
 	schedulingPeriodCount = 10
 	// minQueueDelay is above the jitter of an idle node's timers and wake-ups.
@@ -69,6 +70,7 @@ type EpochController struct {
 	length time.Duration
 	// periodCount counts the periods since length changed.
 	periodCount int
+	coreCount   int
 	// These are moving averages.
 	liveCoreCount, liveShare, loopShare, savedShare float64
 	queueDelay, fanOutDelay, schedulingWait         time.Duration
@@ -84,6 +86,7 @@ func (c *EpochController) IsFanOutSlow() bool { return c.isFanOutSlow && c.lengt
 
 // Update takes the latest period.
 func (c *EpochController) Update(load Load) {
+	c.coreCount = load.CoreCount
 	liveCoreCount := load.LiveTime.Seconds() / load.Duration.Seconds()
 	setCount := float64(min(max(load.SetCount, 1), maxSetCount))
 	c.liveCoreCount += (liveCoreCount*setCount - c.liveCoreCount) / averagedPeriodCount
@@ -96,7 +99,7 @@ func (c *EpochController) Update(load Load) {
 	c.queueDelay += (queueDelay - c.queueDelay) / averagedPeriodCount
 	c.fanOutDelay += (min(queueDelay, 2*maxFanOutDelay) - c.fanOutDelay) / fanOutPeriodCount
 	isWaiting := c.fanOutDelay > maxFanOutDelay || c.isFanOutSlow && c.fanOutDelay > minFanOutDelay
-	c.isFanOutSlow = isWaiting && c.length >= TargetEpochLength && c.liveCoreCount > getLiveCoreLimit(0)
+	c.isFanOutSlow = isWaiting && c.length >= TargetEpochLength && c.savedShare >= minSavedShare && c.liveCoreCount > getLiveCoreLimit(0)
 
 	c.schedulingWait += (min(load.SchedulingDelay, 4*maxSchedulingWait) - c.schedulingWait) / schedulingPeriodCount
 
@@ -126,7 +129,7 @@ func (c *EpochController) isTooShort(length time.Duration, margin float64, devic
 func (c *EpochController) areProcessorsScarce(length time.Duration, margin float64) bool {
 	if length == BusyEpochLength && c.savedShare < minSavedShare {
 		margin = max(margin, 1-minSavedShare)
-		return c.liveShare > margin*maxUnbatchedShare || float64(c.schedulingWait) > margin*float64(maxUnbatchedWait)
+		return c.liveShare > margin*max(1-1/float64(c.coreCount), maxLiveShare) || float64(c.schedulingWait) > margin*float64(maxUnbatchedWait)
 	}
 	isContended := c.liveShare > margin*maxContendedShare && float64(c.schedulingWait) > margin*float64(maxSchedulingWait)
 	return isContended || c.liveShare > margin*maxLiveShare || c.loopShare > margin*maxLoopShare

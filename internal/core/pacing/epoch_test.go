@@ -119,6 +119,17 @@ func TestFanOutIsSlowOnlyWhileWorkKeepsWaiting(t *testing.T) {
 	require.Zero(t, controller.GetLength())
 }
 
+func TestSmallStoresReturnToShortEpochsAfterABacklog(t *testing.T) {
+	var controller EpochController
+	for _, flushDelay := range []time.Duration{time.Second, 3 * time.Millisecond} {
+		for range 50 {
+			controller.Update(Load{Duration: Period, CoreCount: 8, LiveTime: 6 * Period, LoopTime: Period * 4 / 5, FlushDelay: flushDelay})
+			require.False(t, controller.IsFanOutSlow(), "the node has no large feed")
+		}
+	}
+	require.Equal(t, BusyEpochLength, controller.GetLength())
+}
+
 func TestLongEpochsEndWithShortOnes(t *testing.T) {
 	now := time.Unix(1_800_000_000, 123_456_789)
 	for length := 2 * MinEpochLength; length <= MaxEpochLength; length *= 2 {
