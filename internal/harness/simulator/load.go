@@ -27,7 +27,7 @@ func (n *nodeProcess) scheduleLoad() {
 		}
 		if w.result.Seed/loadedSeedDivisor%2 == 0 {
 			// A node that keeps up with such delays stays at the target length, and slows its fan-out.
-			load.NetworkDelay = min(load.NetworkDelay, pacing.TargetEpochLength/2)
+			load.NetworkDelay, load.FanOutTime = min(load.NetworkDelay, pacing.TargetEpochLength/2), load.LiveTime/2
 		}
 		n.epochs.Update(load)
 		n.state.Leader.SetEpochLength(n.epochs.GetLength())
