@@ -38,7 +38,8 @@ func readRuntimeSizes() (totalSize, liveSize int64) {
 
 // FixHeap calls allocateGarbage, and from then until release is called, runs the collector only
 // when the heap has that size again. The runtime then reuses the same pages, and returns none to
-// the system. The size grows only if less than half of it would be left for garbage.
+// the system. The size grows only if less than half of it would be left for garbage,
+// and beyond three quarters of the memory only as far as it must.
 func FixHeap(allocateGarbage func()) (release func()) {
 	percent := debug.SetGCPercent(-1)
 	allocateGarbage()
@@ -51,7 +52,7 @@ func FixHeap(allocateGarbage func()) (release func()) {
 	poller.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 			if _, liveSize := readRuntimeSizes(); liveSize > size/2 {
-				size = 3 * liveSize
+				size = max(size, min(3*liveSize, max(ReadCapacity()/4*3, liveSize/4*5)))
 				setSoftLimit(&softLimits.fixed, size)
 			}
 		}

@@ -15,6 +15,8 @@ const (
 	connectDuration, dialShare = 90 * time.Second, 2.0 / 3
 	// minConnectTimeout applies to a device that opens shortly before the start time, or after it.
 	minConnectTimeout = 15 * time.Second
+	// fleetConnectTimeout is shorter, because all machines wait for it. A later device has the warm-up to connect.
+	fleetConnectTimeout = 4 * time.Second
 	// maxConnectingCount bounds the devices that connect at one time before time 0.
 	maxConnectingCount = 1024
 )
@@ -30,7 +32,9 @@ func (g *generator) connectDevices(ctx context.Context) error {
 		return err
 	}
 	dialDuration := time.Duration(dialShare * float64(max(time.Until(startTime), 0)))
+	connectTimeout := minConnectTimeout
 	if g.config.Layout != "" {
+		connectTimeout = fleetConnectTimeout
 		dialDuration, startTime = g.config.ConnectDuration, time.Now().Add(g.config.ConnectDuration)
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -50,7 +54,7 @@ func (g *generator) connectDevices(ctx context.Context) error {
 				if startTime.IsZero() {
 					return d.waitUntilLive(groupCtx, retryTimeout)
 				}
-				if err := d.waitUntilLive(groupCtx, max(time.Until(startTime)-2*startDelay, minConnectTimeout)); err != nil && lateCount.Add(1) == 1 {
+				if err := d.waitUntilLive(groupCtx, max(time.Until(startTime)-2*startDelay, connectTimeout)); err != nil && lateCount.Add(1) == 1 {
 					g.logger.Warn("starting without a connection", "error", err)
 				}
 				return groupCtx.Err()

@@ -36,7 +36,7 @@ const (
 type Fleet struct {
 	Layout          string        `name:"fleet" placeholder:"GROUPS:COUNT ..." help:"The groups and the number of generators of each kind, such as 'depot:5 branch,crew:8'. --generator-index counts through all kinds. The generators divide the stores by their replicas, and start together."`
 	PreloadTimeout  time.Duration `default:"5m" help:"Longest wait for the preloads of the other generators."`
-	ConnectDuration time.Duration `default:"30s" help:"Time over which the devices connect."`
+	ConnectDuration time.Duration `default:"24s" help:"Time over which the devices connect."`
 }
 
 // fleetMember is this generator's part in a run with a Fleet.

@@ -23,8 +23,8 @@ import (
 
 const (
 	// maxPreloadEventCount bounds the events of the stores that are preloaded at one
-	// time, and so the memory. One large store uses all cores by itself.
-	maxPreloadEventCount = 1_000_000
+	// time, and so the memory. largePreloadCount larger stores run together, since each waits for its commits.
+	maxPreloadEventCount, largePreloadCount = 1_000_000, 3
 	// A generator is the bottleneck above maxCoreShare of its cores, or if its p99 lag
 	// exceeds maxLagShare of a group's p99 excess latency. That limit is clamped,
 	// because timers are never exact and because a stalled generator inflates the excess.
@@ -114,7 +114,7 @@ func (g *generator) preloadStores(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	budget := semaphore.NewWeighted(maxPreloadEventCount)
 	for index, source := range g.sources {
-		weight := int64(min(max(source.PreloadCount, maxPreloadEventCount/g.divideConcurrency(requestCount)), maxPreloadEventCount))
+		weight := int64(min(max(source.PreloadCount, maxPreloadEventCount/g.divideConcurrency(requestCount)), maxPreloadEventCount/largePreloadCount))
 		if err := budget.Acquire(ctx, weight); err != nil {
 			group.Go(func() error { return err })
 			break
