@@ -83,6 +83,9 @@ func (c *connection) recordProgress(now time.Time, seq uint64) {
 }
 
 func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) (err error) {
+	if cursor.Seq < u.connection.backlogEndSeq {
+		u.connection.offerReplicas(ctx)
+	}
 	if u.connection.subscription != nil {
 		return u.runFiltered(ctx, cursor)
 	}

@@ -278,7 +278,11 @@ func TestSheddingPrecedesSubscription(t *testing.T) {
 type fixedSteering struct {
 	Steering
 	replicaURL, catchUpURL string
+	// backlogURL is a replica that grants nothing.
+	backlogURL string
 }
+
+func (s fixedSteering) FindReplicaURL(string, URLFilter) string { return s.backlogURL }
 
 func (s fixedSteering) RequestReplica(string, URLFilter) string                { return s.replicaURL }
 func (fixedSteering) ListFailoverURLs(string, bool, URLFilter) []string        { return nil }

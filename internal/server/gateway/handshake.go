@@ -122,6 +122,9 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkBacklog(hello.GetCursorSeq(), head.Seq); err != nil {
+		return err
+	}
 	cursor, err := c.verifyCursor(ctx, hello, head)
 	if err != nil {
 		return err

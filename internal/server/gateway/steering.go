@@ -11,6 +11,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/logread"
 )
 
 // A replica serves every device that reaches it, so that a failover costs one handshake. Later
@@ -28,6 +29,8 @@ const (
 	// A device that stays is asked again after steeringRepeatInterval, which doubles up to maxSteeringRepeatCount times.
 	steeringRepeatInterval = 30 * time.Second
 	maxSteeringRepeatCount = 7
+	// The offers of a replica to a device with a long backlog outlast the handshakes of a storm.
+	maxReplicaOfferCount, replicaOfferInterval = 8, 2500 * time.Millisecond
 	// unsteeredShare is the share of the repeated redirects that a busy node omits, for devices that cannot reach the replicas.
 	unsteeredShare = 0.1
 )
@@ -39,6 +42,8 @@ type URLFilter func(url string) bool
 type Steering interface {
 	// RequestReplica returns a replica of the store that has granted a redirect, unless this node is one.
 	RequestReplica(storeID string, isAllowed URLFilter) string
+	// FindReplicaURL returns any live replica of the store, unless this node is one.
+	FindReplicaURL(storeID string, isAllowed URLFilter) string
 	// RequestAnyNode returns the URL of another node that has granted a redirect, or "" if there is none.
 	// If isAllowed is nil, it also asks the nodes that share their URL with this one.
 	RequestAnyNode(storeID string, isAllowed URLFilter) string
@@ -76,6 +81,8 @@ type MoveRequest struct {
 // deviceSteering is what a device has consented to in its Hello. It is the zero value without Config.Steering.
 type deviceSteering struct {
 	acceptsRedirect, acceptsOptionalMove, acceptsAnyURL bool
+	// mayRedirect applies before the Welcome.
+	mayRedirect bool
 	// Gateway.mutex guards requestCount and nextTime.
 	requestCount uint8
 	nextTime     time.Time
@@ -89,6 +96,7 @@ func (c *connection) recordSteeringConsent(hello *wire.Hello) {
 	}
 	c.steering = deviceSteering{
 		acceptsRedirect: hello.GetAcceptsRedirect(), acceptsOptionalMove: hello.GetAcceptsOptionalMove(),
+		mayRedirect:   hello.GetAcceptsRedirect() || g.shouldRepeatRedirect(hello),
 		acceptsAnyURL: g.config.HasReachableURLs && !hello.GetAcceptsOnlyListedUrls(),
 	}
 	if hashes := hello.GetUrlHashes(); !c.steering.acceptsAnyURL {
@@ -98,12 +106,41 @@ func (c *connection) recordSteeringConsent(hello *wire.Hello) {
 
 // checkSteering returns the error that sends a connecting device to a replica of its store.
 func (c *connection) checkSteering(hello *wire.Hello) error {
-	if g := c.gateway; g.config.Steering != nil && (c.steering.acceptsRedirect || g.shouldRepeatRedirect(hello)) {
-		if url := g.config.Steering.RequestReplica(hello.GetStoreId(), c.allowsURL); url != "" {
+	if c.steering.mayRedirect {
+		if url := c.gateway.config.Steering.RequestReplica(hello.GetStoreId(), c.allowsURL); url != "" {
 			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
 		}
 	}
 	return nil
+}
+
+// checkBacklog sends a device with a long backlog to a replica even without a grant. Here it would share no
+// encoding, and all its blocks would cross a link between nodes: journal/lost-node.md.
+func (c *connection) checkBacklog(cursorSeq, headSeq uint64) error {
+	if c.steering.mayRedirect && cursorSeq < headSeq && !logread.IsShortBacklog(cursorSeq, headSeq) {
+		if url := c.gateway.config.Steering.FindReplicaURL(c.feed.storeID, c.allowsURL); url != "" {
+			return &refusal{code: wire.CodeRedirect, reason: "another node holds the backlog", redirectURL: url}
+		}
+	}
+	return nil
+}
+
+// offerReplicas delays the long backlog of a device that has declined a redirect, while this node is busy and
+// no replica. In a storm, that redirect has only timed out. It returns early if ctx ends, as it does after a move.
+func (c *connection) offerReplicas(ctx context.Context) {
+	g := c.gateway
+	for range maxReplicaOfferCount {
+		if !c.steering.acceptsOptionalMove || !g.isCatchUpThrottled() {
+			return
+		}
+		url := g.config.Steering.FindReplicaURL(c.feed.storeID, c.allowsURL)
+		if url == "" {
+			return
+		}
+		if c.sendMove(&wire.Move{RedirectUrl: url, IsOptional: true}); sleep(ctx, replicaOfferInterval) != nil {
+			return
+		}
+	}
 }
 
 // shouldRepeatRedirect reports whether to steer a device that declines redirects, usually because

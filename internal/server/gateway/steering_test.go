@@ -2,12 +2,16 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/admission"
+	"github.com/wistera/lineal/internal/server/logread"
 )
 
 const testLeaderURL = "http://leader.test"
@@ -75,4 +79,38 @@ func TestOnlyGrantedDevicesOfSmallStoresMove(t *testing.T) {
 	require.Equal(t, 3, f.gateway.SteerDevices(f.ctx, 0))
 	f.connectSteerable(true)
 	require.Zero(t, f.gateway.SteerDevices(f.ctx, 0))
+}
+
+func TestLongBacklogIsSentToAReplicaThatHasNotGranted(t *testing.T) {
+	f := startFixture(t, Config{Steering: fixedSteering{backlogURL: testLeaderURL}, HasReachableURLs: true})
+	f.backend.commit(false, f.backend.newRecords(logread.MaxShortBacklogCount+100, 1)...)
+	sendHello := func(cursor eventlog.Cursor, acceptsRedirect bool) *testDevice {
+		device, hello := f.dial(), newHello(cursor, "")
+		hello.GetHello().AcceptsRedirect, hello.GetHello().AcceptsOptionalMove, device.cursor = acceptsRedirect, true, cursor
+		device.send(hello)
+		return device
+	}
+	require.NotNil(t, sendHello(f.backend.cursors[200], true).receive().GetWelcome())
+	require.Equal(t, testLeaderURL, sendHello(startCursor, true).receive().GetError().GetRedirectUrl())
+
+	// A device that declines gets an optional Move from a busy node, and its backlog once that is idle.
+	ctx, cancel := context.WithCancel(f.ctx)
+	var waiters sync.WaitGroup
+	defer waiters.Wait()
+	defer cancel()
+	for range 1000 {
+		waiters.Go(func() {
+			for ctx.Err() == nil {
+				if grant, err := f.gateway.admission.Admit(ctx, admission.Work{Class: admission.ClassCatchUp}); err == nil {
+					grant.Finish(10 * time.Millisecond)
+				}
+			}
+		})
+	}
+	f.waitUntil(func() bool { return f.gateway.admission.GetDelay(admission.ClassCatchUp) > 10*maxLoneLaneDelay })
+	device := sendHello(startCursor, false)
+	move := device.waitForMove()
+	require.Equal(t, []any{testLeaderURL, true}, []any{move.GetRedirectUrl(), move.GetIsOptional()})
+	cancel()
+	device.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetBlock() != nil })
 }

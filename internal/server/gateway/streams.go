@@ -43,9 +43,8 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 	u.mutex.Lock()
 	linkRate := u.window.GetRate()
 	u.mutex.Unlock()
-	// Behind a busy lane every link seems slow, and waiting handshakes announce a crowd.
-	isThrottled := afterSeq < c.backlogEndSeq &&
-		max(c.gateway.admission.GetDelay(admission.ClassCatchUp), c.gateway.admission.GetDelay(admission.ClassHandshake)) > maxLoneLaneDelay
+	// Behind a busy lane every link seems slow.
+	isThrottled := afterSeq < c.backlogEndSeq && c.gateway.isCatchUpThrottled()
 	// The first Progress shows the link's rate, and by then whether the device is the first of a storm.
 	isTooEarly := linkRate == 0 && headSeq-afterSeq > maxImmediateBacklogCount
 	isWorthEncoding := linkRate <= maxLoneLinkRate && headSeq-afterSeq <= maxLoneBacklogCount && !isThrottled && !isTooEarly
@@ -75,6 +74,11 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 		}
 	}
 	return u.streams.Join(afterSeq)
+}
+
+// isCatchUpThrottled also holds while handshakes wait, since they announce a crowd.
+func (g *Gateway) isCatchUpThrottled() bool {
+	return max(g.admission.GetDelay(admission.ClassCatchUp), g.admission.GetDelay(admission.ClassHandshake)) > maxLoneLaneDelay
 }
 
 // encodeStream ends the stream at a block that it cannot read, and leaves the retries to readBlock. The result may be nil.

@@ -106,6 +106,15 @@ func (s *steering) RequestReplica(storeID string, isAllowed gateway.URLFilter) s
 	return s.requestRedirect(storeID, s.listLiveTargets(storeID, isAllowed), false)
 }
 
+// FindReplicaURL prefers those that have not just failed to grant a redirect.
+func (s *steering) FindReplicaURL(storeID string, isAllowed gateway.URLFilter) string {
+	targets := s.listLiveTargets(storeID, isAllowed)
+	if len(targets) == 0 || slices.ContainsFunc(s.listTargets(storeID), s.isOwnURL) {
+		return ""
+	}
+	return targets[max(slices.IndexFunc(targets, func(target placement.Node) bool { return s.mayAsk(target.ID) }), 0)].URL
+}
+
 // RequestAnyNode asks the replicas, then the spill nodes, and then all others.
 func (s *steering) RequestAnyNode(storeID string, isAllowed gateway.URLFilter) string {
 	spill, others := slices.Clone(s.listSpillNodes()), s.placement.Load().Nodes()
