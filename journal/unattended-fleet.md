@@ -18,7 +18,7 @@ The kill belongs to a supervisor beside each node, because a generator cannot re
 | Step, in a trial on separate machines | Before | Now |
 |---|---|---|
 | From the command to the preload | Manual | 4 s |
-| From the last preload to time 0 | 170 s: a second process generated the preload again, and the start had a margin | 42 to 48 s |
+| From the last preload to time 0 | 170 s: a second process generated the preload again, and the start had a margin | 42 to 53 s. Of that, 15 s were a wait for devices that did not connect before time 0 anyway; it is now 4 s, and the dials take 24 s in place of 30 |
 | From the end of the load to the last verdict | About 100 s at full size | About 35 s at 4%; nothing was changed |
 
 ## The devices of a lost node
@@ -51,3 +51,24 @@ The list gives the checker the same digests, which a seeded test compares with a
 24,500 devices took 1.38 cores in four processes, and no function had over 3%. Collections were 8% and signing a token for each dial 3%, so a fleet's heaps are now
 three times as large and devices keep their token. The 5% of SDK devices take about 15%. The rest is cache misses and system calls, as [before](lean-devices.md#where-the-time-goes).
 Longer ticks or fewer processes would lower only the figure of an idle machine: a saturated loop has long ticks anyway.
+
+**40,000 devices for each core were missed again.** A fiftieth of the fleet in key scope with TLS, sharing four cores with its nodes, took 2.04, 2.10 and 2.05 cores before
+these changes and 2.02, 2.01 and 1.95 after them, alternately: 15,000 devices for each core. The larger heaps apply only with `--fleet`, and the list only in store scope.
+
+At full size in key scope, the generators used 153 cores, and their machines about 280 with the network. The median machine was busy with 1.6 cores for a depot, 1.8 for five regional stores after
+the storm, and 2.1 for 24,500 other devices. Saturation is mild in that scope: two depots on one core kept up, with a lag p99 of 160 ms.
+
+## The SDK is not slower than in 0.3.0
+[A benchmark](release-0.4.0-benchmark.md) had SDK devices use 55 to 83% more CPU time than with 0.3.0, each version on its own nodes. Here both harnesses ran at the same time against one
+current cluster, each on one core, which alternated. That was before topics.
+
+| Cores of the generator | 0.3.0 | Now |
+|---|---|---|
+| A depot at 1,000 events/s | 0.71, 0.76, 0.77 | 0.66, 0.66, 0.73 |
+| 4,300 devices of branches and crews | 0.23, 0.26, 0.23 | 0.24, 0.25, 0.23 |
+
+The cost follows the nodes' frames. The harness of 0.3.0 took 1.06 and 1.12 cores for that depot on nodes that sent 29,100 frames a second, and 0.84 and 0.88 on nodes that sent 19,000.
+On these two busy cores, the new nodes sent the fewer. That they sent more on the benchmark's six idle ones is inferred from their epochs, which have since grown for depots; it was not counted,
+and neither was the cost of waking threads on ten cores.
+
+A lean device catches up like an SDK device: 30 depot devices, half on poor links, took 10.44 s at the median with either kind, and 22.6 and 23.4 s at most.
