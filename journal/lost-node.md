@@ -66,3 +66,21 @@ I first suspected the leaderships, which changed up to five times in 35 s. The b
 Balancing all degraded groups failed a test of an assertion, in which a handover left a group without a leader at the checked moment. The gap keeps handovers out of such recoveries.
 
 A slow copy has a cost: a change of the leader restarts it, and so it needs a leader that lasts for minutes. Unexplained: a disk stall of 1.1 to 1.7 s on a survivor, 2 s after the killed node had returned.
+
+## The full fleet: a regression
+On 108 nodes in key scope, the kill's worst window was 1.0 s, and 0.26 s from 5 s after it. But the storm's catch-up p99 was 378 s, and the power loss fell into it with 24 to 31 s. The machines were saturated, and the grants had made that much worse.
+
+Traffic between nodes exceeded its usual rate by 279 GB, for 320 GB of catch-up, and the feeds rose by 21,000 within 20 s. So most returning devices were served by nodes that did not hold their store, about two readers of a store on each. They shared no encoding. Writes to peers tripled, the network's delay rose from 2 to 25 ms, and that cut the budget for catch-up to a tenth of a core.
+
+I assume a loop: a grant times out, the device is served where it is, and its blocks then delay further grants, which use the same connection. No metric counts the grants, so I could not confirm that. My mistake is clear without it: "serve the device here" is a safe default for a live crew, and the most expensive choice for a backlog. None of my runs had a storm on more than six nodes, where half of all nodes are replicas.
+
+Now a device with a long backlog is redirected to a replica without a grant. If it declines, as it does after a redirect has timed out, a busy node sends it optional moves for up to 20 s before it serves it.
+
+| 2,000 devices return to 8 stores on 12 nodes; one run each on a busy machine | Between nodes, MB | Catch-up p50, p99, s |
+|---|---|---|
+| Before, on two cores | 623 | 50, 68 |
+| After | 176 | 52, 76 |
+
+Processors limited both runs, and loopback has no link to fill, so they show no gain in time. In a build that ignored all consent to redirects, the optional moves took 197 of 199 devices off a set without such stores within 5 s.
+
+That run also had 2 to 8 elections a second throughout. Nodes judged themselves slow about 20 to 60 times in each 100 s, and each verdict moves ten leaderships away and back. That is unchanged.
