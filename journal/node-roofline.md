@@ -47,6 +47,6 @@ A depot in key scope now takes 13% less CPU time than with 0.3.0, and one in sto
 ## One node on eight cores
 The whole node takes 100 to 120 µs for each event of five devices, so eight cores end at 67,000 to 80,000 events/s. In a profile of 101 µs, socket calls take 42, the loop 22, decoding and admitting pushes 12, the rest of the flushes 9 and storage 9. A rate of 100,000 with a fifth of the cores idle allows 64 µs, of which the socket calls would still take about 28. With [shards](leader-shards.md), the loop is saturated at 54,000.
 
-The runs above had epochs of 32 ms by mistake: the slow fan-out began during their cold start, although no feed was large, and then prevented a shorter epoch. That is fixed. At 36,000 events/s, fixed epochs of 32 and 16 ms had a p99 of 81 and 60 ms.
+The runs above had epochs of 32 ms by mistake: the slow fan-out began during their cold start, although no feed was large, and then prevented a shorter epoch. That is fixed, but the fix has no benchmark. At 36,000 events/s, fixed epochs of 32 and 16 ms had a p99 of 81 and 60 ms.
 
 **Tried and not kept.** Four flush workers instead of eight leave processors for the shards: at 48,000 events/s, the p99 was 106, 109 and 115 ms against 110, 128 and 149. But stores of 20 to 40 devices could then use only half of the cores.
