@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 // archiveIDName is the node value with the URL and the ID of the archive that the node has used last.
@@ -35,6 +36,10 @@ func (i *archiveIdentity) readID(url string) (string, error) {
 	return "", err
 }
 
+func writeArchiveID(db *storage.DB, url, id string) error {
+	return db.WriteNodeValue(archiveIDName, []byte(id+" "+url))
+}
+
 // checkID records foundID, or fails if the URL had another archive. An empty foundID asks whether one may be created.
 func (i *archiveIdentity) checkID(ctx context.Context, foundID string) error {
 	i.mutex.Lock()
@@ -51,7 +56,7 @@ func (i *archiveIdentity) checkID(ctx context.Context, foundID string) error {
 	case err != nil || knownID == foundID:
 		return err
 	case knownID == "":
-		return i.replicas.disk.db.WriteNodeValue(archiveIDName, []byte(foundID+" "+url))
+		return writeArchiveID(i.replicas.disk.db, url, foundID)
 	}
 	return fmt.Errorf("%s had the archive %s, which is missing or replaced; mount or restore its objects, or delete the stores that need it and restart the nodes with another --archive", url, knownID)
 }

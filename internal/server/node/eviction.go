@@ -95,6 +95,12 @@ func (e *historyEviction) checkArchive(ctx context.Context, partitionCount int) 
 	if url == "" {
 		return nil
 	}
+	// The ID is written first, because the next start accepts url unchecked, and only the ID prevents a second archive there.
+	if archiveID != "" {
+		if err := writeArchiveID(db, url, archiveID); err != nil {
+			return err
+		}
+	}
 	return db.WriteNodeValue(archiveURLName, []byte(url))
 }
 
