@@ -43,6 +43,7 @@ Each of these raised the target under an ordinary overload, or left the window c
 | A probe is a quarter of the window, and at least two pushes | Three nodes measured each other, and settled at 80 ms | A sixth, down to one push. A probe outside the schedule that follows a falling delay can only lower it |
 | The whole epoch is taken from each delay | Long epochs closed the window for good. Even with three quarters of 32 ms, a leader with syncs of 10 to 30 ms carried as little as 20% of its capacity | Half an epoch, at most 16 ms: at least 62% |
 | Each probe discards the last one's pushes | A delay of over 1 s was never measured: 0.3% of the capacity | A probe without a result keeps them: 58% |
+| A probe removes every delay that the load causes | In store scope, replays follow their pushes and outlast it. The delay rose to 170 ms, and bystanders' p50 to 280 | Small pushes at over twice their usual rate and a quarter of a core cannot raise it: a p50 of 92 ms, for a tenth less throughput (one run each) |
 | A new window starts with no throughput | Small stores had a p99 of 0.9 s while it grew | It assumes a tenth of a core |
 
 One gain for all leaders was a trade-off. In simulated time, four imports on a stalling disk got 75% with a growth of 1 and a reduction of 0.5, and 57% with 0.5 and 0.8. [Overload](admission.md#the-final-code) prefers the second kind. So only a slow leader's window may double.

@@ -21,7 +21,8 @@ const (
 	// grow by at most cautiousGain, because much of a push's cost comes later, in compactions and garbage collections.
 	reductionGain, cautiousGain = 0.8, 0.3
 	// minThroughput, for each period, is assumed of a leader that has had no recent pushes.
-	minThroughput = 100 * time.Millisecond
+	// Below busyThroughput, a load is too small to explain a delay that a probe does not remove.
+	minThroughput, busyThroughput = 100 * time.Millisecond, 250 * time.Millisecond
 	// additiveGrowth for each round trip makes the windows of several nodes converge to equal shares of a leader.
 	additiveGrowth = minWindow / 8
 	// A probe divides the window by probeDivisor for probeTargetCount target delays, in each probePeriodCount-th period.
@@ -31,11 +32,14 @@ const (
 )
 
 // meanDelay is that of the commits in some interval.
-type meanDelay struct{ value, count time.Duration }
+type meanDelay struct {
+	value time.Duration
+	count int
+}
 
 func (m *meanDelay) add(delay time.Duration) {
 	m.count++
-	m.value += (delay - m.value) / m.count
+	m.value += (delay - m.value) / time.Duration(m.count)
 }
 
 // window is the capacity of one leader: the cost of the pushes that may be between their admission and
@@ -175,9 +179,12 @@ func (w *window) startPeriod(now time.Time, backlogShare float64) {
 		}
 	}
 	// A load that has risen may cause its own delay, even if nothing waits.
-	maxDelay := w.baseDelay
-	if w.totalRate.finishPeriod(isQuiet) {
-		maxDelay = max(maxDelay, maxUnprobedDelay)
+	maxDelay, maxProbeDelay := max(w.baseDelay, maxUnprobedDelay), time.Duration(math.MaxInt64)
+	if !w.totalRate.finishPeriod(isQuiet) {
+		// Small pushes cause replays and collections that outlast a probe. Imports do not, and always start as a risen load.
+		if maxDelay = w.baseDelay; w.completedCost > busyThroughput && w.completedCost < minWindow*time.Duration(w.periodDelay.count) {
+			maxProbeDelay = w.baseDelay
+		}
 	}
 	switch w.isBacklogged = backlogShare > 0.75; {
 	case isQuiet && w.periodDelay.count > 0:
@@ -185,7 +192,7 @@ func (w *window) startPeriod(now time.Time, backlogShare float64) {
 		w.addMeasurement(w.periodDelay)
 		w.updateBaseDelay()
 	case w.isBacklogged && (now.Unix()%probePeriodCount == 0 || w.periodDelay.value > w.getTarget()*3/2):
-		w.startProbe(now, math.MaxInt64)
+		w.startProbe(now, maxProbeDelay)
 	case w.isBacklogged && isFalling:
 		// Other nodes may not probe now, and their queue must not raise the target.
 		w.startProbe(now, w.baseDelay)

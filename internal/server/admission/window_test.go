@@ -104,6 +104,28 @@ func TestDelayOfSeveralPeriodsIsMeasured(t *testing.T) {
 	})
 }
 
+func TestOnlyARisenLoadOfSmallPushesCannotRaiseItsTargetByProbes(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	for name, load := range map[string]struct{ usualCost, cost, pushCost, expectedTarget time.Duration }{
+		"risen":     {100 * time.Millisecond, 400 * time.Millisecond, time.Millisecond, targetDelay},
+		"usual":     {400 * time.Millisecond, 400 * time.Millisecond, time.Millisecond, minQueueDelay + 2*delay},
+		"throttled": {10 * time.Millisecond, 100 * time.Millisecond, time.Millisecond, minQueueDelay + 2*delay},
+		"import":    {100 * time.Millisecond, 400 * time.Millisecond, 20 * time.Millisecond, minQueueDelay + 2*delay},
+	} {
+		w, now := newWindow(congestedNode{}.GetEpochLength), time.Now().Add(period)
+		w.totalRate = usualRate{meanCost: load.usualCost, sampleCount: maxSampleCount}
+		for range 5 {
+			for range load.cost / load.pushCost {
+				w.recordStart(Work{Cost: load.pushCost})
+				w.recordEnd(now.Add(delay), Grant{startTime: now, isCommitted: true}, load.pushCost)
+			}
+			now = now.Add(period)
+			w.startPeriod(now, 1)
+		}
+		require.Equal(t, load.expectedTarget, w.getTarget(), name)
+	}
+}
+
 func TestTargetReturnsAfterASlowDiskRecoversUnderOverload(t *testing.T) {
 	runSimulation(t, 30*time.Second, testDuration, func(t *testing.T, s *simulation) {
 		leader := &testLeader{speed: 0.5, drawSync: newLogNormal(0, 100*time.Millisecond)}
