@@ -137,6 +137,27 @@ With the allowances, other readers of the same store could still exhaust them. S
 
 `go run ./audit -seed 302 -secure -faults overload` then ran twice at the lowest priority, at a load of 120 to 200. The first run still failed its probe of 30 s, and its TypeScript devices lacked their SQLite binding. That writer's pages took at most 0.6 s each, but it waited 23 s for its turn, and then read small pages for 2.7 s. The second run had no violation, with a longest probe of 25 s. The wait for the turn was not traced.
 
+## The final code
+
+Quiet machine, TLS and tokens, five clusters side by side, each with two cores for its nodes and four for its generator, on one disk.
+
+Capacity is 8,000 events/s: windows had a p99 of 43 to 103 ms after the first, against 110 to 262 at 10,000. A store's events come singly then, and the cores are 70% busy. The excess comes in batches, so the saturated cluster commits 20,000 to 30,000 events/s. Generators used at most 2.8 of their cores, and the bystanders' lagged by at most 60 ms, except once by 123 ms and by 330 ms at a kill.
+
+| 40,000 events/s offered; two runs | Bystanders' p50, ms | Worst window's p99, ms | Events/s |
+|---|---|---|---|
+| A growth of 1 and a reduction of 0.5 | 78 to 88 | 282, 346 | 20,000 to 25,000 |
+| And epochs of at most 32 ms | 77 to 86 | 306, 350 | The same |
+| And a target of 35 ms | 60 to 71 | 270, 278 | The same |
+| **A growth of 0.3 and a reduction of 0.8,** with those epochs and 50 ms | 61 to 85 | 290, 215 | The same |
+
+The target of 35 ms closes the window when an epoch and a sync exceed it, so the gains were chosen. In a third run, the first on a fresh virtual machine whose host was short, every variant had windows of 1.3 to 2.4 s, also one with a fixed target.
+
+[The manual](../docs/performance.md#overload) has the result, which **misses 250 ms**. The other stores' own load takes about half of the two cores, and admission gives the rest to the backlog, so nothing is idle when a node collects garbage for 90 to 240 ms or touches new memory (7% of a profile). A steady 10,000 events/s has much the same tail without any backlog. Leaving that time idle would cost about half of the throughput. The windows above 1 s were not traced.
+
+Small pushes beside large ones keep a longer tail than with 0.3.0. A tenth more large events pass, probably because their pauses follow from the receipt instead of the result.
+
+A burst took nodes with 512 MiB to 472 to 511 MiB. With 80 MiB outside the Go heap instead of 64, they reached 457 to 463.
+
 ## Size
 
 **The code is not smaller than that of 0.3.0.** The count is of whole files without tests: `core/pacing`, `server/scheduler`, both packages `admission`, `logread/allowance.go`, `wire/pushqueue.go`, `push.go` and `memory.go` of `httpapi`, and the gateway's `attempts.go`, `connection.go`, `largepush.go`, `push.go`, `ratelimit.go` and `upload.go`.
