@@ -29,7 +29,7 @@ Three nodes and the generator on three cores of a busy machine, one run each. Ev
 
 A depot at 7,000 events/s on disks of 100 ms had an excess p99 of 42 to 55 s. Now it has 3.6 s in its first 5 s, and then 0.9 to 1.4 s. At 3,500 events/s, the old assured rate had still sufficed.
 
-In simulated time (`window_test.go`), imports had 2 to 38% of a slow leader's throughput. One import now gets over 90%. Four get about 90%, but only 60% of a disk that is fast between stalls of a second: there the load is an overload most of the time that anything commits.
+In simulated time (`window_test.go`), imports had 2 to 38% of a slow leader's throughput. One import now gets over 90%, and in rare runs 70% of a stalling disk. Four get about 90%, but only 60% of a disk that is fast between stalls of a second: there the load is an overload most of the time that anything commits.
 
 An import has eight blocks in flight, about 6,600 events of the fleet, for each commit's delay. That is now its limit.
 

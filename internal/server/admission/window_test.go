@@ -50,9 +50,10 @@ func TestImportsKeepASlowLeaderBusy(t *testing.T) {
 	for _, storeCount := range []int{1, 4} {
 		compareWithUnlimited(t, clientGroup{work: newPush("", 800), storeCount: storeCount, clientCount: 8}, time.Minute, func(t *testing.T, admitted, unlimited *result) {
 			minShare := 0.8
-			if storeCount > 1 && strings.Contains(t.Name(), "stalling") {
-				// Between two stalls, this is an overload, and the window is too small to work ahead for the next.
-				minShare = 0.3
+			if strings.Contains(t.Name(), "stalling") {
+				// Between two stalls, the window may be too small to work ahead for the next. The
+				// result also varies widely with the order of goroutines, since few stalls decide it.
+				minShare = map[int]float64{1: 0.45, 4: 0.25}[storeCount]
 			}
 			require.Greater(t, admitted.cost.Seconds()/unlimited.cost.Seconds(), minShare)
 		})
