@@ -23,10 +23,14 @@ Status: partly fixed
 **Second fix.** A backlog now alternates between fast and slow links, and the window grows with a constant delay of commits: see [the queue under overload](queue-overload.md).
 At four times a depot's rate, the longest wait of a connected device fell from 22 to 17 s on real processes, and from about 38 s to 12 to 17 s in virtual time.
 
-**Still open.** The backlog grows while devices are too slow to replay the window, and on real processes also with 100 ms of delay on every node (1,430 events/s instead of 730 before).
+**Third fix.** The second fix had replaced this bug's test by one that first cleared the controller's memory, and that expected the failure otherwise: after a fast commit, the window took 5 to 10 s to grow. That caution is needed only on slow links between the nodes, where the delay may be a queue. Without them, the window now follows the fastest commit of 1 to 2 s. `TestBacklogDoesNotGrowWhileRoundsAreSlow` has the steps and the bound of the test in 02d9d12f.
+
+With 100 ms of delay on every node for 35 s, on a quiet machine, alternately, with seeds 9501 to 9503, both versions kept the depot's rate. The largest backlog in samples every 10 s went from 10,200, 7,800 and 6,600 events to 6,600, 7,800 and 4,200, and the p99 from 8.4, 8.1 and 7.3 s to 6.3, 8.5 and 4.3 s. The new version also had [fewer flushes](queue-flushes.md). The earlier 1,430 events/s came from a generator that lagged by 684 ms.
+
+**Still open.** The backlog grows while devices are too slow to replay the window, which the test's delay does not model. From about 165 ms of added delay the links count as slow, and the growth takes 5 to 10 s as before.
 
 A larger window alone had not helped. In `bench/contention`, twice the window changed the backlog after 20 s from 9,900 to 7,600 events at 150 ms for each hop, from 34,100 to 28,200 at 600 ms, and from 27,000 to 26,200 with devices that need 200 µs for each event. It was not kept: [with such devices it doubled the fast links' p99](queue-tail.md#what-failed).
 
-**Tests.** The three tests of the window in `sequencer/congestion_test.go` fail if it keeps its full size. `stalled_upload.txt` covers both SDKs. `TestBacklogShrinksUnderLoadAfterADisturbance` guards the recovery in virtual time. `sequencer/backlog_test.go` covers the phases, and `TestWindowGrowsWithAConstantDelayOfCommits` the growth.
+**Tests.** The three tests of the window in `sequencer/congestion_test.go` fail if it keeps its full size. `stalled_upload.txt` covers both SDKs. `TestBacklogShrinksUnderLoadAfterADisturbance` guards the recovery in virtual time. `sequencer/backlog_test.go` covers the phases, and `TestWindowOnSlowLinksGrowsOnlyAfterTheBaselinePeriod` the later growth.
 
 **Cost.** After a stall or a congested election, the window takes several rounds to regain its size. Devices of earlier releases still upload their whole window after each election.

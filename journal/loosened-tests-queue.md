@@ -33,3 +33,12 @@ Another model that wrote none of these changes judged them.
 | The checker's rule "G7 drop has a conflict" (f558dc1) | Too loose. The alarm can be false: a view may show a pending replay with a key that its confirmed version lacks. The first record was not kept, but a workload with more `rekey` events gave one such drop in 733, whose condition was false in the log. But the change excused any drop after a pending `rekey` event, even if its condition held in the log. Now the dropped event must have a key that a replay can add, and its condition must be false in the log. |
 
 That rule was weak before too. In one run, an earlier own event that was not confirmed would have excused 1,093 of 1,241 drops, whatever the log held. After f558dc1, 1,181 were excused.
+
+## Since release 0.3.0
+
+| Test | Verdict |
+|---|---|
+| `TestKnownBugBacklogGrowsWhileRoundsAreSlow` (fc6f750e) | Weakened, and now restored with a [change of the system](k018-store-scope-livelock.md). |
+| `TestSlowLinkWaitsForBacklogWithinBound` (fc6f750e) | Three cases are stricter, at 1.5 s instead of up to 4 s. The fourth is gone with its rule: an event that was 3 s old entered after 1 s, and now waits the same 1.5 s. Not restored. |
+| `TestRejectionWithoutLiveNotification` | It hung once. Its proxy discarded frames but passed blocks. After a block, as in a leader change, the device waited for a reset that never came, which no real connection can do. An injected block reproduced the hang; 60 runs under load without one did not. The proxy now discards both, and holds a push on any connection. The assertions are the same. |
+| `TestStreamBeyondItsBacklogReadsFromTheServer` | Its failure was not reproduced, but one timeout of 90 s covered 40 commits of 1 MB and the reads, and with `-race` under load the test took up to 84 s (1.4 s without either). Each commit already has its own timeout, so the stream's now starts again after them. It runs on one node. The assertions are the same. |

@@ -41,3 +41,44 @@ the evictions, each of which makes all devices replay. Moving events to the fron
 Not built: while an offer is overdue, the devices behind it could also replay without that device's events, and the leader keep both proofs.
 That would overlap the timeout with the next round, and save about a third of a failure's cost. It needs a second kind of offer in the protocol
 and both SDKs, and twice the replays at such moments.
+
+## Second attempt: the bound of any scheduler
+A second trace followed each late event instead of each eviction. Figures are means of seeds 11 to 13 for 100 s. **Late** counts the samples above 1.8 s for each 1,000, of which the goal allows about 10.
+
+Of 22 late samples, 2.9 had a late receiver, 7.0 a writer with a stall or an outage, 0.2 a fast writer, and 11.9 a poor writer without a stall. Such an event took 2.4 s:
+
+| Part | ms |
+|---|---|
+| Upload | 280 |
+| Waiting for its first admission | 990 |
+| In the queue until a demotion or an eviction, 1.4 times | 520 |
+| Waiting again | 210 |
+| In the queue until its commit | 410 |
+
+So the first trace had missed the largest part. A poor link's round trip exceeds the limit of 450 ms in 12% of all seconds. Each such second makes the events of about 0.65 s late: those that were waiting when it began must also wait for its end, for the answers that were held behind it, and for one more round. That is 8% of the poor writers' events, or 8 of the 11.9. Admitting such links instead keeps 3.6 of them in the queue at all times, and every event then waits for them.
+
+Each constant only moves time between the rows:
+
+| Change | Late | Waiting; lost in the queue, ms | p99 over the limit | p50, ms |
+|---|---|---|---|---|
+| None | 22.0 | 1,200; 520 | 2.44 | 443 |
+| Half the wait | 21.4 | 910; 780 | 2.49 | 499 |
+| A limit that grows with the square of the wait | 22.5 | 1,030; 730 | 2.53 | 473 |
+| Outliers from 2.3; 4.5 thresholds instead of 3 | 23.8; 23.7 | | 2.59; 2.51 | 431; 457 |
+| A timeout margin of 80; 400 ms instead of 200 | 23.2; 25.7 | | 2.54; 2.67 | 418; 451 |
+| The prediction ignores the link's average | 21.5 | 1,150; 550 | 2.45 | 482 |
+| Demoted chains enter again by age | 23.6 | 1,110; 580 | 2.48 | 453 |
+| Slow chains behind an overdue offer get probes | 22.8 | 1,190; 560 | 2.49 | 445 |
+| Probes every 50 ms instead of 100 | 20.6 | 1,260; 450 | 2.39 | 423 |
+
+The last row looked like a gain, and was none on five new seeds: 24.9 late samples became 25.7, for 10% more offers. `hot_keys.json` and `bad_links.json` did not gain either.
+
+To bound every idea that detects a stall sooner, the second proof above included, the model then told the leader at each offer whether its answer would be late, and the leader evicted at once.
+
+| With knowledge of the future | Late | p99 over the limit | p50, ms |
+|---|---|---|---|
+| The same admission | 15.8 | 2.12 | 367 |
+| Half the wait | 12.7 | 1.94 | 409 |
+| 0.3 times the wait, and no event ever changes | 11.8 | 1.88 | 429 |
+
+**Even that misses 1.8**, because stalls and late receivers alone leave 8.2 of the 10. The links' limit lets no device wait for another, whereas a whole-store event needs its author's round trip during which nothing ahead of it changes. Conflict keys remove that wait. Nothing of this attempt was kept.
