@@ -81,3 +81,33 @@ In the second row the queue stayed below its window while pushes waited for admi
 ## What remains
 A poor link after an outage still waits up to 40 s. It needs the whole log, and gains only 1,300 events/s on a store that commits 3,550. So an outage
 of 5 s takes 14 s to make up, and one of 25 s could not be made up in 15 s even if the store stopped. The leader does not hear from such a device.
+
+## Second attempt at the 15 s
+Traces of the model and of real processes showed four causes of a long gap.
+
+| Cause | Change |
+|---|---|
+| A chain entered at the end of its slow phase, was demoted in the next fast one, and began its wait again | The wait counts from the first deferral since the chain's last proposal. After 4 s, a backlog no longer demotes it |
+| Forty entries of up to 128 KiB are six windows, so the last chains entered only then | The chains of a slow phase enter with equal shares of two windows |
+| A slow phase committed 3,000 events/s of the other slow chains, so a link that had stalled needed 6 to 10 s to read its blocks | With a straggler, each chain gets one entry |
+| The download of a full window made an answer later than the last one, which counted as a stall and allowed a demotion | That no longer applies after the 4 s |
+
+In the model, as means of seeds 21 to 26, with the maximum in parentheses:
+
+| Each on top of the previous | Gap, s | Gaps over 10 s | Events/s |
+|---|---|---|---|
+| Before | 16.2 (20.3) | 4.7 (17) | 3,530 |
+| The first two changes | 14.2 (18.5) | 5.0 (12) | 3,550 |
+| One entry beside a straggler | 13.4 (17.6) | 2.0 (3) | 3,460 |
+| No demotion for a stall | 13.1 (17.6) | 2.2 (4) | 3,450 |
+
+Not kept: making a shared slow phase exclusive once it has a straggler (15.6 s by itself; 14.8 s with the first change, and 13.8 s with the first two), and admitting the slow chains by age with a limit of 8 s instead of 12 (14.5 s against that 14.8 s, at 3,440 events/s). The first two changes alone gained nothing on real processes: 14.9, 15.9 and 12.4 s became 15.4, 10.2 and 16.8 s. Only the real trace showed the third and fourth causes.
+
+All four on a quiet machine, alternately, with TLS, four times the rate for 20 of 40 s, and nine new seeds (9610 to 9612, 9620 to 9622, 9630 to 9632). All passed the checker, and the generator lagged by 33 to 94 ms at p99.
+
+| | Gap without an outage, s | Median | With an outage, s | Median p50, s | Median drain, s |
+|---|---|---|---|---|---|
+| Before | 13.4, 14.4, 24.3, 10.2, 11.3, 12.2, 14.1, 17.1, 11.2 | 13.4 | 16 to 35 | 7.5 | 16.3 |
+| After | 11.1, 9.5, 11.2, 9.7, 10.8, 10.7, **16.3**, 12.2, 12.5 | 11.1 | 17 to 35 | 8.8 | 18.3 |
+
+Eight runs of nine meet the 15 s, at about 3% of the throughput. The miss was not traced. In the model, the remaining long gaps follow stalls of 6 to 9 s, which are outages in all but name: a poor link gains about 2,200 events/s on a store that commits 3,500, so each second of a stall takes 1.6 s to make up.
