@@ -19,3 +19,7 @@ With three audits on three cores, the test with TLS reported that large pushes h
 In the same run, the longest probe took 13 s and the longest `heal` 6 s, of the 2 min that the tests allow.
 
 With `-race` on three cores the test still failed, after probes of up to 43 s and waits for healing of 22 s. A profile showed why: the audit's own processes took 70% of the cores, its Node.js devices 22%, and all three nodes 7%. So the audit was at fault, and not the nodes. In runs with an overload, the Go devices now have a lower priority, and the race detector skips the audit's loops over payload bytes. No limit changed, and the longest probe then took 12 s. A lower priority for the Node.js devices too left them without any outcome in the shorter test.
+
+## Cursors of a storage that has never had topics
+
+`audit -seed 305 -nodes 6 -secure` restored a device to a copy from before its first subscription, and kept the stream's cursor. The stream then failed with `history_mismatch` instead of a `reset`, because only a storage that has had topics takes a foreign cursor for one of an earlier subscription. By reading, Go does the same, and so does a crash before the first switch is stored. No answer was wrong, so this became a limit in the manual, and the audit's new storages now start with topics. They still switch to the whole store and back.
