@@ -245,6 +245,7 @@ func TestDrainKeepsTheReplicasOfAnExcludedNode(t *testing.T) {
 }
 
 func TestBusyPartitionIsCopiedSlowlyUnlessItsNodeMustBeEmptied(t *testing.T) {
+	t.Parallel()
 	const eventSize, eventCount = 256 << 10, 96
 	for _, shouldDrain := range []bool{false, true} {
 		c := startCluster(t, 1, clusterSize{nodeCount: 3, partitionCount: 2})
