@@ -53,3 +53,13 @@ Six nodes on three cores of a busy Xeon guest, at scale 0.02 with 1,000 returnin
 I had expected handshakes to lead, but the largest item is the growth of the heap, which costs 4 s for each GiB on such a machine and which no budget is charged for. The pacer lets garbage grow to half of `--memory-budget` over a minute, and a storm's allocations then fill that. With the workload's real timing, more had been filled before, and it took 0.12 cores in the storm's first 10 s. It is paid once in a process's life, so I changed nothing; a larger budget makes it worse. The allocations themselves are flat, with no site above 7%.
 
 In these runs the first two windows had 0.8 to 2.2 s, and the later ones mostly 0.2 to 0.8. The three cores were full, and the nodes' assured shares add up to 4.2 whatever the machine has.
+
+## The slice with its kill
+`fleet_slice.json --scale 0.05 --secure` in key scope at fa19924e, with its real timing and less preloaded history for crews and branches. One run on five cores of a busy Xeon guest, where the generator was a bottleneck too. It passed the checker and missed every target.
+
+| Excess p99, ms | Outside the kill and the storm | In the storm | Worst window after the kill |
+|---|---|---|---|
+| Crews | 169 | 2,864 | 9,152 |
+| Depots | 245 | 13,760 | 22,912 |
+
+The catch-up's p99 was 127 s. Live work alone took 4.2 to 4.8 cores. The kill's 12,500 handshakes need about 14 s of processor time and the storm about 50, so neither fits, and the storm began before the kill's backlog had drained. The earlier runs had no kill, and I did not run the same load without the [spill](lost-node.md), so its share in this is unknown.
