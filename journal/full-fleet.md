@@ -125,3 +125,5 @@ What the progress lines and the remaining reports show:
 ## Without an operator
 
 **Questions for a trial at 10%** on 12 nodes of three cores: does the default scope hold on separate machines, do a lost node's devices find room in other sets, and does a run complete without manual steps? The full size then asks again whether the fleet passes, in both scopes.
+
+**Question for a second run at full size:** does the fleet pass once long backlogs go to replicas, and the nodes have four cores?
