@@ -124,6 +124,42 @@ What the progress lines and the remaining reports show:
 
 ## Without an operator
 
+The runs below need [no manual step](unattended-fleet.md) except the power loss. All have TLS and tokens, and each figure is from one run.
+
 **Questions for a trial at 10%** on 12 nodes of three cores: does the default scope hold on separate machines, do a lost node's devices find room in other sets, and does a run complete without manual steps? The full size then asks again whether the fleet passes, in both scopes.
 
+### Two trials in store scope
+
+The first collapsed in its generators, and was stopped after 230 s. I had given crews two cores. A saturated machine delivers about 0.35 cores less than it has, and its tunnel took 0.6, which left 0.85 for 24,000 devices. Processors also differ by a factor of two between machines.
+
+The second, at 4% on six nodes (cd796a2f), passed for its 8,000 stores, but crews had an excess p99 of 10 s and depots of 5.5 s. Both depots were in one set, so the controller copied one at full speed during the power loss, and one crew generator lagged by seconds. [A lost node](lost-node.md) has the changes.
+
+### Full size in key scope
+
 **Question for a second run at full size:** does the fleet pass once long backlogs go to replicas, and the nodes have four cores?
+
+| | 9825da5c | 155254ff |
+|---|---|---|
+| Nodes | 108 of 3 cores | 102 of 4 cores |
+| Generators for depots; regional stores; the rest | 50 of 3; 40 of 3; 58 of 4 | 25; 25; 44, all of 4 |
+| Stores that passed | 199,999 | **200,000**, with 26 billion checks |
+| Drain | Over 120 s, for one device | 10 s |
+| Nodes' cores: before the storm; whole run; their machines' | 85; 101; 221 | 95; 109; 223 |
+| Excess p99 on fast links outside the faults and the storm, ms: crews; branches; depots; regional | 149; 173; 233; 153 | 183; 187; 450; 290 |
+| The same in the whole run | 1,656; 1,512; 2,960; 179,200 | 239; 237; 478; 34,048 |
+| Catch-up p50; p99 | 118; 378 s | 60; 133 s |
+| Worst window of the kill; of the power loss, in depots | 1.0; 31 s | 1.1; 4.1 s |
+| Generators' lag p99, ms: crews; depots; regional | 25; 17; 193 | 35; 97; 1,004 |
+
+Both had 1% SDK devices and a memory budget of 4 GiB. The first run's "steady" windows all precede its storm, which never ended, so that row favors it.
+
+**The first run had two causes, and the second changed both at once.** From the storm's start, every node's machine stayed at 2.3 busy cores, the host's limit, of which the node had 1.05 and live work took 0.78. I had chosen three cores from the steady load alone. And most returning devices caught up on nodes without a replica, which added 279 GB of traffic between nodes. One depot device on a poor link then never caught up: [K472](k472-catch-up-starves-on-a-saturated-network.md).
+
+**The misses of the second run.**
+
+- The nodes use 109 cores instead of 80. A profile of one node at 430 s has 31% in flushes to devices, of which 24 are TLS and the socket write, 18% in the loop, 7% in disk work and 5% in garbage collection. [The roofline](node-roofline.md) has the same order.
+- The tail is between nodes: for the slowest 1% of crews' deliveries, replication takes 364 of 625 ms. The median node committed in 8 to 16 ms and the slowest in 36 to 160, while the hosts took up to 1.9 of a machine's cores.
+- The catch-up p99 is 133 s instead of 90. The regional generators lagged by 1 s, and the median node had no waiting request, so the generators are the likely limit; no run has shown that.
+- The regional p99 of 34 s is the returning writers, which must download up to their first conflict.
+- One to five leaderships changed each second throughout, apparently after verdicts of slowness.
+- **Store scope has not run at full size.** It needs about 900 cores for 20 minutes.
