@@ -27,3 +27,5 @@ The response is JSON, so that any language can use it. Between nodes it travels 
 | Without the two scans that `encoding/json` makes before it calls a decoder | 50,000 | 16,000 | 69,300 | 0.57; 0.89 s |
 
 Single HTTP pushes to cold stores limited the rate, not the export.
+
+With a barrier in every read, on a quiet machine with 20 cores for the nodes, 200,000 stores and 25,000 events/s, three runs had 75,200, 80,300 and 85,800 events per CPU second, at a lag p99 of 455, 441 and 414 ms.

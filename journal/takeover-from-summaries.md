@@ -33,3 +33,11 @@ The time still grows with the tombstones, with IDs without a counter (10 B each)
 
 ## Measurements
 
+`scripts/bench-takeover.sh` with 50,000 stores of 7 devices and 200 jobs, three nodes on 16 cores of a quiet machine, and a bucket with 30 ms of delay. Each cell has three runs, in whole seconds from the start of the nodes to the first push.
+
+| Events | From summaries | Full copy |
+|---|---|---|
+| 1.7 million | 8, 7, 7 | 12, 9, 9 |
+| 17 million | 11, 11, 10 | 26, 32, 30 |
+
+Ten times the history takes 1.5 times as long, so the target of an equal time is missed at this size. The likely cause, not traced: a store's distinct keys grow from about 30 to 160 of its 200 here, and the uploads since the last repack are ten times as large. The target's 200,000 stores were not run.
