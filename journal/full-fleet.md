@@ -163,3 +163,7 @@ Both had 1% SDK devices and a memory budget of 4 GiB. The first run's "steady" w
 - The regional p99 of 34 s is the returning writers, which must download up to their first conflict.
 - One to five leaderships changed each second throughout, apparently after verdicts of slowness.
 - **Store scope has not run at full size.** It needs about 900 cores for 20 minutes.
+
+### Full size in store scope
+
+**Questions:** does the default scope pass for 200,000 stores, with depots at a p99 of 3 s? And where do the machines' time and the slowest deliveries' time go? Stalls of hosts, the tunnels and 34 replica sets do not exist on one machine.

@@ -61,6 +61,23 @@ rotate_log() {
 	echo "$last_lines" >"$1"
 }
 
+# sample_machine FILE PID appends the counters of the machine, and the CPU time of PID without its children.
+sample_machine() {
+	[[ -e $1 ]] || printf '%s\t' unix_s user_s system_s interrupt_s iowait_s idle_s stolen_s harness_s \
+		cpu_pressure_s io_pressure_s written_mib sent_mib | sed 's/\t$/\n/' >"$1"
+	cat /proc/stat "/proc/$2/stat" /proc/pressure/{cpu,io} /proc/vmstat /proc/net/netstat |
+		awk -v now="$(date +%s.%1N)" -v pid="$2" -v hz="$(getconf CLK_TCK)" -v OFS='\t' -v OFMT=%.2f '
+			$1 == "cpu" { split($0, ticks) }
+			$1 == pid { harness = $14 + $15 }
+			$1 == "some" { pressure[pressure_count++] = substr($5, 7) / 1e6 }
+			$1 == "pgpgout" { written = $2 / 1024 }
+			$1 == "IpExt:" { if (column) sent = $column / 2^20; else for (i = 2; i <= NF; i++) if ($i == "OutOctets") column = i }
+			END {
+				print now, (ticks[2] + ticks[3]) / hz, ticks[4] / hz, (ticks[7] + ticks[8]) / hz, ticks[6] / hz, ticks[5] / hz, ticks[9] / hz,
+					harness / hz, pressure[0] + 0, pressure[1] + 0, written + 0, sent + 0
+			}' >>"$1"
+}
+
 # start_harness NAME COMMAND [ARGUMENT...] fails if the process refuses its arguments.
 start_harness() {
 	local path=$output_directory/$1 pid
@@ -72,7 +89,10 @@ start_harness() {
 	pid=$!
 	echo $pid >"$path.pid"
 	{
-		while is_running $pid; do sleep 2 && rotate_log "$path.log"; done
+		while is_running $pid; do
+			sample_machine "$path.machine.tsv" $pid || true
+			sleep 2 && rotate_log "$path.log"
+		done
 		grep -E '^(PASSED|FAILED|lineal-harness: error)' "$path.log" | head -n 1 >"$path.verdict"
 	} </dev/null >/dev/null 2>&1 &
 	sleep 2
