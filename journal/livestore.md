@@ -36,6 +36,9 @@ with 10 writers and 105 to 130 ms with 300.
 | 50 | 432, 389, 449 | 0, 0, 0 | 5.3, 5.3, 5.4 | 378 events/s; 24 without a commit, some still at 40 s |
 | 300 | 314, 365, 385 | 147, 119, 115 | 38.4, 34.6, 34.2 | 170 events/s; 237 without a commit, some still at 40 s |
 
+With `@livestore/sync-cf` on local workerd, the medians of three runs were 580, 266 and 38 events/s, and 2, 7 and 282 writers
+had no commit. Both systems ran on 10 busy AMD EPYC cores, with imitations of LiveStore's leader and events of 247 bytes.
+
 Turns cost 10 writers about 8%, since the holder must pull before it pushes. They cut rejections for each accepted push from
 9, 47 and 202 to 1, and the nodes' load at 300 writers from 1.76 to 0.47 cores.
 
