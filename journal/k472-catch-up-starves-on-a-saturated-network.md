@@ -1,13 +1,18 @@
 # K472: a device never catches up while the network between nodes is saturated
 
-Status: open
+**Found** in a [run of the full fleet](full-fleet.md#full-size-in-key-scope) on nodes that the storm had saturated. A depot's device on a poor link had one outage of 5 s, and was not live again in the remaining 480 s, although its link worked for 455 of them. It lost nothing, and kept 1,741 events pending. Fifteen of 50 depots needed over 45 s to drain.
 
-**Found** in a [run of the full fleet](full-fleet.md#full-size-in-key-scope) on nodes that the storm had saturated. A depot's device on a poor link had one outage of 5 s, and was not live again in the remaining 480 s, although its link worked for 455 of them. It lost nothing, and kept 1,741 events pending. Fifteen of 50 depots needed over 45 s to drain. The next run, with larger nodes and less traffic between them, did not show it.
+**Cause.** An outage of 5 s misses 10,000 of a depot's events, which exceeds the 8,192 that bypass admission. The network delay of the nodes was mostly 32 to 118 ms, and above 20 ms the budget of catch-up falls towards 1.25% of the cores. The events that were confirmed during a connection did bypass admission, but only once the reader had reached them. Each reconnect made them part of the backlog, so the lag could grow without bound.
 
-**Cause**, from the nodes' samples and the code; there is no trace and no test.
+**Fix.** A reader bypasses admission while it has advanced by less than twice its store's growth since it began to lag, with a margin of 8,192 events. So it makes up for an outage in as long as that lasted, at no more than twice the events of a live device. A wait for the budget, for an encoder or for another node's stream ends when that applies. The rule covers subscriptions and HTTP streams too.
 
-- The network delay of its nodes was mostly 32 to 118 ms. Above 20 ms, `pacing/budget.go` lowers the share of catch-up towards 1.25% of the cores.
-- All readers of a store divide one share. An outage of 5 s misses 10,000 of a depot's events, which exceeds the 8,192 that bypass that class.
-- Each reconnect moves the end of the backlog to the new head.
+| Option | Verdict |
+|---|---|
+| A higher floor for the budget | No constant covers every number of readers, and a storm would fill a full link |
+| The store's rate, once | The lag stays constant, and each outage adds to it |
+| Twice the rate, without a margin | Every reader of a storm would pass with its store's first event, and encode its stream outside the budget |
+| Charging these reads to the budget | At the floor, a depot's readers would leave nothing for sealing and other stores |
 
-**Option**, untested: a reader gets at least the rate at which its store grows, since it would cost as much if it were live.
+**Limit.** The bypass carries 1 MiB/s for each reader: about 9,600 of a depot's events a second as stored blocks, and 3,000 in an HTTP stream. The readers of a faster store, as during an import, still need the budget.
+
+**Tests.** `TestReadersOfBusyStoreCatchUpBesideExhaustedLane` runs the gateway in simulated time, and all four of its readers failed without the fix. `TestBacklogOfQuietStoreWaitsForExhaustedLane` checks the margin.

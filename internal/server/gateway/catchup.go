@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -23,8 +21,6 @@ const (
 	readRetryInterval = 200 * time.Millisecond
 	// readFailureTimeout is how long reads may fail before the device should try another node.
 	readFailureTimeout = 15 * time.Second
-	// The allowance for bytes that bypass the lane keeps an import in it.
-	urgentRate, urgentBurstSize = 1 << 20, 2 << 20
 )
 
 // catchUp sends blocks to a lagging connection until it is live.
@@ -32,17 +28,18 @@ type catchUp struct {
 	connection *connection
 	cancel     context.CancelFunc
 	// wakeUp signals that the window may have opened or the socket's queue has emptied.
-	wakeUp    chan struct{}
-	allowance *rate.Limiter
-	streams   *blockstream.Reader
+	wakeUp  chan struct{}
+	bypass  *laneBypass
+	streams *blockstream.Reader
 
 	mutex  sync.Mutex
 	window delivery.Window
 }
 
+// startCatchUp requires feed.mutex.
 func (c *connection) startCatchUp(cursor eventlog.Cursor) {
 	ctx, cancel := context.WithCancel(admission.WithTenant(context.Background(), c.catchUpTenant))
-	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), allowance: rate.NewLimiter(urgentRate, urgentBurstSize)}
+	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), bypass: newLaneBypass(c.feed, cursor.Seq, c.feed.state.Head().Seq, c.backlogEndSeq)}
 	c.catchUp.Store(started)
 	c.device.appliedSeq.Store(cursor.Seq)
 	metrics, start := c.gateway.metrics, time.Now()
@@ -159,15 +156,6 @@ func (u *catchUp) getRoundTrip() time.Duration {
 	return time.Duration(u.connection.minRoundTrip.Load()) + u.connection.gateway.scheduler.GetEpochLength()/2
 }
 
-// isUrgent reports whether the events after afterSeq bypass the lane. chargeAllowance must then follow.
-func (u *catchUp) isUrgent(afterSeq uint64) bool {
-	return afterSeq >= u.connection.backlogEndSeq && u.allowance.Tokens() > 0
-}
-
-func (u *catchUp) chargeAllowance(size int) {
-	u.allowance.ReserveN(time.Now(), min(size, urgentBurstSize))
-}
-
 // waitForCapacity keeps at most one envelope of a connection in this process.
 func (u *catchUp) waitForCapacity(ctx context.Context) error {
 	c := u.connection
@@ -208,21 +196,22 @@ func (u *catchUp) checkMove(afterSeq, headSeq uint64) error {
 // readBlock retries, so that a connection survives the loss of a replica.
 func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Block, error) {
 	g, storeID := u.connection.gateway, u.connection.feed.storeID
-	read, isUrgent := g.log.ReadAfter, u.isUrgent(afterSeq)
-	if isUrgent {
-		read = g.log.ReadUrgently
-	} else if u.connection.subscription != nil {
-		// Unlike ReadAfter, this charges for the decoding too.
-		read = func(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
-			return g.log.ReadIfAdmitted(ctx, storeID, afterSeq, func() error { return nil })
+	var block eventlog.Block
+	read := func(ctx context.Context, isUrgent bool) (size int, err error) {
+		switch {
+		case isUrgent:
+			block, err = g.log.ReadUrgently(ctx, storeID, afterSeq)
+		case u.connection.subscription != nil:
+			// Unlike ReadAfter, this charges for the decoding too.
+			block, err = g.log.ReadIfAdmitted(ctx, storeID, afterSeq, func() error { return nil })
+		default:
+			block, err = g.log.ReadAfter(ctx, storeID, afterSeq)
 		}
+		return len(block.Data), err
 	}
 	var deadline time.Time
 	for {
-		block, err := read(ctx, storeID, afterSeq)
-		if isUrgent {
-			u.chargeAllowance(len(block.Data))
-		}
+		err := u.bypass.run(ctx, afterSeq, read)
 		switch {
 		case err == nil || ctx.Err() != nil || errors.Is(err, backend.ErrStoreDeleted):
 			return block, err

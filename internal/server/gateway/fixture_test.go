@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync"
@@ -36,6 +37,8 @@ type testBackend struct {
 	withholdsReceipts       atomic.Bool
 	// blockEventCount may change before the first read.
 	blockEventCount int
+	// hasMetadata lets devices have subscriptions. It may change before the first commit.
+	hasMetadata bool
 
 	mutex    sync.Mutex
 	listener backend.Listener
@@ -79,6 +82,8 @@ func (b *testBackend) commit(isReset bool, records ...[]byte) {
 	if isReset {
 		b.term++
 		update.ResetTerm, update.Changes = b.term, nil
+	} else if b.hasMetadata {
+		update.Metadata = eventlog.NewMetadata(len(records), 1)
 	}
 	if b.listener != nil {
 		b.listener.OnUpdate(update)
@@ -146,6 +151,9 @@ func (b *testBackend) ReadBlocks(_ context.Context, _ string, afterSeq uint64, _
 	start := int(afterSeq) / blockEventCount * blockEventCount
 	records := b.records[start:min(start+blockEventCount, len(b.records))]
 	block := eventlog.NewBlock(b.cursors[start], slices.Concat(records...), len(records))
+	if b.hasMetadata {
+		block.Metadata = eventlog.NewMetadata(len(records), 1)
+	}
 	if len(records) == blockEventCount {
 		block = block.Compress()
 	}
@@ -166,12 +174,16 @@ func startFixture(t *testing.T, config Config) *fixture {
 
 func startFixtureWith(t *testing.T, config Config, startServer func(*httptest.Server)) *fixture {
 	t.Parallel()
+	return startFixtureOn(t, config, httptest.NewUnstartedServer, startServer)
+}
+
+func startFixtureOn(t *testing.T, config Config, newServer func(http.Handler) *httptest.Server, startServer func(*httptest.Server)) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	f := &fixture{t: t, ctx: ctx}
 	f.backend = &testBackend{blockEventCount: 16, cursors: []eventlog.Cursor{eventlog.StartCursor(testStoreID)}, random: rand.NewChaCha8([32]byte{})}
 	f.gateway = New(f.backend, config)
 	initialFreeSize, _ := f.gateway.Memory().GetStats()
-	f.server = httptest.NewUnstartedServer(f.gateway)
+	f.server = newServer(f.gateway)
 	f.server.Listener = f.gateway.LimitListener(f.server.Listener)
 	startServer(f.server)
 	t.Cleanup(func() {
@@ -241,14 +253,18 @@ func (d *testDevice) send(messages ...*wire.ClientMessage) {
 	require.NoError(d.t, d.conn.Write(d.ctx, websocket.MessageBinary, envelope))
 }
 
+func (d *testDevice) readEnvelope() []*wire.ServerMessage {
+	_, data, err := d.conn.Read(d.ctx)
+	require.NoError(d.t, err)
+	envelope := &wire.ServerEnvelope{}
+	require.NoError(d.t, proto.Unmarshal(data, envelope))
+	return envelope.GetMessages()
+}
+
 // receive applies and returns the next message.
 func (d *testDevice) receive() *wire.ServerMessage {
 	for len(d.inbox) == 0 {
-		_, data, err := d.conn.Read(d.ctx)
-		require.NoError(d.t, err)
-		envelope := &wire.ServerEnvelope{}
-		require.NoError(d.t, proto.Unmarshal(data, envelope))
-		d.inbox = envelope.GetMessages()
+		d.inbox = d.readEnvelope()
 	}
 	message := d.inbox[0]
 	d.inbox = d.inbox[1:]

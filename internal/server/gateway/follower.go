@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
@@ -32,6 +33,8 @@ type Follower struct {
 	feed                *feed
 	cursor              eventlog.Cursor
 	isCaughtUp, isStale bool
+	// bypass is nil until the follower reads the stored log, and again once it has caught up.
+	bypass *laneBypass
 }
 
 // Follow starts after cursor, which the caller has verified. Close must follow.
@@ -61,6 +64,9 @@ func (f *Follower) Close() {
 // certain to deliver that batch.
 func (f *Follower) Advance(batch Batch) {
 	f.cursor, f.isCaughtUp, f.isStale = batch.Block.End, batch.IsCaughtUp, batch.IsStale
+	if f.isCaughtUp {
+		f.bypass = nil
+	}
 }
 
 // Peek waits for events or a change of status since the last Advance. It calls admit with
@@ -76,7 +82,7 @@ func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (
 		f.feed.mutex.Unlock()
 
 		if err == nil && action == delivery.ActionReadLog {
-			if block, err = f.readLog(ctx, admit); errors.Is(err, errBecameStale) {
+			if block, err = f.readLog(ctx, headSeq, admit); errors.Is(err, errBecameStale) {
 				action, isStale, err = delivery.ActionWait, true, nil
 			}
 		} else if err == nil && action != delivery.ActionWait {
@@ -104,18 +110,31 @@ func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (
 
 // readLog does not read a block that admit refuses as it was last refused. Stalled followers
 // would otherwise spend their store's share of the lane on blocks that they discard.
-func (f *Follower) readLog(ctx context.Context, admit func(eventlog.Block) error) (eventlog.Block, error) {
+func (f *Follower) readLog(ctx context.Context, headSeq uint64, admit func(eventlog.Block) error) (eventlog.Block, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if !f.isStale {
 		// An isolated node waits for remote replicas much longer than it may delay the report.
 		defer f.feed.callWhenStale(func() { cancel(errBecameStale) })()
 	}
-	block, err := f.feed.gateway.log.ReadIfAdmitted(ctx, f.feed.storeID, f.cursor.Seq, func() error {
+	if f.bypass == nil {
+		// Each follower decodes its own blocks, so only its pace makes events urgent.
+		f.bypass = newLaneBypass(f.feed, f.cursor.Seq, headSeq, math.MaxUint64)
+	}
+	checkRefusal := func() error {
 		if refused := f.feed.refusedBlock.Load(); refused != nil && refused.Start.Seq <= f.cursor.Seq && f.cursor.Seq < refused.End.Seq {
 			return admit(*refused)
 		}
 		return nil
+	}
+	var block eventlog.Block
+	err := f.bypass.run(ctx, f.cursor.Seq, func(ctx context.Context, isUrgent bool) (size int, err error) {
+		if log := f.feed.gateway.log; !isUrgent {
+			block, err = log.ReadIfAdmitted(ctx, f.feed.storeID, f.cursor.Seq, checkRefusal)
+		} else if err = checkRefusal(); err == nil {
+			block, err = log.ReadUrgently(ctx, f.feed.storeID, f.cursor.Seq)
+		}
+		return block.PlainSize, err
 	})
 	if err != nil && errors.Is(context.Cause(ctx), errBecameStale) {
 		err = errBecameStale

@@ -52,26 +52,31 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 	switch {
 	case step.Target != nil:
 		var stream *blockstream.Stream
-		isUrgent := u.isUrgent(afterSeq)
-		if !isUrgent {
-			u.streams.SetRemote(true)
-			stream = c.feed.fetchStream(ctx, *step.Target)
-			u.streams.SetRemote(false)
-		}
-		if stream == nil {
-			stream = c.feed.encodeStream(ctx, *step.Target, isUrgent)
-		}
+		_ = u.bypass.run(ctx, afterSeq, func(ctx context.Context, isUrgent bool) (int, error) {
+			if !isUrgent {
+				u.streams.SetRemote(true)
+				stream = c.feed.fetchStream(ctx, *step.Target)
+				u.streams.SetRemote(false)
+			}
+			if stream == nil {
+				stream = c.feed.encodeStream(ctx, *step.Target, isUrgent)
+			}
+			return 0, nil
+		})
 		u.streams.FinishEncoding(stream)
 	case step.Encoded != nil:
-		var timeout <-chan time.Time
-		if u.isUrgent(afterSeq) {
-			timeout = time.After(maxUrgentEncodingDelay)
-		}
-		select {
-		case <-step.Encoded:
-		case <-timeout:
-		case <-ctx.Done():
-		}
+		_ = u.bypass.run(ctx, afterSeq, func(ctx context.Context, isUrgent bool) (int, error) {
+			var timeout <-chan time.Time
+			if isUrgent {
+				timeout = time.After(maxUrgentEncodingDelay)
+			}
+			select {
+			case <-step.Encoded:
+			case <-timeout:
+			case <-ctx.Done():
+			}
+			return 0, nil
+		})
 	}
 	return u.streams.Join(afterSeq)
 }
@@ -154,10 +159,11 @@ func (u *catchUp) sendFromStream(ctx context.Context, cursor eventlog.Cursor) (e
 		}
 		return len(envelope)
 	}
-	if u.isUrgent(cursor.Seq) {
-		u.chargeAllowance(send())
-		return cursor, nil
-	}
-	err := c.gateway.log.RunInLane(ctx, c.feed.storeID, func() (int, error) { return send() / logread.SendCostDivisor, nil })
+	err := u.bypass.run(ctx, cursor.Seq, func(ctx context.Context, isUrgent bool) (int, error) {
+		if isUrgent {
+			return send(), nil
+		}
+		return 0, c.gateway.log.RunInLane(ctx, c.feed.storeID, func() (int, error) { return send() / logread.SendCostDivisor, nil })
+	})
 	return cursor, err
 }
