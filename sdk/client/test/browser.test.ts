@@ -1,8 +1,9 @@
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
 import type { NewEvent } from "../src/index.js";
+import type { TestPage } from "./support/browser.js";
 import { servePage } from "./support/browser.js";
-import { blockPage, describeBrowsers, openDebugSession, PAGE_PATH, type TestPage } from "./support/browser-fixture.js";
+import { blockPage, describeBrowsers, openDebugSession, PAGE_PATH } from "./support/browser-fixture.js";
 import { openDevice, readServerLog, shareNode, startProxy } from "./support/fixture.js";
 import { createNotes, type Events } from "./support/jobs.js";
 import { createStoreId } from "./support/server.js";

@@ -1,5 +1,6 @@
 import { describe, expect, test } from "vitest";
-import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
+import type { TestPage } from "./support/browser.js";
+import { blockPage, describeBrowsers } from "./support/browser-fixture.js";
 import { readServerLog, shareNode, startProxy } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
 import { addPadding, deleteDatabase, downgradeDatabase, limitQuota } from "./support/quota.js";

@@ -1,5 +1,6 @@
 import { expect, test } from "vitest";
-import { describeBrowsers, type TestPage } from "./support/browser-fixture.js";
+import type { TestPage } from "./support/browser.js";
+import { describeBrowsers } from "./support/browser-fixture.js";
 import { openDevice, readServerLog, shareNode } from "./support/fixture.js";
 import { createNotes } from "./support/jobs.js";
 import { createStoreId } from "./support/server.js";

@@ -1,6 +1,7 @@
 import { fileURLToPath } from "node:url";
 import { expect, test } from "vitest";
-import { describeBrowsers, type TestPage } from "./support/browser-fixture.js";
+import type { TestPage } from "./support/browser.js";
+import { describeBrowsers } from "./support/browser-fixture.js";
 import { shareNode, startProxy } from "./support/fixture.js";
 import { limitQuota } from "./support/quota.js";
 import { createStoreId } from "./support/server.js";

@@ -1,7 +1,8 @@
 import { execFileSync } from "node:child_process";
 import { fileURLToPath } from "node:url";
 import { expect, test } from "vitest";
-import { blockPage, describeBrowsers, type TestPage } from "./support/browser-fixture.js";
+import type { TestPage } from "./support/browser.js";
+import { blockPage, describeBrowsers } from "./support/browser-fixture.js";
 import { readServerLog, shareNode, startProxy } from "./support/fixture.js";
 import { createStoreId, LINEAL_PATH } from "./support/server.js";
 import { countRows, refuseAdditions } from "./support/tab-state.js";

@@ -5,29 +5,20 @@ import { createServer } from "node:http";
 import { fileURLToPath } from "node:url";
 import type { Page } from "playwright-core";
 import { afterAll, beforeAll, describe, expect, onTestFinished } from "vitest";
-import { BROWSER_NAMES, type BrowserName, launchChromium, servePage, shouldSkipBrowserTests } from "./browser.js";
+import {
+  BROWSER_NAMES,
+  type BrowserName,
+  launchChromium,
+  servePage,
+  shouldSkipBrowserTests,
+  type TestBrowser,
+  type TestPage,
+} from "./browser.js";
 import { launchFirefox } from "./firefox.js";
 import { createTemporaryDirectory, listenOnLoopback } from "./server.js";
 import { launchWebKit } from "./webkit.js";
 
 export const PAGE_PATH = fileURLToPath(new URL("page.tsx", import.meta.url));
-
-/** The part of Playwright's Page that every browser supports. Arguments and results must be JSON values. */
-export interface TestPage {
-  evaluate<Result, Argument = undefined>(
-    callback: (argument: Argument) => Result | Promise<Result>,
-    argument?: Argument,
-  ): Promise<Result>;
-  goto(url: string): Promise<unknown>;
-  reload(): Promise<unknown>;
-  close(): Promise<void>;
-  on(name: "pageerror", listener: (error: unknown) => void): unknown;
-}
-
-export interface TestBrowser {
-  newPage(): Promise<TestPage>;
-  close(): Promise<void>;
-}
 
 export interface BrowserFixture {
   readonly browserName: BrowserName;

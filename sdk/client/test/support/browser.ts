@@ -7,6 +7,23 @@ import { build } from "esbuild";
 import { chromium } from "playwright-core";
 import { listenOnLoopback } from "./server.js";
 
+/** The part of Playwright's Page that every browser supports. Arguments and results must be JSON values. */
+export interface TestPage {
+  evaluate<Result, Argument = undefined>(
+    callback: (argument: Argument) => Result | Promise<Result>,
+    argument?: Argument,
+  ): Promise<Result>;
+  goto(url: string): Promise<unknown>;
+  reload(): Promise<unknown>;
+  close(): Promise<void>;
+  on(name: "pageerror", listener: (error: unknown) => void): unknown;
+}
+
+export interface TestBrowser {
+  newPage(): Promise<TestPage>;
+  close(): Promise<void>;
+}
+
 /** The names of each browser's program. A variable such as CHROMIUM_PATH takes precedence over PATH. */
 const PROGRAM_NAMES = {
   chromium: ["chromium", "chromium-browser", "google-chrome"],

@@ -5,8 +5,8 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { vi } from "vitest";
 import { WebSocket } from "ws";
+import type { TestBrowser } from "./browser.js";
 import { getBrowserPath } from "./browser.js";
-import type { TestBrowser } from "./browser-fixture.js";
 import { reservePorts } from "./ports.js";
 import { createSocketPage } from "./socket-page.js";
 

@@ -1,8 +1,9 @@
 // Tabs of an origin with a small storage quota.
 import { rmSync } from "node:fs";
 import { onTestFinished } from "vitest";
+import type { TestPage } from "./browser.js";
 import { servePage } from "./browser.js";
-import { type BrowserFixture, openDebugSession, openPage, PAGE_PATH, type TestPage } from "./browser-fixture.js";
+import { type BrowserFixture, openDebugSession, openPage, PAGE_PATH } from "./browser-fixture.js";
 import { launchFirefox } from "./firefox.js";
 import { createTemporaryDirectory } from "./server.js";
 

@@ -3,7 +3,7 @@
 import { EventEmitter, once } from "node:events";
 import { createServer } from "node:http";
 import { type WebSocket, WebSocketServer } from "ws";
-import type { TestPage } from "./browser-fixture.js";
+import type { TestPage } from "./browser.js";
 import { listenOnLoopback } from "./server.js";
 
 const CONNECT_FUNCTION = `(url) => {

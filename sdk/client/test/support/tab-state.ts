@@ -1,5 +1,5 @@
 // Operations on a tab that runs page.tsx.
-import type { TestPage } from "./browser-fixture.js";
+import type { TestPage } from "./browser.js";
 
 export function getState(page: TestPage) {
   return page.evaluate(() => {

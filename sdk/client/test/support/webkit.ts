@@ -2,8 +2,8 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { vi } from "vitest";
+import type { TestBrowser } from "./browser.js";
 import { getBrowserPath } from "./browser.js";
-import type { TestBrowser } from "./browser-fixture.js";
 import { findUnusedUrl } from "./server.js";
 import { createSocketPage } from "./socket-page.js";
 
