@@ -30,7 +30,7 @@ build-livestore: build-typescript $(LIVESTORE_MODULES)
 build-expo: build-typescript $(EXPO_MODULES)
 	cd examples/expo-crew && npm run copy-sdk
 
-# Flags go into BENCH_FLAGS, such as --scale=10; see docs/benchmarks.md.
+# Flags go into BENCH_FLAGS, such as --scale=10; see bench/interfaces/doc.go.
 bench-interfaces: build build-typescript $(SQLITE_ADDON)
 	npm run build:bench -w sdk/client
 	go run ./bench/interfaces $(BENCH_FLAGS)

@@ -1,5 +1,8 @@
 // Export measures a consumer of the fleet-wide export on a running cluster: its CPU time and its lag. The
-// writer is a second process, which pushes to random stores; see docs/benchmarks.md.
+// writer is a second process, which pushes to random stores. The reader checks every event.
+//
+//	go run ./bench/export -url $URLS -write-rate 25000 &
+//	go run ./bench/export -url $URLS
 package main
 
 import (

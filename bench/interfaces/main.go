@@ -1,6 +1,3 @@
-// Command interfaces times every interface that the harness's devices do not use, on
-// a cluster of three real processes, and prints each time beside its roofline. The
-// inputs are new in every run, and every answer is checked; see docs/benchmarks.md.
 package main
 
 import (

@@ -1,17 +1,3 @@
-// Package storage keeps a node's durable state in one ordered key-value engine:
-// the Raft logs of its groups and their state machines, which hold the stores.
-// docs/storage-format.md describes the keys and values.
-//
-// Only WriteRaft, Sync and the node values must wait for the disk. The state machines are
-// derived from the Raft log: Apply changes memory, and a checkpoint writes a group's
-// changes atomically with its applied index. A checkpoint precedes every truncation
-// and a crash keeps a prefix of all writes, so the log always covers what was lost.
-// Every value has a checksum that covers its key; damage gives an error that wraps
-// eventlog.ErrCorrupt.
-//
-// Without Options.ReleaseTimeout, the package starts no goroutine and reads no clock, so the
-// simulator runs it on kv.Memory. A DB is safe for concurrent use. The caller must not apply entries
-// to a group while it installs a snapshot of that group or removes it.
 package storage
 
 import (

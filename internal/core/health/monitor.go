@@ -1,16 +1,3 @@
-// Package health decides whether a node should give its leaderships and devices to
-// the others, and routes messages around a cut link.
-//
-// Each node exchanges probes with its neighbors, which are at most eight nodes of
-// its replica set, and judges only itself, by comparison with them. It needs no controller,
-// which might run on the degraded node.
-//
-// A delay is an outlier if it exceeds Config.MinOutlierDelay, four times the neighbors' median and twice the
-// sum of their medians. Evicted neighbors, which are idle, are left out. A message that takes seconds blocks the
-// probes of its link, so both ends then time a transfer on their other links to find out which is slow.
-// A node that never sends a probe takes no part. Nothing here affects safety.
-//
-// The package does no I/O and reads no clock. A Monitor is not safe for concurrent use.
 package health
 
 import (

@@ -1,8 +1,3 @@
-// Package pacing derives two values from a node's load: the length of the epochs in which live
-// work is batched, and the budget of processor time for all other work.
-// journal/epochs.md and journal/scheduler.md have the measurements behind its constants.
-//
-// The package does no I/O and reads no clock. Its controllers are not safe for concurrent use.
 package pacing
 
 import "time"

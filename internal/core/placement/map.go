@@ -1,15 +1,3 @@
-// Package placement decides which nodes hold which Raft groups.
-//
-// Stores hash to a fixed number of partitions. A Map names the nodes and the
-// replicas of every group. It is advice: Raft's own membership decides who may
-// vote, so a stale Map costs time but never safety.
-//
-// The nodes form replica sets, and each group is assigned to one. The controller's goals are,
-// in this order: redundancy, separate failure domains, room on the disks, and the sets. It
-// balances load and counts between sets by assigning groups, and within a set by moving replicas.
-//
-// The package does no I/O, reads no clock and starts no goroutine. A Map is
-// immutable and safe for concurrent use; the other types are not.
 package placement
 
 import (

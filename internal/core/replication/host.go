@@ -1,21 +1,3 @@
-// Package replication runs the Raft groups of one node.
-//
-// A Host is a pure state machine: it does no I/O, reads no clock, starts no
-// goroutine, and is not safe for concurrent use. Envelopes, proposals and
-// completed tasks go in; Flush returns envelopes to send, tasks for the disk
-// and events. Disk executes the tasks and is the only type that calls storage.
-//
-// Invariants:
-//   - A vote, a vote request or an acknowledgement leaves the node only after the
-//     state behind it is synced.
-//   - Every start is a possible rollback of the disk. A replica takes no part in
-//     Raft until it has compared its state with its peers (recovery.go).
-//   - Of two processes with one node ID, peers count only the one that compared last (generation.go).
-//   - A group stops if the voters that have lost their data could have committed
-//     without the others (loss.go). Only an operator resets it (reset.go).
-//   - Only an operator makes a replica discard committed entries (conflict.go).
-//   - A replica ID is never reused after its removal.
-//   - Time affects progress only, never safety.
 package replication
 
 import (

@@ -1,17 +1,3 @@
-// Package sequencer decides the order of the events of one store, on its leader.
-//
-// An event is proposed only when its author has replayed it on top of every
-// earlier event in its scope, and at most once for each EventKey. A push that the
-// server is ahead of joins the rebase queue, which is published to all devices.
-// Its author answers offers by replaying on the log plus the queue, and each
-// event is proposed once the events that it depends on were proposed as replayed.
-//
-// Every change to the queue increments its revision. A queued event records the
-// revision of the last change that affects it, and a replay validates the event
-// only if it saw that revision. All state here is soft.
-//
-// The package does no I/O and reads no clock: input that depends on the stored log
-// waits for Effects.Lookup. A Sequencer is not safe for concurrent use.
 package sequencer
 
 import (

@@ -1,16 +1,3 @@
-// Package failover decides when and where a device connects, and which connection it uses.
-//
-// The primary is the one connection that delivers to the device and pushes. While there
-// is none, or it is silent, stale or asked to move, up to two candidates are open beside
-// it. The first node to answer becomes the primary, and the candidates close if the
-// primary recovers before that. So a stall costs no reconnect, and a dead connection
-// costs no timeout.
-//
-// A device returns to the node that it used last, which steering has made its store's leader. If that
-// fails, it tries the substitutes that this node has named, and then the configured URLs.
-//
-// The package does no I/O and reads no clock. A Planner is not safe for concurrent use.
-// sdk/client/src/transport/failover.ts has the same logic.
 package failover
 
 import (

@@ -1,8 +1,3 @@
-// Package rendezvous lets the machines of one run agree through a store of the cluster under test.
-//
-// Every machine appends independent events and reduces the log to a State. Where several
-// propose a value, the first in the log wins, so no machine is a coordinator that must not fail.
-// A Store is safe for concurrent use.
 package rendezvous
 
 import (

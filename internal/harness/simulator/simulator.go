@@ -1,10 +1,3 @@
-// Package simulator runs the production server and client logic on a virtual
-// clock, network and disk, under random faults, and checks the promises.
-//
-// One seed fixes the cluster, the load and the faults, and always gives the same
-// trace. A run has three phases: load with faults; load without faults, until every
-// event of the first phase has its outcome; and a drain. Some runs then restart
-// nodes while one is down, or have an outage that needs an operator. The checker judges the recorded history. A run uses one thread of control, and runs share no state.
 package simulator
 
 import (

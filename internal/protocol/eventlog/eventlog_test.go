@@ -11,7 +11,7 @@ func newTestEvent(id string, keys Scope) *Event {
 	return &Event{ClientID: "tablet", ID: id, Type: "noted", Data: []byte(`{"n":1.0}`), ConflictKeys: keys}
 }
 
-// docs/protocol.md gives these values to the authors of other clients.
+// sync.proto gives these values to the authors of other clients.
 func TestEncodingVector(t *testing.T) {
 	record := NewRecord(&Event{ClientID: "c", ID: "e.1", Type: "t", Data: []byte(`{}`), ConflictKeys: Scope{"k"}})
 	require.Equal(t, "\x01c\x03e.1\x01t\x02\x01k\x02{}", string(record.Bytes))

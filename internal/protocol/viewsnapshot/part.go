@@ -1,4 +1,3 @@
-// Package viewsnapshot defines the format of a snapshot of a view; see docs/snapshot-format.md.
 package viewsnapshot
 
 import (

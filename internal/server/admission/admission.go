@@ -1,17 +1,3 @@
-// Package admission decides when a node starts work for its clients and in the background.
-// It is the only package that queues work because of load; journal/admission.md has the measurements.
-//
-// A request waits in one fair queue, in front of one resource:
-//
-//   - Pushes wait for the window of their store's leader, which bounds their delay up to the receipt.
-//     Those of large events first wait for a window of the whole node.
-//   - Handshakes wait for a budget of processor time, and reads and maintenance for a second
-//     one. The budgets get what live work leaves, and never less than a fixed share.
-//   - Replication and live delivery do not wait, and neither does work that others wait for.
-//
-// In a queue, classes get equal shares of cost, and so do the tenants of a class, the stores of a
-// tenant and the clients of a store. Callers bound the queues: each waiter holds its memory from the
-// node's account. All types are safe for concurrent use.
 package admission
 
 import (

@@ -1,5 +1,5 @@
 // Package backup copies a running cluster into a directory, and a backup or an archive into a
-// cluster. docs/backup.md describes the guarantees and the format.
+// cluster. docs/backup.md describes the guarantees, and package archive the format.
 //
 // A backup is an archive whose description is written last, and which no cluster continues. Every byte
 // of it is covered by a checksum. Memory depends on Options.Parallelism, not on the size of the data.

@@ -1,13 +1,3 @@
-// Package gateway serves devices over WebSocket and fans out the events of
-// their stores.
-//
-// Each store with a client on this node has one feed, which holds the node's
-// only subscription to it. A feed has no goroutine between flushes, and a
-// connection has one only while it has input. A flush never waits for a socket: a connection
-// that cannot keep up falls back to its cursor and reads blocks.
-//
-// Locks are taken in the order feed.mutex, Gateway.mutex, feed.inbox.mutex, and
-// those of a connection and its socket last. A Gateway is safe for concurrent use.
 package gateway
 
 import (

@@ -1,8 +1,3 @@
-// Package snapshotstore keeps one node's copies of view snapshots, in a directory for each store.
-//
-// A snapshot can be computed again, so nothing is synced, which keeps it out of the way of
-// the write-ahead log. Each file ends with a checksum, and a damaged one counts as missing.
-// A Store is safe for concurrent use.
 package snapshotstore
 
 import (

@@ -1,4 +1,3 @@
-// Package pebblekv implements kv.Engine on disk, with Pebble and a write-ahead log.
 package pebblekv
 
 import (

@@ -1,4 +1,20 @@
-// Measures one device against a running cluster. docs/typescript-sdk.md has the commands.
+// Measures one device against a running cluster.
+//
+//   bin/lineal dev --nodes 3 -- --allowed-origins '*' &
+//   URLS=http://127.0.0.1:7400,http://127.0.0.1:7401,http://127.0.0.1:7402
+//   bin/lineal-harness run workloads/depot.json --urls $URLS --preload-events 500000 --preload-only
+//   npm run bench -w sdk/client -- catch-up --reducer revisions     # Chromium and IndexedDB; --sqlite for Node.js
+//   bin/lineal-harness run workloads/depot.json --urls $URLS --preload-events 0 --store-prefix live- &
+//   npm run bench -w sdk/client -- live --store live-depot-0        # lag and CPU of a browser
+//   bin/lineal-harness run workloads/depot.json --urls $URLS --preload-events 0 --store-prefix keys- \
+//     --conflict-scope keys --duration 220s &
+//   sleep 10; npm run bench -w sdk/client -- poor-link --urls $URLS --store keys-depot-0
+//   npm run bench -w sdk/client -- snapshot --reducer recent --urls $URLS   # then a first sync from that snapshot:
+//   npm run bench -w sdk/client -- catch-up --reducer recent --urls $URLS --mbit-s 20 --round-trip-ms 60
+//
+// In poor-link, Chromium commits 800 events in 120 s over a link of 3 and 0.5 Mbit/s and 200 ms, with four outages,
+// two of them silent. The harness only supplies the load, and its checker does not know those events. To measure
+// another build, copy writer-page.ts into its checkout and pass that absolute path as --page.
 import { createReadStream, rmSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";

@@ -1,4 +1,4 @@
-// The parts of a snapshot (docs/snapshot-format.md); a port of Go's internal/protocol/viewsnapshot.
+// The parts of a snapshot; a port of Go's internal/protocol/viewsnapshot, which specifies the format.
 import { TimeSlicer } from "../async.js";
 import { LinealError, wrapError } from "../errors.js";
 import { areBytesEqual, decodeText, encodeText } from "../eventlog/bytes.js";

@@ -1,4 +1,4 @@
-// The reads of docs/snapshot-format.md.
+// The reads that internal/protocol/viewsnapshot/doc.go specifies.
 import { runConcurrently, yieldToEventLoop } from "../async.js";
 import { LinealError } from "../errors.js";
 import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";

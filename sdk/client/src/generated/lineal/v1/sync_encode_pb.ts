@@ -4,12 +4,7 @@
 /* eslint-disable */
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
 
-/**
- * The device protocol, version 1. docs/protocol.md describes the behavior.
- *
- * Fields named "record" or "records" hold the canonical event encoding, which
- * is the input of the prefix hash and is therefore not protobuf.
- */
+/** The device protocol, version 1. */
 
 export const Encoding = {
   /** UNSPECIFIED - not compressed */
@@ -366,7 +361,7 @@ export interface Block {
   structuredSize: number;
   /** It may end inside an atomic commit, so its events apply only with the next block that lacks the flag, or frame. */
   isPartial: boolean;
-  /** The commit times and topics, as docs/storage-format.md specifies. Devices do not receive them. */
+  /** The commit times and topics, as eventlog.Metadata specifies. Devices do not receive them. */
   metadata: Uint8Array;
 }
 
@@ -377,7 +372,7 @@ export interface Frame {
   data: Uint8Array;
   /**
    * If not 0, data decompresses to a structured message of this size, which decodes to
-   * plain_size bytes. docs/encoding.md specifies it.
+   * plain_size bytes. spec/encoding.md specifies it.
    */
   structuredSize: number;
 }
