@@ -475,3 +475,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K470](k470-old-disk-awaits-uncommitted-map.md) | open | An old disk waits for a map that only it knew to be committed |
 | [K471](k471-swap-leaves-two-copies.md) | open | A swap leaves two copies, and one lost disk then stops the partition |
 | [K472](k472-catch-up-starves-on-a-saturated-network.md) | fixed | A device never catches up while the network between nodes is saturated |
+| [K473](k473-batch-read-repeats-stores.md) | fixed | A batch read returned a store's events up to three times |

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -24,6 +25,8 @@ const (
 	// batchMemoryFactor is the peak memory of a request or a page as a multiple of its text.
 	batchMemoryFactor = 3
 )
+
+var errBatchMemory = fmt.Errorf("concurrent batch reads and store lists leave no memory for a page: %w", memory.ErrExhausted)
 
 // batchReader serves the events of many stores in one request. It asks one replica of each partition.
 type batchReader struct {
@@ -71,7 +74,7 @@ func (r *batchReader) serveBatch(response http.ResponseWriter, request *http.Req
 	pageSize := maxBatchPageSize
 	for ; reservation.GrowTo(batchMemoryFactor*(len(body)+pageSize+eventlog.MaxDataSize)) != nil; pageSize /= 4 {
 		if pageSize <= eventlog.TargetBlockSize {
-			return errListMemory
+			return errBatchMemory
 		}
 	}
 	ranges, err := apiwire.ParseBatchRead(bytes.TrimPrefix(body, []byte("\uFEFF")))
@@ -125,17 +128,22 @@ func (r *batchReader) readPage(ctx context.Context, owner string, ranges []apiwi
 				indexesByNode[nodeID], unanswered.nodeIDs = append(indexesByNode[nodeID], unanswered.indexes...), unanswered.nodeIDs[1:]
 			}
 		}
-		failed := map[uint64]*partitionRanges{}
+		isFailed := map[string]bool{}
 		for _, result := range r.callNodes(ctx, owner, ranges, indexesByNode, maxSize-len(page)) {
 			if page = append(page, result.Text...); result.Failure != "" {
 				failure = errors.New(result.Failure)
 			}
 			for _, storeID := range result.FailedStoreIDs {
-				partition := current.FindPartition(storeID)
-				failed[partition] = pending[partition]
+				isFailed[storeID] = true
 			}
 		}
-		pending = failed
+		// The page already has the partition's other stores.
+		for partition, unanswered := range pending {
+			unanswered.indexes = slices.DeleteFunc(unanswered.indexes, func(index int) bool { return !isFailed[ranges[index].StoreID] })
+			if len(unanswered.indexes) == 0 {
+				delete(pending, partition)
+			}
+		}
 	}
 	if len(page) == len(opening) && len(ranges) > 0 {
 		return nil, fmt.Errorf("no replica has answered for any of the %d stores: %w", len(ranges), errors.Join(failure, backend.ErrUnavailable))
