@@ -6,7 +6,7 @@ The gains for poor links were measured with the harness, whose devices use the G
 
 ## Method
 
-The `poor-link` mode of `sdk/client/bench`; [testing the SDKs](../docs/sdk-tests.md#typescript-benchmarks) has the command. Chromium with IndexedDB follows `depot.json` in key scope, at 2,000 events/s. It commits copies of 800 of the depot's events in 120 s, with their keys, and drops a conditional one if its job has changed.
+The `poor-link` mode of `sdk/client/bench`; [testing the SDKs](../sdk/client/bench/main.ts) has the command. Chromium with IndexedDB follows `depot.json` in key scope, at 2,000 events/s. It commits copies of 800 of the depot's events in 120 s, with their keys, and drops a conditional one if its job has changed.
 
 A proxy gives it 3 and 0.5 Mbit/s and 200 ms. The outages last 4, 4, 10 and 2 s, and the second and fourth are silent. That is eight times the workload's rate, so the p99 is set by the longest outage and is not comparable with the harness's. The proxy has no stalls and no varying round trip. Latencies omit events from within an outage, but include those that one interrupts.
 

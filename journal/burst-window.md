@@ -38,7 +38,7 @@ Unless a row says otherwise, figures are the p99 on two such machines. Their spe
 
 | Change | Before, s | After, s | Runs |
 |---|---|---|---|
-| 1. [Lazy publication](../docs/architecture.md#lazy-publication) and an index of the queue by key. Beyond 2 MiB, events were published as before. | 5.0, 5.9 | 4.0 to 5.3 | 2; 4 |
+| 1. [Lazy publication](../internal/core/sequencer/doc.go) and an index of the queue by key. Beyond 2 MiB, events were published as before. | 5.0, 5.9 | 4.0 to 5.3 | 2; 4 |
 | 2. Beyond 3 MiB, admission stops instead; `is_independent`; the replay view keeps its memory | 4.0 to 5.3 | 3.0 to 4.0 | 4 each |
 | 3. An offer's `min_seq` covers only what the queue cannot show for its keys. The generator also stopped rescanning its backlog. | 3.0 to 4.0 | 1.9 to 3.4 | 4 each |
 | 4. A push delays the next by 1 ms for every 8 own events that it applied again | Median 2.35; 9 over 2 s | 0.65; 3 over 2 s | 12 each, alternating, with 5 |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Only the harness's devices had been measured systematically, and only on the depot's payloads. The other figures came from five different commands. `bench/interfaces` now times all of them on inputs with another schema and a new seed, beside a roofline that it measures in the same run; see `docs/benchmarks.md`.
+Only the harness's devices had been measured systematically, and only on the depot's payloads. The other figures came from five different commands. `bench/interfaces` now times all of them on inputs with another schema and a new seed, beside a roofline that it measures in the same run; see `bench/interfaces/doc.go`.
 
 Unless a section says otherwise, the nodes and the client shared 8 virtual cores of a 32-core AMD EPYC machine. Other jobs used the other cores and the same disk. The same JSON parser varied by a factor of 1.9 between runs, so single runs rank the gaps and prove no gain.
 

@@ -16,7 +16,7 @@ Status: partly fixed
 **Cost.** An idle node with 2 GiB runs about 16 local reads of the log at once, and one with 256 MiB two. The effect on a reconnect storm was not measured.
 
 **Large writes.** Later profiles showed three more causes.
-- Each read and compaction holds one block for every sublevel of the engine's level 0, and pushes of 3 MB built up to 46 sublevels. A large push now [waits for compactions](../docs/delivery.md#isolation), which costs it up to 2 s. With the default budget, no push waits.
+- Each read and compaction holds one block for every sublevel of the engine's level 0, and pushes of 3 MB built up to 46 sublevels. A large push now [waits for compactions](../internal/server/admission/doc.go), which costs it up to 2 s. With the default budget, no push waits.
 - The windows of an import retained confirmed blocks that its reservation no longer counted.
 - The write-ahead log kept three buffers of up to 8 MiB with any budget. That size now follows the budget.
 

@@ -11,7 +11,7 @@ Status: fixed
 
 **Cause.** Nothing related the second copies of data to the free space. The log kept up to 256 MiB. A compaction deletes its input only at its end, and after a refill one could cover most of the database.
 
-**Fix.** The [limits](../docs/storage-format.md#little-free-space) of the log, of compactions and of snapshots follow the free space. A compaction or a snapshot that would fill the disk ends without failing the engine. The reclaimer's steps count the tables of all levels below 0, and not only the bottom one.
+**Fix.** The [limits](../internal/storage/pebblekv/freespace.go) of the log, of compactions and of snapshots follow the free space. A compaction or a snapshot that would fill the disk ends without failing the engine. The reclaimer's steps count the tables of all levels below 0, and not only the bottom one.
 
 **Tests.** `TestBulkWriteCanFillTwoThirdsOfAVolume` and `TestBulkWriteIsRefusedBeforeTheVolumeIsFull` fail without the fix. On real processes, both refills now succeed, and a node whose volume is too small keeps running.
 

@@ -8,7 +8,7 @@ The two processes never run at once there. If they do, `/v1/admin/cluster` lists
 
 **Cause.** The comparison at a start covers what earlier processes of the node have done, and assumed that they have stopped. Nothing enforced that. Process IDs were random, so peers accepted an earlier process again once its sequence number grew. `isReplacedBy` and `checkListedAddress` apply neither at the listed address nor to two configured IDs.
 
-**Fix.** Processes have ordered [generations](../docs/replication.md#two-processes-with-one-node-id) (`internal/core/replication/generation.go`). Peers store and pass on the highest one of each node, and ignore lower ones. A process that learns of a higher one exceeds it, and all its replicas compare again.
+**Fix.** Processes have ordered [generations](../internal/core/replication/generation.go) (`internal/core/replication/generation.go`). Peers store and pass on the highest one of each node, and ignore lower ones. A process that learns of a higher one exceeds it, and all its replicas compare again.
 
 **Rejected designs.**
 

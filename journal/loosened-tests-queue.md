@@ -2,7 +2,7 @@
 
 | Commit | Change | Decision |
 |---|---|---|
-| 399ca23 | The audit heals the cluster before each script with a probe. | The system fails the earlier test: a node that restarts within 3 s of another's failure [waits for that one](../docs/replication.md#excluding-a-silent-node) (K20). The earlier audit met that case by chance. `TestKnownBugProbesFailAfterACutDuringARestart` now forces it, and is expected to fail. The healing stays until K20 is fixed, so that the other probes can find other bugs. |
+| 399ca23 | The audit heals the cluster before each script with a probe. | The system fails the earlier test: a node that restarts within 3 s of another's failure [waits for that one](../internal/core/replication/doc.go) (K20). The earlier audit met that case by chance. `TestKnownBugProbesFailAfterACutDuringARestart` now forces it, and is expected to fail. The healing stays until K20 is fixed, so that the other probes can find other bugs. |
 | 68e60cb, 9ac52d1 | All probes read their backlog before the fault, and in full pages. | Restored in every script but `delay:0-rc`; twelve scripts of `-faults network` passed. In that one, the earlier test was wrong: it timed 46 to 92 small pages over the client's own round trip of up to 0.9 s, which no server can shorten. Its probe keeps the 30 s, and still shows [K22](k022-http-writers-on-a-delayed-node.md). |
 | 8883756 | A slow link could wait for 9 s in a backlog of old events, not 4 s. | Restored: `TestSlowLinkWaitsForBacklogWithinBound` expects 4 s again, and the system was changed. The earlier test also required that a slow event which is 10 s older than all others waits those 4 s. It now enters at once, so the test makes all events that old. |
 | d330c49 | Eight TypeScript devices committed `last + 1` in batches of 10, and waited for each, after [a collapse](typescript-sdk.md#a-workload-that-collapses). | Restored beside it, as "devices that commit last + 1 without waiting all make progress", with the earlier workload and assertions. It passed in 5.6 s on a loaded machine. |

@@ -52,7 +52,7 @@ On a machine that was shared with other tests, at load averages of 70 to 210.
 
 - `-roll-back-all-disks` leaves the fault model: 260 violations in a 6 s run, P1 first.
 - The Go test changes its own passing history in twelve ways and requires the matching promise to fail.
-- Six [planted bugs](../docs/simulator.md#planted-bugs), one run each: `commit_under_stale_offer` (P6, P7), `ignore_conflict_key` (P6) and `omit_rollback` (P4) gave violations. With `no_deduplication_after_failover` the backup failed, and with `vote_with_old_disk` the cluster never recovered from a rollback. **`vote_with_wiped_disk` passed.** It needs a running replica that lags, and a paused one probably catches up from its socket buffers. The audit has no network faults, so only the simulator and the node tests cover this.
+- Six [planted bugs](../docs/testing.md#planted-bugs), one run each: `commit_under_stale_offer` (P6, P7), `ignore_conflict_key` (P6) and `omit_rollback` (P4) gave violations. With `no_deduplication_after_failover` the backup failed, and with `vote_with_old_disk` the cluster never recovered from a rollback. **`vote_with_wiped_disk` passed.** It needs a running replica that lags, and a paused one probably catches up from its socket buffers. The audit has no network faults, so only the simulator and the node tests cover this.
 
 ## Findings
 

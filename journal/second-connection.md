@@ -6,7 +6,7 @@ A device closed a silent connection after two heartbeat intervals plus 0.5 to 6 
 
 ## Design
 
-`docs/connections.md` has the rules. The choices behind them:
+`internal/device/failover/doc.go` has the rules. The choices behind them:
 
 | Question | Chosen | Rejected, by reasoning only |
 |---|---|---|

@@ -8,7 +8,7 @@ All figures are from a shared 32-core machine with a load average of 30 to 47. S
 
 ## Format
 
-`docs/encoding.md` specifies it. It is a layer ahead of zstd, so free text still gets LZ and Huffman coding. I did not build an adaptive range coder: random IDs are about half of what remains, and a browser would decode it bit by bit.
+`spec/encoding.md` specifies it. It is a layer ahead of zstd, so free text still gets LZ and Huffman coding. I did not build an adaptive range coder: random IDs are about half of what remains, and a browser would decode it bit by bit.
 
 The decoder is a small interpreter that knows neither JSON nor records, so every heuristic is the encoder's and can change without a new version. The TypeScript encoder uses that freedom: it has fewer rules.
 

@@ -2,6 +2,9 @@
 // production sequencer with the workload's links and modelled devices. It has no
 // CPU cost and no noise, so it compares settings of the rebase queue in seconds. It
 // does not check the history; lineal-harness does.
+//
+//	go run ./bench/contention workloads/depot.json --duration 40s --burst-factor 4
+//	go run ./bench/contention workloads/depot.json --server-delay 30ms --flush-interval 50ms
 package main
 
 import (

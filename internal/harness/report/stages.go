@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// Stage is a part of the way from a commit to its delivery. docs/harness.md defines each.
+// Stage is a part of the way from a commit to its delivery. Queue, Replication and Flush are estimates.
 type Stage int
 
 // The stages.

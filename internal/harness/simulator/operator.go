@@ -11,7 +11,7 @@ import (
 )
 
 // This file holds every step that the operator takes to end an outage. Each is one that
-// docs/operations.md prescribes; any other would hide a stall that a real operator cannot end.
+// docs/failures.md prescribes; any other would hide a stall that a real operator cannot end.
 
 // interventionDelay is how long after the faults the operator acts.
 const interventionDelay = 12 * time.Second

@@ -43,7 +43,7 @@ func (w *world) startWithoutDisks(targets []*node) {
 	w.scheduleRepair(w.scenario.maxFaultDuration+w.drawFaultDuration(), func() { w.mountDisks(targets, disks) })
 }
 
-// mountDisks returns the disks one at a time, as docs/operations.md says: a partition that has
+// mountDisks returns the disks one at a time, as docs/failures.md says: a partition that has
 // not stopped may have used the temporary disk, and then the returning one is an old copy.
 func (w *world) mountDisks(targets []*node, disks []*kv.Memory) {
 	if w.unmountedCount = len(targets); len(targets) == 0 {

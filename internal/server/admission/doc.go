@@ -29,4 +29,24 @@
 // is full: HTTP pages within 8,192 events of the head, which a writer needs for its turn; catch-up, which includes
 // snapshots and a returning device's first upload; and maintenance, unless that is overdue. While other processes
 // take the cores, the shares are of those that the node gets, counted as at least two.
+//
+// # Memory
+//
+// The node's memory.Account holds the whole budget. About half goes to fixed uses, which clients cannot take:
+// runtime, raft_entries, storage_engine, active_stores, peer_queues, conflict_keys and loop_inbox. The block cache
+// borrows a part of the free memory. When the share of another use is full:
+//
+//   - connections, idle_sockets: new ones are refused, or displace a socket that has shown no token for a second.
+//   - http_requests, request_bodies, turn_waiters, independent_pushes: the request is refused. An import holds
+//     fewer blocks, and waits up to 10 s for one.
+//   - incoming_messages (large messages and deferred pushes): the device is refused, and sends them again.
+//   - unconfirmed_events, on a leader: pushes are refused, much sooner while replication is congested. Single
+//     events may exceed the share slightly.
+//   - response_bodies: reads wait, and stalled ones are cut, unless their store holds less than the waiting one.
+//   - unsent_messages: catch-up pauses, and slow connections fall back to their cursors. With almost no memory
+//     free, one that cannot take a large frame is closed.
+//   - unflushed_updates: after 1 s without a flush, the store's devices and streams reconnect.
+//   - peer_queue_overflow: the message is dropped, and the running pushes over that link are repeated.
+//   - compression_streams, recent_events, store_state: the state is discarded, and rebuilt or read from disk.
+//   - log_reads, large_block_reads, cursor_checks, store_lists, peer_calls: they wait.
 package admission

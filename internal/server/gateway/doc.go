@@ -35,6 +35,7 @@
 //
 // Every read of history passes package admission, and is charged for the bytes that it sends and decodes. A short
 // backlog, and whatever is confirmed while a device is connected, bypass it at up to 1 MiB/s for each connection.
+// So does a reader that gets less than twice the rate at which its store grows.
 //
 // A connection has about two round trips of blocks in flight, measured by Progress, so heartbeats and offers do not
 // wait behind the backlog. In a storm, blocks are joined into messages of up to 256 KiB. A large block is sent in

@@ -1,4 +1,4 @@
-// Lets a device pass a marked event that its schema or its materializer rejects. See docs/malformed-events.md.
+// Lets a device pass a marked event that its schema or its materializer rejects. See docs/schemas.md.
 import type { RemoteLog } from "@lineal/client/protocol";
 import type { SyncBackend } from "@livestore/common";
 import { EventSequenceNumber, LiveStoreEvent } from "@livestore/common/schema";

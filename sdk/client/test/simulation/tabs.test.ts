@@ -1,4 +1,4 @@
-// docs/sdk-tests.md describes the simulation.
+// docs/testing.md describes the simulation.
 import { expect, test } from "vitest";
 import { compileSdk, type SdkLoader, type SourceEdit } from "./browser.js";
 import { runSimulation } from "./simulation.js";
