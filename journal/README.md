@@ -1,5 +1,168 @@
 # Journal
 
+The journal records the design decisions and the bugs. Its entries describe the code at the time of their writing, and the [manual](../README.md#documentation) describes it as it is.
+
+## Decisions
+
+Each entry has the problem, the options with their measurements, what failed, and the reason for the choice.
+
+### Ordering and conflicts
+
+- [Contention: the rebase queue](contention.md)
+- [The burst and the queue's window](burst-window.md)
+- [A queue policy for all devices](queue-policy.md)
+- [The queue after a degraded node](queue-recovery.md)
+- [The tail of the rebase queue](queue-tail.md)
+- [Flushes of a long rebase queue](queue-flushes.md)
+- [The default scope and the links' limit](queue-near-the-limit.md)
+- [The rebase queue under overload](queue-overload.md)
+- [The scope and the timeout of a turn](turn-scopes.md)
+- [Replay that follows what changed](incremental-replay.md)
+- [Uploads during catch-up](uploads-during-catch-up.md)
+- [Atomic commits](atomic-commits.md)
+- [The boundaries of atomic commits in event IDs](event-id-boundaries.md)
+- [The deduplication index](deduplication.md)
+- [Conflicts for any base](conflict-index.md)
+
+### Replication and failures
+
+- [Replication](replication.md)
+- [Recovery of restarted replicas](recovery.md)
+- [Restarts while a node is down](exclusion.md)
+- [A majority without its disks, and two stalls](lost-majority.md)
+- [An empty or known-old disk is no evidence](lost-disks-are-no-evidence.md)
+- [Stated identity](stated-identity.md)
+- [Signed positions, proven losses and cuts](signed-positions-and-cuts.md)
+- [Changing a group's voters](membership-changes.md)
+- [Rebuilds that converge](rebuilds.md)
+- [Placement](placement.md)
+- [Replica sets](replica-sets.md)
+- [Degraded nodes](degraded-nodes.md)
+- [The devices of a lost node](lost-node.md)
+
+### Storage and backups
+
+- [Storage](storage.md)
+- [No disk read on the loop](disk-reads.md)
+- [A damaged or foreign data directory](data-directory.md)
+- [Full disks, quotas and placement by size](full-disks-and-quotas.md)
+- [Erasing deleted stores](erasure.md)
+- [Commit times beside the records](commit-times.md)
+- [Backup and restore](backup.md)
+- [The archive](archive.md)
+- [Eviction](eviction.md)
+- [A takeover that does not copy the history](takeover-from-summaries.md)
+
+### A node's cost and latency
+
+- [The node loop, and the link between relay and leader](node-loop.md)
+- [Shards of the leader](leader-shards.md)
+- [One interval and one budget](scheduler.md)
+- [Epochs](epochs.md)
+- [The cost of an epoch](cost-of-an-epoch.md)
+- [Choosing what to batch](slow-fan-out.md)
+- [Fan-out](fan-out.md)
+- [The cost of an event](cost-per-event.md)
+- [Many small stores](small-stores.md)
+- [Allocations and mark work](allocations.md)
+- [The runtime's monitor thread](runtime-monitor.md)
+- [What separates a node from its roofline](node-roofline.md)
+- [Relaying against steering](relaying.md)
+- [Steering devices to their store's leader](steering-to-leaders.md)
+- [The cost of a TLS connection](tls-connections.md)
+- [Encoding events by their structure](structured-encoding.md)
+
+### Overload and catch-up
+
+- [One admission control](admission.md)
+- [Admission in front of a slow leader](slow-leaders.md)
+- [Isolation from large pushes and reconnect loops](isolation.md)
+- [One memory account](memory-account.md)
+- [A higher p99 under overload than commit 4a471a4](overload-comparison.md)
+- [Catch-up and admission](catch-up.md)
+- [Encoding a backlog once](shared-streams.md)
+- [A storm on saturated cores](storm-admission.md)
+- [Garbage collections in a storm](storm-garbage.md)
+- [The storm and the fleet on separate machines](storm-on-separate-machines.md)
+
+### HTTP, tokens and the command line
+
+- [Tokens and browsers](tokens.md)
+- [Rights by event type](event-rights.md)
+- [Schemas](schemas.md)
+- [Marks on malformed events](event-marks.md)
+- [Failures that looked like success](incomplete-responses.md)
+- [Bulk import, export and pages](bulk-transfer.md)
+- [Running `lineal push` again](push-resumption.md)
+- [The fleet-wide export](fleet-export.md)
+- [Platforms](platforms.md)
+
+### Views, streams and topics
+
+- [How rebase interacts with cursors and streams](streams.md)
+- [Ending an event that nobody knows](unknown-stream-message.md)
+- [Queries that cost their result](queries.md)
+- [Reducer versions](reducer-versions.md)
+- [`seq` behind a method](seq-behind-a-method.md)
+- [Two silent wrong answers that an app could cause](stale-decisions-and-shared-views.md)
+- [Snapshots of the view](view-snapshots.md)
+- [Can a view snapshot outlive its history?](view-snapshot-history.md)
+- [Topics](topics.md)
+- [Topics in the TypeScript SDK, and the server's remainder](topics-typescript.md)
+
+### Devices
+
+- [The TypeScript SDK](typescript-sdk.md)
+- [One behavior in two SDKs](sdk-parity.md)
+- [React Native and Hermes](react-native.md)
+- [Refusing the SDKs of 0.1.0 and 0.2.0](refusing-old-sdks.md)
+- [The Go SDK's storage](client-storage.md)
+- [The lock of a SQLite file in Node.js](sqlite-lock-in-node.md)
+- [Device storage under faults](device-storage-faults.md)
+- [Full device storage](full-device-storage.md)
+- [A stored client ID never changes](fixed-client-id.md)
+- [Keeping a device's events through a restore](device-recovery.md)
+- [Recovery in place, with a list of unresolved events](recovery-in-place.md)
+- [A second connection before the first is given up](second-connection.md)
+- [A hung node and quiet stores](contact-interval.md)
+- [Knowing whether a view is current](freshness.md)
+- [A browser on a poor link](browser-on-poor-link.md)
+- [An outdated tab showed a part of another tab's commit](outdated-tab-shows-foreign-commit.md)
+- [The dispatch board](dispatch-board.md)
+- [The LiveStore provider](livestore.md)
+- [Exact LiveStore rebases, and pending events that fail in one](livestore-exact-rebase.md)
+
+### Testing
+
+- [Checking a history](checker.md)
+- [The simulator](simulator.md)
+- [Simulated tabs](simulated-tabs.md)
+- [Black-box audit of the promises](promise-audit.md)
+- [One black-box checker](one-black-box-checker.md)
+- [Faults in ordinary set-ups: the tests on 0.3.0](ordinary-setups.md)
+- [A WebKit test hung before it had opened its second page](webkit-driver-hang.md)
+- [Loosened tests of the clients](loosened-tests-clients.md)
+- [Loosened tests of the nodes](loosened-tests-nodes.md)
+- [Loosened tests of the rebase queue and the audit's probes](loosened-tests-queue.md)
+- [Review of the tests that changed after 0.3.0](loosened-tests-0.4.0.md)
+
+### Benchmarks
+
+- [The load generator](harness.md)
+- [Lean devices](lean-devices.md)
+- [Generators for the whole fleet](fleet-generators.md)
+- [A fleet run without an operator, on fewer cores](unattended-fleet.md)
+- [The fleet at full size](full-fleet.md)
+- [The baseline](baseline.md)
+- [Timing every interface](interfaces.md)
+- [Comparing with NATS JetStream](peer-comparison.md)
+- [What the fixes of 0.3.0 cost together](cost-of-the-fixes.md)
+- [What the redesigns of 0.4.0 cost the depot](cost-of-stated-facts.md)
+- [What slowed the Go SDK in 0.3.0, and the generator since](sdk-and-generator-cost.md)
+- [0.4.0 beside 0.3.0](release-0.4.0-benchmark.md)
+
+## Bugs
+
 Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, the fix with its failed attempts, its test and its cost. Names such as G4 are [promises](../repro/promises.md). K1 to K110 were known in version 0.2.0, and K138 is unused. The other files each record a design decision, with its options and measurements.
 
 | Bug | Status | Subject |
