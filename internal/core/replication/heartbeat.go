@@ -70,10 +70,10 @@ func (l *leaderState) expectResponses() {
 	}
 }
 
-// needsHeartbeat reports whether a read, a handover or a live follower without the entry at index waits for a heartbeat.
+// needsHeartbeat reports whether a read, a handover or a live follower that is lost or lacks the entry at index waits for a heartbeat.
 func (l *leaderState) needsHeartbeat(index uint64) bool {
 	return len(l.reads) > 0 || l.transferee != 0 || slices.ContainsFunc(l.followers, func(f *follower) bool {
-		return f.peer.isLive && (!f.isResponsive || f.matchIndex < index)
+		return f.peer.isLive && (!f.isResponsive || f.isLost || f.matchIndex < index)
 	})
 }
 

@@ -41,9 +41,10 @@ func (m *lagMeter) getLag(now time.Duration) time.Duration {
 	return max(m.lastDuration, now-m.startTime)
 }
 
-// isCloseToLeader reports whether f is in contact and can reach the end of the log in about a round trip.
+// isCloseToLeader reports whether f is intact, is in contact and can reach the end of the log in about a round trip.
+// A lost replica that replaced a voter would leave the group one lost disk from a stop.
 func (r *replica) isCloseToLeader(f *follower) bool {
-	if !f.isResponsive || f.matchIndex < r.log.truncated.Index {
+	if !f.isResponsive || f.isLost || f.matchIndex < r.log.truncated.Index {
 		return false
 	}
 	h, commitIndex := r.host, r.hardState.GetCommit()

@@ -51,8 +51,10 @@ type follower struct {
 	isVoter bool
 	// isResponsive: the replica has answered in this term since its node was last cut off.
 	isResponsive bool
-	matchIndex   uint64
-	commitIndex  uint64
+	// isLost is RaftMessage.IsLost of the last response.
+	isLost      bool
+	matchIndex  uint64
+	commitIndex uint64
 	// matchTime is the last time at which matchIndex advanced.
 	matchTime time.Duration
 	// needsAppend: Raft's next append probes the follower's log, so it is sent even if empty.
@@ -196,7 +198,7 @@ func (r *replica) checkFollowerResponse(m *replicationpb.RaftMessage) bool {
 	if f == nil || f.id != replicaID(m.From) {
 		return false
 	}
-	f.isResponsive, f.commitIndex = f.peer.isLive, m.Commit
+	f.isResponsive, f.isLost, f.commitIndex = f.peer.isLive, m.IsLost, m.Commit
 	isAppendResponse := raftpb.MessageType(m.Type) == raftpb.MsgAppResp
 	f.needsAppend = f.needsAppend || !isAppendResponse || m.Reject
 	switch {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/wistera/lineal/internal/core/replication/replicationpb"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -38,7 +40,17 @@ func (h *Host) markReplicasLost(fileName string, isOld func(*replica) bool) {
 // setDataState stores state. The replica's later votes and acknowledgements wait for that write.
 func (r *replica) setDataState(state replicationpb.DataState) {
 	r.dataState = state
-	r.host.taskQueues.queueWrite(writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: r.encodeRecord()}})
+	write := writeItem{replica: r, shouldSync: true, update: storage.RaftUpdate{Group: r.group, Metadata: r.encodeRecord()}}
+	if r.leaderID != 0 && r.leader == nil {
+		// In an idle group, the replica's promotion would otherwise wait for the next heartbeat.
+		write.responses = []*raftpb.Message{{Type: raftpb.MsgHeartbeatResp.Enum(), To: new(uint64(r.leaderID)), Term: new(r.hardState.GetTerm())}}
+	}
+	r.host.taskQueues.queueWrite(write)
+}
+
+// isDurablyComplete reports whether r counts as intact, and would after a restart.
+func (r *replica) isDurablyComplete() bool {
+	return r.dataState == dataComplete && r.pendingRecordCount == 0
 }
 
 // listStoppingNodes returns the nodes whose loss has stopped the group of the replica, or nil.

@@ -42,7 +42,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 			encoded.LeaderCommit = commitIndex
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		encoded.Commit = r.hardState.GetCommit()
+		encoded.Commit, encoded.IsLost = r.hardState.GetCommit(), !r.isDurablyComplete()
 	}
 	r.host.peers.addRaftMessage(p, encoded)
 }

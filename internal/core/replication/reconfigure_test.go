@@ -85,6 +85,27 @@ func TestEventsAcknowledgedDuringAPromotionSurviveALostDisk(t *testing.T) {
 	commitEvents(t, c)
 }
 
+// The leader's disk is slow, so its snapshot ends before the log that the destination needs to count as intact.
+func TestMoveWhoseDestinationFailsSurvivesALostDisk(t *testing.T) {
+	c, targets := startMovableCluster(t, 3)
+	leader, destination := c.FindLeader(0), c.GetNode(4)
+	source, lost := findFollowers(c, leader)
+	leader.SendDelay, leader.SyncDelay, destination.SyncDelay = 30*time.Millisecond, 200*time.Millisecond, 100*time.Millisecond
+	stopWrites := c.StartWrites(5*time.Millisecond, 0)
+	targets[0] = slices.Sorted(slices.Values([]uint64{leader.ID, lost.ID, destination.ID}))
+	stepUntil(t, c, func() bool { return slices.Contains(getGroupStatus(leader, 0).Learners, destination.ID) })
+	stopWrites()
+	stepUntil(t, c, func() bool { return slices.Contains(getGroupStatus(leader, 0).Voters, destination.ID) })
+	destination.Crash(true)
+	stepUntil(t, c, func() bool { return !source.Host.HasReplica(0) })
+
+	restartWithDisk(lost, kv.NewMemory())
+	restartWithDisk(leader, leader.Engine)
+	destination.Start()
+	waitForTargets(t, c, targets)
+	commitEvents(t, c)
+}
+
 // spec/recovery.pml changes one voter, but a move swaps two. Each seed cuts links within the few
 // round trips of one change of a move, and then rolls back one disk.
 func TestSwapOfVotersSurvivesCutLinksAndALostDisk(t *testing.T) {

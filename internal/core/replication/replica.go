@@ -60,10 +60,12 @@ type replica struct {
 	lag          lagMeter
 
 	pendingWriteCount int
-	pendingApplies    []*applyItem
-	isFetching        bool
-	incoming          *incomingSnapshot
-	checkpoint        checkpoint
+	// pendingRecordCount counts those of the pending writes that store dataState.
+	pendingRecordCount int
+	pendingApplies     []*applyItem
+	isFetching         bool
+	incoming           *incomingSnapshot
+	checkpoint         checkpoint
 	// damage is the first that was found while the replica was the only voter.
 	damage error
 }

@@ -139,6 +139,9 @@ func (q *taskQueues) queueWrite(write writeItem) {
 	if write.isBarrier() {
 		q.barrierCounts[r.group]++
 	}
+	if write.update.Metadata != nil {
+		r.pendingRecordCount++
+	}
 	r.pendingWriteCount++
 	q.writes = append(q.writes, write)
 }
@@ -293,6 +296,9 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 func (q *taskQueues) completeWrite(write *writeItem) {
 	r := write.replica
 	r.pendingWriteCount--
+	if write.update.Metadata != nil {
+		r.pendingRecordCount--
+	}
 	if write.isBarrier() {
 		if q.barrierCounts[r.group]--; q.barrierCounts[r.group] == 0 {
 			delete(q.barrierCounts, r.group)

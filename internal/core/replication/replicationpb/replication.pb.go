@@ -399,6 +399,8 @@ type RaftMessage struct {
 	Entries []*Entry `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
 	// From a leader: every replica has the log up to this index.
 	ReplicatedIndex uint64 `protobuf:"varint,13,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
+	// In a response: the follower counts as lost, or would after a restart.
+	IsLost bool `protobuf:"varint,14,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// In a heartbeat: the leader's commit index, if that exceeds commit.
 	LeaderCommit  uint64 `protobuf:"varint,60,opt,name=leader_commit,json=leaderCommit,proto3" json:"leader_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -524,6 +526,13 @@ func (x *RaftMessage) GetReplicatedIndex() uint64 {
 		return x.ReplicatedIndex
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
 }
 
 func (x *RaftMessage) GetLeaderCommit() uint64 {
@@ -1538,7 +1547,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x06R\n" +
-	"generation\"\x93\x03\n" +
+	"generation\"\xac\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1554,7 +1563,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x126\n" +
 	"\aentries\x18\f \x03(\v2\x1c.lineal.replication.v1.EntryR\aentries\x12)\n" +
-	"\x10replicated_index\x18\r \x01(\x04R\x0freplicatedIndex\x12#\n" +
+	"\x10replicated_index\x18\r \x01(\x04R\x0freplicatedIndex\x12\x17\n" +
+	"\ais_lost\x18\x0e \x01(\bR\x06isLost\x12#\n" +
 	"\rleader_commit\x18< \x01(\x04R\fleaderCommit\"C\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +

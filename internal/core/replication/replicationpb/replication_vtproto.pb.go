@@ -381,6 +381,16 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.IsLost {
+		i--
+		if m.IsLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.ReplicatedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicatedIndex))
 		i--
@@ -1531,6 +1541,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.ReplicatedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicatedIndex))
+	}
+	if m.IsLost {
+		n += 2
 	}
 	if m.LeaderCommit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderCommit))
@@ -2989,6 +3002,26 @@ func (m *RaftMessage) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLost = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCommit", wireType)
