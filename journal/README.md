@@ -635,7 +635,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K467](k467-unmounted-archive-is-created-again.md) | fixed | Nodes evicted into a second archive under an unmounted volume |
 | [K468](k468-old-retry-never-ends.md) | fixed | The retry of an evicted event got 503 for ever |
 | [K469](k469-removed-replica-keeps-its-leader.md) | fixed | A removed replica kept its leader, and was deleted 40 s late |
-| [K470](k470-old-disk-awaits-uncommitted-map.md) | open | An old disk waits for a map that only it knew to be committed |
-| [K471](k471-swap-leaves-two-copies.md) | open | A swap leaves two copies, and one lost disk then stops the partition |
+| [K470](k470-old-disk-awaits-uncommitted-map.md) | fixed | An old disk waits for a map that only it knew to be committed |
+| [K471](k471-swap-leaves-two-copies.md) | fixed | A swap leaves two copies, and one lost disk then stops the partition |
 | [K472](k472-catch-up-starves-on-a-saturated-network.md) | fixed | A device never catches up while the network between nodes is saturated |
 | [K473](k473-batch-read-repeats-stores.md) | fixed | A batch read returned a store's events up to three times |

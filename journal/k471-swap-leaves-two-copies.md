@@ -1,9 +1,21 @@
 # K471: a swap leaves two copies, and one lost disk then stops the partition
 
-Status: open
+Status: fixed
 
-**Found** by `lineal-harness simulate --seed 190148` at f12335fc, once in 95,000 seeds. The checker reports P2, because it compares deliveries with the applied log. By the trace, the missing event is not lost: it is the last, unapplied entry on the intact replica. Continuing from that replica was not tried.
+**Found** by `lineal-harness simulate --seed 190148` at f12335fc, once in 95,000 seeds. The checker reported P2, because it compares deliveries with the applied log.
 
-**Trace.** Node 7 is excluded, and node 3 is being swapped for node 8. Node 8 is killed during the swap, and the operator's assertion promotes a replica. The leader then finishes the swap: the voters are 2 and 7, node 8 is an excluded learner, and node 3 deletes its intact replica. After 0.4 s, node 2 loses its disk. Node 8 returns with a replica that counts as lost, so the partition stops with `lost_nodes` 2 and 8 and needs `accept-data-loss`.
+**Trace.** Node 7 is excluded, and node 3 is being swapped for node 8. Node 8 is killed during the swap, and the operator's assertion promotes a replica. The leader finishes the swap, and node 3 deletes its replica. After 0.4 s, node 2 loses its disk. Node 8 returns with a replica that counts as lost, so the partition stops with `lost_nodes` 2 and 8.
 
-**Cause**, not confirmed: the leader treats the move as complete once node 8 has been a voter, although that node had not stored that its copy is complete. `shouldKeepLearner` should keep the source until its successor is an intact voter.
+**Nothing was lost.** With `accept-data-loss` added to that run, the partition continued from node 7, including its last, unapplied entry, and every promise held.
+
+**Cause.** A new replica counts as lost until its log is as complete as those in the answers to its probes, and it has stored that. Node 8 had a snapshot up to entry 70 and needed entry 71. The leader saw only that it was close to the end of the log, and proposed the swap as entry 72. Neither the exclusion nor the assertion is needed: of three voters, the two others complete a swap alone. A learner that its leader has confirmed is intact with its snapshot, so the window exists only if all replicas answer its probes before that confirmation arrives.
+
+| Option | Result |
+|---|---|
+| Keep the source until its successor is an intact voter (`shouldKeepLearner`), the first guess | Rejected by reasoning. The voters would still include a lost replica, and a second one stops three voters whatever a learner holds. |
+| Promote only at the commit index | Rejected by reasoning. The floor can be beyond that index, and a busy group's follower is never at it. |
+| Each response states whether its sender is lost, or would be after a restart (`RaftMessage.is_lost`) | Chosen. No promotion, exclusion or handover relies on such a follower, and `lineal status` counts it as lagging. |
+
+**Test.** `TestMoveWhoseDestinationFailsSurvivesALostDisk` stops with `lost_nodes` 2 and 4 without the fix. `spec/recovery.pml` is unchanged: it lets a leader promote at any time, and does not model progress.
+
+**Cost.** One more message from a replica that has become intact, and at most one more sync before its promotion.

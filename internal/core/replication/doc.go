@@ -29,8 +29,8 @@
 //
 // On a slow link, a transfer continues while its bytes arrive, and they count as contact. Groups share the link
 // equally. If the sender stops meanwhile, failover starts within 3 s. A distant replica may vote or lead once it
-// lags by at most its round trip plus 0.5 s, or by 64 entries within 1 MiB. Until then, its group counts as at
-// risk.
+// is intact, and lags by at most its round trip plus 0.5 s, or by 64 entries within 1 MiB. Until then, its group
+// counts as at risk.
 //
 // # Rebuilds
 //
@@ -52,7 +52,7 @@
 //     silent replica, the group waits for it. One of only two needs an operator's assertion.
 //   - Every 0.5 s, a node writes each group's last applied entry to its watermark file, outside the data directory.
 //     A replica whose log ends earlier is known to be old. If no replica reaches a watermark, the group stops. A
-//     missing or outdated file has no effect.
+//     watermark also proves a commit to the replicas that have its entry. A missing or outdated file has no effect.
 //   - An old disk cannot revive a group that has moved (holders.go).
 //   - Replicas notice a conflicting history from their messages and snapshots, or from the prefix hashes of their
 //     stores, which they compare every five minutes. The others continue if they are a majority.
@@ -68,6 +68,8 @@
 //   - A node restarts within 3 s of another's failure, or two of three return from a power loss. The missing node
 //     may hold commits that a restarted one has forgotten. An assertion ends the wait.
 //   - Two of five replicas are down, and a third restarts. An assertion ends the wait.
+//   - A voter is lost and another restarts, while the metadata group has no leader and any node is down. The group
+//     may have moved to that node. An assertion ends the wait.
 //   - A voter fails before an excluded node is readmitted. An assertion promotes the excluded replica. That needs a
 //     majority of all replicas, running and intact. It is safe even if the missing voter runs, deletes nothing, and
 //     can be repeated.

@@ -222,6 +222,10 @@ func (l *leaderState) advance() {
 	l.isReady = r.applied.Term == l.term && l.transferee == 0
 	if commitIndex := r.hardState.GetCommit(); commitIndex > l.commitIndex {
 		l.commitIndex, l.progressTime = commitIndex, r.host.now
+		if r.group == MetadataGroup {
+			// A removed node exits once it has the map, so this disk must not be the only one that knows the commit.
+			r.raft.sendHeartbeats()
+		}
 	}
 	r.replicatedIndex = r.applied.Index
 	for _, f := range l.followers {

@@ -259,6 +259,7 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 		r.recovery.probeTime = h.scheduleScan(h.now)
 	}
 	r.recovery.learnCommit(members.entry)
+	r.recovery.learnCommitsFromWatermarks(reply)
 	if reply.Nonce != r.recovery.nonce || r.isClosed || r.isCaughtUp() {
 		return
 	}

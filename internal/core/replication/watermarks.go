@@ -11,7 +11,7 @@ import (
 //
 // A node stores its watermarks outside its data directory, so they may outlive a lost or restored disk. A replica whose
 // log ends before its watermark is an old copy, and counts as lost. If no replica reaches it, the group stops.
-// A missing or outdated watermark has no effect.
+// A watermark also proves that its entry is committed. A missing or outdated one has no effect.
 type Watermark struct {
 	Index uint64 `json:"applied,omitempty"`
 	Term  uint64 `json:"term,omitempty"`
@@ -68,6 +68,14 @@ func (h *Host) PreparePromotions(orders ...Promotion) {
 
 func getLastEntry(answer *replicationpb.ProbeReply) storage.EntryID {
 	return storage.EntryID{Index: answer.GetLastIndex(), Term: answer.GetLastTerm()}
+}
+
+// learnCommitsFromWatermarks matters for the metadata group. The recovery of a node's replicas
+// may need a map whose commit only its lost disk knew, and an election would need that recovery.
+func (c *recovery) learnCommitsFromWatermarks(reply *replicationpb.ProbeReply) {
+	own := c.replica.host.watermarks.Groups[c.replica.group]
+	c.learnCommit(storage.EntryID{Index: own.Index, Term: own.Term})
+	c.learnCommit(storage.EntryID{Index: reply.WatermarkIndex, Term: reply.WatermarkTerm})
 }
 
 // reachesWatermarks reports whether some log that the replica has heard of reaches its own watermark and those in the answers.

@@ -125,6 +125,7 @@ func (n *nodeProcess) adoptMap(next *placement.Map) {
 		if n.handleDiskError(engine.StorePlacement(n.db, current)); n.isStopped {
 			return
 		}
+		n.storeWatermarks()
 		if n.node.recordPeers(current); startup.IsRemoved(current, n.node.id) {
 			w.cover("placement: removed node exits")
 			n.node.stop()

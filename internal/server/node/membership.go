@@ -24,8 +24,9 @@ const (
 // Membership changes the cluster's nodes and stores its placement.
 type Membership struct {
 	*environment
-	loop *loop
-	disk *disk
+	loop       *loop
+	disk       *disk
+	watermarks *watermarkFile
 	// changed is signaled for a new map, and removed is closed once a map has removed this node.
 	changed, removed chan struct{}
 	// waiters is used on the loop only. Its keys are request IDs.
@@ -38,9 +39,9 @@ type Membership struct {
 	hasPeerFileError bool
 }
 
-func newMembership(env *environment, loop *loop, disk *disk) *Membership {
+func newMembership(env *environment, loop *loop, disk *disk, watermarks *watermarkFile) *Membership {
 	return &Membership{
-		environment: env, loop: loop, disk: disk,
+		environment: env, loop: loop, disk: disk, watermarks: watermarks,
 		changed: make(chan struct{}, 1), removed: make(chan struct{}), waiters: map[uint64]chan<- placement.Result{},
 	}
 }
@@ -135,6 +136,8 @@ func (m *Membership) storePlacements() {
 			m.logger.Error("cannot store the placement", "error", err)
 		} else {
 			m.storedMapVersion.Store(current.Version)
+			// If the disk is lost, the watermarks tell the peers that the map in the peer file is committed.
+			m.watermarks.storeWatermarks(m.ctx)
 			m.recordPeers(current)
 			m.loop.inbox.add(func(time.Time) { m.loop.engine.Manager.ReportMapStored(current) })
 		}

@@ -110,10 +110,10 @@ func (n *Node) createComponents() (err error) {
 	n.scheduler, n.disk.beforeCopy = n.clients.gateway.Scheduler(), func() { n.clients.reportWait(errRepairing) }
 	n.starter = &starter{environment: env, reportWait: n.clients.reportWait, changed: make(chan struct{}, 1)}
 
-	n.Membership = newMembership(env, n.loop, n.disk)
+	n.watermarks = &watermarkFile{environment: env, loop: n.loop}
+	n.Membership = newMembership(env, n.loop, n.disk, n.watermarks)
 	n.loop.observeMembership = n.Membership.applyOutput
 	n.Leadership = &Leadership{environment: env, loop: n.loop}
-	n.watermarks = &watermarkFile{environment: env, loop: n.loop}
 	n.readProbe = &readProbe{environment: env}
 	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership, n.watermarks)
 	n.archive, n.eviction = newArchiveUploader(n.Backend), newHistoryEviction(n.Backend)
