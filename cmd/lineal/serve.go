@@ -15,6 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/wistera/lineal/internal/base/heaptuning"
 	"github.com/wistera/lineal/internal/base/memorylimit"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/core/startup"
@@ -22,6 +23,7 @@ import (
 	"github.com/wistera/lineal/internal/server/certificates"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/datadir"
 	"github.com/wistera/lineal/internal/server/scheduler"
 )
 
@@ -77,7 +79,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	err := c.runNode(ctx)
-	if !errors.Is(err, node.ErrRestartNeeded) || ctx.Err() != nil {
+	if !errors.Is(err, datadir.ErrRestartNeeded) || ctx.Err() != nil {
 		return err
 	}
 	c.newLogger().Error("restarting to repair the data directory", "error", err)
@@ -97,11 +99,11 @@ func (c *serveCommand) runNode(ctx context.Context) error {
 		return err
 	}
 	restrictNewFiles()
-	if err := node.RestrictDataDirectory(config.DataDirectory); err != nil {
+	if err := datadir.RestrictPermissions(config.DataDirectory); err != nil {
 		config.Logger.Warn("cannot restrict the data files to their owner", "error", err)
 	}
 	scheduler.SlowRuntimeMonitor()
-	node.TuneHeap(ctx, config.MemoryBudget)
+	heaptuning.Start(ctx, config.MemoryBudget)
 	running, err := node.Start(ctx, config)
 	if ctx.Err() != nil && startup.HasCode(err, startup.CodeWaiting) {
 		return nil

@@ -25,6 +25,7 @@ import (
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/datadir"
 )
 
 // Timeout bounds every wait. It is generous, because tests share their machine.
@@ -170,7 +171,7 @@ func (c *Cluster) closeNode(index int) error {
 // abandonFailedEngine stands in for the end of a process: it moves the node's files out
 // of the reach of a storage engine that failed with err, which it returns.
 func (c *Cluster) abandonFailedEngine(index int, err error) error {
-	if failed := c.members[index]; errors.Is(err, node.ErrRestartNeeded) && failed.memory == nil {
+	if failed := c.members[index]; errors.Is(err, datadir.ErrRestartNeeded) && failed.memory == nil {
 		require.NoError(c.t, os.Rename(failed.directory, failed.directory+"+"))
 		failed.directory += "+"
 	}
@@ -219,7 +220,7 @@ func (c *Cluster) TryRestartContext(ctx context.Context, index int) (err error) 
 	c.t.Helper()
 	c.Stop(index)
 	c.members[index].running, err = node.Start(ctx, c.buildConfig(index))
-	if errors.Is(c.abandonFailedEngine(index, err), node.ErrRestartNeeded) {
+	if errors.Is(c.abandonFailedEngine(index, err), datadir.ErrRestartNeeded) {
 		return c.TryRestartContext(ctx, index)
 	}
 	return err

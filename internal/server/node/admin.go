@@ -15,6 +15,8 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/httpapi"
+	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 const (
@@ -58,14 +60,14 @@ type adminAPI struct {
 	*environment
 	backend    *Backend
 	archive    *archiveUploader
-	disk       *disk
+	disk       *datadir.Disk
 	marks      *eventMarks
 	status     *StatusReporter
 	cluster    *ClusterInspector
 	membership *Membership
 	recovery   *Recovery
-	evictStore procedure[string, struct{}]
-	evictAll   procedure[struct{}, struct{}]
+	evictStore rpc.Procedure[string, struct{}]
+	evictAll   rpc.Procedure[struct{}, struct{}]
 }
 
 func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
@@ -126,7 +128,7 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	mux.Handle("POST "+backupwire.PagePath, refuseParameters(stores.NewBackupHandler(a.backend.ReadBackupPage)))
 	mux.Handle("POST "+backupwire.RestorePath, refuseParameters(stores.NewRestoreHandler(httpapi.RestoreTarget{
 		ReadHistory: a.backend.readRestoredHistory, DeleteStore: a.backend.DeleteStore, CutStore: a.backend.cutStore, CheckSummary: a.backend.checkSummary,
-		IsReleaseBehind: func() bool { return a.disk.db.IsReleaseBehind() },
+		IsReleaseBehind: func() bool { return a.disk.DB.IsReleaseBehind() },
 	})))
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))
@@ -160,7 +162,7 @@ func (a adminAPI) serveNodeAddition(request *http.Request, added NodeAddition) (
 // findRequestedNode returns the member that the request's path names.
 func (a adminAPI) findRequestedNode(request *http.Request) (uint64, error) {
 	nodeID, err := strconv.ParseUint(request.PathValue("node"), 10, 64)
-	_, isMember := a.placement.Load().FindNode(nodeID)
+	_, isMember := a.env.Placement.Load().FindNode(nodeID)
 	if err == nil && !isMember {
 		// This node's map may predate the addition. The controller's answer brings the current one.
 		result, err := a.membership.submitRequest(request.Context(), placement.Request{Action: placement.ActionDescribe})
@@ -205,7 +207,7 @@ func (a adminAPI) serveEventMark(request *http.Request) (any, error) {
 }
 
 func (a adminAPI) serveBackupSource(*http.Request) (any, error) {
-	current := a.placement.Load()
+	current := a.env.Placement.Load()
 	return backupwire.Source{ClusterID: current.ClusterID, PartitionCount: current.PartitionCount()}, nil
 }
 

@@ -15,6 +15,8 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -30,12 +32,12 @@ type archiveUploader struct {
 	*Backend
 	identity       *archiveIdentity
 	archiver       atomic.Pointer[archive.Archiver]
-	flushPartition procedure[uint64, struct{}]
+	flushPartition rpc.Procedure[uint64, struct{}]
 }
 
 func newArchiveUploader(owner *Backend) *archiveUploader {
 	u := &archiveUploader{Backend: owner, identity: newArchiveIdentity(owner)}
-	u.flushPartition = registerProcedure(owner.calls, "flush_archive", func(ctx context.Context, partition uint64) (struct{}, error) {
+	u.flushPartition = rpc.Register(owner.calls, "flush_archive", func(ctx context.Context, partition uint64) (struct{}, error) {
 		if archiver := u.archiver.Load(); archiver != nil {
 			return struct{}{}, archiver.Flush(ctx, partition)
 		}
@@ -45,25 +47,25 @@ func newArchiveUploader(owner *Backend) *archiveUploader {
 }
 
 func (u *archiveUploader) start() {
-	config, current := u.config.Archive, u.placement.Load()
+	config, current := u.config.Archive, u.env.Placement.Load()
 	if config.Bucket == nil {
 		return
 	}
 	config.Cluster = backupwire.Source{ClusterID: current.ClusterID, PartitionCount: current.PartitionCount()}
-	config.DB, config.Logger, config.ObserveError = u.replicas.disk.db, u.logger, u.reportLocalDamage
+	config.DB, config.Logger, config.ObserveError = u.replicas.disk.DB, u.env.Logger, u.reportLocalDamage
 	config.MemorySize = u.config.MemoryBudget / archiveMemoryDivisor
 	config.ListTerms, config.ConfirmLeadership = u.listTerms, u.confirmLeadership
 	config.GetRestoreSource, config.CheckID = u.getRestoreSource, u.identity.checkID
 	config.Pace = func(ctx context.Context, size int) {
-		u.admission.Charge(ctx, "archive", time.Duration(size)*archiveByteCost)
+		u.env.Admission.Charge(ctx, "archive", time.Duration(size)*archiveByteCost)
 	}
 	archiver := archive.NewArchiver(config)
 	u.archiver.Store(archiver)
-	u.goroutines.Go(func() { archiver.Run(u.ctx) })
+	u.env.Goroutines.Go(func() { archiver.Run(u.env.Context) })
 }
 
 func (b *Backend) getRestoreSource() string {
-	if current := b.placement.Load(); current.IsRestoring() {
+	if current := b.env.Placement.Load(); current.IsRestoring() {
 		return current.BackupID
 	}
 	return ""
@@ -83,13 +85,13 @@ func (b *Backend) checkSummary(encoded []byte) (endSeq uint64, _ error) {
 // reportLocalDamage keeps damage to the archive from starting the repair of a replica.
 func (b *Backend) reportLocalDamage(partition uint64, err error) {
 	if local, isLocal := errors.AsType[*storage.GroupError](err); isLocal {
-		b.replicas.reportDamage(partition, local)
+		b.replicas.ReportDamage(partition, local)
 	}
 }
 
 func (u *archiveUploader) listTerms(ctx context.Context) (map[uint64]uint64, error) {
 	// A history that exceeds the disks must be evicted during its restore.
-	if u.placement.Load().IsRestoring() && u.config.LocalHistorySize == 0 {
+	if u.env.Placement.Load().IsRestoring() && u.config.LocalHistorySize == 0 {
 		return nil, nil
 	}
 	return runOnLoop(ctx, u.loop, func(time.Time) map[uint64]uint64 {
@@ -108,7 +110,7 @@ func (u *archiveUploader) confirmLeadership(ctx context.Context, partition, term
 	} else if barrier.Term != term {
 		return fmt.Errorf("partition %d is in term %d, expected %d: %w", partition, barrier.Term, term, backend.ErrUnavailable)
 	}
-	applied, err := u.replicas.disk.db.ReadApplied(partition)
+	applied, err := u.replicas.disk.DB.ReadApplied(partition)
 	return cmp.Or(err, u.replicas.checkBarrier(partition, applied, barrier))
 }
 
@@ -116,16 +118,16 @@ func (u *archiveUploader) confirmLeadership(ctx context.Context, partition, term
 func (u *archiveUploader) flushStore(ctx context.Context, storeID string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, archiveFlushTimeout)
 	defer cancel()
-	partition := u.placement.Load().FindPartition(storeID)
+	partition := u.env.Placement.Load().FindPartition(storeID)
 	for ctx.Err() == nil {
-		results := mapConcurrently(u.placement.Load().Replicas(partition), func(nodeID uint64) error {
+		results := nodeenv.MapConcurrently(u.env.Placement.Load().Replicas(partition), func(nodeID uint64) error {
 			_, err := u.flushPartition(ctx, nodeID, partition)
 			return err
 		})
 		if slices.Contains(results, nil) {
 			return nil
 		}
-		u.sleep(barrierPollInterval)
+		u.env.Sleep(barrierPollInterval)
 	}
 	return fmt.Errorf("partition %d was not uploaded within %v", partition, archiveFlushTimeout)
 }
@@ -135,7 +137,7 @@ func (u *archiveUploader) flushOwnPartitions(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, archiveFlushTimeout)
 		defer cancel()
 		if err := archiver.Flush(ctx, archiver.ListPartitions()...); err != nil && !errors.Is(err, archive.ErrNotLeader) {
-			u.logger.Warn("the archive lacks the latest changes until the next leader uploads them", "error", err)
+			u.env.Logger.Warn("the archive lacks the latest changes until the next leader uploads them", "error", err)
 		}
 	}
 }

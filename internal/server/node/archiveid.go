@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -19,17 +21,17 @@ const archiveIDName = "archive_id"
 type archiveIdentity struct {
 	*Backend
 	mutex      sync.Mutex
-	readPeerID procedure[string, string]
+	readPeerID rpc.Procedure[string, string]
 }
 
 func newArchiveIdentity(owner *Backend) *archiveIdentity {
 	i := &archiveIdentity{Backend: owner}
-	i.readPeerID = registerProcedure(owner.calls, "read_archive_id", func(_ context.Context, url string) (string, error) { return i.readID(url) })
+	i.readPeerID = rpc.Register(owner.calls, "read_archive_id", func(_ context.Context, url string) (string, error) { return i.readID(url) })
 	return i
 }
 
 func (i *archiveIdentity) readID(url string) (string, error) {
-	value, err := i.replicas.disk.db.ReadNodeValue(archiveIDName)
+	value, err := i.replicas.disk.DB.ReadNodeValue(archiveIDName)
 	if id, storedURL, _ := strings.Cut(string(value), " "); storedURL == url {
 		return id, err
 	}
@@ -47,7 +49,7 @@ func (i *archiveIdentity) checkID(ctx context.Context, foundID string) error {
 	url := i.config.Archive.Bucket.Locate("")
 	knownID, err := i.readID(url)
 	if err == nil && knownID == "" && foundID == "" {
-		knownID = cmp.Or(mapConcurrently(i.placement.Load().Nodes(), func(member placement.Node) string {
+		knownID = cmp.Or(nodeenv.MapConcurrently(i.env.Placement.Load().Nodes(), func(member placement.Node) string {
 			peerID, _ := i.readPeerID(ctx, member.ID, url) // A silent node must not prevent the first backup.
 			return peerID
 		})...)
@@ -56,7 +58,7 @@ func (i *archiveIdentity) checkID(ctx context.Context, foundID string) error {
 	case err != nil || knownID == foundID:
 		return err
 	case knownID == "":
-		return writeArchiveID(i.replicas.disk.db, url, foundID)
+		return writeArchiveID(i.replicas.disk.DB, url, foundID)
 	}
 	return fmt.Errorf("%s had the archive %s, which is missing or replaced; mount or restore its objects, or delete the stores that need it and restart the nodes with another --archive", url, knownID)
 }

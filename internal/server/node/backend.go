@@ -14,6 +14,8 @@ import (
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
@@ -31,12 +33,12 @@ var (
 type Backend struct {
 	*environment
 	loop      *loop
-	calls     *peerCalls
+	calls     *rpc.Calls
 	replicas  *replicaReader
 	pageReads singleflight.Group
 	eviction  *historyEviction
 	// leaderIDs holds the relay's leader of each partition.
-	leaderIDs sync.Map
+	leaderIDs nodeenv.PartitionValues
 }
 
 // Subscribe implements backend.Backend.
@@ -48,7 +50,7 @@ func (b *Backend) Subscribe(storeID string, listener backend.Listener) (cancel f
 }
 
 // NewConnectionID implements backend.Backend.
-func (b *Backend) NewConnectionID() uint64 { return b.lastID.Add(1) }
+func (b *Backend) NewConnectionID() uint64 { return b.env.AllocateID() }
 
 // Send implements backend.Backend.
 func (b *Backend) Send(storeID string, connection backend.Connection, message *wire.ClientMessage, onReceipt backend.ReceiptFunc) {
@@ -60,7 +62,7 @@ func (b *Backend) Send(storeID string, connection backend.Connection, message *w
 
 // FindLeaderID implements backend.Backend.
 func (b *Backend) FindLeaderID(storeID string) uint64 {
-	return loadTerm(&b.leaderIDs, b.placement.Load().FindPartition(storeID))
+	return b.leaderIDs.Load(b.env.Placement.Load().FindPartition(storeID))
 }
 
 // Disconnect implements backend.Backend.
@@ -84,7 +86,7 @@ func (b *Backend) StartAppend(ctx context.Context, storeID string, request seque
 			if !strings.HasSuffix(result.Message, lookup.ErrAwaitsArchive.Error()) || request.Import != nil || time.Since(start) >= maxArchiveWait {
 				return result, nil
 			}
-			if _, err := receiveResult(ctx, b.environment, time.After(delay)); err != nil {
+			if _, err := nodeenv.ReceiveResult(ctx, b.env, time.After(delay)); err != nil {
 				return result, err
 			}
 			waitForResponse = b.startRequest(ctx, peerwire.NewAppendRequest(storeID, request))
@@ -117,9 +119,9 @@ func (b *Backend) startRequestWithReceipt(ctx context.Context, request *peerwire
 			return nil, context.Cause(ctx)
 		}
 	}
-	if verdict := b.health.verdict.Load(); verdict.RefusesRequests() {
+	if verdict := b.env.Health.GetVerdict(); verdict.RefusesRequests() {
 		return func() (*peerwire.Response, error) {
-			return nil, callError(fmt.Sprintf("node %d %s; use another node", b.config.NodeID, verdict.Describe()))
+			return nil, backend.UnavailableError(fmt.Sprintf("node %d %s; use another node", b.env.NodeID, verdict.Describe()))
 		}
 	}
 	type answer struct {
@@ -138,7 +140,7 @@ func (b *Backend) startRequestWithReceipt(ctx context.Context, request *peerwire
 			ctx, cancel = context.WithTimeoutCause(ctx, timeout, errRequestTimeout)
 			defer cancel()
 		}
-		received, err := receiveResult(ctx, b.environment, answers)
+		received, err := nodeenv.ReceiveResult(ctx, b.env, answers)
 		if err != nil {
 			b.loop.inbox.add(func(time.Time) { b.loop.engine.Relay.Withdraw(requestID) })
 			return nil, err

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wistera/lineal/internal/core/backend"
-	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
@@ -20,11 +19,11 @@ const backupPageProcedure = "read_backup_page"
 // event that the partition acknowledged before the call. It modifies request.
 func (b *Backend) ReadBackupPage(ctx context.Context, request *backupwire.PageRequest) ([]byte, error) {
 	partition := request.GetPartition()
-	if current := b.placement.Load(); request.GetClusterId() != current.ClusterID || partition >= uint64(current.PartitionCount()) {
+	if current := b.env.Placement.Load(); request.GetClusterId() != current.ClusterID || partition >= uint64(current.PartitionCount()) {
 		return nil, fmt.Errorf("partition %d of cluster %.64q was requested from cluster %q, which has %d partitions: %w",
 			partition, request.GetClusterId(), current.ClusterID, current.PartitionCount(), eventlog.ErrInvalid)
 	}
-	if b.placement.Load().IsRestoring() {
+	if b.env.Placement.Load().IsRestoring() {
 		return nil, fmt.Errorf("the cluster is incomplete: it %s: %w", restoreExplanation, eventlog.ErrInvalid)
 	}
 	barrier, err := b.readBarrier(ctx, partition)
@@ -57,11 +56,10 @@ func (b *Backend) ReadBackupPage(ctx context.Context, request *backupwire.PageRe
 
 func (b *Backend) readRemoteBackupPage(ctx context.Context, partition uint64, argument []byte) (_ []byte, err error) {
 	// The leader is among the replicas, and has passed the barrier.
-	for _, nodeID := range b.calls.listRemoteReplicas(partition) {
-		call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: backupPageProcedure, Argument: argument}}}
-		reply, callError := b.calls.callPeer(ctx, nodeID, blockCallTimeout, call)
+	for _, nodeID := range b.calls.ListRemoteReplicas(partition) {
+		page, callError := b.calls.CallRaw(ctx, nodeID, blockCallTimeout, backupPageProcedure, argument)
 		if callError == nil {
-			return reply.GetResult(), nil
+			return page, nil
 		}
 		err = errors.Join(err, callError)
 	}

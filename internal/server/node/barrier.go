@@ -34,7 +34,7 @@ func (b *Backend) readBarrier(ctx context.Context, partition uint64) (storage.En
 func retryAtBarrier[R any](ctx context.Context, b *Backend, storeID string, read func(context.Context, storage.EntryID) (R, error)) (none R, _ error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, barrierReadTimeout, errRequestTimeout)
 	defer cancel()
-	barrier, err := b.readBarrier(ctx, b.placement.Load().FindPartition(storeID))
+	barrier, err := b.readBarrier(ctx, b.env.Placement.Load().FindPartition(storeID))
 	if err != nil {
 		return none, err
 	}
@@ -53,9 +53,9 @@ func retryAtBarrier[R any](ctx context.Context, b *Backend, storeID string, read
 
 // readAfterBarrier returns the result of read if this node's replica has applied barrier.
 func readAfterBarrier[R any](r *replicaReader, storeID string, barrier storage.EntryID, read func() (R, error)) (none R, _ error) {
-	partition := r.placement.Load().FindPartition(storeID)
+	partition := r.env.Placement.Load().FindPartition(storeID)
 	checkReplica := func() error {
-		applied, err := r.disk.db.ReadApplied(partition)
+		applied, err := r.disk.DB.ReadApplied(partition)
 		if err != nil {
 			return r.convertReadError(partition, err)
 		}
@@ -76,7 +76,7 @@ func readAfterBarrier[R any](r *replicaReader, storeID string, barrier storage.E
 func (r *replicaReader) checkBarrier(partition uint64, applied, barrier storage.EntryID) error {
 	if applied.Term < barrier.Term || applied.Index < barrier.Index {
 		return fmt.Errorf("partition %d on node %d has applied entry %d of term %d, expected at least entry %d and term %d: %w",
-			partition, r.config.NodeID, applied.Index, applied.Term, barrier.Index, barrier.Term, backend.ErrUnavailable)
+			partition, r.env.NodeID, applied.Index, applied.Term, barrier.Index, barrier.Term, backend.ErrUnavailable)
 	}
 	return nil
 }

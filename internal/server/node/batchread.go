@@ -17,6 +17,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/httpapi"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 const (
@@ -32,12 +33,12 @@ var errBatchMemory = fmt.Errorf("concurrent batch reads and store lists leave no
 type batchReader struct {
 	*storeLister
 	backend    *Backend
-	readRanges procedure[batchCall, batchResult]
+	readRanges rpc.Procedure[batchCall, batchResult]
 }
 
 func newBatchReader(b *Backend, lister *storeLister) *batchReader {
 	replica := &batchReplica{Backend: b, log: lister.gateway.Log()}
-	return &batchReader{lister, b, registerProcedure(b.calls, "read_ranges", replica.readRanges)}
+	return &batchReader{lister, b, rpc.Register(b.calls, "read_ranges", replica.readRanges)}
 }
 
 func (r *batchReader) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -101,7 +102,7 @@ type partitionRanges struct {
 
 // listReplicasByLag returns the leader first, because a follower reaches a read barrier up to 400 ms later.
 func (r *batchReader) listReplicasByLag(storeID string) []uint64 {
-	nodeIDs, leaderID := r.backend.calls.listReplicas(storeID), r.backend.FindLeaderID(storeID)
+	nodeIDs, leaderID := r.backend.calls.ListReplicas(storeID), r.backend.FindLeaderID(storeID)
 	if index := slices.Index(nodeIDs, leaderID); index > 0 {
 		return slices.Insert(slices.Delete(nodeIDs, index, index+1), 0, leaderID)
 	}
@@ -110,7 +111,7 @@ func (r *batchReader) listReplicasByLag(storeID string) []uint64 {
 
 // readPage omits the stores that do not fit into maxSize bytes, and those that no replica can serve now.
 func (r *batchReader) readPage(ctx context.Context, owner string, ranges []apiwire.StoreRange, maxSize int) ([]byte, error) {
-	current, pending := r.placement.Load(), map[uint64]*partitionRanges{}
+	current, pending := r.env.Placement.Load(), map[uint64]*partitionRanges{}
 	for index := range ranges {
 		partition := current.FindPartition(ranges[index].StoreID)
 		if pending[partition] == nil {
@@ -161,7 +162,7 @@ func (r *batchReader) callNodes(ctx context.Context, owner string, ranges []apiw
 	var calls sync.WaitGroup
 	for callIndex, nodeID := range nodeIDs {
 		call := batchCall{Owner: []byte(owner), MaxSize: maxSize / len(nodeIDs), MayExceed: callIndex == 0}
-		if nodeID != r.config.NodeID {
+		if nodeID != r.env.NodeID {
 			call.MaxSize = min(call.MaxSize, maxForwardedReadSize/4*3) // for base64
 		}
 		for _, index := range indexesByNode[nodeID] {

@@ -13,16 +13,17 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/logread"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
 const (
-	// batchBarrierTimeout leaves time for the reply within procedureTimeout.
-	batchBarrierTimeout = procedureTimeout / 2
+	// batchBarrierTimeout leaves time for the reply within rpc.ProcedureTimeout.
+	batchBarrierTimeout = rpc.ProcedureTimeout / 2
 	appliedPollInterval = 10 * time.Millisecond
 	// A call waits for the archive until coldBatchTimeout, or until mixedBatchTimeout if it has other events to return.
-	coldBatchTimeout, mixedBatchTimeout = procedureTimeout * 3 / 4, 200 * time.Millisecond
+	coldBatchTimeout, mixedBatchTimeout = rpc.ProcedureTimeout * 3 / 4, 200 * time.Millisecond
 )
 
 // errNeedsBarrier means that a replica's answer may be due to its lag.
@@ -91,7 +92,7 @@ func (r *batchReplica) passBarriers(ctx context.Context, ranges []apiwire.StoreR
 	barriers := map[uint64]*barrierResult{}
 	var waits sync.WaitGroup
 	for _, current := range ranges {
-		partition := r.placement.Load().FindPartition(current.StoreID)
+		partition := r.env.Placement.Load().FindPartition(current.StoreID)
 		if barriers[partition] != nil {
 			continue
 		}
@@ -120,7 +121,7 @@ func (a *batchAnswer) addRanges(ctx context.Context, ranges []apiwire.StoreRange
 		a.readSize = 0
 		for index := 0; index < len(ranges) && !a.isFull; index++ {
 			current, startSize := ranges[index], len(a.Text)
-			err := a.addRangeAt(current, barriers[a.placement.Load().FindPartition(current.StoreID)])
+			err := a.addRangeAt(current, barriers[a.env.Placement.Load().FindPartition(current.StoreID)])
 			if err != nil {
 				a.Text = a.Text[:startSize]
 			}
@@ -212,12 +213,12 @@ func newRangeMismatch(storeID string, seq uint64) error {
 func (a *batchAnswer) readBlockAt(storeID string, cursor eventlog.Cursor) (eventlog.Block, error) {
 	blocks, err := a.replicas.readBlocksWithoutWait(storeID, cursor.Seq, eventlog.TargetBlockSize/8)
 	if err != nil || len(blocks) == 0 {
-		return eventlog.Block{}, errors.Join(err, fmt.Errorf("node %d lacks event %d of store %q", a.config.NodeID, cursor.Seq+1, storeID))
+		return eventlog.Block{}, errors.Join(err, fmt.Errorf("node %d lacks event %d of store %q", a.env.NodeID, cursor.Seq+1, storeID))
 	}
 	a.readSize += blocks[0].GetSize()
 	block, err := blocks[0].SliceAfter(cursor.Seq)
 	if err != nil {
-		return block, a.replicas.convertReadError(a.placement.Load().FindPartition(storeID), err)
+		return block, a.replicas.convertReadError(a.env.Placement.Load().FindPartition(storeID), err)
 	}
 	if block.Start != cursor {
 		return block, newRangeMismatch(storeID, cursor.Seq)

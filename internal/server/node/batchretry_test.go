@@ -10,13 +10,14 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 func TestBatchReadAsksTheNextReplicaOnlyForFailedStores(t *testing.T) {
 	const failingID = "cold"
 	for failureCount, expected := range [][]string{{"first", failingID, "last"}, {"first", "last", failingID}, {"first", "last", failingID}, {"first", "last"}} {
 		lister, callCount := newTestPoll(t, false, nil).storeLister, 0
-		reader := &batchReader{storeLister: lister, backend: &Backend{environment: lister.environment, calls: newPeerCalls(lister.environment, nil, memory.NewAccount(0))}}
+		reader := &batchReader{storeLister: lister, backend: &Backend{environment: lister.environment, calls: rpc.NewCalls(lister.env, memory.NewAccount(0))}}
 		reader.readRanges = func(_ context.Context, _ uint64, call batchCall) (result batchResult, _ error) {
 			callCount++
 			for _, requested := range call.Ranges {

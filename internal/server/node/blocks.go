@@ -10,6 +10,7 @@ import (
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/logread"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -43,9 +44,9 @@ func (b *Backend) readStoredBlocks(ctx context.Context, storeID string, afterSeq
 		if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
 			return blocks, err
 		}
-		// maxCallCount bounds the replies that can arrive at once.
+		// rpc.MaxCallCount bounds the replies that can arrive at once.
 		logread.ReportWait(ctx)
-		for _, nodeID := range b.calls.listRemoteReplicas(b.placement.Load().FindPartition(storeID)) {
+		for _, nodeID := range b.calls.ListRemoteReplicas(b.env.Placement.Load().FindPartition(storeID)) {
 			blocks, err = readFirstAvailable(ctx, readLocal, func(ctx context.Context) ([]eventlog.Block, error) {
 				return b.readRemoteBlocks(ctx, nodeID, &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: afterSeq, MaxSize: uint64(maxSize)})
 			})
@@ -56,7 +57,7 @@ func (b *Backend) readStoredBlocks(ctx context.Context, storeID string, afterSeq
 		if time.Since(start) >= blockReadTimeout {
 			return nil, errors.Join(fmt.Errorf("no reachable replica of store %q has seq %d: %w", storeID, afterSeq+1, backend.ErrUnavailable), err)
 		}
-		if _, err := receiveResult(ctx, b.environment, time.After(delay)); err != nil {
+		if _, err := nodeenv.ReceiveResult(ctx, b.env, time.After(delay)); err != nil {
 			return nil, err
 		}
 	}
@@ -90,8 +91,8 @@ func readFirstAvailable(
 }
 
 func (b *Backend) readRemoteBlocks(ctx context.Context, nodeID uint64, call *peerwire.ReadBlocks) ([]eventlog.Block, error) {
-	call.MinAppliedTerm = b.getEpochStart(b.placement.Load().FindPartition(call.GetStoreId()))
-	reply, err := b.calls.callPeer(ctx, nodeID, blockCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
+	call.MinAppliedTerm = b.env.EpochStarts.Load(b.env.Placement.Load().FindPartition(call.GetStoreId()))
+	reply, err := b.calls.CallPeer(ctx, nodeID, blockCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
 	var blocks []eventlog.Block
 	for index, message := range reply.GetBlocks() {
 		block := message.Decode()
@@ -103,11 +104,11 @@ func (b *Backend) readRemoteBlocks(ctx context.Context, nodeID uint64, call *pee
 
 // FindSealedBlock implements httpapi.Replica. A replica may lag, so it asks all.
 func (b *Backend) FindSealedBlock(ctx context.Context, storeID string, seq uint64) (_ eventlog.Block, failures error) {
-	partition := b.placement.Load().FindPartition(storeID)
-	for _, nodeID := range append([]uint64{b.config.NodeID}, b.calls.listRemoteReplicas(partition)...) {
+	partition := b.env.Placement.Load().FindPartition(storeID)
+	for _, nodeID := range append([]uint64{b.env.NodeID}, b.calls.ListRemoteReplicas(partition)...) {
 		var blocks []eventlog.Block
 		var err error
-		if nodeID == b.config.NodeID {
+		if nodeID == b.env.NodeID {
 			blocks, err = b.replicas.readSealedBlock(storeID, seq-1)
 		} else {
 			blocks, err = b.readRemoteBlocks(ctx, nodeID, &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: seq - 1, ShouldSeal: true})
@@ -130,7 +131,7 @@ func (b *Backend) ReadLocalHead(ctx context.Context, storeID string) (eventlog.C
 	}
 	head, err := b.replicas.readHead(storeID)
 	// The phase comes second, because it precedes the revival in the log.
-	if phase, _ := b.replicas.disk.db.ReadPhase(b.placement.Load().FindPartition(storeID), storeID); phase == storage.PhaseRestoring {
+	if phase, _ := b.replicas.disk.DB.ReadPhase(b.env.Placement.Load().FindPartition(storeID), storeID); phase == storage.PhaseRestoring {
 		return eventlog.Cursor{}, fmt.Errorf("store %q: %w", storeID, backend.ErrStoreDeleted)
 	}
 	return head, err
@@ -149,10 +150,10 @@ func (b *Backend) ReadLocalBlocks(ctx context.Context, storeID string, afterSeq 
 }
 
 func (b *Backend) checkReplica(ctx context.Context, storeID string) error {
-	partition := b.placement.Load().FindPartition(storeID)
+	partition := b.env.Placement.Load().FindPartition(storeID)
 	hasReplica, err := runOnLoop(ctx, b.loop, func(time.Time) bool { return b.loop.engine.Host.HasReplica(partition) })
 	if err == nil && !hasReplica {
-		err = fmt.Errorf("store %q on node %d: %w", storeID, b.config.NodeID, backend.ErrNoReplica)
+		err = fmt.Errorf("store %q on node %d: %w", storeID, b.env.NodeID, backend.ErrNoReplica)
 	}
 	return err
 }

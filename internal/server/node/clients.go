@@ -16,12 +16,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/httpapi"
+	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/steering"
 	"github.com/wistera/lineal/internal/server/rawsocket"
 	"github.com/wistera/lineal/internal/server/schemas"
 	"github.com/wistera/lineal/internal/server/statuspage"
@@ -39,20 +42,20 @@ type clientServer struct {
 	authenticator *auth.Authenticator
 	mux           *http.ServeMux
 	gateway       *gateway.Gateway
-	steering      *steering
+	steering      *steering.Steering
 	stores        *httpapi.Server
 	http          *http.Server
 	snapshots     *viewSnapshots
 	acceptOnce    sync.Once
 	requests      requestTracker
-	compactions   compactionWaiter
+	compactions   datadir.CompactionWaiter
 	// waitReason is set while the node accepts connections but has no engine.
 	waitReason atomic.Pointer[error]
 }
 
 func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registry, account *memory.Account) (*clientServer, error) {
 	config := b.config
-	authenticator, err := auth.New(b.ctx, config.Auth)
+	authenticator, err := auth.New(b.env.Context, config.Auth)
 	if err != nil {
 		return nil, err
 	}
@@ -60,26 +63,25 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	if err != nil {
 		return nil, err
 	}
-	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, b.logger
+	config.Gateway.Authenticator, config.Gateway.Logger = authenticator, b.env.Logger
 	config.Gateway.Registerer, config.Gateway.Memory = registry, account
 	config.Gateway.Schemas = schemas.NewRegistry(func() (placement.Schemas, uint64) {
-		current := b.placement.Load()
+		current := b.env.Placement.Load()
 		return current.Schemas(), current.Version
 	})
 	config.Gateway.ReadMarks = marks.readMarks
-	config.Gateway.GetPeerCount = func() int { return int(b.nodeCount.Load()) }
+	config.Gateway.GetPeerCount = func() int { return int(b.env.NodeCount.Load()) }
 	s := &clientServer{environment: b.environment, authenticator: authenticator, mux: http.NewServeMux()}
-	s.compactions.maxBlocksSize, config.Gateway.WaitForStorage = int(config.MemoryBudget/sublevelBlocksDivisor), s.compactions.waitForCompactions
-	// A node answers its peers' steering whether or not it steers itself.
-	if s.steering = newSteering(b, func() *gateway.Gateway { return s.gateway }); !config.DisablesSteering {
+	s.compactions.MaxBlocksSize, config.Gateway.WaitForStorage = int(config.MemoryBudget/sublevelBlocksDivisor), s.compactions.WaitForCompactions
+	if s.steering = steering.New(b.loop, b.calls, func() *gateway.Gateway { return s.gateway }); !config.DisablesSteering {
 		config.Gateway.Steering, config.Gateway.HasReachableURLs = s.steering, config.SteersDevices
 	}
-	config.Gateway.FetchStream = registerStreamProcedure(b.calls, func() *gateway.Gateway { return s.gateway })
-	config.Gateway.GetTimeoutExtension = func() time.Duration { return b.health.verdict.Load().TimeoutExtension }
+	config.Gateway.FetchStream = registerStreamProcedure(b.env, b.calls, func() *gateway.Gateway { return s.gateway })
+	config.Gateway.GetTimeoutExtension = func() time.Duration { return b.env.Health.GetVerdict().TimeoutExtension }
 	s.gateway, s.snapshots = gateway.New(b, config.Gateway), newViewSnapshots(b, marks)
 	s.stores = httpapi.New(httpapi.Config{
 		Backend: b, Gateway: s.gateway, Replica: b, Snapshots: s.snapshots, Authenticator: authenticator,
-		Logger: b.logger, Registerer: registry,
+		Logger: b.env.Logger, Registerer: registry,
 	})
 
 	metricsHandler := promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
@@ -100,15 +102,15 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 		ConnContext: httpapi.AttachConnection, ConnState: gateway.TrackIdleSocket,
 		// Anyone can cause these messages, such as those about failed TLS handshakes.
-		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(b.logger.Handler(), slog.LevelDebug),
+		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(b.env.Logger.Handler(), slog.LevelDebug),
 	}
 	return s, nil
 }
 
 // addOperatorRoutes must be called before serve.
 func (s *clientServer) addOperatorRoutes(serveInit http.HandlerFunc, admin adminAPI) {
-	s.mux.Handle("POST "+InitPath, httpapi.LogAdminRequests(s.logger, httpapi.RequireAdmin(s.authenticator, refuseParameters(serveInit))))
-	adminHandler := httpapi.LogAdminRequests(s.logger, httpapi.RequireAdmin(s.authenticator, admin.newHandler(s.stores)))
+	s.mux.Handle("POST "+InitPath, httpapi.LogAdminRequests(s.env.Logger, httpapi.RequireAdmin(s.authenticator, refuseParameters(serveInit))))
+	adminHandler := httpapi.LogAdminRequests(s.env.Logger, httpapi.RequireAdmin(s.authenticator, admin.newHandler(s.stores)))
 	s.mux.Handle(AdminPrefix, adminHandler)
 	s.mux.Handle(profilePrefix, adminHandler)
 	s.mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, request *http.Request) {
@@ -135,7 +137,7 @@ func (s *clientServer) evictAll(context.Context, struct{}) (struct{}, error) {
 func (s *clientServer) guardStart(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		reason := s.waitReason.Load()
-		if reason == nil && isStorePath(request.URL.Path) && s.placement.Load().IsRestoring() {
+		if reason == nil && isStorePath(request.URL.Path) && s.env.Placement.Load().IsRestoring() {
 			reason = new(error(errRestoring))
 		}
 		switch {
@@ -147,14 +149,16 @@ func (s *clientServer) guardStart(next http.Handler) http.Handler {
 			// A 503 would stop an EventSource for good. It handles this like a stopped node.
 			panic(http.ErrAbortHandler)
 		default:
-			httpapi.WriteError(response, callError((*reason).Error()))
+			httpapi.WriteError(response, backend.UnavailableError((*reason).Error()))
 		}
 	})
 }
 
 func (s *clientServer) serve() {
-	s.goroutines.Go(s.snapshots.runCleanups)
-	s.goroutines.Go(s.steering.steerPeriodically)
+	s.env.Goroutines.Go(s.snapshots.runCleanups)
+	if !s.config.DisablesSteering {
+		s.env.Goroutines.Go(s.steering.SteerPeriodically)
+	}
 	s.waitReason.Store(nil)
 	s.acceptOnce.Do(s.acceptConnections)
 }
@@ -170,9 +174,9 @@ func (s *clientServer) acceptConnections() {
 	if s.config.TLS != nil {
 		listener = tls.NewListener(rawsocket.WrapListenerForTLS(listener), s.gateway.AdmitTLS(s.config.TLS))
 	}
-	s.goroutines.Go(func() {
+	s.env.Goroutines.Go(func() {
 		if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			s.stop(fmt.Errorf("accept clients on %s: %w", listener.Addr(), err))
+			s.env.Stop(fmt.Errorf("accept clients on %s: %w", listener.Addr(), err))
 		}
 	})
 }

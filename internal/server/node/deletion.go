@@ -12,6 +12,7 @@ import (
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/archive"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -61,7 +62,7 @@ func (a adminAPI) serveStoreDeletion(request *http.Request, deletion StoreDeleti
 	} else if err := a.backend.DeleteStore(ctx, deletion.StoreID); err != nil {
 		return nil, err
 	}
-	a.logger.Warn("an operator deleted a store", "store", deletion.StoreID)
+	a.env.Logger.Warn("an operator deleted a store", "store", deletion.StoreID)
 	// A node that misses this serves no new request from its cache either, because
 	// each one starts with a fresh head.
 	_ = a.evictFromAllNodes(ctx, deletion.StoreID)
@@ -69,7 +70,7 @@ func (a adminAPI) serveStoreDeletion(request *http.Request, deletion StoreDeleti
 }
 
 func (a adminAPI) evictFromAllNodes(ctx context.Context, storeID string) error {
-	return errors.Join(mapConcurrently(a.placement.Load().Nodes(), func(member placement.Node) error {
+	return errors.Join(nodeenv.MapConcurrently(a.env.Placement.Load().Nodes(), func(member placement.Node) error {
 		_, err := a.evictStore(ctx, member.ID, storeID)
 		return err
 	})...)
@@ -77,20 +78,20 @@ func (a adminAPI) evictFromAllNodes(ctx context.Context, storeID string) error {
 
 // eraseDeletedData removes the events of deleted stores from this node's files.
 func (m *Maintenance) eraseDeletedData() {
-	eraser := storage.NewEraser(m.disk.db)
-	for rewriteTime := time.Now(); m.sleep(erasureInterval); {
+	eraser := storage.NewEraser(m.disk.DB)
+	for rewriteTime := time.Now(); m.env.Sleep(erasureInterval); {
 		truncations, err := eraser.PlanErasures()
 		m.loop.metrics.pendingErasureCount.Set(float64(eraser.PendingCount()))
 		for _, truncation := range truncations {
 			m.loop.inbox.add(func(time.Time) { m.loop.engine.Host.TruncateLog(truncation.Group, truncation.Index) })
 		}
 		if start := time.Now(); err == nil && start.After(rewriteTime) {
-			err = eraser.RunErasures(m.ctx)
+			err = eraser.RunErasures(m.env.Context)
 			rewriteTime = time.Now().Add(min(erasurePauseFactor*time.Since(start), maxErasurePause))
 			m.loop.metrics.pendingErasureCount.Set(float64(eraser.PendingCount()))
 		}
-		if err != nil && m.ctx.Err() == nil {
-			m.logger.Warn("cannot erase deleted data yet", "error", err)
+		if err != nil && m.env.Context.Err() == nil {
+			m.env.Logger.Warn("cannot erase deleted data yet", "error", err)
 		}
 	}
 }

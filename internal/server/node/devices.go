@@ -8,6 +8,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
 const maxListedDeviceCount = 1000
@@ -42,7 +43,7 @@ func (c *ClusterInspector) listDevices(ctx context.Context, storeID string) Devi
 	ctx, cancel := context.WithTimeout(ctx, storeQueryTimeout)
 	defer cancel()
 	list := DeviceList{Devices: []gateway.Device{}}
-	for _, part := range mapConcurrently(c.placement.Load().Nodes(), func(member placement.Node) DeviceList {
+	for _, part := range nodeenv.MapConcurrently(c.env.Placement.Load().Nodes(), func(member placement.Node) DeviceList {
 		part, err := c.listNodeDevices(ctx, member.ID, storeID)
 		if err != nil {
 			return DeviceList{UnlistedNodes: []uint64{member.ID}}

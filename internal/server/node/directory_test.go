@@ -20,6 +20,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/datadir"
 )
 
 // newBitFlip returns a function that flips a bit at a share of a file's length.
@@ -91,7 +92,7 @@ func TestDamagedFileIsRepairedFromPeers(t *testing.T) {
 				c.WaitUntil(func(ctx context.Context) error {
 					select {
 					case <-c.Node(1).Done():
-						require.ErrorIs(t, c.TryStop(1), node.ErrRestartNeeded)
+						require.ErrorIs(t, c.TryStop(1), datadir.ErrRestartNeeded)
 						c.Restart(1)
 					default:
 					}

@@ -22,14 +22,14 @@ const (
 // monitorDiskSpace tells the leaders when to refuse pushes for the sake of this node's disk.
 func (m *Maintenance) monitorDiskSpace() {
 	state, catchUpSize := replication.DiskSpaceAvailable, 0
-	for isRunning := true; isRunning; isRunning = m.sleep(diskSpaceInterval) {
-		space, previous, previousSize := m.disk.pebble.MeasureSpace(), state, catchUpSize
+	for isRunning := true; isRunning; isRunning = m.env.Sleep(diskSpaceInterval) {
+		space, previous, previousSize := m.disk.Pebble.MeasureSpace(), state, catchUpSize
 		state = classifyDiskSpace(space, previous)
 		catchUpSize = computeCatchUpSize(space, state)
 		if state != previous {
-			m.logger.Warn("free disk space crossed a threshold", "free_bytes", space.FreeSize, "required_bytes", space.RequiredSize,
+			m.env.Logger.Warn("free disk space crossed a threshold", "free_bytes", space.FreeSize, "required_bytes", space.RequiredSize,
 				"is_full", state != replication.DiskSpaceAvailable, "stores_events", state != replication.DiskSpaceExhausted)
-			m.leadership.diskSpace.Store(uint32(state))
+			m.env.DiskSpace.Store(uint32(state))
 		} else if state != replication.DiskSpaceAvailable || max(catchUpSize, previousSize) == 0 {
 			continue
 		}

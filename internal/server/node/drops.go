@@ -21,10 +21,10 @@ func (r *replicaReader) findDrops(storeID string, events apiwire.OutcomeRequest)
 	if err != nil {
 		return nil, err
 	}
-	partition, outcomeByID := r.placement.Load().FindPartition(storeID), map[string]eventlog.Outcome{}
+	partition, outcomeByID := r.env.Placement.Load().FindPartition(storeID), map[string]eventlog.Outcome{}
 	for _, clientID := range clientIDs {
 		batch := newOutcomeBatch(clientID, events.IDs)
-		if err := r.disk.db.RunLookup(partition, storeID, &batch); err != nil {
+		if err := r.disk.DB.RunLookup(partition, storeID, &batch); err != nil {
 			return nil, r.convertReadError(partition, err)
 		}
 		for _, query := range batch.Events {

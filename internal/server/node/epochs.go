@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/pacing"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/rawsocket"
 )
 
@@ -13,24 +14,24 @@ func (l *loop) runEpochs(poller *rawsocket.Poller) {
 	changed := make(chan struct{}, 1)
 	l.scheduler.Observe(func(pacing.Load) {
 		if l.scheduler.GetEpochLength() > 0 {
-			signal(changed)
+			nodeenv.Signal(changed)
 		}
 	})
 	defer poller.SetPeriodic(false)
 	timer := time.NewTimer(0)
-	for l.ctx.Err() == nil {
+	for l.env.Context.Err() == nil {
 		length := l.scheduler.GetEpochLength()
 		if poller.SetPeriodic(length > 0); length == 0 {
 			select {
 			case <-changed:
-			case <-l.ctx.Done():
+			case <-l.env.Context.Done():
 			}
 			continue
 		}
 		timer.Reset(pacing.GetEpochDelay(time.Now(), length))
 		select {
 		case <-timer.C:
-		case <-l.ctx.Done():
+		case <-l.env.Context.Done():
 			return
 		}
 		l.inbox.beginPoll(length)

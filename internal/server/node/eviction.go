@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/archive"
@@ -62,7 +63,7 @@ func newHistoryEviction(owner *Backend) *historyEviction {
 // checkArchive refuses a start without the archive that has the evicted events. An unchanged URL is accepted
 // without a request, because neither an outage of the archive nor damage to it may stop the node.
 func (e *historyEviction) checkArchive(ctx context.Context, partitionCount int) error {
-	db, url, archiveID := e.replicas.disk.db, "", ""
+	db, url, archiveID := e.replicas.disk.DB, "", ""
 	if e.reader != nil {
 		url = e.meter.Locate("")
 	}
@@ -109,12 +110,12 @@ func (e *historyEviction) fetchBlocks(ctx context.Context, storeID string, block
 	if len(blocks) == 0 || !storage.IsEvicted(blocks[0]) {
 		return blocks, nil
 	}
-	fetched, err := []eventlog.Block(nil), fmt.Errorf("node %d runs without --archive", e.config.NodeID)
+	fetched, err := []eventlog.Block(nil), fmt.Errorf("node %d runs without --archive", e.env.NodeID)
 	if logread.ReportWait(ctx); e.reader != nil {
-		fetched, err = e.reader.ReadBlocks(ctx, e.placement.Load().FindPartition(storeID), storeID, blocks)
+		fetched, err = e.reader.ReadBlocks(ctx, e.env.Placement.Load().FindPartition(storeID), storeID, blocks)
 	}
 	if err != nil {
-		return nil, callError(storage.NewArchiveError(storeID, blocks[0].Start.Seq, err).Error())
+		return nil, backend.UnavailableError(storage.NewArchiveError(storeID, blocks[0].Start.Seq, err).Error())
 	}
 	var cost time.Duration
 	for _, block := range fetched {
@@ -123,7 +124,7 @@ func (e *historyEviction) fetchBlocks(ctx context.Context, storeID string, block
 		}
 	}
 	if cost > 0 {
-		if grant, err := e.admission.Admit(ctx, admission.Work{Class: admission.ClassCatchUp, StoreID: storeID, Cost: cost, IsBlocking: true}); err == nil {
+		if grant, err := e.env.Admission.Admit(ctx, admission.Work{Class: admission.ClassCatchUp, StoreID: storeID, Cost: cost, IsBlocking: true}); err == nil {
 			defer grant.Finish(cost)
 		}
 	}
@@ -141,37 +142,37 @@ func (e *historyEviction) start() {
 	if e.reader == nil {
 		return
 	}
-	e.goroutines.Go(func() {
+	e.env.Goroutines.Go(func() {
 		defer e.reader.Close()
-		for e.sleep(coldCachePeriod) {
+		for e.env.Sleep(coldCachePeriod) {
 			e.reader.EmptyCaches()
 		}
 	})
 	if e.config.LocalHistorySize > 0 {
-		e.goroutines.Go(e.evictPeriodically)
+		e.env.Goroutines.Go(e.evictPeriodically)
 	}
 }
 
 func (e *historyEviction) evictPeriodically() {
 	evictor := &e.evictor
-	evictor.DB, evictor.Reader, evictor.ClusterID, evictor.ObserveError = e.replicas.disk.db, e.reader, e.placement.Load().ClusterID, e.reportLocalDamage
+	evictor.DB, evictor.Reader, evictor.ClusterID, evictor.ObserveError = e.replicas.disk.DB, e.reader, e.env.Placement.Load().ClusterID, e.reportLocalDamage
 	evictor.Pace = func(ctx context.Context, size int) {
-		e.admission.Charge(ctx, "eviction", time.Duration(size)*archiveByteCost)
+		e.env.Admission.Charge(ctx, "eviction", time.Duration(size)*archiveByteCost)
 	}
-	for failureCount := 0; e.sleep(cmp.Or(e.config.Archive.Interval, archive.DefaultInterval)); {
-		groups, err := runOnLoop(e.ctx, e.loop, func(time.Time) []uint64 { return e.loop.engine.Host.ListGroups() })
+	for failureCount := 0; e.env.Sleep(cmp.Or(e.config.Archive.Interval, archive.DefaultInterval)); {
+		groups, err := runOnLoop(e.env.Context, e.loop, func(time.Time) []uint64 { return e.loop.engine.Host.ListGroups() })
 		if err != nil {
 			continue
 		}
 		status := &EvictionStatus{MaxLocalHistoryBytes: e.config.LocalHistorySize}
-		status.LocalHistoryBytes, err = evictor.EvictBlocks(e.ctx, groups, e.config.LocalHistorySize)
-		if failureCount++; err == nil || e.ctx.Err() != nil {
+		status.LocalHistoryBytes, err = evictor.EvictBlocks(e.env.Context, groups, e.config.LocalHistorySize)
+		if failureCount++; err == nil || e.env.Context.Err() != nil {
 			failureCount = 0
 		} else if failureCount >= minEvictionFailureCount {
 			status.Error = err.Error()
 		}
 		if e.status.Store(status); failureCount == minEvictionFailureCount {
-			e.logger.Warn("cannot evict old history", "error", err)
+			e.env.Logger.Warn("cannot evict old history", "error", err)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
 const (
@@ -54,7 +55,7 @@ func (b *Backend) cutStore(ctx context.Context, storeID string, seq uint64) erro
 func (b *Backend) changeHistories(ctx context.Context, kind peerwire.HistoryChange_Kind, isSelected func(partition uint64) bool) error {
 	changes, ctx := errgroup.WithContext(ctx)
 	changes.SetLimit(maxHistoryChangeCount)
-	for partition := range uint64(b.placement.Load().PartitionCount()) {
+	for partition := range uint64(b.env.Placement.Load().PartitionCount()) {
 		if isSelected != nil && !isSelected(partition) {
 			continue
 		}
@@ -88,7 +89,7 @@ func (a adminAPI) acceptDataLoss(ctx context.Context, request LossRequest) (Loss
 		return result, err
 	}
 	// A node that kept running would sign its cached blocks of the lost history with the new key.
-	err = errors.Join(mapConcurrently(slices.Collect(maps.Keys(result.StartIDs)), func(nodeID uint64) error {
+	err = errors.Join(nodeenv.MapConcurrently(slices.Collect(maps.Keys(result.StartIDs)), func(nodeID uint64) error {
 		_, err := a.evictAll(ctx, nodeID, struct{}{})
 		return err
 	})...)
@@ -98,7 +99,7 @@ func (a adminAPI) acceptDataLoss(ctx context.Context, request LossRequest) (Loss
 		err = a.backend.changeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return !isAffected[partition] })
 	}
 	if err == nil {
-		a.logger.Warn("an operator accepts a loss of acknowledged events", "proven_loss_count", len(result.ProvenLosses))
+		a.env.Logger.Warn("an operator accepts a loss of acknowledged events", "proven_loss_count", len(result.ProvenLosses))
 		err = a.backend.changeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return isAffected[partition] })
 	}
 	return result, err
@@ -107,7 +108,7 @@ func (a adminAPI) acceptDataLoss(ctx context.Context, request LossRequest) (Loss
 // serveRestoreStart also cuts the partitions for which the backup has no store. A cluster's own backup
 // says nothing of a loss, so it cuts only the partitions to which it adds events.
 func (a adminAPI) serveRestoreStart(request *http.Request, source backupwire.Source) (any, error) {
-	if current := a.placement.Load(); source.ClusterID == current.ClusterID && !current.IsRestoring() {
+	if current := a.env.Placement.Load(); source.ClusterID == current.ClusterID && !current.IsRestoring() {
 		return struct{}{}, nil
 	}
 	return struct{}{}, a.backend.changeHistories(request.Context(), peerwire.HistoryChange_KIND_CUT_PARTITION, nil)
@@ -117,7 +118,7 @@ func (a adminAPI) serveCutRemoval(request *http.Request, _ struct{}) (any, error
 	if err := a.backend.changeHistories(request.Context(), peerwire.HistoryChange_KIND_LIFT_CUTS, nil); err != nil {
 		return nil, err
 	}
-	a.logger.Warn("an operator made all stores trust sequence numbers again")
+	a.env.Logger.Warn("an operator made all stores trust sequence numbers again")
 	return struct{}{}, nil
 }
 

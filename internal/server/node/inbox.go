@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
 const (
@@ -49,7 +51,7 @@ func newInbox(maxSize int) *inbox {
 func (i *inbox) add(added input) {
 	i.mutex.Lock()
 	if i.appendAndUnlock(added, 0) {
-		signal(i.wake)
+		nodeenv.Signal(i.wake)
 	}
 }
 
@@ -109,15 +111,7 @@ func (i *inbox) appendAndUnlock(added input, size int) bool {
 // appendAndRun unlocks the mutex.
 func (i *inbox) appendAndRun(added input, size int) {
 	if i.appendAndUnlock(added, size) && !i.iterations.tryRun() {
-		signal(i.wake)
-	}
-}
-
-// signal sets a flag that is represented by a channel with capacity 1.
-func signal(flag chan<- struct{}) {
-	select {
-	case flag <- struct{}{}:
-	default:
+		nodeenv.Signal(i.wake)
 	}
 }
 

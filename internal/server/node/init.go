@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -27,14 +28,14 @@ func (s *starter) serveInit(response http.ResponseWriter, request *http.Request)
 		answer := s.answerRequest(startup.Request{Kind: startup.KindInit, Init: body})
 		switch failure := answer.Error; {
 		case failure == nil:
-			s.logger.Info("created a cluster", "cluster_id", answer.Identity.ClusterID)
+			s.env.Logger.Info("created a cluster", "cluster_id", answer.Identity.ClusterID)
 			return InitResult{answer.Identity.ClusterID}, nil
 		case failure.Code == startup.CodeInitialized:
 			return nil, &apiwire.Error{Status: http.StatusConflict, Code: apiwire.CodeAlreadyInitialized, Message: failure.Message}
 		case failure.Code == startup.CodeRefused:
 			return nil, &apiwire.Error{Status: http.StatusBadRequest, Code: wire.CodeInvalidRequest, Message: failure.Message}
 		}
-		return nil, callError(answer.Error.Message)
+		return nil, backend.UnavailableError(answer.Error.Message)
 	})(request)
 	if err != nil {
 		httpapi.WriteError(response, err)

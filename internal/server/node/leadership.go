@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/replication"
@@ -20,27 +19,24 @@ const (
 // Leadership moves the leaderships of this node to other nodes.
 type Leadership struct {
 	*environment
-	loop       *loop
-	isStopping atomic.Bool
-	// diskSpace is a replication.DiskSpace.
-	diskSpace atomic.Uint32
+	loop *loop
 }
 
 // TransferLeadership starts to hand the partition of a store, which this node must lead, to another replica.
 func (l *Leadership) TransferLeadership(ctx context.Context, storeID string, nodeID uint64) error {
-	partition := l.placement.Load().FindPartition(storeID)
+	partition := l.env.Placement.Load().FindPartition(storeID)
 	refusal, err := runOnLoop(ctx, l.loop, func(time.Time) error { return l.loop.engine.Host.TransferLeadership(partition, nodeID) })
 	return cmp.Or(err, refusal)
 }
 
 func (l *Leadership) updateLeadershipPolicy(time.Time) {
-	space := replication.DiskSpace(l.diskSpace.Load())
-	l.loop.engine.SetAvoidLeadership(l.isStopping.Load() || space == replication.DiskSpaceExhausted)
+	space := replication.DiskSpace(l.env.DiskSpace.Load())
+	l.loop.engine.SetAvoidLeadership(l.env.IsStopping.Load() || space == replication.DiskSpaceExhausted)
 }
 
 // handOverLeaderships returns when this node leads nothing, or no other replica takes over.
 func (l *Leadership) handOverLeaderships(ctx context.Context) {
-	if l.nodeCount.Load() == 1 {
+	if l.env.NodeCount.Load() == 1 {
 		return
 	}
 	l.loop.inbox.add(l.updateLeadershipPolicy)
@@ -57,7 +53,7 @@ func (l *Leadership) handOverLeaderships(ctx context.Context) {
 		if count < lowestCount {
 			lowestCount, waited = count, 0
 		}
-		l.sleep(handoverPollInterval)
+		l.env.Sleep(handoverPollInterval)
 	}
-	l.logger.Warn("no other replica took over some partitions", "partition_count", lowestCount)
+	l.env.Logger.Warn("no other replica took over some partitions", "partition_count", lowestCount)
 }

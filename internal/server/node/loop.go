@@ -7,26 +7,25 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
 // maxDirectWriteCount bounds the writes to peers that one iteration makes itself.
 const maxDirectWriteCount = 4
 
-var errStopped = fmt.Errorf("the node is stopping: %w", backend.ErrUnavailable)
-
 // loop owns the engine, and executes its output.
 type loop struct {
 	*environment
 	metrics *metrics
-	disk    *disk
+	disk    *datadir.Disk
 	inbox   *inbox
 
 	// These are set before start.
@@ -43,11 +42,11 @@ type loop struct {
 func (l *loop) start() {
 	for worker := range l.diskTasks {
 		l.diskTasks[worker] = make(chan *replication.Task, 1)
-		l.goroutines.Go(func() { l.runDiskWorker(worker) })
+		l.env.Goroutines.Go(func() { l.runDiskWorker(worker) })
 	}
 	l.storeReads = make(chan *leader.StoreRead, leader.MaxStoreReadCount)
 	for range leader.MaxStoreReadCount {
-		l.goroutines.Go(l.runStoreReads)
+		l.env.Goroutines.Go(l.runStoreReads)
 	}
 	l.startIterations()
 }
@@ -57,7 +56,7 @@ func (l *loop) startIterations() {
 	var inputs []input
 	var timerDeadline time.Time
 	iterations := newIterationRunner(func(now time.Time) {
-		if l.ctx.Err() != nil {
+		if l.env.Context.Err() != nil {
 			return
 		}
 		l.engine.Leader.SetEpochLength(l.scheduler.GetEpochLength())
@@ -66,7 +65,7 @@ func (l *loop) startIterations() {
 			next(now)
 		}
 		// After a disk failure nothing more may be acknowledged.
-		if l.ctx.Err() != nil {
+		if l.env.Context.Err() != nil {
 			return
 		}
 		l.dispatchOutput(now, l.engine.Flush(now))
@@ -80,14 +79,14 @@ func (l *loop) startIterations() {
 		l.scheduler.RecordIteration(duration)
 	})
 	l.inbox.iterations = iterations
-	l.goroutines.Go(func() {
+	l.env.Goroutines.Go(func() {
 		defer iterations.close()
 		defer l.inbox.close()
 		for {
 			select {
 			case <-l.inbox.wake:
 			case <-timer.C:
-			case <-l.ctx.Done():
+			case <-l.env.Context.Done():
 				return
 			}
 			iterations.run()
@@ -122,8 +121,8 @@ func (l *loop) dispatchOutput(now time.Time, output engine.Output) {
 			evictionNumber = output.Health.EvictionCount
 		}
 		l.transport.EvictionNumber.Store(evictionNumber)
-		l.health.publishVerdict(output.Health)
-		for _, nodeID := range l.health.takeUnansweredCallees() {
+		l.env.Health.PublishVerdict(output.Health)
+		for _, nodeID := range l.env.Health.TakeUnansweredCallees() {
 			l.engine.ReportUnansweredCall(now, nodeID)
 		}
 	}
@@ -136,7 +135,7 @@ func (l *loop) runDiskWorker(worker int) {
 	durations := l.metrics.diskTaskDuration.WithLabelValues(strconv.Itoa(worker))
 	for {
 		select {
-		case <-l.ctx.Done():
+		case <-l.env.Context.Done():
 			return
 		case task := <-l.diskTasks[worker]:
 			start := time.Now()
@@ -144,7 +143,7 @@ func (l *loop) runDiskWorker(worker int) {
 			durations.Observe(time.Since(start).Seconds())
 			l.inbox.addAndRun(func(now time.Time) {
 				if err := l.engine.Complete(now, task); err != nil {
-					l.stop(fmt.Errorf("data directory %s: %w", l.config.DataDirectory, err))
+					l.env.Stop(fmt.Errorf("data directory %s: %w", l.config.DataDirectory, err))
 				}
 			})
 		}
@@ -156,11 +155,11 @@ func (l *loop) runStoreReads() {
 	durations := l.metrics.diskTaskDuration.WithLabelValues("read")
 	for {
 		select {
-		case <-l.ctx.Done():
+		case <-l.env.Context.Done():
 			return
 		case read := <-l.storeReads:
 			start := time.Now()
-			read.Run(l.disk.db)
+			read.Run(l.disk.DB)
 			durations.Observe(time.Since(start).Seconds())
 			l.inbox.addAndRun(func(now time.Time) { l.engine.Leader.CompleteStoreRead(now, read) })
 		}
@@ -171,11 +170,19 @@ func (l *loop) runStoreReads() {
 func runOnLoop[T any](ctx context.Context, l *loop, query func(now time.Time) T) (T, error) {
 	results := make(chan T, 1)
 	l.inbox.add(func(now time.Time) { results <- query(now) })
-	return receiveResult(ctx, l.environment, results)
+	return nodeenv.ReceiveResult(ctx, l.env, results)
 }
 
-// reportDamage has a replica rebuilt from its peers if err shows that it is damaged.
-func (l *loop) reportDamage(group uint64, err error) {
+// Enqueue implements nodeenv.Loop.
+func (l *loop) Enqueue(added func(time.Time, *engine.Engine)) {
+	l.inbox.add(func(now time.Time) { added(now, l.engine) })
+}
+
+// Environment implements nodeenv.Loop.
+func (l *loop) Environment() *nodeenv.Environment { return l.env }
+
+// ReportDamage implements nodeenv.Loop.
+func (l *loop) ReportDamage(group uint64, err error) {
 	if errors.Is(err, eventlog.ErrCorrupt) {
 		l.metrics.damageCount.Inc()
 		l.inbox.add(func(time.Time) { l.engine.Host.ReportDamage(group, err) })

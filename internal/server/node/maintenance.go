@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/outage"
+	"github.com/wistera/lineal/internal/server/node/datadir"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -32,41 +33,41 @@ const (
 type Maintenance struct {
 	*environment
 	loop       *loop
-	disk       *disk
+	disk       *datadir.Disk
 	leadership *Leadership
 	// canRebuild reports whether a damaged database may be replaced now.
 	canRebuild func(*outage.Salvage) bool
 }
 
 func (m *Maintenance) start() {
-	m.goroutines.Go(m.monitorDiskSpace)
-	m.goroutines.Go(m.measureUsage)
-	m.goroutines.Go(m.maintainStorage)
-	m.goroutines.Go(m.eraseDeletedData)
-	m.goroutines.Go(m.monitorDisk)
-	m.goroutines.Go(m.monitorDamage)
-	m.goroutines.Go(m.runScrubber)
+	m.env.Goroutines.Go(m.monitorDiskSpace)
+	m.env.Goroutines.Go(m.measureUsage)
+	m.env.Goroutines.Go(m.maintainStorage)
+	m.env.Goroutines.Go(m.eraseDeletedData)
+	m.env.Goroutines.Go(m.monitorDisk)
+	m.env.Goroutines.Go(m.monitorDamage)
+	m.env.Goroutines.Go(m.runScrubber)
 }
 
 // maintainStorage seals blocks and releases the memory of idle stores.
 func (m *Maintenance) maintainStorage() {
-	for pause := maintenanceInterval; m.sleep(pause); {
+	for pause := maintenanceInterval; m.env.Sleep(pause); {
 		start := time.Now()
-		hasMore, err := m.disk.db.Maintain(start)
+		hasMore, err := m.disk.DB.Maintain(start)
 		if groupErr, isGroupError := errors.AsType[*storage.GroupError](err); isGroupError {
-			m.loop.reportDamage(groupErr.Group, err)
+			m.loop.ReportDamage(groupErr.Group, err)
 		} else if err != nil {
-			m.logger.Error("storage maintenance failed", "error", err)
+			m.env.Logger.Error("storage maintenance failed", "error", err)
 			hasMore = false
 		}
 		switch {
 		case !hasMore:
 			pause = maintenanceInterval
-		case m.disk.db.IsMaintenanceOverdue():
+		case m.disk.DB.IsMaintenanceOverdue():
 			pause = 0
 		default:
 			// Stores that fill their blocks together would take a whole processor from live work for seconds.
-			m.admission.Charge(m.ctx, "sealing", time.Since(start))
+			m.env.Admission.Charge(m.env.Context, "sealing", time.Since(start))
 			pause = 0
 		}
 	}
@@ -74,52 +75,52 @@ func (m *Maintenance) maintainStorage() {
 
 // monitorDamage stops the node once a damaged file can be replaced.
 func (m *Maintenance) monitorDamage() {
-	findIntactGroups := sync.OnceValue(m.disk.findSalvage)
+	findIntactGroups := sync.OnceValue(m.disk.FindSalvage)
 	findSalvage := func() *outage.Salvage {
-		if !m.disk.directory.hasRoomForCopy() {
+		if !m.disk.Directory.HasRoomForCopy() {
 			return &outage.Salvage{DeletesDatabase: true}
 		}
 		return findIntactGroups()
 	}
 	canOpenFiles := true
-	for m.sleep(diskCheckInterval) {
-		damage := m.disk.pebble.Damage()
+	for m.env.Sleep(diskCheckInterval) {
+		damage := m.disk.Pebble.Damage()
 		if damage == nil || !m.canRebuild(findSalvage()) {
 			continue
 		}
 		// The salvage may depend on an open file that was deleted before or during the wait.
 		var confirmedSalvage *outage.Salvage
-		if canOpenFiles = canOpenFiles && m.disk.pebble.VerifyFilesOpen(m.ctx) == nil; canOpenFiles || !m.disk.directory.hasRoomForCopy() {
+		if canOpenFiles = canOpenFiles && m.disk.Pebble.VerifyFilesOpen(m.env.Context) == nil; canOpenFiles || !m.disk.Directory.HasRoomForCopy() {
 			confirmedSalvage = findSalvage()
 		}
 		if !m.canRebuild(confirmedSalvage) {
 			continue
 		}
 		if findSalvage() != nil {
-			damage = fmt.Errorf("%w; %s", damage, salvageNote)
+			damage = fmt.Errorf("%w; %s", damage, datadir.SalvageNote)
 		}
-		m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, damage))
+		m.env.Stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, damage))
 	}
 }
 
 // monitorDisk stops the node when its disk fails.
 func (m *Maintenance) monitorDisk() {
 	select {
-	case <-m.ctx.Done():
-	case <-m.disk.pebble.Failed():
-		m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, m.disk.pebble.Err()))
+	case <-m.env.Context.Done():
+	case <-m.disk.Pebble.Failed():
+		m.env.Stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, m.disk.Pebble.Err()))
 	}
 }
 
 // runScrubber finds damage in data that nobody reads, while its other replicas are intact.
 func (m *Maintenance) runScrubber() {
-	for delay := firstScrubDelay; m.sleep(delay); delay = scrubInterval {
+	for delay := firstScrubDelay; m.env.Sleep(delay); delay = scrubInterval {
 		sliceStart, reopenTime := time.Now(), time.Now()
 		// It pauses within a partition too, since a large store takes a processor for minutes.
-		err := m.verifyReplicas(m.ctx, func() (shouldReopen bool) {
+		err := m.verifyReplicas(m.env.Context, func() (shouldReopen bool) {
 			if duration := time.Since(sliceStart); duration >= scrubSlice {
-				m.admission.Charge(m.ctx, "scrubbing", duration)
-				m.sleep(min(duration*scrubPauseFactor, maxScrubPause))
+				m.env.Admission.Charge(m.env.Context, "scrubbing", duration)
+				m.env.Sleep(min(duration*scrubPauseFactor, maxScrubPause))
 				sliceStart = time.Now()
 			}
 			if shouldReopen = time.Since(reopenTime) >= maxScrubSnapshotAge; shouldReopen {
@@ -127,8 +128,8 @@ func (m *Maintenance) runScrubber() {
 			}
 			return shouldReopen
 		})
-		if err != nil && m.ctx.Err() == nil {
-			m.logger.Error("verification of the stored data failed", "error", err)
+		if err != nil && m.env.Context.Err() == nil {
+			m.env.Logger.Error("verification of the stored data failed", "error", err)
 		}
 	}
 }
@@ -141,7 +142,7 @@ func (m *Maintenance) VerifyReplicas(ctx context.Context) error {
 
 func (m *Maintenance) verifyReplicas(ctx context.Context, pause func() (shouldReopen bool)) error {
 	groups, err := runOnLoop(ctx, m.loop, func(time.Time) []uint64 { return m.loop.engine.Host.ListGroups() })
-	return cmp.Or(err, m.verifyGroups(ctx, groups, pause), m.disk.pebble.VerifyTables(ctx, func() { pause() }))
+	return cmp.Or(err, m.verifyGroups(ctx, groups, pause), m.disk.Pebble.VerifyTables(ctx, func() { pause() }))
 }
 
 func (m *Maintenance) verifyGroups(ctx context.Context, groups []uint64, pause func() (shouldReopen bool)) (firstErr error) {
@@ -149,8 +150,8 @@ func (m *Maintenance) verifyGroups(ctx context.Context, groups []uint64, pause f
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		err := m.disk.db.VerifyPaced(ctx, group, pause)
-		m.loop.reportDamage(group, err)
+		err := m.disk.DB.VerifyPaced(ctx, group, pause)
+		m.loop.ReportDamage(group, err)
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr

@@ -10,6 +10,8 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -26,8 +28,8 @@ type EventMark struct {
 type eventMarks struct {
 	*environment
 	backend          *Backend
-	listMarks        procedure[string, []uint64]
-	listCurrentMarks procedure[markCall, []uint64]
+	listMarks        rpc.Procedure[string, []uint64]
+	listCurrentMarks rpc.Procedure[markCall, []uint64]
 }
 
 type markCall struct {
@@ -38,8 +40,8 @@ type markCall struct {
 func newEventMarks(b *Backend) *eventMarks {
 	return &eventMarks{
 		environment: b.environment, backend: b,
-		listMarks: registerProcedure(b.calls, "list_marks", b.replicas.listMarks),
-		listCurrentMarks: registerProcedure(b.calls, "list_current_marks", func(ctx context.Context, call markCall) ([]uint64, error) {
+		listMarks: rpc.Register(b.calls, "list_marks", b.replicas.listMarks),
+		listCurrentMarks: rpc.Register(b.calls, "list_current_marks", func(ctx context.Context, call markCall) ([]uint64, error) {
 			return readAfterBarrier(b.replicas, call.StoreID, call.Barrier, func() ([]uint64, error) { return b.replicas.listMarks(ctx, call.StoreID) })
 		}),
 	}
@@ -70,7 +72,7 @@ func (m *eventMarks) markEvent(ctx context.Context, mark EventMark) error {
 	if result.Status != sequencer.AppendCommitted && result.Status != sequencer.AppendDuplicate {
 		return fmt.Errorf("mark seq %d of store %q: %s: %w", mark.Seq, mark.StoreID, result.Message, backend.ErrUnavailable)
 	}
-	m.logger.Warn("an operator marked an event as malformed", "store_id", mark.StoreID, "seq", mark.Seq)
+	m.env.Logger.Warn("an operator marked an event as malformed", "store_id", mark.StoreID, "seq", mark.Seq)
 	return nil
 }
 
@@ -82,19 +84,19 @@ func (m *eventMarks) readMarks(ctx context.Context, storeID string, isFresh bool
 		})
 	}
 	nodeIDs := m.getReplicas(storeID)
-	if slices.Contains(nodeIDs, m.config.NodeID) {
-		nodeIDs = []uint64{m.config.NodeID}
+	if slices.Contains(nodeIDs, m.env.NodeID) {
+		nodeIDs = []uint64{m.env.NodeID}
 	}
 	return m.mergeMarks(ctx, storeID, nodeIDs)
 }
 
 func (m *eventMarks) getReplicas(storeID string) []uint64 {
-	current := m.placement.Load()
+	current := m.env.Placement.Load()
 	return current.Replicas(current.FindPartition(storeID))
 }
 
 func (m *eventMarks) readCurrentMarks(ctx context.Context, call markCall) (_ []uint64, failures error) {
-	for _, nodeID := range m.backend.calls.listReplicas(call.StoreID) {
+	for _, nodeID := range m.backend.calls.ListReplicas(call.StoreID) {
 		seqs, err := m.listCurrentMarks(ctx, nodeID, call)
 		if err == nil {
 			return seqs, nil
@@ -129,7 +131,7 @@ func (m *eventMarks) mergeMarks(ctx context.Context, storeID string, nodeIDs []u
 	}
 	var seqs []uint64
 	var failures []error
-	for _, received := range mapConcurrently(nodeIDs, func(nodeID uint64) answer {
+	for _, received := range nodeenv.MapConcurrently(nodeIDs, func(nodeID uint64) answer {
 		seqs, err := m.listMarks(ctx, nodeID, storeID)
 		return answer{seqs, err}
 	}) {

@@ -12,6 +12,8 @@ import (
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
@@ -25,7 +27,7 @@ const (
 type Membership struct {
 	*environment
 	loop       *loop
-	disk       *disk
+	disk       *datadir.Disk
 	watermarks *watermarkFile
 	// changed is signaled for a new map, and removed is closed once a map has removed this node.
 	changed, removed chan struct{}
@@ -39,7 +41,7 @@ type Membership struct {
 	hasPeerFileError bool
 }
 
-func newMembership(env *environment, loop *loop, disk *disk, watermarks *watermarkFile) *Membership {
+func newMembership(env *environment, loop *loop, disk *datadir.Disk, watermarks *watermarkFile) *Membership {
 	return &Membership{
 		environment: env, loop: loop, disk: disk, watermarks: watermarks,
 		changed: make(chan struct{}, 1), removed: make(chan struct{}), waiters: map[uint64]chan<- placement.Result{},
@@ -50,7 +52,7 @@ func newMembership(env *environment, loop *loop, disk *disk, watermarks *waterma
 func (m *Membership) recordPeers(current *placement.Map) {
 	m.peerFileMutex.Lock()
 	defer m.peerFileMutex.Unlock()
-	record := startup.UpdatePeerRecord(m.peerRecord, current, m.config.NodeID)
+	record := startup.UpdatePeerRecord(m.peerRecord, current, m.env.NodeID)
 	if record == nil || m.config.PeerFile == "" {
 		return
 	}
@@ -58,7 +60,7 @@ func (m *Membership) recordPeers(current *placement.Map) {
 	if err == nil {
 		m.peerRecord = record
 	} else if !m.hasPeerFileError {
-		m.logger.Warn("cannot write the peer file, so this node would not know its cluster after a lost disk; set --peer-file to a writable path outside the data directory", "error", err)
+		m.env.Logger.Warn("cannot write the peer file, so this node would not know its cluster after a lost disk; set --peer-file to a writable path outside the data directory", "error", err)
 	}
 	m.hasPeerFileError = err != nil
 }
@@ -67,7 +69,7 @@ func (m *Membership) recordPeers(current *placement.Map) {
 func (m *Membership) acceptOldDisk() error {
 	m.peerFileMutex.Lock()
 	defer m.peerFileMutex.Unlock()
-	if m.peerRecord == nil || m.peerRecord.MapVersion <= m.placement.Load().Version {
+	if m.peerRecord == nil || m.peerRecord.MapVersion <= m.env.Placement.Load().Version {
 		return nil
 	}
 	record := *m.peerRecord
@@ -76,20 +78,20 @@ func (m *Membership) acceptOldDisk() error {
 		return fmt.Errorf("update the peer file %s, or the node waits again after a restart: %w", m.config.PeerFile, err)
 	}
 	m.peerRecord = &record
-	signal(m.changed)
+	nodeenv.Signal(m.changed)
 	return nil
 }
 
 // searchCluster looks for nodes that the map lacks while startup.NeedsSearch.
 func (m *Membership) searchCluster(self startup.Member) {
-	env, manager := m.newStartEnvironment(m.ctx), m.loop.engine.Manager
-	for attemptCount, isRunning := 0, true; isRunning; attemptCount, isRunning = attemptCount+1, m.sleep(searchInterval) {
-		if needsSearch, _ := runOnLoop(m.ctx, m.loop, func(time.Time) bool { return startup.NeedsSearch(manager) }); !needsSearch {
+	env, manager := m.newStartEnvironment(m.env.Context), m.loop.engine.Manager
+	for attemptCount, isRunning := 0, true; isRunning; attemptCount, isRunning = attemptCount+1, m.env.Sleep(searchInterval) {
+		if needsSearch, _ := runOnLoop(m.env.Context, m.loop, func(time.Time) bool { return startup.NeedsSearch(manager) }); !needsSearch {
 			continue
 		}
-		result, err := env.SearchCluster(self, m.placement.Load(), attemptCount)
+		result, err := env.SearchCluster(self, m.env.Placement.Load(), attemptCount)
 		if err != nil {
-			m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, err))
+			m.env.Stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, err))
 			return
 		}
 		for _, member := range result.Members {
@@ -97,14 +99,14 @@ func (m *Membership) searchCluster(self startup.Member) {
 		}
 		m.loop.inbox.add(func(time.Time) {
 			if result.ApplyTo(manager); attemptCount == 0 && manager.AwaitsSeeds() {
-				m.logger.Warn("waiting for a node in --join or in the peer file, because the cluster may have changed since the data directory was written")
+				m.env.Logger.Warn("waiting for a node in --join or in the peer file, because the cluster may have changed since the data directory was written")
 			}
 		})
 	}
 }
 
 func (m *Membership) describeUpgrade(nodeID uint64) peer.Upgrade {
-	current := m.placement.Load()
+	current := m.env.Placement.Load()
 	listed, _ := current.FindNode(nodeID)
 	return peer.Upgrade{ID: current.UpgradeID, IsStoredByPeer: listed.HasUpgradeID}
 }
@@ -112,12 +114,12 @@ func (m *Membership) describeUpgrade(nodeID uint64) peer.Upgrade {
 // applyOutput runs on the loop. current is nil if the map has not changed.
 func (m *Membership) applyOutput(current *placement.Map, results []placement.Result) {
 	if err := m.loop.engine.Manager.CheckIdentity(); err != nil {
-		m.stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, err))
+		m.env.Stop(fmt.Errorf("data directory %s: %w", m.config.DataDirectory, err))
 		return
 	}
 	if current != nil {
 		m.publishPlacement(current)
-		signal(m.changed)
+		nodeenv.Signal(m.changed)
 	}
 	for _, result := range results {
 		m.waiters[result.RequestID] <- result
@@ -127,22 +129,22 @@ func (m *Membership) applyOutput(current *placement.Map, results []placement.Res
 
 // storePlacements keeps the newest map on disk, so that a restarted node finds its peers.
 func (m *Membership) storePlacements() {
-	for isRunning := true; isRunning; isRunning = m.sleep(placementStoreInterval) {
-		if _, err := receiveResult(m.ctx, m.environment, m.changed); err != nil {
+	for isRunning := true; isRunning; isRunning = m.env.Sleep(placementStoreInterval) {
+		if _, err := nodeenv.ReceiveResult(m.env.Context, m.env, m.changed); err != nil {
 			return
 		}
-		current := m.placement.Load()
-		if err := engine.StorePlacement(m.disk.db, current); err != nil {
-			m.logger.Error("cannot store the placement", "error", err)
+		current := m.env.Placement.Load()
+		if err := engine.StorePlacement(m.disk.DB, current); err != nil {
+			m.env.Logger.Error("cannot store the placement", "error", err)
 		} else {
-			m.storedMapVersion.Store(current.Version)
+			m.env.StoredMapVersion.Store(current.Version)
 			// If the disk is lost, the watermarks tell the peers that the map in the peer file is committed.
-			m.watermarks.storeWatermarks(m.ctx)
+			m.watermarks.storeWatermarks(m.env.Context)
 			m.recordPeers(current)
 			m.loop.inbox.add(func(time.Time) { m.loop.engine.Manager.ReportMapStored(current) })
 		}
-		if startup.IsRemoved(current, m.config.NodeID) {
-			m.logger.Warn("this node was removed from the cluster")
+		if startup.IsRemoved(current, m.env.NodeID) {
+			m.env.Logger.Warn("this node was removed from the cluster")
 			close(m.removed)
 			return
 		}
@@ -165,14 +167,14 @@ func (m *Membership) ChangeNode(ctx context.Context, request placement.Request) 
 
 func (m *Membership) submitRequest(ctx context.Context, request placement.Request) (placement.Result, error) {
 	if request.Action == placement.ActionJoin && len(m.config.SeedAddresses) == 0 && len(m.config.InitialNodes) <= 1 {
-		return placement.Result{}, fmt.Errorf("restart node %d first: %w", m.config.NodeID, startup.ErrJoinAddressesRequired)
+		return placement.Result{}, fmt.Errorf("restart node %d first: %w", m.env.NodeID, startup.ErrJoinAddressesRequired)
 	}
-	results, requestID := make(chan placement.Result, 1), m.lastID.Add(1)
+	results, requestID := make(chan placement.Result, 1), m.env.AllocateID()
 	m.loop.inbox.add(func(time.Time) {
 		m.waiters[requestID] = results
 		m.loop.engine.Manager.Submit(requestID, request)
 	})
-	result, err := receiveResult(ctx, m.environment, results)
+	result, err := nodeenv.ReceiveResult(ctx, m.env, results)
 	if err != nil {
 		// The caller may have succeeded through another node, and a repetition could reverse its next request.
 		m.loop.inbox.add(func(time.Time) { m.loop.engine.Manager.Cancel(requestID) })

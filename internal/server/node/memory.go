@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/wistera/lineal/internal/base/heaptuning"
 	"github.com/wistera/lineal/internal/base/memory"
 )
 
@@ -15,8 +16,6 @@ const (
 // The fixed shares of Config.MemoryBudget, as divisors. Clients cannot take them, so
 // replication and storage continue under any load. The rest is shared between stores.
 const (
-	// The runtime's share is for the program's code and for overshoot during a garbage collection.
-	runtimeDivisor       = 8
 	raftEntriesDivisor   = 8
 	storageCacheDivisor  = 32
 	memTableDivisor      = 64
@@ -26,6 +25,9 @@ const (
 	inboxDivisor         = 32
 	coldCacheDivisor     = 32
 	peerQueueDivisor     = 16
+
+	// sublevelBlocksDivisor gives datadir.CompactionWaiter.MaxBlocksSize.
+	sublevelBlocksDivisor = 8
 
 	memTableCount   = 4
 	maxMemTableSize = 128 << 20
@@ -50,7 +52,7 @@ func (c *Config) getMemTableSize() int64 { return min(c.MemoryBudget/memTableDiv
 func (c *Config) newMemoryAccount() *memory.Account {
 	budget := int(c.MemoryBudget)
 	account := memory.NewAccount(budget)
-	account.AddFixedUse("runtime", budget/runtimeDivisor)
+	account.AddFixedUse("runtime", budget/heaptuning.RuntimeDivisor)
 	account.AddFixedUse("raft_entries", c.Replication.MaxBacklogSize)
 	account.AddFixedUse("storage_engine", budget/storageCacheDivisor+memTableCount*int(c.getMemTableSize()))
 	account.AddFixedUse("active_stores", int(c.Storage.MaxActiveSize)+c.Storage.MaxBufferSize)

@@ -11,6 +11,7 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -28,8 +29,8 @@ const (
 type storeMerger struct {
 	*environment
 	loop      *loop
-	pollOrder procedure[[]replication.Reset, int]
-	pollPart  procedure[donorRequest, donorReply]
+	pollOrder rpc.Procedure[[]replication.Reset, int]
+	pollPart  rpc.Procedure[donorRequest, donorReply]
 
 	// stagingMutex runs one merge at a time.
 	stagingMutex sync.Mutex
@@ -56,7 +57,7 @@ type donorRequest struct {
 	Part    storage.PartRequest `json:"part"`
 }
 
-// donorReply has no Part while the read runs, since a bad sector can take longer than procedureTimeout.
+// donorReply has no Part while the read runs, since a bad sector can take longer than rpc.ProcedureTimeout.
 type donorReply struct {
 	Part *storage.Part `json:"part"`
 }
@@ -76,13 +77,13 @@ type donorRead struct {
 	err     error
 }
 
-func newStoreMerger(env *environment, loop *loop, calls *peerCalls) *storeMerger {
+func newStoreMerger(env *environment, loop *loop, calls *rpc.Calls) *storeMerger {
 	m := &storeMerger{environment: env, loop: loop, merges: map[uint64]*storeMerge{}, views: map[uint64]*donorView{}}
-	m.pollOrder = registerProcedure(calls, "stage_donor_stores", func(_ context.Context, resets []replication.Reset) (int, error) {
+	m.pollOrder = rpc.Register(calls, "stage_donor_stores", func(_ context.Context, resets []replication.Reset) (int, error) {
 		ready, err := m.prepareResets(resets)
 		return len(resets) - len(ready), err
 	})
-	m.pollPart = registerProcedure(calls, "read_donor_part", func(_ context.Context, request donorRequest) (donorReply, error) {
+	m.pollPart = rpc.Register(calls, "read_donor_part", func(_ context.Context, request donorRequest) (donorReply, error) {
 		started, err := m.startRead(request)
 		if err != nil {
 			return donorReply{}, err
@@ -90,7 +91,7 @@ func newStoreMerger(env *environment, loop *loop, calls *peerCalls) *storeMerger
 		select {
 		case <-started.done:
 			return donorReply{&started.result}, started.err
-		case <-time.After(procedureTimeout / 4):
+		case <-time.After(rpc.ProcedureTimeout / 4):
 			return donorReply{}, nil
 		}
 	})
@@ -105,7 +106,7 @@ func (m *storeMerger) waitUntilStaged(ctx context.Context, order outage.Order) e
 		if err != nil || pendingCount == 0 {
 			return err
 		}
-		if time.Now().After(endTime) || !m.sleep(mergePollInterval) {
+		if time.Now().After(endTime) || !m.env.Sleep(mergePollInterval) {
 			return fmt.Errorf("node %d is still copying the stores of %d partitions from more recent, damaged replicas; repeat the command: %w",
 				order.NodeID, pendingCount, backend.ErrUnavailable)
 		}
@@ -139,10 +140,10 @@ func (m *storeMerger) prepareResets(resets []replication.Reset) (ready []replica
 func (m *storeMerger) startMerge(reset replication.Reset) {
 	merge := &storeMerge{last: reset.Last, donors: reset.Donors}
 	m.merges[reset.Group] = merge
-	// A served call can outlast m.goroutines. The merge ends at its next step once the node has stopped.
+	// A served call can outlast m.env.Goroutines. The merge ends at its next step once the node has stopped.
 	go func() {
 		staged, err := m.stageStores(reset)
-		m.loop.reportDamage(reset.Group, err)
+		m.loop.ReportDamage(reset.Group, err)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		merge.staged, merge.err = staged, err
@@ -153,16 +154,16 @@ func (m *storeMerger) stageStores(reset replication.Reset) (*storage.Installer, 
 	m.stagingMutex.Lock()
 	defer m.stagingMutex.Unlock()
 	openDonor := func(nodeID uint64) replication.PartReader { return m.openDonor(reset.Group, nodeID) }
-	return reset.MergeDonors(m.ctx, m.loop.disk.db, openDonor, m.checkFreeSpace)
+	return reset.MergeDonors(m.env.Context, m.loop.disk.DB, openDonor, m.checkFreeSpace)
 }
 
 func (m *storeMerger) openDonor(group, nodeID uint64) replication.PartReader {
-	m.logger.Warn("copying the readable stores of a more recent, damaged replica", "group", group, "donor_node_id", nodeID)
+	m.env.Logger.Warn("copying the readable stores of a more recent, damaged replica", "group", group, "donor_node_id", nodeID)
 	request := donorRequest{Group: group, ViewID: rand.Uint64()}
 	return func(part storage.PartRequest) (storage.Part, error) {
 		defer func() { request.Ordinal++ }()
 		for request.Part = part; ; {
-			if reply, err := m.pollPart(m.ctx, nodeID, request); err != nil {
+			if reply, err := m.pollPart(m.env.Context, nodeID, request); err != nil {
 				return storage.Part{}, err
 			} else if reply.Part != nil {
 				return *reply.Part, nil
@@ -174,7 +175,7 @@ func (m *storeMerger) openDonor(group, nodeID uint64) replication.PartReader {
 func (m *storeMerger) checkFreeSpace() error {
 	if usage, err := m.config.FileSystem.GetDiskUsage(m.config.DataDirectory); err == nil && usage.AvailBytes < minMergeFreeSize {
 		return fmt.Errorf("node %d has %d MiB of free disk space, and must keep %d MiB beside a second copy of the partition; free space or enlarge its volume",
-			m.config.NodeID, usage.AvailBytes>>20, minMergeFreeSize>>20)
+			m.env.NodeID, usage.AvailBytes>>20, minMergeFreeSize>>20)
 	}
 	return nil
 }
@@ -185,7 +186,7 @@ func (m *storeMerger) startRead(request donorRequest) (*donorRead, error) {
 	defer m.mutex.Unlock()
 	view := m.views[request.Group]
 	if request.Ordinal == 0 && (view == nil || view.id != request.ViewID) {
-		snapshot, err := m.loop.disk.db.OpenView(request.Group)
+		snapshot, err := m.loop.disk.DB.OpenView(request.Group)
 		if err != nil {
 			return nil, err
 		}

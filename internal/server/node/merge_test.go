@@ -17,6 +17,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/datadir"
 )
 
 func appendToReplicas(t *testing.T, c *testcluster.Cluster, storeID, eventID string, replicaIndexes ...int) {
@@ -110,7 +111,7 @@ func requireLossKeepsIntactStore(t *testing.T, c *testcluster.Cluster) {
 	})
 	for index := range 3 {
 		if err := c.TryStop(index); err != nil {
-			require.ErrorIs(t, err, node.ErrRestartNeeded)
+			require.ErrorIs(t, err, datadir.ErrRestartNeeded)
 		}
 	}
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/wistera/lineal/internal/core/health"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
 // metrics holds what is measured as it happens. The rest is read when it is scraped.
@@ -55,7 +58,7 @@ type stateCollector struct {
 func (stateCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c stateCollector) Collect(output chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(c.env.Context, probeTimeout)
 	defer cancel()
 	collected, _ := runOnLoop(ctx, c.loop, func(time.Time) []prometheus.Metric { return c.collectEngine() }) // /healthz reports a stalled loop.
 	c.collectCertificates(output)
@@ -143,4 +146,29 @@ func newFlag(name, help string, isSet bool) prometheus.Metric {
 		return newGauge(name, help, 1)
 	}
 	return newGauge(name, help, 0)
+}
+
+type healthCollector struct{ state *nodeenv.HealthState }
+
+// Describe declares nothing, like that of stateCollector.
+func (healthCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c healthCollector) Collect(output chan<- prometheus.Metric) {
+	verdict := c.state.GetVerdict()
+	sendGauge := func(name, help, label, labelValue string, value float64) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("lineal_"+name, help, []string{label}, nil), prometheus.GaugeValue, value, labelValue)
+	}
+	indicators := map[bool]float64{true: 1}
+	for _, state := range health.States {
+		sendGauge("health_state", "1 for the node's current state of health.", "state", string(state), indicators[state == verdict.State])
+	}
+	for index, delay := range verdict.Delays {
+		resource := health.Resource(index)
+		sendGauge("health_delay_seconds", "Recent peak of the delay that the node compares with its peers'.", "resource", resource.String(), delay.Seconds())
+		sendGauge("health_slow_resource", "1 for the resource because of which the node gives up work.", "resource", resource.String(),
+			indicators[verdict.AvoidsLeadership && verdict.Finding.Resource == resource])
+	}
+	output <- newGauge("health_detours", "Peers that this node reaches through a third node.", len(verdict.Detours))
+	output <- newCounter("health_evictions", "Times that the node began to move all its devices away.", verdict.EvictionCount)
+	output <- newCounter("health_moved_devices", "Requests to devices to use another node.", c.state.MovedCount.Load())
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/datadir"
 )
 
 func TestNodeWithADeletedOpenFileRunsUntilItsPeersHoldItsData(t *testing.T) {
@@ -93,7 +94,7 @@ func requireRepairAfterAcceptedLoss(t *testing.T, c *testcluster.Cluster) {
 	requireThirdNodeKeepsRunning(t, c)
 	acceptDataLoss(c, 0)
 	waitUntilStopped(c, 2)
-	require.ErrorIs(t, c.TryStop(2), node.ErrRestartNeeded)
+	require.ErrorIs(t, c.TryStop(2), datadir.ErrRestartNeeded)
 	require.NoError(t, restartLikeServe(c, 2))
 	c.WaitUntilReady()
 	require.Equal(t, []string{"first"}, readAgreedLog(t, c, "store", 0, 1, 2))

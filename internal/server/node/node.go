@@ -21,6 +21,9 @@ import (
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
@@ -42,11 +45,11 @@ type Node struct {
 	archive    *archiveUploader
 	eviction   *historyEviction
 	memory     *memory.Account
-	disk       *disk
+	disk       *datadir.Disk
 	loop       *loop
-	calls      *peerCalls
+	calls      *rpc.Calls
 	watermarks *watermarkFile
-	readProbe  *readProbe
+	readProbe  *datadir.ReadProbe
 	clients    *clientServer
 	transport  *peer.Transport
 	closeOnce  func() error
@@ -55,29 +58,29 @@ type Node struct {
 // Start opens the data directory and serves until Close or a failure. ctx bounds only the start, which
 // on an empty directory includes the wait for a startup.InitRequest or for a running node.
 func Start(ctx context.Context, config Config) (started *Node, err error) {
-	env := &environment{health: newHealthState()}
-	n := &Node{environment: env, disk: &disk{environment: env}}
-	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	config, err = config.applyDefaults()
+	env := nodeenv.New(config.describeSelf(), config.Logger)
+	n := &Node{environment: &environment{env: env, config: config}, disk: datadir.NewDisk(env, config.FileSystem, config.DataDirectory)}
 	n.closeOnce = sync.OnceValue(n.close)
 	defer func() {
-		if n.disk.db != nil && errors.Is(err, eventlog.ErrCorrupt) {
+		if n.disk.DB != nil && errors.Is(err, eventlog.ErrCorrupt) {
 			// The database opened, so the next start needs the marker that Close writes.
-			n.stop(err)
+			n.env.Stop(err)
 			err = n.Close()
 		} else if err != nil {
 			err = errors.Join(err, n.Close())
 		}
 	}()
-	if n.config, err = config.applyDefaults(); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	n.logger = n.config.Logger
-	n.lastID.Store(rand.Uint64() >> 1)
-	n.startID = fmt.Sprintf("%016x", rand.Uint64())
 	if err := n.createComponents(); err != nil {
 		return nil, err
 	}
-	member, err := n.starter.establishIdentity(ctx, n.disk)
+	member, err := n.starter.establishIdentity(ctx, n.disk, datadir.Options{
+		Storage: n.config.Storage, CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: config.getMemTableSize(),
+		BeforeCopy: func() { n.clients.reportWait(errRepairing) },
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +91,7 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 		return nil, err
 	}
 	n.startGoroutines(member)
-	n.logger.Info("node started", "node_id", n.config.NodeID, "url", n.config.URL, "cluster_id", n.placement.Load().ClusterID)
+	n.env.Logger.Info("node started", "node_id", n.env.NodeID, "url", n.env.URL, "cluster_id", n.env.Placement.Load().ClusterID)
 	return n, nil
 }
 
@@ -96,25 +99,26 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 func (n *Node) createComponents() (err error) {
 	env, metrics, startTime := n.environment, newMetrics(), time.Now()
 	n.memory = n.config.newMemoryAccount()
-	n.disk.directory = dataDirectory{files: n.config.FileSystem, path: n.config.DataDirectory}
 	n.loop = &loop{environment: env, metrics: metrics, disk: n.disk, inbox: newInbox(int(n.config.MemoryBudget / inboxDivisor))}
-	replicas := &replicaReader{environment: env, disk: n.disk, reportDamage: n.loop.reportDamage}
+	replicas := &replicaReader{environment: env, disk: n.disk, ReportDamage: n.loop.ReportDamage}
 	replicas.isDiverged = func(group uint64) bool { return n.loop.engine.Host.IsDiverged(group) }
-	n.calls = newPeerCalls(env, replicas, n.memory)
+	n.calls = rpc.NewCalls(n.env, n.memory)
+	n.calls.ServeBlocks = replicas.serveBlocks
+	n.calls.RegisterRaw(backupPageProcedure, replicas.serveBackupPage)
 	n.Backend = &Backend{environment: env, loop: n.loop, calls: n.calls, replicas: replicas}
 	marks := newEventMarks(n.Backend)
 	if n.clients, err = newClientServer(n.Backend, marks, metrics.registry, n.memory); err != nil {
 		return err
 	}
-	n.admission = n.clients.gateway.Admission()
-	n.scheduler, n.disk.beforeCopy = n.clients.gateway.Scheduler(), func() { n.clients.reportWait(errRepairing) }
+	n.env.Admission = n.clients.gateway.Admission()
+	n.scheduler = n.clients.gateway.Scheduler()
 	n.starter = &starter{environment: env, reportWait: n.clients.reportWait, changed: make(chan struct{}, 1)}
 
 	n.watermarks = &watermarkFile{environment: env, loop: n.loop}
 	n.Membership = newMembership(env, n.loop, n.disk, n.watermarks)
 	n.loop.observeMembership = n.Membership.applyOutput
 	n.Leadership = &Leadership{environment: env, loop: n.loop}
-	n.readProbe = &readProbe{environment: env}
+	n.readProbe = datadir.NewReadProbe(n.env, n.disk.Directory)
 	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership, n.watermarks)
 	n.archive, n.eviction = newArchiveUploader(n.Backend), newHistoryEviction(n.Backend)
 	n.Backend.eviction, n.eviction.evictor.CheckID = n.eviction, n.archive.identity.checkID
@@ -124,26 +128,26 @@ func (n *Node) createComponents() (err error) {
 	n.Cluster = newClusterInspector(env, n.loop, n.calls, n.Status, marks)
 	n.Maintenance = &Maintenance{environment: env, loop: n.loop, disk: n.disk, leadership: n.Leadership, canRebuild: n.Cluster.canRebuild}
 
-	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, n.health, memoryCollector{n.memory}, n.archive, n.eviction)
+	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, healthCollector{n.env.Health}, memoryCollector{n.memory}, n.archive, n.eviction)
 	n.clients.addOperatorRoutes(n.starter.serveInit, adminAPI{
 		environment: env, backend: n.Backend, archive: n.archive, disk: n.disk, marks: marks, status: n.Status, cluster: n.Cluster, membership: n.Membership, recovery: n.Recovery,
-		evictStore: registerProcedure(n.calls, "evict_store", n.evictCachedStore), evictAll: registerProcedure(n.calls, "evict_all", n.clients.evictAll),
+		evictStore: rpc.Register(n.calls, "evict_store", n.evictCachedStore), evictAll: rpc.Register(n.calls, "evict_all", n.clients.evictAll),
 	})
 	return nil
 }
 
 func (n *Node) openEngine(member startup.Member) (err error) {
 	config := &n.config
-	config.NodeID, n.Membership.peerRecord = member.Self.ID, member.PeerRecord
+	n.env.NodeID, n.Membership.peerRecord = member.Self.ID, member.PeerRecord
 	n.loop.engine, err = engine.New(time.Now(), engine.Config{
-		NodeID: config.NodeID, Seed: rand.Uint64(), Secret: cryptorand.Text(), Placement: member.Placement, ObserveReset: n.observeReset,
-		Self: member.Self, RebuildDelay: config.RebuildDelay, DB: n.disk.db, Sequencer: config.Sequencer,
+		NodeID: n.env.NodeID, Seed: rand.Uint64(), Secret: cryptorand.Text(), Placement: member.Placement, ObserveReset: n.observeReset,
+		Self: member.Self, RebuildDelay: config.RebuildDelay, DB: n.disk.DB, Sequencer: config.Sequencer,
 		HasUnknownSeeds: member.HasUnknownSeeds, MinMapVersion: member.MinMapVersion,
-		Tuning: config.Replication, Logger: n.logger, Memory: n.memory, Watermarks: n.watermarks.readWatermarks(member.Placement.ClusterID),
+		Tuning: config.Replication, Logger: n.env.Logger, Memory: n.memory, Watermarks: n.watermarks.readWatermarks(member.Placement.ClusterID),
 		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, CountDevices: n.clients.gateway.CountDevices,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
 		ShardCount:        chooseShardCount(runtime.GOMAXPROCS(0), config.MemoryBudget), RunTasks: n.loop.runTasks,
-		TakeReadDelay: n.readProbe.takeDelay,
+		TakeReadDelay: n.readProbe.TakeDelay,
 		ObserveCommit: func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },
 	})
 	if err != nil {
@@ -151,59 +155,58 @@ func (n *Node) openEngine(member startup.Member) (err error) {
 	}
 	n.loop.engine.Relay.ObserveLeader = func(partition, nodeID uint64) { n.Backend.leaderIDs.Store(partition, nodeID) }
 	n.publishPlacement(n.loop.engine.Placement())
-	n.Membership.recordPeers(n.placement.Load())
+	n.Membership.recordPeers(n.env.Placement.Load())
 	return nil
 }
 
 // observeReset first fences the replicas of earlier epochs, so that none refills the cache.
 func (n *Node) observeReset(partition, epochStart uint64) {
-	n.epochStarts.Store(partition, epochStart)
+	n.env.EpochStarts.Store(partition, epochStart)
 	n.clients.stores.EvictAll()
 }
 
 func (n *Node) startGoroutines(member startup.Member) {
 	handler := &peerHandler{environment: n.environment, loop: n.loop, calls: n.calls, membership: n.Membership, cluster: n.Cluster}
 	n.transport = peer.NewTransport(peer.Config{
-		ClusterID: n.placement.Load().ClusterID, NodeID: n.config.NodeID, AdvertisedAddress: n.config.PeerAddress,
-		ResolveAddress: n.resolveAddress, FixedAddresses: n.config.DialAddresses, TLS: n.config.PeerTLS, Handler: handler, Logger: n.logger,
+		ClusterID: n.env.Placement.Load().ClusterID, NodeID: n.env.NodeID, AdvertisedAddress: n.env.PeerAddress,
+		ResolveAddress: n.resolveAddress, FixedAddresses: n.config.DialAddresses, TLS: n.config.PeerTLS, Handler: handler, Logger: n.env.Logger,
 		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor, ObservePartialMessage: handler.observePartialMessage, ObserveBulkTimeout: handler.observeBulkTimeout,
 		DescribeUpgrade: n.Membership.describeUpgrade,
 		// The repair of a damaged database sets this one aside, once the other nodes can refill it.
-		ObserveOldDatabase: func(err error) { n.stop(fmt.Errorf("%w: %w", err, eventlog.ErrCorrupt)) },
+		ObserveOldDatabase: func(err error) { n.env.Stop(fmt.Errorf("%w: %w", err, eventlog.ErrCorrupt)) },
 		OverflowMemory:     n.memory.AddUse("peer_queue_overflow", 1),
 	})
-	n.loop.transport, n.calls.transport = n.transport, n.transport
+	n.loop.transport, n.calls.Transport = n.transport, n.transport
 	n.scheduler.SetPeers(n.transport)
 	n.loop.start()
-	n.goroutines.Go(func() { n.loop.runEpochs(n.clients.gateway.Poller()) })
+	n.env.Goroutines.Go(func() { n.loop.runEpochs(n.clients.gateway.Poller()) })
 	n.Maintenance.start()
 	n.archive.start()
 	n.eviction.start()
-	follower := &verdictFollower{health: n.health, gateway: n.clients.gateway, nodeCount: &n.nodeCount, logger: n.logger}
-	n.goroutines.Go(func() { follower.followVerdicts(n.ctx) })
-	n.goroutines.Go(func() { n.Membership.searchCluster(member) })
-	n.goroutines.Go(n.Membership.storePlacements)
-	n.goroutines.Go(n.readProbe.probeTables)
-	n.goroutines.Go(n.watermarks.storePeriodically)
+	n.env.Goroutines.Go(n.clients.steering.FollowVerdicts)
+	n.env.Goroutines.Go(func() { n.Membership.searchCluster(member) })
+	n.env.Goroutines.Go(n.Membership.storePlacements)
+	n.env.Goroutines.Go(n.readProbe.ProbeTables)
+	n.env.Goroutines.Go(n.watermarks.storePeriodically)
 	if listener := n.starter.openPeerListener(); listener != nil {
 		n.transport.Serve(listener)
 	}
-	n.clients.compactions.expediteCompactions = n.disk.pebble.ExpediteCompactions
+	n.clients.compactions.ExpediteCompactions = n.disk.Pebble.ExpediteCompactions
 	n.clients.serve()
 }
 
 // URL returns the address of the node for clients.
-func (n *Node) URL() string { return n.config.URL }
+func (n *Node) URL() string { return n.env.URL }
 
 // Done returns a channel that is closed once the node has failed or Close was called.
-func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+func (n *Node) Done() <-chan struct{} { return n.env.Context.Done() }
 
 // Close stops the node at once, without handing anything over, and returns the
 // failure that stopped it earlier, if any.
 func (n *Node) Close() error { return n.closeOnce() }
 
 func (n *Node) close() error {
-	n.stop(errClosed)
+	n.env.Stop(errClosed)
 	for _, listener := range []net.Listener{n.config.Listener, n.config.PeerListener} {
 		if listener != nil {
 			listener.Close()
@@ -212,23 +215,23 @@ func (n *Node) close() error {
 	stopped := make(chan error, 1)
 	go func() { stopped <- n.releaseResources() }()
 	var diskFailed <-chan struct{}
-	if n.disk.pebble != nil {
-		diskFailed = n.disk.pebble.Failed()
+	if n.disk.Pebble != nil {
+		diskFailed = n.disk.Pebble.Failed()
 	}
 	var err error
 	select {
 	case err = <-stopped:
 	case <-diskFailed:
 		// Operations on a failed disk may never return.
-		err = n.disk.pebble.Err()
+		err = n.disk.Pebble.Err()
 	}
-	if cause := context.Cause(n.ctx); !errors.Is(cause, errClosed) {
+	if cause := context.Cause(n.env.Context); !errors.Is(cause, errClosed) {
 		err = cause
 	}
 	if errors.Is(err, eventlog.ErrCorrupt) {
-		return n.disk.directory.writeDamageMarker(err)
+		return n.disk.Directory.WriteDamageMarker(err)
 	}
-	return n.disk.directory.explainFullDisk(err)
+	return n.disk.Directory.ExplainFullDisk(err)
 }
 
 func (n *Node) releaseResources() error {
@@ -239,9 +242,9 @@ func (n *Node) releaseResources() error {
 	if n.clients != nil {
 		n.clients.close()
 	}
-	n.goroutines.Wait()
+	n.env.Goroutines.Wait()
 	if n.calls != nil {
-		_ = n.calls.servedCalls.Wait() // Calls report their errors to the caller.
+		n.calls.Wait()
 	}
-	return n.disk.close()
+	return n.disk.Close()
 }

@@ -17,6 +17,8 @@ import (
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 const (
@@ -74,23 +76,23 @@ type Recovery struct {
 	loop        *loop
 	membership  *Membership
 	merger      *storeMerger
-	surveyNode  procedure[struct{}, nodeSurvey]
-	resetGroups procedure[outage.Order, int]
-	assertDisk  procedure[diskAssertion, int]
+	surveyNode  rpc.Procedure[struct{}, nodeSurvey]
+	resetGroups rpc.Procedure[outage.Order, int]
+	assertDisk  rpc.Procedure[diskAssertion, int]
 	watermarks  *watermarkFile
 }
 
-func newRecovery(env *environment, loop *loop, calls *peerCalls, membership *Membership, watermarks *watermarkFile) *Recovery {
+func newRecovery(env *environment, loop *loop, calls *rpc.Calls, membership *Membership, watermarks *watermarkFile) *Recovery {
 	r := &Recovery{environment: env, loop: loop, membership: membership, watermarks: watermarks, merger: newStoreMerger(env, loop, calls)}
-	r.surveyNode = registerProcedure(calls, "survey_node", r.surveyOwnReplicas)
-	r.resetGroups = registerProcedure(calls, "reset_groups", r.resetOwnGroups)
-	r.assertDisk = registerProcedure(calls, "assert_disk_is_current", r.assertOwnDisk)
+	r.surveyNode = rpc.Register(calls, "survey_node", r.surveyOwnReplicas)
+	r.resetGroups = rpc.Register(calls, "reset_groups", r.resetOwnGroups)
+	r.assertDisk = rpc.Register(calls, "assert_disk_is_current", r.assertOwnDisk)
 	return r
 }
 
 // assertOwnDisk returns the number of replicas that stop waiting for silent peers.
 func (r *Recovery) assertOwnDisk(ctx context.Context, assertion diskAssertion) (int, error) {
-	if err := assertion.StartIDs.checkNode(r.config.NodeID, r.startID); err != nil {
+	if err := assertion.StartIDs.checkNode(r.env.NodeID, r.env.StartID); err != nil {
 		return 0, err
 	}
 	r.watermarks.storeWatermarks(ctx, assertion.Promotions...)
@@ -101,7 +103,7 @@ func (r *Recovery) assertOwnDisk(ctx context.Context, assertion diskAssertion) (
 	if err != nil {
 		return 0, err
 	}
-	if r.logger.Warn("an operator asserted that the disk is current", "replica_count", count); count > 0 {
+	if r.env.Logger.Warn("an operator asserted that the disk is current", "replica_count", count); count > 0 {
 		err = r.membership.acceptOldDisk()
 	}
 	return count, err
@@ -110,16 +112,16 @@ func (r *Recovery) assertOwnDisk(ctx context.Context, assertion diskAssertion) (
 func (r *Recovery) surveyOwnReplicas(ctx context.Context, _ struct{}) (nodeSurvey, error) {
 	return runOnLoop(ctx, r.loop, func(time.Time) nodeSurvey {
 		return nodeSurvey{
-			Placement: r.loop.engine.Placement(), Replicas: r.loop.engine.DescribeReplicas().Groups, HighestTerm: r.loop.engine.FindHighestTerm(), StartID: r.startID,
+			Placement: r.loop.engine.Placement(), Replicas: r.loop.engine.DescribeReplicas().Groups, HighestTerm: r.loop.engine.FindHighestTerm(), StartID: r.env.StartID,
 		}
 	})
 }
 
 // surveyCluster asks the nodes of the newest map that any of them has, and returns the errors by node.
 func (r *Recovery) surveyCluster(ctx context.Context) (*outage.Survey, StartIDs, map[uint64]error) {
-	for current := r.placement.Load(); ; {
+	for current := r.env.Placement.Load(); ; {
 		survey, startIDs, failures, members := outage.NewSurvey(current), StartIDs{}, map[uint64]error{}, current.Nodes()
-		answers := mapConcurrently(members, func(member placement.Node) nodeSurvey {
+		answers := nodeenv.MapConcurrently(members, func(member placement.Node) nodeSurvey {
 			answer, err := r.surveyNode(ctx, member.ID, struct{}{})
 			answer.err = err
 			return answer
@@ -163,11 +165,11 @@ func (r *Recovery) resetOwnGroups(ctx context.Context, order outage.Order) (int,
 	}
 	executed, err := runOnLoop(ctx, r.loop, func(time.Time) (executed execution) {
 		executed.started, executed.err = order.Execute(r.loop.engine.Host, r.loop.engine.Manager)
-		r.logger.Warn("an operator reset groups to the replicas of this node", "group_count", len(executed.started))
+		r.env.Logger.Warn("an operator reset groups to the replicas of this node", "group_count", len(executed.started))
 		return executed
 	})
 	err = cmp.Or(err, executed.err)
-	for endTime := time.Now().Add(procedureTimeout); err == nil; r.sleep(resetPollInterval) {
+	for endTime := time.Now().Add(rpc.ProcedureTimeout); err == nil; r.env.Sleep(resetPollInterval) {
 		var isPending bool
 		isPending, err = runOnLoop(ctx, r.loop, func(time.Time) bool {
 			return slices.ContainsFunc(executed.started, func(reset replication.Reset) bool { return !r.loop.engine.Host.IsResetDurable(reset) })
@@ -176,14 +178,14 @@ func (r *Recovery) resetOwnGroups(ctx context.Context, order outage.Order) (int,
 			break
 		}
 		if time.Now().After(endTime) {
-			err = fmt.Errorf("node %d has not stored its resets within %v; repeat the command: %w", r.config.NodeID, procedureTimeout, backend.ErrUnavailable)
+			err = fmt.Errorf("node %d has not stored its resets within %v; repeat the command: %w", r.env.NodeID, rpc.ProcedureTimeout, backend.ErrUnavailable)
 		}
 	}
 	return len(executed.started), err
 }
 
 func (r *Recovery) executeOrders(ctx context.Context, orders []outage.Order) error {
-	return errors.Join(mapConcurrently(orders, func(order outage.Order) error {
+	return errors.Join(nodeenv.MapConcurrently(orders, func(order outage.Order) error {
 		if err := r.merger.waitUntilStaged(ctx, order); err != nil {
 			return err
 		}
@@ -204,7 +206,7 @@ func (r *Recovery) AcceptDataLoss(ctx context.Context, request LossRequest, prov
 	result, err := r.tryAcceptDataLoss(ctx, request, provenLosses)
 	// The first attempt has accepted a part of the losses.
 	request.LossID = ""
-	for attemptCount := 1; errors.Is(err, errReplicaChanged) && attemptCount < maxResetAttemptCount && r.sleep(replication.DefaultPeerTimeout); attemptCount++ {
+	for attemptCount := 1; errors.Is(err, errReplicaChanged) && attemptCount < maxResetAttemptCount && r.env.Sleep(replication.DefaultPeerTimeout); attemptCount++ {
 		_, err = r.tryAcceptDataLoss(ctx, request, provenLosses)
 	}
 	return result, err
@@ -255,7 +257,7 @@ func (r *Recovery) AssertDisksAreCurrent(ctx context.Context, expected StartIDs)
 	}
 	plan := survey.PlanResumption()
 	var resumedCount atomic.Int64
-	err := errors.Join(mapConcurrently(slices.Sorted(maps.Keys(startIDs)), func(nodeID uint64) error {
+	err := errors.Join(nodeenv.MapConcurrently(slices.Sorted(maps.Keys(startIDs)), func(nodeID uint64) error {
 		count, err := r.assertDisk(ctx, nodeID, diskAssertion{StartIDs: startIDs, CoversPeers: true, Promotions: plan.Promotions[nodeID]})
 		resumedCount.Add(int64(count))
 		return err

@@ -1,15 +1,19 @@
 package node
 
 import (
-	"context"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/kv"
 )
@@ -25,8 +29,8 @@ func TestReplicaOfAnotherHistoryReportsNoOutcomes(t *testing.T) {
 	require.NoError(t, err)
 	initial, err := placement.NewInitialMap([]placement.Node{{ID: 1, PeerAddress: "127.0.0.1:1"}}, 1, 1)
 	require.NoError(t, err)
-	replicas := &replicaReader{environment: &environment{}, disk: &disk{db: db}, isDiverged: func(uint64) bool { return false }}
-	replicas.placement.Store(initial)
+	replicas := &replicaReader{environment: &environment{env: &nodeenv.Environment{}}, disk: &datadir.Disk{DB: db}, isDiverged: func(uint64) bool { return false }}
+	replicas.env.Placement.Store(initial)
 
 	call := snapshotCall{StoreID: "crew", MaxSeq: 1, Cursor: buildBlock("lost").End, Events: apiwire.OutcomeRequest{ClientID: "c", IDs: []string{"lost"}}}
 	outcomes, err := findOutcomesInHistory(replicas, call)
@@ -42,10 +46,11 @@ func TestReplicaBeforeATombstoneListsNoAuthors(t *testing.T) {
 	require.NoError(t, err)
 	initial, err := placement.NewInitialMap([]placement.Node{{ID: 1, PeerAddress: "127.0.0.1:1"}}, 1, 1)
 	require.NoError(t, err)
-	env := &environment{config: Config{NodeID: 1, DataDirectory: t.TempDir()}}
-	env.placement.Store(initial)
-	calls := &peerCalls{environment: env, procedures: map[string]func(context.Context, []byte) ([]byte, error){}}
-	snapshots := newViewSnapshots(&Backend{environment: env, calls: calls, replicas: &replicaReader{environment: env, disk: &disk{db: db}, isDiverged: func(uint64) bool { return false }}}, nil)
+	env := &environment{env: &nodeenv.Environment{NodeID: 1}}
+	env.env.Placement.Store(initial)
+	calls, disk := rpc.NewCalls(env.env, memory.NewAccount(0)), datadir.NewDisk(env.env, vfs.Default, t.TempDir())
+	disk.DB = db
+	snapshots := newViewSnapshots(&Backend{environment: env, calls: calls, replicas: &replicaReader{environment: env, disk: disk, isDiverged: func(uint64) bool { return false }}}, nil)
 
 	// The replica has the store's head, seq 0, with and without the tombstone.
 	call := snapshotCall{StoreID: "crew", IDPrefixes: []string{"prefix"}, Barrier: storage.EntryID{Index: 1, Term: 1}}

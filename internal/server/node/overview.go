@@ -8,17 +8,16 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 const (
-	maxConcurrentQueryCount = 64
 	// storeQueryTimeout is short, because a store is inspected while its nodes fail.
 	storeQueryTimeout = time.Second
 	// firstRequeryDelay is about the duration of a handover.
@@ -81,43 +80,28 @@ type ClusterInspector struct {
 	*environment
 	loop            *loop
 	marks           *eventMarks
-	describeNode    procedure[struct{}, Status]
-	describeReplica procedure[string, StoreReplica]
-	listNodeDevices procedure[string, DeviceList]
+	describeNode    rpc.Procedure[struct{}, Status]
+	describeReplica rpc.Procedure[string, StoreReplica]
+	listNodeDevices rpc.Procedure[string, DeviceList]
 }
 
-func newClusterInspector(env *environment, loop *loop, calls *peerCalls, own *StatusReporter, marks *eventMarks) *ClusterInspector {
+func newClusterInspector(env *environment, loop *loop, calls *rpc.Calls, own *StatusReporter, marks *eventMarks) *ClusterInspector {
 	return &ClusterInspector{
 		environment: env, loop: loop, marks: marks,
-		describeNode:    registerProcedure(calls, "describe_node", func(ctx context.Context, _ struct{}) (Status, error) { return own.DescribeNode(ctx) }),
-		describeReplica: registerProcedure(calls, "describe_replica", own.DescribeReplica),
-		listNodeDevices: registerProcedure(calls, "list_devices", own.listOwnDevices),
+		describeNode:    rpc.Register(calls, "describe_node", func(ctx context.Context, _ struct{}) (Status, error) { return own.DescribeNode(ctx) }),
+		describeReplica: rpc.Register(calls, "describe_replica", own.DescribeReplica),
+		listNodeDevices: rpc.Register(calls, "list_devices", own.listOwnDevices),
 	}
-}
-
-// mapConcurrently returns the result of query for each of inputs.
-func mapConcurrently[I, R any](inputs []I, query func(I) R) []R {
-	results := make([]R, len(inputs))
-	var queries errgroup.Group
-	queries.SetLimit(maxConcurrentQueryCount)
-	for index, queried := range inputs {
-		queries.Go(func() error {
-			results[index] = query(queried)
-			return nil
-		})
-	}
-	_ = queries.Wait() // No query returns an error.
-	return results
 }
 
 // DescribeStore asks the replicas of a store.
 func (c *ClusterInspector) DescribeStore(ctx context.Context, storeID string) StoreStatus {
 	ctx, cancel := context.WithTimeoutCause(ctx, storeQueryTimeout, fmt.Errorf("no answer within %v", storeQueryTimeout))
 	defer cancel()
-	current := c.placement.Load()
+	current := c.env.Placement.Load()
 	status := StoreStatus{StoreID: storeID, Partition: current.FindPartition(storeID)}
 	status.Replicas = slices.Sorted(slices.Values(current.Replicas(status.Partition)))
-	status.Copies = mapConcurrently(status.Replicas, func(nodeID uint64) StoreReplica {
+	status.Copies = nodeenv.MapConcurrently(status.Replicas, func(nodeID uint64) StoreReplica {
 		replica, err := c.describeReplica(ctx, nodeID, storeID)
 		if err != nil {
 			return StoreReplica{NodeID: nodeID, Error: err.Error()}
@@ -142,7 +126,7 @@ func (c *ClusterInspector) DescribeCluster(ctx context.Context) ClusterStatus {
 }
 
 func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID uint64) ClusterStatus {
-	current := c.placement.Load()
+	current := c.env.Placement.Load()
 	status := ClusterStatus{
 		ClusterID: current.ClusterID, PartitionCount: current.PartitionCount(),
 		UnavailablePartitions: []uint64{}, PartitionsAtRisk: []uint64{}, BusiestStores: []leader.StoreActivity{}, Problems: []string{},
@@ -200,7 +184,7 @@ func (c *ClusterInspector) queryMembers(ctx context.Context, current *placement.
 		time.Sleep(min(delay, time.Until(endTime)))
 		// A node that does not answer can make the first round outlast endTime.
 		isLastRound := delay > 0 && !time.Now().Before(endTime)
-		for _, ledPartitions := range mapConcurrently(queried, func(member *MemberStatus) []uint64 { return c.queryMember(ctx, member) }) {
+		for _, ledPartitions := range nodeenv.MapConcurrently(queried, func(member *MemberStatus) []uint64 { return c.queryMember(ctx, member) }) {
 			for _, partition := range ledPartitions {
 				isLed[partition] = true
 			}
@@ -235,7 +219,7 @@ func (c *ClusterInspector) qualifyUnavailability(ctx context.Context, status *Cl
 }
 
 func (c *ClusterInspector) markUnknownPartitions(status *ClusterStatus, livePeers []uint64) {
-	verdict, current, isLate := c.health.verdict.Load(), c.placement.Load(), map[uint64]bool{}
+	verdict, current, isLate := c.env.Health.GetVerdict(), c.env.Placement.Load(), map[uint64]bool{}
 	for _, member := range status.Nodes {
 		isLate[member.NodeID] = member.Status == nil && (verdict.AvoidsLeadership || slices.Contains(livePeers, member.NodeID))
 	}
@@ -248,24 +232,24 @@ func (c *ClusterInspector) markUnknownPartitions(status *ClusterStatus, livePeer
 	})
 	if count := len(status.UnknownPartitions); count > 0 {
 		status.Problems = slices.Insert(status.Problems, 0,
-			fmt.Sprintf("The state of %d partitions is unknown, because node %d got no answer in time from their replicas. Ask another node.", count, c.config.NodeID))
+			fmt.Sprintf("The state of %d partitions is unknown, because node %d got no answer in time from their replicas. Ask another node.", count, c.env.NodeID))
 	} else if verdict.State == health.CutOff {
 		status.Problems = append(status.Problems,
-			fmt.Sprintf("This is the view of node %d, which is cut off. If other nodes run, they may serve these partitions.", c.config.NodeID))
+			fmt.Sprintf("This is the view of node %d, which is cut off. If other nodes run, they may serve these partitions.", c.env.NodeID))
 	}
 }
 
 // checkRebuild returns nil if the other nodes hold every event that damagedID holds.
 func (c *ClusterInspector) checkRebuild(others ClusterStatus, damagedID uint64, salvage *outage.Salvage) error {
-	return others.buildSurvey(c.placement.Load()).CheckRebuild(damagedID, salvage, others.UnavailablePartitions)
+	return others.buildSurvey(c.env.Placement.Load()).CheckRebuild(damagedID, salvage, others.UnavailablePartitions)
 }
 
 // canRebuild reports whether this running node should replace its database now. Until
 // then it serves what is intact. Of several damaged nodes, the lowest ID goes first.
 func (c *ClusterInspector) canRebuild(salvage *outage.Salvage) bool {
-	others := c.describeClusterWithout(c.ctx, c.config.NodeID)
-	return c.checkRebuild(others, c.config.NodeID, salvage) == nil && !slices.ContainsFunc(others.Nodes, func(other MemberStatus) bool {
-		return other.NodeID < c.config.NodeID && other.Status != nil && other.Disk.Damage != ""
+	others := c.describeClusterWithout(c.env.Context, c.env.NodeID)
+	return c.checkRebuild(others, c.env.NodeID, salvage) == nil && !slices.ContainsFunc(others.Nodes, func(other MemberStatus) bool {
+		return other.NodeID < c.env.NodeID && other.Status != nil && other.Disk.Damage != ""
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
@@ -14,7 +15,7 @@ import (
 type peerHandler struct {
 	*environment
 	loop       *loop
-	calls      *peerCalls
+	calls      *rpc.Calls
 	membership *Membership
 	cluster    *ClusterInspector
 }
@@ -24,20 +25,20 @@ func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) e
 	if err := envelope.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("decode an envelope from node %d: %w", from, err)
 	}
-	if forwarded := envelope.GetForwarded(); forwarded.GetTo() == h.config.NodeID {
+	if forwarded := envelope.GetForwarded(); forwarded.GetTo() == h.env.NodeID {
 		if content := forwarded.GetEnvelope(); content.GetReply() != nil || content.GetCall() != nil {
 			from, envelope = forwarded.GetFrom(), content
 		}
 	}
 	switch {
 	case envelope.GetReply() != nil:
-		h.calls.deliverReply(from, envelope.GetReply())
+		h.calls.DeliverReply(from, envelope.GetReply())
 	case envelope.GetCall() != nil:
-		h.calls.acceptCall(from, envelope.GetCall())
+		h.calls.AcceptCall(from, envelope.GetCall())
 	default:
 		h.loop.inbox.addBlocking(func(now time.Time) {
 			if err := h.loop.engine.Receive(now, from, envelope); err != nil {
-				h.logger.Error("ignored a malformed message", "peer", from, "error", err)
+				h.env.Logger.Error("ignored a malformed message", "peer", from, "error", err)
 			}
 		}, len(data))
 	}
@@ -45,11 +46,11 @@ func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) e
 }
 
 func (h *peerHandler) OnUnreachable(nodeID uint64, class peer.TrafficClass) {
-	if h.health.findDetour(nodeID) != 0 {
+	if h.env.Health.FindDetour(nodeID) != 0 {
 		return
 	}
 	if class == peer.ClassBulk {
-		h.calls.failCalls(nodeID)
+		h.calls.FailCalls(nodeID)
 	} else {
 		h.loop.inbox.addBlocking(func(now time.Time) { h.loop.engine.ReportUnreachable(now, nodeID) }, 0)
 	}
@@ -65,7 +66,7 @@ func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error
 		if err != nil {
 			return startup.NewErrorResponse(err)
 		}
-		if response, isAnswered := startup.AnswerAsMember(request, h.config.describeSelf(), h.placement.Load(), hasController); isAnswered {
+		if response, isAnswered := startup.AnswerAsMember(request, h.env.DescribeSelf(), h.env.Placement.Load(), hasController); isAnswered {
 			return response
 		}
 		if senderID := request.Node.ID; request.Kind == startup.KindRebuild {

@@ -11,9 +11,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/logread/blockstream"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 	// streamCallTimeout is short, because the owner answers at once and the caller can do without it.
 	streamCallTimeout = time.Second
 	// Together these keep the replies to a node within half of the bulk connection's queue.
-	maxStreamCallCount, maxForwardedStreamSize = maxCallCount / 4, 2 * maxForwardedReadSize
+	maxStreamCallCount, maxForwardedStreamSize = rpc.MaxCallCount / 4, 2 * maxForwardedReadSize
 )
 
 var errOwnStream = errors.New("no other node encodes this stream")
@@ -33,8 +34,8 @@ type streamRequest struct {
 }
 
 // registerStreamProcedure lets the replicas of a store divide the encoding of its catch-up streams.
-func registerStreamProcedure(c *peerCalls, getGateway func() *gateway.Gateway) gateway.StreamFetcher {
-	c.procedures[streamProcedure] = func(_ context.Context, argument []byte) ([]byte, error) {
+func registerStreamProcedure(env *nodeenv.Environment, c *rpc.Calls, getGateway func() *gateway.Gateway) gateway.StreamFetcher {
+	c.RegisterRaw(streamProcedure, func(_ context.Context, argument []byte) ([]byte, error) {
 		var request streamRequest
 		if err := json.Unmarshal(argument, &request); err != nil {
 			return nil, fmt.Errorf("decode the argument of %s: %w", streamProcedure, err)
@@ -44,11 +45,11 @@ func registerStreamProcedure(c *peerCalls, getGateway func() *gateway.Gateway) g
 			return nil, fmt.Errorf("stream has %d bytes, maximum %d", len(envelope), maxForwardedStreamSize)
 		}
 		return envelope, err
-	}
+	})
 	calls := semaphore.NewWeighted(maxStreamCallCount)
 	return func(ctx context.Context, storeID string, target blockstream.Range) ([]byte, error) {
-		ownerID := c.findStreamOwner(storeID, target)
-		if ownerID == c.config.NodeID {
+		ownerID := findStreamOwner(env, c, storeID, target)
+		if ownerID == env.NodeID {
 			return nil, errOwnStream
 		}
 		if err := calls.Acquire(ctx, 1); err != nil {
@@ -56,23 +57,21 @@ func registerStreamProcedure(c *peerCalls, getGateway func() *gateway.Gateway) g
 		}
 		defer calls.Release(1)
 		argument, _ := json.Marshal(streamRequest{storeID, target}) // These types cannot fail.
-		call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: streamProcedure, Argument: argument}}}
-		reply, err := c.callPeer(ctx, ownerID, streamCallTimeout, call)
-		return reply.GetResult(), err
+		return c.CallRaw(ctx, ownerID, streamCallTimeout, streamProcedure, argument)
 	}
 }
 
 // findStreamOwner assigns consecutive streams to the replicas in turn. It returns this node in place of an unhealthy one.
-func (c *peerCalls) findStreamOwner(storeID string, target blockstream.Range) (nodeID uint64) {
-	current, verdict := c.placement.Load(), c.health.verdict.Load()
+func findStreamOwner(env *nodeenv.Environment, c *rpc.Calls, storeID string, target blockstream.Range) (nodeID uint64) {
+	current, verdict := env.Placement.Load(), env.Health.GetVerdict()
 	replicaIDs := slices.Sorted(slices.Values(current.Replicas(current.FindPartition(storeID))))
 	if len(replicaIDs) == 0 {
-		return c.config.NodeID
+		return env.NodeID
 	}
 	number, _ := target.GetNumber()
 	nodeID = replicaIDs[(xxhash.Sum64String(storeID)>>32+number)%uint64(len(replicaIDs))]
-	if slices.Contains(verdict.SilentPeers, nodeID) || slices.Contains(verdict.DegradedPeers, nodeID) || c.isSuspect(nodeID) {
-		return c.config.NodeID
+	if slices.Contains(verdict.SilentPeers, nodeID) || slices.Contains(verdict.DegradedPeers, nodeID) || c.IsSuspect(nodeID) {
+		return env.NodeID
 	}
 	return nodeID
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/server/httpapi"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
 const (
@@ -26,7 +27,7 @@ type readinessCache struct {
 
 var (
 	errLoopStalled = fmt.Errorf("the node loop has not run for %v: %w", probeTimeout, backend.ErrUnavailable)
-	errRepairing   = callError("the node is repairing its database")
+	errRepairing   = backend.UnavailableError("the node is repairing its database")
 )
 
 func writeProbeResult(response http.ResponseWriter, request *http.Request, check func(context.Context) error) {
@@ -61,17 +62,17 @@ func (s *StatusReporter) CheckReadiness(ctx context.Context) error {
 }
 
 func (s *StatusReporter) judgeReadiness(counts ReplicaCounts) error {
-	err, verdict := counts.CheckSettled(), s.health.verdict.Load()
+	err, verdict := counts.CheckSettled(), s.env.Health.GetVerdict()
 	switch {
-	case s.leadership.isStopping.Load():
-		return errStopped
-	case s.placement.Load().IsRestoring():
+	case s.env.IsStopping.Load():
+		return nodeenv.ErrStopped
+	case s.env.Placement.Load().IsRestoring():
 		return errRestoring
 	case verdict.State.ShedsDevices():
-		return callError(fmt.Sprintf("node %d %s", s.config.NodeID, verdict.Describe()))
+		return backend.UnavailableError(fmt.Sprintf("node %d %s", s.env.NodeID, verdict.Describe()))
 	case counts.lacksContact && !s.wasReady.Load():
-		return callError(fmt.Sprintf("node %d has no replica and no answer from the controller; the other nodes must be able to dial its peer address %s",
-			s.config.NodeID, s.config.PeerAddress))
+		return backend.UnavailableError(fmt.Sprintf("node %d has no replica and no answer from the controller; the other nodes must be able to dial its peer address %s",
+			s.env.NodeID, s.env.PeerAddress))
 	case err == nil, counts.Leaderless <= counts.Total/2 && (s.wasReady.Load() || isStartupOver(time.Since(s.startTime), counts)):
 		s.wasReady.Store(true)
 		return nil

@@ -27,30 +27,30 @@ func (a adminAPI) newQuotaHandler(action placement.Action) func(*http.Request) (
 		if _, err := a.membership.submitRequest(request.Context(), placement.Request{Action: action, Quota: change.Quota, BaseVersion: change.BaseVersion}); err != nil {
 			return nil, err
 		}
-		a.logger.Info("an operator changed a quota", "action", action, "kind", change.Kind, "name", change.Name, "max_bytes", change.MaxBytes)
+		a.env.Logger.Info("an operator changed a quota", "action", action, "kind", change.Kind, "name", change.Name, "max_bytes", change.MaxBytes)
 		return change.Quota, nil
 	})
 }
 
 // measureUsage supplies the sizes by which the controller places replicas and enforces the quotas of prefixes.
 func (m *Maintenance) measureUsage() {
-	meter := engine.UsageMeter{DB: m.disk.db, EstimateRange: m.disk.pebble.EstimateRangeSize}
-	for m.sleep(usageInterval) {
-		groups, err := runOnLoop(m.ctx, m.loop, func(time.Time) []uint64 {
+	meter := engine.UsageMeter{DB: m.disk.DB, EstimateRange: m.disk.Pebble.EstimateRangeSize}
+	for m.env.Sleep(usageInterval) {
+		groups, err := runOnLoop(m.env.Context, m.loop, func(time.Time) []uint64 {
 			host := m.loop.engine.Host
 			return slices.DeleteFunc(host.ListGroups(), func(group uint64) bool { return !host.HasReplica(group) })
 		})
 		if err != nil {
 			continue
 		}
-		usage := placement.Usage{Capacity: m.measureCapacity(), Groups: meter.MeasureGroups(groups, m.placement.Load().Quotas())}
+		usage := placement.Usage{Capacity: m.measureCapacity(), Groups: meter.MeasureGroups(groups, m.env.Placement.Load().Quotas())}
 		m.loop.inbox.add(func(time.Time) { m.loop.engine.Manager.SetUsage(usage) })
 	}
 }
 
 // measureCapacity returns placement.Usage.Capacity. It includes the files that await a compaction, so a move does not change it.
 func (m *Maintenance) measureCapacity() uint64 {
-	usedSize, usedErr := m.disk.pebble.DiskUsage()
+	usedSize, usedErr := m.disk.Pebble.DiskUsage()
 	volume, err := m.config.FileSystem.GetDiskUsage(m.config.DataDirectory)
 	if usedErr != nil || err != nil {
 		return 0

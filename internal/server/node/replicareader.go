@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +13,8 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/backup/pager"
+	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
@@ -21,27 +22,27 @@ import (
 // replicaReader reads this node's own replicas, on any goroutine and without the loop.
 type replicaReader struct {
 	*environment
-	disk         *disk
-	reportDamage func(group uint64, err error)
+	disk         *datadir.Disk
+	ReportDamage func(group uint64, err error)
 	isDiverged   func(group uint64) bool
 	// appliedTerms caches a term that each partition has applied, because reading it waits for the apply worker.
-	appliedTerms sync.Map
+	appliedTerms nodeenv.PartitionValues
 }
 
 // checkEpoch refuses a replica with a conflicting history, or from before a reset that this node or its caller, with minAppliedTerm, knows of.
 func (r *replicaReader) checkEpoch(partition, minAppliedTerm uint64) error {
 	if r.isDiverged(partition) {
-		return fmt.Errorf("partition %d on node %d has a conflicting history: %w", partition, r.config.NodeID, backend.ErrUnavailable)
+		return fmt.Errorf("partition %d on node %d has a conflicting history: %w", partition, r.env.NodeID, backend.ErrUnavailable)
 	}
-	if minAppliedTerm = max(minAppliedTerm, r.getEpochStart(partition)); minAppliedTerm <= loadTerm(&r.appliedTerms, partition) {
+	if minAppliedTerm = max(minAppliedTerm, r.env.EpochStarts.Load(partition)); minAppliedTerm <= r.appliedTerms.Load(partition) {
 		return nil
 	}
-	applied, err := r.disk.db.ReadApplied(partition)
+	applied, err := r.disk.DB.ReadApplied(partition)
 	if err != nil {
 		return r.convertReadError(partition, err)
 	}
 	if r.appliedTerms.Store(partition, applied.Term); applied.Term < minAppliedTerm {
-		return fmt.Errorf("partition %d on node %d has no data from after its reset in term %d: %w", partition, r.config.NodeID, minAppliedTerm, backend.ErrUnavailable)
+		return fmt.Errorf("partition %d on node %d has no data from after its reset in term %d: %w", partition, r.env.NodeID, minAppliedTerm, backend.ErrUnavailable)
 	}
 	return nil
 }
@@ -49,28 +50,28 @@ func (r *replicaReader) checkEpoch(partition, minAppliedTerm uint64) error {
 // readBlocks returns no blocks if this node lacks event afterSeq+1.
 func (r *replicaReader) readBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
-		return r.disk.db.ReadBlocks(partition, storeID, afterSeq, maxSize)
+		return r.disk.DB.ReadBlocks(partition, storeID, afterSeq, maxSize)
 	})
 }
 
 // readBlocksWithoutWait is readBlocks that starts to load evicted blocks, and then fails with lookup.ErrAwaitsArchive.
 func (r *replicaReader) readBlocksWithoutWait(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
-		return r.disk.db.ReadBlocksWithoutWait(partition, storeID, afterSeq, maxSize)
+		return r.disk.DB.ReadBlocksWithoutWait(partition, storeID, afterSeq, maxSize)
 	})
 }
 
 // readStoredBlocks is readBlocks that returns evicted blocks as headers.
 func (r *replicaReader) readStoredBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
-		return r.disk.db.ReadStoredBlocks(partition, storeID, afterSeq, maxSize)
+		return r.disk.DB.ReadStoredBlocks(partition, storeID, afterSeq, maxSize)
 	})
 }
 
 // readSealedBlock returns no block unless this node knows the end of the one with event afterSeq+1.
 func (r *replicaReader) readSealedBlock(storeID string, afterSeq uint64) ([]eventlog.Block, error) {
 	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
-		block, err := r.disk.db.ReadSealedBlock(partition, storeID, afterSeq)
+		block, err := r.disk.DB.ReadSealedBlock(partition, storeID, afterSeq)
 		if !block.IsSealed {
 			return nil, err
 		}
@@ -79,7 +80,7 @@ func (r *replicaReader) readSealedBlock(storeID string, afterSeq uint64) ([]even
 }
 
 func (r *replicaReader) runBlockRead(storeID string, read func(partition uint64) ([]eventlog.Block, error)) ([]eventlog.Block, error) {
-	partition := r.placement.Load().FindPartition(storeID)
+	partition := r.env.Placement.Load().FindPartition(storeID)
 	if err := r.checkEpoch(partition, 0); err != nil {
 		return nil, err
 	}
@@ -95,7 +96,7 @@ func (r *replicaReader) runBlockRead(storeID string, read func(partition uint64)
 
 // serveBlocks leaves the archive to the caller, so that no call waits for it.
 func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.Reply) error {
-	if err := r.checkEpoch(r.placement.Load().FindPartition(call.GetStoreId()), call.GetMinAppliedTerm()); err != nil {
+	if err := r.checkEpoch(r.env.Placement.Load().FindPartition(call.GetStoreId()), call.GetMinAppliedTerm()); err != nil {
 		return err
 	}
 	var blocks []eventlog.Block
@@ -118,11 +119,11 @@ func (r *replicaReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.R
 }
 
 func (r *replicaReader) readHead(storeID string) (eventlog.Cursor, error) {
-	partition := r.placement.Load().FindPartition(storeID)
+	partition := r.env.Placement.Load().FindPartition(storeID)
 	if err := r.checkEpoch(partition, 0); err != nil {
 		return eventlog.Cursor{}, err
 	}
-	head, err := r.disk.db.ReadHead(partition, storeID)
+	head, err := r.disk.DB.ReadHead(partition, storeID)
 	switch {
 	case err != nil:
 		return eventlog.Cursor{}, r.convertReadError(partition, err)
@@ -133,11 +134,11 @@ func (r *replicaReader) readHead(storeID string) (eventlog.Cursor, error) {
 }
 
 func (r *replicaReader) listMarks(_ context.Context, storeID string) ([]uint64, error) {
-	partition := r.placement.Load().FindPartition(storeID)
+	partition := r.env.Placement.Load().FindPartition(storeID)
 	if err := r.checkEpoch(partition, 0); err != nil {
 		return nil, err
 	}
-	seqs, err := r.disk.db.ListMarks(partition, storeID)
+	seqs, err := r.disk.DB.ListMarks(partition, storeID)
 	if err != nil {
 		return nil, r.convertReadError(partition, err)
 	}
@@ -156,8 +157,8 @@ func (r *replicaReader) listAuthors(storeID string, minSeq uint64, idPrefixes []
 	if err := r.checkHead(storeID, minSeq); err != nil {
 		return nil, err
 	}
-	partition := r.placement.Load().FindPartition(storeID)
-	clientIDs, err := r.disk.db.ListAuthors(partition, storeID, idPrefixes...)
+	partition := r.env.Placement.Load().FindPartition(storeID)
+	clientIDs, err := r.disk.DB.ListAuthors(partition, storeID, idPrefixes...)
 	if err != nil {
 		return nil, r.convertReadError(partition, err)
 	}
@@ -177,8 +178,8 @@ func (r *replicaReader) findOutcomes(storeID string, maxSeq uint64, events apiwi
 		return nil, err
 	}
 	batch := newOutcomeBatch(events.ClientID, events.IDs)
-	partition := r.placement.Load().FindPartition(storeID)
-	if err := r.disk.db.RunLookup(partition, storeID, &batch); err != nil {
+	partition := r.env.Placement.Load().FindPartition(storeID)
+	if err := r.disk.DB.RunLookup(partition, storeID, &batch); err != nil {
 		return nil, r.convertReadError(partition, err)
 	}
 	for _, query := range batch.Events {
@@ -192,7 +193,7 @@ func (r *replicaReader) findOutcomes(storeID string, maxSeq uint64, events apiwi
 
 func (r *replicaReader) readBackupPage(request *backupwire.PageRequest) ([]byte, error) {
 	partition := request.GetPartition()
-	snapshot, err := r.disk.db.OpenSnapshot(partition)
+	snapshot, err := r.disk.DB.OpenSnapshot(partition)
 	if err != nil {
 		return nil, r.convertReadError(partition, err)
 	}
@@ -217,6 +218,6 @@ func (r *replicaReader) serveBackupPage(_ context.Context, argument []byte) ([]b
 
 // convertReadError also starts the repair of a damaged replica.
 func (r *replicaReader) convertReadError(partition uint64, err error) error {
-	r.reportDamage(partition, err)
-	return fmt.Errorf("read partition %d on node %d (%v): %w", partition, r.config.NodeID, err, backend.ErrUnavailable) //nolint:errorlint // To clients, the cause is not a property of their request.
+	r.ReportDamage(partition, err)
+	return fmt.Errorf("read partition %d on node %d (%v): %w", partition, r.env.NodeID, err, backend.ErrUnavailable) //nolint:errorlint // To clients, the cause is not a property of their request.
 }

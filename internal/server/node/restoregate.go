@@ -4,13 +4,14 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 const restoreExplanation = "serves no client until lineal init --from has restored its backup; if that command has ended, run it again"
 
-var errRestoring = callError("the cluster " + restoreExplanation)
+var errRestoring = backend.UnavailableError("the cluster " + restoreExplanation)
 
 // isStorePath reports whether path can read or change a store without the admin API.
 func isStorePath(path string) bool {
@@ -20,7 +21,7 @@ func isStorePath(path string) bool {
 func (a adminAPI) serveRestoreEnd(request *http.Request, _ struct{}) (any, error) {
 	_, err := a.membership.submitRequest(request.Context(), placement.Request{Action: placement.ActionEndRestore})
 	if err == nil {
-		a.logger.Info("the restore has ended, and the cluster serves clients")
+		a.env.Logger.Info("the restore has ended, and the cluster serves clients")
 	}
 	return struct{}{}, err
 }

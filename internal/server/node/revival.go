@@ -33,7 +33,7 @@ func (a adminAPI) serveStoreRevival(request *http.Request, revival StoreDeletion
 	if err := eventlog.ValidateName("store_id", storeID); err != nil {
 		return nil, err
 	}
-	epoch, err := a.backend.startRequest(ctx, peerwire.NewReadBarrierRequest(a.placement.Load().FindPartition(storeID)))()
+	epoch, err := a.backend.startRequest(ctx, peerwire.NewReadBarrierRequest(a.env.Placement.Load().FindPartition(storeID)))()
 	if err != nil {
 		return nil, err
 	}
@@ -47,20 +47,20 @@ func (a adminAPI) serveStoreRevival(request *http.Request, revival StoreDeletion
 		}
 	}
 	if err != nil {
-		return nil, callError(fmt.Sprintf("store %q is deleted, and its revival needs all nodes; start them, or restore it --as another store: %v", storeID, err))
+		return nil, backend.UnavailableError(fmt.Sprintf("store %q is deleted, and its revival needs all nodes; start them, or restore it --as another store: %v", storeID, err))
 	}
 	if err = a.backend.changePhase(ctx, storeID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_REVIVE_STORE, EpochKey: epoch.GetEpochKey()}); err == nil {
 		_, err = a.backend.readRestoredHistory(ctx, storeID)
 	}
 	if err != nil {
 		// A concurrent read of the deleted store, or a new epoch, gives ErrStoreDeleted, and a repetition succeeds.
-		return nil, callError(fmt.Sprintf("revive store %q: %v", storeID, err))
+		return nil, backend.UnavailableError(fmt.Sprintf("revive store %q: %v", storeID, err))
 	}
-	a.logger.Warn("an operator revives a deleted store", "store", storeID)
+	a.env.Logger.Warn("an operator revives a deleted store", "store", storeID)
 	// A follower refuses reads until it has applied the revival.
 	isDeleted := func(replica StoreReplica) bool { return replica.IsDeleted }
 	for start := time.Now(); time.Since(start) < barrierReadTimeout && slices.ContainsFunc(a.cluster.DescribeStore(ctx, storeID).Copies, isDeleted); {
-		a.sleep(barrierPollInterval)
+		a.env.Sleep(barrierPollInterval)
 	}
 	return struct{}{}, nil
 }

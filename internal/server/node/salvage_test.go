@@ -26,6 +26,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/datadir"
 )
 
 // buildRandomText returns at least size characters, which compression leaves as literals.
@@ -101,7 +102,7 @@ func TestRepairOfAFileKeepsTheReplicasThatAreDamagedOnAnotherNode(t *testing.T) 
 	c.Restart(2)
 	require.ErrorIs(t, c.Node(1).Maintenance.VerifyReplicas(t.Context()), eventlog.ErrCorrupt)
 	waitUntilStopped(c, 1)
-	require.ErrorIs(t, c.TryStop(1), node.ErrRestartNeeded)
+	require.ErrorIs(t, c.TryStop(1), datadir.ErrRestartNeeded)
 
 	// No peer can refill node 2, so it has only what the repair has kept.
 	c.Cut(0, 1)
@@ -121,7 +122,7 @@ func TestRepairOfAFileKeepsTheReplicasThatAreDamagedOnAnotherNode(t *testing.T) 
 
 	c.Heal()
 	waitUntilStopped(c, 2)
-	require.ErrorIs(t, c.TryStop(2), node.ErrRestartNeeded)
+	require.ErrorIs(t, c.TryStop(2), datadir.ErrRestartNeeded)
 	c.Restart(2)
 	c.WaitUntilReady()
 	for _, storeID := range storeIDs {

@@ -64,7 +64,7 @@ func (a adminAPI) newSchemaHandler(action placement.Action) func(*http.Request) 
 		if err != nil {
 			return nil, err
 		}
-		a.logger.Info("an operator changed a schema", "action", action, "store_prefix", schema.StorePrefix, "bytes", len(schema.Document))
+		a.env.Logger.Info("an operator changed a schema", "action", action, "store_prefix", schema.StorePrefix, "bytes", len(schema.Document))
 		return newSchemaList(result.Map), nil
 	})
 }
@@ -76,7 +76,7 @@ func (a adminAPI) checkSchema(document *jsontext.Value) error {
 	}
 	compiled, err := schemas.Compile(*document)
 	if authConfig := a.config.Auth; err == nil && compiled.HasClaims && len(authConfig.Secret) == 0 && authConfig.JWKSURL == "" {
-		err = fmt.Errorf("schema has claims, but node %d takes no tokens and would refuse all those events: %w", a.config.NodeID, eventlog.ErrInvalid)
+		err = fmt.Errorf("schema has claims, but node %d takes no tokens and would refuse all those events: %w", a.env.NodeID, eventlog.ErrInvalid)
 	}
 	return err
 }

@@ -9,11 +9,10 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/node/steering"
 )
 
 const (
-	// drainTimePerDevice moves devices away at a rate that the other nodes absorb.
-	drainTimePerDevice = 2 * time.Millisecond
 	requestGracePeriod = 2 * time.Second
 	// A load balancer counts as updated once it has sent no request for balancerQuietPeriod.
 	balancerQuietPeriod = 1500 * time.Millisecond
@@ -26,16 +25,16 @@ const (
 // maxDrainPeriod, lets running requests finish and closes the node. Ending ctx
 // shortens each step.
 func (n *Node) Shutdown(ctx context.Context, maxDrainPeriod time.Duration) error {
-	n.logger.Info("shutting down", "connection_count", n.clients.gateway.ConnectionCount())
+	n.env.Logger.Info("shutting down", "connection_count", n.clients.gateway.ConnectionCount())
 	// If all nodes stop together, no successor uploads the latest changes.
 	n.archive.flushOwnPartitions(ctx)
-	n.Leadership.isStopping.Store(true)
+	n.env.IsStopping.Store(true)
 	var steps sync.WaitGroup
 	steps.Go(func() { n.Leadership.handOverLeaderships(ctx) })
 	steps.Go(func() {
-		n.clients.gateway.Drain(ctx, min(maxDrainPeriod, time.Duration(n.clients.gateway.ConnectionCount())*drainTimePerDevice))
+		n.clients.gateway.Drain(ctx, min(maxDrainPeriod, time.Duration(n.clients.gateway.ConnectionCount())*steering.DrainTimePerDevice))
 	})
-	if len(n.placement.Load().Nodes()) > 1 {
+	if len(n.env.Placement.Load().Nodes()) > 1 {
 		steps.Go(func() { n.clients.requests.waitForBalancer(ctx, min(maxDrainPeriod, maxBalancerDelay)) })
 	}
 	steps.Wait()
@@ -91,6 +90,6 @@ func (n *Node) drainPeerMessages(ctx context.Context) {
 	// The iteration that ended the handover passes its messages to the transport before the next one starts.
 	_, err := runOnLoop(ctx, n.loop, func(time.Time) struct{} { return struct{}{} })
 	if err = cmp.Or(err, n.transport.Drain(ctx)); err != nil {
-		n.logger.Warn("a peer may lack this node's last messages", "error", err)
+		n.env.Logger.Warn("a peer may lack this node's last messages", "error", err)
 	}
 }

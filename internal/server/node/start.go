@@ -17,6 +17,8 @@ import (
 
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/peer"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -66,14 +68,14 @@ func (e *environment) newStartEnvironment(ctx context.Context) startup.Environme
 	config := &e.config
 	return startup.Environment{
 		Settings: startup.Settings{
-			Self: config.describeSelf(), ClusterID: config.ClusterID, InitialNodes: config.InitialNodes, PartitionCount: config.PartitionCount,
+			Self: e.env.DescribeSelf(), ClusterID: config.ClusterID, InitialNodes: config.InitialNodes, PartitionCount: config.PartitionCount,
 			ReplicaCount: config.ReplicaCount, SeedAddresses: config.SeedAddresses, DialAddresses: config.DialAddresses,
 			DataDirectory: config.DataDirectory, PeerFile: config.PeerFile,
 		},
 		Random:         rand.Reader,
 		DeletePeerFile: func() error { return os.Remove(config.PeerFile) },
 		Send: func(request startup.Request, addresses ...string) []startup.Response {
-			return mapConcurrently(addresses, func(address string) startup.Response { return sendStartRequest(ctx, address, config.PeerTLS, request) })
+			return nodeenv.MapConcurrently(addresses, func(address string) startup.Response { return sendStartRequest(ctx, address, config.PeerTLS, request) })
 		},
 	}
 }
@@ -105,12 +107,12 @@ type starter struct {
 }
 
 // establishIdentity opens the database and establishes which node of which cluster this is.
-func (s *starter) establishIdentity(ctx context.Context, disk *disk) (member startup.Member, _ error) {
+func (s *starter) establishIdentity(ctx context.Context, disk *datadir.Disk, options datadir.Options) (member startup.Member, _ error) {
 	env := s.newStartEnvironment(ctx)
 	send := env.Send
 	env.ListCallers = s.listCallers
 	if env.PeerRecord, env.PeerFileErr = readPeerFile(s.config.PeerFile); env.PeerFileErr != nil {
-		s.logger.Warn("ignoring the peer file", "error", env.PeerFileErr)
+		s.env.Logger.Warn("ignoring the peer file", "error", env.PeerFileErr)
 	}
 	env.Send = func(request startup.Request, addresses ...string) []startup.Response {
 		s.listenOnce.Do(s.servePeers)
@@ -121,7 +123,7 @@ func (s *starter) establishIdentity(ctx context.Context, disk *disk) (member sta
 			s.transport.Close()
 		}
 	}()
-	stored, err := disk.open(ctx, func(known storage.Identity, salvage *outage.Salvage) error {
+	stored, err := disk.Open(ctx, options, func(known storage.Identity, salvage *outage.Salvage) error {
 		ctx, cancel := context.WithTimeout(ctx, s.config.RebuildTimeout)
 		defer cancel()
 		return s.repeatWhileWaiting(ctx, func() error { return env.RequestRebuild(known, salvage) })
@@ -129,7 +131,7 @@ func (s *starter) establishIdentity(ctx context.Context, disk *disk) (member sta
 	if err != nil {
 		return member, err
 	}
-	steps, err := startup.NewStarter(env, disk.db, stored)
+	steps, err := startup.NewStarter(env, disk.DB, stored)
 	if err != nil {
 		return member, err
 	}
@@ -153,23 +155,23 @@ func (s *starter) repeatWhileWaiting(ctx context.Context, attempt func() error) 
 			reason = err
 		}
 		s.reportWait(reason)
-		logLimiter.Do(func() { s.logger.Warn("waiting for the cluster", "reason", reason) })
+		logLimiter.Do(func() { s.env.Logger.Warn("waiting for the cluster", "reason", reason) })
 		select {
 		case <-time.After(interval):
 		case <-s.changed:
 			interval = minStartInterval
 		case <-ctx.Done():
 			return reason
-		case <-s.ctx.Done():
-			return context.Cause(s.ctx)
+		case <-s.env.Context.Done():
+			return context.Cause(s.env.Context)
 		}
 	}
 }
 
 func (s *starter) servePeers() {
 	if s.config.PeerListener != nil {
-		s.sharedListener = peer.NewSharedListener(s.ctx, s.config.PeerListener)
-		s.transport = peer.NewTransport(peer.Config{TLS: s.config.PeerTLS, Handler: s, Logger: s.logger, ObserveCaller: s.recordCaller})
+		s.sharedListener = peer.NewSharedListener(s.env.Context, s.config.PeerListener)
+		s.transport = peer.NewTransport(peer.Config{TLS: s.config.PeerTLS, Handler: s, Logger: s.env.Logger, ObserveCaller: s.recordCaller})
 		s.transport.Serve(s.sharedListener.Open())
 	}
 }
@@ -194,7 +196,7 @@ func (s *starter) answerRequest(request startup.Request) startup.Response {
 	}
 	response := steps.Answer(request)
 	if request.Kind != startup.KindIdentify && response.Error == nil {
-		signal(s.changed)
+		nodeenv.Signal(s.changed)
 	}
 	return response
 }

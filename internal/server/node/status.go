@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/release"
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/server/node/datadir"
 	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
@@ -117,7 +119,7 @@ type StatusReporter struct {
 	loop       *loop
 	archive    *archiveUploader
 	eviction   *historyEviction
-	disk       *disk
+	disk       *datadir.Disk
 	replicas   *replicaReader
 	leadership *Leadership
 	gateway    *gateway.Gateway
@@ -132,12 +134,12 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	status.NodeID, status.ClusterID, status.URL = s.config.NodeID, s.placement.Load().ClusterID, s.config.URL
+	status.NodeID, status.ClusterID, status.URL = s.env.NodeID, s.env.Placement.Load().ClusterID, s.env.URL
 	status.Version, status.Commit, status.UptimeSeconds = release.Version, release.GetCommit(), time.Since(s.startTime).Seconds()
-	status.IsStopping, status.ConnectionCount = s.leadership.isStopping.Load(), s.gateway.ConnectionCount()
-	status.StartID, status.IsRestoring = s.startID, s.placement.Load().IsRestoring()
+	status.IsStopping, status.ConnectionCount = s.env.IsStopping.Load(), s.gateway.ConnectionCount()
+	status.StartID, status.IsRestoring = s.env.StartID, s.env.Placement.Load().IsRestoring()
 	status.IsReady = s.judgeReadiness(status.Replicas) == nil
-	verdict := s.health.verdict.Load()
+	verdict := s.env.Health.GetVerdict()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
 	status.Disk, status.Archive, status.Eviction = s.measureDisk(), s.archive.getStatus(), s.eviction.status.Load()
 	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource.IsDisk()
@@ -148,7 +150,7 @@ func (s *StatusReporter) describeEngine(now time.Time) Status {
 	host := s.loop.engine.DescribeReplicas()
 	status := Status{Counters: host.Counters, BusiestStores: s.loop.engine.Leader.ListBusiestStores(now, maxBusyStoreCount)}
 	status.HistoryStatus = s.loop.engine.Leader.DescribeHistories()
-	status.QuotaRefusals, status.MapVersion = s.loop.engine.ListQuotaRefusals(), s.storedMapVersion.Load()
+	status.QuotaRefusals, status.MapVersion = s.loop.engine.ListQuotaRefusals(), s.env.StoredMapVersion.Load()
 	status.Replicas, status.TroubledReplicas = s.classifyReplicas(host.Groups)
 	status.HasOutdatedMap = s.loop.engine.Manager.HasOutdatedMap()
 	isStalled := map[uint64]bool{}
@@ -182,7 +184,7 @@ func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (cou
 		if !isLeader && group.State != replication.StateFollower && group.State != replication.StateElecting {
 			counts.Recovering++
 		}
-		if isCatchingUpWithLeader(group) && s.loop.engine.Placement().IsSettledOn(group.Group, s.config.NodeID) {
+		if isCatchingUpWithLeader(group) && s.loop.engine.Placement().IsSettledOn(group.Group, s.env.NodeID) {
 			counts.returning++
 		}
 		if isLeader && (len(group.LaggingNodes)+len(group.Rebuilds) > 0 || group.IsStalled || len(group.Voters) < expectedVoterCount || group.Damage != "") {
@@ -205,31 +207,31 @@ func (s *StatusReporter) classifyReplicas(groups []replication.GroupStatus) (cou
 
 // measureDisk reports 0 for a size that cannot be read.
 func (s *StatusReporter) measureDisk() DiskStatus {
-	usedSize, _ := s.disk.pebble.DiskUsage()
+	usedSize, _ := s.disk.Pebble.DiskUsage()
 	usage, _ := s.config.FileSystem.GetDiskUsage(s.config.DataDirectory)
-	space := replication.DiskSpace(s.leadership.diskSpace.Load())
+	space := replication.DiskSpace(s.env.DiskSpace.Load())
 	status := DiskStatus{
 		UsedBytes: usedSize, FreeBytes: usage.AvailBytes, ReserveBytes: pebblekv.ComputeReserve(usage.TotalBytes),
 		IsFull: space != replication.DiskSpaceAvailable, IsExhausted: space == replication.DiskSpaceExhausted,
 	}
-	if damage := s.disk.pebble.Damage(); damage != nil {
+	if damage := s.disk.Pebble.Damage(); damage != nil {
 		status.Damage = damage.Error()
 	}
 	if status.IsFull {
-		status.DamagedCopy = s.disk.directory.findDamagedCopy()
+		status.DamagedCopy = s.disk.Directory.FindDamagedCopy()
 	}
 	return status
 }
 
 // DescribeReplica returns the state of this node's copy of a store.
 func (s *StatusReporter) DescribeReplica(ctx context.Context, storeID string) (StoreReplica, error) {
-	partition := s.placement.Load().FindPartition(storeID)
+	partition := s.env.Placement.Load().FindPartition(storeID)
 	replica, err := runOnLoop(ctx, s.loop, func(time.Time) *StoreReplica {
 		host := s.loop.engine.Host
 		if !host.HasReplica(partition) {
 			return nil
 		}
-		described := &StoreReplica{NodeID: s.config.NodeID, Term: host.Leadership(partition).Term, IsLeader: s.loop.isServing(partition)}
+		described := &StoreReplica{NodeID: s.env.NodeID, Term: host.Leadership(partition).Term, IsLeader: s.loop.isServing(partition)}
 		if described.IsLeader {
 			described.Queue = new(s.loop.engine.Leader.GetQueue(partition, storeID))
 		}
@@ -239,17 +241,17 @@ func (s *StatusReporter) DescribeReplica(ctx context.Context, storeID string) (S
 		return StoreReplica{}, err
 	}
 	if replica == nil {
-		return StoreReplica{}, fmt.Errorf("store %q on node %d: %w", storeID, s.config.NodeID, backend.ErrNoReplica)
+		return StoreReplica{}, fmt.Errorf("store %q on node %d: %w", storeID, s.env.NodeID, backend.ErrNoReplica)
 	}
-	head, err := s.disk.db.ReadHead(partition, storeID)
+	head, err := s.disk.DB.ReadHead(partition, storeID)
 	if err != nil {
 		return StoreReplica{}, s.replicas.convertReadError(partition, err)
 	}
 	replica.HeadSeq, replica.Cursor, replica.SizeBytes, replica.IsDeleted = head.Seq, head.String(), head.LogSize, head.IsDeleted
-	quota, _ := s.placement.Load().Quotas().FindStoreQuota(storeID)
+	quota, _ := s.env.Placement.Load().Quotas().FindStoreQuota(storeID)
 	replica.QuotaBytes, replica.MaxBytes = head.QuotaSize(), quota.MaxBytes
 	if head.Seq > 0 {
-		replica.DiskBytes, _ = s.disk.db.EstimateStoreSize(partition, storeID, s.disk.pebble.EstimateRangeSize) // 0 stands for unknown.
+		replica.DiskBytes, _ = s.disk.DB.EstimateStoreSize(partition, storeID, s.disk.Pebble.EstimateRangeSize) // 0 stands for unknown.
 	}
 	return *replica, nil
 }
@@ -257,9 +259,17 @@ func (s *StatusReporter) DescribeReplica(ctx context.Context, storeID string) (S
 func (s *StatusReporter) listOwnDevices(_ context.Context, storeID string) (DeviceList, error) {
 	devices := s.gateway.ListDevices(storeID)
 	for index := range devices {
-		devices[index].NodeID = s.config.NodeID
+		devices[index].NodeID = s.env.NodeID
 	}
 	list := DeviceList{DeviceCount: len(devices), Devices: devices}
 	list.sortAndTruncate()
 	return list, nil
+}
+
+// HealthStatus is a node's comparison of itself with its peers.
+type HealthStatus struct {
+	State health.State `json:"state"`
+	// Reason continues a sentence that begins with the node. It is empty if the node has no problem.
+	Reason  string          `json:"reason,omitempty"`
+	Detours []health.Detour `json:"detours,omitempty"`
 }

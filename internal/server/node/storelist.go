@@ -12,6 +12,8 @@ import (
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/httpapi"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 const (
@@ -34,13 +36,13 @@ type storeLister struct {
 	gateway       *gateway.Gateway
 	authenticator *auth.Authenticator
 	pollMemory    *memory.Use
-	readStores    procedure[storeCall, storeResult]
+	readStores    rpc.Procedure[storeCall, storeResult]
 }
 
 func newStoreLister(b *Backend, gateway *gateway.Gateway, authenticator *auth.Authenticator) *storeLister {
 	return &storeLister{
 		environment: b.environment, gateway: gateway, authenticator: authenticator, pollMemory: gateway.Memory().AddUse("store_lists", 0.5),
-		readStores: registerProcedure(b.calls, "read_stores", b.readOwnStores),
+		readStores: rpc.Register(b.calls, "read_stores", b.readOwnStores),
 	}
 }
 
@@ -78,7 +80,7 @@ func (s *storeLister) servePage(response http.ResponseWriter, request *http.Requ
 		return reservation.WaitForSize(ctx, size)
 	}
 
-	cursor := &storeCursor{request.URL.Path == apiwire.StoreChangesPath, query.Prefix, query.Shard, make([]partitionPosition, s.placement.Load().PartitionCount())}
+	cursor := &storeCursor{request.URL.Path == apiwire.StoreChangesPath, query.Prefix, query.Shard, make([]partitionPosition, s.env.Placement.Load().PartitionCount())}
 	if query.Cursor != "" {
 		err = cursor.resumeAt(query.Cursor, reserve)
 	}
@@ -104,7 +106,7 @@ func (s *storeLister) servePage(response http.ResponseWriter, request *http.Requ
 			return nil
 		}
 		reservation.Release()
-		if _, err := receiveResult(ctx, s.environment, time.After(storePollInterval)); err != nil {
+		if _, err := nodeenv.ReceiveResult(ctx, s.env, time.After(storePollInterval)); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 const (
@@ -100,13 +101,13 @@ func sampleRandomly(values []uint64, maxCount int) []uint64 {
 
 // groupByReplica returns the partitions of each node that is not known to be silent.
 func (p *storePoll) groupByReplica(partitions []uint64) map[uint64][]uint64 {
-	current, partitionsByNode := p.placement.Load(), map[uint64][]uint64{}
+	current, partitionsByNode := p.env.Placement.Load(), map[uint64][]uint64{}
 	for _, partition := range partitions {
 		for _, nodeID := range current.Replicas(partition) {
 			partitionsByNode[nodeID] = append(partitionsByNode[nodeID], partition)
 		}
 	}
-	for _, nodeID := range p.health.verdict.Load().SilentPeers {
+	for _, nodeID := range p.env.Health.GetVerdict().SilentPeers {
 		delete(partitionsByNode, nodeID)
 	}
 	return partitionsByNode
@@ -115,7 +116,7 @@ func (p *storePoll) groupByReplica(partitions []uint64) map[uint64][]uint64 {
 // callReplicas asks each node for its partitions, and for about limit stores in total. It accepts one
 // answer for each partition, although a former leader may answer too, and then waits for no other node.
 func (p *storePoll) callReplicas(ctx context.Context, partitionsByNode map[uint64][]uint64, partitions []uint64, limit int, isOnlyChanges bool) (unanswered []uint64) {
-	ctx, cancel := context.WithTimeout(ctx, procedureTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rpc.ProcedureTimeout)
 	defer cancel()
 	maxCount, results := max(1, limit/max(1, len(partitionsByNode))), make(chan storeResult, len(partitionsByNode))
 	for nodeID, offered := range partitionsByNode {
@@ -147,7 +148,7 @@ func (p *storePoll) callReplicas(ctx context.Context, partitionsByNode map[uint6
 
 // acceptResult takes the part of result that concerns the partitions in isPending, and removes those.
 func (p *storePoll) acceptResult(result storeResult, isPending map[uint64]bool) {
-	current := p.placement.Load()
+	current := p.env.Placement.Load()
 	for _, store := range result.Stores {
 		if isPending[current.FindPartition(store.StoreID)] && strings.HasPrefix(store.StoreID, p.cursor.Prefix) && (p.cursor.IsFeed || !store.IsDeleted) {
 			p.stores = append(p.stores, store)

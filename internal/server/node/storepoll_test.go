@@ -12,18 +12,20 @@ import (
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 // newTestPoll returns a poll of a cluster that has one partition on three nodes.
-func newTestPoll(t *testing.T, isFeed bool, readStores procedure[storeCall, storeResult]) *storePoll {
+func newTestPoll(t *testing.T, isFeed bool, readStores rpc.Procedure[storeCall, storeResult]) *storePoll {
 	var nodes []placement.Node
 	for id := uint64(1); id <= 3; id++ {
 		nodes = append(nodes, placement.Node{ID: id, PeerAddress: fmt.Sprintf("node-%d:1", id)})
 	}
 	current, err := placement.NewInitialMap(nodes, 1, 3)
 	require.NoError(t, err)
-	env := &environment{health: newHealthState()}
-	env.placement.Store(current)
+	env := &environment{env: &nodeenv.Environment{Health: nodeenv.NewHealthState()}}
+	env.env.Placement.Store(current)
 	return &storePoll{storeLister: &storeLister{environment: env, readStores: readStores}, cursor: &storeCursor{IsFeed: isFeed, Partitions: make([]partitionPosition, 1)}}
 }
 

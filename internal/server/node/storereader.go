@@ -11,6 +11,7 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -35,7 +36,7 @@ type storeResult struct {
 }
 
 func (b *Backend) readOwnStores(ctx context.Context, call storeCall) (storeResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, procedureTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rpc.ProcedureTimeout)
 	defer cancel()
 	terms := map[uint64]uint64{}
 	result, err := runOnLoop(ctx, b.loop, func(now time.Time) storeResult { return b.readChanges(now, call, terms) })
@@ -97,7 +98,7 @@ func (b *Backend) listPartition(stores []apiwire.StoreHead, partition uint64, po
 	position.AfterStoreID = max(position.AfterStoreID, findPrecedingID(call.Prefix))
 	for batchCount := firstListBatchCount; !position.IsListed && len(stores) < call.MaxCount; batchCount *= 4 {
 		maxCount := min(batchCount, call.MaxCount-len(stores))
-		batch, err := b.replicas.disk.db.ListStores(partition, position.AfterStoreID, maxCount)
+		batch, err := b.replicas.disk.DB.ListStores(partition, position.AfterStoreID, maxCount)
 		if err != nil {
 			return nil, b.replicas.convertReadError(partition, err)
 		}

@@ -22,31 +22,31 @@ var _ logread.TopicIndex = (*Backend)(nil)
 
 // SkipUnselected implements logread.TopicIndex. After any failure it skips nothing.
 func (b *Backend) SkipUnselected(ctx context.Context, query eventlog.TopicQuery, afterSeq uint64) uint64 {
-	current := b.placement.Load()
+	current := b.env.Placement.Load()
 	partition := current.FindPartition(query.StoreID)
-	if slices.Contains(current.Replicas(partition), b.config.NodeID) {
+	if slices.Contains(current.Replicas(partition), b.env.NodeID) {
 		return b.replicas.skipUnselected(query, afterSeq)
 	}
-	nodeIDs := b.calls.listRemoteReplicas(partition)
+	nodeIDs := b.calls.ListRemoteReplicas(partition)
 	if len(nodeIDs) == 0 || len(query.Subscription.Names())+len(query.Subscription.Prefixes()) > maxForwardedValueCount {
 		return afterSeq
 	}
 	call := &peerwire.ReadBlocks{
-		StoreId: query.StoreID, AfterSeq: afterSeq, MinAppliedTerm: b.getEpochStart(partition),
+		StoreId: query.StoreID, AfterSeq: afterSeq, MinAppliedTerm: b.env.EpochStarts.Load(partition),
 		Subscription: wire.EncodeSubscription(query.Subscription), EpochKey: query.Key[:],
 	}
-	reply, _ := b.calls.callPeer(ctx, nodeIDs[0], skipCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
+	reply, _ := b.calls.CallPeer(ctx, nodeIDs[0], skipCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
 	return max(reply.GetSkippedSeq(), afterSeq)
 }
 
 func (r *replicaReader) skipUnselected(query eventlog.TopicQuery, afterSeq uint64) uint64 {
-	partition := r.placement.Load().FindPartition(query.StoreID)
+	partition := r.env.Placement.Load().FindPartition(query.StoreID)
 	if r.checkEpoch(partition, 0) != nil {
 		return afterSeq
 	}
-	seq, err := r.disk.db.SkipUnselected(partition, query, afterSeq)
+	seq, err := r.disk.DB.SkipUnselected(partition, query, afterSeq)
 	if err != nil {
-		r.reportDamage(partition, err)
+		r.ReportDamage(partition, err)
 		return afterSeq
 	}
 	return seq

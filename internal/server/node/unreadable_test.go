@@ -19,6 +19,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/datadir"
 )
 
 // unreadableFiles fails the selected operations on some files with EIO, until their database is moved aside.
@@ -64,7 +65,7 @@ func (u *unreadableFiles) selectFiles(t *testing.T, c *testcluster.Cluster, patt
 
 // restartLikeServe starts a node a second time if it asks for that.
 func restartLikeServe(c *testcluster.Cluster, index int) error {
-	if err := c.TryRestart(index); !errors.Is(err, node.ErrRestartNeeded) {
+	if err := c.TryRestart(index); !errors.Is(err, datadir.ErrRestartNeeded) {
 		return err
 	}
 	return c.TryRestart(index)
@@ -115,7 +116,7 @@ func TestReadErrorOfARunningNodeIsRepairedFromPeers(t *testing.T) {
 	require.NoError(t, err)
 	files.paths.Store(&paths)
 	waitUntilStopped(c, 1)
-	require.ErrorIs(t, c.TryStop(1), node.ErrRestartNeeded)
+	require.ErrorIs(t, c.TryStop(1), datadir.ErrRestartNeeded)
 	c.Restart(1)
 	c.WaitUntilReady()
 	writes.verify(t, c, 1, 0, 2)

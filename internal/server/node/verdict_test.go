@@ -8,20 +8,22 @@ import (
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 // newJudgedEnvironment returns that of node 1 of three, which hold one partition.
 func newJudgedEnvironment(t *testing.T, verdict health.Verdict) *environment {
 	current, err := placement.NewInitialMap([]placement.Node{{ID: 1, PeerAddress: "a:1"}, {ID: 2, PeerAddress: "b:1"}, {ID: 3, PeerAddress: "c:1"}}, 1, 3)
 	require.NoError(t, err)
-	env := &environment{config: Config{NodeID: 1}, health: newHealthState()}
-	env.placement.Store(current)
-	env.health.publishVerdict(&verdict)
+	env := &environment{env: &nodeenv.Environment{NodeID: 1, Health: nodeenv.NewHealthState()}}
+	env.env.Placement.Store(current)
+	env.env.Health.PublishVerdict(&verdict)
 	return env
 }
 
 func TestBlockReadsSkipASilentReplica(t *testing.T) {
-	require.Equal(t, []uint64{2}, newPeerCalls(newJudgedEnvironment(t, health.Verdict{SilentPeers: []uint64{3}}), nil, memory.NewAccount(0)).listRemoteReplicas(0))
+	require.Equal(t, []uint64{2}, rpc.NewCalls(newJudgedEnvironment(t, health.Verdict{SilentPeers: []uint64{3}}).env, memory.NewAccount(0)).ListRemoteReplicas(0))
 }
 
 func TestLateAnswersAreNoOutage(t *testing.T) {

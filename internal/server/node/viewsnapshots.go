@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -12,13 +11,14 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/server/snapshotstore"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
 const (
-	snapshotDirectoryName   = "snapshots"
 	snapshotCleanupInterval = 30 * time.Second
 	// minSnapshotFreeSize keeps snapshots, which can be computed again, this far from the disk's reserve.
 	minSnapshotFreeSize = 1 << 30
@@ -28,17 +28,17 @@ const (
 type viewSnapshots struct {
 	*environment
 	backend      *Backend
-	calls        *peerCalls
+	calls        *rpc.Calls
 	replicas     *replicaReader
 	marks        *eventMarks
 	files        *snapshotstore.Store
-	readManifest procedure[snapshotCall, *viewsnapshot.Manifest]
-	readPart     procedure[snapshotCall, []byte]
-	writePart    procedure[snapshotCall, struct{}]
-	publish      procedure[snapshotCall, []viewsnapshot.PartID]
-	findOutcomes procedure[snapshotCall, []apiwire.LoggedEvent]
-	listAuthors  procedure[snapshotCall, []string]
-	findDrops    procedure[snapshotCall, []apiwire.Drop]
+	readManifest rpc.Procedure[snapshotCall, *viewsnapshot.Manifest]
+	readPart     rpc.Procedure[snapshotCall, []byte]
+	writePart    rpc.Procedure[snapshotCall, struct{}]
+	publish      rpc.Procedure[snapshotCall, []viewsnapshot.PartID]
+	findOutcomes rpc.Procedure[snapshotCall, []apiwire.LoggedEvent]
+	listAuthors  rpc.Procedure[snapshotCall, []string]
+	findDrops    rpc.Procedure[snapshotCall, []apiwire.Drop]
 }
 
 // snapshotCall holds the arguments of each procedure.
@@ -58,22 +58,22 @@ type snapshotCall struct {
 
 func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
 	env, calls, replicas := b.environment, b.calls, b.replicas
-	files := snapshotstore.New(filepath.Join(env.config.DataDirectory, snapshotDirectoryName))
+	files := snapshotstore.New(replicas.disk.Directory.GetSnapshotsPath())
 	return &viewSnapshots{
 		environment: env, backend: b, calls: calls, replicas: replicas, marks: marks, files: files,
-		readManifest: registerProcedure(calls, "read_view_manifest", func(_ context.Context, call snapshotCall) (*viewsnapshot.Manifest, error) {
+		readManifest: rpc.Register(calls, "read_view_manifest", func(_ context.Context, call snapshotCall) (*viewsnapshot.Manifest, error) {
 			return files.ReadManifest(call.StoreID, call.ReducerVersion), nil
 		}),
-		readPart: registerProcedure(calls, "read_view_part", func(_ context.Context, call snapshotCall) ([]byte, error) {
+		readPart: rpc.Register(calls, "read_view_part", func(_ context.Context, call snapshotCall) ([]byte, error) {
 			return files.ReadPart(call.StoreID, call.PartID), nil
 		}),
-		writePart: registerProcedure(calls, "write_view_part", func(_ context.Context, call snapshotCall) (struct{}, error) {
+		writePart: rpc.Register(calls, "write_view_part", func(_ context.Context, call snapshotCall) (struct{}, error) {
 			if err := checkAcceptsParts(replicas, call.StoreID); err != nil {
 				return struct{}{}, err
 			}
 			return struct{}{}, files.WritePart(call.StoreID, call.PartID, call.Data)
 		}),
-		publish: registerProcedure(calls, "publish_view", func(_ context.Context, call snapshotCall) ([]viewsnapshot.PartID, error) {
+		publish: rpc.Register(calls, "publish_view", func(_ context.Context, call snapshotCall) ([]viewsnapshot.PartID, error) {
 			missing, err := files.Publish(time.Now(), call.StoreID, call.Manifest)
 			if len(missing) > 0 {
 				// The worker would repeat the upload of parts that this replica cannot store.
@@ -83,17 +83,17 @@ func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
 			}
 			return missing, err
 		}),
-		listAuthors: registerProcedure(calls, "list_prefix_authors", func(_ context.Context, call snapshotCall) ([]string, error) {
+		listAuthors: rpc.Register(calls, "list_prefix_authors", func(_ context.Context, call snapshotCall) ([]string, error) {
 			return readAfterBarrier(replicas, call.StoreID, call.Barrier, func() ([]string, error) {
 				return replicas.listAuthors(call.StoreID, call.MaxSeq, call.IDPrefixes)
 			})
 		}),
-		findDrops: registerProcedure(calls, "find_drops", func(_ context.Context, call snapshotCall) ([]apiwire.Drop, error) {
+		findDrops: rpc.Register(calls, "find_drops", func(_ context.Context, call snapshotCall) ([]apiwire.Drop, error) {
 			return readAfterBarrier(replicas, call.StoreID, call.Barrier, func() ([]apiwire.Drop, error) {
 				return replicas.findDrops(call.StoreID, call.Events)
 			})
 		}),
-		findOutcomes: registerProcedure(calls, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
+		findOutcomes: rpc.Register(calls, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
 			return findOutcomesInHistory(replicas, call)
 		}),
 	}
@@ -103,10 +103,9 @@ func checkAcceptsParts(replicas *replicaReader, storeID string) error {
 	if _, err := replicas.readHead(storeID); err != nil {
 		return err
 	}
-	config := &replicas.config
-	usage, err := config.FileSystem.GetDiskUsage(config.DataDirectory)
+	usage, err := replicas.disk.Directory.GetDiskUsage()
 	if minFreeSize := minSnapshotFreeSize + pebblekv.ComputeReserve(usage.TotalBytes); err == nil && usage.AvailBytes < minFreeSize {
-		return fmt.Errorf("the disk of node %d has %d free bytes, but snapshots need %d", config.NodeID, usage.AvailBytes, minFreeSize)
+		return fmt.Errorf("the disk of node %d has %d free bytes, but snapshots need %d", replicas.env.NodeID, usage.AvailBytes, minFreeSize)
 	}
 	return nil
 }
@@ -132,16 +131,16 @@ func findOutcomesInHistory(replicas *replicaReader, call snapshotCall) ([]apiwir
 
 // callReplicas returns the results of the replicas that answer, and fails if none does. It
 // skips suspect ones if it can, since each part would otherwise wait for a silent node.
-func callReplicas[R any](ctx context.Context, v *viewSnapshots, run procedure[snapshotCall, R], call snapshotCall) (results []R, failures error) {
+func callReplicas[R any](ctx context.Context, v *viewSnapshots, run rpc.Procedure[snapshotCall, R], call snapshotCall) (results []R, failures error) {
 	type answer struct {
 		result R
 		err    error
 	}
-	nodeIDs := v.calls.listReplicas(call.StoreID)
-	if index := slices.IndexFunc(nodeIDs, v.calls.isSuspect); index > 0 {
+	nodeIDs := v.calls.ListReplicas(call.StoreID)
+	if index := slices.IndexFunc(nodeIDs, v.calls.IsSuspect); index > 0 {
 		nodeIDs = nodeIDs[:index]
 	}
-	for _, received := range mapConcurrently(nodeIDs, func(nodeID uint64) answer {
+	for _, received := range nodeenv.MapConcurrently(nodeIDs, func(nodeID uint64) answer {
 		result, err := run(ctx, nodeID, call)
 		return answer{result, err}
 	}) {
@@ -178,7 +177,7 @@ func (v *viewSnapshots) Publish(ctx context.Context, storeID string, manifest *v
 
 func (v *viewSnapshots) ReadPart(ctx context.Context, storeID string, id viewsnapshot.PartID) ([]byte, error) {
 	var failures []error
-	nodeIDs := v.calls.listReplicas(storeID)
+	nodeIDs := v.calls.ListReplicas(storeID)
 	for _, nodeID := range nodeIDs {
 		if data, err := v.readPart(ctx, nodeID, snapshotCall{StoreID: storeID, PartID: id}); data != nil {
 			return data, nil
@@ -204,8 +203,8 @@ func (v *viewSnapshots) ListAuthors(ctx context.Context, storeID string, minSeq 
 }
 
 // callFirstReplica returns the result of the first replica that succeeds.
-func callFirstReplica[R any](ctx context.Context, v *viewSnapshots, run procedure[snapshotCall, R], call snapshotCall) (none R, failures error) {
-	for _, nodeID := range v.calls.listReplicas(call.StoreID) {
+func callFirstReplica[R any](ctx context.Context, v *viewSnapshots, run rpc.Procedure[snapshotCall, R], call snapshotCall) (none R, failures error) {
+	for _, nodeID := range v.calls.ListReplicas(call.StoreID) {
 		result, err := run(ctx, nodeID, call)
 		if err == nil {
 			return result, nil
@@ -219,15 +218,15 @@ func callFirstReplica[R any](ctx context.Context, v *viewSnapshots, run procedur
 func (v *viewSnapshots) removeUnusedFiles() {
 	err := v.files.RemoveUnused(time.Now(), func(storeID string) bool {
 		_, err := v.replicas.readHead(storeID)
-		return errors.Is(err, backend.ErrStoreDeleted) || !slices.Contains(v.calls.listReplicas(storeID), v.config.NodeID)
+		return errors.Is(err, backend.ErrStoreDeleted) || !slices.Contains(v.calls.ListReplicas(storeID), v.env.NodeID)
 	})
 	if err != nil {
-		v.logger.Warn("cannot remove old view snapshots", "error", err)
+		v.env.Logger.Warn("cannot remove old view snapshots", "error", err)
 	}
 }
 
 func (v *viewSnapshots) runCleanups() {
-	for v.sleep(snapshotCleanupInterval) {
+	for v.env.Sleep(snapshotCleanupInterval) {
 		v.removeUnusedFiles()
 	}
 }

@@ -53,17 +53,17 @@ func (f *watermarkFile) readWatermarks(clusterID string) replication.Watermarks 
 		err = json.Unmarshal(data, &record)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		f.logger.Warn("ignoring the watermark file", "path", f.getPath(), "error", err)
+		f.env.Logger.Warn("ignoring the watermark file", "path", f.getPath(), "error", err)
 	}
-	if err != nil || record.Version != watermarkFileVersion || record.ClusterID != clusterID || record.NodeID != f.config.NodeID {
+	if err != nil || record.Version != watermarkFileVersion || record.ClusterID != clusterID || record.NodeID != f.env.NodeID {
 		return replication.Watermarks{}
 	}
 	return record.Watermarks
 }
 
 func (f *watermarkFile) storePeriodically() {
-	for f.config.PeerFile != "" && f.sleep(watermarkInterval) {
-		f.storeWatermarks(f.ctx)
+	for f.config.PeerFile != "" && f.env.Sleep(watermarkInterval) {
+		f.storeWatermarks(f.env.Context)
 	}
 }
 
@@ -85,7 +85,7 @@ func (f *watermarkFile) storeWatermarks(ctx context.Context, promotions ...repli
 	if err != nil || current == nil {
 		return
 	}
-	data, err := json.Marshal(watermarkRecord{watermarkFileVersion, f.placement.Load().ClusterID, f.config.NodeID, *current})
+	data, err := json.Marshal(watermarkRecord{watermarkFileVersion, f.env.Placement.Load().ClusterID, f.env.NodeID, *current})
 	if err == nil {
 		err = atomicfile.Replace(f.getPath(), data)
 	}
@@ -94,7 +94,7 @@ func (f *watermarkFile) storeWatermarks(ctx context.Context, promotions ...repli
 		return
 	}
 	if f.unwritten == nil {
-		f.logger.Warn("cannot write the watermark file; set --peer-file to a writable path outside the data directory", "error", err)
+		f.env.Logger.Warn("cannot write the watermark file; set --peer-file to a writable path outside the data directory", "error", err)
 	}
 	f.unwritten = current
 }

@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"errors"
@@ -10,16 +10,16 @@ import (
 	"github.com/wistera/lineal/internal/base/filemode"
 )
 
-// RestrictDataDirectory removes the group's and others' permissions from the files that an
+// RestrictPermissions removes the group's and others' permissions from the files that an
 // earlier release or a copy left in directory. It changes directory itself only if that
 // holds nothing else, since it may be a shared one.
-func RestrictDataDirectory(directory string) (failures error) {
-	entries, _ := os.ReadDir(directory) // Start creates a missing directory and reports other errors.
+func RestrictPermissions(directory string) (failures error) {
+	entries, _ := os.ReadDir(directory) // Disk.Open creates a missing directory and reports other errors.
 	isShared := false
 	for _, entry := range entries {
 		name := entry.Name()
 		if name != databaseName && name != salvageName && name != repairedName && name != damageMarkerName && !strings.HasPrefix(name, quarantineName) {
-			isShared = isShared || (name != "lost+found" && name != snapshotDirectoryName)
+			isShared = isShared || (name != "lost+found" && name != snapshotsName)
 			continue
 		}
 		path := filepath.Join(directory, name)

@@ -1,4 +1,4 @@
-package node
+package steering
 
 import (
 	"context"
@@ -11,15 +11,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
 func formatNodeURL(nodeID uint64) string { return fmt.Sprint("http://node", nodeID) }
 
 // newSpillSteering returns the steering of node 1 among nodeCount nodes in three failure domains.
-func newSpillSteering(t *testing.T, nodeCount uint64) *steering {
+func newSpillSteering(t *testing.T, nodeCount uint64) *Steering {
 	var nodes []placement.Node
 	for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
 		nodes = append(nodes, placement.Node{ID: nodeID, URL: formatNodeURL(nodeID), FailureDomain: fmt.Sprint(nodeID % 3)})
@@ -28,16 +30,16 @@ func newSpillSteering(t *testing.T, nodeCount uint64) *steering {
 	require.NoError(t, err)
 	idle := gateway.New(nil, gateway.Config{})
 	t.Cleanup(idle.Close)
-	s := &steering{
-		environment: &environment{ctx: t.Context(), config: Config{NodeID: 1, URL: formatNodeURL(1)}, health: newHealthState()},
-		getGateway:  func() *gateway.Gateway { return idle }, retryTimes: map[uint64]time.Time{},
+	s := &Steering{
+		env:        &nodeenv.Environment{Context: t.Context(), NodeID: 1, URL: formatNodeURL(1), Health: nodeenv.NewHealthState()},
+		getGateway: func() *gateway.Gateway { return idle }, retryTimes: map[uint64]time.Time{},
 	}
-	s.placement.Store(current)
+	s.env.Placement.Store(current)
 	return s
 }
 
 // listStoreIDs returns count stores that node 1 holds, or that it does not hold.
-func listStoreIDs(s *steering, count int, isHeld bool) (storeIDs []string) {
+func listStoreIDs(s *Steering, count int, isHeld bool) (storeIDs []string) {
 	for index := 0; len(storeIDs) < count; index++ {
 		if storeID := strconv.Itoa(index); slices.ContainsFunc(s.listTargets(storeID), s.isOwnURL) == isHeld {
 			storeIDs = append(storeIDs, storeID)
@@ -72,7 +74,7 @@ func TestDeviceIsRedirectedOnlyToANodeThatGrantsIt(t *testing.T) {
 		if calledIDs = append(calledIDs, nodeID); nodeID == grantingID {
 			return true, nil
 		}
-		return false, errConnectionFailed
+		return false, backend.ErrUnavailable
 	}
 	storeID := listStoreIDs(s, 1, false)[0]
 	grantingID = s.listTargets(storeID)[1].ID
@@ -96,16 +98,16 @@ func TestDeviceIsRedirectedOnlyToANodeThatGrantsIt(t *testing.T) {
 
 func TestFullNodeFindsRoomOnANodeWithItsOwnURL(t *testing.T) {
 	s := newSpillSteering(t, 3)
-	s.config.URL = formatNodeURL(2)
+	s.env.URL = formatNodeURL(2)
 	s.grantRedirect = func(_ context.Context, nodeID uint64, _ grantRequest) (bool, error) { return nodeID != 3, nil }
 	require.Empty(t, s.RequestAnyNode("store", allowAll))
-	require.Equal(t, s.config.URL, s.RequestAnyNode("store", nil))
+	require.Equal(t, s.env.URL, s.RequestAnyNode("store", nil))
 }
 
 func TestSetThatLacksANodeTakesSmallStoresOnlyFromFullerNodes(t *testing.T) {
 	s := newSpillSteering(t, 6)
 	listGrants := func(verdict health.Verdict) (grants []bool) {
-		s.health.publishVerdict(&verdict)
+		s.env.Health.PublishVerdict(&verdict)
 		for _, sourceCount := range []int{70, 84, 85, 100} {
 			grants = append(grants, s.takesSmallStores(gateway.Occupancy{Count: sourceCount, Limit: 100}, gateway.Occupancy{Count: 80, Limit: 100}))
 		}

@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"math/rand/v2"
@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
 const (
@@ -15,10 +17,11 @@ const (
 	readProbeSize = 4096
 )
 
-// readProbe times uncached reads of the database's tables. Unlike the node's own reads, these
+// ReadProbe times uncached reads of the database's tables. Unlike the node's own reads, these
 // depend on neither its load nor its caches, so nodes can compare them, and they go on after an eviction.
-type readProbe struct {
-	*environment
+type ReadProbe struct {
+	env       *nodeenv.Environment
+	directory Directory
 
 	mutex sync.Mutex
 	// startTime is zero unless a read is running.
@@ -26,9 +29,14 @@ type readProbe struct {
 	lastDuration time.Duration
 }
 
-func (p *readProbe) probeTables() {
+func NewReadProbe(env *nodeenv.Environment, directory Directory) *ReadProbe {
+	return &ReadProbe{env: env, directory: directory}
+}
+
+// ProbeTables runs until the node stops.
+func (p *ReadProbe) ProbeTables() {
 	var names []string
-	for buffer := make([]byte, readProbeSize); p.sleep(readProbeInterval); {
+	for buffer := make([]byte, readProbeSize); p.env.Sleep(readProbeInterval); {
 		if len(names) == 0 {
 			names = p.listTables()
 		}
@@ -40,15 +48,15 @@ func (p *readProbe) probeTables() {
 }
 
 // listTables returns names in random order. Like readTable, it leaves errors to the database's own reads.
-func (p *readProbe) listTables() []string {
-	names, _ := p.config.FileSystem.List(p.config.FileSystem.PathJoin(p.config.DataDirectory, databaseName))
+func (p *ReadProbe) listTables() []string {
+	names, _ := p.directory.files.List(p.directory.getPath(databaseName))
 	names = slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != ".sst" })
 	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	return names
 }
 
-func (p *readProbe) readTable(name string, buffer []byte) (isRead bool) {
-	file, err := p.config.FileSystem.Open(p.config.FileSystem.PathJoin(p.config.DataDirectory, databaseName, name))
+func (p *ReadProbe) readTable(name string, buffer []byte) (isRead bool) {
+	file, err := p.directory.files.Open(p.directory.files.PathJoin(p.directory.path, databaseName, name))
 	if err != nil {
 		return false
 	}
@@ -68,8 +76,8 @@ func (p *readProbe) readTable(name string, buffer []byte) (isRead bool) {
 	return true
 }
 
-// takeDelay implements health.Config.TakeReadDelay.
-func (p *readProbe) takeDelay() (delay time.Duration) {
+// TakeDelay implements health.Config.TakeReadDelay.
+func (p *ReadProbe) TakeDelay() (delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if delay, p.lastDuration = p.lastDuration, 0; !p.startTime.IsZero() {

@@ -1,4 +1,4 @@
-package node
+package rpc
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
 func TestCallOutlastsItsTimeoutOnlyWhileDataArrives(t *testing.T) {
@@ -20,7 +21,7 @@ func TestCallOutlastsItsTimeoutOnlyWhileDataArrives(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			startTime, replies := time.Now(), make(chan *peerwire.Reply, 1)
 			defer time.AfterFunc(transferDuration, func() { replies <- &peerwire.Reply{} }).Stop()
-			reply, _ := receiveReply(t.Context(), &environment{ctx: context.Background()}, replies, timeout, func() uint64 {
+			reply, _ := receiveReply(t.Context(), &nodeenv.Environment{Context: context.Background()}, replies, timeout, func() uint64 {
 				return bytesPerSecond * uint64(time.Since(startTime)/time.Second)
 			})
 			assert.Equal(t, expected, time.Since(startTime))
@@ -33,7 +34,7 @@ func TestServedCallsWaitForMemory(t *testing.T) {
 	const accountSize, argumentSize = 128 << 20, 4 << 20
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		calls := newPeerCalls(&environment{ctx: ctx}, nil, memory.NewAccount(accountSize))
+		calls := NewCalls(&nodeenv.Environment{Context: ctx}, memory.NewAccount(accountSize))
 		var runningCount atomic.Int64
 		calls.procedures["write"] = func(context.Context, []byte) ([]byte, error) {
 			runningCount.Add(1)
@@ -44,7 +45,7 @@ func TestServedCallsWaitForMemory(t *testing.T) {
 		go func() {
 			call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: "write", Argument: make([]byte, argumentSize)}}}
 			for count := 0; count < maxServedCallCount && ctx.Err() == nil; count++ {
-				calls.acceptCall(2, call)
+				calls.AcceptCall(2, call)
 			}
 		}()
 		synctest.Wait()
@@ -56,7 +57,7 @@ func TestServedCallsWaitForMemory(t *testing.T) {
 
 func TestExcessCallsWaitWithoutBlockingTheConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		calls := newPeerCalls(&environment{ctx: t.Context()}, nil, memory.NewAccount(128<<20))
+		calls := NewCalls(&nodeenv.Environment{Context: t.Context()}, memory.NewAccount(128<<20))
 		var startedCount atomic.Int64
 		completions := make(chan struct{})
 		defer close(completions)
@@ -67,7 +68,7 @@ func TestExcessCallsWaitWithoutBlockingTheConnection(t *testing.T) {
 			return nil, nil
 		}
 		for range maxServedCallCount + 1 {
-			calls.acceptCall(2, &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: "read"}}})
+			calls.AcceptCall(2, &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: "read"}}})
 		}
 		synctest.Wait()
 		assert.EqualValues(t, maxServedCallCount, startedCount.Load())
@@ -79,7 +80,7 @@ func TestExcessCallsWaitWithoutBlockingTheConnection(t *testing.T) {
 
 func TestStalledLargeCallsBlockTheConnectionOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		calls := newPeerCalls(&environment{ctx: t.Context()}, nil, memory.NewAccount(128<<20))
+		calls := NewCalls(&nodeenv.Environment{Context: t.Context()}, memory.NewAccount(128<<20))
 		var refusedCount atomic.Int64
 		calls.sendReply = func(_ uint64, reply *peerwire.Reply) {
 			if reply.GetError() != "" {
@@ -94,16 +95,16 @@ func TestStalledLargeCallsBlockTheConnectionOnlyOnce(t *testing.T) {
 		}
 		call := &peerwire.Call{Body: &peerwire.Call_Procedure{Procedure: &peerwire.Procedure{Name: "write", Argument: make([]byte, 4<<20)}}}
 		startTime := time.Now()
-		for range maxCallCount {
-			calls.acceptCall(2, call)
+		for range MaxCallCount {
+			calls.AcceptCall(2, call)
 		}
 		assert.Equal(t, argumentStallTimeout, time.Since(startTime))
 		assert.Positive(t, refusedCount.Swap(0))
 
 		close(stallEnd)
 		assert.NoError(t, calls.servedCalls.Wait())
-		for range maxCallCount {
-			calls.acceptCall(2, call)
+		for range MaxCallCount {
+			calls.AcceptCall(2, call)
 		}
 		assert.NoError(t, calls.servedCalls.Wait())
 		assert.Zero(t, refusedCount.Load(), "calls were refused although others completed")

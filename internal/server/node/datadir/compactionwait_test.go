@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"context"
@@ -13,8 +13,8 @@ func TestPushWaitsUntilItsBlocksFitInAllSublevels(t *testing.T) {
 	for blockSize, expected := range map[int]time.Duration{64 << 10: 0, 1 << 20: 0, 2 << 20: 4 * time.Second, 4 << 20: 12 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
-			waiter := compactionWaiter{maxBlocksSize: 32 << 20, expediteCompactions: func() int { return 20 - int(time.Since(startTime)/time.Second) }}
-			waiter.waitForCompactions(t.Context(), blockSize)
+			waiter := CompactionWaiter{MaxBlocksSize: 32 << 20, ExpediteCompactions: func() int { return 20 - int(time.Since(startTime)/time.Second) }}
+			waiter.WaitForCompactions(t.Context(), blockSize)
 			assert.Equal(t, expected, time.Since(startTime))
 		})
 	}
@@ -26,8 +26,8 @@ func TestWaitForCompactionsEndsWhileTheEngineIsStalled(t *testing.T) {
 		defer close(sublevelCounts)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		waiter := compactionWaiter{maxBlocksSize: 32 << 20, expediteCompactions: func() int { return <-sublevelCounts }}
-		waiter.waitForCompactions(ctx, 4<<20)
+		waiter := CompactionWaiter{MaxBlocksSize: 32 << 20, ExpediteCompactions: func() int { return <-sublevelCounts }}
+		waiter.WaitForCompactions(ctx, 4<<20)
 		assert.Error(t, ctx.Err())
 	})
 }

@@ -1,4 +1,4 @@
-package node
+package steering
 
 import (
 	"cmp"
@@ -56,7 +56,7 @@ func chooseSpillNodes(current *placement.Map, nodeID uint64) []placement.Node {
 }
 
 // appendTargets adds those of nodes that targets lacks and to which a device may be sent from here.
-func (s *steering) appendTargets(targets, nodes []placement.Node, isAllowed gateway.URLFilter) []placement.Node {
+func (s *Steering) appendTargets(targets, nodes []placement.Node, isAllowed gateway.URLFilter) []placement.Node {
 	for _, member := range nodes {
 		member.URL = strings.TrimRight(member.URL, "/")
 		if !s.isOwnURL(member) && isAllowed(member.URL) && !slices.ContainsFunc(targets, func(target placement.Node) bool { return target.ID == member.ID }) {
@@ -66,10 +66,10 @@ func (s *steering) appendTargets(targets, nodes []placement.Node, isAllowed gate
 	return targets
 }
 
-func (s *steering) listSpillNodes() []placement.Node {
-	current, cached := s.placement.Load(), s.spillNodes.Load()
+func (s *Steering) listSpillNodes() []placement.Node {
+	current, cached := s.env.Placement.Load(), s.spillNodes.Load()
 	if cached == nil || cached.current != current {
-		cached = &spillNodes{current, chooseSpillNodes(current, s.config.NodeID)}
+		cached = &spillNodes{current, chooseSpillNodes(current, s.env.NodeID)}
 		s.spillNodes.Store(cached)
 	}
 	return cached.nodes
@@ -82,7 +82,7 @@ func sortForStore(nodes []placement.Node, storeID string) {
 	})
 }
 
-func (s *steering) ListFailoverURLs(storeID string, shouldSpill bool, isAllowed gateway.URLFilter) (urls []string) {
+func (s *Steering) ListFailoverURLs(storeID string, shouldSpill bool, isAllowed gateway.URLFilter) (urls []string) {
 	targets := s.listLiveTargets(storeID, isAllowed)
 	if replicaCount := len(targets); shouldSpill {
 		if targets = s.appendTargets(targets, s.listSpillNodes(), isAllowed); len(targets) > replicaCount {
@@ -99,7 +99,7 @@ func (s *steering) ListFailoverURLs(storeID string, shouldSpill bool, isAllowed 
 }
 
 // RequestReplica takes the first answer, because a set that has lost a node is asked for each of its devices.
-func (s *steering) RequestReplica(storeID string, isAllowed gateway.URLFilter) string {
+func (s *Steering) RequestReplica(storeID string, isAllowed gateway.URLFilter) string {
 	if slices.ContainsFunc(s.listTargets(storeID), s.isOwnURL) {
 		return ""
 	}
@@ -107,7 +107,7 @@ func (s *steering) RequestReplica(storeID string, isAllowed gateway.URLFilter) s
 }
 
 // FindReplicaURL prefers those that have not just failed to grant a redirect.
-func (s *steering) FindReplicaURL(storeID string, isAllowed gateway.URLFilter) string {
+func (s *Steering) FindReplicaURL(storeID string, isAllowed gateway.URLFilter) string {
 	targets := s.listLiveTargets(storeID, isAllowed)
 	if len(targets) == 0 || slices.ContainsFunc(s.listTargets(storeID), s.isOwnURL) {
 		return ""
@@ -116,13 +116,13 @@ func (s *steering) FindReplicaURL(storeID string, isAllowed gateway.URLFilter) s
 }
 
 // RequestAnyNode asks the replicas, then the spill nodes, and then all others.
-func (s *steering) RequestAnyNode(storeID string, isAllowed gateway.URLFilter) string {
-	spill, others := slices.Clone(s.listSpillNodes()), s.placement.Load().Nodes()
+func (s *Steering) RequestAnyNode(storeID string, isAllowed gateway.URLFilter) string {
+	spill, others := slices.Clone(s.listSpillNodes()), s.env.Placement.Load().Nodes()
 	sortForStore(spill, storeID)
 	rand.Shuffle(len(others), func(first, second int) { others[first], others[second] = others[second], others[first] })
 	others = slices.DeleteFunc(others, func(member placement.Node) bool { return member.State != placement.NodeActive })
 	if isAllowed == nil {
-		others = slices.DeleteFunc(others, func(member placement.Node) bool { return member.ID == s.config.NodeID })
+		others = slices.DeleteFunc(others, func(member placement.Node) bool { return member.ID == s.env.NodeID })
 		return s.requestRedirect(storeID, s.omitSilentNodes(others), true)
 	}
 	targets := s.appendTargets(s.listLiveTargets(storeID, isAllowed), append(spill, others...), isAllowed)
@@ -130,11 +130,11 @@ func (s *steering) RequestAnyNode(storeID string, isAllowed gateway.URLFilter) s
 }
 
 // requestRedirect returns the URL of the first of targets that takes a device, or "". Only if isFull does it continue after a denial.
-func (s *steering) requestRedirect(storeID string, targets []placement.Node, isFull bool) string {
+func (s *Steering) requestRedirect(storeID string, targets []placement.Node, isFull bool) string {
 	if len(targets) == 0 {
 		return ""
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, grantTimeout+s.health.verdict.Load().TimeoutExtension/4)
+	ctx, cancel := context.WithTimeout(s.env.Context, grantTimeout+s.env.Health.GetVerdict().TimeoutExtension/4)
 	defer cancel()
 	request, callCount := grantRequest{Occupancy: s.getGateway().MeasureOccupancy(), StoreID: storeID}, 0
 	for _, target := range targets {
@@ -159,13 +159,13 @@ func (s *steering) requestRedirect(storeID string, targets []placement.Node, isF
 	return ""
 }
 
-func (s *steering) mayAsk(nodeID uint64) bool {
+func (s *Steering) mayAsk(nodeID uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return time.Now().After(s.retryTimes[nodeID])
 }
 
-func (s *steering) skipNode(nodeID uint64, duration time.Duration) {
+func (s *Steering) skipNode(nodeID uint64, duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.retryTimes[nodeID] = time.Now().Add(duration)
@@ -180,8 +180,8 @@ type grantRequest struct {
 
 // takesSmallStores reports whether the health of this node and of its set permits a grant for any store. While
 // the set lacks a node, the others do its work as leaders, and devices that followed them would soon move again.
-func (s *steering) takesSmallStores(source, own gateway.Occupancy) bool {
-	verdict := s.health.verdict.Load()
+func (s *Steering) takesSmallStores(source, own gateway.Occupancy) bool {
+	verdict := s.env.Health.GetVerdict()
 	lacksNode := len(verdict.SilentPeers)+len(verdict.DegradedPeers)+verdict.SurplusDeviceCount > 0
 	return source.IsFull() || (verdict.State == health.Healthy && (!lacksNode || !own.ShouldSpill() || own.IsEmptierThan(source)))
 }

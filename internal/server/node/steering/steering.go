@@ -1,4 +1,6 @@
-package node
+// Package steering chooses the node for a device: the leader of a small store, a replica with spare
+// capacity, or another node while this one is full or unhealthy. The target grants each move.
+package steering
 
 import (
 	"context"
@@ -9,10 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
 const (
@@ -27,7 +33,7 @@ const (
 	returnDuration, slowSettleDuration = 20 * time.Second, time.Minute
 )
 
-const errTakesNoDevices = callError("the node takes no devices")
+const errTakesNoDevices = backend.UnavailableError("the node takes no devices")
 
 type peerLane struct {
 	delay                   time.Duration
@@ -40,18 +46,18 @@ type observedLeader struct {
 	startTime time.Time
 }
 
-// steering implements gateway.Steering.
-type steering struct {
-	*environment
-	loop          *loop
+// Steering implements gateway.Steering.
+type Steering struct {
+	env           *nodeenv.Environment
+	loop          nodeenv.Loop
 	getGateway    func() *gateway.Gateway
-	getLaneDelay  procedure[struct{}, time.Duration]
-	grantMoves    procedure[grantRequest, []int]
-	grantRedirect procedure[grantRequest, bool]
+	getLaneDelay  rpc.Procedure[struct{}, time.Duration]
+	grantMoves    rpc.Procedure[grantRequest, []int]
+	grantRedirect rpc.Procedure[grantRequest, bool]
 	spillNodes    atomic.Pointer[spillNodes]
 	// leaders is indexed by partition.
 	leaders atomic.Pointer[map[uint64]observedLeader]
-	// avoidanceTime is when this node last avoided leaderships. Only steerPeriodically and its calls use it.
+	// avoidanceTime is when this node last avoided leaderships. Only SteerPeriodically and its calls use it.
 	avoidanceTime time.Time
 
 	mutex sync.Mutex
@@ -60,24 +66,25 @@ type steering struct {
 	retryTimes map[uint64]time.Time
 }
 
-func newSteering(b *Backend, getGateway func() *gateway.Gateway) *steering {
-	s := &steering{environment: b.environment, loop: b.loop, getGateway: getGateway, lanes: map[uint64]*peerLane{}, retryTimes: map[uint64]time.Time{}}
+// New answers the steering of peers from then on, whether or not this node steers.
+func New(loop nodeenv.Loop, calls *rpc.Calls, getGateway func() *gateway.Gateway) *Steering {
+	s := &Steering{env: loop.Environment(), loop: loop, getGateway: getGateway, lanes: map[uint64]*peerLane{}, retryTimes: map[uint64]time.Time{}}
 	s.leaders.Store(&map[uint64]observedLeader{})
-	s.getLaneDelay = registerProcedure(b.calls, "get_lane_delay", func(context.Context, struct{}) (time.Duration, error) {
-		if s.health.verdict.Load().State.ShedsDevices() || getGateway().MeasureOccupancy().CountSpare() <= 0 {
+	s.getLaneDelay = rpc.Register(calls, "get_lane_delay", func(context.Context, struct{}) (time.Duration, error) {
+		if s.env.Health.GetVerdict().State.ShedsDevices() || getGateway().MeasureOccupancy().CountSpare() <= 0 {
 			// Its idle lane would attract devices.
 			return 0, errTakesNoDevices
 		}
 		return getGateway().Admission().GetDelay(admission.ClassCatchUp), nil
 	})
-	s.grantMoves = registerProcedure(b.calls, "grant_moves", func(_ context.Context, request grantRequest) ([]int, error) {
-		if verdict := s.health.verdict.Load(); verdict.State != health.Healthy || verdict.AvoidsLeadership {
+	s.grantMoves = rpc.Register(calls, "grant_moves", func(_ context.Context, request grantRequest) ([]int, error) {
+		if verdict := s.env.Health.GetVerdict(); verdict.State != health.Healthy || verdict.AvoidsLeadership {
 			return nil, nil
 		}
 		return getGateway().GrantMoves(request.Moves, s.takesSmallStores(request.Occupancy, getGateway().MeasureOccupancy())), nil
 	})
-	s.grantRedirect = registerProcedure(b.calls, "grant_redirect", func(_ context.Context, request grantRequest) (bool, error) {
-		if s.health.verdict.Load().State.ShedsDevices() {
+	s.grantRedirect = rpc.Register(calls, "grant_redirect", func(_ context.Context, request grantRequest) (bool, error) {
+		if s.env.Health.GetVerdict().State.ShedsDevices() {
 			return false, errTakesNoDevices
 		}
 		return getGateway().GrantRedirect(request.StoreID, request.Occupancy, s.takesSmallStores(request.Occupancy, getGateway().MeasureOccupancy()))
@@ -85,19 +92,19 @@ func newSteering(b *Backend, getGateway func() *gateway.Gateway) *steering {
 	return s
 }
 
-// steerPeriodically runs until the node stops.
-func (s *steering) steerPeriodically() {
-	for movedCount := 0; !s.config.DisablesSteering && s.sleep(gateway.SteeringPeriod); {
-		leaderIDs, err := runOnLoop(s.ctx, s.loop, func(time.Time) map[uint64]uint64 { return s.loop.engine.Relay.ListLeaders() })
+// SteerPeriodically runs until the node stops.
+func (s *Steering) SteerPeriodically() {
+	for movedCount := 0; s.env.Sleep(gateway.SteeringPeriod); {
+		leaderIDs, err := nodeenv.RunOnLoop(s.env.Context, s.loop, func(_ time.Time, core *engine.Engine) map[uint64]uint64 { return core.Relay.ListLeaders() })
 		if err == nil {
 			s.recordLeaders(time.Now(), leaderIDs)
-			movedCount = s.getGateway().SteerDevices(s.ctx, movedCount)
+			movedCount = s.getGateway().SteerDevices(s.env.Context, movedCount)
 		}
 	}
 }
 
-func (s *steering) recordLeaders(now time.Time, leaderIDs map[uint64]uint64) {
-	if s.health.verdict.Load().AvoidsLeadership {
+func (s *Steering) recordLeaders(now time.Time, leaderIDs map[uint64]uint64) {
+	if s.env.Health.GetVerdict().AvoidsLeadership {
 		s.avoidanceTime = now
 	}
 	previous, leaders := *s.leaders.Load(), make(map[uint64]observedLeader, len(leaderIDs))
@@ -110,8 +117,8 @@ func (s *steering) recordLeaders(now time.Time, leaderIDs map[uint64]uint64) {
 }
 
 // listTargets returns the active replicas of a store, this node included.
-func (s *steering) listTargets(storeID string) []placement.Node {
-	current := s.placement.Load()
+func (s *Steering) listTargets(storeID string) []placement.Node {
+	current := s.env.Placement.Load()
 	var targets []placement.Node
 	for _, nodeID := range current.Replicas(current.FindPartition(storeID)) {
 		if member, _ := current.FindNode(nodeID); member.State == placement.NodeActive {
@@ -123,20 +130,20 @@ func (s *steering) listTargets(storeID string) []placement.Node {
 }
 
 // listOtherTargets returns those of listTargets to which a device may be sent from here.
-func (s *steering) listOtherTargets(storeID string, isAllowed gateway.URLFilter) []placement.Node {
+func (s *Steering) listOtherTargets(storeID string, isAllowed gateway.URLFilter) []placement.Node {
 	return slices.DeleteFunc(s.listTargets(storeID), func(member placement.Node) bool { return s.isOwnURL(member) || !isAllowed(member.URL) })
 }
 
 // isOwnURL also holds for the nodes that share a load balancer with this one.
-func (s *steering) isOwnURL(member placement.Node) bool {
-	return member.ID == s.config.NodeID || member.URL == s.GetOwnURL()
+func (s *Steering) isOwnURL(member placement.Node) bool {
+	return member.ID == s.env.NodeID || member.URL == s.GetOwnURL()
 }
 
-func (s *steering) GetOwnURL() string { return strings.TrimRight(s.config.URL, "/") }
+func (s *Steering) GetOwnURL() string { return strings.TrimRight(s.env.URL, "/") }
 
 // omitSilentNodes keeps all nodes if all are silent, as they are for a node that is cut off itself.
-func (s *steering) omitSilentNodes(nodes []placement.Node) []placement.Node {
-	silentPeers := s.health.verdict.Load().SilentPeers
+func (s *Steering) omitSilentNodes(nodes []placement.Node) []placement.Node {
+	silentPeers := s.env.Health.GetVerdict().SilentPeers
 	if live := slices.DeleteFunc(slices.Clone(nodes), func(member placement.Node) bool { return slices.Contains(silentPeers, member.ID) }); len(live) > 0 {
 		return live
 	}
@@ -144,27 +151,27 @@ func (s *steering) omitSilentNodes(nodes []placement.Node) []placement.Node {
 }
 
 // listLiveTargets returns the result of listOtherTargets without silent nodes, in random order.
-func (s *steering) listLiveTargets(storeID string, isAllowed gateway.URLFilter) []placement.Node {
+func (s *Steering) listLiveTargets(storeID string, isAllowed gateway.URLFilter) []placement.Node {
 	targets := s.omitSilentNodes(s.listOtherTargets(storeID, isAllowed))
 	rand.Shuffle(len(targets), func(first, second int) { targets[first], targets[second] = targets[second], targets[first] })
 	return targets
 }
 
-func (s *steering) FindLeaderURL(storeID string) string {
-	current := s.placement.Load()
+func (s *Steering) FindLeaderURL(storeID string) string {
+	current := s.env.Placement.Load()
 	leader, _ := current.FindNode((*s.leaders.Load())[current.FindPartition(storeID)].nodeID)
 	return strings.TrimRight(leader.URL, "/")
 }
 
-func (s *steering) FindMoveTarget(now time.Time, storeID string, isSmall bool) (target gateway.MoveTarget) {
-	current := s.placement.Load()
+func (s *Steering) FindMoveTarget(now time.Time, storeID string, isSmall bool) (target gateway.MoveTarget) {
+	current := s.env.Placement.Load()
 	partition := current.FindPartition(storeID)
-	leader, isReplica := (*s.leaders.Load())[partition], current.IsSettledOn(partition, s.config.NodeID)
+	leader, isReplica := (*s.leaders.Load())[partition], current.IsSettledOn(partition, s.env.NodeID)
 	settleDuration := leaderSettleDuration
 	if now.Sub(s.avoidanceTime) < returnDuration {
 		settleDuration = slowSettleDuration
 	}
-	if leader.nodeID == 0 || leader.nodeID == s.config.NodeID || now.Sub(leader.startTime) < settleDuration || (isReplica && !isSmall) {
+	if leader.nodeID == 0 || leader.nodeID == s.env.NodeID || now.Sub(leader.startTime) < settleDuration || (isReplica && !isSmall) {
 		return target
 	}
 	targets := s.listLiveTargets(storeID, func(string) bool { return true })
@@ -177,12 +184,12 @@ func (s *steering) FindMoveTarget(now time.Time, storeID string, isSmall bool) (
 	return gateway.MoveTarget{NodeID: targets[0].ID, URL: targets[0].URL, IsFromReplica: isReplica}
 }
 
-func (s *steering) RequestMoves(ctx context.Context, nodeID uint64, requests []gateway.MoveRequest) []int {
+func (s *Steering) RequestMoves(ctx context.Context, nodeID uint64, requests []gateway.MoveRequest) []int {
 	counts, _ := s.grantMoves(ctx, nodeID, grantRequest{Occupancy: s.getGateway().MeasureOccupancy(), Moves: requests}) // After an error the devices stay.
 	return counts
 }
 
-func (s *steering) FindCatchUpURL(storeID string, laneDelay time.Duration, isAllowed gateway.URLFilter) string {
+func (s *Steering) FindCatchUpURL(storeID string, laneDelay time.Duration, isAllowed gateway.URLFilter) string {
 	if admission.GetMoveProbability(laneDelay, 0) == 0 {
 		return ""
 	}
@@ -198,7 +205,7 @@ func (s *steering) FindCatchUpURL(storeID string, laneDelay time.Duration, isAll
 }
 
 // lookUpLaneDelay returns a peer's latest answer, and asks again in the background.
-func (s *steering) lookUpLaneDelay(nodeID uint64) (delay time.Duration, isKnown bool) {
+func (s *Steering) lookUpLaneDelay(nodeID uint64) (delay time.Duration, isKnown bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	lane := s.lanes[nodeID]
@@ -209,7 +216,7 @@ func (s *steering) lookUpLaneDelay(nodeID uint64) (delay time.Duration, isKnown 
 	if time.Since(lane.requestTime) >= laneDelayRefreshInterval {
 		lane.requestTime = time.Now()
 		go func() {
-			if answer, err := s.getLaneDelay(s.ctx, nodeID, struct{}{}); err == nil {
+			if answer, err := s.getLaneDelay(s.env.Context, nodeID, struct{}{}); err == nil {
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
 				lane.delay, lane.answerTime = answer, time.Now()

@@ -1,4 +1,6 @@
-package node
+// Package heaptuning fits the Go runtime of a server to a memory budget: its memory limit,
+// the pace of its garbage collector and its use of huge pages.
+package heaptuning
 
 import (
 	"context"
@@ -8,6 +10,9 @@ import (
 	runtimemetrics "runtime/metrics"
 	"time"
 )
+
+// RuntimeDivisor gives the share of the budget for the program's code and for overshoot during a garbage collection.
+const RuntimeDivisor = 8
 
 const (
 	heapTuningInterval = 250 * time.Millisecond
@@ -31,13 +36,13 @@ const (
 	minRuntimeSize = 80 << 20
 )
 
-// TuneHeap adapts the heap and the garbage collector of this process to a node with memoryBudget
+// Start adapts the heap and the garbage collector of this process to a node with memoryBudget
 // bytes, until ctx ends. The variables GOMEMLIMIT and GOGC take precedence.
-func TuneHeap(ctx context.Context, memoryBudget int64) {
+func Start(ctx context.Context, memoryBudget int64) {
 	pages := requestHugePages(memoryBudget / 4 * 3)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The program's code does not shrink with the budget.
-		debug.SetMemoryLimit(memoryBudget - max(memoryBudget/runtimeDivisor, min(memoryBudget/4, minRuntimeSize)))
+		debug.SetMemoryLimit(memoryBudget - max(memoryBudget/RuntimeDivisor, min(memoryBudget/4, minRuntimeSize)))
 	}
 	if os.Getenv("GOGC") == "" {
 		go runCollectorPacer(ctx, float64(memoryBudget/garbageDivisor), pages)

@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"context"
@@ -14,19 +14,19 @@ import (
 // A damaged block stays unreadable even if its keys are written again, so the database must be replaced.
 // The replacement keeps the intact groups, because a peer may have a damaged replica of one of them.
 
-// salvageNote is in the damage marker of a node that has stopped for a salvage. After
+// SalvageNote is in the damage marker of a node that has stopped for a salvage. After
 // any other stop, the old database may be unable to open, and is replaced by an empty one.
-const salvageNote = "the repair keeps the intact replicas"
+const SalvageNote = "the repair keeps the intact replicas"
 
-func (d dataDirectory) isSalvagePlanned(damage error) bool {
+func (d Directory) isSalvagePlanned(damage error) bool {
 	_, err := d.files.Stat(d.getPath(databaseName))
-	return err == nil && strings.Contains(damage.Error(), salvageNote)
+	return err == nil && strings.Contains(damage.Error(), SalvageNote)
 }
 
-func (d dataDirectory) removeSalvage() error { return d.files.RemoveAll(d.getPath(salvageName)) }
+func (d Directory) removeSalvage() error { return d.files.RemoveAll(d.getPath(salvageName)) }
 
 // replaceDatabase quarantines the database, and installs the copy if there is a salvage.
-func (d dataDirectory) replaceDatabase(salvage *outage.Salvage) error {
+func (d Directory) replaceDatabase(salvage *outage.Salvage) error {
 	if salvage == nil {
 		if err := d.removeSalvage(); err != nil {
 			return err
@@ -43,8 +43,8 @@ func (d dataDirectory) replaceDatabase(salvage *outage.Salvage) error {
 	return d.installRepairedDatabase()
 }
 
-// hasRoomForCopy reports whether the volume can hold a second database of the same size above its reserve, or cannot tell.
-func (d dataDirectory) hasRoomForCopy() bool {
+// HasRoomForCopy reports whether the volume can hold a second database of the same size above its reserve, or cannot tell.
+func (d Directory) HasRoomForCopy() bool {
 	volume, err := d.files.GetDiskUsage(d.path)
 	names, _ := d.files.List(d.getPath(databaseName))
 	requiredSize := pebblekv.ComputeReserve(volume.TotalBytes)
@@ -57,7 +57,7 @@ func (d dataDirectory) hasRoomForCopy() bool {
 }
 
 // deleteDatabase must directly follow the approval of the other nodes. Later they may have lost data, which only this copy would have.
-func (d dataDirectory) deleteDatabase() error {
+func (d Directory) deleteDatabase() error {
 	if err := d.removeSalvage(); err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (d dataDirectory) deleteDatabase() error {
 }
 
 // installRepairedDatabase does nothing without repairedName, and may be repeated after a crash at any step.
-func (d dataDirectory) installRepairedDatabase() error {
+func (d Directory) installRepairedDatabase() error {
 	if _, err := d.files.Stat(d.getPath(repairedName)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -81,11 +81,11 @@ func (d dataDirectory) installRepairedDatabase() error {
 	return d.renameEntry(repairedName, databaseName)
 }
 
-// findSalvage returns nil if no group of the open database can be kept.
-func (d *disk) findSalvage() *outage.Salvage {
+// FindSalvage returns nil if no group of the open database can be kept.
+func (d *Disk) FindSalvage() *outage.Salvage {
 	// The copy follows a restart, so it cannot use cached blocks.
-	d.pebble.ClearBlockCache()
-	lostGroups, err := d.db.ListDamagedGroups(d.ctx)
+	d.Pebble.ClearBlockCache()
+	lostGroups, err := d.DB.ListDamagedGroups(d.env.Context)
 	if err != nil {
 		return nil
 	}
@@ -93,16 +93,16 @@ func (d *disk) findSalvage() *outage.Salvage {
 }
 
 // copyIntactGroups creates salvageName from the open database.
-func (d *disk) copyIntactGroups(ctx context.Context) (*outage.Salvage, error) {
+func (d *Disk) copyIntactGroups(ctx context.Context) (*outage.Salvage, error) {
 	target, err := d.openEngine(salvageName)
 	if err != nil {
 		return nil, err
 	}
-	d.logger.Warn("copying the intact replicas out of the damaged database", "directory", d.config.DataDirectory)
+	d.env.Logger.Warn("copying the intact replicas out of the damaged database", "directory", d.Directory.path)
 	var copied *storage.DB
-	lostGroups, err := d.db.CopyIntactGroups(ctx, target)
+	lostGroups, err := d.DB.CopyIntactGroups(ctx, target)
 	if err == nil {
-		copied, err = storage.Open(target, d.config.Storage)
+		copied, err = storage.Open(target, d.options.Storage)
 	}
 	if err != nil {
 		return nil, errors.Join(err, target.Close())
