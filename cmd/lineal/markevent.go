@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/eventmarks"
 )
 
 type markEventCommand struct {
@@ -23,7 +23,7 @@ func (c *markEventCommand) Run(ctx context.Context, admin *adminCommand) error {
 	if !c.Yes {
 		return c.previewEvent(ctx, admin)
 	}
-	if err := admin.Client.callAdmin(ctx, http.MethodPost, "mark-event", node.EventMark{StoreID: c.Store, Seq: c.Seq}, new(node.EventMark)); err != nil {
+	if err := admin.Client.callAdmin(ctx, http.MethodPost, "mark-event", eventmarks.Mark{StoreID: c.Store, Seq: c.Seq}, new(eventmarks.Mark)); err != nil {
 		return err
 	}
 	_, err := fmt.Printf("Event %d of store %q is marked. A device whose reducer fails on it passes it with no effect.\n", c.Seq, c.Store)

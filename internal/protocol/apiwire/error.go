@@ -88,3 +88,8 @@ func HasCode(err error, code string) bool {
 func newInvalidError(format string, arguments ...any) error {
 	return fmt.Errorf("%s: %w", fmt.Sprintf(format, arguments...), eventlog.ErrInvalid)
 }
+
+// NewNotFoundError returns an Error with CodeNotFound.
+func NewNotFoundError(format string, arguments ...any) error {
+	return &Error{Status: http.StatusNotFound, Code: CodeNotFound, Message: fmt.Sprintf(format, arguments...)}
+}

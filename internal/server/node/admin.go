@@ -15,7 +15,9 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/httpapi"
+	"github.com/wistera/lineal/internal/server/node/archiving"
 	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/eventmarks"
 	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
@@ -59,9 +61,9 @@ type AssertionResult struct {
 type adminAPI struct {
 	*environment
 	backend    *Backend
-	archive    *archiveUploader
+	archive    *archiving.Uploader
 	disk       *datadir.Disk
-	marks      *eventMarks
+	marks      *eventmarks.Service
 	status     *StatusReporter
 	cluster    *ClusterInspector
 	membership *Membership
@@ -127,11 +129,11 @@ func (a adminAPI) newHandler(stores *httpapi.Server) http.Handler {
 	route(http.MethodGet, "backup", a.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, refuseParameters(stores.NewBackupHandler(a.backend.ReadBackupPage)))
 	mux.Handle("POST "+backupwire.RestorePath, refuseParameters(stores.NewRestoreHandler(httpapi.RestoreTarget{
-		ReadHistory: a.backend.readRestoredHistory, DeleteStore: a.backend.DeleteStore, CutStore: a.backend.cutStore, CheckSummary: a.backend.checkSummary,
+		ReadHistory: a.backend.ReadRestoredHistory, DeleteStore: a.backend.DeleteStore, CutStore: a.backend.CutStore, CheckSummary: a.archive.CheckSummary,
 		IsReleaseBehind: func() bool { return a.disk.DB.IsReleaseBehind() },
 	})))
 	mux.HandleFunc(AdminPrefix, func(response http.ResponseWriter, request *http.Request) {
-		httpapi.WriteError(response, newNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))
+		httpapi.WriteError(response, apiwire.NewNotFoundError("no endpoint has the method %.32s and the path %.512q", request.Method, request.URL.EscapedPath()))
 	})
 	// The command line is left out, because it may hold the secret that signs tokens.
 	mux.HandleFunc(profilePrefix, pprof.Index)
@@ -172,7 +174,7 @@ func (a adminAPI) findRequestedNode(request *http.Request) (uint64, error) {
 		_, isMember = result.Map.FindNode(nodeID)
 	}
 	if err != nil || !isMember {
-		return 0, newNotFoundError("the cluster has no node %.32q", request.PathValue("node"))
+		return 0, apiwire.NewNotFoundError("the cluster has no node %.32q", request.PathValue("node"))
 	}
 	return nodeID, nil
 }
@@ -196,21 +198,17 @@ func (a adminAPI) serveDiskAssertion(request *http.Request, assertion AssertionR
 }
 
 func (a adminAPI) serveEventMark(request *http.Request) (any, error) {
-	var mark EventMark
+	var mark eventmarks.Mark
 	if err := decodeAdminBody(request, &mark); err != nil {
 		return nil, err
 	}
 	if err := eventlog.ValidateName("store_id", mark.StoreID); err != nil {
 		return nil, err
 	}
-	return mark, a.marks.markEvent(request.Context(), mark)
+	return mark, a.marks.MarkEvent(request.Context(), mark)
 }
 
 func (a adminAPI) serveBackupSource(*http.Request) (any, error) {
 	current := a.env.Placement.Load()
 	return backupwire.Source{ClusterID: current.ClusterID, PartitionCount: current.PartitionCount()}, nil
-}
-
-func newNotFoundError(format string, arguments ...any) error {
-	return &apiwire.Error{Status: http.StatusNotFound, Code: apiwire.CodeNotFound, Message: fmt.Sprintf(format, arguments...)}
 }

@@ -24,7 +24,13 @@ import (
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/httpapi"
 	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/eventmarks"
+	"github.com/wistera/lineal/internal/server/node/export"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/reads"
+	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/server/node/steering"
+	"github.com/wistera/lineal/internal/server/node/viewsnapshots"
 	"github.com/wistera/lineal/internal/server/rawsocket"
 	"github.com/wistera/lineal/internal/server/schemas"
 	"github.com/wistera/lineal/internal/server/statuspage"
@@ -38,14 +44,15 @@ const (
 
 // clientServer is everything behind the client listener.
 type clientServer struct {
-	*environment
+	env           *nodeenv.Environment
+	config        Config
 	authenticator *auth.Authenticator
 	mux           *http.ServeMux
 	gateway       *gateway.Gateway
 	steering      *steering.Steering
 	stores        *httpapi.Server
 	http          *http.Server
-	snapshots     *viewSnapshots
+	snapshots     *viewsnapshots.Service
 	acceptOnce    sync.Once
 	requests      requestTracker
 	compactions   datadir.CompactionWaiter
@@ -53,8 +60,10 @@ type clientServer struct {
 	waitReason atomic.Pointer[error]
 }
 
-func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registry, account *memory.Account) (*clientServer, error) {
-	config := b.config
+func newClientServer(
+	config Config, b *Backend, calls *rpc.Calls, replicas *reads.LocalReader, marks *eventmarks.Service, snapshots *viewsnapshots.Service,
+	registry *prometheus.Registry, account *memory.Account,
+) (*clientServer, error) {
 	authenticator, err := auth.New(b.env.Context, config.Auth)
 	if err != nil {
 		return nil, err
@@ -69,16 +78,16 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 		current := b.env.Placement.Load()
 		return current.Schemas(), current.Version
 	})
-	config.Gateway.ReadMarks = marks.readMarks
+	config.Gateway.ReadMarks = marks.ReadMarks
 	config.Gateway.GetPeerCount = func() int { return int(b.env.NodeCount.Load()) }
-	s := &clientServer{environment: b.environment, authenticator: authenticator, mux: http.NewServeMux()}
+	s := &clientServer{env: b.env, config: config, snapshots: snapshots, authenticator: authenticator, mux: http.NewServeMux()}
 	s.compactions.MaxBlocksSize, config.Gateway.WaitForStorage = int(config.MemoryBudget/sublevelBlocksDivisor), s.compactions.WaitForCompactions
-	if s.steering = steering.New(b.loop, b.calls, func() *gateway.Gateway { return s.gateway }); !config.DisablesSteering {
+	if s.steering = steering.New(b.loop, calls, func() *gateway.Gateway { return s.gateway }); !config.DisablesSteering {
 		config.Gateway.Steering, config.Gateway.HasReachableURLs = s.steering, config.SteersDevices
 	}
-	config.Gateway.FetchStream = registerStreamProcedure(b.env, b.calls, func() *gateway.Gateway { return s.gateway })
+	config.Gateway.FetchStream = reads.RegisterStreamProcedure(b.env, calls, func() *gateway.Gateway { return s.gateway })
 	config.Gateway.GetTimeoutExtension = func() time.Duration { return b.env.Health.GetVerdict().TimeoutExtension }
-	s.gateway, s.snapshots = gateway.New(b, config.Gateway), newViewSnapshots(b, marks)
+	s.gateway = gateway.New(b, config.Gateway)
 	s.stores = httpapi.New(httpapi.Config{
 		Backend: b, Gateway: s.gateway, Replica: b, Snapshots: s.snapshots, Authenticator: authenticator,
 		Logger: b.env.Logger, Registerer: registry,
@@ -91,10 +100,9 @@ func newClientServer(b *Backend, marks *eventMarks, registry *prometheus.Registr
 	mux := s.mux
 	mux.Handle(wire.Path, s.gateway)
 	mux.Handle("/", s.stores)
-	lister := newStoreLister(b, s.gateway, authenticator)
-	mux.Handle("GET "+apiwire.StoreListPath, lister)
-	mux.Handle("GET "+apiwire.StoreChangesPath, lister)
-	mux.Handle("POST "+apiwire.BatchReadPath, newBatchReader(b, lister))
+	export.Register(mux, export.Config{
+		Loop: b.loop, Calls: calls, Leaders: b.Client, Replicas: replicas, Gateway: s.gateway, Authenticator: authenticator, FindLeaderID: b.FindLeaderID,
+	})
 	statuspage.Register(mux)
 	mux.Handle("GET /metrics", metricsHandler)
 	s.http = &http.Server{
@@ -138,7 +146,7 @@ func (s *clientServer) guardStart(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		reason := s.waitReason.Load()
 		if reason == nil && isStorePath(request.URL.Path) && s.env.Placement.Load().IsRestoring() {
-			reason = new(error(errRestoring))
+			reason = new(error(nodeenv.ErrRestoring))
 		}
 		switch {
 		case reason == nil || (request.URL.Path == InitPath && request.Method == http.MethodPost):
@@ -155,7 +163,7 @@ func (s *clientServer) guardStart(next http.Handler) http.Handler {
 }
 
 func (s *clientServer) serve() {
-	s.env.Goroutines.Go(s.snapshots.runCleanups)
+	s.env.Goroutines.Go(s.snapshots.RunCleanups)
 	if !s.config.DisablesSteering {
 		s.env.Goroutines.Go(s.steering.SteerPeriodically)
 	}

@@ -46,16 +46,16 @@ func (a adminAPI) serveStoreDeletion(request *http.Request, deletion StoreDeleti
 		result.ArchiveGraceSeconds = cmp.Or(a.config.Archive.GracePeriod, archive.DefaultGracePeriod).Seconds()
 		// From here on the store refuses pushes, so the deletion must end even if its caller leaves.
 		ctx = context.WithoutCancel(ctx)
-		err := a.backend.changePhase(ctx, deletion.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_BEGIN_DELETION})
+		err := a.backend.ChangePhase(ctx, deletion.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_BEGIN_DELETION})
 		if err != nil && !errors.Is(err, backend.ErrStoreDeleted) {
 			return nil, err
 		}
 		// A deletion may be needed to free a disk, so an outage of the archive does not prevent it.
-		if err := a.archive.flushStore(ctx, deletion.StoreID); err != nil {
+		if err := a.archive.FlushStore(ctx, deletion.StoreID); err != nil {
 			result.ArchiveError = err.Error()
 		}
 		// Meanwhile a copy of the request may have deleted the store, and a restore may have revived it.
-		err = a.backend.changePhase(ctx, deletion.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_END_DELETION})
+		err = a.backend.ChangePhase(ctx, deletion.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_END_DELETION})
 		if err != nil && !errors.Is(err, backend.ErrStoreDeleted) {
 			return nil, err
 		}

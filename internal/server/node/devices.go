@@ -61,7 +61,7 @@ func (c *ClusterInspector) listDevices(ctx context.Context, storeID string) Devi
 func (c *ClusterInspector) InspectStore(ctx context.Context, storeID string) (details StoreDetails) {
 	var queries sync.WaitGroup
 	queries.Go(func() { details.DeviceList = c.listDevices(ctx, storeID) })
-	queries.Go(func() { details.MarkedSeqs, details.MayOmitMarks = c.marks.inspectMarks(ctx, storeID) })
+	queries.Go(func() { details.MarkedSeqs, details.MayOmitMarks = c.marks.InspectMarks(ctx, storeID) })
 	details.StoreStatus = c.DescribeStore(ctx, storeID)
 	queries.Wait()
 	return details

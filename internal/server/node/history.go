@@ -9,67 +9,14 @@ import (
 	"net/http"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/peerwire"
-	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
-const (
-	// maxHistoryChangeCount bounds the concurrent requests of a command for all partitions.
-	maxHistoryChangeCount = 1024
-	// maxListedLossCount bounds the stores that the status names in its problem.
-	maxListedLossCount = 3
-)
-
-// ReadHistory implements backend.Backend.
-func (b *Backend) ReadHistory(ctx context.Context, storeID string) (backend.History, error) {
-	return b.requestHistory(ctx, peerwire.NewReadHeadRequest(storeID))
-}
-
-func (b *Backend) requestHistory(ctx context.Context, request *peerwire.Request) (backend.History, error) {
-	response, err := b.startRequest(ctx, request)()
-	if err != nil {
-		return backend.History{}, err
-	}
-	return backend.History{Head: response.Head(), Key: peerwire.DecodeEpochKey(response.GetEpochKey()), CutSeq: response.CutSeq}, nil
-}
-
-// ReportLoss implements backend.Backend.
-func (b *Backend) ReportLoss(ctx context.Context, storeID string, seq uint64, key eventlog.EpochKey) error {
-	_, err := b.startRequest(ctx, peerwire.NewHistoryRequest(storeID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_REPORT_LOSS, Seq: seq, EpochKey: key[:]}))()
-	return err
-}
-
-// cutStore makes the store refuse sequence numbers beyond seq.
-func (b *Backend) cutStore(ctx context.Context, storeID string, seq uint64) error {
-	_, err := b.startRequest(ctx, peerwire.NewHistoryRequest(storeID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_CUT_STORE, Seq: seq}))()
-	return err
-}
-
-// changeHistories returns once every partition that isSelected, which may be nil for all, has committed the change.
-func (b *Backend) changeHistories(ctx context.Context, kind peerwire.HistoryChange_Kind, isSelected func(partition uint64) bool) error {
-	changes, ctx := errgroup.WithContext(ctx)
-	changes.SetLimit(maxHistoryChangeCount)
-	for partition := range uint64(b.env.Placement.Load().PartitionCount()) {
-		if isSelected != nil && !isSelected(partition) {
-			continue
-		}
-		changes.Go(func() error {
-			request := peerwire.NewHistoryRequest("", &peerwire.HistoryChange{Kind: kind})
-			request.Partition = &partition
-			if _, err := b.startRequest(ctx, request)(); err != nil {
-				return fmt.Errorf("reach the leader of partition %d: %w", partition, err)
-			}
-			return nil
-		})
-	}
-	return changes.Wait()
-}
+// maxListedLossCount bounds the stores that the status names in its problem.
+const maxListedLossCount = 3
 
 // acceptDataLoss also starts an epoch in the partitions that Recovery.AcceptDataLoss does not reset, because they have a leader.
 func (a adminAPI) acceptDataLoss(ctx context.Context, request LossRequest) (LossResult, error) {
@@ -96,11 +43,11 @@ func (a adminAPI) acceptDataLoss(ctx context.Context, request LossRequest) (Loss
 	// Old disks hold many partitions, and the others would stop one by one as their devices return.
 	// Those with a proof are last, so that a repetition completes an interrupted command.
 	if err == nil && len(result.ProvenLosses) > 0 {
-		err = a.backend.changeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return !isAffected[partition] })
+		err = a.backend.ChangeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return !isAffected[partition] })
 	}
 	if err == nil {
 		a.env.Logger.Warn("an operator accepts a loss of acknowledged events", "proven_loss_count", len(result.ProvenLosses))
-		err = a.backend.changeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return isAffected[partition] })
+		err = a.backend.ChangeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return isAffected[partition] })
 	}
 	return result, err
 }
@@ -111,11 +58,11 @@ func (a adminAPI) serveRestoreStart(request *http.Request, source backupwire.Sou
 	if current := a.env.Placement.Load(); source.ClusterID == current.ClusterID && !current.IsRestoring() {
 		return struct{}{}, nil
 	}
-	return struct{}{}, a.backend.changeHistories(request.Context(), peerwire.HistoryChange_KIND_CUT_PARTITION, nil)
+	return struct{}{}, a.backend.ChangeHistories(request.Context(), peerwire.HistoryChange_KIND_CUT_PARTITION, nil)
 }
 
 func (a adminAPI) serveCutRemoval(request *http.Request, _ struct{}) (any, error) {
-	if err := a.backend.changeHistories(request.Context(), peerwire.HistoryChange_KIND_LIFT_CUTS, nil); err != nil {
+	if err := a.backend.ChangeHistories(request.Context(), peerwire.HistoryChange_KIND_LIFT_CUTS, nil); err != nil {
 		return nil, err
 	}
 	a.env.Logger.Warn("an operator made all stores trust sequence numbers again")

@@ -23,6 +23,7 @@ const (
 	appliedEventsDivisor = 32
 	keyIndexDivisor      = 32
 	inboxDivisor         = 32
+	archiveMemoryDivisor = 16
 	coldCacheDivisor     = 32
 	peerQueueDivisor     = 16
 

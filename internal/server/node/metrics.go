@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/wistera/lineal/internal/core/health"
+	"github.com/wistera/lineal/internal/server/node/archiving"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
@@ -171,4 +172,37 @@ func (c healthCollector) Collect(output chan<- prometheus.Metric) {
 	output <- newGauge("health_detours", "Peers that this node reaches through a third node.", len(verdict.Detours))
 	output <- newCounter("health_evictions", "Times that the node began to move all its devices away.", verdict.EvictionCount)
 	output <- newCounter("health_moved_devices", "Requests to devices to use another node.", c.state.MovedCount.Load())
+}
+
+type archiveCollector struct{ uploader *archiving.Uploader }
+
+// Describe declares nothing, because a node without an archive has no metrics of it.
+func (archiveCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c archiveCollector) Collect(output chan<- prometheus.Metric) {
+	status := c.uploader.GetStatus()
+	if status == nil {
+		return
+	}
+	lag := prometheus.NewDesc("lineal_archive_lag_seconds", "Time since the archive last had all changes of every partition that this node leads.", nil, nil)
+	output <- prometheus.MustNewConstMetric(lag, prometheus.GaugeValue, status.LagSeconds)
+	output <- newGauge("archive_failing_partitions", "Led partitions whose uploads or repacks keep failing.", status.FailingPartitionCount)
+	output <- newCounter("archive_read_requests", "Requests that read an object of the archive.", status.ReadCount)
+	output <- newCounter("archive_write_requests", "Requests that write, list or delete objects of the archive.", status.WriteCount)
+	output <- newCounter("archive_written_bytes", "Bytes written to the archive.", status.WrittenBytes)
+}
+
+type evictionCollector struct{ eviction *archiving.Eviction }
+
+// Describe declares nothing, because a node without an archive has no metrics of it.
+func (evictionCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c evictionCollector) Collect(output chan<- prometheus.Metric) {
+	if readCount, hasArchive := c.eviction.CountColdReads(); hasArchive {
+		output <- newCounter("archive_cold_read_requests", "Requests that read evicted events, or read events back before their eviction.", readCount)
+	}
+	if status := c.eviction.GetStatus(); status != nil {
+		output <- newGauge("local_history_bytes", "Size of the records that count against --local-history-size.", status.LocalHistoryBytes)
+		output <- newCounter("evicted_bytes", "Size of the records that have left this node for the archive.", uint64(c.eviction.GetEvictedSize()))
+	}
 }

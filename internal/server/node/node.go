@@ -21,9 +21,14 @@ import (
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/node/archiving"
 	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/eventmarks"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/reads"
+	"github.com/wistera/lineal/internal/server/node/requests"
 	"github.com/wistera/lineal/internal/server/node/rpc"
+	"github.com/wistera/lineal/internal/server/node/viewsnapshots"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
@@ -42,8 +47,8 @@ type Node struct {
 	Maintenance *Maintenance
 
 	starter    *starter
-	archive    *archiveUploader
-	eviction   *historyEviction
+	archive    *archiving.Uploader
+	eviction   *archiving.Eviction
 	memory     *memory.Account
 	disk       *datadir.Disk
 	loop       *loop
@@ -84,7 +89,7 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := n.eviction.checkArchive(ctx, member.Placement.PartitionCount()); err != nil {
+	if err := n.eviction.CheckArchive(ctx, member.Placement.PartitionCount()); err != nil {
 		return nil, err
 	}
 	if err := n.openEngine(member); err != nil {
@@ -100,14 +105,18 @@ func (n *Node) createComponents() (err error) {
 	env, metrics, startTime := n.environment, newMetrics(), time.Now()
 	n.memory = n.config.newMemoryAccount()
 	n.loop = &loop{environment: env, metrics: metrics, disk: n.disk, inbox: newInbox(int(n.config.MemoryBudget / inboxDivisor))}
-	replicas := &replicaReader{environment: env, disk: n.disk, ReportDamage: n.loop.ReportDamage}
-	replicas.isDiverged = func(group uint64) bool { return n.loop.engine.Host.IsDiverged(group) }
 	n.calls = rpc.NewCalls(n.env, n.memory)
-	n.calls.ServeBlocks = replicas.serveBlocks
-	n.calls.RegisterRaw(backupPageProcedure, replicas.serveBackupPage)
-	n.Backend = &Backend{environment: env, loop: n.loop, calls: n.calls, replicas: replicas}
-	marks := newEventMarks(n.Backend)
-	if n.clients, err = newClientServer(n.Backend, marks, metrics.registry, n.memory); err != nil {
+	leaders := requests.NewClient(n.loop)
+	n.archive, n.eviction = archiving.New(archiving.Config{
+		Archive: n.config.Archive, LocalHistorySize: n.config.LocalHistorySize,
+		UploadMemorySize: n.config.MemoryBudget / archiveMemoryDivisor, CacheSize: int(n.config.MemoryBudget / coldCacheDivisor),
+	}, n.loop, n.disk, n.calls, leaders)
+	n.eviction.ConfigureStorage(&n.config.Storage)
+	replicas := reads.NewLocalReader(n.env, n.disk, n.loop.ReportDamage, func(group uint64) bool { return n.loop.engine.Host.IsDiverged(group) })
+	n.Backend = &Backend{Client: leaders, Reader: reads.NewReader(n.loop, n.calls, leaders, replicas, n.eviction.FetchBlocks), env: n.env, loop: n.loop}
+	marks := eventmarks.New(n.env, n.calls, leaders, replicas)
+	snapshots := viewsnapshots.New(n.env, n.disk.Directory, n.calls, leaders, replicas, marks)
+	if n.clients, err = newClientServer(n.config, n.Backend, n.calls, replicas, marks, snapshots, metrics.registry, n.memory); err != nil {
 		return err
 	}
 	n.env.Admission = n.clients.gateway.Admission()
@@ -120,15 +129,13 @@ func (n *Node) createComponents() (err error) {
 	n.Leadership = &Leadership{environment: env, loop: n.loop}
 	n.readProbe = datadir.NewReadProbe(n.env, n.disk.Directory)
 	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership, n.watermarks)
-	n.archive, n.eviction = newArchiveUploader(n.Backend), newHistoryEviction(n.Backend)
-	n.Backend.eviction, n.eviction.evictor.CheckID = n.eviction, n.archive.identity.checkID
 	n.Status = &StatusReporter{
 		environment: env, archive: n.archive, eviction: n.eviction, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
 	}
 	n.Cluster = newClusterInspector(env, n.loop, n.calls, n.Status, marks)
 	n.Maintenance = &Maintenance{environment: env, loop: n.loop, disk: n.disk, leadership: n.Leadership, canRebuild: n.Cluster.canRebuild}
 
-	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, healthCollector{n.env.Health}, memoryCollector{n.memory}, n.archive, n.eviction)
+	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, healthCollector{n.env.Health}, memoryCollector{n.memory}, archiveCollector{n.archive}, evictionCollector{n.eviction})
 	n.clients.addOperatorRoutes(n.starter.serveInit, adminAPI{
 		environment: env, backend: n.Backend, archive: n.archive, disk: n.disk, marks: marks, status: n.Status, cluster: n.Cluster, membership: n.Membership, recovery: n.Recovery,
 		evictStore: rpc.Register(n.calls, "evict_store", n.evictCachedStore), evictAll: rpc.Register(n.calls, "evict_all", n.clients.evictAll),
@@ -181,8 +188,8 @@ func (n *Node) startGoroutines(member startup.Member) {
 	n.loop.start()
 	n.env.Goroutines.Go(func() { n.loop.runEpochs(n.clients.gateway.Poller()) })
 	n.Maintenance.start()
-	n.archive.start()
-	n.eviction.start()
+	n.archive.Start()
+	n.eviction.Start()
 	n.env.Goroutines.Go(n.clients.steering.FollowVerdicts)
 	n.env.Goroutines.Go(func() { n.Membership.searchCluster(member) })
 	n.env.Goroutines.Go(n.Membership.storePlacements)
@@ -247,4 +254,9 @@ func (n *Node) releaseResources() error {
 		n.calls.Wait()
 	}
 	return n.disk.Close()
+}
+
+func (n *Node) evictCachedStore(ctx context.Context, storeID string) (struct{}, error) {
+	n.eviction.EmptyCaches()
+	return n.clients.evictStore(ctx, storeID)
 }

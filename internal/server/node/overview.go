@@ -13,6 +13,7 @@ import (
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/server/node/eventmarks"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/node/rpc"
 )
@@ -79,13 +80,13 @@ type StoreStatus struct {
 type ClusterInspector struct {
 	*environment
 	loop            *loop
-	marks           *eventMarks
+	marks           *eventmarks.Service
 	describeNode    rpc.Procedure[struct{}, Status]
 	describeReplica rpc.Procedure[string, StoreReplica]
 	listNodeDevices rpc.Procedure[string, DeviceList]
 }
 
-func newClusterInspector(env *environment, loop *loop, calls *rpc.Calls, own *StatusReporter, marks *eventMarks) *ClusterInspector {
+func newClusterInspector(env *environment, loop *loop, calls *rpc.Calls, own *StatusReporter, marks *eventmarks.Service) *ClusterInspector {
 	return &ClusterInspector{
 		environment: env, loop: loop, marks: marks,
 		describeNode:    rpc.Register(calls, "describe_node", func(ctx context.Context, _ struct{}) (Status, error) { return own.DescribeNode(ctx) }),
@@ -163,7 +164,7 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 	status.explainOutages(current)
 	status.explainHistories()
 	if current.IsRestoring() {
-		status.Problems = append(status.Problems, "The cluster "+restoreExplanation+".")
+		status.Problems = append(status.Problems, "The cluster "+nodeenv.RestoreExplanation+".")
 	}
 	slices.SortFunc(status.BusiestStores, leader.CompareActivity)
 	status.BusiestStores = status.BusiestStores[:min(len(status.BusiestStores), maxBusyStoreCount)]

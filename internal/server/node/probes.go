@@ -67,7 +67,7 @@ func (s *StatusReporter) judgeReadiness(counts ReplicaCounts) error {
 	case s.env.IsStopping.Load():
 		return nodeenv.ErrStopped
 	case s.env.Placement.Load().IsRestoring():
-		return errRestoring
+		return nodeenv.ErrRestoring
 	case verdict.State.ShedsDevices():
 		return backend.UnavailableError(fmt.Sprintf("node %d %s", s.env.NodeID, verdict.Describe()))
 	case counts.lacksContact && !s.wasReady.Load():

@@ -37,3 +37,31 @@ func describeRebuilds(members []MemberStatus) (problems []string) {
 	}
 	return problems
 }
+
+func describeArchiveProblems(members []MemberStatus) (problems []string) {
+	members = slices.DeleteFunc(slices.Clone(members), func(member MemberStatus) bool { return member.Status == nil })
+	hasArchive := slices.ContainsFunc(members, func(member MemberStatus) bool { return member.Archive != nil })
+	var first *MemberStatus
+	for _, member := range members {
+		report := func(format string, arguments ...any) {
+			problems = append(problems, fmt.Sprintf("Node %d ", member.NodeID)+fmt.Sprintf(format, arguments...))
+		}
+		if member.Eviction != nil && member.Eviction.Error != "" {
+			report("cannot evict old history, so its disk is filling: %.600s.", member.Eviction.Error)
+		}
+		switch status := member.Archive; {
+		case status == nil && hasArchive:
+			report("runs without --archive, so the partitions that it leads are not backed up.")
+		case status == nil:
+		case status.Error != "":
+			report("cannot update the archive for %d partitions, and is %.0f s behind: %.600s.", status.FailingPartitionCount, status.LagSeconds, status.Error)
+		case status.IsLagging:
+			report("is %.0f s behind with the archive.", status.LagSeconds)
+		case status.ID != "" && first == nil:
+			first = &member
+		case status.ID != "" && status.ID != first.Archive.ID:
+			report("writes another archive (%s) than node %d, so neither is complete. All nodes need the same bucket or shared directory.", status.URL, first.NodeID)
+		}
+	}
+	return problems
+}

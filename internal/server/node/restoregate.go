@@ -4,14 +4,9 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
-
-const restoreExplanation = "serves no client until lineal init --from has restored its backup; if that command has ended, run it again"
-
-var errRestoring = backend.UnavailableError("the cluster " + restoreExplanation)
 
 // isStorePath reports whether path can read or change a store without the admin API.
 func isStorePath(path string) bool {

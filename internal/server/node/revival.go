@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,19 +11,8 @@ import (
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/node/requests"
 )
-
-func (b *Backend) changePhase(ctx context.Context, storeID string, change *peerwire.HistoryChange) error {
-	_, err := b.startRequest(ctx, peerwire.NewHistoryRequest(storeID, change))()
-	return err
-}
-
-// readRestoredHistory is ReadHistory that also passes a store whose revival has not ended.
-func (b *Backend) readRestoredHistory(ctx context.Context, storeID string) (backend.History, error) {
-	request := peerwire.NewReadHeadRequest(storeID)
-	request.IsRestore = true
-	return b.requestHistory(ctx, request)
-}
 
 // serveStoreRevival needs every node, because a cache or a replica that has missed the deletion
 // would serve the former events under sequence numbers that may get other ones.
@@ -33,11 +21,11 @@ func (a adminAPI) serveStoreRevival(request *http.Request, revival StoreDeletion
 	if err := eventlog.ValidateName("store_id", storeID); err != nil {
 		return nil, err
 	}
-	epoch, err := a.backend.startRequest(ctx, peerwire.NewReadBarrierRequest(a.env.Placement.Load().FindPartition(storeID)))()
+	epoch, err := a.backend.StartRequest(ctx, peerwire.NewReadBarrierRequest(a.env.Placement.Load().FindPartition(storeID)))()
 	if err != nil {
 		return nil, err
 	}
-	if _, err := a.backend.readRestoredHistory(ctx, storeID); !errors.Is(err, backend.ErrStoreDeleted) {
+	if _, err := a.backend.ReadRestoredHistory(ctx, storeID); !errors.Is(err, backend.ErrStoreDeleted) {
 		return struct{}{}, err
 	}
 	err = a.evictFromAllNodes(ctx, storeID)
@@ -49,8 +37,8 @@ func (a adminAPI) serveStoreRevival(request *http.Request, revival StoreDeletion
 	if err != nil {
 		return nil, backend.UnavailableError(fmt.Sprintf("store %q is deleted, and its revival needs all nodes; start them, or restore it --as another store: %v", storeID, err))
 	}
-	if err = a.backend.changePhase(ctx, storeID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_REVIVE_STORE, EpochKey: epoch.GetEpochKey()}); err == nil {
-		_, err = a.backend.readRestoredHistory(ctx, storeID)
+	if err = a.backend.ChangePhase(ctx, storeID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_REVIVE_STORE, EpochKey: epoch.GetEpochKey()}); err == nil {
+		_, err = a.backend.ReadRestoredHistory(ctx, storeID)
 	}
 	if err != nil {
 		// A concurrent read of the deleted store, or a new epoch, gives ErrStoreDeleted, and a repetition succeeds.
@@ -59,8 +47,8 @@ func (a adminAPI) serveStoreRevival(request *http.Request, revival StoreDeletion
 	a.env.Logger.Warn("an operator revives a deleted store", "store", storeID)
 	// A follower refuses reads until it has applied the revival.
 	isDeleted := func(replica StoreReplica) bool { return replica.IsDeleted }
-	for start := time.Now(); time.Since(start) < barrierReadTimeout && slices.ContainsFunc(a.cluster.DescribeStore(ctx, storeID).Copies, isDeleted); {
-		a.env.Sleep(barrierPollInterval)
+	for start := time.Now(); time.Since(start) < requests.BarrierReadTimeout && slices.ContainsFunc(a.cluster.DescribeStore(ctx, storeID).Copies, isDeleted); {
+		a.env.Sleep(requests.BarrierPollInterval)
 	}
 	return struct{}{}, nil
 }
@@ -70,11 +58,11 @@ func (a adminAPI) serveRevivalEnd(request *http.Request, revival StoreDeletion) 
 	if err := eventlog.ValidateName("store_id", revival.StoreID); err != nil {
 		return nil, err
 	}
-	history, err := a.backend.readRestoredHistory(request.Context(), revival.StoreID)
+	history, err := a.backend.ReadRestoredHistory(request.Context(), revival.StoreID)
 	if err != nil {
 		return nil, err
 	}
-	err = a.backend.changePhase(request.Context(), revival.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_END_REVIVAL, Seq: history.Head.Seq})
+	err = a.backend.ChangePhase(request.Context(), revival.StoreID, &peerwire.HistoryChange{Kind: peerwire.HistoryChange_KIND_END_REVIVAL, Seq: history.Head.Seq})
 	if errors.Is(err, backend.ErrStoreDeleted) {
 		message := fmt.Sprintf("store %q refuses pushes, because its deletion has begun and not ended; repeat lineal admin delete-store, and then this restore", revival.StoreID)
 		return nil, &apiwire.Error{Status: http.StatusConflict, Code: apiwire.CodeStateChanged, Message: message}

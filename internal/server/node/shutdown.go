@@ -27,7 +27,7 @@ const (
 func (n *Node) Shutdown(ctx context.Context, maxDrainPeriod time.Duration) error {
 	n.env.Logger.Info("shutting down", "connection_count", n.clients.gateway.ConnectionCount())
 	// If all nodes stop together, no successor uploads the latest changes.
-	n.archive.flushOwnPartitions(ctx)
+	n.archive.FlushOwnPartitions(ctx)
 	n.env.IsStopping.Store(true)
 	var steps sync.WaitGroup
 	steps.Go(func() { n.Leadership.handOverLeaderships(ctx) })
@@ -41,7 +41,7 @@ func (n *Node) Shutdown(ctx context.Context, maxDrainPeriod time.Duration) error
 	graceCtx, cancel := context.WithTimeout(ctx, requestGracePeriod)
 	defer cancel()
 	n.clients.shutDown(graceCtx)
-	n.archive.flushOwnPartitions(ctx)
+	n.archive.FlushOwnPartitions(ctx)
 	n.drainPeerMessages(ctx)
 	return n.Close()
 }

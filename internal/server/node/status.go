@@ -15,7 +15,9 @@ import (
 	"github.com/wistera/lineal/internal/protocol/release"
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/server/node/archiving"
 	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/reads"
 	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
@@ -53,7 +55,7 @@ type Status struct {
 	// Archive is nil on a node without one.
 	Archive *archive.Status `json:"archive,omitempty"`
 	// Eviction is nil on a node that keeps all history.
-	Eviction *EvictionStatus `json:"eviction,omitempty"`
+	Eviction *archiving.EvictionStatus `json:"eviction,omitempty"`
 	leader.HistoryStatus
 }
 
@@ -117,10 +119,10 @@ type StoreReplica struct {
 type StatusReporter struct {
 	*environment
 	loop       *loop
-	archive    *archiveUploader
-	eviction   *historyEviction
+	archive    *archiving.Uploader
+	eviction   *archiving.Eviction
 	disk       *datadir.Disk
-	replicas   *replicaReader
+	replicas   *reads.LocalReader
 	leadership *Leadership
 	gateway    *gateway.Gateway
 	startTime  time.Time
@@ -141,7 +143,7 @@ func (s *StatusReporter) DescribeNode(ctx context.Context) (Status, error) {
 	status.IsReady = s.judgeReadiness(status.Replicas) == nil
 	verdict := s.env.Health.GetVerdict()
 	status.Health = HealthStatus{State: verdict.State, Reason: verdict.Describe(), Detours: verdict.Detours}
-	status.Disk, status.Archive, status.Eviction = s.measureDisk(), s.archive.getStatus(), s.eviction.status.Load()
+	status.Disk, status.Archive, status.Eviction = s.measureDisk(), s.archive.GetStatus(), s.eviction.GetStatus()
 	status.Disk.IsSlow = verdict.AvoidsLeadership && verdict.Finding.Resource.IsDisk()
 	return status, nil
 }
@@ -245,7 +247,7 @@ func (s *StatusReporter) DescribeReplica(ctx context.Context, storeID string) (S
 	}
 	head, err := s.disk.DB.ReadHead(partition, storeID)
 	if err != nil {
-		return StoreReplica{}, s.replicas.convertReadError(partition, err)
+		return StoreReplica{}, s.replicas.ConvertReadError(partition, err)
 	}
 	replica.HeadSeq, replica.Cursor, replica.SizeBytes, replica.IsDeleted = head.Seq, head.String(), head.LogSize, head.IsDeleted
 	quota, _ := s.env.Placement.Load().Quotas().FindStoreQuota(storeID)

@@ -19,6 +19,12 @@ import (
 // ErrStopped ends a wait on a node that is closed or has failed.
 var ErrStopped = fmt.Errorf("the node is stopping: %w", backend.ErrUnavailable)
 
+// RestoreExplanation continues a sentence about a cluster whose placement.Map IsRestoring.
+const RestoreExplanation = "serves no client until lineal init --from has restored its backup; if that command has ended, run it again"
+
+// ErrRestoring refuses clients of such a cluster.
+const ErrRestoring = backend.UnavailableError("the cluster " + RestoreExplanation)
+
 // Environment is safe for concurrent use. Its plain fields are set before the node serves.
 type Environment struct {
 	// NodeID is 0 on a joining node until the cluster has assigned one.

@@ -1,8 +1,13 @@
 package rpc
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/wistera/lineal/internal/core/backend"
 )
 
 // ListRemoteReplicas returns the other replicas of a partition in random order, but
@@ -32,4 +37,20 @@ func (c *Calls) ListReplicas(storeID string) []uint64 {
 		return slices.Insert(nodeIDs, 0, self)
 	}
 	return nodeIDs
+}
+
+// CallFirstReplica returns the result of the first replica of a store that succeeds.
+func CallFirstReplica[A, R any](ctx context.Context, c *Calls, storeID string, run Procedure[A, R], argument A) (none R, failures error) {
+	for _, nodeID := range c.ListReplicas(storeID) {
+		result, err := run(ctx, nodeID, argument)
+		if err == nil {
+			return result, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return none, DescribeReplicaFailures(storeID, failures)
+}
+
+func DescribeReplicaFailures(storeID string, failures error) error {
+	return fmt.Errorf("no replica of store %q has answered (%w): %w", storeID, failures, backend.ErrUnavailable)
 }

@@ -1,4 +1,4 @@
-package node
+package viewsnapshots
 
 import (
 	"testing"
@@ -13,6 +13,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node/datadir"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/reads"
 	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/kv"
@@ -29,8 +30,9 @@ func TestReplicaOfAnotherHistoryReportsNoOutcomes(t *testing.T) {
 	require.NoError(t, err)
 	initial, err := placement.NewInitialMap([]placement.Node{{ID: 1, PeerAddress: "127.0.0.1:1"}}, 1, 1)
 	require.NoError(t, err)
-	replicas := &replicaReader{environment: &environment{env: &nodeenv.Environment{}}, disk: &datadir.Disk{DB: db}, isDiverged: func(uint64) bool { return false }}
-	replicas.env.Placement.Store(initial)
+	env := &nodeenv.Environment{}
+	env.Placement.Store(initial)
+	replicas := reads.NewLocalReader(env, &datadir.Disk{DB: db}, nil, func(uint64) bool { return false })
 
 	call := snapshotCall{StoreID: "crew", MaxSeq: 1, Cursor: buildBlock("lost").End, Events: apiwire.OutcomeRequest{ClientID: "c", IDs: []string{"lost"}}}
 	outcomes, err := findOutcomesInHistory(replicas, call)
@@ -46,11 +48,11 @@ func TestReplicaBeforeATombstoneListsNoAuthors(t *testing.T) {
 	require.NoError(t, err)
 	initial, err := placement.NewInitialMap([]placement.Node{{ID: 1, PeerAddress: "127.0.0.1:1"}}, 1, 1)
 	require.NoError(t, err)
-	env := &environment{env: &nodeenv.Environment{NodeID: 1}}
-	env.env.Placement.Store(initial)
-	calls, disk := rpc.NewCalls(env.env, memory.NewAccount(0)), datadir.NewDisk(env.env, vfs.Default, t.TempDir())
+	env := &nodeenv.Environment{NodeID: 1}
+	env.Placement.Store(initial)
+	calls, disk := rpc.NewCalls(env, memory.NewAccount(0)), datadir.NewDisk(env, vfs.Default, t.TempDir())
 	disk.DB = db
-	snapshots := newViewSnapshots(&Backend{environment: env, calls: calls, replicas: &replicaReader{environment: env, disk: disk, isDiverged: func(uint64) bool { return false }}}, nil)
+	snapshots := New(env, disk.Directory, calls, nil, reads.NewLocalReader(env, disk, nil, func(uint64) bool { return false }), nil)
 
 	// The replica has the store's head, seq 0, with and without the tombstone.
 	call := snapshotCall{StoreID: "crew", IDPrefixes: []string{"prefix"}, Barrier: storage.EntryID{Index: 1, Term: 1}}

@@ -1,4 +1,4 @@
-package node
+package reads
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/logread"
@@ -22,23 +23,23 @@ const (
 	maxBlockReadDelay = 200 * time.Millisecond
 	// During such an attempt, the local read is repeated after growing multiples of localPollDelay.
 	localPollDelay = 25 * time.Millisecond
-	// maxForwardedReadSize keeps the replies to all of a peer's calls within the bulk connection's queue.
-	maxForwardedReadSize = 1 << 20
+	// MaxForwardedReadSize keeps the replies to all of a peer's calls within the bulk connection's queue.
+	MaxForwardedReadSize = 1 << 20
 )
 
 // ReadBlocks implements backend.Backend. Any replica may answer, also one that is
 // recovering, because whatever a replica has applied is committed, unless checkEpoch refuses it.
-func (b *Backend) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	stored, err := b.readStoredBlocks(ctx, storeID, afterSeq, maxSize)
+func (r *Reader) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	stored, err := r.readStoredBlocks(ctx, storeID, afterSeq, maxSize)
 	if err != nil {
 		return nil, err
 	}
-	return b.eviction.fetchBlocks(ctx, storeID, stored)
+	return r.fetchBlocks(ctx, storeID, stored)
 }
 
-func (b *Backend) readStoredBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+func (r *Reader) readStoredBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	start := time.Now()
-	readLocal := func() ([]eventlog.Block, error) { return b.replicas.readStoredBlocks(storeID, afterSeq, maxSize) }
+	readLocal := func() ([]eventlog.Block, error) { return r.local.readStoredBlocks(storeID, afterSeq, maxSize) }
 	for delay := minBlockReadDelay; ; delay = min(2*delay, maxBlockReadDelay) {
 		blocks, err := readLocal()
 		if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
@@ -46,9 +47,9 @@ func (b *Backend) readStoredBlocks(ctx context.Context, storeID string, afterSeq
 		}
 		// rpc.MaxCallCount bounds the replies that can arrive at once.
 		logread.ReportWait(ctx)
-		for _, nodeID := range b.calls.ListRemoteReplicas(b.env.Placement.Load().FindPartition(storeID)) {
+		for _, nodeID := range r.calls.ListRemoteReplicas(r.env.Placement.Load().FindPartition(storeID)) {
 			blocks, err = readFirstAvailable(ctx, readLocal, func(ctx context.Context) ([]eventlog.Block, error) {
-				return b.readRemoteBlocks(ctx, nodeID, &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: afterSeq, MaxSize: uint64(maxSize)})
+				return r.readRemoteBlocks(ctx, nodeID, &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: afterSeq, MaxSize: uint64(maxSize)})
 			})
 			if len(blocks) > 0 || errors.Is(err, backend.ErrStoreDeleted) {
 				return blocks, err
@@ -57,7 +58,7 @@ func (b *Backend) readStoredBlocks(ctx context.Context, storeID string, afterSeq
 		if time.Since(start) >= blockReadTimeout {
 			return nil, errors.Join(fmt.Errorf("no reachable replica of store %q has seq %d: %w", storeID, afterSeq+1, backend.ErrUnavailable), err)
 		}
-		if _, err := nodeenv.ReceiveResult(ctx, b.env, time.After(delay)); err != nil {
+		if _, err := nodeenv.ReceiveResult(ctx, r.env, time.After(delay)); err != nil {
 			return nil, err
 		}
 	}
@@ -90,9 +91,9 @@ func readFirstAvailable(
 	}
 }
 
-func (b *Backend) readRemoteBlocks(ctx context.Context, nodeID uint64, call *peerwire.ReadBlocks) ([]eventlog.Block, error) {
-	call.MinAppliedTerm = b.env.EpochStarts.Load(b.env.Placement.Load().FindPartition(call.GetStoreId()))
-	reply, err := b.calls.CallPeer(ctx, nodeID, blockCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
+func (r *Reader) readRemoteBlocks(ctx context.Context, nodeID uint64, call *peerwire.ReadBlocks) ([]eventlog.Block, error) {
+	call.MinAppliedTerm = r.env.EpochStarts.Load(r.env.Placement.Load().FindPartition(call.GetStoreId()))
+	reply, err := r.calls.CallPeer(ctx, nodeID, blockCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
 	var blocks []eventlog.Block
 	for index, message := range reply.GetBlocks() {
 		block := message.Decode()
@@ -103,18 +104,18 @@ func (b *Backend) readRemoteBlocks(ctx context.Context, nodeID uint64, call *pee
 }
 
 // FindSealedBlock implements httpapi.Replica. A replica may lag, so it asks all.
-func (b *Backend) FindSealedBlock(ctx context.Context, storeID string, seq uint64) (_ eventlog.Block, failures error) {
-	partition := b.env.Placement.Load().FindPartition(storeID)
-	for _, nodeID := range append([]uint64{b.env.NodeID}, b.calls.ListRemoteReplicas(partition)...) {
+func (r *Reader) FindSealedBlock(ctx context.Context, storeID string, seq uint64) (_ eventlog.Block, failures error) {
+	partition := r.env.Placement.Load().FindPartition(storeID)
+	for _, nodeID := range append([]uint64{r.env.NodeID}, r.calls.ListRemoteReplicas(partition)...) {
 		var blocks []eventlog.Block
 		var err error
-		if nodeID == b.env.NodeID {
-			blocks, err = b.replicas.readSealedBlock(storeID, seq-1)
+		if nodeID == r.env.NodeID {
+			blocks, err = r.local.readSealedBlock(storeID, seq-1)
 		} else {
-			blocks, err = b.readRemoteBlocks(ctx, nodeID, &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: seq - 1, ShouldSeal: true})
+			blocks, err = r.readRemoteBlocks(ctx, nodeID, &peerwire.ReadBlocks{StoreId: storeID, AfterSeq: seq - 1, ShouldSeal: true})
 		}
 		if len(blocks) > 0 && blocks[0].IsSealed {
-			if blocks, err = b.eviction.fetchBlocks(ctx, storeID, blocks[:1]); err != nil {
+			if blocks, err = r.fetchBlocks(ctx, storeID, blocks[:1]); err != nil {
 				return eventlog.Block{}, err
 			}
 			return blocks[0], nil
@@ -125,35 +126,35 @@ func (b *Backend) FindSealedBlock(ctx context.Context, storeID string, seq uint6
 }
 
 // ReadLocalHead returns the applied head of this node's own replica.
-func (b *Backend) ReadLocalHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
-	if err := b.checkReplica(ctx, storeID); err != nil {
+func (r *Reader) ReadLocalHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
+	if err := r.checkReplica(ctx, storeID); err != nil {
 		return eventlog.Cursor{}, err
 	}
-	head, err := b.replicas.readHead(storeID)
+	head, err := r.local.ReadHead(storeID)
 	// The phase comes second, because it precedes the revival in the log.
-	if phase, _ := b.replicas.disk.DB.ReadPhase(b.env.Placement.Load().FindPartition(storeID), storeID); phase == storage.PhaseRestoring {
+	if phase, _ := r.local.disk.DB.ReadPhase(r.env.Placement.Load().FindPartition(storeID), storeID); phase == storage.PhaseRestoring {
 		return eventlog.Cursor{}, fmt.Errorf("store %q: %w", storeID, backend.ErrStoreDeleted)
 	}
 	return head, err
 }
 
 // ReadLocalBlocks is ReadBlocks on this node's own replica. At its head it returns no blocks.
-func (b *Backend) ReadLocalBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	if err := b.checkReplica(ctx, storeID); err != nil {
+func (r *Reader) ReadLocalBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	if err := r.checkReplica(ctx, storeID); err != nil {
 		return nil, err
 	}
-	stored, err := b.replicas.readStoredBlocks(storeID, afterSeq, maxSize)
+	stored, err := r.local.readStoredBlocks(storeID, afterSeq, maxSize)
 	if err != nil {
 		return nil, err
 	}
-	return b.eviction.fetchBlocks(ctx, storeID, stored)
+	return r.fetchBlocks(ctx, storeID, stored)
 }
 
-func (b *Backend) checkReplica(ctx context.Context, storeID string) error {
-	partition := b.env.Placement.Load().FindPartition(storeID)
-	hasReplica, err := runOnLoop(ctx, b.loop, func(time.Time) bool { return b.loop.engine.Host.HasReplica(partition) })
+func (r *Reader) checkReplica(ctx context.Context, storeID string) error {
+	partition := r.env.Placement.Load().FindPartition(storeID)
+	hasReplica, err := nodeenv.RunOnLoop(ctx, r.loop, func(_ time.Time, core *engine.Engine) bool { return core.Host.HasReplica(partition) })
 	if err == nil && !hasReplica {
-		err = fmt.Errorf("store %q on node %d: %w", storeID, b.env.NodeID, backend.ErrNoReplica)
+		err = fmt.Errorf("store %q on node %d: %w", storeID, r.env.NodeID, backend.ErrNoReplica)
 	}
 	return err
 }

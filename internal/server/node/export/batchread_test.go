@@ -1,4 +1,4 @@
-package node
+package export
 
 import (
 	"context"
@@ -17,7 +17,7 @@ func TestBatchReadAsksTheNextReplicaOnlyForFailedStores(t *testing.T) {
 	const failingID = "cold"
 	for failureCount, expected := range [][]string{{"first", failingID, "last"}, {"first", "last", failingID}, {"first", "last", failingID}, {"first", "last"}} {
 		lister, callCount := newTestPoll(t, false, nil).storeLister, 0
-		reader := &batchReader{storeLister: lister, backend: &Backend{environment: lister.environment, calls: rpc.NewCalls(lister.env, memory.NewAccount(0))}}
+		reader := &batchReader{storeLister: lister, calls: rpc.NewCalls(lister.env, memory.NewAccount(0)), findLeaderID: func(string) uint64 { return 0 }}
 		reader.readRanges = func(_ context.Context, _ uint64, call batchCall) (result batchResult, _ error) {
 			callCount++
 			for _, requested := range call.Ranges {

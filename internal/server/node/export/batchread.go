@@ -1,4 +1,4 @@
-package node
+package export
 
 import (
 	"bytes"
@@ -17,6 +17,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/httpapi"
+	"github.com/wistera/lineal/internal/server/node/reads"
 	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
@@ -32,13 +33,9 @@ var errBatchMemory = fmt.Errorf("concurrent batch reads and store lists leave no
 // batchReader serves the events of many stores in one request. It asks one replica of each partition.
 type batchReader struct {
 	*storeLister
-	backend    *Backend
-	readRanges rpc.Procedure[batchCall, batchResult]
-}
-
-func newBatchReader(b *Backend, lister *storeLister) *batchReader {
-	replica := &batchReplica{Backend: b, log: lister.gateway.Log()}
-	return &batchReader{lister, b, rpc.Register(b.calls, "read_ranges", replica.readRanges)}
+	calls        *rpc.Calls
+	findLeaderID func(storeID string) uint64
+	readRanges   rpc.Procedure[batchCall, batchResult]
 }
 
 func (r *batchReader) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -102,7 +99,7 @@ type partitionRanges struct {
 
 // listReplicasByLag returns the leader first, because a follower reaches a read barrier up to 400 ms later.
 func (r *batchReader) listReplicasByLag(storeID string) []uint64 {
-	nodeIDs, leaderID := r.backend.calls.ListReplicas(storeID), r.backend.FindLeaderID(storeID)
+	nodeIDs, leaderID := r.calls.ListReplicas(storeID), r.findLeaderID(storeID)
 	if index := slices.Index(nodeIDs, leaderID); index > 0 {
 		return slices.Insert(slices.Delete(nodeIDs, index, index+1), 0, leaderID)
 	}
@@ -163,7 +160,7 @@ func (r *batchReader) callNodes(ctx context.Context, owner string, ranges []apiw
 	for callIndex, nodeID := range nodeIDs {
 		call := batchCall{Owner: []byte(owner), MaxSize: maxSize / len(nodeIDs), MayExceed: callIndex == 0}
 		if nodeID != r.env.NodeID {
-			call.MaxSize = min(call.MaxSize, maxForwardedReadSize/4*3) // for base64
+			call.MaxSize = min(call.MaxSize, reads.MaxForwardedReadSize/4*3) // for base64
 		}
 		for _, index := range indexesByNode[nodeID] {
 			call.Ranges = append(call.Ranges, ranges[index])

@@ -1,4 +1,4 @@
-package node
+package export
 
 import (
 	"cmp"
@@ -32,18 +32,11 @@ var errListMemory = fmt.Errorf("wait %v for the memory of a store list: %w", lis
 // each partition. A leader that does not know a position lists its stores again, so the feed
 // needs no replicated state and still misses nothing.
 type storeLister struct {
-	*environment
+	env           *nodeenv.Environment
 	gateway       *gateway.Gateway
 	authenticator *auth.Authenticator
 	pollMemory    *memory.Use
 	readStores    rpc.Procedure[storeCall, storeResult]
-}
-
-func newStoreLister(b *Backend, gateway *gateway.Gateway, authenticator *auth.Authenticator) *storeLister {
-	return &storeLister{
-		environment: b.environment, gateway: gateway, authenticator: authenticator, pollMemory: gateway.Memory().AddUse("store_lists", 0.5),
-		readStores: rpc.Register(b.calls, "read_stores", b.readOwnStores),
-	}
 }
 
 func (s *storeLister) ServeHTTP(response http.ResponseWriter, request *http.Request) {

@@ -1,4 +1,4 @@
-package node
+package archiving
 
 import (
 	"cmp"
@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/logread"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/objectstore"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -37,9 +37,9 @@ type EvictionStatus struct {
 	Error string `json:"error,omitempty"`
 }
 
-// historyEviction moves old blocks out of this node's replicas, and reads them from the archive.
-type historyEviction struct {
-	*Backend
+// Eviction moves old blocks out of this node's replicas, and reads them from the archive.
+type Eviction struct {
+	*dependencies
 	// reader is nil without an archive. A snapshot brings evicted blocks to a node without Config.LocalHistorySize too.
 	reader  *archive.ColdReader
 	meter   objectstore.Meter
@@ -47,12 +47,10 @@ type historyEviction struct {
 	status  atomic.Pointer[EvictionStatus]
 }
 
-// newHistoryEviction must precede the opening of the database.
-func newHistoryEviction(owner *Backend) *historyEviction {
-	e := &historyEviction{Backend: owner}
+func newEviction(owner *dependencies) *Eviction {
+	e := &Eviction{dependencies: owner}
 	if e.meter.Bucket = e.config.Archive.Bucket; e.meter.Bucket != nil {
-		e.reader = archive.NewColdReader(&e.meter, int(e.config.MemoryBudget/coldCacheDivisor))
-		e.config.Storage.ReadArchive = e.reader.ReadForStorage
+		e.reader = archive.NewColdReader(&e.meter, e.config.CacheSize)
 	}
 	if e.config.LocalHistorySize > 0 {
 		e.status.Store(&EvictionStatus{MaxLocalHistoryBytes: e.config.LocalHistorySize})
@@ -60,10 +58,10 @@ func newHistoryEviction(owner *Backend) *historyEviction {
 	return e
 }
 
-// checkArchive refuses a start without the archive that has the evicted events. An unchanged URL is accepted
+// CheckArchive refuses a start without the archive that has the evicted events. An unchanged URL is accepted
 // without a request, because neither an outage of the archive nor damage to it may stop the node.
-func (e *historyEviction) checkArchive(ctx context.Context, partitionCount int) error {
-	db, url, archiveID := e.replicas.disk.DB, "", ""
+func (e *Eviction) CheckArchive(ctx context.Context, partitionCount int) error {
+	db, url, archiveID := e.disk.DB, "", ""
 	if e.reader != nil {
 		url = e.meter.Locate("")
 	}
@@ -105,8 +103,8 @@ func (e *historyEviction) checkArchive(ctx context.Context, partitionCount int) 
 	return db.WriteNodeValue(archiveURLName, []byte(url))
 }
 
-// fetchBlocks returns blocks unchanged unless they are evicted. It holds nothing that other reads need while it waits.
-func (e *historyEviction) fetchBlocks(ctx context.Context, storeID string, blocks []eventlog.Block) ([]eventlog.Block, error) {
+// FetchBlocks returns blocks unchanged unless they are evicted. It holds nothing that other reads need while it waits.
+func (e *Eviction) FetchBlocks(ctx context.Context, storeID string, blocks []eventlog.Block) ([]eventlog.Block, error) {
 	if len(blocks) == 0 || !storage.IsEvicted(blocks[0]) {
 		return blocks, nil
 	}
@@ -131,14 +129,7 @@ func (e *historyEviction) fetchBlocks(ctx context.Context, storeID string, block
 	return storage.CompleteBlocks(blocks, fetched), nil
 }
 
-func (n *Node) evictCachedStore(ctx context.Context, storeID string) (struct{}, error) {
-	if n.eviction.reader != nil {
-		n.eviction.reader.EmptyCaches()
-	}
-	return n.clients.evictStore(ctx, storeID)
-}
-
-func (e *historyEviction) start() {
+func (e *Eviction) Start() {
 	if e.reader == nil {
 		return
 	}
@@ -153,14 +144,14 @@ func (e *historyEviction) start() {
 	}
 }
 
-func (e *historyEviction) evictPeriodically() {
+func (e *Eviction) evictPeriodically() {
 	evictor := &e.evictor
-	evictor.DB, evictor.Reader, evictor.ClusterID, evictor.ObserveError = e.replicas.disk.DB, e.reader, e.env.Placement.Load().ClusterID, e.reportLocalDamage
+	evictor.DB, evictor.Reader, evictor.ClusterID, evictor.ObserveError = e.disk.DB, e.reader, e.env.Placement.Load().ClusterID, e.reportLocalDamage
 	evictor.Pace = func(ctx context.Context, size int) {
 		e.env.Admission.Charge(ctx, "eviction", time.Duration(size)*archiveByteCost)
 	}
 	for failureCount := 0; e.env.Sleep(cmp.Or(e.config.Archive.Interval, archive.DefaultInterval)); {
-		groups, err := runOnLoop(e.env.Context, e.loop, func(time.Time) []uint64 { return e.loop.engine.Host.ListGroups() })
+		groups, err := nodeenv.RunOnLoop(e.env.Context, e.loop, func(_ time.Time, core *engine.Engine) []uint64 { return core.Host.ListGroups() })
 		if err != nil {
 			continue
 		}
@@ -177,15 +168,27 @@ func (e *historyEviction) evictPeriodically() {
 	}
 }
 
-// Describe declares nothing, because a node without an archive has no metrics of it.
-func (*historyEviction) Describe(chan<- *prometheus.Desc) {}
-
-func (e *historyEviction) Collect(output chan<- prometheus.Metric) {
+// ConfigureStorage lets the database read its evicted events.
+func (e *Eviction) ConfigureStorage(options *storage.Options) {
 	if e.reader != nil {
-		output <- newCounter("archive_cold_read_requests", "Requests that read evicted events, or read events back before their eviction.", e.meter.ReadCount.Load())
-	}
-	if status := e.status.Load(); status != nil {
-		output <- newGauge("local_history_bytes", "Size of the records that count against --local-history-size.", status.LocalHistoryBytes)
-		output <- newCounter("evicted_bytes", "Size of the records that have left this node for the archive.", uint64(e.evictor.EvictedSize.Load()))
+		options.ReadArchive = e.reader.ReadForStorage
 	}
 }
+
+// EmptyCaches forgets the evicted events that were read.
+func (e *Eviction) EmptyCaches() {
+	if e.reader != nil {
+		e.reader.EmptyCaches()
+	}
+}
+
+// GetStatus returns nil on a node that keeps all history.
+func (e *Eviction) GetStatus() *EvictionStatus { return e.status.Load() }
+
+// CountColdReads returns the number of requests to the archive.
+func (e *Eviction) CountColdReads() (readCount uint64, hasArchive bool) {
+	return e.meter.ReadCount.Load(), e.reader != nil
+}
+
+// GetEvictedSize returns the bytes of the records that have left this node since its start.
+func (e *Eviction) GetEvictedSize() int64 { return e.evictor.EvictedSize.Load() }

@@ -1,4 +1,4 @@
-package node
+package reads
 
 import (
 	"context"
@@ -23,7 +23,7 @@ const (
 	// streamCallTimeout is short, because the owner answers at once and the caller can do without it.
 	streamCallTimeout = time.Second
 	// Together these keep the replies to a node within half of the bulk connection's queue.
-	maxStreamCallCount, maxForwardedStreamSize = rpc.MaxCallCount / 4, 2 * maxForwardedReadSize
+	maxStreamCallCount, maxForwardedStreamSize = rpc.MaxCallCount / 4, 2 * MaxForwardedReadSize
 )
 
 var errOwnStream = errors.New("no other node encodes this stream")
@@ -33,8 +33,8 @@ type streamRequest struct {
 	Target  blockstream.Range
 }
 
-// registerStreamProcedure lets the replicas of a store divide the encoding of its catch-up streams.
-func registerStreamProcedure(env *nodeenv.Environment, c *rpc.Calls, getGateway func() *gateway.Gateway) gateway.StreamFetcher {
+// RegisterStreamProcedure lets the replicas of a store divide the encoding of its catch-up streams.
+func RegisterStreamProcedure(env *nodeenv.Environment, c *rpc.Calls, getGateway func() *gateway.Gateway) gateway.StreamFetcher {
 	c.RegisterRaw(streamProcedure, func(_ context.Context, argument []byte) ([]byte, error) {
 		var request streamRequest
 		if err := json.Unmarshal(argument, &request); err != nil {

@@ -1,4 +1,6 @@
-package node
+// Package viewsnapshots keeps the view snapshots of a store on its replicas, and answers the
+// queries with which a device that starts from a snapshot finds the outcomes of its events.
+package viewsnapshots
 
 import (
 	"context"
@@ -11,7 +13,11 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
+	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/eventmarks"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/reads"
+	"github.com/wistera/lineal/internal/server/node/requests"
 	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/server/snapshotstore"
 	"github.com/wistera/lineal/internal/storage"
@@ -24,13 +30,13 @@ const (
 	minSnapshotFreeSize = 1 << 30
 )
 
-// viewSnapshots implements httpapi.Snapshots.
-type viewSnapshots struct {
-	*environment
-	backend      *Backend
+// Service implements httpapi.Snapshots.
+type Service struct {
+	env          *nodeenv.Environment
+	leaders      *requests.Client
 	calls        *rpc.Calls
-	replicas     *replicaReader
-	marks        *eventMarks
+	replicas     *reads.LocalReader
+	marks        *eventmarks.Service
 	files        *snapshotstore.Store
 	readManifest rpc.Procedure[snapshotCall, *viewsnapshot.Manifest]
 	readPart     rpc.Procedure[snapshotCall, []byte]
@@ -56,11 +62,12 @@ type snapshotCall struct {
 	Barrier    storage.EntryID        `json:"barrier,omitzero"`
 }
 
-func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
-	env, calls, replicas := b.environment, b.calls, b.replicas
-	files := snapshotstore.New(replicas.disk.Directory.GetSnapshotsPath())
-	return &viewSnapshots{
-		environment: env, backend: b, calls: calls, replicas: replicas, marks: marks, files: files,
+func New(
+	env *nodeenv.Environment, directory datadir.Directory, calls *rpc.Calls, leaders *requests.Client, replicas *reads.LocalReader, marks *eventmarks.Service,
+) *Service {
+	files := snapshotstore.New(directory.GetSnapshotsPath())
+	return &Service{
+		env: env, leaders: leaders, calls: calls, replicas: replicas, marks: marks, files: files,
 		readManifest: rpc.Register(calls, "read_view_manifest", func(_ context.Context, call snapshotCall) (*viewsnapshot.Manifest, error) {
 			return files.ReadManifest(call.StoreID, call.ReducerVersion), nil
 		}),
@@ -68,7 +75,7 @@ func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
 			return files.ReadPart(call.StoreID, call.PartID), nil
 		}),
 		writePart: rpc.Register(calls, "write_view_part", func(_ context.Context, call snapshotCall) (struct{}, error) {
-			if err := checkAcceptsParts(replicas, call.StoreID); err != nil {
+			if err := checkAcceptsParts(env.NodeID, directory, replicas, call.StoreID); err != nil {
 				return struct{}{}, err
 			}
 			return struct{}{}, files.WritePart(call.StoreID, call.PartID, call.Data)
@@ -77,20 +84,20 @@ func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
 			missing, err := files.Publish(time.Now(), call.StoreID, call.Manifest)
 			if len(missing) > 0 {
 				// The worker would repeat the upload of parts that this replica cannot store.
-				if err = checkAcceptsParts(replicas, call.StoreID); err == nil {
+				if err = checkAcceptsParts(env.NodeID, directory, replicas, call.StoreID); err == nil {
 					err = files.CheckWritable(call.StoreID)
 				}
 			}
 			return missing, err
 		}),
 		listAuthors: rpc.Register(calls, "list_prefix_authors", func(_ context.Context, call snapshotCall) ([]string, error) {
-			return readAfterBarrier(replicas, call.StoreID, call.Barrier, func() ([]string, error) {
-				return replicas.listAuthors(call.StoreID, call.MaxSeq, call.IDPrefixes)
+			return reads.ReadAfterBarrier(replicas, call.StoreID, call.Barrier, func() ([]string, error) {
+				return replicas.ListAuthors(call.StoreID, call.MaxSeq, call.IDPrefixes)
 			})
 		}),
 		findDrops: rpc.Register(calls, "find_drops", func(_ context.Context, call snapshotCall) ([]apiwire.Drop, error) {
-			return readAfterBarrier(replicas, call.StoreID, call.Barrier, func() ([]apiwire.Drop, error) {
-				return replicas.findDrops(call.StoreID, call.Events)
+			return reads.ReadAfterBarrier(replicas, call.StoreID, call.Barrier, func() ([]apiwire.Drop, error) {
+				return replicas.FindDrops(call.StoreID, call.Events)
 			})
 		}),
 		findOutcomes: rpc.Register(calls, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
@@ -99,22 +106,22 @@ func newViewSnapshots(b *Backend, marks *eventMarks) *viewSnapshots {
 	}
 }
 
-func checkAcceptsParts(replicas *replicaReader, storeID string) error {
-	if _, err := replicas.readHead(storeID); err != nil {
+func checkAcceptsParts(nodeID uint64, directory datadir.Directory, replicas *reads.LocalReader, storeID string) error {
+	if _, err := replicas.ReadHead(storeID); err != nil {
 		return err
 	}
-	usage, err := replicas.disk.Directory.GetDiskUsage()
+	usage, err := directory.GetDiskUsage()
 	if minFreeSize := minSnapshotFreeSize + pebblekv.ComputeReserve(usage.TotalBytes); err == nil && usage.AvailBytes < minFreeSize {
-		return fmt.Errorf("the disk of node %d has %d free bytes, but snapshots need %d", replicas.env.NodeID, usage.AvailBytes, minFreeSize)
+		return fmt.Errorf("the disk of node %d has %d free bytes, but snapshots need %d", nodeID, usage.AvailBytes, minFreeSize)
 	}
 	return nil
 }
 
 // findOutcomesInHistory refuses a replica that does not yet know of an accepted loss. A device would take
 // its pending event for a part of the snapshot if only the lost history has it.
-func findOutcomesInHistory(replicas *replicaReader, call snapshotCall) ([]apiwire.LoggedEvent, error) {
+func findOutcomesInHistory(replicas *reads.LocalReader, call snapshotCall) ([]apiwire.LoggedEvent, error) {
 	if call.Cursor.Seq > 0 {
-		blocks, err := replicas.readBlocks(call.StoreID, call.Cursor.Seq-1, 1)
+		blocks, err := replicas.ReadBlocks(call.StoreID, call.Cursor.Seq-1, 1)
 		var prefix eventlog.Block
 		if len(blocks) > 0 {
 			prefix, err = blocks[0].SliceUntil(call.Cursor.Seq)
@@ -126,12 +133,12 @@ func findOutcomesInHistory(replicas *replicaReader, call snapshotCall) ([]apiwir
 			return nil, err
 		}
 	}
-	return replicas.findOutcomes(call.StoreID, call.MaxSeq, call.Events)
+	return replicas.FindOutcomes(call.StoreID, call.MaxSeq, call.Events)
 }
 
 // callReplicas returns the results of the replicas that answer, and fails if none does. It
 // skips suspect ones if it can, since each part would otherwise wait for a silent node.
-func callReplicas[R any](ctx context.Context, v *viewSnapshots, run rpc.Procedure[snapshotCall, R], call snapshotCall) (results []R, failures error) {
+func callReplicas[R any](ctx context.Context, v *Service, run rpc.Procedure[snapshotCall, R], call snapshotCall) (results []R, failures error) {
 	type answer struct {
 		result R
 		err    error
@@ -149,33 +156,29 @@ func callReplicas[R any](ctx context.Context, v *viewSnapshots, run rpc.Procedur
 		}
 	}
 	if len(results) == 0 {
-		return nil, describeReplicaFailures(call.StoreID, failures)
+		return nil, rpc.DescribeReplicaFailures(call.StoreID, failures)
 	}
 	return results, nil
 }
 
-func describeReplicaFailures(storeID string, failures error) error {
-	return fmt.Errorf("no replica of store %q has answered (%w): %w", storeID, failures, backend.ErrUnavailable)
-}
-
-func (v *viewSnapshots) ListManifests(ctx context.Context, storeID string, reducerVersion int) ([]*viewsnapshot.Manifest, error) {
+func (v *Service) ListManifests(ctx context.Context, storeID string, reducerVersion int) ([]*viewsnapshot.Manifest, error) {
 	manifests, err := callReplicas(ctx, v, v.readManifest, snapshotCall{StoreID: storeID, ReducerVersion: reducerVersion})
 	return slices.DeleteFunc(manifests, func(manifest *viewsnapshot.Manifest) bool { return manifest == nil }), err
 }
 
-func (v *viewSnapshots) WritePart(ctx context.Context, storeID string, id viewsnapshot.PartID, data []byte) error {
+func (v *Service) WritePart(ctx context.Context, storeID string, id viewsnapshot.PartID, data []byte) error {
 	_, err := callReplicas(ctx, v, v.writePart, snapshotCall{StoreID: storeID, PartID: id, Data: data})
 	return err
 }
 
-func (v *viewSnapshots) Publish(ctx context.Context, storeID string, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error) {
+func (v *Service) Publish(ctx context.Context, storeID string, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error) {
 	lists, err := callReplicas(ctx, v, v.publish, snapshotCall{StoreID: storeID, Manifest: manifest})
 	missing := slices.Concat(lists...)
 	slices.SortFunc(missing, func(a, b viewsnapshot.PartID) int { return slices.Compare(a[:], b[:]) })
 	return slices.Compact(missing), err
 }
 
-func (v *viewSnapshots) ReadPart(ctx context.Context, storeID string, id viewsnapshot.PartID) ([]byte, error) {
+func (v *Service) ReadPart(ctx context.Context, storeID string, id viewsnapshot.PartID) ([]byte, error) {
 	var failures []error
 	nodeIDs := v.calls.ListReplicas(storeID)
 	for _, nodeID := range nodeIDs {
@@ -186,38 +189,26 @@ func (v *viewSnapshots) ReadPart(ctx context.Context, storeID string, id viewsna
 		}
 	}
 	if len(failures) == len(nodeIDs) {
-		return nil, describeReplicaFailures(storeID, errors.Join(failures...))
+		return nil, rpc.DescribeReplicaFailures(storeID, errors.Join(failures...))
 	}
 	// A device reads the log instead of waiting for a replica that may have the part.
 	return nil, nil
 }
 
-func (v *viewSnapshots) FindOutcomes(ctx context.Context, storeID string, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error) {
-	return callFirstReplica(ctx, v, v.findOutcomes, snapshotCall{StoreID: storeID, MaxSeq: cursor.Seq, Cursor: cursor, Events: events})
+func (v *Service) FindOutcomes(ctx context.Context, storeID string, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error) {
+	return rpc.CallFirstReplica(ctx, v.calls, storeID, v.findOutcomes, snapshotCall{StoreID: storeID, MaxSeq: cursor.Seq, Cursor: cursor, Events: events})
 }
 
-func (v *viewSnapshots) ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefixes []string) ([]string, error) {
-	return retryAtBarrier(ctx, v.backend, storeID, func(ctx context.Context, barrier storage.EntryID) ([]string, error) {
-		return callFirstReplica(ctx, v, v.listAuthors, snapshotCall{StoreID: storeID, MaxSeq: minSeq, IDPrefixes: idPrefixes, Barrier: barrier})
+func (v *Service) ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefixes []string) ([]string, error) {
+	return requests.RetryAtBarrier(ctx, v.leaders, storeID, func(ctx context.Context, barrier storage.EntryID) ([]string, error) {
+		return rpc.CallFirstReplica(ctx, v.calls, storeID, v.listAuthors, snapshotCall{StoreID: storeID, MaxSeq: minSeq, IDPrefixes: idPrefixes, Barrier: barrier})
 	})
 }
 
-// callFirstReplica returns the result of the first replica that succeeds.
-func callFirstReplica[R any](ctx context.Context, v *viewSnapshots, run rpc.Procedure[snapshotCall, R], call snapshotCall) (none R, failures error) {
-	for _, nodeID := range v.calls.ListReplicas(call.StoreID) {
-		result, err := run(ctx, nodeID, call)
-		if err == nil {
-			return result, nil
-		}
-		failures = errors.Join(failures, err)
-	}
-	return none, describeReplicaFailures(call.StoreID, failures)
-}
-
 // removeUnusedFiles also gives up the copies of stores whose replica has moved to another node.
-func (v *viewSnapshots) removeUnusedFiles() {
+func (v *Service) removeUnusedFiles() {
 	err := v.files.RemoveUnused(time.Now(), func(storeID string) bool {
-		_, err := v.replicas.readHead(storeID)
+		_, err := v.replicas.ReadHead(storeID)
 		return errors.Is(err, backend.ErrStoreDeleted) || !slices.Contains(v.calls.ListReplicas(storeID), v.env.NodeID)
 	})
 	if err != nil {
@@ -225,12 +216,18 @@ func (v *viewSnapshots) removeUnusedFiles() {
 	}
 }
 
-func (v *viewSnapshots) runCleanups() {
+func (v *Service) RunCleanups() {
 	for v.env.Sleep(snapshotCleanupInterval) {
 		v.removeUnusedFiles()
 	}
 }
 
-func (v *viewSnapshots) ListMarks(ctx context.Context, storeID string) ([]uint64, error) {
-	return v.marks.readMarks(ctx, storeID, true)
+func (v *Service) ListMarks(ctx context.Context, storeID string) ([]uint64, error) {
+	return v.marks.ReadMarks(ctx, storeID, true)
+}
+
+func (v *Service) FindDrops(ctx context.Context, storeID string, events apiwire.OutcomeRequest) ([]apiwire.Drop, error) {
+	return requests.RetryAtBarrier(ctx, v.leaders, storeID, func(ctx context.Context, barrier storage.EntryID) ([]apiwire.Drop, error) {
+		return rpc.CallFirstReplica(ctx, v.calls, storeID, v.findDrops, snapshotCall{StoreID: storeID, Events: events, Barrier: barrier})
+	})
 }

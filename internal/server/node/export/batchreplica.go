@@ -1,4 +1,4 @@
-package node
+package export
 
 import (
 	"context"
@@ -13,6 +13,9 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/logread"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/reads"
+	"github.com/wistera/lineal/internal/server/node/requests"
 	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage"
 	"github.com/wistera/lineal/internal/storage/lookup"
@@ -50,8 +53,10 @@ type batchResult struct {
 // batchReplica answers from this node's replicas, after one read barrier for each partition, because a replica may
 // have missed a deletion. Only the successful check of an empty range needs none, so an export starts without a leader.
 type batchReplica struct {
-	*Backend
-	log *logread.Reader
+	env      *nodeenv.Environment
+	leaders  *requests.Client
+	replicas *reads.LocalReader
+	log      *logread.Reader
 }
 
 // batchAnswer is the state of one batchCall.
@@ -72,7 +77,7 @@ func (r *batchReplica) readRanges(ctx context.Context, call batchCall) (batchRes
 		return answer.batchResult, err
 	}
 	// The wait for the archive is outside the lane, which the caller's other requests need.
-	for barriers := r.passBarriers(ctx, deferred); ; time.Sleep(minArchivePollDelay) {
+	for barriers := r.passBarriers(ctx, deferred); ; time.Sleep(requests.MinArchivePollDelay) {
 		deferred, err = answer.addRanges(ctx, deferred, barriers)
 		if age := time.Since(startTime); err != nil || len(deferred) == 0 || answer.isFull || age >= coldBatchTimeout || age >= mixedBatchTimeout && len(answer.Text) > 0 {
 			return answer.batchResult, err
@@ -87,7 +92,7 @@ type barrierResult struct {
 
 // passBarriers waits until the replicas of ranges have everything that was acknowledged before the call.
 func (r *batchReplica) passBarriers(ctx context.Context, ranges []apiwire.StoreRange) map[uint64]*barrierResult {
-	ctx, cancel := context.WithTimeoutCause(ctx, batchBarrierTimeout, errRequestTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, batchBarrierTimeout, requests.ErrTimeout)
 	defer cancel()
 	barriers := map[uint64]*barrierResult{}
 	var waits sync.WaitGroup
@@ -99,11 +104,11 @@ func (r *batchReplica) passBarriers(ctx context.Context, ranges []apiwire.StoreR
 		result := new(barrierResult)
 		barriers[partition] = result
 		waits.Go(func() {
-			if result.entry, result.err = r.readBarrier(ctx, partition); result.err != nil {
+			if result.entry, result.err = r.leaders.ReadBarrier(ctx, partition); result.err != nil {
 				return
 			}
 			for {
-				_, result.err = readAfterBarrier(r.replicas, current.StoreID, result.entry, func() (any, error) { return nil, nil })
+				_, result.err = reads.ReadAfterBarrier(r.replicas, current.StoreID, result.entry, func() (any, error) { return nil, nil })
 				if result.err == nil || ctx.Err() != nil {
 					return
 				}
@@ -150,7 +155,7 @@ func (a *batchAnswer) addRangeAt(current apiwire.StoreRange, barrier *barrierRes
 	if barrier.err != nil {
 		return barrier.err
 	}
-	_, err := readAfterBarrier(a.replicas, current.StoreID, barrier.entry, func() (any, error) {
+	_, err := reads.ReadAfterBarrier(a.replicas, current.StoreID, barrier.entry, func() (any, error) {
 		startSize, failure := len(a.Text), &apiwire.Error{Code: wire.CodeHistoryMismatch}
 		err := a.addRange(current, true)
 		if errors.Is(err, backend.ErrStoreDeleted) {
@@ -167,7 +172,7 @@ func (a *batchAnswer) addRangeAt(current apiwire.StoreRange, barrier *barrierRes
 
 // addRange appends an element, unless its first event does not fit. isCurrent means that the replica has passed a barrier.
 func (a *batchAnswer) addRange(current apiwire.StoreRange, isCurrent bool) error {
-	head, err := a.replicas.readHead(current.StoreID)
+	head, err := a.replicas.ReadHead(current.StoreID)
 	if err != nil {
 		return err
 	}
@@ -211,14 +216,14 @@ func newRangeMismatch(storeID string, seq uint64) error {
 
 // readBlockAt returns an uncompressed block that starts at cursor, which is before the head.
 func (a *batchAnswer) readBlockAt(storeID string, cursor eventlog.Cursor) (eventlog.Block, error) {
-	blocks, err := a.replicas.readBlocksWithoutWait(storeID, cursor.Seq, eventlog.TargetBlockSize/8)
+	blocks, err := a.replicas.ReadBlocksWithoutWait(storeID, cursor.Seq, eventlog.TargetBlockSize/8)
 	if err != nil || len(blocks) == 0 {
 		return eventlog.Block{}, errors.Join(err, fmt.Errorf("node %d lacks event %d of store %q", a.env.NodeID, cursor.Seq+1, storeID))
 	}
 	a.readSize += blocks[0].GetSize()
 	block, err := blocks[0].SliceAfter(cursor.Seq)
 	if err != nil {
-		return block, a.replicas.convertReadError(a.env.Placement.Load().FindPartition(storeID), err)
+		return block, a.replicas.ConvertReadError(a.env.Placement.Load().FindPartition(storeID), err)
 	}
 	if block.Start != cursor {
 		return block, newRangeMismatch(storeID, cursor.Seq)

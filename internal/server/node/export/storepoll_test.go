@@ -1,4 +1,4 @@
-package node
+package export
 
 import (
 	"context"
@@ -24,9 +24,9 @@ func newTestPoll(t *testing.T, isFeed bool, readStores rpc.Procedure[storeCall, 
 	}
 	current, err := placement.NewInitialMap(nodes, 1, 3)
 	require.NoError(t, err)
-	env := &environment{env: &nodeenv.Environment{Health: nodeenv.NewHealthState()}}
-	env.env.Placement.Store(current)
-	return &storePoll{storeLister: &storeLister{environment: env, readStores: readStores}, cursor: &storeCursor{IsFeed: isFeed, Partitions: make([]partitionPosition, 1)}}
+	env := &nodeenv.Environment{Health: nodeenv.NewHealthState()}
+	env.Placement.Store(current)
+	return &storePoll{storeLister: &storeLister{env: env, readStores: readStores}, cursor: &storeCursor{IsFeed: isFeed, Partitions: make([]partitionPosition, 1)}}
 }
 
 var listedResult = storeResult{[]apiwire.StoreHead{{StoreID: "crew", HeadSeq: 1}}, map[uint64]partitionPosition{0: {IsListed: true}}}

@@ -1,4 +1,4 @@
-package node
+package reads
 
 import (
 	"context"
@@ -18,35 +18,35 @@ const (
 	skipCallTimeout = 250 * time.Millisecond
 )
 
-var _ logread.TopicIndex = (*Backend)(nil)
+var _ logread.TopicIndex = (*Reader)(nil)
 
 // SkipUnselected implements logread.TopicIndex. After any failure it skips nothing.
-func (b *Backend) SkipUnselected(ctx context.Context, query eventlog.TopicQuery, afterSeq uint64) uint64 {
-	current := b.env.Placement.Load()
+func (r *Reader) SkipUnselected(ctx context.Context, query eventlog.TopicQuery, afterSeq uint64) uint64 {
+	current := r.env.Placement.Load()
 	partition := current.FindPartition(query.StoreID)
-	if slices.Contains(current.Replicas(partition), b.env.NodeID) {
-		return b.replicas.skipUnselected(query, afterSeq)
+	if slices.Contains(current.Replicas(partition), r.env.NodeID) {
+		return r.local.skipUnselected(query, afterSeq)
 	}
-	nodeIDs := b.calls.ListRemoteReplicas(partition)
+	nodeIDs := r.calls.ListRemoteReplicas(partition)
 	if len(nodeIDs) == 0 || len(query.Subscription.Names())+len(query.Subscription.Prefixes()) > maxForwardedValueCount {
 		return afterSeq
 	}
 	call := &peerwire.ReadBlocks{
-		StoreId: query.StoreID, AfterSeq: afterSeq, MinAppliedTerm: b.env.EpochStarts.Load(partition),
+		StoreId: query.StoreID, AfterSeq: afterSeq, MinAppliedTerm: r.env.EpochStarts.Load(partition),
 		Subscription: wire.EncodeSubscription(query.Subscription), EpochKey: query.Key[:],
 	}
-	reply, _ := b.calls.CallPeer(ctx, nodeIDs[0], skipCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
+	reply, _ := r.calls.CallPeer(ctx, nodeIDs[0], skipCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
 	return max(reply.GetSkippedSeq(), afterSeq)
 }
 
-func (r *replicaReader) skipUnselected(query eventlog.TopicQuery, afterSeq uint64) uint64 {
+func (r *LocalReader) skipUnselected(query eventlog.TopicQuery, afterSeq uint64) uint64 {
 	partition := r.env.Placement.Load().FindPartition(query.StoreID)
 	if r.checkEpoch(partition, 0) != nil {
 		return afterSeq
 	}
 	seq, err := r.disk.DB.SkipUnselected(partition, query, afterSeq)
 	if err != nil {
-		r.ReportDamage(partition, err)
+		r.reportDamage(partition, err)
 		return afterSeq
 	}
 	return seq

@@ -1,4 +1,4 @@
-package node
+package export
 
 import (
 	"context"
@@ -9,8 +9,13 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/reads"
+	"github.com/wistera/lineal/internal/server/node/requests"
 	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -35,11 +40,20 @@ type storeResult struct {
 	Positions map[uint64]partitionPosition `json:"positions"`
 }
 
-func (b *Backend) readOwnStores(ctx context.Context, call storeCall) (storeResult, error) {
+// storeReader answers a storeCall.
+type storeReader struct {
+	loop     nodeenv.Loop
+	leaders  *requests.Client
+	replicas *reads.LocalReader
+}
+
+func (r *storeReader) readOwnStores(ctx context.Context, call storeCall) (storeResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.ProcedureTimeout)
 	defer cancel()
 	terms := map[uint64]uint64{}
-	result, err := runOnLoop(ctx, b.loop, func(now time.Time) storeResult { return b.readChanges(now, call, terms) })
+	result, err := nodeenv.RunOnLoop(ctx, r.loop, func(now time.Time, core *engine.Engine) storeResult {
+		return readChanges(now, core.Leader, call, terms)
+	})
 	if err != nil || call.IsOnlyChanges {
 		return result, err
 	}
@@ -49,11 +63,11 @@ func (b *Backend) readOwnStores(ctx context.Context, call storeCall) (storeResul
 		if position.IsListed || len(result.Stores) == call.MaxCount {
 			continue
 		}
-		if result.Stores, err = b.listPartition(result.Stores, partition, &position, call); err != nil {
+		if result.Stores, err = r.listPartition(result.Stores, partition, &position, call); err != nil {
 			break
 		}
 		result.Positions[partition] = position
-		confirmations = append(confirmations, b.startTermConfirmation(ctx, partition, terms[partition]))
+		confirmations = append(confirmations, r.startTermConfirmation(ctx, partition, terms[partition]))
 	}
 	for _, waitForConfirmation := range confirmations {
 		if failure := waitForConfirmation(); err == nil {
@@ -64,8 +78,8 @@ func (b *Backend) readOwnStores(ctx context.Context, call storeCall) (storeResul
 }
 
 // readChanges runs on the loop. It records the term of each partition of the result in terms.
-func (b *Backend) readChanges(now time.Time, call storeCall, terms map[uint64]uint64) storeResult {
-	led, result, afterIDs := b.loop.engine.Leader, storeResult{Positions: map[uint64]partitionPosition{}}, map[uint64]uint64{}
+func readChanges(now time.Time, led *leader.Leader, call storeCall, terms map[uint64]uint64) storeResult {
+	result, afterIDs := storeResult{Positions: map[uint64]partitionPosition{}}, map[uint64]uint64{}
 	for partition, position := range call.Positions {
 		if !led.IsServing(partition) {
 			continue
@@ -94,13 +108,13 @@ func (b *Backend) readChanges(now time.Time, call storeCall, terms map[uint64]ui
 }
 
 // listPartition appends to stores until they number call.MaxCount, and advances position.
-func (b *Backend) listPartition(stores []apiwire.StoreHead, partition uint64, position *partitionPosition, call storeCall) ([]apiwire.StoreHead, error) {
+func (r *storeReader) listPartition(stores []apiwire.StoreHead, partition uint64, position *partitionPosition, call storeCall) ([]apiwire.StoreHead, error) {
 	position.AfterStoreID = max(position.AfterStoreID, findPrecedingID(call.Prefix))
 	for batchCount := firstListBatchCount; !position.IsListed && len(stores) < call.MaxCount; batchCount *= 4 {
 		maxCount := min(batchCount, call.MaxCount-len(stores))
-		batch, err := b.replicas.disk.DB.ListStores(partition, position.AfterStoreID, maxCount)
+		batch, err := r.replicas.ListStores(partition, position.AfterStoreID, maxCount)
 		if err != nil {
-			return nil, b.replicas.convertReadError(partition, err)
+			return nil, err
 		}
 		batch = slices.DeleteFunc(batch, func(store storage.StoreInfo) bool { return !strings.HasPrefix(store.ID, call.Prefix) })
 		for _, store := range batch {
@@ -118,8 +132,8 @@ func (b *Backend) listPartition(stores []apiwire.StoreHead, partition uint64, po
 // startTermConfirmation has a majority confirm that term has lasted until after a listing. A deposed
 // leader or a removed replica would list too few stores, or heads before those that its successor has
 // reported. The round also lets the change log catch up with the disk, so no later change has an older head.
-func (b *Backend) startTermConfirmation(ctx context.Context, partition, term uint64) (wait func() error) {
-	waitForBarrier := b.startRequest(ctx, peerwire.NewReadBarrierRequest(partition))
+func (r *storeReader) startTermConfirmation(ctx context.Context, partition, term uint64) (wait func() error) {
+	waitForBarrier := r.leaders.StartRequest(ctx, peerwire.NewReadBarrierRequest(partition))
 	return func() error {
 		barrier, err := waitForBarrier()
 		if err == nil && barrier.GetAppliedTerm() != term {

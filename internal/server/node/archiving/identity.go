@@ -1,4 +1,4 @@
-package node
+package archiving
 
 import (
 	"cmp"
@@ -19,19 +19,19 @@ const archiveIDName = "archive_id"
 // archiveIdentity binds a URL to one archive. An unmounted volume or an emptied bucket looks like a
 // new location, and a second archive there would get the only copy of the events that nodes evict.
 type archiveIdentity struct {
-	*Backend
+	*dependencies
 	mutex      sync.Mutex
 	readPeerID rpc.Procedure[string, string]
 }
 
-func newArchiveIdentity(owner *Backend) *archiveIdentity {
-	i := &archiveIdentity{Backend: owner}
+func newArchiveIdentity(owner *dependencies) *archiveIdentity {
+	i := &archiveIdentity{dependencies: owner}
 	i.readPeerID = rpc.Register(owner.calls, "read_archive_id", func(_ context.Context, url string) (string, error) { return i.readID(url) })
 	return i
 }
 
 func (i *archiveIdentity) readID(url string) (string, error) {
-	value, err := i.replicas.disk.DB.ReadNodeValue(archiveIDName)
+	value, err := i.disk.DB.ReadNodeValue(archiveIDName)
 	if id, storedURL, _ := strings.Cut(string(value), " "); storedURL == url {
 		return id, err
 	}
@@ -58,7 +58,7 @@ func (i *archiveIdentity) checkID(ctx context.Context, foundID string) error {
 	case err != nil || knownID == foundID:
 		return err
 	case knownID == "":
-		return writeArchiveID(i.replicas.disk.DB, url, foundID)
+		return writeArchiveID(i.disk.DB, url, foundID)
 	}
 	return fmt.Errorf("%s had the archive %s, which is missing or replaced; mount or restore its objects, or delete the stores that need it and restart the nodes with another --archive", url, knownID)
 }

@@ -1,0 +1,135 @@
+package archiving
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/archive"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/requests"
+	"github.com/wistera/lineal/internal/server/node/rpc"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+const (
+	archiveFlushTimeout = 2 * time.Second
+	// archiveByteCost estimates the processor time for each uploaded or repacked byte.
+	archiveByteCost = 10 * time.Nanosecond
+)
+
+// Uploader connects an archive.Archiver to the node. Without Config.Archive, it does nothing.
+type Uploader struct {
+	*dependencies
+	identity       *archiveIdentity
+	archiver       atomic.Pointer[archive.Archiver]
+	flushPartition rpc.Procedure[uint64, struct{}]
+}
+
+func newUploader(owner *dependencies) *Uploader {
+	u := &Uploader{dependencies: owner, identity: newArchiveIdentity(owner)}
+	u.flushPartition = rpc.Register(owner.calls, "flush_archive", func(ctx context.Context, partition uint64) (struct{}, error) {
+		if archiver := u.archiver.Load(); archiver != nil {
+			return struct{}{}, archiver.Flush(ctx, partition)
+		}
+		return struct{}{}, archive.ErrNotLeader
+	})
+	return u
+}
+
+func (u *Uploader) Start() {
+	config, current := u.config.Archive, u.env.Placement.Load()
+	if config.Bucket == nil {
+		return
+	}
+	config.Cluster = backupwire.Source{ClusterID: current.ClusterID, PartitionCount: current.PartitionCount()}
+	config.DB, config.Logger, config.ObserveError = u.disk.DB, u.env.Logger, u.reportLocalDamage
+	config.MemorySize = u.config.UploadMemorySize
+	config.ListTerms, config.ConfirmLeadership = u.listTerms, u.confirmLeadership
+	config.GetRestoreSource, config.CheckID = u.getRestoreSource, u.identity.checkID
+	config.Pace = func(ctx context.Context, size int) {
+		u.env.Admission.Charge(ctx, "archive", time.Duration(size)*archiveByteCost)
+	}
+	archiver := archive.NewArchiver(config)
+	u.archiver.Store(archiver)
+	u.env.Goroutines.Go(func() { archiver.Run(u.env.Context) })
+}
+
+func (u *Uploader) listTerms(ctx context.Context) (map[uint64]uint64, error) {
+	// A history that exceeds the disks must be evicted during its restore.
+	if u.env.Placement.Load().IsRestoring() && u.config.LocalHistorySize == 0 {
+		return nil, nil
+	}
+	return nodeenv.RunOnLoop(ctx, u.loop, func(_ time.Time, core *engine.Engine) map[uint64]uint64 {
+		terms := map[uint64]uint64{}
+		for _, partition := range core.Leader.ListPartitions() {
+			terms[partition] = core.Leader.GetTerm(partition)
+		}
+		return terms
+	})
+}
+
+func (u *Uploader) confirmLeadership(ctx context.Context, partition, term uint64) error {
+	barrier, err := u.leaders.ReadBarrier(ctx, partition)
+	if err != nil {
+		return err
+	} else if barrier.Term != term {
+		return fmt.Errorf("partition %d is in term %d, expected %d: %w", partition, barrier.Term, term, backend.ErrUnavailable)
+	}
+	applied, err := u.disk.DB.ReadApplied(partition)
+	return cmp.Or(err, requests.CheckBarrier(u.env.NodeID, partition, applied, barrier))
+}
+
+// FlushStore returns nil once the leader has uploaded what the store had before the call.
+func (u *Uploader) FlushStore(ctx context.Context, storeID string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, archiveFlushTimeout)
+	defer cancel()
+	partition := u.env.Placement.Load().FindPartition(storeID)
+	for ctx.Err() == nil {
+		results := nodeenv.MapConcurrently(u.env.Placement.Load().Replicas(partition), func(nodeID uint64) error {
+			_, err := u.flushPartition(ctx, nodeID, partition)
+			return err
+		})
+		if slices.Contains(results, nil) {
+			return nil
+		}
+		u.env.Sleep(requests.BarrierPollInterval)
+	}
+	return fmt.Errorf("partition %d was not uploaded within %v", partition, archiveFlushTimeout)
+}
+
+func (u *Uploader) FlushOwnPartitions(ctx context.Context) {
+	if archiver := u.archiver.Load(); archiver != nil {
+		ctx, cancel := context.WithTimeout(ctx, archiveFlushTimeout)
+		defer cancel()
+		if err := archiver.Flush(ctx, archiver.ListPartitions()...); err != nil && !errors.Is(err, archive.ErrNotLeader) {
+			u.env.Logger.Warn("the archive lacks the latest changes until the next leader uploads them", "error", err)
+		}
+	}
+}
+
+func (u *Uploader) GetStatus() *archive.Status {
+	if archiver := u.archiver.Load(); archiver != nil {
+		return new(archiver.GetStatus())
+	}
+	return nil
+}
+
+// CheckSummary returns the last event of an encoded storage.Summary, if the cluster may leave its events in the archive.
+func (u *Uploader) CheckSummary(encoded []byte) (endSeq uint64, _ error) {
+	summary, err := storage.DecodeSummary(encoded)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", err.Error(), eventlog.ErrInvalid)
+	} else if sourceID := u.getRestoreSource(); sourceID == "" || sourceID != summary.ArchiveID || u.config.Archive.Bucket == nil {
+		return 0, fmt.Errorf("only a node with --archive takes summaries, while lineal init --from restores the archive %.64q: %w", summary.ArchiveID, eventlog.ErrInvalid)
+	}
+	return summary.GetEnd().Seq, nil
+}
