@@ -142,7 +142,7 @@ func (s *Starter) initialize(request InitRequest, nodes []placement.Node) error 
 	if err := s.prepare(initial); err != nil {
 		return err
 	}
-	_, err = s.adoptInitialMap(initial.ClusterID)
+	_, err = s.adoptInitialMap(initial.ClusterID, nil)
 	return err
 }
 
@@ -177,11 +177,19 @@ func (s *Starter) prepare(initial *placement.Map) error {
 	} else if initial == nil {
 		return newError(CodeRefused, "the request has no map")
 	}
+	s.preparationCount++
 	return writeJSON(s.db, initialMapNamePrefix+initial.ClusterID, initial)
 }
 
+func (s *Starter) getPreparationCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.preparationCount
+}
+
 // adoptInitialMap is step 2 or 3. It does nothing unless the node has taken step 1 for clusterID.
-func (s *Starter) adoptInitialMap(clusterID string) (isPrepared bool, _ error) {
+// In step 3, expectedPreparationCount is the count from before the node asked for members.
+func (s *Starter) adoptInitialMap(clusterID string, expectedPreparationCount *int) (isPrepared bool, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.stored.Identity.NodeID == 0 && s.PeerRecord != nil && s.PeerRecord.ClusterID == clusterID {
@@ -194,6 +202,10 @@ func (s *Starter) adoptInitialMap(clusterID string) (isPrepared bool, _ error) {
 	}
 	if identity := s.stored.Identity; identity.NodeID != 0 && identity.ClusterID != clusterID {
 		return true, newInitializedError(identity.NodeID, identity.ClusterID)
+	}
+	if expectedPreparationCount != nil && *expectedPreparationCount != s.preparationCount {
+		// The member may have lost its disk since its answer, and be creating another cluster with this node.
+		return true, newError(CodeWaiting, "lineal init has reached this node since a node of cluster %s answered, so it asks again", clusterID)
 	}
 	return true, s.storeMembership(storage.Identity{ClusterID: clusterID, NodeID: s.Self.ID}, initial, func() error {
 		return replication.NewDisk(s.db).CreateInitialReplicas(s.Self.ID, initial.ListGroups(s.Self.ID))

@@ -163,6 +163,26 @@ func TestDirectoryThatInitHasNotPreparedGetsNoReplica(t *testing.T) {
 	}
 }
 
+// The coordinator answers as a member, loses its disk, and creates a second cluster before its answer is used.
+func TestNodeIgnoresAnAnswerFromBeforeALaterInit(t *testing.T) {
+	f := newFixture(t, 3)
+	require.Nil(t, f.runInit("node1", "first").Error)
+	coordinator, waiting := f.machines[0], f.machines[1]
+	clusterID, callCount := "", 0
+	f.interleave = func() bool {
+		if callCount++; callCount == 3 { // Before the question to node 3.
+			coordinator.disk = kv.NewMemory()
+			f.restart(coordinator)
+			clusterID = f.runInit("node1", "second").Identity.ClusterID
+		}
+		return false
+	}
+	require.True(t, startup.HasCode(f.tryStart(waiting), startup.CodeWaiting))
+	require.NoError(t, f.tryStart(waiting))
+	require.Equal(t, clusterID, waiting.member.Placement.ClusterID)
+	require.Equal(t, 3, f.countReplicas(waiting))
+}
+
 func TestInitNamesWhatItNeeds(t *testing.T) {
 	for expected, change := range map[string]func(*fixture){
 		"node 3 has --partition-count 4": func(f *fixture) { f.machines[2].settings.PartitionCount = 4 },

@@ -113,7 +113,7 @@ func (s Settings) describeWait(clusterID string, contacts []contact) error {
 }
 
 func (s *Starter) joinCluster(known storage.Identity, record *PeerRecord) error {
-	identity := s.resolveIdentity(known, record)
+	identity, preparationCount := s.resolveIdentity(known, record), s.getPreparationCount()
 	contacts, seedCount := s.identifyContacts(identity.NodeID, record)
 	// The peer file of a removed node names no node and no cluster any more.
 	if record != nil && record.NodeID == identity.NodeID &&
@@ -121,7 +121,7 @@ func (s *Starter) joinCluster(known storage.Identity, record *PeerRecord) error 
 		return s.joinCluster(known, nil)
 	}
 	for _, c := range append([]contact{{Response: Response{Identity: Identity{ClusterID: known.ClusterID}}}}, contacts...) {
-		if isPrepared, err := s.adoptInitialMap(c.Identity.ClusterID); isPrepared || err != nil {
+		if isPrepared, err := s.adoptInitialMap(c.Identity.ClusterID, &preparationCount); isPrepared || err != nil {
 			return err
 		}
 	}

@@ -153,9 +153,11 @@ type Member struct {
 type Starter struct {
 	Environment
 	db *storage.DB
-	// mutex guards stored, PeerRecord and the writes to db.
+	// mutex guards stored, preparationCount, PeerRecord and the writes to db.
 	mutex  sync.Mutex
 	stored Stored
+	// preparationCount counts the initial maps that this process has stored.
+	preparationCount int
 }
 
 // NewStarter checks stored, the result of Load, against env.
@@ -216,7 +218,7 @@ func (s *Starter) TryStart() (Member, error) {
 		err = s.checkListedAddress(stored.Placement, stored.Identity.NodeID)
 	case s.IsAlone() && stored.Identity.NodeID != 0:
 		// A crash has interrupted the creation.
-		_, err = s.adoptInitialMap(stored.Identity.ClusterID)
+		_, err = s.adoptInitialMap(stored.Identity.ClusterID, nil)
 	case s.IsAlone() && s.PeerFileErr != nil:
 		err = fmt.Errorf("%s is empty, and it is unknown whether its cluster exists: %w", s.DataDirectory, s.PeerFileErr)
 	case len(s.InitialNodes)+len(s.SeedAddresses) == 0 && s.ClusterID == "":

@@ -48,6 +48,22 @@ func (w *world) assertLastOfTwoDisks() {
 	}
 }
 
+// acceptLossBesideNewReplica follows "A majority has lost its data" for a group whose third node was removed, and that
+// lost one of its two disks before the successor had a copy. The other voter has every event, which the checker verifies.
+func (w *world) acceptLossBesideNewReplica() {
+	for _, lost := range w.nodes {
+		if w.isCalm && !lost.isStopped && slices.ContainsFunc(lost.state.Host.Status().Groups, func(group replication.GroupStatus) bool {
+			return group.State == replication.StateStopped && len(group.Voters) == 2 && len(group.Learners) == 1 &&
+				len(group.LostNodes) == 2 && slices.Contains(group.LostNodes, group.Learners[0]) &&
+				len(w.newestMap.Replicas(group.Group)) == 3 && !w.newestMap.IsSettledOn(group.Group, group.Learners[0])
+		}) {
+			w.cover("operator: loss accepted beside a new replica")
+			w.runLossAcceptance(lost)
+			return
+		}
+	}
+}
+
 // runAssertion executes one step of lineal admin assert-disk-current. The nodes that do not answer may be running.
 func (w *world) runAssertion(via *node) {
 	if via.isStopped || via.isPaused {
@@ -80,12 +96,13 @@ func (w *world) runAssertion(via *node) {
 
 // runLossAcceptance executes lineal admin accept-data-loss --yes, if every node answers.
 func (w *world) runLossAcceptance(via *node) (hasReset bool) {
-	if slices.ContainsFunc(w.nodes, func(other *node) bool { return !w.canCall(via, other) }) {
+	members := via.state.Placement().Nodes()
+	if slices.ContainsFunc(members, func(member placement.Node) bool { return !w.canCall(via, w.nodes[member.ID-1]) }) {
 		return false
 	}
 	survey, _ := via.surveyCluster()
-	for _, surveyed := range w.nodes {
-		survey.AddTerm(surveyed.state.FindHighestTerm())
+	for _, member := range members {
+		survey.AddTerm(w.nodes[member.ID-1].state.FindHighestTerm())
 	}
 	_, orders := survey.FindLosses(nil)
 	for _, order := range orders {
