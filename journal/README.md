@@ -574,7 +574,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K406](k406-paused-machine-votes-after-replacement.md) | fixed | A paused machine votes after its replacement, and events are lost |
 | [K407](k407-damaged-container-cannot-start.md) | fixed | A joined node with a lost or damaged disk cannot start at a new address |
 | [K408](k408-livestore-directory-opened-twice.md) | fixed | Two Node.js processes on one LiveStore directory break the device |
-| [K409](k409-slow-voter-prolongs-elections.md) | **partly fixed** | A moving partition that needs a slow disk's vote repeats its elections |
+| [K409](k409-slow-voter-prolongs-elections.md) | fixed | A moving partition that needs a slow disk's vote repeats its elections |
 | [K410](k410-outdated-tab-snapshot-lacks-commits.md) | fixed | An outdated tab's recovery still loses a newer tab's commits |
 | [K411](k411-second-recovery-commits-dropped-event.md) | fixed | A tab that skips a recovery commits a dropped event |
 | [K412](k412-serverless-tab-livelocks-owner.md) | fixed | A tab without a server livelocks an owner with a slow callback |
@@ -639,3 +639,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K471](k471-swap-leaves-two-copies.md) | fixed | A swap leaves two copies, and one lost disk then stops the partition |
 | [K472](k472-catch-up-starves-on-a-saturated-network.md) | fixed | A device never catches up while the network between nodes is saturated |
 | [K473](k473-batch-read-repeats-stores.md) | fixed | A batch read returned a store's events up to three times |
+| [K474](k474-stale-answer-splits-new-cluster.md) | fixed | A stale answer splits the nodes of a new cluster |

@@ -1,6 +1,6 @@
 # K409: a moving partition that needs a slow disk's vote repeats its elections
 
-Status: partly fixed
+Status: fixed
 
 **Found** by CI, in the simulated cluster; it has not been shown on real processes. The fix of K388 changed the order of messages in one test. The first guess was a regression of that fix, but 7 of 60 seeds failed before it, and 4 after it.
 
@@ -10,8 +10,8 @@ Status: partly fixed
 
 **Fix.** The estimate is the maximum over both sets.
 
-**Remainder.** Three of 120 seeds still fail. In each, the group has regained a leader, and the check falls into the drain's handover to the slow node, which takes 0.5 to 0.9 s. The handover comes that late because three elections and several membership changes precede it, and each waits for the slow disk. The substitution's leader steps down when the swap demotes it, although the next entry promotes it again, and the election that ends the substitution takes two terms. Neither is changed, because the gain would be a few seconds.
+**Former remainder.** Three of 120 seeds still failed, because the check fell into the drain's late handover to the slow node. The substitution's leader stepped down when the swap demoted it, and the election that ended the substitution took two terms. Both went away when [promotion replaced substitution](lost-disks-are-no-evidence.md). In 300 seeds at a28f5ab1, the check never fails, a group passes through 2 to 5 terms, and the last moment without a leader is at most 4 s after the first assertion (median 2.3 s).
 
-**Test.** `TestDrainAndAssertionWithFewerDomainsThanReplicas` fails without the fix. `TestKnownBugK409SlowVoterProlongsElections` shows the remainder. Its seed is 12 since the fix of K406 changed the order of messages, after which seed 7 passed.
+**Tests.** `TestDrainAndAssertionWithFewerDomainsThanReplicas` now runs 18 seeds, including that of the former expected failure. Since the same change, it passes without the fix too, in 120 of 120 seeds. `TestElectionInAJointConfigurationWaitsForASlowDisk` needs one term with the fix, and three without it.
 
 **Cost.** Beside a slow disk, a failed election of a moving partition is repeated later.

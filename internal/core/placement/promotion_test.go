@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
@@ -212,24 +211,20 @@ func startDrainWithTwoDomains(t *testing.T, seed uint64) *testCluster {
 	return c
 }
 
+// The elections of the joint configuration need the vote of the slow disk.
 func TestDrainAndAssertionWithFewerDomainsThanReplicas(t *testing.T) {
-	t.Parallel()
-	assertDisksDuringSlowDrain(t, 1).requireLeaders()
-}
-
-func TestKnownBugK409SlowVoterProlongsElections(t *testing.T) {
-	knownbug.ExpectFailure(t, "K409")
-	assertDisksDuringSlowDrain(t, 12).requireLeaders()
-}
-
-func assertDisksDuringSlowDrain(t *testing.T, seed uint64) *testCluster {
-	c := startDrainWithTwoDomains(t, seed)
-	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool { return slices.Contains(leader.Learners, 5) })
-	c.Run(100 * time.Millisecond)
-	c.GetNode(2).Crash(true)
-	c.GetNode(3).Start()
-	require.Nil(t, c.assertDisks().Refusal)
-	return c
+	for seed := range 3 * *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startDrainWithTwoDomains(t, seed)
+			c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool { return slices.Contains(leader.Learners, 5) })
+			c.Run(100 * time.Millisecond)
+			c.GetNode(2).Crash(true)
+			c.GetNode(3).Start()
+			require.Nil(t, c.assertDisks().Refusal)
+			c.requireLeaders()
+		})
+	}
 }
 
 // Only node 3 knows that the swap has ended, so it later asks the destination, although the source has led the promotion.

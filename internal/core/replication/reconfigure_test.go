@@ -106,6 +106,19 @@ func TestMoveWhoseDestinationFailsSurvivesALostDisk(t *testing.T) {
 	commitEvents(t, c)
 }
 
+// Of the three voters, two fast disks are a majority, but the incoming set needs the slow one.
+func TestElectionInAJointConfigurationWaitsForASlowDisk(t *testing.T) {
+	c, targets := startMovableCluster(t, 2)
+	leader, destination := c.FindLeader(0), c.GetNode(3)
+	destination.SyncDelay = 300 * time.Millisecond
+	targets[0] = []uint64{leader.ID, destination.ID}
+	stepUntil(t, c, func() bool { return getGroupStatus(destination, 0).JointVoters != nil })
+	term := getGroupStatus(leader, 0).Term
+	restartWithDisk(leader, leader.Engine)
+	stepUntil(t, c, func() bool { return c.FindLeader(0) != nil })
+	require.Equal(t, term+1, getGroupStatus(c.FindLeader(0), 0).Term)
+}
+
 // spec/recovery.pml changes one voter, but a move swaps two. Each seed cuts links within the few
 // round trips of one change of a move, and then rolls back one disk.
 func TestSwapOfVotersSurvivesCutLinksAndALostDisk(t *testing.T) {
