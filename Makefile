@@ -63,7 +63,7 @@ test-install:
 test-known-bugs: build build-livestore $(SQLITE_ADDON)
 	scripts/test-known-bugs.sh
 
-lint: lint-go lint-platforms lint-typescript lint-shell lint-repro
+lint: lint-go lint-platforms lint-typescript lint-shell lint-python lint-repro
 
 lint-go: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners
@@ -79,6 +79,10 @@ lint-platforms:
 
 lint-shell:
 	shellcheck .ci/run scripts/*.sh
+
+lint-python:
+	flake8 --select E9,F scripts
+	mypy --strict --cache-dir=/dev/null scripts/*.py
 
 lint-repro: $(NODE_MODULES)
 	git grep -lz '^#!/usr/bin/env python3' repro | xargs -0 flake8 --select E9,F --extend-ignore F403,F405 repro

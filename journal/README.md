@@ -153,6 +153,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [Generators for the whole fleet](fleet-generators.md)
 - [A fleet run without an operator, on fewer cores](unattended-fleet.md)
 - [The fleet at full size](full-fleet.md)
+- [Where the fleet's time goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [Timing every interface](interfaces.md)
 - [Comparing with NATS JetStream](peer-comparison.md)

@@ -83,7 +83,7 @@ def measure_reads(head_seq: int) -> None:
     for node_index in range(3):
         for label, after_seq in ("cold", 3 * node_index * count), ("warm", head_seq - count):
             start = time.monotonic()
-            command = [BIN_DIRECTORY / "lineal", "export", "store-0", f"--after-seq={after_seq}", f"--until-seq={after_seq + count}", "--url", get_url(node_index)]
+            command = [str(BIN_DIRECTORY / "lineal"), "export", "store-0", f"--after-seq={after_seq}", f"--until-seq={after_seq + count}", "--url", get_url(node_index)]
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
             print(f"{label} export of {count} events: {time.monotonic() - start:.2f} s")
 
@@ -114,7 +114,7 @@ def measure_outage(server: subprocess.Popen[bytes], head_seq: int) -> None:
     print(f"cold requests: at most {max(task.result()[0] for task in cold):.0f} ms, statuses {sorted({task.result()[1] for task in cold})}")
 
 
-def replace_node(node: dict) -> subprocess.Popen[bytes]:
+def replace_node(node: dict[str, int]) -> subprocess.Popen[bytes]:
     os.kill(node["pid"], signal.SIGKILL)
     time.sleep(1)
     shutil.rmtree(node["data_dir"])
@@ -157,7 +157,7 @@ def run_benchmark(directory: pathlib.Path, processes: list[subprocess.Popen[byte
     processes.append(replace_node(nodes[2]))
     time.sleep(3)
     print_sizes("after the replacement:")
-    command = [BIN_DIRECTORY / "lineal", "export", "store-0", f"--until-seq={head_seq}", "--url", get_url(2)]
+    command = [str(BIN_DIRECTORY / "lineal"), "export", "store-0", f"--until-seq={head_seq}", "--url", get_url(2)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as export:
         event_count = sum(1 for _ in export.stdout or ())
     if event_count != head_seq:
