@@ -11,7 +11,7 @@ EXPO_MODULES := examples/expo-crew/node_modules/.installed
 GO_TEST_FLAGS ?=
 
 .PHONY: build build-nats build-typescript build-livestore build-expo sqlite-addon bench-interfaces demo generate clean
-.PHONY: test test-go test-typescript test-react-native test-install test-known-bugs simulate lint lint-go lint-platforms lint-repro lint-shell lint-typescript
+.PHONY: test test-go test-typescript test-react-native test-install test-known-bugs simulate lint lint-go lint-platforms lint-python lint-repro lint-shell lint-typescript
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness

@@ -30,8 +30,8 @@ A node's own CPU time, from profiles of 34 nodes:
 
 ### How the limits are counted
 
-- **A delivery:** an ideal protocol on the same simulated links, with a server that takes no time (`internal/harness/linklimit`). In store scope, it includes the round trip of a replay after a conflict.
-- **The import:** 6.5 µs for each event, to validate it once and compress it on three replicas, on 408 cores. One depot's leader needs 3.5 µs for each event on one core.
+- **A delivery:** an ideal protocol on the same simulated links, with a server that takes no time (`internal/harness/linklimit`). In store scope, an event commits one round trip after its author is near the head.
+- **The import:** 6.5 µs for each event on 408 cores, to compress it on three replicas (1.5 µs each) and validate it once (2 µs, assumed). One depot's leader needs 3.5 µs for each event on one core.
 - **The storm:** the nodes sent 233 GB to 50,000 devices, or 4.7 MB each and 6.2 MB at most. LTE has 20 Mbit/s, and a poor link 3.
 - **The cores:** 180 µs for each event, as a minimal node without elections or conflicts takes ([the roofline](node-roofline.md)).
 

@@ -20,6 +20,7 @@ import tempfile
 import time
 import urllib.error
 import urllib.request
+from typing import Any
 
 BIN_DIRECTORY = pathlib.Path(__file__).resolve().parent.parent / "bin"
 DEVICE_COUNT = 200
@@ -114,7 +115,7 @@ def measure_outage(server: subprocess.Popen[bytes], head_seq: int) -> None:
     print(f"cold requests: at most {max(task.result()[0] for task in cold):.0f} ms, statuses {sorted({task.result()[1] for task in cold})}")
 
 
-def replace_node(node: dict[str, int]) -> subprocess.Popen[bytes]:
+def replace_node(node: dict[str, Any]) -> subprocess.Popen[bytes]:
     os.kill(node["pid"], signal.SIGKILL)
     time.sleep(1)
     shutil.rmtree(node["data_dir"])
