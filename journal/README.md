@@ -641,3 +641,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K472](k472-catch-up-starves-on-a-saturated-network.md) | fixed | A device never catches up while the network between nodes is saturated |
 | [K473](k473-batch-read-repeats-stores.md) | fixed | A batch read returned a store's events up to three times |
 | [K474](k474-stale-answer-splits-new-cluster.md) | fixed | A stale answer splits the nodes of a new cluster |
+| [K475](k475-revoked-key-reports-stale-decision.md) | fixed | A revoked key made a correct decision count as stale |

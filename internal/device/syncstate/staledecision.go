@@ -18,6 +18,10 @@ func (m *Machine) checkDecision(logged *eventlog.Event) {
 	if own == nil || !own.wasSent || own.original.ConflictKeys.IsWholeStore() {
 		return
 	}
+	// After a revocation, the view lacks the events that the decision has read.
+	if m.checkScope(own.original.ConflictKeys) != nil || m.checkScope(logged.ConflictKeys) != nil {
+		return
+	}
 	expected := &own.original.Event
 	decision, err := m.callRebase(m.confirmed, *expected)
 	if decision.Replacement != nil {

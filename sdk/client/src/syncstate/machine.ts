@@ -449,7 +449,7 @@ export class Machine {
     let [completeSeq, completeWrite] = [batch.start.seq, firstWrite];
     for (const record of batch.records) {
       const own = this.#pending.findPending(record.id, record.clientId);
-      if (own) checkDecision(this.#config, this.#confirmed, own, record);
+      if (own) checkDecision(this.#config, this.#confirmed, own, record, this.held?.subscription);
       try {
         reduceForeign(this.#config, this.#confirmed, record);
       } catch (error) {

@@ -2,6 +2,7 @@ import type { StoreOptions } from "../api.js";
 import { getMessage } from "../errors.js";
 import { areBytesEqual } from "../eventlog/bytes.js";
 import { createRecord, type LogRecord } from "../eventlog/record.js";
+import type { Subscription } from "../eventlog/subscription.js";
 import { createValidRecord } from "../eventlog/validate.js";
 import type { LogEvent, NewEvent } from "../types.js";
 import type { Layer } from "./layer.js";
@@ -39,10 +40,18 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
  * Repeats the decision on an own event with keys, just before the confirmed view applies logged. The server has
  * checked only the event's keys, so a different result means that they miss a read.
  */
-export function checkDecision({ rebase }: AppFunctions, confirmed: Layer, own: PendingEvent, logged: LogRecord): void {
+export function checkDecision(
+  { rebase }: AppFunctions,
+  confirmed: Layer,
+  own: PendingEvent,
+  logged: LogRecord,
+  subscription: Subscription | undefined,
+): void {
   const { original, wasSent } = own;
   // An earlier process may have decided with another version of the app.
   if (!rebase || !wasSent || original.conflictKeys === null || logged.clientId !== original.clientId) return;
+  // After a revocation, the view lacks the events that the decision has read.
+  if (subscription?.checkScope(original.conflictKeys) || subscription?.checkScope(logged.conflictKeys)) return;
   if (areBytesEqual(replayEvent({ rebase }, confirmed, original, 0).record.bytes, logged.bytes)) return;
   own.staleReason =
     `stale decision: rebase decides otherwise on event "${logged.id}" of type "${original.type}" at seq ${logged.seq}, ` +
