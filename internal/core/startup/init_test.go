@@ -220,6 +220,27 @@ func TestJoinKeepsTheMapVersionOfThePeerFile(t *testing.T) {
 	require.Nil(t, startup.UpdatePeerRecord(wiped.record, wiped.member.Placement, 2), "an older map must not replace the record")
 }
 
+func TestEmptyDirectoryJoinsOnlyTheClusterOfItsClusterID(t *testing.T) {
+	f := newFixture(t, 3)
+	clusterID := f.runInit("node1", "").Identity.ClusterID
+	for _, m := range f.machines {
+		require.NoError(t, f.tryStart(m))
+	}
+	wiped := f.machines[1]
+	wiped.disk = kv.NewMemory()
+	for _, otherID := range []string{"other", clusterID[1:]} {
+		wiped.settings.ClusterID = otherID
+		f.restart(wiped)
+		err := f.tryStart(wiped)
+		require.True(t, startup.HasCode(err, startup.CodeWaiting), "the start gives %v", err)
+		require.ErrorContains(t, err, "node1 is in cluster "+clusterID)
+	}
+	wiped.settings.ClusterID = clusterID
+	f.restart(wiped)
+	require.NoError(t, f.tryStart(wiped))
+	require.Equal(t, clusterID, wiped.member.Placement.ClusterID)
+}
+
 func TestSingleNodeCreatesANewClusterOnEachEmptyDirectory(t *testing.T) {
 	f := newFixture(t, 1)
 	m, clusterIDs := f.machines[0], map[string]bool{}

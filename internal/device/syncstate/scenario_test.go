@@ -159,6 +159,8 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 		if len(unresolved) > 0 {
 			s.printList("unresolved", unresolved)
 		}
+	case "can-skip":
+		s.printLine("can_skip %t", s.machine.CanSkipEvents())
 	case "stream":
 		s.flushDevice()
 		s.advanceStream(t, c)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"math/rand/v2"
 	"strconv"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -248,6 +250,32 @@ func TestGrantsThatNeverEndBlockNothingForLong(t *testing.T) {
 			require.Less(t, time.Since(start), 3*period)
 		})
 	}
+}
+
+// The reads of stores without a majority are admitted, and then never finish.
+func TestStalledReadsOfManyStoresBlockNeitherCompactionsNorOtherStores(t *testing.T) {
+	const storeCount = 500
+	runSimulation(t, 0, 2*time.Minute, func(t *testing.T, s *simulation) {
+		var admittedCount atomic.Int64
+		for index := range storeCount {
+			s.clients.Go(func() {
+				if _, err := s.controller.Admit(s.ctx, Work{Class: ClassCatchUp, StoreID: strconv.Itoa(index), Cost: typicalCost}); err == nil {
+					admittedCount.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		start := time.Now()
+		s.controller.Charge(s.ctx, "compaction", typicalCost)
+		require.Less(t, time.Since(start), time.Second)
+
+		time.Sleep(time.Minute)
+		require.EqualValues(t, storeCount, admittedCount.Load())
+		start = time.Now()
+		_, err := s.controller.Admit(s.ctx, Work{Class: ClassCatchUp, StoreID: "healthy", Cost: typicalCost})
+		require.NoError(t, err)
+		require.Zero(t, time.Since(start))
+	})
 }
 
 func TestQueuesRetainNothing(t *testing.T) {

@@ -131,6 +131,20 @@ func TestDeferredPushesAreBoundedByMemory(t *testing.T) {
 	require.GreaterOrEqual(t, int64(restart.GetRetryAfterMs()), overflowRetryAfter.Milliseconds())
 }
 
+func TestReceiptOfALargePushReleasesTheWindow(t *testing.T) {
+	f := startFixture(t, Config{})
+	device := f.connect(startCursor, "")
+	device.send(newPush(f.backend.newRecords(1, 400<<10)...), &wire.ClientMessage{Body: &wire.ClientMessage_ClockRequest{ClockRequest: &wire.ClockRequest{}}})
+	device.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetClock() != nil })
+	require.EqualValues(t, 1, f.backend.getHead().Seq)
+	// The first probe exhausts the assured rate, so the next is admitted only by an empty window.
+	for range 2 {
+		grant, isAdmitted := f.gateway.admission.TryAdmit(f.gateway.DescribePush("", testStoreID, "other", 1_000_000, 0))
+		require.True(t, isAdmitted)
+		grant.Finish(0)
+	}
+}
+
 func TestLargeReplayPassesAndDelaysItsStoresNextPush(t *testing.T) {
 	f := startFixture(t, Config{})
 	device := f.connect(startCursor, "")

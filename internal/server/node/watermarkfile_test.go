@@ -101,6 +101,37 @@ func TestWatermarkFilesStopAMajorityOfOldDisks(t *testing.T) {
 	require.Equal(t, []string{"copied", "accepted"}, readAgreedLog(t, c, testStoreID, 0, 1, 2))
 }
 
+func TestWatermarkFileOfAnEarlierClusterHasNoEffect(t *testing.T) {
+	t.Parallel()
+	const eventCount = 20
+	options := testcluster.Options{NodeCount: 1, PartitionCount: 1, Configure: usePeerFile}
+	earlier, c := testcluster.Start(t, options), testcluster.Start(t, options)
+	for index := range eventCount {
+		appendEvent(earlier, 0, fmt.Sprint("earlier-", index))
+	}
+	waitForWatermarkIndex(earlier, eventCount)
+	data, err := os.ReadFile(getWatermarkPath(earlier, 0))
+	require.NoError(t, err)
+
+	c.Stop(0)
+	require.NoError(t, os.WriteFile(getWatermarkPath(c, 0), data, 0o600))
+	c.Restart(0)
+	appendEvent(c, 0, "first")
+}
+
+// waitForWatermarkIndex waits until the first node's file has minIndex for the first partition.
+func waitForWatermarkIndex(c *testcluster.Cluster, minIndex uint64) {
+	c.WaitUntil(func(context.Context) error {
+		var stored replication.Watermarks
+		data, readErr := os.ReadFile(getWatermarkPath(c, 0))
+		err := errors.Join(readErr, json.Unmarshal(data, &stored))
+		if err == nil && stored.Groups[0].Index < minIndex {
+			return fmt.Errorf("the watermark is %+v, expected index %d", stored.Groups[0], minIndex)
+		}
+		return err
+	})
+}
+
 // The restored disk does not know the epoch of the first acceptance. Only the watermark file does.
 func TestSecondRestoreOfOneCopyStartsALaterEpoch(t *testing.T) {
 	t.Parallel()
@@ -115,15 +146,7 @@ func TestSecondRestoreOfOneCopyStartsALaterEpoch(t *testing.T) {
 		for index := range lostEventCount {
 			appendEvent(c, 0, fmt.Sprint("lost-", index))
 		}
-		c.WaitUntil(func(context.Context) error {
-			var stored replication.Watermarks
-			data, readErr := os.ReadFile(getWatermarkPath(c, 0))
-			err := errors.Join(readErr, json.Unmarshal(data, &stored))
-			if minIndex := epoch*replication.ResetGap + lostEventCount; err == nil && stored.Groups[0].Index < minIndex {
-				return fmt.Errorf("the watermark is %+v, expected index %d", stored.Groups[0], minIndex)
-			}
-			return err
-		})
+		waitForWatermarkIndex(c, epoch*replication.ResetGap+lostEventCount)
 		restoreDisk(t, c, 0, copyPath)
 		c.Restart(0)
 		waitForProblem(c, 0, "The nodes [1] have lost their data")

@@ -54,6 +54,32 @@ describeBrowsers(({ loadPage }) => {
     await expect.poll(() => readIds(storeId)).toEqual([noteId, ...lateIds, other.id, firstId]);
   });
 
+  test.each(["open", "closed"])("an outdated tab recovers nothing beside a newer tab that is %s", async (state) => {
+    const { storeId, owner: older, follower: newer, ids } = await loseHistory();
+    const reopenStore = (page: TestPage, reducerVersion: number) =>
+      page.evaluate(
+        async ([url, reducerVersion]) => {
+          await tab.store.close();
+          await tab.open(tab.store.storeId, url, false, { reducerVersion });
+        },
+        [getNewNode().url, reducerVersion] as const,
+      );
+    await reopenStore(newer, 2);
+    await expect.poll(() => getState(older)).toMatchObject({ code: "newer_version" });
+    const lateIds = [...(await commitNote(newer)), ...(await commitNote(older))];
+    if (state === "closed") await newer.evaluate(() => tab.store.close());
+    await expect(older.evaluate(() => tab.store.recover())).rejects.toThrow("with reducerVersion 2");
+    expect(await readIds(storeId)).toEqual([]);
+
+    const page = state === "closed" ? older : newer;
+    if (state === "closed") await reopenStore(older, 1);
+    await expect.poll(() => getState(page)).toEqual(MISMATCH);
+    await page.evaluate(() => tab.store.recover());
+    await syncStore(page);
+    expect(await readIds(storeId)).toEqual([ids[0], ...lateIds]);
+    expect(await listUnresolvedIds(page)).toEqual(ids.slice(1));
+  });
+
   test("a recovery that does not fit into the quota changes nothing", async () => {
     const { storeId, owner, follower, ids } = await loseHistory();
     await follower.evaluate(() => tab.store.close());

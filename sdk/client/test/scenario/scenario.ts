@@ -182,6 +182,9 @@ class Scenario {
             machine.recovery.listUnresolved().map(({ record }) => formatRecord(record)),
           );
         break;
+      case "can-skip":
+        this.#printList("can_skip", [String(machine.canSkipEvents)]);
+        break;
       case "stream":
         this.#advanceStream(command);
         break;
