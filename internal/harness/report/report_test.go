@@ -83,6 +83,15 @@ func TestMergeReportFiles(t *testing.T) {
 	require.EqualValues(t, 2400, group.Networks["office>lte"].LatencyMs.Count())
 }
 
+func TestMergeListsAnExternalFaultOnce(t *testing.T) {
+	for isExternal, expectedCount := range map[bool]int{true: 1, false: 2} {
+		total, other := buildReport(), buildReport()
+		total.Faults[0].IsExternal, other.Faults[0].IsExternal = isExternal, isExternal
+		total.Merge(other)
+		require.Len(t, total.Faults, expectedCount, "IsExternal=%v", isExternal)
+	}
+}
+
 func TestWindowSummariesExcludeWarmupFaultsAndCatchUp(t *testing.T) {
 	report := buildReport()
 	depot := report.Groups["depot"]
