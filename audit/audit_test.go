@@ -41,6 +41,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	require.Empty(t, checkHistories(histories))
 	require.Positive(t, countRecords(histories)["typescript_outcome"])
 	require.Positive(t, countRecords(histories)["revisit/conflict"])
+	require.Positive(t, countRecords(histories)["read/batch"])
 
 	t.Run("detects a wrong filtered view", func(t *testing.T) {
 		mutated := cloneHistory(histories[slices.IndexFunc(histories, func(h *history) bool { return strings.HasSuffix(h.StoreID, "topics") })])

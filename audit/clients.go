@@ -137,6 +137,8 @@ func (r *run) startClusterReaders(ctx context.Context) {
 	r.readers.Go(func() { feed.followFeed(r.followContext, ctx, r.histories) })
 	exporter := r.newFleetExporter()
 	r.startAfterUpgrade(func() { exporter.exportWithRestarts(r.followContext, ctx, r.histories) })
+	batches := r.newBatchReader()
+	r.startAfterUpgrade(func() { batches.readBatches(r.followContext, r.histories) })
 	h := r.histories[0]
 	timeReader := r.newActor(h, &observer{Name: "since"})
 	r.startAfterUpgrade(func() { timeReader.readSinceTimes(r.followContext) })
