@@ -22,6 +22,6 @@ An independent tester of the fix of [K256](k256-timing-starves-contended-backlog
 | Keys | Over 50 s | 17 s |
 | Whole store | Over 50 s | 42 s |
 
-**Tests.** `TestTimingStopsAfterALatePush`, its twin in `loop-guard.test.ts`, and `TestOffersThatArriveDuringASlowReplayShareOneAnswer` failed without their fixes. The tester's script, [`slow-backlog-starves`](../repro/sdk/slow-backlog-starves/README.md), held in 3 of 3 runs, and so did its control.
+**Tests.** `TestTimingStopsAfterALatePush`, its twin in `loop-guard.test.ts`, and `TestOffersThatArriveDuringASlowReplayShareOneAnswer` failed without their fixes. The tester's script, `slow-backlog-starves`, held in 3 of 3 runs, and so did its control.
 
 **Cost.** A push or answer waits up to 10 ms after such a replay. The backlog's first event commits after 17 s, against 10 s with 0.2.0.

@@ -11,7 +11,7 @@ A developer reproduced this gap in [K339](k339-stalled-calls-block-peer-replies.
 The wait ends 1 s after the latest such reservation, and the call is then refused. So stalled calls block a connection once. Calls that keep completing cause no refusal, which would make the worker upload the part again.
 
 ## Test
-`TestStalledLargeCallsBlockTheConnectionOnlyOnce` deadlocked without the fix. [The script](../repro/replication/large-calls-block-peer-replies/README.md) holds, with and without its control.
+`TestStalledLargeCallsBlockTheConnectionOnlyOnce` deadlocked without the fix. The script held, with and without its control.
 
 ## Cost and limits
 While the share is full and writes take over 1 s, a replica refuses parts, and the worker uploads them again. Faster writes still delay the replies behind them, by up to 1 s each.
