@@ -8,7 +8,8 @@ import (
 	"slices"
 
 	"github.com/wistera/lineal/internal/core/outage"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/inspection"
+	"github.com/wistera/lineal/internal/server/node/recovery"
 )
 
 type acceptLossCommand struct {
@@ -24,11 +25,11 @@ func (*acceptLossCommand) Help() string {
 }
 
 func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error {
-	var result node.LossResult
+	var result recovery.LossResult
 	// All answers count, because the answer to a retry omits the losses that an earlier attempt has accepted.
 	var descriptions []string
-	sendRequest := func(request node.LossRequest) error {
-		result = node.LossResult{}
+	sendRequest := func(request recovery.LossRequest) error {
+		result = recovery.LossResult{}
 		err := admin.Client.callAdmin(ctx, http.MethodPost, "accept-data-loss", request, &result)
 		earlier := descriptions
 		for _, loss := range result.Losses {
@@ -37,17 +38,17 @@ func (c *acceptLossCommand) Run(ctx context.Context, admin *adminCommand) error 
 			}
 		}
 		if len(result.ProvenLosses) > 0 {
-			if description := node.DescribeProvenLosses(result.ProvenLosses); !slices.Contains(earlier, description) {
+			if description := inspection.DescribeProvenLosses(result.ProvenLosses); !slices.Contains(earlier, description) {
 				descriptions = append(descriptions, description)
 			}
 		}
 		return err
 	}
 	err := repeatIfStateChanged(func() error {
-		if err := sendRequest(node.LossRequest{GoneNodes: c.Gone}); err != nil || !c.Yes {
+		if err := sendRequest(recovery.LossRequest{GoneNodes: c.Gone}); err != nil || !c.Yes {
 			return err
 		}
-		return sendRequest(node.LossRequest{GoneNodes: c.Gone, IsConfirmed: true, StartIDs: result.StartIDs, LossID: result.LossID})
+		return sendRequest(recovery.LossRequest{GoneNodes: c.Gone, IsConfirmed: true, StartIDs: result.StartIDs, LossID: result.LossID})
 	})
 	// A command that fails may still take effect, and then no later one can describe the loss.
 	for _, description := range descriptions {

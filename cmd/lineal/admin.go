@@ -11,7 +11,8 @@ import (
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
+	"github.com/wistera/lineal/internal/server/node/recovery"
 )
 
 const (
@@ -40,18 +41,18 @@ type adminCommand struct {
 	AssertDiskCurrent    assertDiskCommand   `cmd:"" help:"Let the running nodes resume without those that cannot be started."`
 }
 
-// callAdmin calls the endpoint at path, which is relative to node.AdminPrefix.
+// callAdmin calls the endpoint at path, which is relative to apiwire.AdminPrefix.
 func (f *clientFlags) callAdmin(ctx context.Context, method, path string, body, result any) error {
 	hedgePolicy := apiclient.HedgeAlways
 	// These two change many groups in several steps, which concurrent copies could interleave.
-	if loss, _ := body.(node.LossRequest); loss.IsConfirmed || strings.HasSuffix(path, "assert-disk-current") {
+	if loss, _ := body.(recovery.LossRequest); loss.IsConfirmed || strings.HasSuffix(path, "assert-disk-current") {
 		hedgePolicy = apiclient.HedgeNever
 	}
 	client, err := f.getAdminClient(hedgePolicy)
 	if err != nil {
 		return err
 	}
-	return client.CallJSON(ctx, method, node.AdminPrefix+path, body, result)
+	return client.CallJSON(ctx, method, apiwire.AdminPrefix+path, body, result)
 }
 
 // repeatIfStateChanged calls change, which reads a state and sends a request that is conditional on it.
@@ -65,19 +66,19 @@ func repeatIfStateChanged(change func() error) error {
 }
 
 // postNodeChange sends the body that buildBody returns for the current placement, and returns the changed node.
-func (c *adminCommand) postNodeChange(ctx context.Context, path string, buildBody func(node.NodeChange) any) (changed placement.Node, err error) {
+func (c *adminCommand) postNodeChange(ctx context.Context, path string, buildBody func(adminapi.NodeChange) any) (changed placement.Node, err error) {
 	err = repeatIfStateChanged(func() error {
 		var status placement.ClusterStatus
 		if err := c.Client.callAdmin(ctx, http.MethodGet, "placement", nil, &status); err != nil {
 			return err
 		}
-		return c.Client.callAdmin(ctx, http.MethodPost, path, buildBody(node.NodeChange{BaseVersion: status.MapVersion}), &changed)
+		return c.Client.callAdmin(ctx, http.MethodPost, path, buildBody(adminapi.NodeChange{BaseVersion: status.MapVersion}), &changed)
 	})
 	return changed, err
 }
 
 func (c *adminCommand) changeNode(ctx context.Context, action placement.Action, nodeID uint64) error {
-	changed, err := c.postNodeChange(ctx, fmt.Sprintf("nodes/%d/%s", nodeID, action), func(change node.NodeChange) any { return change })
+	changed, err := c.postNodeChange(ctx, fmt.Sprintf("nodes/%d/%s", nodeID, action), func(change adminapi.NodeChange) any { return change })
 	if err != nil {
 		return err
 	}
@@ -93,7 +94,9 @@ type addCommand struct {
 
 func (c *addCommand) Run(ctx context.Context, admin *adminCommand) error {
 	described := placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, FailureDomain: c.FailureDomain}
-	added, err := admin.postNodeChange(ctx, "nodes", func(change node.NodeChange) any { return node.NodeAddition{Node: described, NodeChange: change} })
+	added, err := admin.postNodeChange(ctx, "nodes", func(change adminapi.NodeChange) any {
+		return adminapi.NodeAddition{Node: described, NodeChange: change}
+	})
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 	"github.com/wistera/lineal/internal/server/objectstore"
 )
 
@@ -62,12 +62,12 @@ func (c *takeOverCommand) Run(ctx context.Context, admin *adminCommand) error {
 }
 
 func takeOverArchive(ctx context.Context, flags *clientFlags, bucket objectstore.Bucket) error {
-	var status node.ClusterStatus
+	var status inspection.ClusterStatus
 	if err := flags.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
 		return err
 	}
 	// Otherwise a mistyped URL would stop the backup of another cluster.
-	if !slices.ContainsFunc(status.Nodes, func(member node.MemberStatus) bool {
+	if !slices.ContainsFunc(status.Nodes, func(member inspection.MemberStatus) bool {
 		return member.Status != nil && member.Archive != nil && member.Archive.URL == bucket.Locate("")
 	}) {
 		return fmt.Errorf("no node has %s as its --archive, so nothing would continue it; restart the nodes with it, and run the command again", bucket.Locate(""))
@@ -75,7 +75,7 @@ func takeOverArchive(ctx context.Context, flags *clientFlags, bucket objectstore
 	return archive.TakeOver(ctx, bucket, backupwire.Source{ClusterID: status.ClusterID, PartitionCount: status.PartitionCount})
 }
 
-func printArchiveStatus(output io.Writer, members []node.MemberStatus) {
+func printArchiveStatus(output io.Writer, members []inspection.MemberStatus) {
 	var slowest *archive.Status
 	for _, member := range members {
 		if member.Status != nil && member.Archive != nil && (slowest == nil || member.Archive.LagSeconds > slowest.LagSeconds) {

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
+	"github.com/wistera/lineal/internal/server/node/inspection"
+	"github.com/wistera/lineal/internal/server/node/recovery"
 )
 
 const (
@@ -33,15 +35,15 @@ func (c *assertDiskCommand) Run(ctx context.Context, admin *adminCommand) error 
 	if c.NodeID == 0 {
 		return resumeCluster(ctx, admin)
 	}
-	var result node.AssertionResult
+	var result recovery.AssertionResult
 	waitingCount := 0
 	err := repeatIfStateChanged(func() error {
-		var status node.ClusterStatus
+		var status inspection.ClusterStatus
 		if err := admin.Client.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
 			return err
 		}
 		waitingCount = max(waitingCount, countWaitingReplicas(status, c.NodeID))
-		assertion := node.AssertionRequest{StartIDs: status.GetStartIDs()}
+		assertion := adminapi.AssertionRequest{StartIDs: status.GetStartIDs()}
 		return admin.Client.callAdmin(ctx, http.MethodPost, fmt.Sprintf("nodes/%d/assert-disk-current", c.NodeID), assertion, &result)
 	})
 	if err != nil {
@@ -57,7 +59,7 @@ func (c *assertDiskCommand) Run(ctx context.Context, admin *adminCommand) error 
 }
 
 // countWaitingReplicas returns the number of replicas on nodeID that an assertion would resume.
-func countWaitingReplicas(status node.ClusterStatus, nodeID uint64) (waitingCount int) {
+func countWaitingReplicas(status inspection.ClusterStatus, nodeID uint64) (waitingCount int) {
 	for _, member := range status.Nodes {
 		if member.NodeID != nodeID || member.Status == nil {
 			continue
@@ -74,7 +76,7 @@ func countWaitingReplicas(status node.ClusterStatus, nodeID uint64) (waitingCoun
 // resumeCluster returns once the groups have excluded the silent nodes, so that its effect outlasts restarts.
 func resumeCluster(ctx context.Context, admin *adminCommand) error {
 	for startTime := time.Now(); ; time.Sleep(resumptionPollInterval) {
-		var status node.ClusterStatus
+		var status inspection.ClusterStatus
 		if err := admin.Client.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
 			return err
 		}
@@ -92,7 +94,7 @@ func resumeCluster(ctx context.Context, admin *adminCommand) error {
 				resumptionTimeout, len(status.UnavailablePartitions), status.ExcludingGroupCount)
 		case status.ResumableGroupCount > 0:
 			// A restart, or a membership change that was under way, can make a second step necessary.
-			err := admin.Client.callAdmin(ctx, http.MethodPost, "assert-disk-current", node.AssertionRequest{StartIDs: status.GetStartIDs()}, nil)
+			err := admin.Client.callAdmin(ctx, http.MethodPost, "assert-disk-current", adminapi.AssertionRequest{StartIDs: status.GetStartIDs()}, nil)
 			if err != nil && !apiwire.HasCode(err, apiwire.CodeStateChanged) {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/membership"
 )
 
 // clusterFlags holds the flags of serve that place a node in its cluster.
@@ -40,7 +41,7 @@ func (f *clusterFlags) applyTo(config *node.Config) error {
 	// An advertised URL is the operator's statement that devices can reach this node directly.
 	config.SteersDevices = *cmp.Or(f.SteerDevices, new(config.URL != ""))
 	config.DisablesSteering = f.SteerDevices != nil && !*f.SteerDevices
-	config.ClusterID, config.PeerFile = f.ClusterID, cmp.Or(f.PeerFile, filepath.Clean(config.DataDirectory)+node.PeerFileExtension)
+	config.ClusterID, config.PeerFile = f.ClusterID, cmp.Or(f.PeerFile, filepath.Clean(config.DataDirectory)+membership.PeerFileExtension)
 	if len(f.Join) == 0 {
 		config.NodeID = cmp.Or(f.NodeID, 1)
 	}

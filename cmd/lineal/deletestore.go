@@ -8,7 +8,7 @@ import (
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
 )
 
 type deleteStoreCommand struct {
@@ -17,7 +17,7 @@ type deleteStoreCommand struct {
 }
 
 func (c *deleteStoreCommand) Run(ctx context.Context, admin *adminCommand) error {
-	var result node.DeletionResult
+	var result adminapi.DeletionResult
 	if !c.Yes {
 		client, err := admin.Client.newHedgingClient()
 		if err != nil {
@@ -30,7 +30,7 @@ func (c *deleteStoreCommand) Run(ctx context.Context, admin *adminCommand) error
 		if !apiwire.HasCode(err, wire.CodeStoreDeleted) {
 			return err
 		}
-	} else if err := admin.Client.callAdmin(ctx, http.MethodPost, "delete-store", node.StoreDeletion{StoreID: c.Store}, &result); err != nil {
+	} else if err := admin.Client.callAdmin(ctx, http.MethodPost, "delete-store", adminapi.StoreDeletion{StoreID: c.Store}, &result); err != nil {
 		return err
 	}
 	text := fmt.Sprintf("Store %q is deleted.\n", c.Store)

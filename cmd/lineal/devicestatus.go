@@ -6,10 +6,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 )
 
-func printStoreDetails(output io.Writer, details *node.StoreDetails) {
+func printStoreDetails(output io.Writer, details *inspection.StoreDetails) {
 	printStoreStatus(output, &details.StoreStatus)
 	if len(details.MarkedSeqs) > 0 {
 		fmt.Fprintf(output, "\nMarked events: %v\n", details.MarkedSeqs)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/auth"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/membership"
 )
 
 const devTokenLifetime = 24 * time.Hour
@@ -26,7 +26,7 @@ func initializeDevCluster(ctx context.Context, nodes []*devNode, request startup
 	if err != nil || len(config.InitialNodes) == 0 {
 		return err
 	}
-	_, err = node.RequestInit(ctx, config.PeerAddress, config.PeerTLS, request)
+	_, err = membership.RequestInit(ctx, config.PeerAddress, config.PeerTLS, request)
 	switch isInitialized := startup.HasCode(err, startup.CodeInitialized); {
 	case isInitialized && job == nil:
 		return nil

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiclient"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 )
 
 const initPollInterval = 50 * time.Millisecond
@@ -30,12 +31,12 @@ func (c *initCommand) Run(ctx context.Context) error {
 		return err
 	}
 	request.RequestID = rand.Text()
-	var result node.InitResult
-	if err := client.CallJSON(ctx, http.MethodPost, node.InitPath, request, &result); err != nil {
+	var result adminapi.InitResult
+	if err := client.CallJSON(ctx, http.MethodPost, adminapi.InitPath, request, &result); err != nil {
 		return err
 	}
 	// A restore needs only a majority, and may resume while a node is down.
-	isSettled := func(member node.MemberStatus) bool {
+	isSettled := func(member inspection.MemberStatus) bool {
 		return member.Status == nil && job != nil || member.Status != nil && member.Replicas.CheckSettled() == nil
 	}
 	if err := c.Client.waitForNodes(ctx, isSettled); err != nil {
@@ -51,13 +52,13 @@ func (c *initCommand) Run(ctx context.Context) error {
 }
 
 // waitForNodes waits until isDone is true for every node.
-func (f *clientFlags) waitForNodes(ctx context.Context, isDone func(node.MemberStatus) bool) error {
+func (f *clientFlags) waitForNodes(ctx context.Context, isDone func(inspection.MemberStatus) bool) error {
 	for start := time.Now(); ; time.Sleep(initPollInterval) {
-		var status node.ClusterStatus
+		var status inspection.ClusterStatus
 		if err := f.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(status.Nodes, func(member node.MemberStatus) bool { return !isDone(member) }) {
+		if !slices.ContainsFunc(status.Nodes, func(member inspection.MemberStatus) bool { return !isDone(member) }) {
 			return nil
 		}
 		if timeout := f.RetryTimeout; timeout >= 0 && time.Since(start) > timeout {

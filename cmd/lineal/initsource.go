@@ -10,8 +10,9 @@ import (
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/server/archive"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 )
 
 var errAlreadyRestored = errors.New("the cluster was created from this backup earlier, and has served clients since; nothing was changed")
@@ -43,9 +44,9 @@ func (f *sourceFlags) verifySource(ctx context.Context) (job *restoreJob, reques
 
 // takeOverSource leaves the events in the archive if all nodes would evict them anyway.
 func (j *restoreJob) takeOverSource(ctx context.Context, flags *clientFlags) error {
-	var status node.ClusterStatus
+	var status inspection.ClusterStatus
 	err := flags.callAdmin(ctx, http.MethodGet, "cluster", nil, &status)
-	keepsHistory := func(member node.MemberStatus) bool { return member.Status != nil && member.Eviction == nil }
+	keepsHistory := func(member inspection.MemberStatus) bool { return member.Status != nil && member.Eviction == nil }
 	if j.restoresSummaries = !j.allowsPartial && !slices.ContainsFunc(status.Nodes, keepsHistory); err == nil && !j.restoresSummaries {
 		err = cmp.Or(j.verifySource(ctx), j.checkInventory())
 	}
@@ -74,8 +75,8 @@ func (j *restoreJob) fillNewCluster(ctx context.Context, flags *clientFlags) err
 	if err != nil {
 		return err
 	}
-	if err := client.CallJSON(ctx, http.MethodPost, node.AdminPrefix+"restore/end", struct{}{}, nil); err != nil {
+	if err := client.CallJSON(ctx, http.MethodPost, apiwire.AdminPrefix+"restore/end", struct{}{}, nil); err != nil {
 		return fmt.Errorf("admit clients: %w; run the command again", err)
 	}
-	return flags.waitForNodes(ctx, func(member node.MemberStatus) bool { return member.Status == nil || !member.IsRestoring })
+	return flags.waitForNodes(ctx, func(member inspection.MemberStatus) bool { return member.Status == nil || !member.IsRestoring })
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/wistera/lineal/internal/core/placement"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
 )
 
 // quotaScopeFlags selects a quota. The pointers tell the empty prefix, which matches every store, from none.
@@ -45,7 +45,7 @@ func (c *adminCommand) changeQuota(ctx context.Context, action placement.Action,
 			return err
 		}
 		hasExisted = hasExisted || slices.ContainsFunc(status.Quotas, func(listed placement.QuotaStatus) bool { return listed.Kind == quota.Kind && listed.Name == quota.Name })
-		return c.Client.callAdmin(ctx, http.MethodPost, string(action), node.QuotaChange{Quota: quota, NodeChange: node.NodeChange{BaseVersion: status.MapVersion}}, new(placement.Quota))
+		return c.Client.callAdmin(ctx, http.MethodPost, string(action), adminapi.QuotaChange{Quota: quota, NodeChange: adminapi.NodeChange{BaseVersion: status.MapVersion}}, new(placement.Quota))
 	})
 	return hasExisted, err
 }

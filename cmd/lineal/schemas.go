@@ -13,7 +13,8 @@ import (
 
 	"github.com/wistera/lineal/internal/base/textfile"
 	"github.com/wistera/lineal/internal/core/placement"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 	"github.com/wistera/lineal/internal/server/schemas"
 )
 
@@ -27,14 +28,14 @@ type schemaScopeFlags struct {
 }
 
 // changeSchema reports whether the prefix had a schema before.
-func (c *adminCommand) changeSchema(ctx context.Context, action placement.Action, schema node.PrefixSchema) (hasExisted bool, _ error) {
-	var list node.SchemaList
+func (c *adminCommand) changeSchema(ctx context.Context, action placement.Action, schema adminapi.PrefixSchema) (hasExisted bool, _ error) {
+	var list adminapi.SchemaList
 	err := repeatIfStateChanged(func() error {
 		if err := c.Client.callAdmin(ctx, http.MethodGet, "schemas", nil, &list); err != nil {
 			return err
 		}
-		hasExisted = hasExisted || slices.ContainsFunc(list.Schemas, func(listed node.PrefixSchema) bool { return *listed.StorePrefix == *schema.StorePrefix })
-		return c.Client.callAdmin(ctx, http.MethodPost, string(action), node.SchemaChange{PrefixSchema: schema, NodeChange: node.NodeChange{BaseVersion: list.MapVersion}}, &list)
+		hasExisted = hasExisted || slices.ContainsFunc(list.Schemas, func(listed adminapi.PrefixSchema) bool { return *listed.StorePrefix == *schema.StorePrefix })
+		return c.Client.callAdmin(ctx, http.MethodPost, string(action), adminapi.SchemaChange{PrefixSchema: schema, NodeChange: adminapi.NodeChange{BaseVersion: list.MapVersion}}, &list)
 	})
 	if err != nil {
 		return false, err
@@ -45,7 +46,7 @@ func (c *adminCommand) changeSchema(ctx context.Context, action placement.Action
 // waitForMapVersion names the nodes that still apply an earlier schema after schemaAdoptionTimeout.
 func (c *adminCommand) waitForMapVersion(ctx context.Context, version uint64) error {
 	for start := time.Now(); ; time.Sleep(schemaAdoptionPollInterval) {
-		var status node.ClusterStatus
+		var status inspection.ClusterStatus
 		if err := c.Client.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
 			return fmt.Errorf("the change is stored, but its arrival on the nodes is unknown: %w", err)
 		}
@@ -82,7 +83,7 @@ func (c *setSchemaCommand) Run(ctx context.Context, admin *adminCommand) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	if _, err = admin.changeSchema(ctx, placement.ActionSetSchema, node.PrefixSchema{StorePrefix: &c.Scope.StorePrefix, Schema: document}); err == nil {
+	if _, err = admin.changeSchema(ctx, placement.ActionSetSchema, adminapi.PrefixSchema{StorePrefix: &c.Scope.StorePrefix, Schema: document}); err == nil {
 		_, err = fmt.Printf("The schema of the prefix %q is set.\n", c.Scope.StorePrefix)
 	}
 	return err
@@ -93,7 +94,7 @@ type removeSchemaCommand struct {
 }
 
 func (c *removeSchemaCommand) Run(ctx context.Context, admin *adminCommand) error {
-	hasExisted, err := admin.changeSchema(ctx, placement.ActionRemoveSchema, node.PrefixSchema{StorePrefix: &c.Scope.StorePrefix})
+	hasExisted, err := admin.changeSchema(ctx, placement.ActionRemoveSchema, adminapi.PrefixSchema{StorePrefix: &c.Scope.StorePrefix})
 	if err == nil && hasExisted {
 		_, err = fmt.Printf("The schema of the prefix %q is removed.\n", c.Scope.StorePrefix)
 	} else if err == nil {
@@ -105,7 +106,7 @@ func (c *removeSchemaCommand) Run(ctx context.Context, admin *adminCommand) erro
 type listSchemasCommand struct{}
 
 func (listSchemasCommand) Run(ctx context.Context, admin *adminCommand) error {
-	var list node.SchemaList
+	var list adminapi.SchemaList
 	if err := admin.Client.callAdmin(ctx, http.MethodGet, "schemas", nil, &list); err != nil {
 		return err
 	}

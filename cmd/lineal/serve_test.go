@@ -24,7 +24,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/ports"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/certificates/certificatetest"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 )
 
 const testEventLine = `{"id":"a","type":"noted","data":{"marker":1}}` + "\n"
@@ -212,7 +212,7 @@ func TestNodeAtItsDescriptorLimitKeepsItsPeersAndItsDisk(t *testing.T) {
 
 // readFirstCopyHead returns the head of the store depot on node 1, as the node at url reports it.
 func readFirstCopyHead(t require.TestingT, f *clientFixture, url string) uint64 {
-	var status node.StoreStatus
+	var status inspection.StoreStatus
 	output, err := f.run("", "status", "depot", "--json", "--url", url)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal([]byte(output), &status))

@@ -18,7 +18,7 @@ import (
 	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 )
 
 type statusCommand struct {
@@ -49,7 +49,7 @@ func printStatus[S any](ctx context.Context, command *statusCommand, path string
 	return output.Flush()
 }
 
-func printClusterStatus(output io.Writer, status *node.ClusterStatus) {
+func printClusterStatus(output io.Writer, status *inspection.ClusterStatus) {
 	fmt.Fprintf(output, "Cluster %s: %d nodes, %d partitions, %d unavailable, %d at risk",
 		status.ClusterID, len(status.Nodes), status.PartitionCount, len(status.UnavailablePartitions), len(status.PartitionsAtRisk))
 	if count := len(status.UnknownPartitions); count > 0 {
@@ -88,7 +88,7 @@ func printClusterStatus(output io.Writer, status *node.ClusterStatus) {
 	}
 }
 
-func describeNodeState(member node.MemberStatus) string {
+func describeNodeState(member inspection.MemberStatus) string {
 	switch {
 	case member.Status == nil:
 		return "unreachable"
@@ -106,7 +106,7 @@ func describeNodeState(member node.MemberStatus) string {
 	return "ready"
 }
 
-func printStoreStatus(output io.Writer, status *node.StoreStatus) {
+func printStoreStatus(output io.Writer, status *inspection.StoreStatus) {
 	leader := "none"
 	if status.Leader != 0 {
 		leader = "node " + strconv.FormatUint(status.Leader, 10)

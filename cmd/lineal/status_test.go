@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 )
 
 func TestCommandsAddressUnusualStoreIDs(t *testing.T) {
@@ -62,7 +62,7 @@ func TestStatusShowsTheSizeOnDisk(t *testing.T) {
 	f.Stop(0)
 	f.Restart(0)
 	f.WaitUntilReady()
-	var status node.StoreStatus
+	var status inspection.StoreStatus
 	waitUntil(t, func(t *assert.CollectT) {
 		require.NoError(t, json.Unmarshal([]byte(f.mustRun("", "status", "crew", "--json")), &status))
 		replica := status.Copies[0]

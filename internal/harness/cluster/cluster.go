@@ -18,7 +18,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/harness/ports"
-	server "github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/membership"
 )
 
 const initTimeout = 2 * time.Minute
@@ -71,7 +71,7 @@ func Start(config Config, onCrash func(error)) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := server.RequestInit(ctx, c.firstPeerAddress, peerConfig, startup.InitRequest{}); err != nil && !startup.HasCode(err, startup.CodeInitialized) {
+	if _, err := membership.RequestInit(ctx, c.firstPeerAddress, peerConfig, startup.InitRequest{}); err != nil && !startup.HasCode(err, startup.CodeInitialized) {
 		c.Close()
 		return nil, fmt.Errorf("initialize the cluster: %w", errors.Join(context.Cause(ctx), err))
 	}

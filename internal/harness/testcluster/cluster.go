@@ -26,6 +26,8 @@ import (
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/node"
 	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/inspection"
+	"github.com/wistera/lineal/internal/server/node/membership"
 )
 
 // Timeout bounds every wait. It is generous, because tests share their machine.
@@ -110,7 +112,7 @@ func (c *Cluster) Initialize() {
 		})
 		if index == 0 && len(config.InitialNodes) > 0 {
 			starts.Go(func() error {
-				_, err := node.RequestInit(ctx, c.initial[0].PeerAddress, config.PeerTLS, startup.InitRequest{})
+				_, err := membership.RequestInit(ctx, c.initial[0].PeerAddress, config.PeerTLS, startup.InitRequest{})
 				return err
 			})
 		}
@@ -307,7 +309,7 @@ func (c *Cluster) WaitUntilReady() {
 }
 
 // checkFollowers uses the leader's view, because a replica does not know of its exclusion until it has received that entry.
-func (c *Cluster) checkFollowers(status node.Status) error {
+func (c *Cluster) checkFollowers(status inspection.Status) error {
 	for _, replica := range status.TroubledReplicas {
 		for _, nodeID := range slices.Concat(replica.Learners, replica.LaggingNodes) {
 			if index := int(nodeID) - 1; index < len(c.members) && c.Node(index) != nil {

@@ -58,7 +58,7 @@ func TestHalfClosedWriterGetsItsOutcome(t *testing.T) {
 		assert.JSONEq(t, fmt.Sprintf(`{"results":[{"id":"a","seq":%d,"duplicate":false}]}`, index+1), committed.body)
 		conflicting := fmt.Sprintf(format, protocol, index, "b")
 		f.requireError(f.postAndHalfClose(protocol, eventsPath, conflicting, 0), http.StatusConflict, wire.CodeServerAhead)
-		for _, path := range []string{eventsPath, "/v1/stores/crew/import", backupwire.PagePath, backupwire.RestorePath, node.AdminPrefix + "nodes"} {
+		for _, path := range []string{eventsPath, "/v1/stores/crew/import", backupwire.PagePath, backupwire.RestorePath, apiwire.AdminPrefix + "nodes"} {
 			f.requireError(f.postAndHalfClose(protocol, path, "", 1), http.StatusBadRequest, wire.CodeInvalidRequest)
 		}
 	}
@@ -80,7 +80,7 @@ func generateLargeEvents(eventCount int) []eventlog.Event {
 func TestCutResponseIsAnError(t *testing.T) {
 	causes := map[string]func(*fixture){
 		"deletion": func(f *fixture) {
-			require.NoError(f.t, f.client.CallJSON(f.ctx, http.MethodPost, node.AdminPrefix+"delete-store", map[string]string{"store_id": storeID}, nil))
+			require.NoError(f.t, f.client.CallJSON(f.ctx, http.MethodPost, apiwire.AdminPrefix+"delete-store", map[string]string{"store_id": storeID}, nil))
 		},
 		"stop": func(f *fixture) { f.Stop(0) },
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/auth"
-	"github.com/wistera/lineal/internal/server/node"
 )
 
 // shortLifetime covers the start of a request on a busy machine. The claim has whole seconds.
@@ -30,8 +29,8 @@ func TestBodyThatArrivesAfterTheExpiryHasNoEffect(t *testing.T) {
 	token, expiry := mintToken(t, authConfig, shortLifetime, auth.AllPermissions()), time.After(shortLifetime)
 	bodies := map[net.Conn]string{}
 	for path, body := range map[string]string{
-		eventsPath:                        `{"client_id":"c","base_seq":1,"events":[{"id":"run.2","type":"t","data":1}]}`,
-		node.AdminPrefix + "delete-store": `{"store_id":"crew"}`,
+		eventsPath:                           `{"client_id":"c","base_seq":1,"events":[{"id":"run.2","type":"t","data":1}]}`,
+		apiwire.AdminPrefix + "delete-store": `{"store_id":"crew"}`,
 	} {
 		conn := f.dial()
 		bodies[conn] = body

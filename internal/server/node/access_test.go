@@ -21,6 +21,7 @@ import (
 	"github.com/wistera/lineal/internal/server/certificates"
 	"github.com/wistera/lineal/internal/server/certificates/certificatetest"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 )
 
 func mintToken(t *testing.T, secret []byte, permissions auth.Permissions, lifetime time.Duration) string {
@@ -121,10 +122,10 @@ func TestStatusAndMetricsShowActivityAndAStoppedNode(t *testing.T) {
 
 	stopped := (leader + 1) % 3
 	c.Stop(stopped)
-	var status node.ClusterStatus
+	var status inspection.ClusterStatus
 	c.WaitUntil(func(context.Context) error {
 		_, body := sendRequest(t, http.MethodGet, c.URL(leader)+"/v1/admin/cluster", "")
-		status = node.ClusterStatus{}
+		status = inspection.ClusterStatus{}
 		require.NoError(t, json.Unmarshal([]byte(body), &status))
 		if len(status.PartitionsAtRisk) != status.PartitionCount {
 			return fmt.Errorf("partitions at risk are %v", status.PartitionsAtRisk)

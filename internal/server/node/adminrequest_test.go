@@ -9,20 +9,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/harness/testcluster"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 )
 
 func TestAdminEndpointsRefuseWhatTheyWouldIgnore(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 1, IsInMemory: true})
 	postBody := func(path, body string) int {
-		response, err := http.Post(c.URL(0)+node.AdminPrefix+path, "application/json", strings.NewReader(body))
+		response, err := http.Post(c.URL(0)+apiwire.AdminPrefix+path, "application/json", strings.NewReader(body))
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		return response.StatusCode
 	}
 	for _, path := range []string{"node", "cluster", "placement", "backup", "stores/crew"} {
-		status, _ := sendRequest(t, http.MethodGet, c.URL(0)+node.AdminPrefix+path+"?local=true", "")
+		status, _ := sendRequest(t, http.MethodGet, c.URL(0)+apiwire.AdminPrefix+path+"?local=true", "")
 		assert.Equal(t, http.StatusBadRequest, status, path)
 	}
 	for path, fields := range map[string]string{
@@ -42,7 +42,7 @@ func TestAdminEndpointsRefuseWhatTheyWouldIgnore(t *testing.T) {
 	}
 
 	for _, path := range []string{"stores/-?store_id=crew", "node?access_token="} {
-		status, _ := sendRequest(t, http.MethodGet, c.URL(0)+node.AdminPrefix+path, "")
+		status, _ := sendRequest(t, http.MethodGet, c.URL(0)+apiwire.AdminPrefix+path, "")
 		assert.Equal(t, http.StatusOK, status, path)
 	}
 	assert.Equal(t, http.StatusOK, postBody("nodes/1/activate", `{"base_version":1000}`))

@@ -6,12 +6,16 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/logread"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/node/reads"
 	"github.com/wistera/lineal/internal/server/node/requests"
 )
 
-var _ backend.Backend = (*Backend)(nil)
+var (
+	_ backend.Backend    = (*Backend)(nil)
+	_ logread.TopicIndex = (*Backend)(nil)
+)
 
 // Backend reads and writes any store, wherever its replicas are. It hands the messages of devices to the loop itself.
 type Backend struct {

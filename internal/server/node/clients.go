@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,9 +24,11 @@ import (
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway"
 	"github.com/wistera/lineal/internal/server/httpapi"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
 	"github.com/wistera/lineal/internal/server/node/datadir"
 	"github.com/wistera/lineal/internal/server/node/eventmarks"
 	"github.com/wistera/lineal/internal/server/node/export"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/node/reads"
 	"github.com/wistera/lineal/internal/server/node/rpc"
@@ -40,6 +43,11 @@ const (
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 2 * time.Minute
 	maxHeaderSize     = 64 << 10
+)
+
+var (
+	errLoopStalled = fmt.Errorf("the node loop has not run for %v: %w", inspection.ProbeTimeout, backend.ErrUnavailable)
+	errRepairing   = backend.UnavailableError("the node is repairing its database")
 )
 
 // clientServer is everything behind the client listener.
@@ -116,17 +124,17 @@ func newClientServer(
 }
 
 // addOperatorRoutes must be called before serve.
-func (s *clientServer) addOperatorRoutes(serveInit http.HandlerFunc, admin adminAPI) {
-	s.mux.Handle("POST "+InitPath, httpapi.LogAdminRequests(s.env.Logger, httpapi.RequireAdmin(s.authenticator, refuseParameters(serveInit))))
-	adminHandler := httpapi.LogAdminRequests(s.env.Logger, httpapi.RequireAdmin(s.authenticator, admin.newHandler(s.stores)))
-	s.mux.Handle(AdminPrefix, adminHandler)
-	s.mux.Handle(profilePrefix, adminHandler)
+func (s *clientServer) addOperatorRoutes(admin *adminapi.Server) {
+	s.mux.Handle("POST "+adminapi.InitPath, httpapi.LogAdminRequests(s.env.Logger, httpapi.RequireAdmin(s.authenticator, admin.NewInitHandler())))
+	adminHandler := httpapi.LogAdminRequests(s.env.Logger, httpapi.RequireAdmin(s.authenticator, admin.NewHandler()))
+	s.mux.Handle(apiwire.AdminPrefix, adminHandler)
+	s.mux.Handle(adminapi.ProfilePrefix, adminHandler)
 	s.mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, request *http.Request) {
-		writeProbeResult(response, request, admin.status.checkHealth)
+		writeProbeResult(response, request, admin.Status.CheckHealth)
 	})
 	s.mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, request *http.Request) {
 		writeProbeResult(response, request, func(ctx context.Context) error {
-			return cmp.Or(admin.status.CheckReadiness(ctx), s.authenticator.CheckKeys())
+			return cmp.Or(admin.Status.CheckReadiness(ctx), s.authenticator.CheckKeys())
 		})
 	})
 }
@@ -149,7 +157,7 @@ func (s *clientServer) guardStart(next http.Handler) http.Handler {
 			reason = new(error(nodeenv.ErrRestoring))
 		}
 		switch {
-		case reason == nil || (request.URL.Path == InitPath && request.Method == http.MethodPost):
+		case reason == nil || (request.URL.Path == adminapi.InitPath && request.Method == http.MethodPost):
 			next.ServeHTTP(response, request)
 		case request.URL.Path == "/healthz":
 			writeProbeResult(response, request, func(context.Context) error { return nil })
@@ -198,4 +206,19 @@ func (s *clientServer) close() {
 	s.stores.Close()
 	s.http.Close()
 	s.gateway.Close()
+}
+
+// isStorePath reports whether path can read or change a store without the admin API.
+func isStorePath(path string) bool {
+	return path == wire.Path || strings.HasPrefix(path, "/v1/") && !strings.HasPrefix(path, apiwire.AdminPrefix)
+}
+
+func writeProbeResult(response http.ResponseWriter, request *http.Request, check func(context.Context) error) {
+	ctx, cancel := context.WithTimeoutCause(request.Context(), inspection.ProbeTimeout, errLoopStalled)
+	defer cancel()
+	if err := check(ctx); err != nil {
+		httpapi.WriteError(response, err)
+		return
+	}
+	httpapi.WriteJSON(response, map[string]string{"status": "ok"})
 }

@@ -15,9 +15,11 @@ import (
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/gateway"
+	"github.com/wistera/lineal/internal/server/node/membership"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -133,4 +135,14 @@ func (c Config) deriveURL() string {
 
 func (c Config) describeSelf() placement.Node {
 	return placement.Node{ID: c.NodeID, PeerAddress: c.PeerAddress, URL: c.URL, FailureDomain: c.FailureDomain}
+}
+
+func (c Config) describeMembership() membership.Config {
+	return membership.Config{
+		Settings: startup.Settings{
+			ClusterID: c.ClusterID, InitialNodes: c.InitialNodes, PartitionCount: c.PartitionCount, ReplicaCount: c.ReplicaCount,
+			SeedAddresses: c.SeedAddresses, DialAddresses: c.DialAddresses, DataDirectory: c.DataDirectory, PeerFile: c.PeerFile,
+		},
+		PeerListener: c.PeerListener, PeerTLS: c.PeerTLS, RebuildTimeout: c.RebuildTimeout,
+	}
 }

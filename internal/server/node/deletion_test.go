@@ -22,6 +22,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
 )
 
 // The test is not parallel, because its compression would starve the others under the race detector.
@@ -64,7 +65,7 @@ func TestDeletionEndsADownloadOfCachedBlocks(t *testing.T) {
 	}
 	require.EqualValues(t, eventCount, downloadLog(func() {}))
 	endSeq := downloadLog(func() {
-		require.NoError(t, client.CallJSON(t.Context(), http.MethodPost, node.AdminPrefix+"delete-store", node.StoreDeletion{StoreID: testStoreID}, nil))
+		require.NoError(t, client.CallJSON(t.Context(), http.MethodPost, apiwire.AdminPrefix+"delete-store", adminapi.StoreDeletion{StoreID: testStoreID}, nil))
 		c.WaitUntil(func(ctx context.Context) error {
 			if _, err := c.Node(1).Backend.ReadLocalHead(ctx, testStoreID); err == nil {
 				return errors.New("node 2 has not applied the deletion")

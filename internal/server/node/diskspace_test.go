@@ -17,6 +17,7 @@ import (
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/server/node"
 )
 
@@ -164,11 +165,11 @@ func TestDeviceKeepsItsEventUntilTheQuotaIsRaised(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{PartitionCount: 1})
 	setQuota := func(maxBytes int) {
-		_, body := sendRequest(t, http.MethodGet, c.URL(0)+node.AdminPrefix+"placement", "")
+		_, body := sendRequest(t, http.MethodGet, c.URL(0)+apiwire.AdminPrefix+"placement", "")
 		var status placement.ClusterStatus
 		require.NoError(t, json.Unmarshal([]byte(body), &status))
 		body = fmt.Sprintf(`{"kind":"store","name":"crew","max_bytes":%d,"base_version":%d}`, maxBytes, status.MapVersion)
-		require.Contains(t, postJSON(t.Context(), c.URL(0)+node.AdminPrefix+"set-quota", body), "200 ")
+		require.Contains(t, postJSON(t.Context(), c.URL(0)+apiwire.AdminPrefix+"set-quota", body), "200 ")
 	}
 	setQuota(1)
 	waitForPushResponse(c, "crew", `503 [3] {"error":{"code":"quota_exceeded"`)

@@ -16,6 +16,9 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
+	"github.com/wistera/lineal/internal/server/node/inspection"
+	"github.com/wistera/lineal/internal/server/node/recovery"
 )
 
 func TestPushToIsolatedLeaderIsStoredOnce(t *testing.T) {
@@ -236,24 +239,24 @@ func TestLeadershipTransfersFailNoAppend(t *testing.T) {
 	require.Zero(t, len(writes.failures), "failures among %d appends: %v", writes.eventCount, errors.Join(writes.failures...))
 }
 
-func encodeAssertion(t *testing.T, status node.ClusterStatus) string {
-	body, err := json.Marshal(node.AssertionRequest{StartIDs: status.GetStartIDs()})
+func encodeAssertion(t *testing.T, status inspection.ClusterStatus) string {
+	body, err := json.Marshal(adminapi.AssertionRequest{StartIDs: status.GetStartIDs()})
 	require.NoError(t, err)
 	return string(body)
 }
 
 // assertDisks executes one step of lineal admin assert-disk-current.
-func assertDisks(ctx context.Context, via *node.Node) (node.AssertionResult, error) {
+func assertDisks(ctx context.Context, via *node.Node) (recovery.AssertionResult, error) {
 	status := via.Cluster.DescribeCluster(ctx)
 	return via.Recovery.AssertDisksAreCurrent(ctx, status.GetStartIDs())
 }
 
 // confirmDataLoss executes lineal admin accept-data-loss --yes.
 func confirmDataLoss(ctx context.Context, via *node.Node, goneNodes ...uint64) error {
-	result, err := via.Recovery.AcceptDataLoss(ctx, node.LossRequest{GoneNodes: goneNodes})
+	result, err := via.Recovery.AcceptDataLoss(ctx, recovery.LossRequest{GoneNodes: goneNodes})
 	if err != nil {
 		return err
 	}
-	_, err = via.Recovery.AcceptDataLoss(ctx, node.LossRequest{GoneNodes: goneNodes, IsConfirmed: true, StartIDs: result.StartIDs, LossID: result.LossID})
+	_, err = via.Recovery.AcceptDataLoss(ctx, recovery.LossRequest{GoneNodes: goneNodes, IsConfirmed: true, StartIDs: result.StartIDs, LossID: result.LossID})
 	return err
 }

@@ -16,9 +16,10 @@ import (
 	"github.com/wistera/lineal/internal/core/health"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 )
 
-func waitForStatus(c *testcluster.Cluster, index int, isExpected func(node.Status) bool) {
+func waitForStatus(c *testcluster.Cluster, index int, isExpected func(inspection.Status) bool) {
 	c.WaitUntil(func(ctx context.Context) error {
 		status, err := c.Node(index).Status.DescribeNode(ctx)
 		if err == nil && !isExpected(status) {
@@ -71,7 +72,7 @@ func requireSlowDiskIsEvicted(t *testing.T, resourceName string, isSlow func(err
 	otherIndex := (slowIndex + 1) % 3
 	writes.start(t, c.Node(otherIndex))
 	slowID.Store(uint64(slowIndex + 1))
-	waitForStatus(c, slowIndex, func(status node.Status) bool {
+	waitForStatus(c, slowIndex, func(status inspection.Status) bool {
 		return status.Health.State == health.Evicted && status.Disk.IsSlow && status.ConnectionCount+len(status.LedPartitions) == 0
 	})
 	_, err := commitEvent(t.Context(), device)
@@ -95,7 +96,7 @@ func TestDevicesLeaveANodeThatCannotSend(t *testing.T) {
 	device, cutIndex := connectDevice(t, c)
 	c.Cut(cutIndex, (cutIndex+1)%3)
 	c.Cut(cutIndex, (cutIndex+2)%3)
-	waitForStatus(c, cutIndex, func(status node.Status) bool {
+	waitForStatus(c, cutIndex, func(status inspection.Status) bool {
 		return status.Health.State == health.CutOff && status.ConnectionCount == 0
 	})
 	require.ErrorContains(t, c.Node(cutIndex).Status.CheckReadiness(t.Context()), "is cut off from the nodes")
@@ -121,7 +122,7 @@ func TestAllStoresWorkThroughBothEndsOfACutLink(t *testing.T) {
 	// The first node learns this by a call that takes the detour itself.
 	waitForProblem(c, 0, "Node 2 cannot reach node 1 directly, and sends through node 3.")
 	c.Heal()
-	waitForStatus(c, 0, func(status node.Status) bool { return len(status.Health.Detours) == 0 })
+	waitForStatus(c, 0, func(status inspection.Status) bool { return len(status.Health.Detours) == 0 })
 }
 
 // Of 12 nodes, 5 and 8 are no neighbors and hold no replica, so they exchange nothing but calls.
@@ -143,7 +144,7 @@ func TestJoinedNodeIsNotReadyUntilItsPeersReachIt(t *testing.T) {
 		c.Cut(index, 3)
 	}
 	c.Restart(3)
-	waitForStatus(c, 3, func(status node.Status) bool {
+	waitForStatus(c, 3, func(status inspection.Status) bool {
 		require.False(t, status.IsReady)
 		return status.UptimeSeconds >= 2
 	})

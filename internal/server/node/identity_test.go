@@ -14,10 +14,11 @@ import (
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/membership"
 )
 
 func usePeerFile(config *node.Config) {
-	config.PeerFile = config.DataDirectory + node.PeerFileExtension
+	config.PeerFile = config.DataDirectory + membership.PeerFileExtension
 }
 
 func wipeDisks(t *testing.T, c *testcluster.Cluster, indexes ...int) {
@@ -41,7 +42,7 @@ func requireNoAcknowledgement(t *testing.T, target *node.Node) {
 func waitForPeerFiles(c *testcluster.Cluster, indexes ...int) {
 	for _, index := range indexes {
 		c.WaitUntil(func(context.Context) error {
-			_, err := os.Stat(c.DataDirectory(index) + node.PeerFileExtension)
+			_, err := os.Stat(c.DataDirectory(index) + membership.PeerFileExtension)
 			return err
 		})
 	}
@@ -137,7 +138,7 @@ func waitForFailure(c *testcluster.Cluster, index int) error {
 func TestDamagedPeerFileStopsOnlyANodeWithoutData(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, Configure: usePeerFile})
-	require.NoError(t, os.WriteFile(c.DataDirectory(0)+node.PeerFileExtension, []byte("{"), 0o600))
+	require.NoError(t, os.WriteFile(c.DataDirectory(0)+membership.PeerFileExtension, []byte("{"), 0o600))
 	c.Restart(0)
 	wipeDisks(t, c, 0)
 	require.ErrorContains(t, c.TryRestart(0), "read the peer file")
@@ -223,7 +224,7 @@ func TestRestoreOfAllDisksServesWithoutPeerAndWatermarkFiles(t *testing.T) {
 	t.Parallel()
 	c := restoreDisksFromBeforeAJoin(t)
 	for index := range 3 {
-		peerFile := c.DataDirectory(index) + node.PeerFileExtension
+		peerFile := c.DataDirectory(index) + membership.PeerFileExtension
 		require.NoError(t, os.Remove(peerFile))
 		require.NoError(t, os.RemoveAll(peerFile+".watermarks"))
 		c.Restart(index)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 // Leadership moves the leaderships of this node to other nodes.
 type Leadership struct {
-	*environment
+	env  *nodeenv.Environment
 	loop *loop
 }
 

@@ -14,8 +14,10 @@ import (
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node/datadir"
+	"github.com/wistera/lineal/internal/server/node/metrics"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/peer"
+	"github.com/wistera/lineal/internal/server/scheduler"
 )
 
 // maxDirectWriteCount bounds the writes to peers that one iteration makes itself.
@@ -23,16 +25,17 @@ const maxDirectWriteCount = 4
 
 // loop owns the engine, and executes its output.
 type loop struct {
-	*environment
-	metrics *metrics
+	env     *nodeenv.Environment
+	metrics *metrics.Metrics
 	disk    *datadir.Disk
 	inbox   *inbox
 
 	// These are set before start.
 	engine    *engine.Engine // used in iterations only
 	transport *peer.Transport
+	scheduler *scheduler.Scheduler
 	// observeMembership gets the new map of an iteration, or nil, and the results of membership requests.
-	observeMembership func(*placement.Map, []placement.Result)
+	observeMembership func(*engine.Engine, *placement.Map, []placement.Result)
 
 	diskTasks  [replication.WorkerCount]chan *replication.Task
 	storeReads chan *leader.StoreRead
@@ -75,7 +78,7 @@ func (l *loop) startIterations() {
 			timer.Reset(time.Until(next))
 		}
 	}, func(duration time.Duration) {
-		l.metrics.iterationDuration.Observe(duration.Seconds())
+		l.metrics.IterationDuration.Observe(duration.Seconds())
 		l.scheduler.RecordIteration(duration)
 	})
 	l.inbox.iterations = iterations
@@ -126,13 +129,13 @@ func (l *loop) dispatchOutput(now time.Time, output engine.Output) {
 			l.engine.ReportUnansweredCall(now, nodeID)
 		}
 	}
-	l.observeMembership(output.Placement, output.Results)
+	l.observeMembership(l.engine, output.Placement, output.Results)
 }
 
 // runDiskWorker runs the tasks of one worker. The engine issues the next one only after
 // the last is complete, and puts everything that accumulated meanwhile into it.
 func (l *loop) runDiskWorker(worker int) {
-	durations := l.metrics.diskTaskDuration.WithLabelValues(strconv.Itoa(worker))
+	durations := l.metrics.DiskTaskDuration.WithLabelValues(strconv.Itoa(worker))
 	for {
 		select {
 		case <-l.env.Context.Done():
@@ -143,7 +146,7 @@ func (l *loop) runDiskWorker(worker int) {
 			durations.Observe(time.Since(start).Seconds())
 			l.inbox.addAndRun(func(now time.Time) {
 				if err := l.engine.Complete(now, task); err != nil {
-					l.env.Stop(fmt.Errorf("data directory %s: %w", l.config.DataDirectory, err))
+					l.env.Stop(fmt.Errorf("data directory %s: %w", l.disk.Directory.Path(), err))
 				}
 			})
 		}
@@ -152,7 +155,7 @@ func (l *loop) runDiskWorker(worker int) {
 
 // runStoreReads runs one read at a time. Each outstanding read has such a goroutine, so none waits for another.
 func (l *loop) runStoreReads() {
-	durations := l.metrics.diskTaskDuration.WithLabelValues("read")
+	durations := l.metrics.DiskTaskDuration.WithLabelValues("read")
 	for {
 		select {
 		case <-l.env.Context.Done():
@@ -184,12 +187,7 @@ func (l *loop) Environment() *nodeenv.Environment { return l.env }
 // ReportDamage implements nodeenv.Loop.
 func (l *loop) ReportDamage(group uint64, err error) {
 	if errors.Is(err, eventlog.ErrCorrupt) {
-		l.metrics.damageCount.Inc()
+		l.metrics.DamageCount.Inc()
 		l.inbox.add(func(time.Time) { l.engine.Host.ReportDamage(group, err) })
 	}
-}
-
-// isServing reports whether this node can commit for group. It must run on the loop.
-func (l *loop) isServing(group uint64) bool {
-	return l.engine.Host.Leadership(group).IsReady && l.engine.Host.HasMajorityContact(group)
 }

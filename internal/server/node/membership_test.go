@@ -17,7 +17,10 @@ import (
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 )
 
 func changeNode(c *testcluster.Cluster, askedIndex int, action placement.Action, changedIndex int) {
@@ -36,7 +39,7 @@ func waitUntilHeldBy(c *testcluster.Cluster, indexes ...int) {
 			if slices.Contains(indexes, int(member.NodeID-1)) {
 				expectedCount = status.PartitionCount + 1
 			}
-			if member.AssignedReplicaCount != expectedCount || (expectedCount > 0 && (member.Status == nil || member.Replicas != node.ReplicaCounts{Total: expectedCount, MaxLag: member.Replicas.MaxLag})) {
+			if member.AssignedReplicaCount != expectedCount || (expectedCount > 0 && (member.Status == nil || member.Replicas != inspection.ReplicaCounts{Total: expectedCount, MaxLag: member.Replicas.MaxLag})) {
 				return fmt.Errorf("node %d is assigned %d replicas, expected %d; its status is %+v", member.NodeID, member.AssignedReplicaCount, expectedCount, member.Status)
 			}
 		}
@@ -161,12 +164,12 @@ func TestEveryNodeKnowsANodeThatWasJustAdded(t *testing.T) {
 	callAdmin := func(index int, path string, body any) error {
 		client, err := apiclient.New(apiclient.Config{URLs: []string{c.URL(index % 3)}, RetryTimeout: testcluster.Timeout})
 		require.NoError(t, err)
-		return client.CallJSON(t.Context(), http.MethodPost, node.AdminPrefix+path, body, nil)
+		return client.CallJSON(t.Context(), http.MethodPost, apiwire.AdminPrefix+path, body, nil)
 	}
 	for index := range 6 {
 		added := placement.Node{ID: uint64(10 + index), PeerAddress: fmt.Sprint("127.0.0.1:", 1+index)}
-		change := node.NodeChange{BaseVersion: math.MaxUint32}
-		require.NoError(t, callAdmin(index, "nodes", node.NodeAddition{Node: added, NodeChange: change}))
+		change := adminapi.NodeChange{BaseVersion: math.MaxUint32}
+		require.NoError(t, callAdmin(index, "nodes", adminapi.NodeAddition{Node: added, NodeChange: change}))
 		require.NoError(t, callAdmin(index+1, fmt.Sprintf("nodes/%d/remove", added.ID), change))
 	}
 	require.ErrorContains(t, callAdmin(0, "nodes/99/drain", nil), "HTTP 404")

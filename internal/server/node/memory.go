@@ -1,10 +1,9 @@
 package node
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/wistera/lineal/internal/base/heaptuning"
 	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/server/node/datadir"
 )
 
 const (
@@ -30,8 +29,7 @@ const (
 	// sublevelBlocksDivisor gives datadir.CompactionWaiter.MaxBlocksSize.
 	sublevelBlocksDivisor = 8
 
-	memTableCount   = 4
-	maxMemTableSize = 128 << 20
+	memTableCount = 4
 	// A longer backlog of Raft entries would only add latency.
 	maxRaftEntriesSize = 256 << 20
 	// A restart applies these events again.
@@ -47,7 +45,9 @@ func ChooseMemoryBudget(capacity int64) int64 {
 	return min(max(capacity/4*3, MinMemoryBudget), defaultMemoryBudget)
 }
 
-func (c *Config) getMemTableSize() int64 { return min(c.MemoryBudget/memTableDivisor, maxMemTableSize) }
+func (c *Config) getMemTableSize() int64 {
+	return min(c.MemoryBudget/memTableDivisor, datadir.MaxMemTableSize)
+}
 
 // newMemoryAccount requires that the defaults of c are applied.
 func (c *Config) newMemoryAccount() *memory.Account {
@@ -64,29 +64,6 @@ func (c *Config) newMemoryAccount() *memory.Account {
 		account.AddFixedUse("archive", budget/archiveMemoryDivisor+budget/coldCacheDivisor)
 	}
 	return account
-}
-
-// memoryCollector exports an account.
-type memoryCollector struct{ account *memory.Account }
-
-func newUseDescription(name, help string) *prometheus.Desc {
-	return prometheus.NewDesc("lineal_memory_"+name, help, []string{"use"}, nil)
-}
-
-// Describe declares nothing, because uses are added after the registration.
-func (memoryCollector) Describe(chan<- *prometheus.Desc) {}
-
-func (c memoryCollector) Collect(output chan<- prometheus.Metric) {
-	sizes := newUseDescription("reserved_bytes", "The part of the memory budget that each use holds.")
-	waiters := newUseDescription("waiting_reservations", "Reads that wait for memory.")
-	refusals := newUseDescription("refusals_total", "Reservations beyond a store's share, which were delayed or refused.")
-	freeSize, uses := c.account.GetStats()
-	output <- newGauge("memory_free_bytes", "The part of the memory budget that no use holds. The block cache borrows from it.", freeSize)
-	for _, use := range uses {
-		output <- prometheus.MustNewConstMetric(sizes, prometheus.GaugeValue, float64(use.Size), use.Name)
-		output <- prometheus.MustNewConstMetric(waiters, prometheus.GaugeValue, float64(use.WaiterCount), use.Name)
-		output <- prometheus.MustNewConstMetric(refusals, prometheus.CounterValue, float64(use.RefusalCount), use.Name)
-	}
 }
 
 // Memory returns the node's account.

@@ -4,6 +4,9 @@
 // The loop owns the engine, and runs one iteration at a time. Everything else hands it
 // functions through the inbox. Disk writes, block reads and encoding for clients run
 // outside of it. A Node is safe for concurrent use.
+//
+// This package has the loop, the listeners and the assembly. Each other job has a package
+// below it, which gets a nodeenv.Environment and the components that it uses, never the Node.
 package node
 
 import (
@@ -19,13 +22,20 @@ import (
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/node/adminapi"
 	"github.com/wistera/lineal/internal/server/node/archiving"
 	"github.com/wistera/lineal/internal/server/node/datadir"
 	"github.com/wistera/lineal/internal/server/node/eventmarks"
+	"github.com/wistera/lineal/internal/server/node/inspection"
+	"github.com/wistera/lineal/internal/server/node/maintenance"
+	"github.com/wistera/lineal/internal/server/node/membership"
+	"github.com/wistera/lineal/internal/server/node/metrics"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/node/reads"
+	"github.com/wistera/lineal/internal/server/node/recovery"
 	"github.com/wistera/lineal/internal/server/node/requests"
 	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/server/node/viewsnapshots"
@@ -37,23 +47,24 @@ var errClosed = errors.New("node closed")
 
 // Node is a running server. It creates, starts and stops its components, none of which refers to it.
 type Node struct {
-	*environment
 	Backend     *Backend
-	Status      *StatusReporter
-	Cluster     *ClusterInspector
-	Membership  *Membership
+	Status      *inspection.StatusReporter
+	Cluster     *inspection.ClusterInspector
+	Membership  *membership.Manager
 	Leadership  *Leadership
-	Recovery    *Recovery
-	Maintenance *Maintenance
+	Recovery    *recovery.Executor
+	Maintenance *maintenance.Runner
 
-	starter    *starter
+	env        *nodeenv.Environment
+	config     Config
+	starter    *membership.Starter
 	archive    *archiving.Uploader
 	eviction   *archiving.Eviction
 	memory     *memory.Account
 	disk       *datadir.Disk
 	loop       *loop
 	calls      *rpc.Calls
-	watermarks *watermarkFile
+	watermarks *membership.WatermarkFile
 	readProbe  *datadir.ReadProbe
 	clients    *clientServer
 	transport  *peer.Transport
@@ -65,7 +76,7 @@ type Node struct {
 func Start(ctx context.Context, config Config) (started *Node, err error) {
 	config, err = config.applyDefaults()
 	env := nodeenv.New(config.describeSelf(), config.Logger)
-	n := &Node{environment: &environment{env: env, config: config}, disk: datadir.NewDisk(env, config.FileSystem, config.DataDirectory)}
+	n := &Node{env: env, config: config, disk: datadir.NewDisk(env, config.FileSystem, config.DataDirectory)}
 	n.closeOnce = sync.OnceValue(n.close)
 	defer func() {
 		if n.disk.DB != nil && errors.Is(err, eventlog.ErrCorrupt) {
@@ -82,7 +93,7 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 	if err := n.createComponents(); err != nil {
 		return nil, err
 	}
-	member, err := n.starter.establishIdentity(ctx, n.disk, datadir.Options{
+	member, err := n.starter.EstablishIdentity(ctx, n.disk, datadir.Options{
 		Storage: n.config.Storage, CacheSize: config.MemoryBudget / storageCacheDivisor, MemTableSize: config.getMemTableSize(),
 		BeforeCopy: func() { n.clients.reportWait(errRepairing) },
 	})
@@ -102,68 +113,84 @@ func Start(ctx context.Context, config Config) (started *Node, err error) {
 
 // createComponents does not touch the data directory, so that a wrong setting leaves it unchanged.
 func (n *Node) createComponents() (err error) {
-	env, metrics, startTime := n.environment, newMetrics(), time.Now()
-	n.memory = n.config.newMemoryAccount()
-	n.loop = &loop{environment: env, metrics: metrics, disk: n.disk, inbox: newInbox(int(n.config.MemoryBudget / inboxDivisor))}
-	n.calls = rpc.NewCalls(n.env, n.memory)
+	env, config := n.env, &n.config
+	n.memory = config.newMemoryAccount()
+	n.loop = &loop{env: env, metrics: metrics.New(), disk: n.disk, inbox: newInbox(int(config.MemoryBudget / inboxDivisor))}
+	n.calls = rpc.NewCalls(env, n.memory)
 	leaders := requests.NewClient(n.loop)
 	n.archive, n.eviction = archiving.New(archiving.Config{
-		Archive: n.config.Archive, LocalHistorySize: n.config.LocalHistorySize,
-		UploadMemorySize: n.config.MemoryBudget / archiveMemoryDivisor, CacheSize: int(n.config.MemoryBudget / coldCacheDivisor),
+		Archive: config.Archive, LocalHistorySize: config.LocalHistorySize,
+		UploadMemorySize: config.MemoryBudget / archiveMemoryDivisor, CacheSize: int(config.MemoryBudget / coldCacheDivisor),
 	}, n.loop, n.disk, n.calls, leaders)
-	n.eviction.ConfigureStorage(&n.config.Storage)
-	replicas := reads.NewLocalReader(n.env, n.disk, n.loop.ReportDamage, func(group uint64) bool { return n.loop.engine.Host.IsDiverged(group) })
-	n.Backend = &Backend{Client: leaders, Reader: reads.NewReader(n.loop, n.calls, leaders, replicas, n.eviction.FetchBlocks), env: n.env, loop: n.loop}
-	marks := eventmarks.New(n.env, n.calls, leaders, replicas)
-	snapshots := viewsnapshots.New(n.env, n.disk.Directory, n.calls, leaders, replicas, marks)
-	if n.clients, err = newClientServer(n.config, n.Backend, n.calls, replicas, marks, snapshots, metrics.registry, n.memory); err != nil {
+	n.eviction.ConfigureStorage(&config.Storage)
+
+	replicas := reads.NewLocalReader(env, n.disk, n.loop.ReportDamage, func(group uint64) bool { return n.loop.engine.Host.IsDiverged(group) })
+	n.Backend = &Backend{Client: leaders, Reader: reads.NewReader(n.loop, n.calls, leaders, replicas, n.eviction.FetchBlocks), env: env, loop: n.loop}
+	marks := eventmarks.New(env, n.calls, leaders, replicas)
+	snapshots := viewsnapshots.New(env, n.disk.Directory, n.calls, leaders, replicas, marks)
+	if n.clients, err = newClientServer(n.config, n.Backend, n.calls, replicas, marks, snapshots, n.loop.metrics.Registry, n.memory); err != nil {
 		return err
 	}
-	n.env.Admission = n.clients.gateway.Admission()
-	n.scheduler = n.clients.gateway.Scheduler()
-	n.starter = &starter{environment: env, reportWait: n.clients.reportWait, changed: make(chan struct{}, 1)}
+	env.Admission, n.loop.scheduler = n.clients.gateway.Admission(), n.clients.gateway.Scheduler()
 
-	n.watermarks = &watermarkFile{environment: env, loop: n.loop}
-	n.Membership = newMembership(env, n.loop, n.disk, n.watermarks)
-	n.loop.observeMembership = n.Membership.applyOutput
-	n.Leadership = &Leadership{environment: env, loop: n.loop}
-	n.readProbe = datadir.NewReadProbe(n.env, n.disk.Directory)
-	n.Recovery = newRecovery(env, n.loop, n.calls, n.Membership, n.watermarks)
-	n.Status = &StatusReporter{
-		environment: env, archive: n.archive, eviction: n.eviction, loop: n.loop, disk: n.disk, replicas: replicas, leadership: n.Leadership, gateway: n.clients.gateway, startTime: startTime,
-	}
-	n.Cluster = newClusterInspector(env, n.loop, n.calls, n.Status, marks)
-	n.Maintenance = &Maintenance{environment: env, loop: n.loop, disk: n.disk, leadership: n.Leadership, canRebuild: n.Cluster.canRebuild}
+	n.starter = membership.NewStarter(env, config.describeMembership(), n.clients.reportWait)
+	n.watermarks = membership.NewWatermarkFile(n.loop, config.PeerFile)
+	n.Membership = membership.NewManager(n.loop, config.describeMembership(), n.disk, n.watermarks, n.publishPlacement)
+	n.loop.observeMembership = n.Membership.ApplyOutput
+	n.Leadership = &Leadership{env: env, loop: n.loop}
+	n.readProbe = datadir.NewReadProbe(env, n.disk.Directory)
+	n.Recovery = recovery.NewExecutor(n.loop, n.disk, n.calls, n.Membership, n.watermarks)
+	n.Status = inspection.NewStatusReporter(n.loop, n.disk, replicas, n.clients.gateway, n.archive, n.eviction)
+	n.Cluster = inspection.NewClusterInspector(n.loop, n.calls, n.Status, marks, config.Replication.PeerTimeout)
+	n.Maintenance = maintenance.NewRunner(n.loop, n.disk, maintenance.Callbacks{
+		CanRebuild: n.Cluster.CanRebuild, ObserveDiskSpace: n.Leadership.updateLeadershipPolicy, SetPendingErasureCount: n.loop.metrics.PendingErasureCount.Set,
+	})
 
-	metrics.registry.MustRegister(stateCollector{env, n.loop, n.Status}, healthCollector{n.env.Health}, memoryCollector{n.memory}, archiveCollector{n.archive}, evictionCollector{n.eviction})
-	n.clients.addOperatorRoutes(n.starter.serveInit, adminAPI{
-		environment: env, backend: n.Backend, archive: n.archive, disk: n.disk, marks: marks, status: n.Status, cluster: n.Cluster, membership: n.Membership, recovery: n.Recovery,
-		evictStore: rpc.Register(n.calls, "evict_store", n.evictCachedStore), evictAll: rpc.Register(n.calls, "evict_all", n.clients.evictAll),
+	n.loop.metrics.RegisterSources(&metrics.Sources{
+		Loop: n.loop, Status: n.Status, Uploader: n.archive, Eviction: n.eviction, Memory: n.memory, MemoryBudget: config.MemoryBudget,
+		TLS: config.TLS, PeerTLS: config.PeerTLS, GetPeerCounters: func() *peer.Counters { return &n.transport.Counters },
+	})
+	n.clients.addOperatorRoutes(&adminapi.Server{
+		Env: env, Leaders: leaders, Reader: n.Backend.Reader, Stores: n.clients.stores, Archive: n.archive, Disk: n.disk, Marks: marks,
+		Status: n.Status, Cluster: n.Cluster, Starter: n.starter, Membership: n.Membership, Recovery: n.Recovery,
+		EvictStore: rpc.Register(n.calls, "evict_store", n.evictCachedStore), EvictAll: rpc.Register(n.calls, "evict_all", n.clients.evictAll),
+		AcceptsTokens: len(config.Auth.Secret) > 0 || config.Auth.JWKSURL != "",
 	})
 	return nil
 }
 
 func (n *Node) openEngine(member startup.Member) (err error) {
 	config := &n.config
-	n.env.NodeID, n.Membership.peerRecord = member.Self.ID, member.PeerRecord
+	n.env.NodeID = member.Self.ID
 	n.loop.engine, err = engine.New(time.Now(), engine.Config{
 		NodeID: n.env.NodeID, Seed: rand.Uint64(), Secret: cryptorand.Text(), Placement: member.Placement, ObserveReset: n.observeReset,
 		Self: member.Self, RebuildDelay: config.RebuildDelay, DB: n.disk.DB, Sequencer: config.Sequencer,
 		HasUnknownSeeds: member.HasUnknownSeeds, MinMapVersion: member.MinMapVersion,
-		Tuning: config.Replication, Logger: n.env.Logger, Memory: n.memory, Watermarks: n.watermarks.readWatermarks(member.Placement.ClusterID),
+		Tuning: config.Replication, Logger: n.env.Logger, Memory: n.memory, Watermarks: n.watermarks.ReadWatermarks(member.Placement.ClusterID),
 		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, CountDevices: n.clients.gateway.CountDevices,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
 		ShardCount:        chooseShardCount(runtime.GOMAXPROCS(0), config.MemoryBudget), RunTasks: n.loop.runTasks,
 		TakeReadDelay: n.readProbe.TakeDelay,
-		ObserveCommit: func(latency time.Duration) { n.loop.metrics.commitLatency.Observe(latency.Seconds()) },
+		ObserveCommit: func(latency time.Duration) { n.loop.metrics.CommitLatency.Observe(latency.Seconds()) },
 	})
 	if err != nil {
 		return fmt.Errorf("data directory %s: %w", config.DataDirectory, err)
 	}
 	n.loop.engine.Relay.ObserveLeader = func(partition, nodeID uint64) { n.Backend.leaderIDs.Store(partition, nodeID) }
-	n.publishPlacement(n.loop.engine.Placement())
-	n.Membership.recordPeers(n.env.Placement.Load())
+	n.Membership.Open(member.PeerRecord, n.loop.engine.Placement())
 	return nil
+}
+
+func (n *Node) publishPlacement(current *placement.Map) {
+	n.env.Placement.Store(current)
+	n.env.StoredMapVersion.CompareAndSwap(0, current.Version) // The first map is from the disk.
+	n.env.NodeCount.Store(int64(len(current.Nodes())))
+	n.loop.scheduler.SetReplicaSetCount(current.CountSets())
+}
+
+func (n *Node) resolveAddress(nodeID uint64) string {
+	member, _ := n.env.Placement.Load().FindNode(nodeID)
+	return member.PeerAddress
 }
 
 // observeReset first fences the replicas of earlier epochs, so that none refills the cache.
@@ -173,29 +200,29 @@ func (n *Node) observeReset(partition, epochStart uint64) {
 }
 
 func (n *Node) startGoroutines(member startup.Member) {
-	handler := &peerHandler{environment: n.environment, loop: n.loop, calls: n.calls, membership: n.Membership, cluster: n.Cluster}
+	handler := &peerHandler{env: n.env, loop: n.loop, calls: n.calls, membership: n.Membership, cluster: n.Cluster}
 	n.transport = peer.NewTransport(peer.Config{
 		ClusterID: n.env.Placement.Load().ClusterID, NodeID: n.env.NodeID, AdvertisedAddress: n.env.PeerAddress,
 		ResolveAddress: n.resolveAddress, FixedAddresses: n.config.DialAddresses, TLS: n.config.PeerTLS, Handler: handler, Logger: n.env.Logger,
 		MaxQueuedSize: n.config.MemoryBudget / peerQueueDivisor, ObservePartialMessage: handler.observePartialMessage, ObserveBulkTimeout: handler.observeBulkTimeout,
-		DescribeUpgrade: n.Membership.describeUpgrade,
+		DescribeUpgrade: n.Membership.DescribeUpgrade,
 		// The repair of a damaged database sets this one aside, once the other nodes can refill it.
 		ObserveOldDatabase: func(err error) { n.env.Stop(fmt.Errorf("%w: %w", err, eventlog.ErrCorrupt)) },
 		OverflowMemory:     n.memory.AddUse("peer_queue_overflow", 1),
 	})
 	n.loop.transport, n.calls.Transport = n.transport, n.transport
-	n.scheduler.SetPeers(n.transport)
+	n.loop.scheduler.SetPeers(n.transport)
 	n.loop.start()
 	n.env.Goroutines.Go(func() { n.loop.runEpochs(n.clients.gateway.Poller()) })
-	n.Maintenance.start()
+	n.Maintenance.Start()
 	n.archive.Start()
 	n.eviction.Start()
 	n.env.Goroutines.Go(n.clients.steering.FollowVerdicts)
-	n.env.Goroutines.Go(func() { n.Membership.searchCluster(member) })
-	n.env.Goroutines.Go(n.Membership.storePlacements)
+	n.env.Goroutines.Go(func() { n.Membership.SearchCluster(member, n.transport.RecordAddress) })
+	n.env.Goroutines.Go(n.Membership.StorePlacements)
 	n.env.Goroutines.Go(n.readProbe.ProbeTables)
-	n.env.Goroutines.Go(n.watermarks.storePeriodically)
-	if listener := n.starter.openPeerListener(); listener != nil {
+	n.env.Goroutines.Go(n.watermarks.StorePeriodically)
+	if listener := n.starter.OpenPeerListener(); listener != nil {
 		n.transport.Serve(listener)
 	}
 	n.clients.compactions.ExpediteCompactions = n.disk.Pebble.ExpediteCompactions

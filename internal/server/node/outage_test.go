@@ -14,6 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/recovery"
 )
 
 // unmountDisks restarts the nodes at indexes together, without their data directories. They need contact with a running node.
@@ -260,7 +261,7 @@ func TestConfirmationCoversNoLaterLossOfTheSameProcesses(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{IsInMemory: true, PartitionCount: 1})
 	c.Isolate(0)
-	request := node.LossRequest{GoneNodes: []uint64{2, 3}}
+	request := recovery.LossRequest{GoneNodes: []uint64{2, 3}}
 	earlier, err := c.Node(0).Recovery.AcceptDataLoss(t.Context(), request)
 	require.NoError(t, err)
 	require.NotEmpty(t, earlier.Losses)

@@ -6,18 +6,20 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/core/peerwire"
-	"github.com/wistera/lineal/internal/core/startup"
+	"github.com/wistera/lineal/internal/server/node/inspection"
+	"github.com/wistera/lineal/internal/server/node/membership"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/node/rpc"
 	"github.com/wistera/lineal/internal/server/peer"
 )
 
 // peerHandler implements peer.Handler.
 type peerHandler struct {
-	*environment
+	env        *nodeenv.Environment
 	loop       *loop
 	calls      *rpc.Calls
-	membership *Membership
-	cluster    *ClusterInspector
+	membership *membership.Manager
+	cluster    *inspection.ClusterInspector
 }
 
 func (h *peerHandler) OnMessage(from uint64, _ peer.TrafficClass, data []byte) error {
@@ -60,24 +62,10 @@ func (h *peerHandler) observePartialMessage(nodeID uint64, isInbound bool) {
 	h.loop.inbox.addBlocking(func(now time.Time) { h.loop.engine.ReportPartialMessage(now, nodeID, isInbound) }, 0)
 }
 
-func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error) {
-	return serveStartRequest(data, func(request startup.Request) startup.Response {
-		hasController, err := runOnLoop(ctx, h.loop, func(time.Time) bool { return h.loop.engine.Manager.HasControllerContact() })
-		if err != nil {
-			return startup.NewErrorResponse(err)
-		}
-		if response, isAnswered := startup.AnswerAsMember(request, h.env.DescribeSelf(), h.env.Placement.Load(), hasController); isAnswered {
-			return response
-		}
-		if senderID := request.Node.ID; request.Kind == startup.KindRebuild {
-			return startup.NewErrorResponse(h.cluster.checkRebuild(h.cluster.describeClusterWithout(ctx, senderID), senderID, request.Salvage))
-		}
-		result, err := h.membership.submitRequest(ctx, request.BuildPlacementRequest())
-		result.Err = err
-		return startup.NewJoinResponse(result)
-	})
-}
-
 func (h *peerHandler) observeBulkTimeout(nodeID uint64) {
 	h.loop.inbox.addBlocking(func(now time.Time) { h.loop.engine.ReportBulkTimeout(now, nodeID) }, 0)
+}
+
+func (h *peerHandler) OnRequest(ctx context.Context, data []byte) ([]byte, error) {
+	return h.membership.ServeStartRequest(ctx, data, h.cluster.CheckRebuild)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/harness/testcluster"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/inspection"
 )
 
 // buildLargePush returns the body of a push with eventCount events of 800 KiB that do not compress below 600 KiB.
@@ -63,7 +63,7 @@ func TestLargePushOverASlowDetourIsAcknowledged(t *testing.T) {
 	follower, forwarder := (leader+1)%3, (leader+2)%3
 	c.Cut(leader, follower)
 	c.Cut(follower, leader)
-	waitForStatus(c, follower, func(status node.Status) bool { return len(status.Health.Detours) > 0 })
+	waitForStatus(c, follower, func(status inspection.Status) bool { return len(status.Health.Detours) > 0 })
 	appendEvent(c, follower, "small")
 	for _, end := range []int{leader, follower} {
 		c.LimitRate(end, forwarder, rate)

@@ -14,13 +14,13 @@ import (
 
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/harness/testcluster"
-	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/node/membership"
 )
 
 const watermarkPartitionCount = 4
 
 func getWatermarkPath(c *testcluster.Cluster, index int) string {
-	return c.DataDirectory(index) + node.PeerFileExtension + node.WatermarkFileExtension
+	return c.DataDirectory(index) + membership.PeerFileExtension + membership.WatermarkFileExtension
 }
 
 // waitForWatermarks waits until the file of a node has every entry that its replicas have applied.
@@ -166,7 +166,7 @@ func TestAcceptedLossExceedsTheEpochOfThePeerFile(t *testing.T) {
 	waitForPeerFiles(c, 0, 1, 2)
 	for index := range 3 {
 		c.Stop(index)
-		path := c.DataDirectory(index) + node.PeerFileExtension
+		path := c.DataDirectory(index) + membership.PeerFileExtension
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
 		data = regexp.MustCompile(`"map_version": *\d+`).ReplaceAll(data, fmt.Append(nil, `"map_version":`, replication.ResetGap+1000))

@@ -133,3 +133,8 @@ func (u *Uploader) CheckSummary(encoded []byte) (endSeq uint64, _ error) {
 	}
 	return summary.GetEnd().Seq, nil
 }
+
+// GetGracePeriod returns how long the archive keeps the events of a deleted store.
+func (u *Uploader) GetGracePeriod() (_ time.Duration, hasArchive bool) {
+	return cmp.Or(u.config.Archive.GracePeriod, archive.DefaultGracePeriod), u.config.Archive.Bucket != nil
+}

@@ -19,6 +19,9 @@ import (
 	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
+// MaxMemTableSize bounds Options.MemTableSize.
+const MaxMemTableSize = 128 << 20
+
 // Options configures the database of a Disk.
 type Options struct {
 	Storage storage.Options

@@ -8,7 +8,6 @@ import (
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/logread"
 )
 
 const (
@@ -17,8 +16,6 @@ const (
 	// skipCallTimeout is short, because the caller can read the blocks instead.
 	skipCallTimeout = 250 * time.Millisecond
 )
-
-var _ logread.TopicIndex = (*Reader)(nil)
 
 // SkipUnselected implements logread.TopicIndex. After any failure it skips nothing.
 func (r *Reader) SkipUnselected(ctx context.Context, query eventlog.TopicQuery, afterSeq uint64) uint64 {

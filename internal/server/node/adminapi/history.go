@@ -1,0 +1,74 @@
+package adminapi
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/wistera/lineal/internal/core/peerwire"
+	"github.com/wistera/lineal/internal/core/placement"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/recovery"
+)
+
+// acceptDataLoss also starts an epoch in the partitions that Executor.AcceptDataLoss does not reset, because they have a leader.
+func (s *Server) acceptDataLoss(ctx context.Context, request recovery.LossRequest) (recovery.LossResult, error) {
+	result, err := s.Recovery.AcceptDataLoss(ctx, request, s.Cluster.DescribeCluster(ctx).ProvenLosses...)
+	isAffected := map[uint64]bool{}
+	for _, loss := range result.ProvenLosses {
+		isAffected[loss.Partition] = true
+	}
+	for _, loss := range result.Losses {
+		for _, partition := range loss.Partitions {
+			if loss.IsConflict {
+				isAffected[partition] = true
+			}
+		}
+	}
+	if err != nil || !request.IsConfirmed || len(isAffected) == 0 {
+		return result, err
+	}
+	// A node that kept running would sign its cached blocks of the lost history with the new key.
+	err = errors.Join(nodeenv.MapConcurrently(slices.Collect(maps.Keys(result.StartIDs)), func(nodeID uint64) error {
+		_, err := s.EvictAll(ctx, nodeID, struct{}{})
+		return err
+	})...)
+	// Old disks hold many partitions, and the others would stop one by one as their devices return.
+	// Those with a proof are last, so that a repetition completes an interrupted command.
+	if err == nil && len(result.ProvenLosses) > 0 {
+		err = s.Leaders.ChangeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return !isAffected[partition] })
+	}
+	if err == nil {
+		s.Env.Logger.Warn("an operator accepts a loss of acknowledged events", "proven_loss_count", len(result.ProvenLosses))
+		err = s.Leaders.ChangeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return isAffected[partition] })
+	}
+	return result, err
+}
+
+// serveRestoreStart also cuts the partitions for which the backup has no store. A cluster's own backup
+// says nothing of a loss, so it cuts only the partitions to which it adds events.
+func (s *Server) serveRestoreStart(request *http.Request, source backupwire.Source) (any, error) {
+	if current := s.Env.Placement.Load(); source.ClusterID == current.ClusterID && !current.IsRestoring() {
+		return struct{}{}, nil
+	}
+	return struct{}{}, s.Leaders.ChangeHistories(request.Context(), peerwire.HistoryChange_KIND_CUT_PARTITION, nil)
+}
+
+func (s *Server) serveCutRemoval(request *http.Request, _ struct{}) (any, error) {
+	if err := s.Leaders.ChangeHistories(request.Context(), peerwire.HistoryChange_KIND_LIFT_CUTS, nil); err != nil {
+		return nil, err
+	}
+	s.Env.Logger.Warn("an operator made all stores trust sequence numbers again")
+	return struct{}{}, nil
+}
+
+func (s *Server) serveRestoreEnd(request *http.Request, _ struct{}) (any, error) {
+	_, err := s.Membership.SubmitRequest(request.Context(), placement.Request{Action: placement.ActionEndRestore})
+	if err == nil {
+		s.Env.Logger.Info("the restore has ended, and the cluster serves clients")
+	}
+	return struct{}{}, err
+}
