@@ -10,9 +10,9 @@ import (
 	"os"
 	"sync/atomic"
 
+	"github.com/wistera/lineal/cmd/lineal/internal/jsonlines"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/jsonlines"
 )
 
 type importCommand struct {

@@ -5,11 +5,11 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 
+	"github.com/wistera/lineal/cmd/lineal/internal/jsonlines"
 	"github.com/wistera/lineal/internal/base/parallel"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/jsonlines"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"iter"
 	"strconv"
 
+	"github.com/wistera/lineal/cmd/lineal/internal/jsonlines"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/jsonlines"
 )
 
 type (

@@ -7,10 +7,10 @@ import (
 	"math"
 	"os"
 
+	"github.com/wistera/lineal/cmd/lineal/internal/jsonlines"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/jsonlines"
 )
 
 type tailCommand struct {
