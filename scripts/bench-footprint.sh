@@ -10,34 +10,23 @@
 #   STORE_COUNT=200000 EVENT_COUNT=100    for stores; the events are for each store
 #   SETTLE_S='20 20 20'                   the pauses between the load and the kill; each ends with a measurement
 #   BINARY_DIRECTORY=bin                  where lineal and lineal-harness are
-#   BASE_PORT=17500                       the nodes listen on it plus 1 to 3 and plus 11 to 13
+#   BASE_PORT=17500                       the first of 100 ports
 set -euo pipefail
 cd "$(dirname "$0")/.."
 target=${1:-} server_flags=("${@:2}") base_port=${BASE_PORT:-17500} binary_directory=${BINARY_DIRECTORY:-bin}
 case $target in
-idle) node_ids=(1) ;;
-stores) node_ids=(1 2 3) workload=small_stores store_count=${STORE_COUNT:-200000} event_count=${EVENT_COUNT:-100} ;;
-depot) node_ids=(1 2 3) workload=depot store_count=1 event_count=5000000 ;;
+idle) node_count=1 ;;
+stores) node_count=3 workload=small_stores store_count=${STORE_COUNT:-200000} event_count=${EVENT_COUNT:-100} ;;
+depot) node_count=3 workload=depot store_count=1 event_count=5000000 ;;
 *)
 	sed -n '3,12s/^# //p' scripts/bench-footprint.sh >&2
 	exit 2
 	;;
 esac
-node_urls=() node_pids=() peers=
-for node_id in "${node_ids[@]}"; do
-	node_urls+=("http://127.0.0.1:$((base_port + node_id))")
-	peers+=${peers:+,}$node_id=127.0.0.1:$((base_port + 10 + node_id))
-done
+source scripts/dev-cluster.sh
 temporary_directory=$(mktemp -d)
 # shellcheck disable=SC2046 # one process ID per word
-trap 'kill -KILL $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; rm -rf "$temporary_directory"' EXIT
-
-# start_node NODE_ID
-start_node() {
-	"$binary_directory/lineal" serve --node-id "$1" --peers "$peers" --listen "127.0.0.1:$((base_port + $1))" \
-		--data-dir "$temporary_directory/node$1" --log-level error "${server_flags[@]}" &
-	node_pids[$1 - 1]=$!
-}
+trap 'kill $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; rm -rf "$temporary_directory"' EXIT
 
 # wait_until_ready URL
 wait_until_ready() {
@@ -57,9 +46,9 @@ print_peak_memory() {
 	echo "peak memory of each node, MiB:$(for pid in "${node_pids[@]}"; do printf ' %d' $(($(read_memory_kib "$pid" VmHWM) / 1024)); done)"
 }
 
-for node_id in "${node_ids[@]}"; do start_node "$node_id"; done
-"$binary_directory/lineal" init --url "${node_urls[0]}" >/dev/null
-for url in "${node_urls[@]}"; do wait_until_ready "$url"; done
+start_dev_cluster "$binary_directory/lineal" "$temporary_directory" --nodes "$node_count" --port "$base_port" -- --log-level error "${server_flags[@]}"
+mapfile -t node_urls < <(jq -r '.nodes[].url' "$temporary_directory/cluster.json")
+mapfile -t node_pids < <(jq '.nodes[].pid' "$temporary_directory/cluster.json")
 
 if [[ $target == idle ]]; then
 	connection_count=${CONNECTION_COUNT:-14700} empty_kib=$(read_memory_kib "${node_pids[0]}" VmRSS)
@@ -89,11 +78,12 @@ for pause in 0 ${SETTLE_S-20 20 20}; do
 done
 print_peak_memory
 
-for node_id in "${node_ids[@]}"; do
-	kill -KILL "${node_pids[node_id - 1]}"
-	wait "${node_pids[node_id - 1]}" 2>/dev/null || true
+for index in "${!node_pids[@]}"; do
+	mapfile -t command < <(jq -r ".nodes[$index].command[]" "$temporary_directory/cluster.json")
+	kill -KILL "${node_pids[index]}"
+	while kill -0 "${node_pids[index]}" 2>/dev/null; do sleep 0.02; done
 	start_ms=$(date +%s%3N)
-	start_node "$node_id"
-	wait_until_ready "${node_urls[node_id - 1]}"
-	echo "node $node_id is ready $(($(date +%s%3N) - start_ms)) ms after its restart"
+	"${command[@]}" &
+	wait_until_ready "${node_urls[index]}"
+	echo "node $((index + 1)) is ready $(($(date +%s%3N) - start_ms)) ms after its restart"
 done

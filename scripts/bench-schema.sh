@@ -1,19 +1,15 @@
 #!/usr/bin/env bash
 # Runs the depot on three nodes with or without bench/depot-schema.json, and prints the nodes' CPU time for each event.
-# Usage: scripts/bench-schema.sh on|off FIRST-OF-6-PORTS ARGUMENTS-OF-lineal-harness-run...
+# Usage: scripts/bench-schema.sh on|off FIRST-OF-100-PORTS ARGUMENTS-OF-lineal-harness-run...
 set -euo pipefail
 cd "$(dirname "$0")/.."
 mode=$1 port=$2
 shift 2
-directory=$(mktemp -d) node_pids=()
-trap '{ kill -KILL "${node_pids[@]}"; wait; } 2>/dev/null; rm -rf "$directory"' EXIT
-export LINEAL_PEERS=1=127.0.0.1:$((port + 3)),2=127.0.0.1:$((port + 4)),3=127.0.0.1:$((port + 5))
-for index in 0 1 2; do
-  bin/lineal serve --node-id $((index + 1)) --data-dir "$directory/$index" --listen "127.0.0.1:$((port + index))" 2>"$directory/$index.log" &
-  node_pids+=($!)
-done
+source scripts/dev-cluster.sh
+directory=$(mktemp -d) cluster_pid=''
+trap 'kill $cluster_pid; wait; rm -rf "$directory"' EXIT
+start_dev_cluster bin/lineal "$directory/cluster" --port "$port"
 urls=http://127.0.0.1:$port,http://127.0.0.1:$((port + 1)),http://127.0.0.1:$((port + 2))
-bin/lineal init --url "http://127.0.0.1:$port" >/dev/null
 [ "$mode" = off ] || bin/lineal admin set-schema --url "http://127.0.0.1:$port" --store-prefix depot bench/depot-schema.json >/dev/null
 bin/lineal-harness run workloads/depot.json --urls "$urls" --preload-events 0 "$@" --report "$directory/report.json" >"$directory/log" 2>&1 || tail -5 "$directory/log"
 python3 - "$directory/report.json" "$mode" <<'PYTHON'

@@ -3,6 +3,7 @@
 # Usage: scripts/bench-takeover.sh PORT FLAGS-OF-bench/fillstores...
 set -euo pipefail
 cd "$(dirname "$0")/.."
+source scripts/dev-cluster.sh
 port=$1 directory=$(mktemp -d) cluster_pid=''
 shift
 go build -o bin/ ./bench/s3server ./bench/fillstores
@@ -15,9 +16,7 @@ archive=s3://lineal/bench
 
 # start_cluster FLAGS-OF-dev... -- FLAGS-OF-serve...
 start_cluster() {
-	bin/lineal dev --port $((port + 1)) --data-dir "$directory/cluster" "$@" --archive $archive --archive-interval 2s --partition-count 96 &
-	cluster_pid=$!
-	until [[ -e $directory/cluster/cluster.json ]]; do kill -0 $cluster_pid && sleep 0.1 || exit 1; done
+	start_dev_cluster bin/lineal "$directory/cluster" --port $((port + 1)) "$@" --archive $archive --archive-interval 2s --partition-count 96
 }
 
 stop_cluster() {
