@@ -35,3 +35,21 @@ func TestFeedOutlastsANodeWithoutItsPath(t *testing.T) {
 		}
 	}
 }
+
+func TestListStoresYieldsEachStoreWithThePrefixOnceAndEnds(t *testing.T) {
+	urls := startCluster(t).URLs()
+	for _, storeID := range []string{"crew/1", "crew/2", "depot"} {
+		confirm(t, openStore(t, urls, client.Options{StoreID: storeID}), newNotes(1)...)
+	}
+	cluster, err := client.NewCluster(client.Server{URLs: urls})
+	require.NoError(t, err)
+	defer cluster.Close()
+	var storeIDs []string
+	for page, err := range cluster.ListStores(newContext(t), client.StoreListOptions{Prefix: "crew/"}) {
+		require.NoError(t, err)
+		for _, store := range page.Stores {
+			storeIDs = append(storeIDs, store.StoreID)
+		}
+	}
+	require.ElementsMatch(t, []string{"crew/1", "crew/2"}, storeIDs)
+}

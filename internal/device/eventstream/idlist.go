@@ -79,9 +79,6 @@ func (l IDList) Contains(id string) bool {
 	return index >= 0
 }
 
-// ListIDs returns the IDs in order.
-func (l IDList) ListIDs() []string { return slices.Collect(l.all()) }
-
 // containsRange reports whether one range of l has all IDs of part.
 func (l IDList) containsRange(part idRange) bool {
 	return slices.ContainsFunc(l, func(candidate idRange) bool {

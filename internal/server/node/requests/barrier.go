@@ -24,9 +24,6 @@ func (c *Client) ReadBarrier(ctx context.Context, partition uint64) (storage.Ent
 	if err != nil {
 		return storage.EntryID{}, fmt.Errorf("reach the leader of partition %d: %w", partition, err)
 	}
-	if barrier.GetAppliedTerm() == 0 {
-		return storage.EntryID{}, fmt.Errorf("the leader of partition %d runs a version without read barriers: %w", partition, backend.ErrUnavailable)
-	}
 	return storage.EntryID{Index: barrier.GetAppliedIndex(), Term: barrier.GetAppliedTerm()}, nil
 }
 
