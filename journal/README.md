@@ -56,6 +56,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 ### A node's cost and latency
 
 - [The node loop, and the link between relay and leader](node-loop.md)
+- [The packages of a node](node-packages.md)
 - [Shards of the leader](leader-shards.md)
 - [One interval and one budget](scheduler.md)
 - [Epochs](epochs.md)
