@@ -167,3 +167,7 @@ Both had 1% SDK devices and a memory budget of 4 GiB. The first run's "steady" w
 ### Full size in store scope
 
 **Questions:** does the default scope pass for 200,000 stores, with depots at a p99 of 3 s? And where do the machines' time and the slowest deliveries' time go? Stalls of hosts, the tunnels and 34 replica sets do not exist on one machine.
+
+The run failed for one depot. [Its table](where-the-time-goes.md) has the figures.
+
+**Question for a trial at 12%:** beside the tunnel, a node gets two of its machine's four cores. Do its garbage collections stall less with two or three Go processors than with four? One machine cannot emulate the tunnel.
