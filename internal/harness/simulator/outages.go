@@ -113,6 +113,8 @@ func (w *world) loseDiskAfterAssertion(target, isolated *node) {
 		} else if !isEmpty && target.assertionWatermarks.Groups != nil {
 			// The periodic writes may lag or fail. Only the one before the promotion is awaited.
 			target.watermarks = target.assertionWatermarks
+		}
+		if w.drawChance(0.8) {
 			// It must meet the returning voters while the promoted node is away.
 			w.isolateNode(isolated, 4*time.Second)
 			target.start()
