@@ -549,7 +549,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K378](k378-distant-nodes-split-votes.md) | fixed | Between distant nodes, a failover takes up to 25 s |
 | [K379](k379-removal-hides-missing-replica.md) | fixed | Removing a dead node hides the missing replica |
 | [K380](k380-uniform-stall-starts-rebuild.md) | **partly fixed** | A stall of all disks starts rebuilds |
-| [K381](k381-empty-voter-cancels-rebuild.md) | **partly fixed** | A voter that keeps losing its disk cancels its own rebuild |
+| [K381](k381-empty-voter-cancels-rebuild.md) | fixed | A voter that keeps losing its disk cancels its own rebuild |
 | [K382](k382-livestore-ignores-early-abort.md) | fixed | A LiveStore store that reopens after an early abort has two leaders |
 | [K383](k383-livestore-mark-misses-failure.md) | fixed | A LiveStore device does not pass two kinds of marked events |
 | [K384](k384-livestore-shared-session-id.md) | fixed | Two LiveStore sessions with one sessionId lose equal commits |

@@ -1,6 +1,6 @@
 # K381: a voter that keeps losing its disk cancels its own rebuild
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the fix of [K342](k342-empty-crash-loop-prevents-rebuild.md), whose test had almost no data. One of three nodes restarted with an empty directory every 3 s, and its successor had a slower link. After 100 s no replica had moved (R10), and one leader had sent 850 MB. The rebuild of a dead node took 25 s.
 
@@ -8,10 +8,8 @@ Status: partly fixed
 
 **Fix.** After its second loss during a move, the source is excluded like a silent voter (`shouldDemoteEarly` in `internal/core/replication/reconfigure.go`), and then removed. One loss is not enough, because a restored disk soon catches up.
 
-**Remaining.** An even number of voters excludes none, because that would shrink its majority. With `--replica-count 4`, the same steps prevented the rebuild (R10) in 2 of 2 runs. Their control held, and so did five replicas. Stop such a node.
+**An even number of voters** excludes none, because that would shrink its majority. With `--replica-count 4`, the same steps still prevented the rebuild in 2 of 2 runs. There the leader now keeps its term, and leaves the source unrepaired (`shouldSkipRefill`). The source's stale match index is as safe as before the loss was noticed: it votes only once it has caught up. It is refilled as soon as the move is cancelled or the other voters are no majority.
 
-**Test.** `TestRebuildFinishesWhileAVoterKeepsLosingItsDisk` fails without the fix. `repro/replication/empty-voter-cancels-rebuild` held with and without its control. `TestKnownBugOneOfFourVotersKeepsLosingItsDisk` is expected to fail.
+**Tests.** `TestRebuildFinishesWhileAVoterKeepsLosingItsDisk` and `TestRebuildFinishesWhileOneOfFourVotersKeepsLosingItsDisk` each fail without their fix. `TestSourceThatKeptLosingItsDiskIsRefilledOnceItsVoteIsNeeded` covers the way back. `repro/replication/empty-voter-cancels-rebuild` held with three replicas; four were tested only in the simulated cluster.
 
-**Cost.** The partition has one voter fewer until the successor has its copy.
-
-**In 0.4.0.** New clusters have 1, 3 or 5 replicas, so the remainder concerns only clusters that were created with two or four.
+**Cost.** The partition has one intact voter fewer until the successor has its copy.

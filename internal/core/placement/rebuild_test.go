@@ -316,11 +316,38 @@ func TestRebuildFinishesWhileAVoterKeepsLosingItsDisk(t *testing.T) {
 	c.requirePlacementHolds()
 }
 
-func TestKnownBugOneOfFourVotersKeepsLosingItsDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, "K381")
+func TestRebuildFinishesWhileOneOfFourVotersKeepsLosingItsDisk(t *testing.T) {
+	t.Parallel()
 	c := startWithLargePartition(t, 1, 4)
 	c.repeatDiskLosses()
 	require.NotContains(t, c.getControllerMap().Replicas(0), uint64(2))
+	c.waitUntilSettled()
+	c.requirePlacementHolds()
+}
+
+// The source is left without its lost entries only while the other three voters are a majority.
+func TestSourceThatKeptLosingItsDiskIsRefilledOnceItsVoteIsNeeded(t *testing.T) {
+	t.Parallel()
+	c := startWithLargePartition(t, 1, 4)
+	c.joinNodes(1)
+	c.GetNode(5).ReceiveRate = 64 << 10
+	require.NoError(t, c.submit(placement.ActionDrain, 2).Err)
+	c.runUntilLeaderMatches(func(leader replication.GroupStatus) bool {
+		return leader.Group == 0 && slices.Contains(leader.Learners, 5)
+	})
+	source := c.GetNode(2)
+	for range 4 {
+		source.Crash(true)
+		source.Engine = kv.NewMemory()
+		source.Start()
+		c.Run(3 * time.Second)
+	}
+	require.False(t, source.Host.HasReplica(0))
+	c.commitEvent()
+	c.GetNode(3).Crash(true)
+	c.Run(5 * time.Second)
+	require.True(t, source.Host.HasReplica(0))
+	c.commitEvent()
 }
 
 // Each empty start of a member of the metadata group restarts the controller's term.

@@ -205,6 +205,9 @@ func (r *replica) checkFollowerResponse(m *replicationpb.RaftMessage) bool {
 	case !isAppendResponse:
 	case m.Reject && m.Index <= f.matchIndex && f.matchIndex > 0:
 		// Raft never lowers a follower's match index within a term.
+		if r.reconfiguration.shouldSkipRefill(f) {
+			return false
+		}
 		r.host.logger.Debug("follower lost acknowledged entries", "group", r.group, "peer", f.peer.nodeID, "match_index", f.matchIndex)
 		r.host.counters.RollbackCount++
 		r.reconfiguration.recordRollback(f.id)

@@ -108,6 +108,14 @@ func (c *reconfiguration) shouldDemoteEarly(f *follower) bool {
 	return f.id == c.rolledBackID && c.isRollbackRepeated && c.replica.canExclude() && c.replica.canRemove(f)
 }
 
+// shouldSkipRefill is shouldDemoteEarly for an even number of voters, which cannot exclude one.
+// The leader keeps its term, and so leaves f without its lost entries, while the other voters are a majority.
+func (c *reconfiguration) shouldSkipRefill(f *follower) bool {
+	r := c.replica
+	return f.id == c.rolledBackID && c.isRollbackRepeated && c.shouldReconcile && !slices.Contains(c.target, f.peer.nodeID) &&
+		!r.canExclude() && r.countCloseVoters(f) > len(r.members.voters)/2
+}
+
 // shouldKeepLearner reports whether a learner outside the target stays until its successor has a copy.
 // A removed replica deletes its data when it returns, which may by then be the last copy.
 func (c *reconfiguration) shouldKeepLearner(f *follower) bool {
@@ -178,13 +186,18 @@ func (c *reconfiguration) hasSurplusVoter() bool {
 
 // canRemove reports whether a majority of the voters other than removed is up to date.
 func (r *replica) canRemove(removed *follower) bool {
-	healthyCount := 1
+	return r.countCloseVoters(removed) > (len(r.members.voters)-1)/2
+}
+
+// countCloseVoters counts the leader and the up-to-date voters other than omitted.
+func (r *replica) countCloseVoters(omitted *follower) int {
+	voterCount := 1
 	for _, f := range r.leader.followers {
-		if f != removed && f.isVoter && r.isCloseToLeader(f) {
-			healthyCount++
+		if f != omitted && f.isVoter && r.isCloseToLeader(f) {
+			voterCount++
 		}
 	}
-	return healthyCount > (len(r.members.voters)-1)/2
+	return voterCount
 }
 
 func buildChange(changeType raftpb.ConfChangeType, id replicaID) *raftpb.ConfChangeSingle {
