@@ -63,7 +63,15 @@ Outcome queries and backups still read the archive on the replica, and at most 8
 
 The runs with one store preceded the early writing of indexes. Without that, 400 stores kept up to 192 MiB of history, and wrote 7.0 to 7.9 bytes for each archived one. With it they kept 9 to 91 MiB, because a store loses whole blocks and its share was smaller than one.
 
-Live pushes write more: 14 bytes for each archived one, on the followers, in one run of `lan.json` with 20 devices at 15,000 events/s, a limit of 64 MiB and 240 s. Their records reach the write-ahead log uncompressed, which alone is about 3 of those; I did not trace the rest. In that run the history grew to 16 times the limit, while the nodes' memory stayed between 300 and 700 MiB.
+Live pushes write more, and I first measured them wrongly. `lan.json` with 20 devices and a limit of 64 MiB gave 14 bytes for each archived one at 15,000 events/s, and 18 at 10,000, by the nodes' `write_bytes`. Linux adds a whole folio of the page cache to that counter for each write that dirties it: 241 KB for a synced write of 8 KB into the log's zeroed segment, of which the device receives 12 KB. On a block device of their own, the nodes wrote **8.4** (one run of 200 s at 10,000 events/s):
+
+| For each node | MiB | For each archived byte |
+|---|---|---|
+| The LSM tree's files | 304 | 1.8 |
+| The last partial page of 46,000 syncs, by calculation | 180 | 1.0 |
+| The rest: the write-ahead log's records, and the file system's metadata | 960 | 5.6 |
+
+An event takes 99 bytes in the archive and about 380 uncompressed, and the log compresses only syncs of 16 KiB or more. So it alone costs about 4, and 6 in all would need it to be compressed across syncs, which makes a torn or damaged record affect its successors. The history grew to 16 times the limit in the first run, while the nodes' memory stayed between 300 and 700 MiB.
 
 The memory rises to the budget in both cases, as the caches fill, and falls to 270 to 510 MiB when idle. A longer run has not shown that it stays there.
 
