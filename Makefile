@@ -9,9 +9,11 @@ EXPO_MODULES := examples/expo-crew/node_modules/.installed
 
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
+# These start no goroutine and read no clock. The race detector would only make their simulations slower.
+PURE_PACKAGES := $(addprefix ./internal/,core/health core/placement core/replication core/sequencer device/syncstate)
 
 .PHONY: build build-nats build-typescript build-livestore build-expo sqlite-addon bench-interfaces demo generate clean
-.PHONY: test test-go test-typescript test-react-native test-install test-known-bugs simulate lint lint-go lint-platforms lint-python lint-repro lint-shell lint-typescript
+.PHONY: test test-go test-go-pure test-go-concurrent test-typescript test-react-native test-install test-known-bugs simulate lint lint-go lint-platforms lint-python lint-repro lint-shell lint-typescript
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/lineal ./cmd/lineal-harness
@@ -40,9 +42,14 @@ demo: build build-typescript
 
 test: test-go test-typescript test-react-native
 
+test-go: test-go-pure test-go-concurrent
+
+test-go-pure:
+	go test -timeout 40m $(PURE_PACKAGES)
+
 # The harness's fault run includes TypeScript devices.
-test-go: build-typescript $(SQLITE_ADDON)
-	go test -timeout 40m $(GO_TEST_FLAGS) ./...
+test-go-concurrent: build-typescript $(SQLITE_ADDON)
+	go test -timeout 40m $(GO_TEST_FLAGS) $$(go list -e ./... | grep -vxF "$$(go list $(PURE_PACKAGES))")
 
 test-typescript: build build-livestore $(SQLITE_ADDON)
 	npm test
