@@ -51,6 +51,43 @@ already has the entry point and its yield. The figures include the simulation's 
 With `--reducer recent` and 150,000 events, on cores that other work shared, tasks took up to 308 ms. A restart applies all
 rows of the view in one task.
 
-**The targets are missed by a factor of two.** No stage dominates any more. React Native decodes each WebSocket message from
-base64 in JavaScript (6 µs), and with zstd, the CRCs, `JSON.parse` and the reducer, that is over 35 µs before any structure
-decoding. Reaching 40 µs needs native decoding and hashing, which Expo's stock modules lack, or fewer events on the device.
+## Why the targets are missed
+
+The targets allow 40 µs for each event of a catch-up, and 75 µs for a live one. A second look profiled both phases of that
+benchmark with `hermes -sample-profiling=tracery -sample-profiling-freq=1000`, on a busier machine, where a catch-up ran at
+10,300 events/s. The figures are the medians of three runs, in µs for each event. Each stage includes its garbage collections,
+which take 7 and 17 µs in all.
+
+| Stage | Catch-up | Live | Catch-up without the structured encoding | Live without it |
+|---|---|---|---|---|
+| React Native's base64 decoder | 6 | 4 | 12 | 7 |
+| zstd | 5 | 11 | 43 | 49 |
+| Structure decoding | 20 | 22 | | |
+| Two CRCs | 14 | 15 | 13 | 17 |
+| Records and their text | 7 | 6 | 6 | 7 |
+| `JSON.parse` and freezing | 6 | 7 | 6 | 8 |
+| The reducer | 8 | 9 | 7 | 13 |
+| Checkpoints | 3 | 12 | 2 | 12 |
+| The rest, mostly for each message | 7 | 27 | 6 | 28 |
+| Simulation of native calls, which a phone lacks | 4 | 24 | 3 | 24 |
+| All, with the range | 78 (78 to 80) | 139 (133 to 140) | 96 (74 to 110) | 167 (163 to 174) |
+
+**The interpreter's limit.** On that machine, a loop that only reads each byte of a record takes 5.6 µs, and one that copies
+it 9.7 µs. The seven array reads for each word of the CRCs take 6.6 µs without their arithmetic. A record must be written
+once, hashed, parsed and reduced, so the least cost is about 10 + 7 + 6 + 8 = 31 µs, and 37 µs with the base64 decoder, which
+is not ours. That leaves 3 µs of the 40 for all decoding logic and for storage. The SDK is at twice that limit, and so is each
+of its two large stages.
+
+**Live,** the same stages cost 74 µs, which is already the whole target. Small frames add the rest: zstd's tables and the
+SDK's status are computed for each message, and a checkpoint every 200 ms merges few changes of one key.
+
+**The longest task** of a catch-up is one block: 256 KiB are 680 events, or 53 ms at 78 µs. Tasks took 86 to 108 ms of
+wall time here. In a restart, two fifths of the time are the simulation's decoding of rows.
+
+| Option | Result |
+|---|---|
+| No structured encoding on Hermes | Slower, as the table shows: zstd has far more to decode than the structure stage saves. |
+| Trusting the block's end hash | It would save 14 µs, which is not enough, and nothing would verify the two decoders. Not built. |
+| A yield between decompressing a block and applying it | By the table, the longest task would be a third shorter, and nothing else would change. It needs a pause inside the machine's input for one engine. Not built. |
+| Native decoding and hashing | It would remove most of 39 µs, and could about meet the catch-up's target. Expo's stock modules have neither. |
+| [Topics](topics.md) | A technician's phone gets 1% of these events. This is the remedy for apps. |
