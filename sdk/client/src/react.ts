@@ -2,8 +2,8 @@
 import { type DependencyList, useMemo, useSyncExternalStore } from "react";
 import type { Store } from "./api.js";
 import { Notifier, sleep } from "./async.js";
-import { areValuesEqual } from "./eventlog/json.js";
 import { PAUSE_FACTOR } from "./query/engine.js";
+import { areResultsEqual } from "./query/results.js";
 import type { LogEvent, QueryView, Status } from "./types.js";
 
 /** A busy store changes more often than a screen can show. The first change after a pause renders at once. */
@@ -62,7 +62,7 @@ function useSelection<Result>(store: ObservedStore, select: () => Result, depend
       // A component that mounts or renders for another reason reads the current state, so the others must follow.
       throttle.flushChange();
       const result = select();
-      if (!areValuesEqual(selection.result, result)) selection.result = result;
+      if (!areResultsEqual(selection.result, result)) selection.result = result;
       selection.version = throttle.version;
       selection.dependency = dependency;
     }

@@ -81,6 +81,35 @@ test("a watch runs again only for what it has read, from the view or from the st
   expect(query).toHaveBeenCalledTimes(2);
 });
 
+test("a result changes with the order of an object's members", async () => {
+  const store = await openDevice(createStoreId(), undefined, {
+    indexes,
+    reduce: (transaction, { type, data }) => type === "claim" && transaction.set(`job/${data.job}`, data.by),
+    rebase: undefined,
+  });
+  await store.commitAll([createClaim("1", "Alice"), createClaim("2", "Bob")]);
+  const getJobs = store.memoizeQuery((view) =>
+    Object.fromEntries(view.scanIndex(JOBS_BY_OWNER).map(([key]) => [key, true])),
+  );
+  const first = getJobs();
+  await store.commit(createClaim("1", "Ann"));
+  expect(getJobs()).toBe(first);
+  await store.commit(createClaim("1", "Carol"));
+  expect(Object.keys(getJobs())).toEqual(["job/2", "job/1"]);
+});
+
+test("a result may have a cycle", async () => {
+  const store = await openDevice(createStoreId(), undefined);
+  const getBoard = store.memoizeQuery((view) => {
+    const board = { columns: [] as object[], jobCount: view.count("job/") };
+    board.columns.push({ board }, { board });
+    return board;
+  });
+  expect(getBoard().jobCount).toBe(0);
+  await store.commit(createClaim("1", "Alice"));
+  expect(getBoard().jobCount).toBe(1);
+});
+
 test("slow subscriptions pause for twice their time", async () => {
   const store = await openDevice(createStoreId(), undefined);
   vi.useFakeTimers({ toFake: ["performance", "setTimeout"] });

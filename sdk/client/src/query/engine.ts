@@ -4,13 +4,13 @@
 // the store holds no list of queries, and one that React discards during a render needs no cleanup.
 import { sleep, TIME_SLICE_MS } from "../async.js";
 import { LinealError } from "../errors.js";
-import { areValuesEqual } from "../eventlog/json.js";
 import { createKeyRange, fromSortKey, type KeyRange, toSortKey } from "../syncstate/keys.js";
 import type { LocalView } from "../syncstate/local-view.js";
 import { areIndistinguishable } from "../syncstate/values.js";
 import type { Json, KeyChange, QueryView, ViewIndex } from "../types.js";
 import { createIndexRange, decodeViewKey } from "./index-keys.js";
 import { type Ordering, Projection } from "./projection.js";
+import { areResultsEqual } from "./results.js";
 
 /** Subscriptions pause for this multiple of the time that they have taken, which leaves two thirds to the sync. */
 export const PAUSE_FACTOR = 2;
@@ -145,7 +145,7 @@ export class QueryEngine {
           const ownChecks: ReadCheck[] = [];
           this.#checks = ownChecks;
           const next = query(this.view);
-          if (!areValuesEqual(result, next)) result = next;
+          if (!areResultsEqual(result, next)) result = next;
           checks = ownChecks;
         }
         return result;
