@@ -29,9 +29,10 @@
 // instead of 109 bytes for a depot's event. A stream is used by any reader that finds one, by 16 or more readers of
 // a store, and on a link below 4 MiB/s with a backlog of 100 to 262,144 events.
 //
-// A stream covers about 16,384 events. One replica encodes it, the other nodes fetch it, and it stays in the block
-// cache while the store has readers. A device whose cursor is in the first half of a stream gets all of it and
-// skips what it has. In the second half, it gets stored blocks up to the next stream.
+// A stream covers about 16,384 events. One replica encodes it, or leaves that to an idle one that has waited for a
+// second. The other nodes fetch it, and it stays in the block cache while the store has readers. A device whose
+// cursor is in the first half of a stream gets all of it and skips what it has. In the second half, it gets stored
+// blocks up to the next stream.
 //
 // Every read of history passes package admission, and is charged for the bytes that it sends and decodes. A short
 // backlog, and whatever is confirmed while a device is connected, bypass it at up to 1 MiB/s for each connection.

@@ -57,6 +57,8 @@ type Gateway struct {
 	anonymous, unusedSockets anonymousSockets
 	startTime                time.Time
 	handshakeRetries         retrySchedule
+	// encodings maps each encodingKey to its context.CancelCauseFunc.
+	encodings sync.Map
 	// queuedSize is the sum of the sockets' queues.
 	queuedSize atomic.Int64
 

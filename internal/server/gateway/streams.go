@@ -53,13 +53,14 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 	case step.Target != nil:
 		var stream *blockstream.Stream
 		_ = u.bypass.run(ctx, afterSeq, func(ctx context.Context, isUrgent bool) (int, error) {
-			if !isUrgent {
-				u.streams.SetRemote(true)
-				stream = c.feed.fetchStream(ctx, *step.Target)
-				u.streams.SetRemote(false)
+			if isUrgent {
+				stream = c.feed.encodeStream(ctx, *step.Target, true)
+				return 0, nil
 			}
-			if stream == nil {
-				stream = c.feed.encodeStream(ctx, *step.Target, isUrgent)
+			u.streams.SetRemote(true)
+			stream = c.feed.fetchStream(ctx, *step.Target, 0)
+			if u.streams.SetRemote(false); stream == nil {
+				stream = c.feed.encodeSharedStream(ctx, *step.Target)
 			}
 			return 0, nil
 		})

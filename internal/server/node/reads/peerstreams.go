@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,8 +30,8 @@ const (
 var errOwnStream = errors.New("no other node encodes this stream")
 
 type streamRequest struct {
-	StoreID string
-	Target  blockstream.Range
+	gateway.StreamRequest
+	CallerID uint64
 }
 
 // RegisterStreamProcedure lets the replicas of a store divide the encoding of its catch-up streams.
@@ -40,24 +41,24 @@ func RegisterStreamProcedure(env *nodeenv.Environment, c *rpc.Calls, getGateway 
 		if err := json.Unmarshal(argument, &request); err != nil {
 			return nil, fmt.Errorf("decode the argument of %s: %w", streamProcedure, err)
 		}
-		envelope, err := getGateway().ExportStream(request.StoreID, request.Target)
+		envelope, err := getGateway().ExportStream(request.CallerID, request.StreamRequest)
 		if len(envelope) > maxForwardedStreamSize {
 			return nil, fmt.Errorf("stream has %d bytes, maximum %d", len(envelope), maxForwardedStreamSize)
 		}
 		return envelope, err
 	})
 	calls := semaphore.NewWeighted(maxStreamCallCount)
-	return func(ctx context.Context, storeID string, target blockstream.Range) ([]byte, error) {
-		ownerID := findStreamOwner(env, c, storeID, target)
-		if ownerID == env.NodeID {
+	return func(ctx context.Context, request gateway.StreamRequest) ([]byte, error) {
+		nodeID := cmp.Or(request.NodeID, findStreamOwner(env, c, request.StoreID, request.Target))
+		if nodeID == env.NodeID {
 			return nil, errOwnStream
 		}
 		if err := calls.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 		defer calls.Release(1)
-		argument, _ := json.Marshal(streamRequest{storeID, target}) // These types cannot fail.
-		return c.CallRaw(ctx, ownerID, streamCallTimeout, streamProcedure, argument)
+		argument, _ := json.Marshal(streamRequest{request, env.NodeID}) // These types cannot fail.
+		return c.CallRaw(ctx, nodeID, streamCallTimeout, streamProcedure, argument)
 	}
 }
 
