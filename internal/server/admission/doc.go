@@ -16,9 +16,10 @@
 // # Shares
 //
 // Pushes are admitted while the leader commits them within about 50 ms. A leader that needs longer even for a small
-// load, as with a slow disk or distant replicas, gets twice that time. A store passes the queue while it is below
-// its share, or below twice its usual rate of the last minute; it loses that history with its node or leader.
-// Replays and pushes with a turn never wait, and are charged to the store's next pushes.
+// load, as with a slow disk or distant replicas, gets twice that time, unless small pushes have recently raised its
+// load by a quarter. A store passes the queue while it is below its share, or below twice its usual rate of the
+// last minute; it loses that history with its node or leader. Replays and pushes with a turn never wait, and are
+// charged to the store's next pushes.
 //
 // Pushes whose events average 32 KiB or more also wait until less than 512 KiB of them are in flight on the node,
 // and get pauses while 8 MiB wait. A push above 1/512 of the memory budget also waits for up to 2 s while

@@ -36,12 +36,15 @@ func (u *usualRate) take(now time.Time, cost time.Duration, hasRoom bool) bool {
 	return true
 }
 
-// finishPeriod reports whether the period's cost was within the rate.
-func (u *usualRate) finishPeriod(isQuiet bool) (isUsual bool) {
-	isUsual = u.sampleCount < minSampleCount || u.cost <= usualRateFactor*u.meanCost
+// exceeds reports whether the cost of the current period is above factor times a known mean.
+func (u *usualRate) exceeds(factor float64) bool {
+	return u.sampleCount >= minSampleCount && float64(u.cost) > factor*float64(u.meanCost)
+}
+
+func (u *usualRate) finishPeriod(isQuiet bool) {
 	if u.hasExceededShare && !isQuiet {
 		u.cost = min(u.cost, u.meanCost)
-	} else if !isUsual {
+	} else if u.exceeds(usualRateFactor) {
 		u.cost = usualRateFactor * u.meanCost
 	}
 	u.sampleCount = min(u.sampleCount+1, maxSampleCount)
@@ -49,7 +52,6 @@ func (u *usualRate) finishPeriod(isQuiet bool) (isUsual bool) {
 	if u.cost, u.hasExceededShare = 0, false; u.meanCost < minUsualCost {
 		*u = usualRate{}
 	}
-	return isUsual
 }
 
 // usualRates holds the recently active stores by their IDs.

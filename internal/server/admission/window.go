@@ -10,7 +10,7 @@ import (
 const (
 	// targetDelay is the time from admission to receipt under overload. A leader needs about half of it
 	// for the batches of its highest rate. A slow leader gets baseDelayFactor times its baseDelay, so that
-	// its next batch is ready when one ends, plus minQueueDelay.
+	// its next batch is ready when one ends, plus minQueueDelay and the wait for its epoch.
 	targetDelay, minQueueDelay, baseDelayFactor = 50 * time.Millisecond, 15 * time.Millisecond, 2
 	// While pushes wait, stores below their share may add sparseDelay, which outlasts a stall of a disk or
 	// a process, and stores within their usual rate usualDelay. Until then, both may add steadyDelay.
@@ -22,7 +22,10 @@ const (
 	reductionGain, cautiousGain = 0.8, 0.3
 	// minThroughput, for each period, is assumed of a leader that has had no recent pushes.
 	// Below busyThroughput, a load is too small to explain a delay that a probe does not remove.
-	minThroughput, busyThroughput = 100 * time.Millisecond, 250 * time.Millisecond
+	minThroughput, busyThroughput = 100 * time.Millisecond, 150 * time.Millisecond
+	// A leader that commits risenLoadFactor times its usual load is not too slow for that. An overload becomes
+	// usual only over overloadSampleCount periods, after which a leader that it has slowed gets a longer target.
+	risenLoadFactor, overloadSampleCount = 1.25, 300
 	// additiveGrowth for each round trip makes the windows of several nodes converge to equal shares of a leader.
 	additiveGrowth = minWindow / 8
 	// A probe divides the window by probeDivisor for probeTargetCount target delays, in each probePeriodCount-th period.
@@ -97,7 +100,12 @@ func (w *window) updateBaseDelay() {
 }
 
 func (w *window) getTarget() time.Duration {
-	return max(targetDelay, minQueueDelay+baseDelayFactor*w.baseDelay)
+	return max(targetDelay, minQueueDelay+baseDelayFactor*w.baseDelay+w.getEpochWait())
+}
+
+// getEpochWait returns the mean wait for the end of a usual epoch. Longer ones result from queues.
+func (w *window) getEpochWait() time.Duration {
+	return min(w.getEpochLength(), pacing.TargetEpochLength) / 2
 }
 
 func (w *window) getLimit(now time.Time) time.Duration {
@@ -145,7 +153,7 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 	w.completedCost += cost
 	delay := now.Sub(ended.startTime)
 	isProbe := !ended.startTime.Before(w.probeStartTime) && ended.startTime.Before(w.probeEndTime)
-	if sample := max(delay-min(w.getEpochLength(), pacing.TargetEpochLength)/2, 0); ended.isCommitted {
+	if sample := max(delay-w.getEpochWait(), 0); ended.isCommitted {
 		if w.periodDelay.add(sample); isProbe && ended.usedBefore.cost-ended.usedBefore.sparseCost < w.probeLimit {
 			w.measurements[0].add(sample)
 			w.measurements[0].value = min(w.measurements[0].value, w.maxProbeDelay)
@@ -180,11 +188,16 @@ func (w *window) startPeriod(now time.Time, backlogShare float64) {
 	}
 	// A load that has risen may cause its own delay, even if nothing waits.
 	maxDelay, maxProbeDelay := max(w.baseDelay, maxUnprobedDelay), time.Duration(math.MaxInt64)
-	if !w.totalRate.finishPeriod(isQuiet) {
+	if w.totalRate.exceeds(risenLoadFactor) {
 		// Small pushes cause replays and collections that outlast a probe. Imports do not, and always start as a risen load.
 		if maxDelay = w.baseDelay; w.completedCost > busyThroughput && w.completedCost < minWindow*time.Duration(w.periodDelay.count) {
 			maxProbeDelay = w.baseDelay
 		}
+	}
+	if total := &w.totalRate; isQuiet {
+		total.finishPeriod(isQuiet)
+	} else {
+		total.meanCost, total.cost = total.meanCost+(total.cost-total.meanCost)/overloadSampleCount, 0
 	}
 	switch w.isBacklogged = backlogShare > 0.75; {
 	case isQuiet && w.periodDelay.count > 0:

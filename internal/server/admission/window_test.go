@@ -83,6 +83,20 @@ func TestLongEpochsDoNotLimitThroughput(t *testing.T) {
 	}
 }
 
+// At these durations, one push takes less than targetDelay and two in flight take more.
+func TestSteadySyncsBesideEpochsDoNotCloseTheWindow(t *testing.T) {
+	for syncDuration := 12 * time.Millisecond; syncDuration <= 36*time.Millisecond; syncDuration += 6 * time.Millisecond {
+		runSimulation(t, 5*time.Second, testDuration, func(t *testing.T, s *simulation) {
+			controller := New(congestedNode{pacing.TargetEpochLength}, 4)
+			defer controller.Close()
+			leader := &testLeader{speed: 1, epochLength: pacing.TargetEpochLength, drawSync: func() time.Duration { return syncDuration }}
+			busy := s.startClients(clientGroup{work: newPush("", 40), storeCount: 10, clientCount: 30, leader: leader, controller: controller})
+			s.clients.Wait()
+			require.Greater(t, busy.cost, testDuration*7/10, "sync %v", syncDuration)
+		})
+	}
+}
+
 func TestSmallStoresDoNotWaitForANewWindowToGrow(t *testing.T) {
 	runSimulation(t, 0, testDuration, func(t *testing.T, s *simulation) {
 		leader := &testLeader{speed: 1, latency: 100 * time.Millisecond}
@@ -125,6 +139,25 @@ func TestOnlyARisenLoadOfSmallPushesCannotRaiseItsTargetByProbes(t *testing.T) {
 		}
 		require.Equal(t, load.expectedTarget, w.getTarget(), name)
 	}
+}
+
+// On slow processors, an overload commits little more than the usual load, so that must not soon become usual.
+func TestOverloadOfSmallPushesRaisesItsTargetOnlyAfterMinutes(t *testing.T) {
+	const usualCost, cost, pushCost, delay = 150 * time.Millisecond, 220 * time.Millisecond, time.Millisecond, 200 * time.Millisecond
+	w, now := newWindow(congestedNode{}.GetEpochLength), time.Now().Add(period)
+	w.totalRate = usualRate{meanCost: usualCost, sampleCount: 10}
+	for elapsed := time.Duration(0); elapsed < 10*time.Minute; elapsed += period {
+		if elapsed <= time.Minute {
+			require.Equal(t, targetDelay, w.getTarget(), "after %v", elapsed)
+		}
+		for range cost / pushCost {
+			w.recordStart(Work{Cost: pushCost})
+			w.recordEnd(now.Add(delay), Grant{startTime: now, isCommitted: true}, pushCost)
+		}
+		now = now.Add(period)
+		w.startPeriod(now, 1)
+	}
+	require.Equal(t, minQueueDelay+baseDelayFactor*delay, w.getTarget())
 }
 
 func TestTargetReturnsAfterASlowDiskRecoversUnderOverload(t *testing.T) {
