@@ -32,6 +32,7 @@ var sampledMetrics = []string{
 	"scheduler_interval_seconds", "scheduler_processor_delay_seconds", "scheduler_network_delay_seconds",
 	"commit_latency_seconds_sum", "commit_latency_seconds_count", "admission_waiting_requests", "push_refusals_total",
 	"elections_won_total", "health_evictions_total", "health_detours", "disk_used_bytes",
+	"admission_budget_cores", "gateway_catch_up_bytes_total", "gateway_catch_up_encoded_events_total",
 }
 
 // SupervisorConfig holds the parameters of Supervise. Its tags define the flags of "node".
