@@ -28,6 +28,8 @@ const (
 	uploadCompressionRatio = 3
 	// The bounds of the unresolved bytes, as in syncstate.
 	minInFlightSize, maxInFlightSize = 64 << 10, 256 << 10
+	// deferredSize replaces them after a Deferral.
+	deferredSize = 16 << 10
 	// starvationTimeout is as in the harness's count of starved writers.
 	starvationTimeout = 5 * time.Second
 	// loopInterval batches the leader's input, as a busy node does.
@@ -63,10 +65,12 @@ type device struct {
 	resolvedSize     int // on this connection
 	chain, nextIndex uint64
 	offer            *wire.Offer
-	minSeq           uint64
-	retryTime        time.Duration
-	busyTime         time.Duration // when its CPU is free again
-	wakeTime         time.Time
+	// isDeferred lasts until a push has been resolved without hasDeferral.
+	isDeferred, hasDeferral bool
+	minSeq                  uint64
+	retryTime               time.Duration
+	busyTime                time.Duration // when its CPU is free again
+	wakeTime                time.Time
 }
 
 func newDevice(m *model, index int) *device {
@@ -93,6 +97,7 @@ func (d *device) startOutage(outage link.Outage) {
 	m, closed, noticeTime := d.model, d.origin, outage.Start
 	d.origin.ID++
 	d.isSubscribed, d.isInStep = false, false
+	d.isDeferred, d.hasDeferral = false, false
 	d.up.Clear()
 	d.down.Clear()
 	d.sentCount, d.resolvedSize, d.arrivalTime, d.uploadArrivalTime, d.offer = 0, 0, 0, 0, nil
@@ -133,12 +138,14 @@ func (d *device) catchUp(seq uint64) {
 // transmit runs receive when size bytes have crossed queue, unless the connection has ended.
 func (d *device) transmit(queue *link.Queue, size int, receive func()) {
 	connection := d.origin
+	stalls := &d.model.stalls
 	arrivalTime := queue.Send(d.model.now, size) + d.model.options.ServerDelay
 	if queue == &d.down {
-		arrivalTime = max(arrivalTime+d.getFaultDelay(), d.arrivalTime)
+		stallDelay := stalls[d.index%nodeCount].getResumeTime(d.model.now) - d.model.now
+		arrivalTime = max(arrivalTime+stallDelay+d.getFaultDelay(), d.arrivalTime)
 		d.arrivalTime = arrivalTime
 	} else {
-		arrivalTime = max(arrivalTime, d.uploadArrivalTime)
+		arrivalTime = max(stalls[leaderIndex].getResumeTime(stalls[d.index%nodeCount].getResumeTime(arrivalTime)), d.uploadArrivalTime)
 		d.uploadArrivalTime = arrivalTime
 	}
 	d.model.schedule(arrivalTime, func() {
@@ -182,6 +189,8 @@ func (d *device) deliver(messages []*wire.ServerMessage, size int) {
 		for _, message := range messages {
 			if offer := message.GetOffer(); offer.GetChain() == d.chain {
 				d.offer = offer
+			} else if message.GetDeferral().GetChain() == d.chain && d.sentCount > 0 {
+				d.isDeferred, d.hasDeferral = true, true
 			} else if restart := message.GetRestart(); restart.GetChain() == d.chain {
 				d.sentCount, d.minSeq = 0, restart.GetMinSeq()
 				d.retryTime = m.now + time.Duration(restart.GetRetryAfterMs())*time.Millisecond
@@ -221,6 +230,9 @@ func (d *device) flush() {
 		d.recordOutcome(d.pending[0])
 		d.resolvedSize += len(d.pending[0].version)
 		d.pending, d.sentCount = d.pending[1:], max(d.sentCount-1, 0)
+		if d.sentCount == 0 && d.isDeferred {
+			d.isDeferred, d.hasDeferral, d.resolvedSize = d.hasDeferral, false, 2*deferredSize-minInFlightSize
+		}
 		d.hasOutcome = d.hasOutcome || (m.now >= m.store.Workload.Warmup && m.now < m.store.Workload.Duration)
 		m.resolvedCount++
 	}
@@ -255,8 +267,10 @@ func (d *device) push() {
 	for _, sent := range d.pending[:d.sentCount] {
 		room -= len(sent.version)
 	}
-	if room <= 0 {
+	if room <= 0 || (d.isDeferred && d.sentCount > 0) {
 		return
+	} else if d.isDeferred {
+		room = deferredSize
 	}
 	if d.sentCount == 0 {
 		d.chain, d.nextIndex = d.chain+1, 0

@@ -41,6 +41,7 @@ type options struct {
 	ServerDelay      time.Duration     `help:"Added delay of a commit, and between the leader and a gateway in each direction."`
 	CompressionRatio float64           `default:"5.2" help:"Plain bytes of records for each byte that a device downloads."`
 	faultOptions
+	stallOptions
 }
 
 func main() {

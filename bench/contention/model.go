@@ -57,6 +57,7 @@ type model struct {
 	confirmTime time.Duration
 
 	hasLeader, isDegraded bool
+	stalls                [nodeCount]stallSchedule
 
 	options  options
 	update   *wire.Update // not yet sent
@@ -85,7 +86,7 @@ func newModel(store *app.Store, config sequencer.Config, options options) *model
 		store: store, options: options, counters: config.Counters, queue: tentative.Queue{Term: 1, Head: head},
 		events: map[string]*event{}, revisions: map[string][]*event{},
 		actor:    new(history.Recorder).OpenStore(store.ID, history.Preload{}).AddDevice("all", "all", 0),
-		snapshot: &snapshot{term: 1}, config: config, term: 1, hasLeader: true,
+		snapshot: &snapshot{term: 1}, config: config, term: 1, hasLeader: true, stalls: options.drawStalls(store.Workload),
 	}
 	m.latencies.outcomeCounts = make([]int, max(store.Workload.Duration, burstStart+report.WindowDuration)/report.WindowDuration)
 	m.app = store.NewDevice(store.PreloadCount, m.actor)
@@ -151,9 +152,13 @@ func (m *model) flushSequencer() {
 	if !m.hasLeader {
 		return
 	}
+	if resumeTime := m.stalls[leaderIndex].getResumeTime(m.now); resumeTime > m.now {
+		m.scheduleDeadline(&m.wakeTime, origin.Add(resumeTime+loopInterval), m.flushSequencer)
+		return
+	}
 	effects := m.sequencer.Flush(m.getTime())
 	for _, proposed := range effects.Commits {
-		m.confirmTime = max(m.confirmTime, m.now+commitLatency+m.options.ServerDelay)
+		m.confirmTime = max(m.confirmTime, m.getConfirmTime(m.now+commitLatency+m.options.ServerDelay))
 		m.schedule(m.confirmTime, func() {
 			if !m.hasLeader {
 				return
