@@ -223,7 +223,7 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 	if offer.GetTerm() != queue.Term || queue.Revision < offer.GetMinRevision() || m.cursor.Seq < offer.GetMinSeq() {
 		return false
 	}
-	hasUnsent := m.findUnsentIndex() < len(m.pending.events)
+	hasUnsent := len(m.selectUnsentEvents(now)) > 0
 	changed, err := m.replayChain(queue.Entries, max(offer.GetFirstIndex(), c.acknowledgedIndex), hasUnsent)
 	if isLogOffer && m.scratch.hasFailure {
 		// The replay lacks a kept version, so it proves nothing.

@@ -218,14 +218,14 @@ export class Chain {
 
   /** Replays the chain once the offer's state is reached. It reports whether scratch holds the base for new events. */
   #answerOffer(now: number, cursorSeq: number): boolean {
-    const { queue, pending, scratch } = this.#context;
+    const { queue, scratch } = this.#context;
     const offer = this.#offer;
     if (!offer) return false;
     // The leader makes an offer to a device with a subscription only once the log has all that its events depend on.
     const isLogOffer = offer.term === 0n || queue.excerpts !== undefined;
     const { term, revision, entries } = isLogOffer ? { term: offer.term, revision: 0n, entries: [] } : queue;
     if (offer.term !== term || (!isLogOffer && revision < offer.minRevision) || cursorSeq < offer.minSeq) return false;
-    const hasUnsent = pending.findUnsentIndex() < pending.events.length;
+    const hasUnsent = this.#selectUnsentGroups(now, cursorSeq).length > 0;
     const versions = this.#replayChain(
       cursorSeq,
       entries,
