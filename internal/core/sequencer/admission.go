@@ -28,6 +28,7 @@ type scheduler struct {
 // admitWaitingChains proposes the waiting items that conflict with nothing, and
 // moves the others into the window as far as it has room.
 func (s *scheduler) admitWaitingChains(now time.Time) {
+	s.extendWindow(now)
 	s.advanceBacklogPhase(now)
 	var admitted []*chain
 	wasQueueEmpty := len(s.queue.items) == 0

@@ -3,6 +3,8 @@ package sequencer
 import (
 	"slices"
 	"time"
+
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // A store commits at most one window per round. With the round trips of slow links it would hardly
@@ -24,6 +26,8 @@ const (
 	windowsPerSlowPhase = 2
 	// A slow phase is exclusive if minLateShare of the deferred chains are late, and the backlog is too long to end by itself sooner.
 	minLateShare, minExclusiveWindowCount = 0.4, 3
+	// Pushes get a Deferral while minThrottledWindowCount windows are unproposed.
+	minThrottledWindowCount = 2
 	// One late chain is enough once it has been deferred for stragglerDeferral. Each chain then gets one entry.
 	stragglerDeferral = 5 * time.Second
 	// maxDeferral is the time after which a chain that no slow phase has served may enter in a fast one.
@@ -39,9 +43,15 @@ type backlogPhase struct {
 	slowChains []*chain
 	// isExclusive keeps the other chains out of a slow phase.
 	isExclusive bool
+	// isRepeated marks a fast phase that follows a slow one, and hasThrottled one that has sent a Deferral.
+	isRepeated, hasThrottled bool
 }
 
 func (p *backlogPhase) isSlow() bool { return p.slowChains != nil }
+
+func (p *backlogPhase) isActive(now time.Time) bool {
+	return p.isSlow() || now.Sub(p.backlogTime) <= maxBacklogGap
+}
 
 // isFast reports whether the store has had a backlog within threshold, outside a slow phase.
 func (p *backlogPhase) isFast(now time.Time, threshold time.Duration) bool {
@@ -57,7 +67,7 @@ func (s *scheduler) advanceBacklogPhase(now time.Time) {
 			for _, c := range p.slowChains {
 				c.slowEndIndex = 0
 			}
-			*p = backlogPhase{backlogTime: now, startTime: now}
+			*p = backlogPhase{backlogTime: now, startTime: now, isRepeated: true}
 		}
 	} else if s.hasBacklog() {
 		if now.Sub(p.backlogTime) > maxBacklogGap {
@@ -77,8 +87,20 @@ func (s *scheduler) advanceBacklogPhase(now time.Time) {
 }
 
 func (s *scheduler) hasBacklog() bool {
-	windowSize := s.queue.getWindowSize()
+	windowSize := s.queue.getExtendedSize()
 	return s.chains.unproposedSize >= windowSize && float64(s.queue.size) >= backlogQueuedShare*float64(windowSize)
+}
+
+// throttleChain follows a push, and keeps the rest of a long backlog on the device. Each push and each offer makes a device
+// apply its whole chain again, so its work for each commit would grow with the backlog. A slow link is exempt, because it enters rarely.
+func (s *scheduler) throttleChain(now time.Time, c *chain) {
+	isLong := s.phase.isActive(now) && s.chains.unproposedSize >= minThrottledWindowCount*s.queue.getExtendedSize()
+	if !isLong || c.queuedCount == len(c.items) || c.link.roundTrip > s.links.getSlowThreshold(now) {
+		return
+	}
+	s.phase.hasThrottled = true
+	message := &wire.ServerMessage{Body: &wire.ServerMessage_Deferral{Deferral: &wire.Deferral{Chain: c.number, Code: wire.CodeOverloaded}}}
+	s.output.effects.Messages = append(s.output.effects.Messages, Message{c.origin, message})
 }
 
 func (s *scheduler) beginSlowPhase(now time.Time) {
@@ -94,7 +116,9 @@ func (s *scheduler) beginSlowPhase(now time.Time) {
 	}
 	// If delay has caused the backlog, the links have room, and a pause would only cost throughput.
 	hasLateLinks := hasStraggler || float64(lateCount) >= minLateShare*float64(len(p.slowChains))
-	p.startTime, p.isExclusive = now, hasLateLinks && s.chains.unproposedSize >= minExclusiveWindowCount*s.queue.getWindowSize()
+	// Throttled devices hold most of a backlog, so its length shows only in its duration.
+	isLong := s.chains.unproposedSize >= minExclusiveWindowCount*s.queue.getWindowSize() || (p.isRepeated && p.hasThrottled)
+	p.startTime, p.isExclusive = now, hasLateLinks && isLong
 	if hasStraggler && p.isExclusive {
 		// The backlogs of the other slow chains would commit almost as fast as the straggler's link can read them.
 		for _, c := range p.slowChains {

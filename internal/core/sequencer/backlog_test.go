@@ -213,3 +213,16 @@ func TestLongDeferredChainKeepsItsPositionAfterTheSlowPhase(t *testing.T) {
 	require.False(t, fastPhase.keepsPosition(s.now, chains[1], time.Second))
 	require.False(t, new(backlogPhase).keepsPosition(s.now, chains[0], time.Second), "without a backlog, fast links pass it")
 }
+
+func TestOnlyFastLinksInALongBacklogGetADeferral(t *testing.T) {
+	s := newTestStore()
+	s.config.WindowSize = 2 * len(parseEvent("d0", "e.1"))
+	s.startTerm(1)
+	s.runLine(t, "add-fast-links")
+	s.runLine(t, "push client=first events=(first)")
+	for index := range 2*minThrottledWindowCount - 1 {
+		require.NotContains(t, s.runLine(t, fmt.Sprintf("push client=d%d events=(e.1)", index)), "deferral")
+	}
+	require.Contains(t, s.runLine(t, "push client=d9 events=(e.1)"), "d9: deferral overloaded")
+	require.NotContains(t, s.runLine(t, "push client=slow rtt=1000 events=(e.1)"), "deferral")
+}

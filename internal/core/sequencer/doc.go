@@ -24,9 +24,10 @@
 //     answers late is evicted only while another waits for it, and enters again later.
 //   - Only a window of the queue gets offers, so a store commits at most one window in each round. Beyond it, a
 //     device's pushes merge into one entry. The window shrinks if each replay changes the events behind it
-//     (window.go), and follows the delay and the congestion between nodes (congestion.go).
+//     (window.go), follows the delay and the congestion between nodes (congestion.go), and extends during a
+//     stall (extension.go).
 //   - A slow link waits outside the queue, unless nobody else has queued in its scope (slow.go). A backlog
-//     alternates between fast and slow links (backlog.go).
+//     alternates between fast and slow links, and a long one stays on the devices (backlog.go).
 //   - A device far behind the head gets a plain rejection and pulls first. If its latest conflict is far before the
 //     head, it pulls only up to that conflict.
 //   - An HTTP client can wait for a turn, which is the exclusive use of its push's scope (turn.go). Slow turns are

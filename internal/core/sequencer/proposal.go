@@ -82,6 +82,7 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 	if first.isQueued() {
 		t.queue.window.recordProposal(first, t.config.WindowEntryCount)
 		t.queue.congestion.recordProposal(first.record.GetSize(), t.config.WindowSize)
+		t.queue.extension.recentSize += float64(first.record.GetSize())
 		t.queue.releaseWindow(first)
 	}
 	if c.isAppend && c.firstIndex == 0 {

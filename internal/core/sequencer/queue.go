@@ -25,6 +25,7 @@ type rebaseQueue struct {
 	// These describe the unproposed items. size covers the published ones.
 	entryCount, size, unpublishedSize int
 	window                            window
+	extension                         windowExtension
 	congestion                        congestionControl
 	staged                            stagingArea
 	released                          []*item  // see releaseItems

@@ -318,6 +318,8 @@ func (s *testStore) printEffects(t *testing.T, effects Effects) {
 				fmt.Fprintf(&s.output, " %s=%d", duplicate.GetEventId(), duplicate.GetSeq())
 			}
 			s.output.WriteString("\n")
+		} else if deferral := message.Message.GetDeferral(); deferral != nil {
+			fmt.Fprintf(&s.output, "%s: deferral %s\n", name, deferral.GetCode())
 		} else if dropped := message.Message.GetDropped(); dropped.GetRefusal() != "" {
 			fmt.Fprintf(&s.output, "%s: refused %v: %s\n", name, dropped.GetEventIds(), dropped.GetRefusal())
 		} else if s.showsFailure {

@@ -85,6 +85,7 @@ func (s *Sequencer) executeMessage(now time.Time, from Origin, clientID string, 
 	link.setInitialRoundTrip(roundTrip)
 	if push := message.GetPush(); push != nil {
 		s.chains.receivePush(now, from, link, push)
+		s.scheduler.throttleChain(now, s.chains.byOrigin[from])
 	} else if replay := message.GetReplay(); replay != nil {
 		s.chains.receiveReplay(now, from, replay)
 	}

@@ -12,8 +12,9 @@ import (
 // until its delay is within a limit that grows with its wait, and lets the others pass
 // after an eviction. journal/queue-policy.md and journal/queue-tail.md have the measurements.
 const (
-	// probeInterval is the least time between two probes of a deferred chain.
-	probeInterval = 100 * time.Millisecond
+	// probeInterval is the least time between two probes of a deferred chain. Each costs its device a replay
+	// on the whole queue, so backlogProbeInterval applies during a backlog, except in the chain's slow phase.
+	probeInterval, backlogProbeInterval = 100 * time.Millisecond, 500 * time.Millisecond
 	// The unit of getDelayLimit is between these multiples of the threshold. So a fast link that is
 	// briefly late hardly waits, and links beyond the maximum wait with the square of their round trip.
 	minUnitFactor, maxUnitFactor = 1.5, 4
@@ -127,10 +128,14 @@ func (s *scheduler) deferChain(now time.Time, c *chain) {
 	if 2*len(c.offers) >= s.config.MaxOfferCount {
 		return
 	}
-	probeTime := c.lastOfferTime.Add(probeInterval)
+	interval := probeInterval
+	if s.phase.isActive(now) && !c.belongsToSlowPhase() {
+		interval = backlogProbeInterval
+	}
+	probeTime := c.lastOfferTime.Add(interval)
 	if !now.Before(probeTime) {
 		s.queue.requestOffer(c)
-		probeTime = now.Add(probeInterval)
+		probeTime = now.Add(interval)
 	}
 	s.output.setDeadline(probeTime)
 }

@@ -24,7 +24,7 @@ func (q *rebaseQueue) hasWindowRoom() bool {
 }
 
 func (q *rebaseQueue) isFull() bool {
-	return q.size >= q.getWindowSize() || q.unpublishedSize >= q.config.UnpublishedSize
+	return q.size >= q.getExtendedSize() || q.unpublishedSize >= q.config.UnpublishedSize
 }
 
 func (w *window) recordReplacement(queued *item) {

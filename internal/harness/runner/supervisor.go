@@ -31,6 +31,7 @@ var sampledMetrics = []string{
 	"gateway_connections", "gateway_catch_ups", "led_partitions", "events_confirmed_total", "gateway_sent_envelopes_total", "gateway_steered_devices_total",
 	"scheduler_interval_seconds", "scheduler_processor_delay_seconds", "scheduler_network_delay_seconds",
 	"commit_latency_seconds_sum", "commit_latency_seconds_count", "admission_waiting_requests", "push_refusals_total",
+	"queue_depth_events", "queue_offers_total", "queue_evictions_total",
 	"elections_won_total", "health_evictions_total", "health_detours", "disk_used_bytes",
 	"admission_budget_cores", "gateway_catch_up_bytes_total", "gateway_catch_up_encoded_events_total",
 }
