@@ -37,7 +37,7 @@ async function startCluster() {
       return waitUntil("/readyz", () => fetch(`${node.url}/readyz`).then(({ ok }) => ok, () => false));
     };
   }
-  harness.startProcess(`${checkout}/bin/lineal`, ["init", `--url=${nodes[0].url}`]);
+  harness.startProcess(`${checkout}/bin/lineal`, ["init", `--url=${nodes[0].url}`, `--token=${adminToken}`]);
   await Promise.all(nodes.map((node) => node.start(checkout)));
   return nodes;
 }

@@ -10,7 +10,7 @@ import {
 } from "./app.js";
 
 const STOP_CODES = ["closed", "newer_version", "history_mismatch", "reducer"];
-const EXPECTED_CODES = [...STOP_CODES, "network", "unavailable", "callback"];
+const EXPECTED_CODES = ["overloaded", ...STOP_CODES, "network", "unavailable", "callback"];
 const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 const drawInteger = (limit) => Math.floor(Math.random() * limit);
 const printRecord = (kind, fields) => console.log(JSON.stringify({ kind, ...fields }));
