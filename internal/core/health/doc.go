@@ -25,9 +25,9 @@
 //
 // # Eviction
 //
-// A slow node always gives up its leaderships. It keeps its devices if a third of its set is out of service, if its
-// peers are near their connection limits, if its delay is below Config.MinOutlierDelay for each 4,000 of its
-// devices, or until it has been slow for 1 s for each 1,000 devices beyond the first 1,000.
+// A delay is severe from Config.MinOutlierDelay for each 4,000 of the node's devices, and lasting after 1 s for each
+// 1,000 beyond the first 1,000. A slow node gives up its leaderships if its delay is either, and its devices if it is
+// both. It keeps the devices while a third of its set is out of service or its peers are near their connection limits.
 //
 // An evicted node moves up to 1,000 devices a second, and serves each until that has a current connection
 // elsewhere. It refuses a new device once, and serves one that returns within a minute.

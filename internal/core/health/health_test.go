@@ -224,6 +224,39 @@ func TestStallsOfAFewSecondsMoveNoCrowdOfDevices(t *testing.T) {
 	c.runUntilState(stalling, health.Evicted, 15*time.Second)
 }
 
+func TestLeadershipsOfManyDevicesMoveOnlyForASevereOrLastingDelay(t *testing.T) {
+	for name, test := range map[string]struct {
+		deviceCount                    int
+		diskDelay, sendDelay, duration time.Duration
+		// maxHandoverTime is 0 if the leaderships must stay.
+		maxHandoverTime time.Duration
+	}{
+		"short disk delay":              {15_000, 150 * ms, 0, 3 * time.Second, 0},
+		"short queue":                   {15_000, 0, 150 * ms, 3 * time.Second, 0},
+		"delay that ends before moving": {6000, 60 * ms, 0, 3 * time.Second, 0},
+		"severe disk delay":             {15_000, 400 * ms, 0, time.Minute, 2500 * ms},
+		"severe queue":                  {15_000, 0, 400 * ms, time.Minute, 1500 * ms},
+		"stalled disk":                  {15_000, time.Second, 0, time.Minute, 200 * ms},
+		"lasting delay":                 {15_000, 100 * ms, 0, time.Minute, 17 * time.Second},
+		"few devices":                   {1000, 60 * ms, 0, time.Minute, 2500 * ms},
+	} {
+		for seed := range uint64(seedCount) {
+			c := startCluster(seed, 3, func(n *testNode) { n.deviceCount = test.deviceCount })
+			n, startTime := c.nodes[0], c.now
+			n.diskDelay, n.sendDelay = max(test.diskDelay, n.diskDelay), test.sendDelay
+			for !n.monitor.Verdict().AvoidsLeadership && c.now-startTime < 20*time.Second {
+				if c.run(10 * ms); c.now-startTime >= test.duration {
+					n.diskDelay, n.sendDelay = 2*ms, 0
+				}
+			}
+			require.Equal(t, test.maxHandoverTime > 0, n.monitor.Verdict().AvoidsLeadership, "%s, seed %d", name, seed)
+			if test.maxHandoverTime > 0 {
+				require.LessOrEqual(t, c.now-startTime, test.maxHandoverTime, "%s, seed %d", name, seed)
+			}
+		}
+	}
+}
+
 func TestBusyPeersRaiseTheThresholdForEveryResource(t *testing.T) {
 	c := startCluster(1, 6, nil)
 	for _, n := range c.nodes {

@@ -15,9 +15,10 @@ const (
 	overloadFactor = 2
 	// An outlier is also totalFactor times the sum of the peers' delays, which the work would meet there.
 	totalFactor = 2
-	// Moving devices loads the other nodes. So it needs a mean delay of Config.MinOutlierDelay for each deviceCountStep of them.
+	// Moving leaderships or devices costs in proportion to the devices. Leaderships move for a severe or a lasting
+	// delay, and devices for one that is both. A severe one is Config.MinOutlierDelay for each deviceCountStep devices.
 	deviceCountStep = 4000
-	// It also takes moveTimePerDevice, and is worth that only for a fault that has lasted as long. The first promptDeviceCount are free.
+	// A lasting one has outlasted the move of the devices, which takes moveTimePerDevice beyond promptDeviceCount.
 	moveTimePerDevice, promptDeviceCount = time.Millisecond, 1000
 	// A score rises by scoreIncrement in a tick with an outlier, and falls by 1 in any other.
 	// So it reaches slowScore after 2 s, or later if more than a third of the ticks have one.
@@ -40,8 +41,8 @@ const (
 // judgment is a Verdict with the history that leads to the next one.
 type judgment struct {
 	Verdict
-	// isSlow holds from when a score reaches slowScore until all are 0.
-	isSlow bool
+	// isSlow holds from when a score reaches slowScore until all are 0, and isStillSlow while one is at least slowScore.
+	isSlow, isStillSlow bool
 	// fastTime is the latest tick without isSlow.
 	fastTime time.Duration
 	// meanDelay is the highest recent mean of a resource with outliers.
@@ -90,8 +91,9 @@ func (m *Monitor) updateScores() (hasStall bool) {
 		}
 		best := scoreGauges(m.gauges[resource], threshold)
 		// A handover waits in the growing queue, and the devices that move wait for the handover, so it starts first.
+		queueThreshold := max(threshold, m.getSevereDelay())
 		isStalled = isStalled || (best.score >= slowScore/2 &&
-			!slices.ContainsFunc(m.gauges[resource], func(g *gauge) bool { return g.queueDelay/queueFactor < threshold }))
+			!slices.ContainsFunc(m.gauges[resource], func(g *gauge) bool { return g.queueDelay/queueFactor < queueThreshold }))
 		// An earlier resource with a similar score is the cause. A brief outlier replaces no finding.
 		isCause := best.score >= 2*highestScore && best.score > slowScore/2
 		if isStalled || (best.delay >= threshold && isCause) {
@@ -102,7 +104,8 @@ func (m *Monitor) updateScores() (hasStall bool) {
 		}
 		highestScore, hasStall = max(highestScore, best.score), hasStall || isStalled
 	}
-	if j.isSlow = highestScore >= slowScore || (j.isSlow && highestScore > 0); !j.isSlow {
+	j.isStillSlow = highestScore >= slowScore
+	if j.isSlow = j.isStillSlow || (j.isSlow && highestScore > 0); !j.isSlow {
 		j.fastTime = m.now
 	}
 	return hasStall
@@ -126,14 +129,18 @@ func scoreGauges(gauges []*gauge, threshold time.Duration) (best gauge) {
 	return best
 }
 
+func (m *Monitor) getSevereDelay() time.Duration {
+	return m.config.MinOutlierDelay * time.Duration(m.deviceCount) / deviceCountStep
+}
+
 func (m *Monitor) chooseState() State {
 	j := &m.judgment
-	isMoveWorthwhile := j.meanDelay*deviceCountStep >= m.config.MinOutlierDelay*time.Duration(m.deviceCount) &&
-		m.now-j.fastTime >= moveTimePerDevice*time.Duration(m.deviceCount-promptDeviceCount)
+	isSevere := j.meanDelay >= m.getSevereDelay()
+	isLasting := m.now-j.fastTime >= moveTimePerDevice*time.Duration(m.deviceCount-promptDeviceCount)
 	switch {
 	case m.isCutOff():
 		return CutOff
-	case j.isSlow && isMoveWorthwhile && m.hasEvictionBudget(Evicted) && m.hasRoomOnNeighbors():
+	case j.isSlow && isSevere && isLasting && m.hasEvictionBudget(Evicted) && m.hasRoomOnNeighbors():
 		if !j.wasEvicted {
 			if m.now-j.probationEndTime >= maxProbation {
 				j.probation = 0
@@ -142,7 +149,7 @@ func (m *Monitor) chooseState() State {
 		}
 		j.probationEndTime = m.now + j.probation
 		return Evicted
-	case j.isSlow:
+	case j.isSlow && j.State != Healthy, j.isStillSlow && (isSevere || isLasting):
 		return Slow
 	case j.wasEvicted && m.now < j.probationEndTime && m.hasEvictionBudget(Probation) && m.hasRoomOnNeighbors():
 		return Probation
