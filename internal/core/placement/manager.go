@@ -28,6 +28,8 @@ const (
 	mapKey = "map"
 	// tickInterval is the period of a Manager's timers. The Host is flushed about that often.
 	tickInterval = 150 * time.Millisecond
+	// maxTransferBatchCount ticks end early enough for a report before the controller's next plan for the leaders.
+	maxTransferBatchCount = 8
 	// silentReportCount is the number of report intervals after which either side counts as out of contact.
 	silentReportCount      = 4
 	requestTimeout         = 10 * time.Second
@@ -106,6 +108,8 @@ type Manager struct {
 	// movingUntil is the time until which reports are frequent, because this node may finish a move.
 	movingUntil time.Duration
 	requests    []pendingRequest
+	// transferBatches holds the rest of the controller's latest handovers.
+	transferBatches [][]transfer
 	// uncheckedNodes lists the nodes whose maps the start still awaits.
 	uncheckedNodes []uint64
 }
@@ -207,6 +211,7 @@ func (m *Manager) HandleOutput(now time.Time, output *replication.Output) Effect
 	if m.now >= m.tickTime {
 		m.tickTime = m.now + tickInterval
 		m.runTimers()
+		m.startTransfers()
 	}
 	if m.controller != nil {
 		m.driveController()
@@ -342,11 +347,23 @@ func (m *Manager) receiveInstruction(from uint64, incoming *instruction) error {
 	if m.adoptMap(next); next.Version >= incoming.MapVersion {
 		m.endStartCheck(from)
 	}
-	for _, order := range incoming.Transfers {
+	if len(incoming.Transfers) > 0 {
+		m.transferBatches = slices.Collect(slices.Chunk(incoming.Transfers, (len(incoming.Transfers)-1)/maxTransferBatchCount+1))
+	}
+	return nil
+}
+
+// startTransfers takes one batch in each tick. All stores of a partition subscribe again
+// after its handover, so many at once would stall their nodes: journal/fleet-tail.md.
+func (m *Manager) startTransfers() {
+	if len(m.transferBatches) == 0 {
+		return
+	}
+	for _, order := range m.transferBatches[0] {
 		// The controller learns from the next report whether it worked.
 		_ = m.host.TransferLeadership(order.Group, order.To)
 	}
-	return nil
+	m.transferBatches = m.transferBatches[1:]
 }
 
 func (m *Manager) receiveResponse(id uint64, incoming *response) {
