@@ -171,3 +171,5 @@ Both had 1% SDK devices and a memory budget of 4 GiB. The first run's "steady" w
 The run failed for one depot. [Its table](where-the-time-goes.md) has the figures.
 
 **Question for a trial at 12%:** beside the tunnel, a node gets two of its machine's four cores. Do its garbage collections stall less with two or three Go processors than with four? One machine cannot emulate the tunnel.
+
+**Question for a second run in store scope:** does it pass once backlogged devices are deferred, idle replicas take over a slow one's encoding, and large nodes hand over less often? Depots' generators get six cores, and a regional generator has four stores instead of five, so that fewer figures are the generators' own.
