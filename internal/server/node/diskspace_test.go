@@ -128,6 +128,13 @@ func TestExhaustedNodeLagsWhileAMajorityHasSpace(t *testing.T) {
 	appendToReplicas(t, c, "store", "first", 0, 1, 2)
 	freeSizes[2].Store(exhaustedFreeSize)
 	waitForProblem(c, 0, "its replicas store no new events")
+	// The replicas do not lag yet, but a restart of another node would stop the pushes.
+	c.WaitUntil(func(ctx context.Context) error {
+		if status := c.Node(0).Cluster.DescribeCluster(ctx); len(status.PartitionsAtRisk) != status.PartitionCount {
+			return fmt.Errorf("partitions %v are at risk, expected all %d", status.PartitionsAtRisk, status.PartitionCount)
+		}
+		return nil
+	})
 	for index := range 8 {
 		c.WaitUntil(func(ctx context.Context) error {
 			if response := pushOverHTTP(ctx, c, "store", fmt.Sprint("large-", index), strings.Repeat("x", 1_000_000)); !strings.HasPrefix(response, "200 ") {

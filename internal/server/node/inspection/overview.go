@@ -31,7 +31,7 @@ type ClusterStatus struct {
 	PartitionCount int            `json:"partition_count"`
 	Nodes          []MemberStatus `json:"nodes"`
 	// UnavailablePartitions have had no reachable leader for longer than a handover takes.
-	// PartitionsAtRisk have one, but not all their replicas.
+	// PartitionsAtRisk have one, but a replica is missing, lags or has no space for events.
 	UnavailablePartitions []uint64               `json:"unavailable_partitions"`
 	PartitionsAtRisk      []uint64               `json:"partitions_at_risk"`
 	BusiestStores         []leader.StoreActivity `json:"busiest_stores"`
@@ -138,7 +138,7 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 	for _, member := range members {
 		status.Nodes = append(status.Nodes, MemberStatus{NodeID: member.ID, PeerAddress: member.PeerAddress, FailureDomain: member.FailureDomain, State: member.State})
 	}
-	isLed, isTroubled := c.queryMembers(ctx, current, status.Nodes), map[uint64]bool{}
+	isLed, isTroubled, isExhausted := c.queryMembers(ctx, current, status.Nodes), map[uint64]bool{}, map[uint64]bool{}
 	assignedCounts := countAssignedReplicas(current)
 	for index, member := range status.Nodes {
 		status.Nodes[index].AssignedReplicaCount, status.Nodes[index].SetID = assignedCounts[member.NodeID], current.FindSetID(member.NodeID)
@@ -149,6 +149,7 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 		for _, replica := range member.TroubledReplicas {
 			isTroubled[replica.Group] = true
 		}
+		isExhausted[member.NodeID] = member.Disk.IsExhausted
 		status.BusiestStores = append(status.BusiestStores, member.BusiestStores...)
 	}
 	status.Problems = append(append(status.Problems, describeRebuilds(status.Nodes)...), describeQuotaRefusals(status.Nodes)...)
@@ -156,7 +157,7 @@ func (c *ClusterInspector) describeClusterWithout(ctx context.Context, omittedID
 	for partition := range uint64(status.PartitionCount) {
 		if !isLed[partition] {
 			status.UnavailablePartitions = append(status.UnavailablePartitions, partition)
-		} else if isTroubled[partition] {
+		} else if isTroubled[partition] || slices.ContainsFunc(current.Replicas(partition), func(nodeID uint64) bool { return isExhausted[nodeID] }) {
 			status.PartitionsAtRisk = append(status.PartitionsAtRisk, partition)
 		}
 	}
