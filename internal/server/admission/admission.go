@@ -86,8 +86,8 @@ type Controller struct {
 func New(load Load, coreCount int) *Controller {
 	c := &Controller{load: load, large: &resource{capacity: largeCapacity{}}, wakeUp: make(chan struct{}, 1), closed: make(chan struct{})}
 	rates := pacing.NewBudgetController(coreCount)
-	c.handshakes = newBudgetResource(0, HandshakeShare*float64(coreCount), handshakeBurst*time.Duration(coreCount))
-	c.background = newBudgetResource(0, rates.GetBudget(), backgroundBurst*time.Duration(coreCount))
+	c.handshakes = newBudgetResource(HandshakeShare*float64(coreCount), handshakeBurst*time.Duration(coreCount))
+	c.background = newBudgetResource(rates.GetBudget(), backgroundBurst*time.Duration(coreCount))
 	c.metrics = newMetrics()
 	go c.run(rates)
 	return c

@@ -23,8 +23,8 @@ const (
 // budget is a capacity in processor time: a token bucket. Work is charged an estimate when it
 // starts, and the difference when it ends, so one that waits for a disk or a peer blocks no other.
 type budget struct {
-	// These are in cores.
-	rate, minRate float64
+	// rate is in cores.
+	rate float64
 	// maxCredit lets a short burst on an idle budget pass without a wait.
 	credit, maxCredit time.Duration
 	refillTime        time.Time
@@ -33,10 +33,8 @@ type budget struct {
 	meanCost        time.Duration
 }
 
-func newBudgetResource(minRate, rate float64, maxCredit time.Duration) *resource {
-	return &resource{capacity: &budget{
-		minRate: minRate, rate: max(rate, minRate), credit: maxCredit, maxCredit: maxCredit, meanCost: typicalCost, refillTime: time.Now(),
-	}}
+func newBudgetResource(rate float64, maxCredit time.Duration) *resource {
+	return &resource{capacity: &budget{rate: rate, credit: maxCredit, maxCredit: maxCredit, meanCost: typicalCost, refillTime: time.Now()}}
 }
 
 // refillBudget returns the number of waiters before the refill.
@@ -44,7 +42,7 @@ func refillBudget(r *resource, rate float64) (waiterCount int) {
 	now := r.lock()
 	defer r.unlock(now)
 	b := r.capacity.(*budget)
-	b.rate = max(rate, b.minRate)
+	b.rate = rate
 	b.refill(now, r.waiterCount > 0)
 	return r.waiterCount
 }

@@ -26,8 +26,6 @@ const (
 	// A leader that commits risenLoadFactor times its usual load is not too slow for that. An overload becomes
 	// usual only over overloadSampleCount periods, after which a leader that it has slowed gets a longer target.
 	risenLoadFactor, overloadSampleCount = 1.25, 300
-	// additiveGrowth for each round trip makes the windows of several nodes converge to equal shares of a leader.
-	additiveGrowth = minWindow / 8
 	// A probe divides the window by probeDivisor for probeTargetCount target delays, in each probePeriodCount-th period.
 	probeDivisor, probeTargetCount, probePeriodCount = 6, 4, 4
 	// maxUnprobedDelay bounds the queue of a load that exceeds the capacity too slowly to fill the window.
@@ -134,6 +132,9 @@ func (w *window) chooseBypass(now time.Time, used usage, leaf *flow, work Work) 
 		return nil
 	case store.getLead()+work.Cost <= -flowCredit/4:
 		return leaf
+	case w.isBacklogged && w.baseDelay > usualDelay && now.Before(w.probeEndTime):
+		// A load that has grown slowly is usual, and would keep the queue that the probe must remove.
+		return nil
 	case w.usualRates.open(work.StoreID).take(now, work.Cost, isWithin(usualDelay)):
 		return tenant
 	}
@@ -168,7 +169,6 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 		if change = slack * slack; target == targetDelay {
 			change *= cautiousGain
 		}
-		change += float64(additiveGrowth) / float64(w.limit)
 	}
 	if delay > target {
 		change -= reductionGain * float64(delay-target) / float64(delay)

@@ -160,6 +160,20 @@ func TestOverloadOfSmallPushesRaisesItsTargetOnlyAfterMinutes(t *testing.T) {
 	require.Equal(t, minQueueDelay+baseDelayFactor*delay, w.getTarget())
 }
 
+// Every store stays within twice its usual rate, so only a probe can show that the delay is a queue.
+func TestDelayFallsAfterAGradualOverload(t *testing.T) {
+	runSimulation(t, 100*time.Second, 20*time.Second, func(t *testing.T, s *simulation) {
+		leader := &testLeader{speed: 0.5, drawSync: newLogNormal(1, 5*time.Millisecond)}
+		bystanders := s.startClients(clientGroup{work: newPush("bystander", 1), storeCount: 40, clientCount: 1, pause: time.Second, leader: leader})
+		for clientCount := 50; s.ctx.Err() == nil; clientCount = 2 {
+			s.startClients(clientGroup{work: newPush("cause", 100), storeCount: 20, clientCount: clientCount, pause: 10 * time.Second, leader: leader})
+			time.Sleep(2 * time.Second)
+		}
+		s.clients.Wait()
+		require.Less(t, bystanders.getDelay(0.5), sparseDelay)
+	})
+}
+
 func TestTargetReturnsAfterASlowDiskRecoversUnderOverload(t *testing.T) {
 	runSimulation(t, 30*time.Second, testDuration, func(t *testing.T, s *simulation) {
 		leader := &testLeader{speed: 0.5, drawSync: newLogNormal(0, 100*time.Millisecond)}
