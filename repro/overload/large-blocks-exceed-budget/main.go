@@ -26,7 +26,7 @@ func fillStore(server *node, storeID string, pushCount, eventCount, payloadSize 
 
 func main() {
 	startScenario(300 * time.Second)
-	budgetMiB, payloadSize, streamCount := getSetting("BUDGET_MIB", 256), 1_000_000, getSetting("STREAM_COUNT", 6000)
+	budgetMiB, payloadSize, streamCount := getSetting("BUDGET_MIB", 256), 1_000_000, getSetting("STREAM_COUNT", 1200)
 	if isControl {
 		payloadSize, streamCount = 10_000, 0
 	}
@@ -56,6 +56,9 @@ func main() {
 	for endTime := time.Now().Add(20 * time.Second); time.Now().Before(endTime); time.Sleep(time.Second) {
 		startTime := time.Now()
 		status, body := sendRequest("GET", server.url+"/v1/stores/probe/stream?until=head", nil)
+		if status != 200 {
+			failSetup("the probe got the status %d, so STREAM_COUNT=%d may exceed the limit on connections: %s", status, streamCount, body)
+		}
 		longestRead = max(longestRead, time.Since(startTime).Round(time.Millisecond))
 		logProgress("the probe got the status %d and %d bytes after %v", status, len(body), time.Since(startTime))
 	}
