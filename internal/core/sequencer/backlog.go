@@ -26,6 +26,8 @@ const (
 	windowsPerSlowPhase = 2
 	// A slow phase is exclusive if minLateShare of the deferred chains are late, and the backlog is too long to end by itself sooner.
 	minLateShare, minExclusiveWindowCount = 0.4, 3
+	// A shared one becomes exclusive for such links while the store commits WindowSize in pauseTimePerWindow.
+	pauseTimePerWindow = 500 * time.Millisecond
 	// Pushes get a Deferral while minThrottledWindowCount windows are unproposed.
 	minThrottledWindowCount = 2
 	// One late chain is enough once it has been deferred for stragglerDeferral. Each chain then gets one entry.
@@ -43,8 +45,6 @@ type backlogPhase struct {
 	slowChains []*chain
 	// isExclusive keeps the other chains out of a slow phase.
 	isExclusive bool
-	// isRepeated marks a fast phase that follows a slow one, and hasThrottled one that has sent a Deferral.
-	isRepeated, hasThrottled bool
 }
 
 func (p *backlogPhase) isSlow() bool { return p.slowChains != nil }
@@ -67,7 +67,10 @@ func (s *scheduler) advanceBacklogPhase(now time.Time) {
 			for _, c := range p.slowChains {
 				c.slowEndIndex = 0
 			}
-			*p = backlogPhase{backlogTime: now, startTime: now, isRepeated: true}
+			*p = backlogPhase{backlogTime: now, startTime: now}
+		} else if !p.isExclusive && s.hasBacklog() && s.queue.commitsWindowWithin(pauseTimePerWindow) {
+			// Throttled devices hide the length of a backlog, and at this rate late links fall further behind.
+			s.pauseForLateLinks(now)
 		}
 	} else if s.hasBacklog() {
 		if now.Sub(p.backlogTime) > maxBacklogGap {
@@ -98,31 +101,39 @@ func (s *scheduler) throttleChain(now time.Time, c *chain) {
 	if !isLong || c.queuedCount == len(c.items) || c.link.roundTrip > s.links.getSlowThreshold(now) {
 		return
 	}
-	s.phase.hasThrottled = true
 	message := &wire.ServerMessage{Body: &wire.ServerMessage_Deferral{Deferral: &wire.Deferral{Chain: c.number, Code: wire.CodeOverloaded}}}
 	s.output.effects.Messages = append(s.output.effects.Messages, Message{c.origin, message})
 }
 
 func (s *scheduler) beginSlowPhase(now time.Time) {
-	p, lateCount, hasStraggler := &s.phase, 0, false
+	p := &s.phase
 	for _, c := range s.queue.waiting {
 		if c.isDeferred {
 			c.slowEndIndex, p.slowChains = c.getNextIndex(), append(p.slowChains, c)
-			if c.isLate(now, s.links.getSlowThreshold(now)) {
-				lateCount++
-				hasStraggler = hasStraggler || (c.isAnswering(now) && c.hasBeenDeferredFor(now, stragglerDeferral))
-			}
 		}
 	}
-	// If delay has caused the backlog, the links have room, and a pause would only cost throughput.
-	hasLateLinks := hasStraggler || float64(lateCount) >= minLateShare*float64(len(p.slowChains))
-	// Throttled devices hold most of a backlog, so its length shows only in its duration.
-	isLong := s.chains.unproposedSize >= minExclusiveWindowCount*s.queue.getWindowSize() || (p.isRepeated && p.hasThrottled)
-	p.startTime, p.isExclusive = now, hasLateLinks && isLong
-	if hasStraggler && p.isExclusive {
+	if p.startTime = now; s.chains.unproposedSize >= minExclusiveWindowCount*s.queue.getWindowSize() {
+		s.pauseForLateLinks(now)
+	}
+}
+
+// pauseForLateLinks starts the slow phase again as an exclusive one, if its links are behind the log.
+// If delay has caused the backlog, the links have room, and a pause would only cost throughput.
+func (s *scheduler) pauseForLateLinks(now time.Time) {
+	p, lateCount, hasStraggler := &s.phase, 0, false
+	for _, c := range p.slowChains {
+		if c.belongsToSlowPhase() && c.isLate(now, s.links.getSlowThreshold(now)) {
+			lateCount++
+			hasStraggler = hasStraggler || (c.isAnswering(now) && c.hasBeenDeferredFor(now, stragglerDeferral))
+		}
+	}
+	if !hasStraggler && float64(lateCount) < minLateShare*float64(len(p.slowChains)) {
+		return
+	}
+	if p.startTime, p.isExclusive = now, true; hasStraggler {
 		// The backlogs of the other slow chains would commit almost as fast as the straggler's link can read them.
 		for _, c := range p.slowChains {
-			c.slowEndIndex = c.firstIndex + uint64(c.queuedCount) + 1
+			c.slowEndIndex = min(c.slowEndIndex, c.firstIndex+uint64(c.queuedCount)+1)
 		}
 	}
 }

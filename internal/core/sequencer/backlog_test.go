@@ -226,3 +226,14 @@ func TestOnlyFastLinksInALongBacklogGetADeferral(t *testing.T) {
 	require.Contains(t, s.runLine(t, "push client=d9 events=(e.1)"), "d9: deferral overloaded")
 	require.NotContains(t, s.runLine(t, "push client=slow rtt=1000 events=(e.1)"), "deferral")
 }
+
+func TestSharedSlowPhaseBecomesExclusiveAtAHighRate(t *testing.T) {
+	for _, windowCount := range []float64{0, 2 * float64(ratePeriod/pauseTimePerWindow)} {
+		s, _ := newSlowPhaseTest(t, 2, 8, 0)
+		require.False(t, s.sequencer.scheduler.phase.isExclusive)
+		s.sequencer.queue.extension.recentSize = windowCount * float64(s.config.WindowSize)
+		s.runLine(t, "push client=other events=(e.100,e.101,e.102,e.103,e.104,e.105,e.106,e.107)")
+		s.runLine(t, "sleep ms=1")
+		require.Equal(t, windowCount > 0, s.sequencer.scheduler.phase.isExclusive)
+	}
+}

@@ -29,6 +29,11 @@ type windowExtension struct {
 // getExtendedSize returns the bytes of queued events at which admissions stop.
 func (q *rebaseQueue) getExtendedSize() int { return max(q.getWindowSize(), q.extension.size) }
 
+// commitsWindowWithin reports whether the recent rate of the queue is at least WindowSize for each duration.
+func (q *rebaseQueue) commitsWindowWithin(duration time.Duration) bool {
+	return q.extension.recentSize >= float64(q.config.WindowSize)*float64(ratePeriod)/float64(duration)
+}
+
 // extendWindow precedes the admissions of a Flush.
 func (s *scheduler) extendWindow(now time.Time) {
 	q, e, windowSize := s.queue, &s.queue.extension, float64(s.config.WindowSize)
@@ -37,8 +42,7 @@ func (s *scheduler) extendWindow(now time.Time) {
 	}
 	e.recentSize *= math.Exp(-float64(now.Sub(e.decayTime)) / float64(ratePeriod))
 	e.decayTime = now
-	isAtFullRate := e.recentSize >= windowSize*float64(ratePeriod)/float64(minTimePerWindow)
-	if isAtFullRate || s.phase.isExclusive || q.congestion.isCongested || q.congestion.share < 1 || s.links.getSlowThreshold(now) > maxPromptThreshold {
+	if q.commitsWindowWithin(minTimePerWindow) || s.phase.isExclusive || q.congestion.isCongested || q.congestion.share < 1 || s.links.getSlowThreshold(now) > maxPromptThreshold {
 		return
 	}
 	if index := slices.IndexFunc(q.items, func(queued *item) bool { return !queued.isProposed && queued.turn == nil }); index >= 0 {
