@@ -18,4 +18,11 @@ Status: fixed
 
 **Test.** `TestMoveWhoseDestinationFailsSurvivesALostDisk` stops with `lost_nodes` 2 and 4 without the fix. `spec/recovery.pml` is unchanged: it lets a leader promote at any time, and does not model progress.
 
-**Cost.** One more message from a replica that has become intact, and at most one more sync before its promotion.
+**Cost.** One more message from a replica that has become intact, and at most one more sync before its promotion. In the simulated cluster, a drain of 128 partitions with syncs of 10 ms took 3.9 to 4.8 s with and without the fix, idle or busy.
+
+## Searching for similar windows
+
+| Search | Result |
+|---|---|
+| Simulator seeds in which up to four kills, isolations or lost disks directly follow a membership change, a snapshot, a handover or a new map | No failure with the fixes of K470 and K471, and one in 4,000 seeds without them. That is too little gain to shift every seed, so it was not kept. |
+| `TestRandomFaults` with 600 seeds | Seeds 116 and 392 stop, with one of two voters lost beside an empty learner. The test's stand-in for the placement layer removes an excluded source before its successor has a copy, which the real one does not ([K351](k351-rebuild-deletes-last-copy.md)). |
