@@ -17,7 +17,7 @@ A second model, which also wrote none of them, reviewed the later changes agains
 | Test | Change | Verdict |
 |---|---|---|
 | The audit's overload (420e9394, f6905269) | The last pushes are serial, and the Go devices have a lower priority. | Accepted. The overload itself, its required refusal and the 2 min for all 48 last pushes are unchanged, and its HTTP writers keep their priority. It no longer requires that each of 48 concurrent retries wins while the others continue, which nothing promises. |
-| `TestLongEpochsDoNotLimitThroughput` (3829aea1) | Its leader got a wait for the epoch and a varying sync, and the limit fell from 0.7 to 0.5. | **Looser, and it hid a fault.** The wait is right, but with it and the former steady sync, a backlogged leader was used 6 to 14% of the time at an epoch of 32 ms and syncs of 21 to 30 ms. Epochs of 40 to 128 ms reached 0.84 to 0.95. The steady case returns with the fix of the window. |
+| `TestLongEpochsDoNotLimitThroughput` (3829aea1) | Its leader got a wait for the epoch and a varying sync, and the limit fell from 0.7 to 0.5. | **Looser, and it hid a fault.** The wait is right, but with it and the former steady sync, a backlogged leader was used 6 to 14% of the time at an epoch of 32 ms and syncs of 21 to 30 ms. Epochs of 40 to 128 ms reached 0.84 to 0.95. The window is fixed (f5f93e8a), and `TestSteadySyncsBesideEpochsDoNotCloseTheWindow` has the former limit. |
 | `TestImportsKeepASlowLeaderBusy` (157559e5) | On a stalling disk, the limits fell from 0.8 to 0.45 for one store, and from 0.3 to 0.25 for four. | Accepted. In 60 runs with `-race`, one store had 0.69 to 1.0 and four had 0.33 to 0.74, with equal seeds. The faulty window had at most 0.38 and 0.18, so it still fails. The other six cases keep 0.8, and had at least 0.91. |
 | `TestClientOfASaturatedStorePassesItsBacklogs` (712e4dac) | A shorter warm-up | Stricter. |
 | `TestGeneratorsOfSeparateMachinesMergeIntoOneReport` (7a7ba913) | It uses `--fleet`, lasts 12 s instead of 20, and declares no fault. | That fault was never injected, but it tested that a merge lists an external fault once. Restored as `TestMergeListsAnExternalFaultOnce`. |
