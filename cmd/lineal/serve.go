@@ -17,7 +17,6 @@ import (
 
 	"github.com/wistera/lineal/internal/base/heaptuning"
 	"github.com/wistera/lineal/internal/base/memorylimit"
-	"github.com/wistera/lineal/internal/base/processorlimit"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/core/startup"
 	"github.com/wistera/lineal/internal/server/auth"
@@ -104,7 +103,6 @@ func (c *serveCommand) runNode(ctx context.Context) error {
 		config.Logger.Warn("cannot restrict the data files to their owner", "error", err)
 	}
 	scheduler.SlowRuntimeMonitor()
-	processorlimit.Start(ctx)
 	heaptuning.Start(ctx, config.MemoryBudget)
 	running, err := node.Start(ctx, config)
 	if ctx.Err() != nil && startup.HasCode(err, startup.CodeWaiting) {
