@@ -28,7 +28,7 @@
 // Handshakes get a quarter of the cores, or more if those are idle, and a device with a long backlog counts
 // sevenfold. Three classes share what live work leaves of 60% of the cores, and at least a tenth unless the network
 // is full: HTTP pages within 8,192 events of the head, which a writer needs for its turn; catch-up, which includes
-// snapshots and a returning device's first upload; and maintenance, unless that is overdue. While other processes
+// snapshots and 10 s of a returning device's upload; and maintenance, unless that is overdue. While other processes
 // take the cores, the shares are of those that the node gets, counted as at least two.
 //
 // # Memory

@@ -69,7 +69,7 @@ func runWithExhaustedLane(t *testing.T, eventRate int, test func(f *fixture)) {
 		defer writer.Wait()
 		defer cancel()
 		writer.Go(func() {
-			for sleep(ctx, 100*time.Millisecond) == nil {
+			for eventRate > 0 && sleep(ctx, 100*time.Millisecond) == nil {
 				f.backend.commit(false, f.backend.newRecords(eventRate/10, 1)...)
 			}
 		})
@@ -128,5 +128,15 @@ func TestBacklogOfQuietStoreWaitsForExhaustedLane(t *testing.T) {
 		device, startTime := f.connect(startCursor, ""), time.Now()
 		device.receiveUntil(func(*wire.ServerMessage) bool { return time.Since(startTime) > testTimeout/2 })
 		require.Zero(f.t, device.cursor.Seq)
+	})
+}
+
+func TestBacklogOfEventsCommitsBesideExhaustedLane(t *testing.T) {
+	runWithExhaustedLane(t, 0, func(f *fixture) {
+		head := f.backend.getHead()
+		device := f.connect(head, "")
+		const eventCount = 200 // These need several batches.
+		device.send(newPush(f.backend.newRecords(eventCount, 500)...))
+		device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == head.Seq+eventCount })
 	})
 }

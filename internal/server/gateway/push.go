@@ -19,6 +19,9 @@ const (
 	// maxLivePushCount is the most events of a returning device that count as live work.
 	// All at once, the backlogs of a storm would delay the live writers of every busy store.
 	maxLivePushCount = 16
+	// After backlogTimeout, the rest of a backlog counts as live work. Its
+	// device could otherwise commit events faster than the lane's lowest budget forwards them.
+	backlogTimeout = 10 * time.Second
 
 	// A deferred connection forwards maxBatchSize bytes at a time. If more than fullBatchClientCount
 	// clients of its store wait, it forwards less, so that each gets an outcome in good time.
@@ -44,10 +47,12 @@ type deferral struct {
 	chain  uint64
 	pushes wire.PushQueue
 	// code is the reason that the device gets.
-	code        string
-	reservation memory.Reservation
-	notice      *time.Timer
-	cancel      context.CancelFunc
+	code string
+	// backlogDeadline is when the pushes stop waiting as catch-up, or zero.
+	backlogDeadline time.Time
+	reservation     memory.Reservation
+	notice          *time.Timer
+	cancel          context.CancelFunc
 }
 
 // forward sends a Push or Replay of chain to the leader, or defers it.
@@ -158,6 +163,9 @@ func (c *connection) startDeferral(isBacklog bool) {
 		chain: c.lastChain, code: wire.CodeOverloaded, cancel: cancel,
 		reservation: c.gateway.memory.incoming.NewGroupReservation(c.feed.storeID, c.shareName),
 	}
+	if isBacklog {
+		started.backlogDeadline = time.Now().Add(backlogTimeout)
+	}
 	started.notice = time.AfterFunc(noticeDelay, func() {
 		c.pushMutex.Lock()
 		defer c.pushMutex.Unlock()
@@ -171,13 +179,13 @@ func (c *connection) startDeferral(isBacklog bool) {
 		c.pushMutex.Lock()
 		defer c.pushMutex.Unlock()
 		for c.deferral == started {
-			c.forwardBatch(ctx, started, isBacklog)
+			c.forwardBatch(ctx, started)
 		}
 	}()
 }
 
 // forwardBatch releases c.pushMutex while it waits. ctx ends together with current.
-func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBacklog bool) {
+func (c *connection) forwardBatch(ctx context.Context, current *deferral) {
 	g := c.gateway
 	clientCount := max(g.admission.CountWaitingClients(c.describeWork(0, 0)), fullBatchClientCount)
 	pushCount := current.pushes.SplitBatch(int(float32(max(maxBatchSize*fullBatchClientCount/clientCount, minBatchSize)) / max(c.batchDivisor, 1)))
@@ -186,11 +194,8 @@ func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBack
 		batch.Versions = append(batch.Versions, push.GetVersions()...)
 	}
 	work, retryAfter := c.describeWork(wire.MeasureVersions(batch.GetVersions())), c.chargeRate(batch)
-	queued := work
 	if current.code = wire.CodeOverloaded; retryAfter > 0 {
 		current.code = wire.CodeRateLimited
-	} else if isBacklog {
-		queued.Class = admission.ClassCatchUp
 	}
 
 	c.pushMutex.Unlock()
@@ -200,7 +205,7 @@ func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBack
 		return
 	}
 	startTime := time.Now()
-	grant, err := g.admission.Admit(ctx, queued)
+	grant, isBacklog, err := g.admitBatch(ctx, work, current.backlogDeadline)
 	if c.pushMutex.Lock(); err != nil {
 		return
 	}
@@ -229,6 +234,21 @@ func (c *connection) forwardBatch(ctx context.Context, current *deferral, isBack
 	} else {
 		current.reservation.Resize(current.measureMemory())
 	}
+}
+
+// admitBatch waits in the class of catch-up until backlogDeadline, and then in that of work.
+func (g *Gateway) admitBatch(ctx context.Context, work admission.Work, backlogDeadline time.Time) (grant admission.Grant, isBacklog bool, err error) {
+	if time.Now().Before(backlogDeadline) {
+		backlogContext, cancel := context.WithDeadline(ctx, backlogDeadline)
+		defer cancel()
+		backlog := work
+		backlog.Class = admission.ClassCatchUp
+		if grant, err = g.admission.Admit(backlogContext, backlog); err == nil || ctx.Err() != nil {
+			return grant, true, err
+		}
+	}
+	grant, err = g.admission.Admit(ctx, work)
+	return grant, false, err
 }
 
 // adaptBatchDivisor takes the time for which the latest batch has waited for admission.
