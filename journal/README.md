@@ -16,6 +16,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [Flushes of a long rebase queue](queue-flushes.md)
 - [The default scope and the links' limit](queue-near-the-limit.md)
 - [The rebase queue under overload](queue-overload.md)
+- [Long backlogs of the rebase queue](queue-long-backlogs.md)
 - [The scope and the timeout of a turn](turn-scopes.md)
 - [Replay that follows what changed](incremental-replay.md)
 - [Uploads during catch-up](uploads-during-catch-up.md)

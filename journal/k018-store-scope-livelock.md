@@ -27,7 +27,9 @@ At four times a depot's rate, the longest wait of a connected device fell from 2
 
 With 100 ms of delay on every node for 35 s, on a quiet machine, alternately, with seeds 9501 to 9503, both versions kept the depot's rate. The largest backlog in samples every 10 s went from 10,200, 7,800 and 6,600 events to 6,600, 7,800 and 4,200, and the p99 from 8.4, 8.1 and 7.3 s to 6.3, 8.5 and 4.3 s. The new version also had [fewer flushes](queue-flushes.md). The earlier 1,430 events/s came from a generator that lagged by 684 ms.
 
-**Still open.** The backlog grows while devices are too slow to replay the window, which the test's delay does not model. From about 165 ms of added delay the links count as slow, and the growth takes 5 to 10 s as before.
+**Fourth fix.** A long backlog now stays on the devices, so their work for each commit no longer grows with it, and the window extends while nodes stall: see [long backlogs](queue-long-backlogs.md).
+
+**Still open.** A poor link that stalls for several seconds during an overload can wait over 15 s. The backlog grows while devices are too slow to replay the window, which the test's delay does not model. From about 165 ms of added delay the links count as slow, and the growth takes 5 to 10 s as before.
 
 A larger window alone had not helped. In `bench/contention`, twice the window changed the backlog after 20 s from 9,900 to 7,600 events at 150 ms for each hop, from 34,100 to 28,200 at 600 ms, and from 27,000 to 26,200 with devices that need 200 µs for each event. It was not kept: [with such devices it doubled the fast links' p99](queue-tail.md#what-failed).
 
