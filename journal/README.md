@@ -69,6 +69,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [Allocations and mark work](allocations.md)
 - [The runtime's monitor thread](runtime-monitor.md)
 - [What separates a node from its roofline](node-roofline.md)
+- [The fleet's tail](fleet-tail.md)
 - [Relaying against steering](relaying.md)
 - [Steering devices to their store's leader](steering-to-leaders.md)
 - [The cost of a TLS connection](tls-connections.md)
