@@ -79,6 +79,8 @@ Each entry has the problem, the options with their measurements, what failed, an
 
 - [One admission control](admission.md)
 - [Admission in front of a slow leader](slow-leaders.md)
+- [An overload that raises its own target](window-target.md)
+- [Why a storm's last devices are last](storm-tail.md)
 - [Isolation from large pushes and reconnect loops](isolation.md)
 - [One memory account](memory-account.md)
 - [A higher p99 under overload than commit 4a471a4](overload-comparison.md)

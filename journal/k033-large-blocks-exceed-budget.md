@@ -45,6 +45,7 @@ Peak MiB of the fullest node, for each run on a busy machine. The 24 imports of 
 - A budget of 128 MiB is still exceeded, up to about 220 MiB, and 271 MiB after a pause. The program's code takes 27 MiB, and the storage holds several copies of each block that it writes.
 - A push waits only for the compactions of the node that receives it, so a slower replica has no bound. With 256 MiB and one writer, another replica reached 218 and 334 MiB.
 - A node with 256 MiB that catches up on 96 pushes of 3 MB reached 318, 406 and 447 MiB. It reached 413 MiB before the fixes of large writes, and 317 and 345 MiB with 0.2.0. A budget of 512 MiB held in 2 runs. In heap profiles, the storage held several copies of the entries that `raft_entries` counts once.
-- Another store's read still waits for the first block of every stalled store. The lane had a budget of 0.2 to 0.3 cores and charges 18 ms for such a block, so one round of the 200 stores takes over 10 s. The size of a block is unknown until it is read.
+- Another store's read still waits for the first block of every stalled store. The lane had a budget of 0.2 to 0.3 cores and charges 18 ms for such a block, so one round of the 200 stores takes over 10 s. The size of a block is unknown until it is read, so the fair queue cannot prefer the small one. Only the first read waits: the later ones took 40 to 200 ms.
+- The script seemed to hold in some runs, because its 6,000 streams filled the node's connections and it counted the probe's quick 503 as a read. With 1,200 streams, and a refusal as a failed setup, it showed 8.9 to 9.4 s in three of three runs, within the memory budget.
 
 `repro/overload/large-blocks-exceed-budget` and `repro/replication/catch-up-exceeds-budget` show what is open. The failures of parallel imports are [K395](k395-running-imports-starve-others.md).

@@ -13,6 +13,18 @@
 | Twice the rate, without a margin | Every reader of a storm would pass with its store's first event, and encode its stream outside the budget |
 | Charging these reads to the budget | At the floor, a depot's readers would leave nothing for sealing and other stores |
 
-**Limit.** The bypass carries 1 MiB/s for each reader: about 9,600 of a depot's events a second as stored blocks, and 3,000 in an HTTP stream. The readers of a faster store, as during an import, still need the budget.
+**Uploads starved too,** which only a run on real nodes showed. A returning device's upload waits for the same budget, and a writer committed events faster than that forwarded them. After 10 s, the rest now waits for the leader's window instead.
 
-**Tests.** `TestReadersOfBusyStoreCatchUpBesideExhaustedLane` runs the gateway in simulated time, and all four of its readers failed without the fix. `TestBacklogOfQuietStoreWaitsForExhaustedLane` checks the margin.
+**On real nodes.** A depot with 100 devices, half of them on poor links with an outage each minute, for 90 s. A patch fixed each node's budget at a tenth of its floor, as if ten stores shared that. One run each on a busy machine:
+
+| Version | Longest wait for an outcome | Violations of the checker, all for the drain of 60 s |
+|---|---|---|
+| Before | 125 s | 37, with at least ten devices behind |
+| After | 63 s | 3, with one device behind |
+| After, with a budget of 0.5 cores | 14 s | None; it drained in 5 s |
+
+So a lag is bounded, but not short. Stored blocks give a link of 3 Mbit/s only 1.7 times the depot's rate. A store that stops growing gives no pace, and its readers' remaining backlog needs the budget; I take that for the cause of the last device, without a trace.
+
+**Limit.** HTTP pages have no state between requests, and so no pace. The bypass carries 1 MiB/s for each reader: about 9,600 of a depot's events a second as stored blocks, and 3,000 in an HTTP stream. The readers of a faster store, as during an import, still need the budget.
+
+**Tests.** `TestReadersOfBusyStoreCatchUpBesideExhaustedLane` runs the gateway in simulated time, and all four of its readers failed without the fix. `TestBacklogOfQuietStoreWaitsForExhaustedLane` checks the margin, and `TestBacklogOfEventsCommitsBesideExhaustedLane` the uploads.
