@@ -649,3 +649,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K474](k474-stale-answer-splits-new-cluster.md) | fixed | A stale answer splits the nodes of a new cluster |
 | [K475](k475-revoked-key-reports-stale-decision.md) | fixed | A revoked key made a correct decision count as stale |
 | [K476](k476-query-result-keeps-old-order.md) | fixed | A query's result kept an old order of its members |
+| [K477](k477-removal-trusts-report-from-before-a-move.md) | fixed | A removal trusts a report from before a cancelled move |

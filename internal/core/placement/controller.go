@@ -87,6 +87,11 @@ type groupHealth struct {
 	quietTime time.Duration
 }
 
+// addIncomingNodes records nodes that may be members, until a leader that knows the group's latest assignment reports.
+func (h *groupHealth) addIncomingNodes(nodeIDs []uint64) {
+	h.incomingNodes = append(subtractNodes(h.incomingNodes, nodeIDs), nodeIDs...)
+}
+
 type receivedRequest struct {
 	from, id uint64
 	request  Request
@@ -203,7 +208,11 @@ func (c *controller) receiveReport(now time.Duration, from uint64, incoming *rep
 			group.homeLeader = from
 		}
 		group.leader, group.reportTime, group.isDegraded, group.neededNodes = from, now, led.IsDegraded, led.NeededNodes
-		group.incomingNodes, group.awaitedNodes, group.transferees = led.IncomingNodes, led.AwaitedNodes, led.Transferees
+		if incoming.MapVersion >= c.current.groups[groupIndex].Version {
+			group.incomingNodes = nil
+		}
+		group.addIncomingNodes(led.IncomingNodes)
+		group.awaitedNodes, group.transferees = led.AwaitedNodes, led.Transferees
 		if led.Reset != nil && led.Reset.EpochStart > c.current.groups[groupIndex].EpochStart {
 			group.reset = led.Reset
 			c.planTime = min(c.planTime, c.lastPlanTime+c.current.getReportInterval()/4)
@@ -372,6 +381,7 @@ func (c *controller) settleMoves(now time.Duration, next *Map) {
 			next.updateGroup(index, group.Target, nil)
 		} else if isDestinationUnusable || getPlanner().delaysRebuild(group) || now-health.reportTime > timeout {
 			c.config.Logger.Warn("cancelling a move", "group", next.getGroupID(index), "replicas", group.Replicas, "target", group.Target)
+			c.groups[index].addIncomingNodes(group.listIncomingNodes(nil))
 			next.updateGroup(index, group.Replicas, nil)
 		}
 	}

@@ -19,13 +19,35 @@ func TestDestinationOfACancelledMoveIsRemovedOnlyOnceItHasLeftTheGroup(t *testin
 	require.ErrorContains(t, c.checkRemoval(0, current, 4), "has no leader", "a new controller has no report")
 	require.ErrorContains(t, c.checkRemoval(time.Minute, current, 4), "has no leader")
 	reportMembers := func(members ...uint64) {
-		c.receiveReport(time.Minute, 1, &report{LedGroups: []groupReport{{IncomingNodes: current.groups[0].listIncomingNodes(members)}}})
+		c.receiveReport(time.Minute, 1, &report{MapVersion: current.Version, LedGroups: []groupReport{{IncomingNodes: current.groups[0].listIncomingNodes(members)}}})
 	}
 	reportMembers(1, 4)
 	require.ErrorContains(t, c.checkRemoval(time.Minute, current, 4), "still has it as a member")
 	reportMembers(1, 2, 3)
 	require.NoError(t, c.checkRemoval(time.Minute, current, 4))
 	require.ErrorContains(t, c.checkRemoval(2*time.Minute, current, 4), "has no leader")
+}
+
+// The destination may have become a voter since the last report, and have kept the group from electing a leader.
+func TestReportFromBeforeACancelledMoveAllowsNoRemovalOfItsDestination(t *testing.T) {
+	initial, err := NewInitialMap([]Node{{ID: 1, PeerAddress: "a"}, {ID: 2, PeerAddress: "b"}, {ID: 3, PeerAddress: "c"}}, 1, 0)
+	require.NoError(t, err)
+	moving := initial.clone(initial.Version + 1)
+	moving.updateNode(Node{ID: 4, PeerAddress: "d", State: NodeDraining})
+	moving.updateGroup(0, []uint64{1, 2, 3}, []uint64{1, 2, 4})
+	c := newFleet(t, 1, moving).controller
+	sendReport := func(mapVersion uint64) {
+		c.receiveReport(0, 1, &report{MapVersion: mapVersion, LedGroups: []groupReport{{}}})
+	}
+	sendReport(initial.Version)
+	cancelled := moving.clone(moving.Version + 1)
+	c.settleMoves(0, cancelled)
+	c.publishMap(cancelled)
+	require.ErrorContains(t, c.checkRemoval(0, cancelled, 4), "after a cancelled move")
+	sendReport(initial.Version)
+	require.ErrorContains(t, c.checkRemoval(0, cancelled, 4), "after a cancelled move", "a delayed report")
+	sendReport(cancelled.Version)
+	require.NoError(t, c.checkRemoval(0, cancelled, 4))
 }
 
 func TestRequestWithoutEffectRefusesAnEarlierOneInItsBatch(t *testing.T) {
