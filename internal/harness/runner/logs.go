@@ -79,7 +79,8 @@ func (r *replicaReader) recordLogs(ctx context.Context, s *storeRun) {
 		for index, nodeID := range status.Replicas {
 			failures[nodeID] = results[index]
 		}
-		return len(results) > 0 && errors.Join(results...) == nil
+		status.Replicas = omitEmptyDestinations(status.Replicas, failures, s.Workload.ReplicaCount)
+		return len(results) > 0 && !slices.ContainsFunc(status.Replicas, func(nodeID uint64) bool { return failures[nodeID] != nil })
 	})
 	if statusErr != nil {
 		s.addViolation(checker.Completeness, "", "cannot find the replicas: %v", statusErr)
@@ -90,6 +91,16 @@ func (r *replicaReader) recordLogs(ctx context.Context, s *storeRun) {
 		}
 		logs[nodeID].Finish()
 	}
+}
+
+// omitEmptyDestinations removes the nodes without a replica if replicaCount others have the whole log.
+// A store's status also lists the destinations of a move, which may start at any time.
+func omitEmptyDestinations(nodeIDs []uint64, failures map[uint64]error, replicaCount int) []uint64 {
+	completeIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint64) bool { return failures[nodeID] != nil })
+	if len(completeIDs) < replicaCount {
+		return nodeIDs
+	}
+	return slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return errors.Is(failures[nodeID], apiwire.ErrNoReplica) })
 }
 
 // readLog continues where an earlier call for the same log ended.
