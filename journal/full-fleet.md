@@ -173,3 +173,7 @@ The run failed for one depot. [Its table](where-the-time-goes.md) has the figure
 **Question for a trial at 12%:** beside the tunnel, a node gets two of its machine's four cores. Do its garbage collections stall less with two or three Go processors than with four? One machine cannot emulate the tunnel.
 
 **Question for a second run in store scope:** does it pass once backlogged devices are deferred, idle replicas take over a slow one's encoding, and large nodes hand over less often? Depots' generators get six cores, and a regional generator has four stores instead of five, so that fewer figures are the generators' own.
+
+All stores drained, but **the run failed in its final read,** for 11 crews. Their partition had begun to move, and the harness demanded the log from a destination that had none yet, on a machine that lost half of its time to its host. The three old replicas and two other destinations had the whole logs. The harness now requires `replica_count` whole logs and those of all nodes that have a replica.
+
+**Question for a third run:** does the release's code pass with that check?
