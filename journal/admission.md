@@ -152,7 +152,7 @@ Capacity is 8,000 events/s: windows had a p99 of 43 to 103 ms after the first, a
 
 The target of 35 ms closes the window when an epoch and a sync exceed it, so the gains were chosen. In a third run, the first on a fresh virtual machine whose host was short, every variant had windows of 1.3 to 2.4 s, also one with a fixed target.
 
-The result **missed 250 ms**, until [a later change](window-target.md). The other stores' own load takes about half of the two cores, and admission gives the rest to the backlog, so nothing is idle when a node collects garbage for 90 to 240 ms or touches new memory (7% of a profile). A steady 10,000 events/s has much the same tail without any backlog. Leaving that time idle would cost about half of the throughput. On a host that took 1 to 2% of the time, the worst windows were 197 to 1,640 ms in key scope and 434 to 2,096 in store scope. Those above 1 s were not traced.
+The result **misses 250 ms**; [a later entry](window-target.md) has the current figures. The other stores' own load takes about half of the two cores, and admission gives the rest to the backlog, so nothing is idle when a node collects garbage for 90 to 240 ms or touches new memory (7% of a profile). A steady 10,000 events/s has much the same tail without any backlog. Leaving that time idle would cost about half of the throughput. On a host that took 1 to 2% of the time, the worst windows were 197 to 1,640 ms in key scope and 434 to 2,096 in store scope. Those above 1 s were not traced.
 
 That was before a risen load was kept from [raising its target](slow-leaders.md). Alternating on a quiet host, that change took store scope from 286, 532 and 330 ms to 239, 278 and 350, and left key scope within the noise.
 

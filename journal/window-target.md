@@ -40,6 +40,21 @@ Throughput did not change beyond the noise. In the run with 564 ms, the p50 rose
 
 **Left:** a gradual overload delays every store by up to 2.4 s in simulated time before the window first fills, because a load that has not doubled passes as a slow leader's would. No real cluster has run that case.
 
+## Result
+Three alternating runs of 41feed42 and afc0d79b, five clusters side by side. In the first pair the virtual processors waited 35 and 29 s for their host, and in the others at most 2.2 s.
+
+| Worst window, ms | Before | After |
+|---|---|---|
+| 16,000 events/s | 215, 207, 147 | 290, 243, 143 |
+| 32,000 | 1,672, 251, 179 | 189, 167, 185 |
+| 64,000 | 1,112, 251, 219 | 410, 294, 197 |
+| 20,000 in store scope | 2,512, 262, 227 | 346, 278, 258 |
+| 32,000 with a kill | 1,704, 972, 836 | 1,048, 700, 924 |
+
+**The gain is on a busy host. On a quiet one the change is within the noise, and 250 ms is still missed** in 6 of 12 runs, or 8 of their 48 windows.
+
+What stands in the way is the collections. Each takes 50 to 150 ms of marking, about every 4 s on each of three nodes that keep two cores 90% busy. Between collections, the receipts' p99 is about 100 ms, and reading a push and flushing it add up to two epochs of 32 ms. So about 165 ms is the limit at this throughput, and the better windows reach it. Admitting less would leave room for collections, but a lower target did not achieve that.
+
 ## Deleting what has no gain
 I disabled twelve rules one at a time. Seven then failed a test of their own. For the others:
 
