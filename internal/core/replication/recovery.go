@@ -283,7 +283,8 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 func (c *recovery) learnCommit(committed storage.EntryID) {
 	r := c.replica
 	r.process()
-	if r.isClosed || r.leaderID != 0 || committed.Index <= r.hardState.GetCommit() || r.log.findTerm(committed.Index) != committed.Term {
+	// A watermark of release 0.3.0 has the term 0, which findTerm also returns for a missing entry.
+	if r.isClosed || r.leaderID != 0 || committed.Index <= r.hardState.GetCommit() || committed.Term == 0 || r.log.findTerm(committed.Index) != committed.Term {
 		return
 	}
 	r.raft.advanceCommit(committed.Index)

@@ -34,6 +34,21 @@ func TestLostVoterOfTwoWaitsForTheExcludedNode(t *testing.T) {
 	}
 }
 
+// Release 0.3.0 stored the watermarks of two voters without a term.
+func TestWatermarkWithoutATermProvesNoCommit(t *testing.T) {
+	c := excludeThirdNode(t, 1)
+	commitEvents(t, c)
+	c.StoreWatermarks()
+	for _, n := range c.Nodes[:2] {
+		n.Crash(true)
+		n.Watermarks.Groups[0] = replication.Watermark{Index: n.Watermarks.Groups[0].Index}
+	}
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	waitForConvergence(t, c, 0)
+}
+
 func TestOneWatermarkStopsAGroupWhoseDisksAreAllOld(t *testing.T) {
 	c, _ := startIdleCluster(t, 1, 1)
 	var disks []*kv.Memory
