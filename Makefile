@@ -9,7 +9,7 @@ EXPO_MODULES := examples/expo-crew/node_modules/.installed
 
 # Extra flags for go test, such as -race.
 GO_TEST_FLAGS ?=
-# These start no goroutine and read no clock. The race detector would only make their simulations slower.
+# These start no goroutine. The race detector would only make their simulations slower.
 PURE_PACKAGES := $(addprefix ./internal/,core/health core/placement core/replication core/sequencer device/syncstate)
 
 .PHONY: build build-nats build-typescript build-livestore build-expo sqlite-addon bench-interfaces demo generate clean
@@ -44,7 +44,8 @@ test: test-go test-typescript test-react-native
 
 test-go: test-go-pure test-go-concurrent
 
-test-go-pure:
+# The state machines are compared with those of the TypeScript SDK.
+test-go-pure: build-typescript
 	go test -timeout 40m $(PURE_PACKAGES)
 
 # The harness's fault run includes TypeScript devices.
