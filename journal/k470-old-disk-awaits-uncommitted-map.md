@@ -20,7 +20,9 @@ In both forms, only the lost disk knew that an entry of the metadata group was c
 
 No rule of `spec/recovery.pml` changes: there, any replica may apply a committed entry that it has.
 
-**Limit.** The second form remains if the leader's announcement reaches no other voter, and it loses its disk before it writes its watermarks, within 0.5 s. The running nodes then see a voter that is lost, one that has restarted, and a node that is down. That is a wait of [K20](k020-running-majority-waits.md), which the status names and `assert-disk-current` ends.
+**Limit.** The second form remains if every node that knew the commit restarts or loses its disk before it has stored that, within about 0.5 s. With faults aimed at new maps, one of 23,500 seeds reached that: all three voters stopped within 3 ms of the commit. The running nodes then see a voter that is lost, one that has restarted, and a node that is down. That is a wait of [K20](k020-running-majority-waits.md), which the status names and `assert-disk-current` ends.
+
+**A regression.** Release 0.3.0 stores watermarks without a term, and `findTerm` returns 0 for an index beyond the log. After an upgrade, a lagging replica took that for a match, and panicked at its start. An independent test of the upgrade found it; the simulator has no files of earlier releases. Such a watermark now proves nothing (`TestWatermarkWithoutATermProvesNoCommit`).
 
 **Tests**, in `internal/core/placement/lostcommit_test.go`. `TestOldDiskGetsTheMapThatOnlyItKnewToBeCommitted` and `TestWatermarkOfAWipedLeaderShowsARemovalToBeCommitted` fail without the first change, and `TestFollowersLearnOfARemovalNoLaterThanTheRemovedNode` without the second. A fourth test covers the limit.
 

@@ -24,5 +24,5 @@ Status: fixed
 
 | Search | Result |
 |---|---|
-| Simulator seeds in which up to four kills, isolations or lost disks directly follow a membership change, a snapshot, a handover or a new map | No failure with the fixes of K470 and K471, and one in 4,000 seeds without them. That is too little gain to shift every seed, so it was not kept. |
+| Simulator seeds in which up to four kills, isolations or lost disks directly follow a membership change, a snapshot, a handover or a new map | No stop with the fixes of K470 and K471, and one in 4,000 seeds without them. That is too little gain to shift every seed, so it was not kept. |
 | `TestRandomFaults` with 600 seeds | Seeds 116 and 392 stop, with one of two voters lost beside an empty learner. The test's stand-in for the placement layer removes an excluded source before its successor has a copy, which the real one does not ([K351](k351-rebuild-deletes-last-copy.md)). |

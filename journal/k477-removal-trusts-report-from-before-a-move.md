@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found** by the simulator, once in about 10,000 seeds with moves and a fault every 0.15 to 0.4 s. Nothing was lost.
+**Found** by the simulator, once in 5,000 seeds with moves and a fault every 0.15 to 0.4 s. Nothing was lost.
 
 **Trace.** Node 1 is excluded, and node 3 is being swapped for node 7. Node 3 fails in the joint configuration, so the partition has no leader that reports. An operator drains node 7, which cancels the move, and removes it a second later. Node 7 exits while it is a voter that the partition needs, and the partition stays without a leader although all its assigned nodes run.
 
