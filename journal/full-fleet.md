@@ -161,19 +161,20 @@ Both had 1% SDK devices and a memory budget of 4 GiB. The first run's "steady" w
 - The tail is between nodes: for the slowest 1% of crews' deliveries, replication takes 364 of 625 ms. The median node committed in 8 to 16 ms and the slowest in 36 to 160, while the hosts took up to 1.9 of a machine's cores.
 - The catch-up p99 is 133 s instead of 90. The regional generators lagged by 1 s, and the median node had no waiting request, so the generators are the likely limit; no run has shown that.
 - The regional p99 of 34 s is the returning writers, which must download up to their first conflict.
-- One to five leaderships changed each second throughout, apparently after verdicts of slowness.
-- **Store scope has not run at full size.** It needs about 900 cores for 20 minutes.
+- One to five leaderships changed each second throughout, apparently after verdicts of slowness. [They did not oscillate](fleet-tail.md#trace).
 
 ### Full size in store scope
 
 **Questions:** does the default scope pass for 200,000 stores, with depots at a p99 of 3 s? And where do the machines' time and the slowest deliveries' time go? Stalls of hosts, the tunnels and 34 replica sets do not exist on one machine.
 
-The run failed for one depot. [Its table](where-the-time-goes.md) has the figures.
+The run failed for one depot, which did not drain. [Where the time goes](where-the-time-goes.md) has the figures of this run and the next two.
 
-**Question for a trial at 12%:** beside the tunnel, a node gets two of its machine's four cores. Do its garbage collections stall less with two or three Go processors than with four? One machine cannot emulate the tunnel.
+**Question for a trial at 12%:** beside the tunnel, a node gets two of its machine's four cores. Do its garbage collections stall less with two or three Go processors than with four? One machine cannot emulate the tunnel. [They do not](fleet-tail.md#tried-and-not-kept-fewer-processors).
 
 **Question for a second run in store scope:** does it pass once backlogged devices are deferred, idle replicas take over a slow one's encoding, and large nodes hand over less often? Depots' generators get six cores, and a regional generator has four stores instead of five, so that fewer figures are the generators' own.
 
 All stores drained, but **the run failed in its final read,** for 11 crews. Their partition had begun to move, and the harness demanded the log from a destination that had none yet, on a machine that lost half of its time to its host. The three old replicas and two other destinations had the whole logs. The harness now requires `replica_count` whole logs and those of all nodes that have a replica.
 
 **Question for a third run:** does the release's code pass with that check?
+
+**It passed for all 200,000 stores** at 8b9d4c36, with 26 billion checks, and drained in 10 s. Depots had a p99 of 14 s instead of 3. Two of them shared each generator, which lagged more than in the second run.
