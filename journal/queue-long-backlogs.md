@@ -80,6 +80,9 @@ The threshold is 4,000.
 In the second full run, which had these changes but for the last section, every depot recovered. Their p99 on fast links was 4.1 s, and 1.9 s outside the faults and the storm.
 The median depot had 1.7 s, and 36 had under 3 s. That run also gave the depots' generators more cores, so it does not show the changes' own gain.
 
+The third run (8b9d4c36) passed, but its depots had a p99 of 11 s. The five worst had generators that took 3.8 to 4.7 cores, against 1.5 to 2.5 in the second run, and lagged by up to 1.1 s.
+I assume slower hosts, and have no profile. The worst held 60,000 to 76,000 pending events for 220 s and then recovered: the backlog now levels off, but drains only with spare processors.
+
 ## What stands in the way
 - **The fleet's 3 s.** Five depots had a p99 over 10 s beside idle generators. The worst fell behind from 200 to 380 s. In the storm, the machine whose queue matches that was at its host's limit, with 3.2 busy
   cores and commits of 60 to 160 ms, and the queue had 6 to 18 evictions a second instead of 4. After an eviction every device behind it needs another round trip, so a saturated node
@@ -87,3 +90,5 @@ The median depot had 1.7 s, and 36 had under 3 s. That run also gave the depots'
 - **The 15 s of O5.** The model repeats both missed seeds, with 15.3 and 14.8 s. Each is a poor link that has just stalled for 4 to 7 s. It must then download the log at 4,900 events/s, while the store
   commits 3,500 on average and 8,000 in a fast phase. Only a lower throughput for all would shorten that.
 - **The generator.** A healthy depot takes 1.35 cores, or 2.2 µs for each delivery. Replays are 29% of that and system calls 14%, and no other function has 4%.
+- **The slice in store scope** (`fleet_slice.json --scale 0.05` on six cores) was not measured. In key scope its live work [takes 4.2 to 4.8 cores](storm-admission.md#the-slice-with-its-kill), and each of its depots
+  takes about 0.5 more in store scope. That leaves almost nothing for the kill and the storm, so I expect a miss of the 3 s.
