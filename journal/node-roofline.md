@@ -47,6 +47,22 @@ A depot in key scope now takes 13% less CPU time than with 0.3.0, and one in sto
 ## One node on eight cores
 The whole node takes 100 to 120 µs for each event of five devices, so eight cores end at 67,000 to 80,000 events/s. In a profile of 101 µs, socket calls take 42, the loop 22, decoding and admitting pushes 12, the rest of the flushes 9 and storage 9. A rate of 100,000 with a fifth of the cores idle allows 64 µs, of which the socket calls would still take about 28. With [shards](leader-shards.md), the loop is saturated at 54,000.
 
-The runs above had epochs of 32 ms by mistake: the slow fan-out began during their cold start, although no feed was large, and then prevented a shorter epoch. That is fixed, but the fix has no benchmark. At 36,000 events/s, fixed epochs of 32 and 16 ms had a p99 of 81 and 60 ms.
+The runs above had epochs of 32 ms by mistake: the slow fan-out began during their cold start, although no feed was large, and then prevented a shorter epoch. That is fixed: [the final runs](#the-final-code) had a p99 of 79 to 90 ms at 42,000 events/s. At 36,000 events/s, fixed epochs of 32 and 16 ms had a p99 of 81 and 60 ms.
 
 **Tried and not kept.** Four flush workers instead of eight leave processors for the shards: at 48,000 events/s, the p99 was 106, 109 and 115 ms against 110, 128 and 149. But stores of 20 to 40 devices could then use only half of the cores.
+
+## The final code
+8b9d4c36 on a quiet EPYC guest, with seeds 9901 to 9903. All runs passed the checker. The single node alternated with 0.3.0. The fleet did not, because I forgot that 0.3.0 lacks its workload file.
+
+| Load | 0.4.0 | 0.3.0 |
+|---|---|---|
+| Fleet on two cores: µs for each event | 390, 386, 397 | |
+| Its excess p99: crews; depot | 116, 96, 95; 173, 159, 151 | |
+| Fleet on six cores: µs for each event; the depot's excess p99 | 671, 619, 635; 36, 31, 35 | |
+| One node on eight cores at 42,000 events/s: p99; cores | 79, 90, 84; 5.1, 5.4, 5.4 | 9,792, 5,280, 5,344; 4.2, 3.6, 3.7 |
+| At 51,000 events/s | 131, 128, 149; 5.9, 6.0, 6.1 | |
+| An HTTP push to an idle cluster: p50 through the fastest node; the median one | 2.03, 2.03, 1.99; 2.10, 2.40, 2.39 | 2.05, 2.02, 2.25; 2.27, 2.97, 2.58 |
+
+**Six nodes on five cores** ran `fleet_slice.json --scale 0.05` once, with 7 of the generator's 12 cores in use. Before the kill, crews had an excess p99 of 79 ms and depots of 135, which are served every 64 ms on saturated nodes. The kill's worst window had 7 s, the storm 1.4 and 2.7 s, and the catch-up's p99 was 85 s. [The profile of that load](storm-admission.md#trace) explains it: live work takes 3.7 cores, against a roofline of 1.8, so the kill's 14 s of handshakes and the storm's 50 s of work share 1.3. Store scope was not run.
+
+The other misses have their profiles elsewhere: [twelve nodes](replica-sets.md#where-12-nodes-spend-more), [the generator](sdk-and-generator-cost.md#lean-devices) and [the full fleet's tail](fleet-tail.md).
