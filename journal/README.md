@@ -650,3 +650,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K475](k475-revoked-key-reports-stale-decision.md) | fixed | A revoked key made a correct decision count as stale |
 | [K476](k476-query-result-keeps-old-order.md) | fixed | A query's result kept an old order of its members |
 | [K477](k477-removal-trusts-report-from-before-a-move.md) | fixed | A removal trusts a report from before a cancelled move |
+| [K478](k478-gradual-overload-delays-all-stores.md) | **open** | A gradual overload delays all stores |
+| [K479](k479-live-outlasts-dead-connection.md) | **open** | In an idle store, the state `live` outlasts a dead connection by 22 s |
+| [K480](k480-full-disk-misses-deletions.md) | **open** | Deletions do not reach a lagging node with a full disk |
+| [K481](k481-offline-reload-discards-lost-events.md) | **open** | At a full quota, an offline reload discards events that a restore has lost |

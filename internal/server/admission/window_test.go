@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/pacing"
 )
 
@@ -160,17 +161,29 @@ func TestOverloadOfSmallPushesRaisesItsTargetOnlyAfterMinutes(t *testing.T) {
 	require.Equal(t, minQueueDelay+baseDelayFactor*delay, w.getTarget())
 }
 
+// runGradualOverload starts at 85% of a leader's capacity, and adds 1.7% of it each second. It returns the bystanders' result.
+func runGradualOverload(s *simulation) *result {
+	leader := &testLeader{speed: 0.5, drawSync: newLogNormal(1, 5*time.Millisecond)}
+	bystanders := s.startClients(clientGroup{work: newPush("bystander", 1), storeCount: 40, clientCount: 1, pause: time.Second, leader: leader})
+	for clientCount := 50; s.ctx.Err() == nil; clientCount = 2 {
+		s.startClients(clientGroup{work: newPush("cause", 100), storeCount: 20, clientCount: clientCount, pause: 10 * time.Second, leader: leader})
+		time.Sleep(2 * time.Second)
+	}
+	s.clients.Wait()
+	return bystanders
+}
+
 // Every store stays within twice its usual rate, so only a probe can show that the delay is a queue.
 func TestDelayFallsAfterAGradualOverload(t *testing.T) {
 	runSimulation(t, 100*time.Second, 20*time.Second, func(t *testing.T, s *simulation) {
-		leader := &testLeader{speed: 0.5, drawSync: newLogNormal(1, 5*time.Millisecond)}
-		bystanders := s.startClients(clientGroup{work: newPush("bystander", 1), storeCount: 40, clientCount: 1, pause: time.Second, leader: leader})
-		for clientCount := 50; s.ctx.Err() == nil; clientCount = 2 {
-			s.startClients(clientGroup{work: newPush("cause", 100), storeCount: 20, clientCount: clientCount, pause: 10 * time.Second, leader: leader})
-			time.Sleep(2 * time.Second)
-		}
-		s.clients.Wait()
-		require.Less(t, bystanders.getDelay(0.5), sparseDelay)
+		require.Less(t, runGradualOverload(s).getDelay(0.5), sparseDelay)
+	})
+}
+
+func TestKnownBugGradualOverloadDoesNotDelayBystanders(t *testing.T) {
+	knownbug.ExpectFailure(t, "K478")
+	runSimulation(t, 0, 2*time.Minute, func(t *testing.T, s *simulation) {
+		require.Less(t, runGradualOverload(s).getDelay(0.99), sparseDelay)
 	})
 }
 

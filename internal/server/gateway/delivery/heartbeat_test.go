@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/device/freshness"
 	"github.com/wistera/lineal/internal/protocol/tentative"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -55,4 +57,26 @@ func TestQuietStoreGetsHeartbeatsOnlyAfterSilence(t *testing.T) {
 			require.InEpsilon(t, eventCount/math.Expm1(eventsPerS*activeHeartbeatInterval.Seconds()), heartbeatCount, 0.15)
 		}
 	}
+}
+
+// A device's state is live until the ExpiryTime of its tracker. maxLiveDuration is that of a store with recent events.
+func TestKnownBugIdleStoreDetectsADeadConnectionLikeAnActiveOne(t *testing.T) {
+	knownbug.ExpectFailure(t, "K479")
+	const maxLiveDuration = activeHeartbeatInterval + 2*time.Second
+	now, schedule := startTime, newHeartbeatSchedule(startTime)
+	schedule.headAge = 4 * time.Second
+	readClock := func() freshness.Time {
+		return freshness.Time{Unix: now.UnixMilli(), Monotonic: now.Sub(startTime).Milliseconds()}
+	}
+	tracker := freshness.New(readClock(), 0, 0)
+	tracker.Attach(now.UnixMilli())
+	var liveDuration time.Duration
+	for now.Sub(startTime) < 2*activeDuration {
+		now = schedule.getDeadline()
+		require.True(t, schedule.advance(now, false))
+		tracker.Receive(readClock(), &wire.ServerMessage{Body: &wire.ServerMessage_Heartbeat{Heartbeat: schedule.describe(now, 0, true)}})
+		tracker.Flush(readClock(), 0)
+		liveDuration = max(liveDuration, time.UnixMilli(tracker.GetStatus(readClock()).ExpiryTime).Sub(now))
+	}
+	require.LessOrEqual(t, liveDuration, maxLiveDuration, "the longest time in the state live after a last heartbeat")
 }
