@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** A store within twice its usual rate bypasses the window, so that a slow leader does not throttle a load that has not changed. The usual rate is a mean over a minute, which follows a slow rise. Until pushes have waited for most of a period, such stores may add `steadyDelay`, 1.5 s, to the base delay, and the base delay includes up to 0.5 s of their own queue. Only then do probes drain it.
 
+**Tried.** With a `steadyDelay` of 125 ms, the test below passed in both of two runs. But `TestSuddenLatencyAddsNoQueueToASteadyLoad` and `TestSlowLeaderAddsNoQueueToALightLoad` then failed.
+
 **Test.** `TestKnownBugGradualOverloadDoesNotDelayBystanders` in `internal/server/admission` expects a p99 below `sparseDelay`, 0.5 s. `TestDelayFallsAfterAGradualOverload` covers the recovery from the same load.
