@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+	"time"
 )
 
 const (
@@ -103,9 +104,14 @@ func (n *node) injectIntoCalls(ctx context.Context, calls, effect string) (err e
 	})
 }
 
+const detachTimeout = 10 * time.Second
+
 func (n *node) detachTracer() {
 	if n.tracer != nil {
 		_ = n.tracer.Process.Signal(syscall.SIGTERM) // it ends with the node too
+		// strace can wait for ever for the threads of a node that exits while it detaches.
+		process := n.tracer.Process
+		defer time.AfterFunc(detachTimeout, func() { _ = process.Kill() }).Stop()
 		_ = n.tracer.Wait()
 		n.tracer = nil
 	}
