@@ -150,6 +150,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [Loosened tests of the nodes](loosened-tests-nodes.md)
 - [Loosened tests of the rebase queue and the audit's probes](loosened-tests-queue.md)
 - [Review of the tests that changed after 0.3.0](loosened-tests-0.4.0.md)
+- [The final check of 0.4.0](final-check-0.4.0.md)
 - [Tests that were removed after 0.3.0](removed-tests-0.4.0.md)
 
 ### Benchmarks

@@ -26,6 +26,7 @@ A second model, which also wrote none of them, reviewed the later changes agains
 | `TestReturningDevicesShareEncodings` (a54dcd7f) | Larger blocks, to stay within its timeout | As strict; the devices, events and assertions are unchanged. |
 | The simulator (192f65fa) | One fault skips a node with a foreign disk. A removed node with a damaged disk may be refused its rebuild. | Accepted. The first would return a disk that the operator has removed, and a node with its own disk still gets the fault. The second passes only the errors of a refused start, and only if the newest map has removed the node. |
 | `TestNodeWithEvictedEventsRefusesAnotherArchive` (96cbde5c) | After the archive is lost, backups resume in a new location instead of the old one. | Stricter. The former expectation was K467, and the test now also requires that no second archive appears. Its rare failure was fixed in the node (f69df4c3). |
+| The harness's final read (7a50cadf) | It requires no log from a listed node that answers `no_replica`. | Accepted. That needs `replica_count` other nodes with the whole log, and a short or different log still fails. It no longer requires a move to end, which nothing promises by a deadline. With `--urls`, the workload's `replica_count` must be the cluster's. |
 
 ## The audit on starved cores
 
