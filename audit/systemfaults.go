@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
-
 	"time"
 
 	"golang.org/x/sys/unix"
