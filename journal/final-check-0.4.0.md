@@ -11,6 +11,7 @@ A model that wrote none of the product ran these on 8b9d4c36, with new seeds. **
 | Audit: outage, TLS | 9106 | 36,677 | Passed |
 | Audit: upgrade from 0.3.0, with its Go devices | 9115 | 29,092 | Passed, but see below |
 | Audit: membership | 9116 | 31,089 | Passed |
+| Audit: clock jumps, slow reads and a failed fsync | 9117 | 226,041 | Passed |
 | Harness: `chaos.json`, and a depot with three faults, in store scope | 9105, 9111 | 231,228 | Passed |
 | Harness: `technicians.json` with three faults | 9112 | 110,169 | Passed |
 | Harness: 7,700 devices on six nodes, which spill in six faults | 9113 | 90,996 | Passed |
@@ -20,7 +21,7 @@ A model that wrote none of the product ran these on 8b9d4c36, with new seeds. **
 | Random pages and streams against a model, and batch reads and `since`, on evicted events with a failing archive | 9100 | 1.5 million read | Passed |
 | Both fuzzers of the SDKs | Unseeded | 18,830 | Passed |
 
-Each audit has both scopes and both SDKs, and all but the upgrade have topics. Together they checked 6.0 million deliveries. The audit of system faults (seed 9117) hung in `strace`, which waited for a node that had exited after a failed fsync. The audit now kills such a tracer.
+Each audit has both scopes and both SDKs, and all but the upgrade have topics. Together they checked 11.5 million deliveries. Seed 9117 hung for 12 min in `strace`, which waited for a node that had exited after a failed fsync. It continued once that tracer was killed, which the audit now does itself. It reached no power loss or full disk.
 
 **A node with limited links kept its leaderships.** In seed 9104, one node's links carried at most 256 KiB/s for 35 s. No node logged a verdict, and HTTP pushes of idle stores had no outcome; devices needed up to 23 s. That script alone took 30 s twice, and 26 and 30 s on 41feed42 beside it, so it is no late regression. At a load of 90 it took 23 s. By reading, `health` finds no outlier while the peers' own delay exceeds 100 ms, as it may on such a host. That cause is not traced, and no run was made on a quiet machine.
 
