@@ -655,3 +655,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K479](k479-live-outlasts-dead-connection.md) | **open** | In an idle store, the state `live` outlasts a dead connection by 22 s |
 | [K480](k480-full-disk-misses-deletions.md) | **open** | Deletions do not reach a lagging node with a full disk |
 | [K481](k481-offline-reload-discards-lost-events.md) | **open** | At a full quota, an offline reload discards events that a restore has lost |
+| [K482](k482-busy-peers-hide-limited-links.md) | **open** | Busy peers hide a node's limited links |

@@ -23,7 +23,7 @@ A model that wrote none of the product ran these on 8b9d4c36, with new seeds. **
 
 Each audit has both scopes and both SDKs, and all but the upgrade have topics. Together they checked 11.5 million deliveries. Seed 9117 hung for 12 min in `strace`, which waited for a node that had exited after a failed fsync. It continued once that tracer was killed, which the audit now does itself. It reached no power loss or full disk.
 
-**A node with limited links kept its leaderships.** In seed 9104, one node's links carried at most 256 KiB/s for 35 s. No node logged a verdict, and HTTP pushes of idle stores had no outcome; devices needed up to 23 s. That script alone took 30 s twice, and 26 and 30 s on 41feed42 beside it, so it is no late regression. At a load of 90 it took 23 s. By reading, `health` finds no outlier while the peers' own delay exceeds 100 ms, as it may on such a host. That cause is not traced, and no run was made on a quiet machine.
+**A node with limited links kept its leaderships.** In seed 9104, one node's links carried at most 256 KiB/s for 35 s. No node logged a verdict, and HTTP pushes of idle stores had no outcome; devices needed up to 23 s. That script alone took 30 s twice, and 26 and 30 s on 41feed42 beside it, so it is no late regression. At a load of 90 it took 23 s. In virtual time, `health` finds no outlier while the peers' own delay exceeds 100 ms, as it may on such a host ([K482](k482-busy-peers-hide-limited-links.md)). That delay was not recorded, and no run was made on a quiet machine.
 
 **The upgrade audit missed a panic.** It stops all nodes together. If one node of 0.3.0 stops 6 s before the others, it panics on 8b9d4c36 ([K470](k470-old-disk-awaits-uncommitted-map.md)). With the fix, two such upgrades kept all 3,984 acknowledged events.
 
