@@ -112,3 +112,18 @@ At 764b818, with seeds 201 to 203 on one machine and 211 to 216 on separate ones
 - The bandwidth cap is still the weakest case, with 1.66 s once in key scope. It hit a follower with 171 devices, about twice what the link carries. An earlier trace of that case had the verdict after 1.0 s, and `Move` arriving 0.4 to 0.9 s later. So for a follower, `Move` does wait behind the full link. A device that notices by itself that its node lags would need neither; that was not built.
 - The delay got worse in key scope, from 0.46 to 0.78 s. It was not traced. The guess is the early handover, after which the devices on the slow node subscribe again before they move.
 - In store scope, 100 disk operations a second evicted the node in only one run of three, after 25 s. The worst windows were 1.3 to 1.4 s either way.
+
+## A slow node after earlier faults
+
+The full workload at 8b9d4c36 showed a regression that shortened runs had missed. Each row is one quiet run in key scope unless it has a range, with the excess p99 of the worst window in seconds.
+
+| Build | A tenth of the CPU | A slow disk |
+|---|---|---|
+| 0.3.0 | 0.47 | 0.37 |
+| 8b9d4c36, four runs | 1.5 to 1.8 | 1.2 to 1.7 |
+| The same without [the new rules for handovers](fleet-tail.md) | 1.9 | 1.4 |
+| The same without f5f93e8a and d7303bab, which changed admission | 2.0 | 1.3 |
+| 41feed42 | 0.84 | 1.6 |
+| 8b9d4c36 with only these two faults | 0.27 | 0.30 |
+
+So it is at least as old as 41feed42, and needs the four earlier faults. **Its cause is not found.** The nodes were evicted 2.0 to 2.6 s into each fault, as designed, and the next window was normal. Over the whole run, the slowest 1% spent most of their time in the rebase queue. Next to check: how many devices the earlier faults leave on the slowed node, and whether its admission holds their pushes until they move.
