@@ -90,5 +90,5 @@ I assume slower hosts, and have no profile. The worst held 60,000 to 76,000 pend
 - **The 15 s of O5.** The model repeats both missed seeds, with 15.3 and 14.8 s. Each is a poor link that has just stalled for 4 to 7 s. It must then download the log at 4,900 events/s, while the store
   commits 3,500 on average and 8,000 in a fast phase. Only a lower throughput for all would shorten that.
 - **The generator.** A healthy depot takes 1.35 cores, or 2.2 µs for each delivery. Replays are 29% of that and system calls 14%, and no other function has 4%.
-- **The slice in store scope** (`fleet_slice.json --scale 0.05` on six cores) was not measured. In key scope its live work [takes 4.2 to 4.8 cores](storm-admission.md#the-slice-with-its-kill), and each of its depots
-  takes about 0.5 more in store scope. That leaves almost nothing for the kill and the storm, so I expect a miss of the 3 s.
+- **The slice in store scope** (`fleet_slice.json --scale 0.05`, six nodes on six cores) passed its checker in one quiet run, with a depots' p99 of 12 s. Their excess p99 was 1.3 s without a fault, 4.7 s in the storm
+  and 13 s in the worst window. The nodes used 5.8 of their six cores over the whole run, beside an idle generator, which leaves nothing for the kill and the storm.

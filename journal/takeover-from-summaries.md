@@ -40,4 +40,4 @@ The time still grows with the tombstones, with IDs without a counter (10 B each)
 | 1.7 million | 8, 7, 7 | 12, 9, 9 |
 | 17 million | 11, 11, 10 | 26, 32, 30 |
 
-Ten times the history takes 1.5 times as long, so the target of an equal time is missed at this size. The likely cause, not traced: a store's distinct keys grow from about 30 to 160 of its 200 here, and the uploads since the last repack are ten times as large. The target's 200,000 stores were not run.
+Ten times the history takes 1.5 times as long, so the target of an equal time is missed at this size. The likely cause, not traced: a store's distinct keys grow from about 30 to 160 of its 200 here, and the uploads since the last repack are ten times as large. With the target's 200,000 stores and 6.8 million events, one run took 24 s. Ten times that history ran beside it on the other 16 cores, and had printed no result when both were stopped after 330 s, filling included.
