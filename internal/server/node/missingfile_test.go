@@ -48,7 +48,7 @@ func TestRepairNoticesAFileThatIsDeletedWhileItWaits(t *testing.T) {
 		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			isTableOpen := operation.Kind == errorfs.OpOpen && filepath.Ext(operation.Path) == ".sst"
 			// The latency probe opens tables too, and would use up the one failure.
-			if isTableOpen && !bytes.Contains(debug.Stack(), []byte("readProbe")) && shouldFailOpen.Swap(false) {
+			if isTableOpen && !bytes.Contains(debug.Stack(), []byte("ReadProbe")) && shouldFailOpen.Swap(false) {
 				return os.ErrNotExist
 			}
 			return nil
