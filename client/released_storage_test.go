@@ -17,7 +17,7 @@ import (
 )
 
 func TestReleasedStorageOpensAndSyncs(t *testing.T) {
-	for _, release := range []string{"4a471a4", "0ceb210", "02d9d12f"} {
+	for _, release := range []string{"4a471a4", "0ceb210", "02d9d12f", "2bc2600b"} {
 		t.Run(release, func(t *testing.T) { checkUpgrade(t, release) })
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -29,12 +30,29 @@ import (
 
 const firstRelease = "4a471a4"
 
-var releases = []string{firstRelease, "0ceb210", "02d9d12"}
+var releases = []string{firstRelease, "0ceb210", "02d9d12", "2bc2600"}
 
 // extractReleasedData unpacks the files that testdata/README.md describes.
 func (f *clientFixture) extractReleasedData(release string) {
-	output, err := exec.CommandContext(f.t.Context(), "tar", "-xzf", "testdata/"+release+"/data.tar.gz", "-C", f.directory).CombinedOutput()
+	f.extractFixture(release + "/data.tar.gz")
+}
+
+func (f *clientFixture) extractFixture(name string) {
+	output, err := exec.CommandContext(f.t.Context(), "tar", "-xzf", "testdata/"+name, "-C", f.directory).CombinedOutput()
 	require.NoError(f.t, err, "%s", output)
+}
+
+// cursorMember matches the position and the optional signature of a line's cursor.
+var cursorMember = regexp.MustCompile(`"cursor":"([\w-]{23})([\w-]*)"`)
+
+// removeSignatures keeps the positions of the cursors in lines. A restore signs them anew.
+func removeSignatures(lines string) string {
+	return cursorMember.ReplaceAllString(lines, `"cursor":"$1"`)
+}
+
+func findLastCursor(lines string) string {
+	matches := cursorMember.FindAllStringSubmatch(lines, -1)
+	return strings.Join(matches[len(matches)-1][1:], "")
 }
 
 // checkReleasedData compares the cluster at url with what the release served, and appends testEventLine to each store.
@@ -44,9 +62,10 @@ func (f *clientFixture) checkReleasedData(url string) {
 		expected := f.readFile(storeID + ".jsonl")
 		results := f.mustRun(expected+testEventLine, connect("push", storeID)...)
 		assert.Equal(f.t, eventCount, strings.Count(results[:strings.Index(results, `{"id":"a"`)], `"duplicate":true`), storeID)
-		added, hasPrefix := strings.CutPrefix(f.mustRun("", connect("tail", storeID, "--after-seq=0", "--no-follow")...), expected)
+		added, hasPrefix := strings.CutPrefix(removeSignatures(f.mustRun("", connect("tail", storeID, "--after-seq=0", "--no-follow")...)), removeSignatures(expected))
 		require.True(f.t, hasPrefix, "store %q has other events or cursors", storeID)
 		assert.Regexp(f.t, fmt.Sprintf(`^\{"seq":%d,"client_id":"cli","id":"a",.*\n$`, eventCount+1), added, storeID)
+		assert.Equal(f.t, added, removeSignatures(f.mustRun("", connect("tail", storeID, "--cursor="+findLastCursor(expected), "--no-follow")...)), storeID)
 	}
 	f.requireFailure("event_id_conflict", `{"client_id":"c","id":"e.2","type":"t","data":0}`, connect("push", "pushed")...)
 	for _, suffix := range []string{"", "-in-wal"} {

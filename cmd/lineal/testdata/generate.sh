@@ -32,7 +32,8 @@ lineal admin delete-store deleted --yes
 ./device tombstones >tombstones.dropped
 if [ "$release" != 4a471a4 ]; then
 	lineal admin mark-event pushed 7 --yes
-	go run -mod=mod "$source_directory/0ceb210/worker.go"
+	case $release in 0ceb210 | 02d9d12) worker_release=0ceb210 ;; *) worker_release=2bc2600 ;; esac
+	go run -mod=mod "$source_directory/$worker_release/worker.go"
 	curl --fail --silent "$LINEAL_URL/v1/stores?limit=2" >first-stores.jsonl
 fi
 # Maintenance writes the indexes, and the write-ahead log is flushed into tables.

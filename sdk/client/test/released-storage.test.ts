@@ -9,7 +9,7 @@ import { commitAndSync, FIXTURE_STORE_ID, observeState } from "./support/observe
 
 type State = Awaited<ReturnType<typeof observeState>>;
 
-const RELEASES = ["4a471a4", "0ceb210", "02d9d12f"];
+const RELEASES = ["4a471a4", "0ceb210", "02d9d12f", "2bc2600b"];
 
 const getFixtureUrl = (name: string) => new URL(`../testdata/${name}`, import.meta.url);
 const readFixture = (name: string) => readFileSync(getFixtureUrl(name), "utf8");

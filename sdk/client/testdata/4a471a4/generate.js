@@ -3,7 +3,7 @@
 //
 //   echo 'import "../testdata/4a471a4/generate.js";' > test/generate.test.ts && npx vitest run generate
 //
-// The same steps at commits 0ceb210 and 02d9d12f, after a deletion of the fixtures there, wrote their directories.
+// The same steps at commits 0ceb210, 02d9d12f and 2bc2600b, after a deletion of the fixtures there, wrote theirs.
 //
 // indexeddb.json holds the version, schema, rows and key generators of the database, so any browser can load it.
 import { writeFileSync } from "node:fs";
