@@ -68,10 +68,11 @@ type ApplyResult struct {
 	Entry   EntryID
 	StoreID string
 	Status  Status
-	// Head, QuotaSize and CommitTimeMs are those of the store's head afterwards.
+	// Head, QuotaSize, CommitTimeMs and RevivalIndex are those of the store's head afterwards.
 	Head         eventlog.Cursor
 	QuotaSize    uint64
 	CommitTimeMs int64
+	RevivalIndex uint64
 }
 
 // Apply applies requests in order. It returns one result for each commit and deletion,
@@ -90,6 +91,10 @@ func (db *DB) Apply(requests []ApplyRequest) ([]ApplyResult, error) {
 		if err := application.prepareRequest(&requests[index]); err != nil {
 			return nil, wrapGroupError(requests[index].Group, err)
 		}
+	}
+	if application.hasValues {
+		db.valueChangeCount.Add(1)
+		defer db.valueChangeCount.Add(1)
 	}
 	results := make([]ApplyResult, len(application.operations))
 	for index := range application.operations {
@@ -130,6 +135,8 @@ type operation struct {
 	summary *Summary
 	// command is set only for the operation that stores its values.
 	command *Command
+	// revivalIndex is the Head.RevivalIndex after a revival.
+	revivalIndex uint64
 	// The operation's events and tombstones are application.events[eventStart:eventEnd].
 	eventStart, eventEnd int
 }
@@ -144,6 +151,7 @@ type application struct {
 	dueSize    int
 	operations []operation
 	events     []indexedEvent
+	hasValues  bool
 	// postponedCount orders the postponed commits of one entry.
 	postponedCount uint64
 	overlays       map[*activeStore]*indexOverlay
@@ -234,13 +242,16 @@ func (a *application) prepareCommand(request *ApplyRequest, space space, entry E
 		if err := prepare(storeID, nil, StatusRevived); err != nil {
 			return err
 		}
+		if !command.lacksRevivalIndex {
+			a.operations[len(a.operations)-1].revivalIndex = entry.Index
+		}
 	}
 	if len(command.Values) > 0 {
 		result := ApplyResult{Group: space.group, Entry: entry, Status: StatusValuesStored}
 		if command.Term != entry.Term {
 			result.Status = StatusTermMismatch
 		}
-		a.operations = append(a.operations, operation{result: result, command: new(command)})
+		a.operations, a.hasValues = append(a.operations, operation{result: result, command: new(command)}), true
 	}
 	return nil
 }
@@ -327,6 +338,7 @@ func (a *application) applyOperation(current *operation) ApplyResult {
 		a.db.trackers[result.Group].recordChange(store, current.commit.Tombstones)
 	}
 	result.Head, result.QuotaSize, result.CommitTimeMs = store.head.Cursor, store.head.QuotaSize(), store.head.CommitTimeMs
+	result.RevivalIndex = store.head.RevivalIndex
 	if result.QuotaSize != previousSize {
 		a.db.usages[result.Group].addSize(store.id, result.QuotaSize-previousSize)
 	}

@@ -24,11 +24,17 @@ var ErrTrackerEnded = errors.New("the replica has changed")
 // StoreChange is the state of a store after a change.
 type StoreChange struct {
 	StoreInfo
+	// Generation and Phase are as in StoreState.
+	Generation eventlog.StoreGeneration
+	Phase      StorePhase
 	// CutSeq is nil unless the store is cut before its head.
 	CutSeq *uint64
 	// Tombstones holds the latest writes up to Head.TombstoneCount, possibly not all that are new.
 	Tombstones []eventlog.EventKey
 }
+
+// GetState returns the state of the store after c.
+func (c *StoreChange) GetState() StoreState { return StoreState{c.Head, c.Generation, c.Phase} }
 
 // Changes holds stores as they were after one entry of their partition.
 type Changes struct {
@@ -136,6 +142,8 @@ func (t *ChangeTracker) TakeChanges() (Changes, error) {
 		if cutSeq, _ := t.history.FindCut(change.ID, change.Head.Seq); cutSeq < change.Head.Seq {
 			change.CutSeq = &cutSeq
 		}
+		state := t.history.DescribeStore(change.ID, change.Head)
+		change.Generation, change.Phase = state.Generation, state.Phase
 		result.Stores = append(result.Stores, *change)
 	}
 	return result, nil

@@ -10,7 +10,7 @@ import (
 const (
 	// commandVersion changes with every new kind of operation: a replica that does
 	// not know one must stop, because skipping it would make the replicas diverge.
-	commandVersion = 2
+	commandVersion = 3
 
 	operationCommit        = 1
 	operationDeleteStore   = 2
@@ -46,6 +46,8 @@ type Command struct {
 	// Values are stored in order, after all earlier ones are deleted if ClearsValues. They have one result together.
 	Values       []Value
 	ClearsValues bool
+	// lacksRevivalIndex marks a command before version 3. Other replicas may have applied it without setting Head.RevivalIndex.
+	lacksRevivalIndex bool
 }
 
 // EncodeCommand returns the data of a Raft entry.
@@ -91,7 +93,8 @@ func DecodeCommand(data []byte) (Command, error) {
 		return Command{}, fmt.Errorf("command of %d bytes has a wrong checksum: %w", len(data), eventlog.ErrCorrupt)
 	}
 	decoder := decoder{data: payload}
-	if version := decoder.readUint(); version == 0 || version > commandVersion {
+	version := decoder.readUint()
+	if version == 0 || version > commandVersion {
 		return Command{}, fmt.Errorf("command has version %d, expected 1 to %d: %w", version, commandVersion, ErrUnsupportedVersion)
 	}
 	command := Command{Term: decoder.readUint()}
@@ -109,7 +112,7 @@ func DecodeCommand(data []byte) (Command, error) {
 		case operationDeleteStore:
 			command.DeletedStores = append(command.DeletedStores, name)
 		case operationReviveStore:
-			command.RevivedStores = append(command.RevivedStores, name)
+			command.RevivedStores, command.lacksRevivalIndex = append(command.RevivedStores, name), version < 3
 		case operationClearValues:
 			command.ClearsValues = true
 		case operationSetValue:

@@ -16,7 +16,7 @@ import (
 )
 
 // FormatVersion is the version of the keys and values that this package writes.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // The versions from minFormatVersion lack only tables and optional fields of this package, so it migrates nothing.
 const minFormatVersion = 2
@@ -131,6 +131,8 @@ type DB struct {
 	openSnapshots sync.Map // a set of *Snapshot
 	// viewCount is the number of the latest Snapshot, and markerCount that of the latest erasure of a state machine.
 	viewCount, markerCount atomic.Uint64
+	// valueChangeCount is odd during an Apply with values, which reach the engine after the heads have changed in memory.
+	valueChangeCount atomic.Uint64
 }
 
 // Open initializes an empty engine or checks the format of an existing one. Its

@@ -32,7 +32,7 @@ func (s *Snapshot) ComputeDigest() (Digest, error) {
 			digest.StoreCount++
 		}
 		digest.EventCount, digest.LogSize = digest.EventCount+head.Seq, digest.LogSize+head.LogSize
-		buffer = appendUints(head.appendEncoding(appendBytes(buffer[:0], storeID)), uint64(head.CommitTimeMs))
+		buffer = appendUints(head.appendEncoding(appendBytes(buffer[:0], storeID)), uint64(head.CommitTimeMs), head.RevivalIndex)
 		_, _ = hasher.Write(buffer) // A hash never fails.
 		return true
 	})

@@ -14,7 +14,7 @@
 //
 // # Format
 //
-// This is format version 5; versions 2 to 4 open too. Numbers in keys are big-endian, and names end with a zero
+// This is format version 6; versions 2 to 5 open too. Numbers in keys are big-endian, and names end with a zero
 // byte. Every value ends with the CRC-32C of its key and content.
 //
 //	Key                            Value
@@ -35,8 +35,8 @@
 //	b store                             Extents: for each earlier generation with sealed blocks of the store, its number
 //	                                    and their last sequence number
 //	h store                             Head cursor, deletion flag (a deleted store has no other key), tombstone count,
-//	                                    sizes, progress of sealing and indexing, last commit time, and whether all events
-//	                                    came from an archive's summaries
+//	                                    sizes, progress of sealing and indexing, last commit time, whether all events
+//	                                    came from an archive's summaries, and the index of the last revival
 //	d store                             Empty: the store awaits maintenance
 //	l store, last seq                   A log segment: start and end cursors, flags, eventlog.Metadata, and the records
 //	                                    (plain, one zstd frame, or none once evicted)
@@ -55,7 +55,7 @@
 //	                                    the distance of its last event from the span's end (3)
 //	k store, 64, last seq               The span's start, and each block's event count and topic filter (spec/topics.md)
 //	v key                               A value of the metadata group. In a partition: "epoch" (signing key, proven loss,
-//	                                    cut mode) and "cut/STORE"
+//	                                    cut mode, history ID), "cut/STORE" and "phase/STORE"
 //
 // # Annotations
 //

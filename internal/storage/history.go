@@ -41,6 +41,8 @@ const (
 // Epoch is the replicated state of a partition that lasts until a restore or an accepted loss.
 type Epoch struct {
 	Key eventlog.EpochKey
+	// HistoryID determines the generations of the stores. Unlike Key, it outlasts the revival of one of them.
+	HistoryID uint64
 	// ResetTerm is the first term after the latest reset of the Raft group that precedes the epoch, or 0.
 	ResetTerm uint64
 	CutMode   CutMode
@@ -71,11 +73,7 @@ func NewPhaseValue(storeID string, phase StorePhase) Value {
 // ReadPhase returns the applied phase of a store.
 func (db *DB) ReadPhase(group uint64, storeID string) (StorePhase, error) {
 	return readState(db, group, func(reader stateReader) (StorePhase, error) {
-		history, key := newHistory(), phaseValuePrefix+storeID
-		data, err := readValue(reader, append(reader.space.buildKey(tableValue), key...))
-		if data != nil {
-			err = history.addValue(Value{key, data})
-		}
+		history, err := reader.readPartialHistory(phaseValuePrefix + storeID)
 		return history.Phases[storeID], err
 	})
 }
@@ -94,7 +92,7 @@ func (h *History) FindCut(storeID string, headSeq uint64) (cutSeq uint64, isCut 
 // NewEpochValue returns the entry of Command.Values that stores epoch.
 func NewEpochValue(epoch Epoch) Value {
 	data := appendBytes(appendBytes(nil, epoch.Key[:]), epoch.LostStoreID)
-	return Value{epochValueKey, appendUints(data, epoch.LostSeq, epoch.ResetTerm, uint64(epoch.CutMode))}
+	return Value{epochValueKey, appendUints(data, epoch.LostSeq, epoch.ResetTerm, uint64(epoch.CutMode), epoch.HistoryID)}
 }
 
 // NewCutValue returns the entry of Command.Values that stores the cut of a store.
@@ -112,6 +110,11 @@ func (h *History) addValue(value Value) error {
 		copy(h.Key[:], decoder.readBytes())
 		h.LostStoreID = string(decoder.readBytes())
 		h.LostSeq, h.ResetTerm, h.CutMode = decoder.readUint(), decoder.readUint(), CutMode(decoder.readUint())
+		if len(decoder.data) > 0 {
+			h.HistoryID = decoder.readUint()
+		} else { // Formats before 6 end here.
+			h.HistoryID = ComputeHistoryID(h.Key)
+		}
 	}
 	return decoder.finish(fmt.Sprintf("value %q", value.Key))
 }
@@ -130,26 +133,31 @@ func (r stateReader) readHistory() (History, error) {
 	return history, err
 }
 
-func (r stateReader) readEpoch() (Epoch, error) {
-	var history History
-	data, err := readValue(r, append(r.space.buildKey(tableValue), epochValueKey...))
-	if data != nil {
-		err = history.addValue(Value{epochValueKey, data})
+// readPartialHistory returns a History with only the values of keys.
+func (r stateReader) readPartialHistory(keys ...string) (History, error) {
+	history := newHistory()
+	for _, key := range keys {
+		data, err := readValue(r, append(r.space.buildKey(tableValue), key...))
+		if data != nil {
+			err = history.addValue(Value{key, data})
+		}
+		if err != nil {
+			return history, err
+		}
 	}
+	return history, nil
+}
+
+func (r stateReader) readEpoch() (Epoch, error) {
+	history, err := r.readPartialHistory(epochValueKey)
 	return history.Epoch, err
 }
 
 // FindCut is History.FindCut in the view.
 func (s *Snapshot) FindCut(storeID string, headSeq uint64) (cutSeq uint64, isCut bool, _ error) {
-	history := newHistory()
-	for _, key := range []string{epochValueKey, cutValuePrefix + storeID} {
-		data, err := readValue(s.reader, append(s.reader.space.buildKey(tableValue), key...))
-		if data != nil {
-			err = history.addValue(Value{key, data})
-		}
-		if err != nil {
-			return headSeq, false, s.wrapError(err)
-		}
+	history, err := s.reader.readPartialHistory(epochValueKey, cutValuePrefix+storeID)
+	if err != nil {
+		return headSeq, false, s.wrapError(err)
 	}
 	cutSeq, isCut = history.FindCut(storeID, headSeq)
 	return cutSeq, isCut, nil

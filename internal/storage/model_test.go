@@ -115,12 +115,12 @@ func (m *model) applyEntries() {
 			storeID := modelStoreIDs[m.random.IntN(len(modelStoreIDs))]
 			commit, status := m.buildCommit(storeID)
 			command.Commits = append(command.Commits, StoreCommit{storeID, commit})
-			expected = append(expected, ApplyResult{testGroup, id, storeID, status, m.stores[storeID].head.Cursor, m.stores[storeID].head.QuotaSize(), m.stores[storeID].head.CommitTimeMs})
+			expected = append(expected, ApplyResult{testGroup, id, storeID, status, m.stores[storeID].head.Cursor, m.stores[storeID].head.QuotaSize(), m.stores[storeID].head.CommitTimeMs, 0})
 		}
 		if storeID := modelStoreIDs[0]; m.random.IntN(300) == 0 {
 			command.DeletedStores, m.stores[storeID] = []string{storeID}, newModelStore(storeID)
 			m.stores[storeID].head.IsDeleted = true
-			expected = append(expected, ApplyResult{testGroup, id, storeID, StatusDeleted, eventlog.StartCursor(storeID), 0, 0})
+			expected = append(expected, ApplyResult{testGroup, id, storeID, StatusDeleted, eventlog.StartCursor(storeID), 0, 0, 0})
 		}
 		m.entries = append(m.entries, newEntry(id.Index, id.Term, EncodeCommand(command)))
 	}

@@ -16,7 +16,7 @@ func (a *application) reviveStore(operations []operation) {
 	revived := a.db.lockStore(deleted.space, deleted.id)
 	defer revived.mutex.Unlock()
 	revived.storeState = storeState{
-		head:  headRecord{Head: Head{Cursor: eventlog.StartCursor(revived.id)}},
+		head:  headRecord{Head: Head{Cursor: eventlog.StartCursor(revived.id), RevivalIndex: operations[0].revivalIndex}},
 		index: memoryIndex{reader: stateReader{a.db.engine, revived.space}, storeID: revived.id, isDiskEmpty: true},
 	}
 	revived.isLoaded, revived.writeTime = true, a.now

@@ -29,6 +29,8 @@ type Head struct {
 	LogSize uint64
 	// CommitTimeMs is the commit time of the last event in Unix milliseconds, or 0.
 	CommitTimeMs int64
+	// RevivalIndex is that of the entry that last revived the store. It is 0 without one, and for a deleted store.
+	RevivalIndex uint64
 }
 
 // Advance moves h to the end of block, which starts at h.
@@ -68,7 +70,7 @@ func (h *Head) appendEncoding(data []byte) []byte {
 }
 
 func (h *headRecord) encode() []byte {
-	return appendUints(h.appendEncoding(make([]byte, 0, 48)), encodeFlags(h.isDirty, h.isSummarized), h.sealedSeq, h.tailSize, h.openSize, h.indexedSeq, uint64(h.CommitTimeMs))
+	return appendUints(h.appendEncoding(make([]byte, 0, 48)), encodeFlags(h.isDirty, h.isSummarized), h.sealedSeq, h.tailSize, h.openSize, h.indexedSeq, uint64(h.CommitTimeMs), h.RevivalIndex)
 }
 
 func decodeHead(value []byte) (head headRecord, err error) {
@@ -80,6 +82,9 @@ func decodeHead(value []byte) (head headRecord, err error) {
 	head.sealedSeq, head.tailSize, head.openSize, head.indexedSeq = decoder.readUint(), decoder.readUint(), decoder.readUint(), decoder.readUint()
 	if len(decoder.data) > 0 { // Formats before 5 end here.
 		head.CommitTimeMs = int64(decoder.readUint())
+	}
+	if len(decoder.data) > 0 { // Format 5 ends here.
+		head.RevivalIndex = decoder.readUint()
 	}
 	return head, decoder.finish("store head")
 }
@@ -188,16 +193,19 @@ func (db *DB) ReadValues(group uint64) ([]Value, error) {
 
 // ReadHead returns the applied head of a store. An unknown store is empty.
 func (db *DB) ReadHead(group uint64, storeID string) (Head, error) {
-	return readState(db, group, func(reader stateReader) (Head, error) {
-		if err := db.checkPostponed(group, storeID); err != nil {
-			return Head{}, err
-		}
-		if head, _, isLoaded := db.readBuffered(group, storeID); isLoaded {
-			return head, nil
-		}
-		head, err := reader.readHead(storeID)
-		return head.Head, err
-	})
+	return readState(db, group, func(reader stateReader) (Head, error) { return db.readAppliedHead(reader, storeID) })
+}
+
+// readAppliedHead must run within readState.
+func (db *DB) readAppliedHead(reader stateReader, storeID string) (Head, error) {
+	if err := db.checkPostponed(reader.space.group, storeID); err != nil {
+		return Head{}, err
+	}
+	if head, _, isLoaded := db.readBuffered(reader.space.group, storeID); isLoaded {
+		return head, nil
+	}
+	head, err := reader.readHead(storeID)
+	return head.Head, err
 }
 
 // ListStores returns the stores after afterStoreID in ascending order, deleted

@@ -110,7 +110,7 @@ func (v *verifier) verifyStore(ctx context.Context, storeID string, pause func()
 	} else if len(blocks) > 0 {
 		return fmt.Errorf("log continues after head %d: %w", head.Seq, eventlog.ErrCorrupt)
 	}
-	actual := Head{Cursor: eventlog.StartCursor(storeID), IsDeleted: head.IsDeleted}
+	actual := Head{Cursor: eventlog.StartCursor(storeID), IsDeleted: head.IsDeleted, RevivalIndex: head.RevivalIndex}
 	var tombstones eventlog.TombstoneTally
 	err = firstSnapshot.ScanTombstones(storeID, func(key eventlog.EventKey) error {
 		tombstones.AddKey(key)

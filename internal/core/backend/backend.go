@@ -19,6 +19,8 @@ var (
 	ErrUnavailable = errors.New("store unavailable")
 	// ErrPartitionReset means that an operator has reset the store's partition, which may have shortened its log.
 	ErrPartitionReset = fmt.Errorf("an operator has reset its partition: %w", ErrUnavailable)
+	// ErrGenerationChanged means that the store no longer has the generation that a request names. The request had no effect.
+	ErrGenerationChanged = fmt.Errorf("a revival, a restore or an accepted loss has changed the store's generation: %w", ErrUnavailable)
 	// ErrStoreDeleted means that an operator deleted the store.
 	ErrStoreDeleted = errors.New("store deleted")
 	// ErrNoReplica means that a read of this node's own replica found none.
@@ -60,7 +62,9 @@ type ReceiptFunc = func(sequencer.Receipt)
 // History is a fresh head of a store, with the state of its partition at that time.
 type History struct {
 	Head eventlog.Cursor
-	Key  eventlog.EpochKey
+	// Generation is that of Head. Key changes at least whenever it does.
+	Generation eventlog.StoreGeneration
+	Key        eventlog.EpochKey
 	// CutSeq, if not nil, is the last sequence number that has named the same event before a restore or an accepted loss.
 	CutSeq *uint64
 }

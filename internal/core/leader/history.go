@@ -17,7 +17,8 @@ import (
 //
 //  1. A term reads it before the head of any store, and from then on changes it in memory as it proposes.
 //     Each change thus precedes, in the log, every commit that was admitted under it.
-//  2. The first term of a partition, the first after a reset, a restore and an accepted loss each draw a new key.
+//  2. The first term of a partition, the first after a reset, a restore and an accepted loss each draw a new key
+//     and a new history ID, which changes the generation of every store. A revival draws only a key.
 //  3. A position that was signed with the current key and is not in the log proves a loss. The partition
 //     then refuses pushes until an operator accepts the loss, which rule 2 makes possible after any rollback.
 //  4. After a cut, a store's first write that is not part of a restore records its head. No store is listed,
@@ -103,11 +104,20 @@ func (l *Leader) completeHistoryRead(now time.Time, read *StoreRead) {
 	owner.historyWaiters = nil
 }
 
-// startEpoch never relaxes a cut.
+// startEpoch changes the generation of every store. It never relaxes a cut.
 func (s *shard) startEpoch(now time.Time, owner *partition, mode storage.CutMode) *entry {
-	history := owner.history
-	_, _ = s.keySource.Read(history.Key[:]) // It never fails.
-	history.ResetTerm, history.CutMode = replication.GetEpochStart(owner.term), max(history.CutMode, mode)
+	history, key := owner.history, s.drawKey()
+	history.HistoryID, history.ResetTerm, history.CutMode = storage.ComputeHistoryID(key), replication.GetEpochStart(owner.term), max(history.CutMode, mode)
+	return s.replaceKey(now, owner, key)
+}
+
+func (s *shard) drawKey() (key eventlog.EpochKey) {
+	_, _ = s.keySource.Read(key[:]) // It never fails.
+	return key
+}
+
+func (s *shard) replaceKey(now time.Time, owner *partition, key eventlog.EpochKey) *entry {
+	owner.history.Key = key
 	for _, attached := range owner.attachments {
 		for _, subscriber := range ordered.ListValues(attached.subscriptions) {
 			if subscriber.hasReset {
@@ -120,7 +130,8 @@ func (s *shard) startEpoch(now time.Time, owner *partition, mode storage.CutMode
 
 func (s *shard) sendEpochKey(subscriber *subscription) {
 	key := subscriber.attachment.partition.history.Key
-	s.send(subscriber.attachment.session, &peerwire.LeaderMessage{Id: subscriber.id, Body: &peerwire.LeaderMessage_EpochKey{EpochKey: key[:]}})
+	epoch := &peerwire.Epoch{Key: key[:], StoreGeneration: uint64(subscriber.store.getGeneration())}
+	s.send(subscriber.attachment.session, &peerwire.LeaderMessage{Id: subscriber.id, Body: &peerwire.LeaderMessage_Epoch{Epoch: epoch}})
 }
 
 // storeEpoch also discards the recorded cuts if the mode has no use for them.

@@ -46,7 +46,7 @@ func (s *shard) changePhase(now time.Time, owner *partition, storeID string, cha
 		// The key keeps a late copy of the request from closing the store again.
 		s.setPhase(now, owner, storeID, storage.PhaseRestoring)
 		// One entry has the new key and the revival, so that no store shrinks within an epoch, and no old position proves a loss.
-		open := s.startEpoch(now, owner, storage.CutNone)
+		open := s.replaceKey(now, owner, s.drawKey())
 		open.command.RevivedStores = append(open.command.RevivedStores, storeID)
 		open.resultCount++
 		return open

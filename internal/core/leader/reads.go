@@ -93,7 +93,7 @@ func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
 	default:
 		waiting := target.headWaiters
 		target.head, target.size, target.hasHead, target.headWaiters = read.head.Cursor, read.head.QuotaSize(), true, nil
-		target.proposedTimeMs = read.head.CommitTimeMs
+		target.proposedTimeMs, target.revivalIndex = read.head.CommitTimeMs, read.head.RevivalIndex
 		// The resets come first, because a subscriber without one gets no message for its devices.
 		owner.shard.sendResets(target)
 		for _, waiter := range waiting {

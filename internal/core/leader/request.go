@@ -68,6 +68,8 @@ func (s *shard) executeAppend(now time.Time, added *request, message *peerwire.A
 		case !added.isPending():
 		case target.partition.isRestoring(target.id) && !message.GetIsRestore():
 			s.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
+		case message.GetStoreGeneration() != 0 && message.GetStoreGeneration() != uint64(target.getGeneration()):
+			s.answerRequest(added, &peerwire.Response{IsOtherGeneration: true})
 		case len(message.GetSummary()) > 0:
 			s.queueSummary(now, added, target, message)
 		case isCut && message.GetChecksCut() && message.GetBaseSeq() > cutSeq:
@@ -177,6 +179,7 @@ func (s *shard) answerHeadRead(owner *partition, read *request) {
 	} else if read.isPending() {
 		key := owner.history.Key
 		response := &peerwire.Response{HeadSeq: target.head.Seq, HeadHash: target.head.Hash, AppliedTerm: owner.term, AppliedIndex: owner.appliedIndex, EpochKey: key[:]}
+		response.StoreGeneration = uint64(target.getGeneration())
 		if cutSeq, isCut := owner.history.FindCut(target.id, target.head.Seq); isCut {
 			response.CutSeq = new(cutSeq)
 		}

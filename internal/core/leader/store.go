@@ -38,10 +38,17 @@ type store struct {
 	receipts, lookupReceipts []receipt
 	// size is the storage.Head.QuotaSize at head.
 	size uint64
+	// revivalIndex is storage.Head.RevivalIndex. It is constant, because a deletion discards the store.
+	revivalIndex uint64
 	// proposedTimeMs is the commit time of the last proposed event.
 	proposedTimeMs int64
 	// confirmedMetadata belongs to the events that the sequencer's next update confirms.
 	confirmedMetadata eventlog.MetadataBuilder
+}
+
+// getGeneration requires hasHead.
+func (s *store) getGeneration() eventlog.StoreGeneration {
+	return s.partition.history.ComputeGeneration(s.revivalIndex)
 }
 
 type subscription struct {

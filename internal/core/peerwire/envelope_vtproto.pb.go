@@ -663,6 +663,12 @@ func (m *ReadBlocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.StoreGeneration != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreGeneration))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.ShouldSeal {
 		i--
 		if m.ShouldSeal {
@@ -1095,6 +1101,9 @@ func (m *ReadBlocks) SizeVT() (n int) {
 	}
 	if m.ShouldSeal {
 		n += 2
+	}
+	if m.StoreGeneration != 0 {
+		n += 9
 	}
 	if m.Subscription != nil {
 		if size, ok := interface{}(m.Subscription).(interface {
@@ -2838,6 +2847,16 @@ func (m *ReadBlocks) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ShouldSeal = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreGeneration", wireType)
+			}
+			m.StoreGeneration = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoreGeneration = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subscription", wireType)

@@ -102,7 +102,7 @@ func (x HistoryChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryChange_Kind.Descriptor instead.
 func (HistoryChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{12, 0}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // A batch from a relay. The leader answers one without messages at once.
@@ -484,7 +484,7 @@ type LeaderMessage struct {
 	//	*LeaderMessage_StoreDeleted
 	//	*LeaderMessage_Response
 	//	*LeaderMessage_Failure
-	//	*LeaderMessage_EpochKey
+	//	*LeaderMessage_Epoch
 	Body          isLeaderMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -597,10 +597,10 @@ func (x *LeaderMessage) GetFailure() string {
 	return ""
 }
 
-func (x *LeaderMessage) GetEpochKey() []byte {
+func (x *LeaderMessage) GetEpoch() *Epoch {
 	if x != nil {
-		if x, ok := x.Body.(*LeaderMessage_EpochKey); ok {
-			return x.EpochKey
+		if x, ok := x.Body.(*LeaderMessage_Epoch); ok {
+			return x.Epoch
 		}
 	}
 	return nil
@@ -639,9 +639,9 @@ type LeaderMessage_Failure struct {
 	Failure string `protobuf:"bytes,20,opt,name=failure,proto3,oneof"`
 }
 
-type LeaderMessage_EpochKey struct {
+type LeaderMessage_Epoch struct {
 	// Signs the positions of a subscription from here on. It precedes the first update.
-	EpochKey []byte `protobuf:"bytes,40,opt,name=epoch_key,json=epochKey,proto3,oneof"`
+	Epoch *Epoch `protobuf:"bytes,41,opt,name=epoch,proto3,oneof"`
 }
 
 func (*LeaderMessage_AttachedTerm) isLeaderMessage_Body() {}
@@ -658,7 +658,60 @@ func (*LeaderMessage_Response) isLeaderMessage_Body() {}
 
 func (*LeaderMessage_Failure) isLeaderMessage_Body() {}
 
-func (*LeaderMessage_EpochKey) isLeaderMessage_Body() {}
+func (*LeaderMessage_Epoch) isLeaderMessage_Body() {}
+
+// See backend.History.
+type Epoch struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	StoreGeneration uint64                 `protobuf:"fixed64,2,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Epoch) Reset() {
+	*x = Epoch{}
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Epoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Epoch) ProtoMessage() {}
+
+func (x *Epoch) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
+func (*Epoch) Descriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Epoch) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Epoch) GetStoreGeneration() uint64 {
+	if x != nil {
+		return x.StoreGeneration
+	}
+	return 0
+}
 
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -668,7 +721,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[4]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +733,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[4]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +746,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{4}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{5}
 }
 
 type Attach struct {
@@ -707,7 +760,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[5]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +772,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[5]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +785,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{5}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attach) GetPartition() uint64 {
@@ -761,7 +814,7 @@ type Detached struct {
 
 func (x *Detached) Reset() {
 	*x = Detached{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[6]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +826,7 @@ func (x *Detached) String() string {
 func (*Detached) ProtoMessage() {}
 
 func (x *Detached) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[6]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +839,7 @@ func (x *Detached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detached.ProtoReflect.Descriptor instead.
 func (*Detached) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{6}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Detached) GetRequestCount() uint64 {
@@ -816,7 +869,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[7]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +881,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[7]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +894,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Location) GetPartition() uint64 {
@@ -875,7 +928,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[8]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +940,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[8]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +953,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Subscribe) GetAttachmentId() uint64 {
@@ -933,7 +986,7 @@ type DeviceInput struct {
 
 func (x *DeviceInput) Reset() {
 	*x = DeviceInput{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[9]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +998,7 @@ func (x *DeviceInput) String() string {
 func (*DeviceInput) ProtoMessage() {}
 
 func (x *DeviceInput) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[9]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1011,7 @@ func (x *DeviceInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceInput.ProtoReflect.Descriptor instead.
 func (*DeviceInput) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeviceInput) GetConnectionId() uint64 {
@@ -1013,7 +1066,7 @@ type DeviceOutput struct {
 
 func (x *DeviceOutput) Reset() {
 	*x = DeviceOutput{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[10]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1078,7 @@ func (x *DeviceOutput) String() string {
 func (*DeviceOutput) ProtoMessage() {}
 
 func (x *DeviceOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[10]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1091,7 @@ func (x *DeviceOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceOutput.ProtoReflect.Descriptor instead.
 func (*DeviceOutput) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{10}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeviceOutput) GetConnectionId() uint64 {
@@ -1076,7 +1129,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[11]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1141,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[11]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1154,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{11}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Request) GetAttachmentId() uint64 {
@@ -1215,7 +1268,7 @@ type HistoryChange struct {
 
 func (x *HistoryChange) Reset() {
 	*x = HistoryChange{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[12]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1280,7 @@ func (x *HistoryChange) String() string {
 func (*HistoryChange) ProtoMessage() {}
 
 func (x *HistoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[12]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1293,7 @@ func (x *HistoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryChange.ProtoReflect.Descriptor instead.
 func (*HistoryChange) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{12}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryChange) GetKind() HistoryChange_Kind {
@@ -1276,15 +1329,18 @@ type Response struct {
 	AppliedTerm  uint64 `protobuf:"varint,10,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Also for read_head; see backend.History.
-	EpochKey      []byte  `protobuf:"bytes,40,opt,name=epoch_key,json=epochKey,proto3" json:"epoch_key,omitempty"`
-	CutSeq        *uint64 `protobuf:"varint,41,opt,name=cut_seq,json=cutSeq,proto3,oneof" json:"cut_seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochKey        []byte  `protobuf:"bytes,40,opt,name=epoch_key,json=epochKey,proto3" json:"epoch_key,omitempty"`
+	CutSeq          *uint64 `protobuf:"varint,41,opt,name=cut_seq,json=cutSeq,proto3,oneof" json:"cut_seq,omitempty"`
+	StoreGeneration uint64  `protobuf:"fixed64,42,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
+	// The request had no effect, because the store has another generation than it names.
+	IsOtherGeneration bool `protobuf:"varint,43,opt,name=is_other_generation,json=isOtherGeneration,proto3" json:"is_other_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1352,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1365,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{13}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Response) GetIsStoreDeleted() bool {
@@ -1368,6 +1424,20 @@ func (x *Response) GetCutSeq() uint64 {
 	return 0
 }
 
+func (x *Response) GetStoreGeneration() uint64 {
+	if x != nil {
+		return x.StoreGeneration
+	}
+	return 0
+}
+
+func (x *Response) GetIsOtherGeneration() bool {
+	if x != nil {
+		return x.IsOtherGeneration
+	}
+	return false
+}
+
 // See sequencer.AppendRequest.
 type Append struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1382,16 +1452,17 @@ type Append struct {
 	IsRestore    bool                   `protobuf:"varint,41,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
 	IsLookup     bool                   `protobuf:"varint,180,opt,name=is_lookup,json=isLookup,proto3" json:"is_lookup,omitempty"`
 	// As in DeviceInput.
-	MapVersion    uint64 `protobuf:"varint,181,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	TopicLists    []byte `protobuf:"bytes,170,opt,name=topic_lists,json=topicLists,proto3" json:"topic_lists,omitempty"`
-	Summary       []byte `protobuf:"bytes,182,opt,name=summary,proto3" json:"summary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MapVersion      uint64 `protobuf:"varint,181,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	TopicLists      []byte `protobuf:"bytes,170,opt,name=topic_lists,json=topicLists,proto3" json:"topic_lists,omitempty"`
+	Summary         []byte `protobuf:"bytes,182,opt,name=summary,proto3" json:"summary,omitempty"`
+	StoreGeneration uint64 `protobuf:"fixed64,42,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1474,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1487,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{14}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Append) GetRecords() []byte {
@@ -1510,6 +1581,13 @@ func (x *Append) GetSummary() []byte {
 	return nil
 }
 
+func (x *Append) GetStoreGeneration() uint64 {
+	if x != nil {
+		return x.StoreGeneration
+	}
+	return 0
+}
+
 // See sequencer.AppendResult.
 type AppendResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1526,7 +1604,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1616,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1629,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{15}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AppendResult) GetStatus() int32 {
@@ -1614,7 +1692,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[16]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1704,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[16]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1717,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{16}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Duplicate) GetIndex() uint32 {
@@ -1697,7 +1775,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\bwithdraw\x18\t \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\bwithdraw\x12\x1e\n" +
 	"\n" +
 	"receipt_id\x18\x82\x01 \x01(\x04R\treceiptIdB\x06\n" +
-	"\x04body\"\xa9\x03\n" +
+	"\x04body\"\xbf\x03\n" +
 	"\rLeaderMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\rattached_term\x18\x02 \x01(\x04H\x00R\fattachedTerm\x126\n" +
@@ -1706,9 +1784,12 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\rdevice_output\x18\x05 \x01(\v2\x1c.lineal.peer.v1.DeviceOutputH\x00R\fdeviceOutput\x12<\n" +
 	"\rstore_deleted\x18\x06 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\fstoreDeleted\x126\n" +
 	"\bresponse\x18\a \x01(\v2\x18.lineal.peer.v1.ResponseH\x00R\bresponse\x12\x1a\n" +
-	"\afailure\x18\x14 \x01(\tH\x00R\afailure\x12\x1d\n" +
-	"\tepoch_key\x18( \x01(\fH\x00R\bepochKeyB\x06\n" +
-	"\x04body\"\a\n" +
+	"\afailure\x18\x14 \x01(\tH\x00R\afailure\x12-\n" +
+	"\x05epoch\x18) \x01(\v2\x15.lineal.peer.v1.EpochH\x00R\x05epochB\x06\n" +
+	"\x04bodyJ\x04\b(\x10)\"D\n" +
+	"\x05Epoch\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
+	"\x10store_generation\x18\x02 \x01(\x06R\x0fstoreGeneration\"\a\n" +
 	"\x05Empty\"A\n" +
 	"\x06Attach\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x19\n" +
@@ -1762,7 +1843,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x11KIND_REVIVE_STORE\x10\x96\x01\x12\x15\n" +
 	"\x10KIND_END_REVIVAL\x10\x97\x01\x12\x18\n" +
 	"\x13KIND_BEGIN_DELETION\x10\x98\x01\x12\x16\n" +
-	"\x11KIND_END_DELETION\x10\x99\x01\"\xbe\x02\n" +
+	"\x11KIND_END_DELETION\x10\x99\x01\"\x99\x03\n" +
 	"\bResponse\x12(\n" +
 	"\x10is_store_deleted\x18\x01 \x01(\bR\x0eisStoreDeleted\x12A\n" +
 	"\rappend_result\x18\x02 \x01(\v2\x1c.lineal.peer.v1.AppendResultR\fappendResult\x12\x19\n" +
@@ -1772,9 +1853,11 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	" \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x12\x1b\n" +
 	"\tepoch_key\x18( \x01(\fR\bepochKey\x12\x1c\n" +
-	"\acut_seq\x18) \x01(\x04H\x00R\x06cutSeq\x88\x01\x01B\n" +
+	"\acut_seq\x18) \x01(\x04H\x00R\x06cutSeq\x88\x01\x01\x12)\n" +
+	"\x10store_generation\x18* \x01(\x06R\x0fstoreGeneration\x12.\n" +
+	"\x13is_other_generation\x18+ \x01(\bR\x11isOtherGenerationB\n" +
 	"\n" +
-	"\b_cut_seq\"\x9f\x03\n" +
+	"\b_cut_seq\"\xca\x03\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
@@ -1792,7 +1875,8 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"mapVersion\x12 \n" +
 	"\vtopic_lists\x18\xaa\x01 \x01(\fR\n" +
 	"topicLists\x12\x19\n" +
-	"\asummary\x18\xb6\x01 \x01(\fR\asummaryJ\x04\b\a\x10\b\"\xdb\x01\n" +
+	"\asummary\x18\xb6\x01 \x01(\fR\asummary\x12)\n" +
+	"\x10store_generation\x18* \x01(\x06R\x0fstoreGenerationJ\x04\b\a\x10\b\"\xdb\x01\n" +
 	"\fAppendResult\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x19\n" +
@@ -1822,62 +1906,64 @@ func file_lineal_peer_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_peer_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lineal_peer_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_lineal_peer_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_lineal_peer_v1_link_proto_goTypes = []any{
 	(HistoryChange_Kind)(0),    // 0: lineal.peer.v1.HistoryChange.Kind
 	(*RelayBatch)(nil),         // 1: lineal.peer.v1.RelayBatch
 	(*LeaderBatch)(nil),        // 2: lineal.peer.v1.LeaderBatch
 	(*RelayMessage)(nil),       // 3: lineal.peer.v1.RelayMessage
 	(*LeaderMessage)(nil),      // 4: lineal.peer.v1.LeaderMessage
-	(*Empty)(nil),              // 5: lineal.peer.v1.Empty
-	(*Attach)(nil),             // 6: lineal.peer.v1.Attach
-	(*Detached)(nil),           // 7: lineal.peer.v1.Detached
-	(*Location)(nil),           // 8: lineal.peer.v1.Location
-	(*Subscribe)(nil),          // 9: lineal.peer.v1.Subscribe
-	(*DeviceInput)(nil),        // 10: lineal.peer.v1.DeviceInput
-	(*DeviceOutput)(nil),       // 11: lineal.peer.v1.DeviceOutput
-	(*Request)(nil),            // 12: lineal.peer.v1.Request
-	(*HistoryChange)(nil),      // 13: lineal.peer.v1.HistoryChange
-	(*Response)(nil),           // 14: lineal.peer.v1.Response
-	(*Append)(nil),             // 15: lineal.peer.v1.Append
-	(*AppendResult)(nil),       // 16: lineal.peer.v1.AppendResult
-	(*Duplicate)(nil),          // 17: lineal.peer.v1.Duplicate
-	(*wire.Update)(nil),        // 18: lineal.v1.Update
-	(*wire.ClientMessage)(nil), // 19: lineal.v1.ClientMessage
-	(*wire.ServerMessage)(nil), // 20: lineal.v1.ServerMessage
-	(*wire.Block)(nil),         // 21: lineal.v1.Block
+	(*Epoch)(nil),              // 5: lineal.peer.v1.Epoch
+	(*Empty)(nil),              // 6: lineal.peer.v1.Empty
+	(*Attach)(nil),             // 7: lineal.peer.v1.Attach
+	(*Detached)(nil),           // 8: lineal.peer.v1.Detached
+	(*Location)(nil),           // 9: lineal.peer.v1.Location
+	(*Subscribe)(nil),          // 10: lineal.peer.v1.Subscribe
+	(*DeviceInput)(nil),        // 11: lineal.peer.v1.DeviceInput
+	(*DeviceOutput)(nil),       // 12: lineal.peer.v1.DeviceOutput
+	(*Request)(nil),            // 13: lineal.peer.v1.Request
+	(*HistoryChange)(nil),      // 14: lineal.peer.v1.HistoryChange
+	(*Response)(nil),           // 15: lineal.peer.v1.Response
+	(*Append)(nil),             // 16: lineal.peer.v1.Append
+	(*AppendResult)(nil),       // 17: lineal.peer.v1.AppendResult
+	(*Duplicate)(nil),          // 18: lineal.peer.v1.Duplicate
+	(*wire.Update)(nil),        // 19: lineal.v1.Update
+	(*wire.ClientMessage)(nil), // 20: lineal.v1.ClientMessage
+	(*wire.ServerMessage)(nil), // 21: lineal.v1.ServerMessage
+	(*wire.Block)(nil),         // 22: lineal.v1.Block
 }
 var file_lineal_peer_v1_link_proto_depIdxs = []int32{
 	3,  // 0: lineal.peer.v1.RelayBatch.messages:type_name -> lineal.peer.v1.RelayMessage
 	4,  // 1: lineal.peer.v1.LeaderBatch.messages:type_name -> lineal.peer.v1.LeaderMessage
-	6,  // 2: lineal.peer.v1.RelayMessage.attach:type_name -> lineal.peer.v1.Attach
-	5,  // 3: lineal.peer.v1.RelayMessage.detach:type_name -> lineal.peer.v1.Empty
-	9,  // 4: lineal.peer.v1.RelayMessage.subscribe:type_name -> lineal.peer.v1.Subscribe
-	5,  // 5: lineal.peer.v1.RelayMessage.unsubscribe:type_name -> lineal.peer.v1.Empty
-	10, // 6: lineal.peer.v1.RelayMessage.device_input:type_name -> lineal.peer.v1.DeviceInput
-	12, // 7: lineal.peer.v1.RelayMessage.request:type_name -> lineal.peer.v1.Request
-	5,  // 8: lineal.peer.v1.RelayMessage.withdraw:type_name -> lineal.peer.v1.Empty
-	7,  // 9: lineal.peer.v1.LeaderMessage.detached:type_name -> lineal.peer.v1.Detached
-	18, // 10: lineal.peer.v1.LeaderMessage.update:type_name -> lineal.v1.Update
-	11, // 11: lineal.peer.v1.LeaderMessage.device_output:type_name -> lineal.peer.v1.DeviceOutput
-	5,  // 12: lineal.peer.v1.LeaderMessage.store_deleted:type_name -> lineal.peer.v1.Empty
-	14, // 13: lineal.peer.v1.LeaderMessage.response:type_name -> lineal.peer.v1.Response
-	8,  // 14: lineal.peer.v1.Detached.location:type_name -> lineal.peer.v1.Location
-	19, // 15: lineal.peer.v1.DeviceInput.message:type_name -> lineal.v1.ClientMessage
-	20, // 16: lineal.peer.v1.DeviceOutput.message:type_name -> lineal.v1.ServerMessage
-	15, // 17: lineal.peer.v1.Request.append:type_name -> lineal.peer.v1.Append
-	5,  // 18: lineal.peer.v1.Request.read_head:type_name -> lineal.peer.v1.Empty
-	5,  // 19: lineal.peer.v1.Request.delete_store:type_name -> lineal.peer.v1.Empty
-	13, // 20: lineal.peer.v1.Request.change_history:type_name -> lineal.peer.v1.HistoryChange
-	0,  // 21: lineal.peer.v1.HistoryChange.kind:type_name -> lineal.peer.v1.HistoryChange.Kind
-	16, // 22: lineal.peer.v1.Response.append_result:type_name -> lineal.peer.v1.AppendResult
-	21, // 23: lineal.peer.v1.Append.import:type_name -> lineal.v1.Block
-	17, // 24: lineal.peer.v1.AppendResult.duplicates:type_name -> lineal.peer.v1.Duplicate
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	7,  // 2: lineal.peer.v1.RelayMessage.attach:type_name -> lineal.peer.v1.Attach
+	6,  // 3: lineal.peer.v1.RelayMessage.detach:type_name -> lineal.peer.v1.Empty
+	10, // 4: lineal.peer.v1.RelayMessage.subscribe:type_name -> lineal.peer.v1.Subscribe
+	6,  // 5: lineal.peer.v1.RelayMessage.unsubscribe:type_name -> lineal.peer.v1.Empty
+	11, // 6: lineal.peer.v1.RelayMessage.device_input:type_name -> lineal.peer.v1.DeviceInput
+	13, // 7: lineal.peer.v1.RelayMessage.request:type_name -> lineal.peer.v1.Request
+	6,  // 8: lineal.peer.v1.RelayMessage.withdraw:type_name -> lineal.peer.v1.Empty
+	8,  // 9: lineal.peer.v1.LeaderMessage.detached:type_name -> lineal.peer.v1.Detached
+	19, // 10: lineal.peer.v1.LeaderMessage.update:type_name -> lineal.v1.Update
+	12, // 11: lineal.peer.v1.LeaderMessage.device_output:type_name -> lineal.peer.v1.DeviceOutput
+	6,  // 12: lineal.peer.v1.LeaderMessage.store_deleted:type_name -> lineal.peer.v1.Empty
+	15, // 13: lineal.peer.v1.LeaderMessage.response:type_name -> lineal.peer.v1.Response
+	5,  // 14: lineal.peer.v1.LeaderMessage.epoch:type_name -> lineal.peer.v1.Epoch
+	9,  // 15: lineal.peer.v1.Detached.location:type_name -> lineal.peer.v1.Location
+	20, // 16: lineal.peer.v1.DeviceInput.message:type_name -> lineal.v1.ClientMessage
+	21, // 17: lineal.peer.v1.DeviceOutput.message:type_name -> lineal.v1.ServerMessage
+	16, // 18: lineal.peer.v1.Request.append:type_name -> lineal.peer.v1.Append
+	6,  // 19: lineal.peer.v1.Request.read_head:type_name -> lineal.peer.v1.Empty
+	6,  // 20: lineal.peer.v1.Request.delete_store:type_name -> lineal.peer.v1.Empty
+	14, // 21: lineal.peer.v1.Request.change_history:type_name -> lineal.peer.v1.HistoryChange
+	0,  // 22: lineal.peer.v1.HistoryChange.kind:type_name -> lineal.peer.v1.HistoryChange.Kind
+	17, // 23: lineal.peer.v1.Response.append_result:type_name -> lineal.peer.v1.AppendResult
+	22, // 24: lineal.peer.v1.Append.import:type_name -> lineal.v1.Block
+	18, // 25: lineal.peer.v1.AppendResult.duplicates:type_name -> lineal.peer.v1.Duplicate
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_lineal_peer_v1_link_proto_init() }
@@ -1903,22 +1989,22 @@ func file_lineal_peer_v1_link_proto_init() {
 		(*LeaderMessage_StoreDeleted)(nil),
 		(*LeaderMessage_Response)(nil),
 		(*LeaderMessage_Failure)(nil),
-		(*LeaderMessage_EpochKey)(nil),
+		(*LeaderMessage_Epoch)(nil),
 	}
-	file_lineal_peer_v1_link_proto_msgTypes[11].OneofWrappers = []any{
+	file_lineal_peer_v1_link_proto_msgTypes[12].OneofWrappers = []any{
 		(*Request_Append)(nil),
 		(*Request_ReadHead)(nil),
 		(*Request_DeleteStore)(nil),
 		(*Request_ChangeHistory)(nil),
 	}
-	file_lineal_peer_v1_link_proto_msgTypes[13].OneofWrappers = []any{}
+	file_lineal_peer_v1_link_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_peer_v1_link_proto_rawDesc), len(file_lineal_peer_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -287,6 +287,8 @@ func (r *Relay) receiveResponse(source *link, requestID uint64, response *peerwi
 	case answered == nil || answered.route.link != source:
 	case response.GetIsStoreDeleted() && answered.message.GetDeleteStore() == nil:
 		r.failRequest(answered, "request refused", backend.ErrStoreDeleted)
+	case response.GetIsOtherGeneration():
+		r.failRequest(answered, "request refused", backend.ErrGenerationChanged)
 	default:
 		r.removeRequest(answered)
 		answered.callback(response, nil)
@@ -302,9 +304,9 @@ func (r *Relay) receiveMessage(now time.Time, source *link, message *peerwire.Le
 			current.listener.OnUpdate(body.Update)
 			current.setStatus(nil)
 		}
-	case *peerwire.LeaderMessage_EpochKey:
+	case *peerwire.LeaderMessage_Epoch:
 		if current := source.subscriptions[id]; current != nil {
-			current.listener.OnEpochKey(peerwire.DecodeEpochKey(body.EpochKey))
+			current.listener.OnEpochKey(peerwire.DecodeEpochKey(body.Epoch.GetKey()))
 		}
 	case *peerwire.LeaderMessage_DeviceOutput:
 		if current := source.subscriptions[id]; current != nil {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// ProtocolVersion changes when nodes of different releases cannot understand each other.
-	ProtocolVersion = 2
+	ProtocolVersion = 3
 
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second

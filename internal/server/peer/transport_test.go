@@ -214,7 +214,7 @@ func TestHandshakeNamesTheMismatch(t *testing.T) {
 		require.ErrorIs(t, err, ErrRefused)
 		require.ErrorContains(t, err, expected)
 	}
-	require.ErrorContains(t, handshake{Version: 1}.validate(&receiver.config), "peer protocol version 1, and the dialed one 2")
+	require.ErrorContains(t, handshake{Version: 1}.validate(&receiver.config), "peer protocol version 1, and the dialed one 3")
 }
 
 func TestOnlyPeerCertificatesAreAccepted(t *testing.T) {

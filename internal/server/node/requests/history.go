@@ -24,7 +24,10 @@ func (c *Client) requestHistory(ctx context.Context, request *peerwire.Request) 
 	if err != nil {
 		return backend.History{}, err
 	}
-	return backend.History{Head: response.Head(), Key: peerwire.DecodeEpochKey(response.GetEpochKey()), CutSeq: response.CutSeq}, nil
+	return backend.History{
+		Head: response.Head(), Generation: eventlog.StoreGeneration(response.GetStoreGeneration()),
+		Key: peerwire.DecodeEpochKey(response.GetEpochKey()), CutSeq: response.CutSeq,
+	}, nil
 }
 
 // ReportLoss implements backend.Backend.
