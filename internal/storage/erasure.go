@@ -20,6 +20,7 @@ import (
 //  1. The Raft log is truncated beyond the deletion.
 //  2. The views from before that are closed.
 //  3. The keys are deleted again, because a view may have let the first deletion reach the same file as the data.
+//     If the store was revived, only the keys before and after its own are, which also makes step 4 rewrite that file.
 //  4. The engine rewrites the files.
 
 // erasure is the progress of one marker since Open.
@@ -154,7 +155,8 @@ func (db *DB) repeatDeletion(target *erasure) ([]kv.Range, error) {
 	if bounds.lastIndex == bounds.truncatedIndex {
 		logKeys = buildPrefixRange(logKeys.Start)
 	}
-	ranges, err := db.listDeadStateRanges(target)
+	var batch batch
+	ranges, liveRanges, err := db.listErasedRanges(target)
 	if err != nil {
 		return nil, err
 	}
@@ -162,23 +164,29 @@ func (db *DB) repeatDeletion(target *erasure) ([]kv.Range, error) {
 	if db.checkGroupPostponed(target.group) == nil {
 		ranges = append(ranges, buildPrefixRange(groupKey(target.group, fieldPostponed)))
 	}
-	var batch batch
 	for _, keys := range ranges {
 		batch.DeleteRange(keys.Start, keys.End)
+	}
+	for _, keys := range liveRanges {
+		// No key has a name without its terminator, so these two deletions change nothing.
+		before := keys.Start[:len(keys.Start)-1]
+		batch.Delete(before)
+		batch.Delete(keys.End)
+		ranges = append(ranges, kv.Range{Start: before, End: append(slices.Clone(keys.End), 0)})
 	}
 	return ranges, db.engine.Write(&batch.Batch, false)
 }
 
 func buildPrefixRange(prefix []byte) kv.Range { return kv.Range{Start: prefix, End: prefixEnd(prefix)} }
 
-// listDeadStateRanges requires stateMutex.
-func (db *DB) listDeadStateRanges(target *erasure) (ranges []kv.Range, _ error) {
+// listErasedRanges requires stateMutex. liveRanges are those of a store that exists again.
+func (db *DB) listErasedRanges(target *erasure) (ranges, liveRanges []kv.Range, _ error) {
 	current := db.getSpace(target.group)
 	reader := stateReader{db.engine, current}
 	if target.storeID == "" {
 		extents, err := reader.readAllExtents()
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		// The generations restart at 0 after a removal, so the current and later ones can have dead keys too.
 		firstUnused := current.next()
@@ -191,11 +199,11 @@ func (db *DB) listDeadStateRanges(target *erasure) (ranges []kv.Range, _ error) 
 		if lastKey == nil {
 			ranges = append(ranges, currentKeys)
 		}
-		return ranges, err
+		return ranges, nil, err
 	}
-	// The state that had the deletion may have been replaced, which has its own marker.
-	if head, err := reader.readHead(target.storeID); err != nil || !head.IsDeleted {
-		return nil, err
+	head, err := reader.readHead(target.storeID)
+	if err != nil {
+		return nil, nil, err
 	}
 	for _, table := range eventTables {
 		ranges = append(ranges, buildPrefixRange(current.buildKey(table, target.storeID)))
@@ -203,5 +211,8 @@ func (db *DB) listDeadStateRanges(target *erasure) (ranges []kv.Range, _ error) 
 	for generation := range current.generation {
 		ranges = append(ranges, buildPrefixRange(space{target.group, generation}.buildKey(tableSegment, target.storeID)))
 	}
-	return ranges, nil
+	if !head.IsDeleted {
+		return nil, ranges, nil
+	}
+	return ranges, nil, nil
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage/kv"
 )
 
 // logAndApply writes command to the Raft log too, as a node does.
@@ -131,4 +133,35 @@ func TestDeletedPayloadsLeaveEveryFile(t *testing.T) {
 			require.NoError(t, db.Verify(t.Context(), testGroup))
 		})
 	}
+}
+
+// The store is too small for the engine to rewrite its file without a request.
+func TestRevivalCancelsNoErasure(t *testing.T) {
+	t.Parallel()
+	files := vfs.NewMem()
+	db := openDB(t, openPebble(t, files), smallOptions)
+	defer db.Close()
+	compactState := func() {
+		releaseStores(t, db)
+		require.NoError(t, db.engine.(kv.Eraser).Erase(t.Context(), []kv.Range{buildPrefixRange([]byte{spaceState})}))
+	}
+	payload := commitRandomPayload(t, db, "deleted", 0)
+	for index := range 300 {
+		commitRandomPayload(t, db, fmt.Sprint("kept-", index), 2000)
+	}
+	compactState()
+	view, err := db.OpenView(testGroup)
+	require.NoError(t, err)
+	logAndApply(t, db, Command{Term: testTerm, DeletedStores: []string{"deleted"}})
+	logAndApply(t, db, Command{Term: testTerm, RevivedStores: []string{"deleted"}})
+	commitRandomPayload(t, db, "deleted", 0)
+	// The view lets the deletion reach the same file as the data.
+	compactState()
+	require.NoError(t, view.Close())
+
+	expected := computeDigest(t, db)
+	runEraser(t, NewEraser(db), 3)
+	require.Eventually(t, func() bool { return listFilesWith(files, payload) == nil }, 10*time.Second, time.Millisecond)
+	require.Equal(t, expected, computeDigest(t, db))
+	require.NoError(t, db.Verify(t.Context(), testGroup))
 }
