@@ -12,6 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 
 	"github.com/wistera/lineal/internal/base/atomicfile"
 )
@@ -25,11 +27,15 @@ const (
 type directory struct {
 	root       string
 	operations chan struct{}
+	// syncDirectory is replaced in tests.
+	syncDirectory func(path string) error
+	// linkedPaths is the set of the directories whose own entries are known to be durable.
+	linkedPaths sync.Map
 }
 
 // OpenDirectory returns the bucket whose objects are the files below root. The first write creates root.
 func OpenDirectory(root string) Bucket {
-	return &directory{root: filepath.Clean(root), operations: make(chan struct{}, maxFileOperationCount)}
+	return &directory{root: filepath.Clean(root), operations: make(chan struct{}, maxFileOperationCount), syncDirectory: atomicfile.SyncDirectory}
 }
 
 func (d *directory) Locate(key string) string { return filepath.Join(d.root, filepath.FromSlash(key)) }
@@ -74,10 +80,18 @@ func hashContent(data []byte) string {
 	return hex.EncodeToString(hash[:])
 }
 
+// Get syncs what it has read, because Replace makes an object visible before it is durable, and a reader may discard its own copy.
 func (d *directory) Get(ctx context.Context, key string) ([]byte, string, error) {
 	data, err := runFileOperation(ctx, d, "read", key, func(path string) ([]byte, error) {
 		data, err := os.ReadFile(path)
-		return data, convertMissingFile(err)
+		if err != nil {
+			return nil, convertMissingFile(err)
+		}
+		// A read-only file system refuses the call, and has no writer.
+		if err := d.syncDirectory(filepath.Dir(path)); !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return data, err
+		}
+		return data, nil
 	})
 	if err != nil {
 		return nil, "", err
@@ -130,12 +144,24 @@ func writeSyncedFile(path string, data []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
+// syncEntry also syncs the directories up to root once, because the process that has created them may have crashed before that.
+func (d *directory) syncEntry(path string) error {
+	parent := filepath.Dir(path)
+	if _, isLinked := d.linkedPaths.Load(parent); !isLinked && parent != d.root {
+		if err := d.syncEntry(parent); err != nil {
+			return err
+		}
+		d.linkedPaths.Store(parent, struct{}{})
+	}
+	return d.syncDirectory(parent)
+}
+
 func (d *directory) Put(ctx context.Context, key string, data []byte) error {
 	_, err := runFileOperation(ctx, d, "write", key, func(path string) (none struct{}, _ error) {
 		if err := writeSyncedFile(path, data); err != nil {
 			return none, err
 		}
-		return none, atomicfile.SyncDirectory(filepath.Dir(path))
+		return none, d.syncEntry(path)
 	})
 	return err
 }
@@ -165,7 +191,7 @@ func (d *directory) Replace(ctx context.Context, key string, data []byte, versio
 		} else if err != nil {
 			return "", err
 		}
-		return hashContent(data), atomicfile.SyncDirectory(filepath.Dir(path))
+		return hashContent(data), d.syncEntry(path)
 	})
 }
 

@@ -22,7 +22,7 @@ var (
 // Bucket holds objects under keys with slashes. It is safe for concurrent use. Errors name the object.
 // A write is durable on return. After an error it may still take effect, at any later time.
 type Bucket interface {
-	// Get returns an object, and its version for Replace.
+	// Get returns a durable object, and its version for Replace.
 	Get(ctx context.Context, key string) (data []byte, version string, err error)
 	// GetRange returns fewer than size bytes only if the object ends before.
 	GetRange(ctx context.Context, key string, offset, size uint64) ([]byte, error)
