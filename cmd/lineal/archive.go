@@ -67,12 +67,17 @@ func takeOverArchive(ctx context.Context, flags *clientFlags, bucket objectstore
 		return err
 	}
 	// Otherwise a mistyped URL would stop the backup of another cluster.
-	if !slices.ContainsFunc(status.Nodes, func(member inspection.MemberStatus) bool {
+	index := slices.IndexFunc(status.Nodes, func(member inspection.MemberStatus) bool {
 		return member.Status != nil && member.Archive != nil && member.Archive.URL == bucket.Locate("")
-	}) {
+	})
+	if index < 0 {
 		return fmt.Errorf("no node has %s as its --archive, so nothing would continue it; restart the nodes with it, and run the command again", bucket.Locate(""))
 	}
-	return archive.TakeOver(ctx, bucket, backupwire.Source{ClusterID: status.ClusterID, PartitionCount: status.PartitionCount})
+	ownerID := status.Nodes[index].Archive.ClusterID
+	if ownerID == "" {
+		return fmt.Errorf("node %d has not finished its start or upgrade; run the command again", status.Nodes[index].NodeID)
+	}
+	return archive.TakeOver(ctx, bucket, backupwire.Source{ClusterID: ownerID, PartitionCount: status.PartitionCount})
 }
 
 func printArchiveStatus(output io.Writer, members []inspection.MemberStatus) {

@@ -34,9 +34,14 @@ const (
 
 // Config connects an Archiver to its node.
 type Config struct {
-	Bucket  objectstore.Bucket
+	Bucket objectstore.Bucket
+	// The ClusterID of Cluster is unique.
 	Cluster backupwire.Source
-	DB      *storage.DB
+	// LegacyClusterID, if set, is the cluster's ID in the archives of release 0.4.0, which other clusters may have too.
+	// HasUsedArchive then reports whether a node of this cluster has accepted the archive with archiveID before.
+	LegacyClusterID string
+	HasUsedArchive  func(ctx context.Context, archiveID string) bool
+	DB              *storage.DB
 	// Interval is the time between two uploads of a partition that has changes.
 	Interval, GracePeriod time.Duration
 	// MemorySize, in bytes, sets the number of concurrent uploads and repacks. It is a target, not a limit.
@@ -63,6 +68,10 @@ type Status struct {
 	URL string `json:"url"`
 	// ID is that of the archive, once the node has reached it.
 	ID string `json:"id,omitempty"`
+	// ClusterID identifies the node's cluster as an owner.
+	ClusterID string `json:"cluster_id"`
+	// HolderID is a former owner whose hold keeps a deleted store beyond its grace period.
+	HolderID string `json:"holder_id,omitempty"`
 	// LagSeconds is the time since the oldest partition was last complete in the archive, or since the node has led it.
 	LagSeconds float64 `json:"lag_s"`
 	// IsLagging means that LagSeconds exceeds two intervals, and at least 30 s.
@@ -238,12 +247,13 @@ func (a *Archiver) Flush(ctx context.Context, partitions ...uint64) error {
 func (a *Archiver) GetStatus() Status {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	status, lag := Status{URL: a.config.Bucket.Locate(""), ID: a.archiveID}, time.Duration(0)
+	status, lag := Status{URL: a.config.Bucket.Locate(""), ID: a.archiveID, ClusterID: a.config.Cluster.ClusterID}, time.Duration(0)
 	for _, partition := range slices.Sorted(maps.Keys(a.partitions)) {
 		task := a.partitions[partition]
 		if task.ctx.Err() != nil {
 			continue
 		}
+		status.HolderID = cmp.Or(status.HolderID, task.holderID)
 		lag = max(lag, min(time.Since(task.startTime), time.Since(task.completeTime)))
 		if err := cmp.Or(task.uploads.getLastingError(), task.repacks.getLastingError()); err != nil {
 			status.FailingPartitionCount, status.Error = status.FailingPartitionCount+1, cmp.Or(status.Error, err.Error())

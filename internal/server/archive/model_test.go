@@ -42,6 +42,9 @@ type world struct {
 	// evictsHistory makes every replica evict all that it can.
 	evictsHistory bool
 
+	// configure, if set, changes the Config of each new replica.
+	configure func(*Config)
+
 	clusterID string
 	log       []storage.Command
 	leader    atomic.Pointer[replica]
@@ -133,7 +136,7 @@ func (w *world) startOnDisk(engine *kv.Memory, clusterID string, log []storage.C
 			}
 		}
 	})
-	started.archiver = NewArchiver(Config{
+	config := Config{
 		Bucket: w.newBucket(started), Cluster: backupwire.Source{ClusterID: clusterID, PartitionCount: 1}, DB: db,
 		GracePeriod: testGracePeriod, Logger: slog.New(slog.DiscardHandler), limits: w.limits, CheckID: acceptID,
 		ListTerms: func(context.Context) (map[uint64]uint64, error) { return map[uint64]uint64{0: 1}, nil },
@@ -143,7 +146,11 @@ func (w *world) startOnDisk(engine *kv.Memory, clusterID string, log []storage.C
 			}
 			return nil
 		},
-	})
+	}
+	if w.configure != nil {
+		w.configure(&config)
+	}
+	started.archiver = NewArchiver(config)
 	if w.replicas = append(w.replicas, started); !isCopy {
 		w.leader.Store(started)
 	}

@@ -26,7 +26,9 @@ const (
 func claimArchive(ctx context.Context, config *Config, knownID string) (description *Description, err error) {
 	bucket, cluster := config.Bucket, config.Cluster
 	err = repeatAfterConflicts(ctx, func() error {
-		if description, err = ReadDescription(ctx, bucket); !errors.Is(err, objectstore.ErrNotFound) || knownID != "" {
+		if description, err = ReadDescription(ctx, bucket); err == nil {
+			return replaceLegacyOwner(ctx, config, description)
+		} else if !errors.Is(err, objectstore.ErrNotFound) || knownID != "" {
 			return err
 		}
 		if err := checkNoObjects(ctx, bucket, partitionsPrefix, err); err != nil {
@@ -51,6 +53,21 @@ func claimArchive(ctx context.Context, config *Config, knownID string) (descript
 		return nil, err
 	}
 	return description, checkConditionalWrites(ctx, bucket)
+}
+
+// replaceLegacyOwner resolves an owner's ID that several clusters may have. Only one that has used the archive may be its owner.
+func replaceLegacyOwner(ctx context.Context, config *Config, description *Description) error {
+	legacyOwner := backupwire.Source{ClusterID: config.LegacyClusterID, PartitionCount: config.Cluster.PartitionCount}
+	if config.LegacyClusterID == "" || description.Source != legacyOwner || description.IsBackup() || !config.HasUsedArchive(ctx, description.ID) {
+		return nil
+	}
+	description.Source = config.Cluster
+	return WriteDescription(ctx, config.Bucket, description)
+}
+
+// isOwnID also accepts LegacyClusterID, so it proves ownership only after claimArchive.
+func (c *Config) isOwnID(clusterID string) bool {
+	return clusterID == c.Cluster.ClusterID || clusterID != "" && clusterID == c.LegacyClusterID
 }
 
 func newOwnerError(bucket objectstore.Bucket, ownerID string) error {
@@ -139,6 +156,9 @@ func TakeOver(ctx context.Context, bucket objectstore.Bucket, cluster backupwire
 			return repeatAfterConflicts(ctx, func() error {
 				manifest, version, err := objects.readOrStartManifest(ctx, cluster.ClusterID)
 				if err == nil {
+					if manifest.GetClusterId() != cluster.ClusterID {
+						manifest.TakeoverEpoch = manifest.GetEpoch()
+					}
 					manifest.ClusterId, manifest.EpochIds = cluster.ClusterID, nil
 					_, err = objects.replaceManifest(ctx, manifest, version)
 				}

@@ -56,6 +56,8 @@ type partitionTask struct {
 	completeTime, attemptTime time.Time
 	uploads, repacks          failures
 	attemptEnded              chan struct{}
+	holderID                  string
+	verification              verification
 
 	// writer is nil after a failure. stopRepacks waits for its repacks, which isRepackDue wakes.
 	writer      *writer
@@ -122,7 +124,7 @@ func (t *partitionTask) attemptUpload() time.Duration {
 		return 0
 	}
 	startTime := time.Now()
-	storeErr, err := t.uploadOnce(startTime)
+	storeErr, err := t.uploadAndVerify(startTime)
 	release()
 	isComplete := err == nil && storeErr == nil && len(t.writer.backlog) == 0
 	if isComplete {
@@ -139,7 +141,9 @@ func (t *partitionTask) attemptUpload() time.Duration {
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.uploads.recordResult(err)
+	if t.uploads.recordResult(err); t.writer != nil {
+		t.holderID = t.writer.holderID
+	}
 	close(t.attemptEnded)
 	t.attemptTime, t.attemptEnded = startTime, make(chan struct{})
 	switch {

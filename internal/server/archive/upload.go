@@ -16,9 +16,6 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
-// maxPurgePeriod bounds the delay by which the purges of a partition are combined.
-const maxPurgePeriod = time.Hour
-
 // upload is the work on one run.
 type upload struct {
 	*writer
@@ -31,6 +28,10 @@ type upload struct {
 	hasPurge, isBehind bool
 	// keepsCompleteness leaves the manifest's statement about the former cluster, which the restore reports.
 	keepsCompleteness bool
+	// takeoverEpoch and hold are those of the next manifest. mayPurge means that hold is current.
+	takeoverEpoch uint64
+	hold          *backupwire.ObservedHold
+	mayPurge      bool
 }
 
 // uploadChanges writes at most one run. If the result is nil and the backlog is empty, the archive has
@@ -47,20 +48,20 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeE
 	for _, change := range changes.Stores {
 		w.backlog[change.ID] = change
 	}
-	for storeID := range w.retainedIDs {
-		if _, isChanged := w.backlog[storeID]; !isChanged && w.isExpired(w.heads[storeID], startTime) {
-			w.backlog[storeID] = storage.StoreChange{StoreInfo: storage.StoreInfo{ID: storeID, Head: storage.Head{IsDeleted: true}}}
-		}
-	}
 	builder, endBuild := w.beginBuild(ctx, w.uploadResources)
 	defer endBuild()
-	job := &upload{writer: w, ctx: ctx, startTime: startTime, builder: builder, runs: manifest.GetRuns()}
+	job := &upload{writer: w, ctx: ctx, startTime: startTime, builder: builder, runs: manifest.GetRuns(), takeoverEpoch: manifest.GetTakeoverEpoch(), hold: manifest.GetHold()}
+	w.advanceAge(startTime)
+	isAgeDue := w.isAgeDue(manifest)
+	storeErr = job.queuePurges(isAgeDue)
+	w.storeErrs = map[string]error{}
 	for _, storeID := range slices.Sorted(maps.Keys(w.backlog)) {
 		isComplete, err := job.addStore(w.backlog[storeID])
 		if errors.Is(err, ErrOldCopy) || builder.err != nil {
 			return nil, cmp.Or(builder.err, err)
 		} else if err != nil {
-			storeErr = cmp.Or(storeErr, fmt.Errorf("archive store %q: %w", storeID, err))
+			w.storeErrs[storeID] = fmt.Errorf("archive store %q: %w", storeID, err)
+			storeErr = cmp.Or(storeErr, w.storeErrs[storeID])
 		} else if isComplete {
 			delete(w.backlog, storeID)
 		}
@@ -68,7 +69,8 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeE
 	// A map keeps its largest size, which here is that of all stores.
 	w.backlog = maps.Collect(maps.All(w.backlog))
 	job.isBehind, job.keepsCompleteness = len(w.backlog) > 0 || isRestoring, isRestoreSource
-	if len(builder.heads.Stores) == 0 && (job.keepsCompleteness || manifest.GetIsBehind() == job.isBehind && (job.isBehind || manifest.GetCompleteTimeMs() != 0)) {
+	hasChange := len(builder.heads.Stores) > 0 || isAgeDue || job.hold != manifest.GetHold()
+	if !hasChange && (job.keepsCompleteness || manifest.GetIsBehind() == job.isBehind && (job.isBehind || manifest.GetCompleteTimeMs() != 0)) {
 		return storeErr, nil
 	}
 	return storeErr, job.commitRun()
@@ -89,18 +91,12 @@ func (u *upload) commitRun() (err error) {
 		if run != nil {
 			next.Runs, u.packs[run.GetIndexPack()] = append(next.Runs, run), u.builder.heads.Packs
 		}
-		if u.keepsCompleteness {
+		if next.AgeMs, next.Hold = u.age.Milliseconds(), u.hold; u.keepsCompleteness {
 			return
 		} else if next.IsBehind = u.isBehind; !next.IsBehind {
 			next.CompleteTimeMs = u.startTime.UnixMilli()
 		}
 	})
-}
-
-// isExpired rounds the end of the grace period up, because each purge rewrites the partition's recent packs.
-func (w *writer) isExpired(head *backupwire.StoreHead, now time.Time) bool {
-	gracePeriod := w.config.GracePeriod
-	return !now.Truncate(min(gracePeriod/4, maxPurgePeriod)).Before(time.UnixMilli(head.GetDeletionTimeMs()).Add(gracePeriod))
 }
 
 // startTimeline makes head that of an empty timeline.
@@ -113,7 +109,7 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 	archived := u.heads[change.ID]
 	head := proto.CloneOf(archived)
 	if archived == nil {
-		head = &backupwire.StoreHead{StoreId: change.ID, Epoch: u.epoch}
+		head = &backupwire.StoreHead{StoreId: change.ID, Epoch: u.epoch, FirstEpoch: u.epoch}
 		startTimeline(head, 0)
 	}
 	extentCount := len(u.builder.extents.Extents)
@@ -154,15 +150,6 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 		err = u.addTombstones(head, change, archivedKeys)
 	}
 	return head.GetSeq() == change.Head.Seq, err
-}
-
-func (u *upload) applyDeletion(head *backupwire.StoreHead) {
-	if !isDeleted(head) {
-		head.DeletionTimeMs, head.Epoch = time.Now().UnixMilli(), u.epoch
-	} else if hasContent(head) && u.isExpired(head, u.startTime) {
-		startTimeline(head, head.GetTimeline()+1)
-		head.MinTimeline, u.hasPurge = head.GetTimeline(), true
-	}
 }
 
 // addEvents advances head, possibly not as far as change. Stores that come after the upload

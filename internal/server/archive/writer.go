@@ -40,6 +40,12 @@ type writer struct {
 	backlog  map[string]storage.StoreChange
 	// retainedIDs is the set of the deleted stores that await their purge.
 	retainedIDs map[string]struct{}
+	// storeErrs has the failures of the latest upload. holderID is the cluster whose hold postpones a purge, if any.
+	storeErrs map[string]error
+	holderID  string
+	// age continues Manifest.AgeMs up to ageTime.
+	age     time.Duration
+	ageTime time.Time
 
 	// lock guards the following fields. It is held while the manifest is replaced.
 	lock     chan struct{}
@@ -72,14 +78,14 @@ func (a *Archiver) openWriter(ctx context.Context, partition, term uint64) (_ *w
 	}
 	if w.manifest, w.version, err = w.readOrStartManifest(ctx, a.config.Cluster.ClusterID); err != nil {
 		return nil, err
-	} else if w.manifest.GetClusterId() != a.config.Cluster.ClusterID {
+	} else if !a.config.isOwnID(w.manifest.GetClusterId()) {
 		return nil, newOwnerError(w.bucket, w.manifest.GetClusterId())
 	}
 	stored, err := w.readCatalog(ctx, w.manifest.GetRuns(), false)
 	if err != nil {
 		return nil, err
 	}
-	w.heads, w.packs = stored.heads, stored.packs
+	w.heads, w.packs, w.age, w.ageTime = stored.heads, stored.packs, decodeAge(w.manifest.GetAgeMs()), time.Now()
 	// After this, the replica has everything that any leader had uploaded when the manifest was read.
 	if err := a.config.ConfirmLeadership(ctx, partition, term); err != nil {
 		return nil, err
@@ -88,7 +94,9 @@ func (a *Archiver) openWriter(ctx context.Context, partition, term uint64) (_ *w
 	if err = w.adoptEpoch(); err == nil {
 		// The time keeps generations rising even if an operator deletes the partition's objects.
 		w.generation = max(w.manifest.GetGeneration()+1, uint64(time.Now().UnixMilli()))
-		err = w.changeManifest(ctx, func(next *backupwire.Manifest) { next.Generation = w.generation })
+		err = w.changeManifest(ctx, func(next *backupwire.Manifest) {
+			next.ClusterId, next.Generation = a.config.Cluster.ClusterID, w.generation
+		})
 	}
 	if err != nil {
 		w.tracker.Close()
@@ -145,7 +153,7 @@ func newOldCopyError(archived *backupwire.StoreHead, local storage.Head) error {
 }
 
 func (w *writer) recordHead(head *backupwire.StoreHead) {
-	if w.heads[head.GetStoreId()] = head; isDeleted(head) && hasContent(head) {
+	if w.heads[head.GetStoreId()] = head; isRetained(head) {
 		w.retainedIDs[head.GetStoreId()] = struct{}{}
 	} else {
 		delete(w.retainedIDs, head.GetStoreId())

@@ -42,7 +42,12 @@ type Manifest struct {
 	// The writer knew of later changes that the runs lack.
 	IsBehind bool `protobuf:"varint,8,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
 	// Oldest first.
-	Runs          []*Run `protobuf:"bytes,9,rep,name=runs,proto3" json:"runs,omitempty"`
+	Runs []*Run `protobuf:"bytes,9,rep,name=runs,proto3" json:"runs,omitempty"`
+	// The time for which writers have served the partition. It measures grace periods.
+	AgeMs int64 `protobuf:"varint,10,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The last epoch of the previous owner.
+	TakeoverEpoch uint64        `protobuf:"varint,11,opt,name=takeover_epoch,json=takeoverEpoch,proto3" json:"takeover_epoch,omitempty"`
+	Hold          *ObservedHold `protobuf:"bytes,12,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +145,97 @@ func (x *Manifest) GetRuns() []*Run {
 	return nil
 }
 
+func (x *Manifest) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Manifest) GetTakeoverEpoch() uint64 {
+	if x != nil {
+		return x.TakeoverEpoch
+	}
+	return 0
+}
+
+func (x *Manifest) GetHold() *ObservedHold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+// The latest version of the object hold.json that a writer has read.
+type ObservedHold struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	ClusterId string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The hold lasts from the Manifest.age_ms at which that version was first read until end_age_ms.
+	StartAgeMs    int64 `protobuf:"varint,3,opt,name=start_age_ms,json=startAgeMs,proto3" json:"start_age_ms,omitempty"`
+	EndAgeMs      int64 `protobuf:"varint,4,opt,name=end_age_ms,json=endAgeMs,proto3" json:"end_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObservedHold) Reset() {
+	*x = ObservedHold{}
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObservedHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObservedHold) ProtoMessage() {}
+
+func (x *ObservedHold) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObservedHold.ProtoReflect.Descriptor instead.
+func (*ObservedHold) Descriptor() ([]byte, []int) {
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ObservedHold) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *ObservedHold) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ObservedHold) GetStartAgeMs() int64 {
+	if x != nil {
+		return x.StartAgeMs
+	}
+	return 0
+}
+
+func (x *ObservedHold) GetEndAgeMs() int64 {
+	if x != nil {
+		return x.EndAgeMs
+	}
+	return 0
+}
+
 // The result of one upload or repack. Its index is the end of a pack: RunHeads, then RunExtents.
 type Run struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -161,7 +257,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[1]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -173,7 +269,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[1]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -186,7 +282,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Run) GetIndexPack() string {
@@ -263,7 +359,7 @@ type RunHeads struct {
 
 func (x *RunHeads) Reset() {
 	*x = RunHeads{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[2]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +371,7 @@ func (x *RunHeads) String() string {
 func (*RunHeads) ProtoMessage() {}
 
 func (x *RunHeads) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[2]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +384,7 @@ func (x *RunHeads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunHeads.ProtoReflect.Descriptor instead.
 func (*RunHeads) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RunHeads) GetPacks() []*Pack {
@@ -317,7 +413,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[3]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +425,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[3]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +438,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pack) GetName() string {
@@ -383,13 +479,17 @@ type StoreHead struct {
 	CutSeq      *uint64 `protobuf:"varint,8,opt,name=cut_seq,json=cutSeq,proto3,oneof" json:"cut_seq,omitempty"`
 	// When the deletion was uploaded, or 0.
 	DeletionTimeMs int64 `protobuf:"varint,9,opt,name=deletion_time_ms,json=deletionTimeMs,proto3" json:"deletion_time_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The Manifest.age_ms at which the grace period began.
+	DeletionAgeMs int64 `protobuf:"varint,10,opt,name=deletion_age_ms,json=deletionAgeMs,proto3" json:"deletion_age_ms,omitempty"`
+	// The Manifest.epoch of the store's first upload.
+	FirstEpoch    uint64 `protobuf:"varint,11,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHead) Reset() {
 	*x = StoreHead{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[4]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +501,7 @@ func (x *StoreHead) String() string {
 func (*StoreHead) ProtoMessage() {}
 
 func (x *StoreHead) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[4]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +514,7 @@ func (x *StoreHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHead.ProtoReflect.Descriptor instead.
 func (*StoreHead) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreHead) GetStoreId() string {
@@ -480,6 +580,20 @@ func (x *StoreHead) GetDeletionTimeMs() int64 {
 	return 0
 }
 
+func (x *StoreHead) GetDeletionAgeMs() int64 {
+	if x != nil {
+		return x.DeletionAgeMs
+	}
+	return 0
+}
+
+func (x *StoreHead) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
 type RunExtents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Extents       []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
@@ -489,7 +603,7 @@ type RunExtents struct {
 
 func (x *RunExtents) Reset() {
 	*x = RunExtents{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[5]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +615,7 @@ func (x *RunExtents) String() string {
 func (*RunExtents) ProtoMessage() {}
 
 func (x *RunExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[5]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +628,7 @@ func (x *RunExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunExtents.ProtoReflect.Descriptor instead.
 func (*RunExtents) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{5}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunExtents) GetExtents() []*Extent {
@@ -542,7 +656,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +668,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +681,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Extent) GetStoreIndex() uint64 {
@@ -623,7 +737,7 @@ var File_lineal_backup_v1_archive_proto protoreflect.FileDescriptor
 
 const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1elineal/backup/v1/archive.proto\x12\x10lineal.backup.v1\"\xa2\x02\n" +
+	"\x1elineal/backup/v1/archive.proto\x12\x10lineal.backup.v1\"\x94\x03\n" +
 	"\bManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
@@ -636,7 +750,19 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\tepoch_ids\x18\x06 \x03(\x06R\bepochIds\x12(\n" +
 	"\x10complete_time_ms\x18\a \x01(\x03R\x0ecompleteTimeMs\x12\x1b\n" +
 	"\tis_behind\x18\b \x01(\bR\bisBehind\x12)\n" +
-	"\x04runs\x18\t \x03(\v2\x15.lineal.backup.v1.RunR\x04runs\"\xd0\x02\n" +
+	"\x04runs\x18\t \x03(\v2\x15.lineal.backup.v1.RunR\x04runs\x12\x15\n" +
+	"\x06age_ms\x18\n" +
+	" \x01(\x03R\x05ageMs\x12%\n" +
+	"\x0etakeover_epoch\x18\v \x01(\x04R\rtakeoverEpoch\x122\n" +
+	"\x04hold\x18\f \x01(\v2\x1e.lineal.backup.v1.ObservedHoldR\x04hold\"\x87\x01\n" +
+	"\fObservedHold\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12 \n" +
+	"\fstart_age_ms\x18\x03 \x01(\x03R\n" +
+	"startAgeMs\x12\x1c\n" +
+	"\n" +
+	"end_age_ms\x18\x04 \x01(\x03R\bendAgeMs\"\xd0\x02\n" +
 	"\x03Run\x12\x1d\n" +
 	"\n" +
 	"index_pack\x18\x01 \x01(\tR\tindexPack\x12!\n" +
@@ -655,7 +781,7 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x04Pack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x19\n" +
-	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\x9e\x02\n" +
+	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\xe7\x02\n" +
 	"\tStoreHead\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -665,7 +791,11 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\btimeline\x18\x06 \x01(\x04R\btimeline\x12!\n" +
 	"\fmin_timeline\x18\a \x01(\x04R\vminTimeline\x12\x1c\n" +
 	"\acut_seq\x18\b \x01(\x04H\x00R\x06cutSeq\x88\x01\x01\x12(\n" +
-	"\x10deletion_time_ms\x18\t \x01(\x03R\x0edeletionTimeMsB\n" +
+	"\x10deletion_time_ms\x18\t \x01(\x03R\x0edeletionTimeMs\x12&\n" +
+	"\x0fdeletion_age_ms\x18\n" +
+	" \x01(\x03R\rdeletionAgeMs\x12\x1f\n" +
+	"\vfirst_epoch\x18\v \x01(\x04R\n" +
+	"firstEpochB\n" +
 	"\n" +
 	"\b_cut_seq\"@\n" +
 	"\n" +
@@ -694,27 +824,29 @@ func file_lineal_backup_v1_archive_proto_rawDescGZIP() []byte {
 	return file_lineal_backup_v1_archive_proto_rawDescData
 }
 
-var file_lineal_backup_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_lineal_backup_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_lineal_backup_v1_archive_proto_goTypes = []any{
-	(*Manifest)(nil),   // 0: lineal.backup.v1.Manifest
-	(*Run)(nil),        // 1: lineal.backup.v1.Run
-	(*RunHeads)(nil),   // 2: lineal.backup.v1.RunHeads
-	(*Pack)(nil),       // 3: lineal.backup.v1.Pack
-	(*StoreHead)(nil),  // 4: lineal.backup.v1.StoreHead
-	(*RunExtents)(nil), // 5: lineal.backup.v1.RunExtents
-	(*Extent)(nil),     // 6: lineal.backup.v1.Extent
+	(*Manifest)(nil),     // 0: lineal.backup.v1.Manifest
+	(*ObservedHold)(nil), // 1: lineal.backup.v1.ObservedHold
+	(*Run)(nil),          // 2: lineal.backup.v1.Run
+	(*RunHeads)(nil),     // 3: lineal.backup.v1.RunHeads
+	(*Pack)(nil),         // 4: lineal.backup.v1.Pack
+	(*StoreHead)(nil),    // 5: lineal.backup.v1.StoreHead
+	(*RunExtents)(nil),   // 6: lineal.backup.v1.RunExtents
+	(*Extent)(nil),       // 7: lineal.backup.v1.Extent
 }
 var file_lineal_backup_v1_archive_proto_depIdxs = []int32{
-	1, // 0: lineal.backup.v1.Manifest.runs:type_name -> lineal.backup.v1.Run
-	1, // 1: lineal.backup.v1.Run.condensed:type_name -> lineal.backup.v1.Run
-	3, // 2: lineal.backup.v1.RunHeads.packs:type_name -> lineal.backup.v1.Pack
-	4, // 3: lineal.backup.v1.RunHeads.stores:type_name -> lineal.backup.v1.StoreHead
-	6, // 4: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: lineal.backup.v1.Manifest.runs:type_name -> lineal.backup.v1.Run
+	1, // 1: lineal.backup.v1.Manifest.hold:type_name -> lineal.backup.v1.ObservedHold
+	2, // 2: lineal.backup.v1.Run.condensed:type_name -> lineal.backup.v1.Run
+	4, // 3: lineal.backup.v1.RunHeads.packs:type_name -> lineal.backup.v1.Pack
+	5, // 4: lineal.backup.v1.RunHeads.stores:type_name -> lineal.backup.v1.StoreHead
+	7, // 5: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_lineal_backup_v1_archive_proto_init() }
@@ -722,14 +854,14 @@ func file_lineal_backup_v1_archive_proto_init() {
 	if File_lineal_backup_v1_archive_proto != nil {
 		return
 	}
-	file_lineal_backup_v1_archive_proto_msgTypes[4].OneofWrappers = []any{}
+	file_lineal_backup_v1_archive_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_backup_v1_archive_proto_rawDesc), len(file_lineal_backup_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

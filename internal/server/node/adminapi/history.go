@@ -51,7 +51,7 @@ func (s *Server) acceptDataLoss(ctx context.Context, request recovery.LossReques
 // serveRestoreStart also cuts the partitions for which the backup has no store. A cluster's own backup
 // says nothing of a loss, so it cuts only the partitions to which it adds events.
 func (s *Server) serveRestoreStart(request *http.Request, source backupwire.Source) (any, error) {
-	if current := s.Env.Placement.Load(); source.ClusterID == current.ClusterID && !current.IsRestoring() {
+	if current := s.Env.Placement.Load(); (source.ClusterID == current.ClusterID || source.ClusterID == current.GetUniqueID()) && !current.IsRestoring() {
 		return struct{}{}, nil
 	}
 	return struct{}{}, s.Leaders.ChangeHistories(request.Context(), peerwire.HistoryChange_KIND_CUT_PARTITION, nil)

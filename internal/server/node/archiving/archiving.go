@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/wistera/lineal/internal/server/archive"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/node/datadir"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/node/requests"
@@ -39,6 +40,23 @@ func New(config Config, loop nodeenv.Loop, disk *datadir.Disk, calls *rpc.Calls,
 	uploader, eviction := newUploader(shared), newEviction(shared)
 	eviction.evictor.CheckID = uploader.identity.checkID
 	return uploader, eviction
+}
+
+// runWithConfig calls run in a goroutine once the cluster has its unique ID, which an upgraded one draws after its start.
+func (d *dependencies) runWithConfig(run func(archive.Config)) {
+	d.env.Goroutines.Go(func() {
+		for d.env.Placement.Load().GetUniqueID() == "" {
+			if !d.env.Sleep(requests.BarrierPollInterval) {
+				return
+			}
+		}
+		config, current := d.config.Archive, d.env.Placement.Load()
+		config.DB, config.Cluster = d.disk.DB, backupwire.Source{ClusterID: current.GetUniqueID(), PartitionCount: current.PartitionCount()}
+		if current.ClusterID != config.Cluster.ClusterID {
+			config.LegacyClusterID = current.ClusterID
+		}
+		run(config)
+	})
 }
 
 func (d *dependencies) getRestoreSource() string {

@@ -139,14 +139,25 @@ func (e *Eviction) Start() {
 			e.reader.EmptyCaches()
 		}
 	})
-	if e.config.LocalHistorySize > 0 {
-		e.env.Goroutines.Go(e.evictPeriodically)
+	if e.runWithConfig(e.renewHoldPeriodically); e.config.LocalHistorySize > 0 {
+		e.runWithConfig(e.evictPeriodically)
 	}
 }
 
-func (e *Eviction) evictPeriodically() {
+func (e *Eviction) renewHoldPeriodically(config archive.Config) {
+	holder, hasFailed := archive.Holder{Config: config}, false
+	for isRunning := true; isRunning; isRunning = e.env.Sleep(cmp.Or(config.Interval, archive.DefaultInterval)) {
+		err := holder.RenewHold(e.env.Context)
+		if err != nil && !hasFailed && e.env.Context.Err() == nil {
+			e.env.Logger.Warn("cannot protect the evicted events from a later owner of the archive", "error", err)
+		}
+		hasFailed = err != nil
+	}
+}
+
+func (e *Eviction) evictPeriodically(config archive.Config) {
 	evictor := &e.evictor
-	evictor.DB, evictor.Reader, evictor.ClusterID, evictor.ObserveError = e.disk.DB, e.reader, e.env.Placement.Load().ClusterID, e.reportLocalDamage
+	evictor.DB, evictor.Reader, evictor.ClusterID, evictor.ObserveError = e.disk.DB, e.reader, config.Cluster.ClusterID, e.reportLocalDamage
 	evictor.Pace = func(ctx context.Context, size int) {
 		e.env.Admission.Charge(ctx, "eviction", time.Duration(size)*archiveByteCost)
 	}

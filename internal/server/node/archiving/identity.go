@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -42,6 +43,18 @@ func writeArchiveID(db *storage.DB, url, id string) error {
 	return db.WriteNodeValue(archiveIDName, []byte(id+" "+url))
 }
 
+// listKnownIDs returns the archive that each node has found at url, or "".
+func (i *archiveIdentity) listKnownIDs(ctx context.Context, url string) []string {
+	return nodeenv.MapConcurrently(i.env.Placement.Load().Nodes(), func(member placement.Node) string {
+		peerID, _ := i.readPeerID(ctx, member.ID, url) // A silent node must not prevent the first backup.
+		return peerID
+	})
+}
+
+func (i *archiveIdentity) hasUsedArchive(ctx context.Context, archiveID string) bool {
+	return slices.Contains(i.listKnownIDs(ctx, i.config.Archive.Bucket.Locate("")), archiveID)
+}
+
 // checkID records foundID, or fails if the URL had another archive. An empty foundID asks whether one may be created.
 func (i *archiveIdentity) checkID(ctx context.Context, foundID string) error {
 	i.mutex.Lock()
@@ -49,10 +62,7 @@ func (i *archiveIdentity) checkID(ctx context.Context, foundID string) error {
 	url := i.config.Archive.Bucket.Locate("")
 	knownID, err := i.readID(url)
 	if err == nil && knownID == "" && foundID == "" {
-		knownID = cmp.Or(nodeenv.MapConcurrently(i.env.Placement.Load().Nodes(), func(member placement.Node) string {
-			peerID, _ := i.readPeerID(ctx, member.ID, url) // A silent node must not prevent the first backup.
-			return peerID
-		})...)
+		knownID = cmp.Or(i.listKnownIDs(ctx, url)...)
 	}
 	switch {
 	case err != nil || knownID == foundID:

@@ -13,7 +13,6 @@ import (
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/archive"
-	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/node/requests"
 	"github.com/wistera/lineal/internal/server/node/rpc"
@@ -46,12 +45,13 @@ func newUploader(owner *dependencies) *Uploader {
 }
 
 func (u *Uploader) Start() {
-	config, current := u.config.Archive, u.env.Placement.Load()
-	if config.Bucket == nil {
-		return
+	if u.config.Archive.Bucket != nil {
+		u.runWithConfig(u.runArchiver)
 	}
-	config.Cluster = backupwire.Source{ClusterID: current.ClusterID, PartitionCount: current.PartitionCount()}
-	config.DB, config.Logger, config.ObserveError = u.disk.DB, u.env.Logger, u.reportLocalDamage
+}
+
+func (u *Uploader) runArchiver(config archive.Config) {
+	config.Logger, config.ObserveError, config.HasUsedArchive = u.env.Logger, u.reportLocalDamage, u.identity.hasUsedArchive
 	config.MemorySize = u.config.UploadMemorySize
 	config.ListTerms, config.ConfirmLeadership = u.listTerms, u.confirmLeadership
 	config.GetRestoreSource, config.CheckID = u.getRestoreSource, u.identity.checkID
@@ -60,7 +60,7 @@ func (u *Uploader) Start() {
 	}
 	archiver := archive.NewArchiver(config)
 	u.archiver.Store(archiver)
-	u.env.Goroutines.Go(func() { archiver.Run(u.env.Context) })
+	archiver.Run(u.env.Context)
 }
 
 func (u *Uploader) listTerms(ctx context.Context) (map[uint64]uint64, error) {
@@ -119,6 +119,8 @@ func (u *Uploader) FlushOwnPartitions(ctx context.Context) {
 func (u *Uploader) GetStatus() *archive.Status {
 	if archiver := u.archiver.Load(); archiver != nil {
 		return new(archiver.GetStatus())
+	} else if bucket := u.config.Archive.Bucket; bucket != nil {
+		return &archive.Status{URL: bucket.Locate(""), ClusterID: u.env.Placement.Load().GetUniqueID()}
 	}
 	return nil
 }
