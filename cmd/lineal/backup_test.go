@@ -17,6 +17,7 @@ import (
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -171,7 +172,7 @@ func TestDeletedStoreNeverReturns(t *testing.T) {
 				}
 				return nil
 			})
-			_, err := f.Node(index).Backend.ReadLocalBlocks(t.Context(), "crew", 0, 1)
+			_, err := f.Node(index).Backend.ReadLocalBlocks(t.Context(), eventlog.LogID{StoreID: "crew"}, 0, 1)
 			assert.ErrorIs(t, err, backend.ErrStoreDeleted)
 			for _, path := range []string{blockPath, "/v1/stores/crew/blocks", "/v1/stores/crew/events", "/v1/stores/crew/events?local=true", "/v1/stores/crew/stream"} {
 				waitUntil(t, func(t *assert.CollectT) {

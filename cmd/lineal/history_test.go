@@ -228,8 +228,8 @@ func TestResetCutsNumbersAndProvesNothing(t *testing.T) {
 	f := startAdminFixture(t, 3)
 	f.pushEventIDs("crew", "kept")
 	f.WaitUntil(func(ctx context.Context) error {
-		head, err := f.Node(0).Backend.ReadLocalHead(ctx, "crew")
-		if err == nil && head.Seq == 0 {
+		local, err := f.Node(0).Backend.ReadLocalHistory(ctx, "crew")
+		if err == nil && local.Head.Seq == 0 {
 			err = io.EOF
 		}
 		return err
@@ -263,8 +263,8 @@ func TestConflictingReplicaServesNoReadAndItsLossStartsAnEpoch(t *testing.T) {
 	stopNodes := func(headSeq uint64) {
 		for index := range 3 {
 			f.WaitUntil(func(ctx context.Context) error {
-				head, err := f.Node(index).Backend.ReadLocalHead(ctx, "crew")
-				if err == nil && head.Seq < headSeq {
+				local, err := f.Node(index).Backend.ReadLocalHistory(ctx, "crew")
+				if err == nil && local.Head.Seq < headSeq {
 					err = io.EOF
 				}
 				return err
@@ -328,7 +328,10 @@ func TestConflictingReplicaServesNoReadAndItsLossStartsAnEpoch(t *testing.T) {
 	f.requireCut("crew", 0)
 	checkReads()
 	f.WaitUntil(func(ctx context.Context) error {
-		_, err := f.Node(2).Backend.ReadLocalBlocks(ctx, "crew", 0, 1)
+		current, err := f.Node(2).Backend.ReadHistory(ctx, "crew")
+		if err == nil {
+			_, err = f.Node(2).Backend.ReadLocalBlocks(ctx, eventlog.LogID{StoreID: "crew", Generation: current.Generation}, 0, 1)
+		}
 		return err
 	})
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -148,10 +149,7 @@ func (db *DB) SkipUnselected(group uint64, query eventlog.TopicQuery, afterSeq u
 	if !isIndexed {
 		return afterSeq, nil
 	}
-	return readState(db, group, func(reader stateReader) (uint64, error) {
-		if epoch, err := reader.readEpoch(); err != nil || epoch.Key != query.Key {
-			return afterSeq, err
-		}
+	scanIndex := func(reader stateReader) (uint64, error) {
 		storeID, seq, pageCount := query.StoreID, afterSeq, 0
 		start, end := reader.space.buildShardKey(storeID, topicShard, afterSeq+1), reader.space.buildShardKey(storeID, topicShard+1, 0)
 		err := scanValues(reader, start, end, func(key, page []byte) (_ bool, err error) {
@@ -162,12 +160,13 @@ func (db *DB) SkipUnselected(group uint64, query eventlog.TopicQuery, afterSeq u
 			pageCount++
 			return seq == endSeq && pageCount < maxSearchedPageCount, err
 		})
-		// The store may have been restored during the scan.
-		if epoch, epochErr := reader.readEpoch(); epochErr != nil || epoch.Key != query.Key {
-			return afterSeq, epochErr
-		}
 		return seq, err
-	})
+	}
+	seq, err := ReadInGeneration(db, group, query.LogID, func() (uint64, error) { return readState(db, group, scanIndex) })
+	if errors.Is(err, ErrOtherGeneration) {
+		return afterSeq, nil
+	}
+	return seq, err
 }
 
 // skipInPage skips nothing if the page starts after afterSeq. Spans of earlier releases have no page.

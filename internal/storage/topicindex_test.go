@@ -82,12 +82,13 @@ func TestTopicIndexSkipsOnlyUnselectedEvents(t *testing.T) {
 
 func requireSkipsOnlyUnselected(t *testing.T, db *DB, random *rand.Rand, expected []eventlog.Record) {
 	skippedCount, skippableCount := 0, 0
+	log := eventlog.LogID{StoreID: "store", Generation: readStoreState(t, db, "store").Generation}
 	for range 2000 {
 		subscription, afterSeq := drawSubscription(t, random), random.Uint64N(uint64(len(expected)))
-		seq, err := db.SkipUnselected(testGroup, eventlog.TopicQuery{StoreID: "store", Key: eventlog.EpochKey{1}, Subscription: subscription}, afterSeq)
+		seq, err := db.SkipUnselected(testGroup, eventlog.TopicQuery{LogID: eventlog.LogID{StoreID: "store", Generation: log.Generation + 1}, Subscription: subscription}, afterSeq)
 		require.NoError(t, err)
-		require.Equal(t, afterSeq, seq, "the replica is in another epoch")
-		seq, err = db.SkipUnselected(testGroup, eventlog.TopicQuery{StoreID: "store", Subscription: subscription}, afterSeq)
+		require.Equal(t, afterSeq, seq, "the replica is in another generation")
+		seq, err = db.SkipUnselected(testGroup, eventlog.TopicQuery{LogID: log, Subscription: subscription}, afterSeq)
 		require.NoError(t, err)
 		unselectedCount := slices.IndexFunc(expected[afterSeq:], func(record eventlog.Record) bool { return subscription.Selects(&record.Event) })
 		if unselectedCount < 0 {

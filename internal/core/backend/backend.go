@@ -17,8 +17,9 @@ var (
 	// ErrUnavailable means that the store has no reachable leader or replica. The
 	// outcome of an append is unknown.
 	ErrUnavailable = errors.New("store unavailable")
-	// ErrPartitionReset means that an operator has reset the store's partition, which may have shortened its log.
-	ErrPartitionReset = fmt.Errorf("an operator has reset its partition: %w", ErrUnavailable)
+	// ErrPartitionReset means that an operator has reset the store's partition, or has changed the store's generation
+	// during an interruption of a subscription. Either may have shortened its log.
+	ErrPartitionReset = fmt.Errorf("an operator has reset its partition or restored it: %w", ErrUnavailable)
 	// ErrGenerationChanged means that the store no longer has the generation that a request names. The request had no effect.
 	ErrGenerationChanged = fmt.Errorf("a revival, a restore or an accepted loss has changed the store's generation: %w", ErrUnavailable)
 	// ErrStoreDeleted means that an operator deleted the store.
@@ -33,8 +34,9 @@ type Listener interface {
 	// one, and the first after any interruption, has ResetTerm set: it confirms no
 	// events, its head is at or after the previous head, and every open chain has ended.
 	OnUpdate(update *wire.Update)
-	// OnEpochKey delivers the key for the heads of the updates. It precedes the first update.
-	OnEpochKey(key eventlog.EpochKey)
+	// OnEpoch delivers the key for the heads of the updates, and the store's generation. It precedes the
+	// first update. A later generation continues the log, unless ErrPartitionReset has preceded it.
+	OnEpoch(key eventlog.EpochKey, generation eventlog.StoreGeneration)
 	// OnMessage delivers a sequencer's message for one connection.
 	OnMessage(connectionID uint64, message *wire.ServerMessage)
 	// OnStatus reports nil while the leader has recent contact with a majority, and
@@ -88,17 +90,18 @@ type Backend interface {
 	// Requests reach the leader in the order of the calls. Ending ctx withdraws a
 	// request that waits for a turn.
 	StartAppend(ctx context.Context, storeID string, request sequencer.AppendRequest) (wait func() (sequencer.AppendResult, error))
-	// ReadHead returns a head that includes every event acknowledged before the call.
-	ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error)
-	// ReadHistory is like ReadHead.
+	// ReadHistory returns a head that includes every event acknowledged before the call.
 	ReadHistory(ctx context.Context, storeID string) (History, error)
+	// ReadLogHead is like ReadHistory, but fails with ErrGenerationChanged if the generation of log has ended.
+	ReadLogHead(ctx context.Context, log eventlog.LogID) (eventlog.Cursor, error)
 	// ReportLoss stops the store's partition, unless its epoch has changed: the log lacks a position at seq that is signed with key.
 	ReportLoss(ctx context.Context, storeID string, seq uint64, key eventlog.EpochKey) error
 	// ReadBlocks returns consecutive blocks, the first of which holds event
 	// afterSeq+1. That event must be known to be confirmed: a lagging replica waits
 	// or forwards. The result has at least one block and otherwise at most maxSize
 	// bytes. Sealed blocks are returned whole and compressed, as they are stored.
-	ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
+	// ErrStoreDeleted and ErrGenerationChanged are always the leader's answer.
+	ReadBlocks(ctx context.Context, log eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
 }
 
 // minPeerTransferRate is the rate in bytes per second that a request is expected to reach at least,

@@ -95,6 +95,9 @@ func (s *shard) executeAppend(now time.Time, added *request, message *peerwire.A
 // events and tombstones, and would reject the retry of a committed event.
 func (s *shard) answerAppend(answered *request, result sequencer.AppendResult) {
 	response := &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)}
+	if result.Status == sequencer.AppendDuplicate {
+		response.StoreGeneration = uint64(answered.attachment.partition.stores[answered.storeID].getGeneration())
+	}
 	isReadOfLog := result.Status == sequencer.AppendServerAhead || result.Status == sequencer.AppendBaseUnknown || result.Status == sequencer.AppendDuplicate
 	if isReadOfLog && answered.origin.ID > answered.attachment.partition.confirmedID {
 		answered.heldResponse = response

@@ -14,7 +14,7 @@ func NewAppendRequest(storeID string, request sequencer.AppendRequest) *Request 
 		Records: request.Records, TopicLists: request.TopicLists, BaseSeq: request.BaseSeq, Refusal: request.Refusal,
 		WaitForTurn: request.WaitForTurn, Turn: request.Turn, RequiresTurn: request.RequiresTurn,
 		ChecksCut: request.ChecksCut, IsRestore: request.IsRestore, IsLookup: request.IsLookup, MapVersion: request.MapVersion,
-		Summary: request.Summary,
+		Summary: request.Summary, StoreGeneration: uint64(request.StoreGeneration),
 	}
 	if request.Import != nil {
 		message.Import = wire.EncodeBlockWithMetadata(*request.Import)

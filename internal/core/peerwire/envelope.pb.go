@@ -656,10 +656,8 @@ type ReadBlocks struct {
 	Subscription *wire.Subscription `protobuf:"bytes,170,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// A replica that holds another generation of the store, or its deletion, returns and skips nothing.
 	StoreGeneration uint64 `protobuf:"fixed64,6,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
-	// With subscription: a replica in another epoch skips nothing.
-	EpochKey      []byte `protobuf:"bytes,171,opt,name=epoch_key,json=epochKey,proto3" json:"epoch_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadBlocks) Reset() {
@@ -739,13 +737,6 @@ func (x *ReadBlocks) GetStoreGeneration() uint64 {
 		return x.StoreGeneration
 	}
 	return 0
-}
-
-func (x *ReadBlocks) GetEpochKey() []byte {
-	if x != nil {
-		return x.EpochKey
-	}
-	return nil
 }
 
 // An operator's query or command, with its argument and result in JSON.
@@ -952,7 +943,7 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\vread_blocks\x18\x02 \x01(\v2\x1a.lineal.peer.v1.ReadBlocksH\x00R\n" +
 	"readBlocks\x129\n" +
 	"\tprocedure\x18\x03 \x01(\v2\x19.lineal.peer.v1.ProcedureH\x00R\tprocedureB\x06\n" +
-	"\x04body\"\xb1\x02\n" +
+	"\x04body\"\x9b\x02\n" +
 	"\n" +
 	"ReadBlocks\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
@@ -962,8 +953,7 @@ const file_lineal_peer_v1_envelope_proto_rawDesc = "" +
 	"\vshould_seal\x18\x05 \x01(\bR\n" +
 	"shouldSeal\x12<\n" +
 	"\fsubscription\x18\xaa\x01 \x01(\v2\x17.lineal.v1.SubscriptionR\fsubscription\x12)\n" +
-	"\x10store_generation\x18\x06 \x01(\x06R\x0fstoreGeneration\x12\x1c\n" +
-	"\tepoch_key\x18\xab\x01 \x01(\fR\bepochKey\";\n" +
+	"\x10store_generation\x18\x06 \x01(\x06R\x0fstoreGenerationJ\x06\b\xab\x01\x10\xac\x01\";\n" +
 	"\tProcedure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bargument\x18\x02 \x01(\fR\bargument\"\xee\x01\n" +

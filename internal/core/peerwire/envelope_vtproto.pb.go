@@ -630,15 +630,6 @@ func (m *ReadBlocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.EpochKey) > 0 {
-		i -= len(m.EpochKey)
-		copy(dAtA[i:], m.EpochKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EpochKey)))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xda
-	}
 	if m.Subscription != nil {
 		if vtmsg, ok := interface{}(m.Subscription).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1113,10 +1104,6 @@ func (m *ReadBlocks) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.Subscription)
 		}
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.EpochKey)
-	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2899,40 +2886,6 @@ func (m *ReadBlocks) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Subscription); err != nil {
 					return err
 				}
-			}
-			iNdEx = postIndex
-		case 171:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EpochKey", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EpochKey = append(m.EpochKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.EpochKey == nil {
-				m.EpochKey = []byte{}
 			}
 			iNdEx = postIndex
 		default:

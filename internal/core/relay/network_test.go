@@ -208,7 +208,7 @@ func (s *subscriber) OnMessage(_ uint64, message *wire.ServerMessage) {
 	s.messages = append(s.messages, message)
 }
 
-func (*subscriber) OnEpochKey(eventlog.EpochKey) {}
+func (*subscriber) OnEpoch(eventlog.EpochKey, eventlog.StoreGeneration) {}
 
 func (s *subscriber) OnStatus(err error) { s.statuses = append(s.statuses, err) }
 

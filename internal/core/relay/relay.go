@@ -19,6 +19,7 @@ import (
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -127,6 +128,18 @@ type subscription struct {
 	isEstablished bool
 	hasStatus     bool
 	status        error
+	// generation is 0 until the leader has named one.
+	generation eventlog.StoreGeneration
+}
+
+func (s *subscription) setEpoch(epoch *peerwire.Epoch) {
+	generation := eventlog.StoreGeneration(epoch.GetStoreGeneration())
+	// The store may have been deleted and revived during the interruption.
+	if !s.isEstablished && s.generation != 0 && s.generation != generation {
+		s.setStatus(backend.ErrPartitionReset)
+	}
+	s.generation = generation
+	s.listener.OnEpoch(peerwire.DecodeEpochKey(epoch.GetKey()), generation)
 }
 
 func (s *subscription) setStatus(status error) {
@@ -306,7 +319,7 @@ func (r *Relay) receiveMessage(now time.Time, source *link, message *peerwire.Le
 		}
 	case *peerwire.LeaderMessage_Epoch:
 		if current := source.subscriptions[id]; current != nil {
-			current.listener.OnEpochKey(peerwire.DecodeEpochKey(body.Epoch.GetKey()))
+			current.setEpoch(body.Epoch)
 		}
 	case *peerwire.LeaderMessage_DeviceOutput:
 		if current := source.subscriptions[id]; current != nil {

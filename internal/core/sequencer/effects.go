@@ -48,6 +48,8 @@ type AppendRequest struct {
 	// ChecksCut refuses a BaseSeq beyond the store's cut. IsRestore exempts the request from recording that cut.
 	// The leader handles both before a Sequencer gets the request.
 	ChecksCut, IsRestore bool
+	// StoreGeneration, unless it is 0, makes the leader refuse the request in any other generation.
+	StoreGeneration eventlog.StoreGeneration
 	// OnReceipt is an optional backend.ReceiptFunc. It stays on the node that submits the request.
 	OnReceipt func(Receipt)
 }
@@ -112,6 +114,8 @@ type AppendResult struct {
 	Duplicates []Duplicate
 	Code       string
 	Message    string
+	// StoreGeneration is that of the sequence numbers in Duplicates. The Sequencer does not set it.
+	StoreGeneration eventlog.StoreGeneration
 }
 
 // Message is addressed to one device connection.

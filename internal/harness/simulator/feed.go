@@ -57,8 +57,8 @@ func (f *feed) OnUpdate(update *wire.Update) {
 	f.requestFlush()
 }
 
-// OnEpochKey implements backend.Listener.
-func (f *feed) OnEpochKey(key eventlog.EpochKey) { f.input.Key = key }
+// OnEpoch implements backend.Listener.
+func (f *feed) OnEpoch(key eventlog.EpochKey, _ eventlog.StoreGeneration) { f.input.Key = key }
 
 // OnMessage implements backend.Listener.
 func (f *feed) OnMessage(connectionID uint64, message *wire.ServerMessage) {

@@ -20,9 +20,9 @@ type statusListener struct {
 	outageCount int
 }
 
-func (*statusListener) OnUpdate(*wire.Update)                 {}
-func (*statusListener) OnEpochKey(eventlog.EpochKey)          {}
-func (*statusListener) OnMessage(uint64, *wire.ServerMessage) {}
+func (*statusListener) OnUpdate(*wire.Update)                               {}
+func (*statusListener) OnEpoch(eventlog.EpochKey, eventlog.StoreGeneration) {}
+func (*statusListener) OnMessage(uint64, *wire.ServerMessage)               {}
 
 func (l *statusListener) OnStatus(status error) {
 	if l.status = status; status != nil {

@@ -27,11 +27,9 @@ type Subscription struct {
 	digest                   uint64
 }
 
-// TopicQuery asks a replica's topic index about one history of a store.
+// TopicQuery asks a replica's topic index about one generation of a store.
 type TopicQuery struct {
-	StoreID string
-	// Key names that history. No hash would show that a lagging replica has answered for an earlier one.
-	Key          EpochKey
+	LogID
 	Subscription *Subscription
 }
 

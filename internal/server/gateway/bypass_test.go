@@ -108,7 +108,7 @@ func TestReadersOfBusyStoreCatchUpBesideExhaustedLane(t *testing.T) {
 			}
 		},
 		"follower": func(f *fixture) {
-			follower, err := f.gateway.Follow(testStoreID, startCursor)
+			follower, err := f.gateway.Follow(testLogID, startCursor)
 			require.NoError(f.t, err)
 			defer follower.Close()
 			for isCaughtUp := false; !isCaughtUp; {

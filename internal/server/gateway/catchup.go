@@ -137,7 +137,7 @@ func (u *catchUp) resume(ctx context.Context, cursor eventlog.Cursor) (_ eventlo
 		return part.End, false, nil
 	}
 	// A shared block can have another end.
-	block = c.gateway.log.CompressRecent(f.storeID, cursor.Seq, block)
+	block = c.gateway.log.CompressRecent(f.getLogID(), cursor.Seq, block)
 	prefix, data := delivery.EncodeBlock(block)
 	u.send(prefix, data, block.End.Seq)
 	return block.End, false, nil
@@ -195,17 +195,17 @@ func (u *catchUp) checkMove(afterSeq, headSeq uint64) error {
 
 // readBlock retries, so that a connection survives the loss of a replica.
 func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Block, error) {
-	g, storeID := u.connection.gateway, u.connection.feed.storeID
+	g, f := u.connection.gateway, u.connection.feed
 	var block eventlog.Block
 	read := func(ctx context.Context, isUrgent bool) (size int, err error) {
 		switch {
 		case isUrgent:
-			block, err = g.log.ReadUrgently(ctx, storeID, afterSeq)
+			block, err = g.log.ReadUrgently(ctx, f.getLogID(), afterSeq)
 		case u.connection.subscription != nil:
 			// Unlike ReadAfter, this charges for the decoding too.
-			block, err = g.log.ReadIfAdmitted(ctx, storeID, afterSeq, func() error { return nil })
+			block, err = g.log.ReadIfAdmitted(ctx, f.getLogID(), afterSeq, func() error { return nil })
 		default:
-			block, err = g.log.ReadAfter(ctx, storeID, afterSeq)
+			block, err = g.log.ReadAfter(ctx, f.getLogID(), afterSeq)
 		}
 		return len(block.Data), err
 	}
@@ -218,7 +218,7 @@ func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Bloc
 		case deadline.IsZero():
 			deadline = time.Now().Add(readFailureTimeout)
 		case time.Now().After(deadline):
-			g.config.Logger.Warn("catch-up failed", "store_id", storeID, "error", err)
+			g.config.Logger.Warn("catch-up failed", "store_id", f.storeID, "error", err)
 			return block, fmt.Errorf("%w: %w", err, backend.ErrUnavailable)
 		}
 		_ = sleep(ctx, readRetryInterval) // the next read reports the end of ctx

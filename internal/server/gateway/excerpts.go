@@ -49,15 +49,15 @@ func (c *connection) verifyCursor(ctx context.Context, hello *wire.Hello, head e
 	if c.subscription == nil {
 		var proof eventlog.SignedCursor
 		_ = proof.UnmarshalBinary(hello.GetSignedHead()) // A missing or malformed one proves nothing.
-		return cursor, g.log.CheckProof(ctx, g.backend, storeID, proof, g.log.VerifyOnly(ctx, storeID, cursor, head))
+		return cursor, g.log.CheckProof(ctx, g.backend, storeID, proof, g.log.VerifyOnly(ctx, c.feed.getLogID(), cursor, head))
 	}
 	if c.backfillEndSeq > head.Seq {
 		// After a restore, the backfill would otherwise wait for events of another history.
-		if _, err := g.log.Resolve(ctx, storeID, c.backfillEndSeq, head); err != nil {
+		if _, err := g.log.Resolve(ctx, c.feed.getLogID(), c.backfillEndSeq, head); err != nil {
 			return cursor, err
 		}
 	}
-	return g.log.Unmask(ctx, storeID, c.subscription, cursor, head)
+	return g.log.Unmask(ctx, c.feed.getLogID(), c.subscription, cursor, head)
 }
 
 // runFiltered sends excerpts until the connection is live, or has reached the end of its backfill.
@@ -130,7 +130,7 @@ func (u *catchUp) readCandidates(ctx context.Context, cursor eventlog.Cursor, en
 	c, f := u.connection, u.connection.feed
 	f.mutex.Lock()
 	action, block := f.state.Read(cursor)
-	query := eventlog.TopicQuery{StoreID: f.storeID, Key: f.state.Key(), Subscription: c.subscription}
+	query := eventlog.TopicQuery{LogID: f.getLogID(), Subscription: c.subscription}
 	f.mutex.Unlock()
 	if action == delivery.ActionSendBlock {
 		return block, cursor, nil

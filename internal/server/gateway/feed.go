@@ -29,6 +29,8 @@ type feed struct {
 	// referenceCount and unsubscribe are guarded by Gateway.mutex.
 	referenceCount int
 	unsubscribe    func()
+	// generation is the latest eventlog.StoreGeneration. Each continues the log of the previous one.
+	generation atomic.Uint64
 	// isCostly follows from cost.
 	isCostly atomic.Bool
 
@@ -124,11 +126,19 @@ func (f *feed) OnUpdate(update *wire.Update) {
 	f.scheduleFlush(now)
 }
 
-// OnEpochKey implements backend.Listener.
-func (f *feed) OnEpochKey(key eventlog.EpochKey) {
+// OnEpoch implements backend.Listener.
+func (f *feed) OnEpoch(key eventlog.EpochKey, generation eventlog.StoreGeneration) {
 	f.inbox.mutex.Lock()
 	defer f.inbox.mutex.Unlock()
-	f.inbox.input.Key = key
+	if f.inbox.err == nil {
+		f.inbox.input.Key = key
+		f.generation.Store(uint64(generation))
+	}
+}
+
+// getLogID requires that the feed has had a head.
+func (f *feed) getLogID() eventlog.LogID {
+	return eventlog.LogID{StoreID: f.storeID, Generation: eventlog.StoreGeneration(f.generation.Load())}
 }
 
 // OnMessage implements backend.Listener.

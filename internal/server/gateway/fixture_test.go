@@ -29,6 +29,8 @@ const (
 	testTimeout = 30 * time.Second
 )
 
+var testLogID = eventlog.LogID{StoreID: testStoreID}
+
 // testBackend is one store that confirms every push at once.
 type testBackend struct {
 	backend.Backend
@@ -129,14 +131,14 @@ func (b *testBackend) Send(_ string, _ backend.Connection, message *wire.ClientM
 	}
 }
 
-func (b *testBackend) ReadHead(context.Context, string) (eventlog.Cursor, error) {
+func (b *testBackend) ReadLogHead(context.Context, eventlog.LogID) (eventlog.Cursor, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.cursors[len(b.records)], b.readErr
 }
 
 func (b *testBackend) ReadHistory(ctx context.Context, storeID string) (backend.History, error) {
-	head, err := b.ReadHead(ctx, storeID)
+	head, err := b.ReadLogHead(ctx, eventlog.LogID{StoreID: storeID})
 	return backend.History{Head: head}, err
 }
 
@@ -144,7 +146,7 @@ func (*testBackend) ReportLoss(context.Context, string, uint64, eventlog.EpochKe
 	return backend.ErrUnavailable
 }
 
-func (b *testBackend) ReadBlocks(_ context.Context, _ string, afterSeq uint64, _ int) ([]eventlog.Block, error) {
+func (b *testBackend) ReadBlocks(_ context.Context, _ eventlog.LogID, afterSeq uint64, _ int) ([]eventlog.Block, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	blockEventCount := b.blockEventCount

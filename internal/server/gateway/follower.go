@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
@@ -33,23 +35,25 @@ type Follower struct {
 	feed                *feed
 	cursor              eventlog.Cursor
 	isCaughtUp, isStale bool
+	// startGeneration is that of the first cursor, and 0 once the feed has had it too.
+	startGeneration eventlog.StoreGeneration
 	// bypass is nil until the follower reads the stored log, and again once it has caught up.
 	bypass *laneBypass
 }
 
-// Follow starts after cursor, which the caller has verified. Close must follow.
-func (g *Gateway) Follow(storeID string, cursor eventlog.Cursor) (*Follower, error) {
+// Follow starts after cursor, which the caller has verified in log. Close must follow.
+func (g *Gateway) Follow(log eventlog.LogID, cursor eventlog.Cursor) (*Follower, error) {
 	g.mutex.Lock()
 	isDraining := g.isDraining
 	g.mutex.Unlock()
 	if isDraining {
 		return nil, errDraining
 	}
-	followed := g.acquireFeed(storeID)
+	followed := g.acquireFeed(log.StoreID)
 	followed.mutex.Lock()
 	defer followed.mutex.Unlock()
 	followed.state.AddFollower()
-	return &Follower{feed: followed, cursor: cursor}, nil
+	return &Follower{feed: followed, cursor: cursor, startGeneration: log.Generation}, nil
 }
 
 // Close releases the follower.
@@ -81,6 +85,9 @@ func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (
 		headSeq, isStale, isReady, flushed := state.Head().Seq, state.IsStale(), state.IsReady(), f.feed.getFlushSignal()
 		f.feed.mutex.Unlock()
 
+		if err == nil && isReady {
+			err = f.checkStartGeneration()
+		}
 		if err == nil && action == delivery.ActionReadLog {
 			if block, err = f.readLog(ctx, headSeq, admit); errors.Is(err, errBecameStale) {
 				action, isStale, err = delivery.ActionWait, true, nil
@@ -108,6 +115,15 @@ func (f *Follower) Peek(ctx context.Context, admit func(eventlog.Block) error) (
 	}
 }
 
+// checkStartGeneration refuses a feed that has joined another generation than the follower's cursor. Either may be outdated.
+func (f *Follower) checkStartGeneration() error {
+	if f.startGeneration != 0 && f.startGeneration != f.feed.getLogID().Generation {
+		return fmt.Errorf("follow store %q: %w", f.feed.storeID, backend.ErrGenerationChanged)
+	}
+	f.startGeneration = 0
+	return nil
+}
+
 // readLog does not read a block that admit refuses as it was last refused. Stalled followers
 // would otherwise spend their store's share of the lane on blocks that they discard.
 func (f *Follower) readLog(ctx context.Context, headSeq uint64, admit func(eventlog.Block) error) (eventlog.Block, error) {
@@ -130,9 +146,9 @@ func (f *Follower) readLog(ctx context.Context, headSeq uint64, admit func(event
 	var block eventlog.Block
 	err := f.bypass.run(ctx, f.cursor.Seq, func(ctx context.Context, isUrgent bool) (size int, err error) {
 		if log := f.feed.gateway.log; !isUrgent {
-			block, err = log.ReadIfAdmitted(ctx, f.feed.storeID, f.cursor.Seq, checkRefusal)
+			block, err = log.ReadIfAdmitted(ctx, f.feed.getLogID(), f.cursor.Seq, checkRefusal)
 		} else if err = checkRefusal(); err == nil {
-			block, err = log.ReadUrgently(ctx, f.feed.storeID, f.cursor.Seq)
+			block, err = log.ReadUrgently(ctx, f.feed.getLogID(), f.cursor.Seq)
 		}
 		return block.PlainSize, err
 	})

@@ -14,7 +14,7 @@ import (
 func TestFollowerReportsStalenessDuringABlockedRead(t *testing.T) {
 	f := startFixture(t, Config{})
 	f.backend.commit(true, f.backend.newRecords(1, 10)...)
-	follower, err := f.gateway.Follow(testStoreID, startCursor)
+	follower, err := f.gateway.Follow(testLogID, startCursor)
 	require.NoError(t, err)
 	defer follower.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

@@ -334,7 +334,7 @@ func TestFollower(t *testing.T) {
 	f := startFixture(t, Config{})
 	f.backend.commit(false, f.backend.newRecords(100, 10)...)
 	cursor := f.backend.cursors[7]
-	follower, err := f.gateway.Follow(testStoreID, cursor)
+	follower, err := f.gateway.Follow(testLogID, cursor)
 	require.NoError(t, err)
 	defer follower.Close()
 	admitAll := func(eventlog.Block) error { return nil }
@@ -370,7 +370,7 @@ func TestFollower(t *testing.T) {
 func TestFollowerDoesNotReadBlockThatItCannotAdmit(t *testing.T) {
 	f := startFixture(t, Config{})
 	f.backend.commit(false, f.backend.newRecords(3, 10)...)
-	follower, err := f.gateway.Follow(testStoreID, startCursor)
+	follower, err := f.gateway.Follow(testLogID, startCursor)
 	require.NoError(t, err)
 	defer follower.Close()
 	errRefused := errors.New("refused")

@@ -71,7 +71,7 @@ func (f *feed) answerHeadRequests() {
 		f.mutex.Lock()
 		known := f.state.Head()
 		f.mutex.Unlock()
-		head, err := f.gateway.backend.ReadHead(context.Background(), f.storeID)
+		head, err := f.gateway.backend.ReadLogHead(context.Background(), f.getLogID())
 		// A head that contradicts the feed's follows a reset of the partition, which is about to end the feed.
 		if err != nil || (head.Seq <= known.Seq && head != known) {
 			time.Sleep(readRetryInterval)

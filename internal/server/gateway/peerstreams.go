@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/logread/blockstream"
 )
 
@@ -21,8 +22,8 @@ var errStreamDeclined = errors.New("this node has no reader of the store, or no 
 
 // StreamRequest asks another node for an aligned stream.
 type StreamRequest struct {
-	StoreID string
-	Target  blockstream.Range
+	eventlog.LogID
+	Target blockstream.Range
 	// NodeID is the node to ask, or 0 for the owner: the replica that encodes Target for the whole cluster.
 	NodeID uint64
 	// HasIdleEncoder offers to encode Target in place of the owner.
@@ -49,6 +50,9 @@ func (g *Gateway) ExportStream(callerID uint64, request StreamRequest) (envelope
 	g.mutex.Lock()
 	f, target := g.feeds[request.StoreID], request.Target
 	g.mutex.Unlock()
+	if f == nil || f.getLogID() != request.LogID {
+		return nil, errStreamDeclined
+	}
 	// Every long backlog has streams of each replica, so the slowest one would set the pace of all readers.
 	if request.HasIdleEncoder {
 		if cancel, isFound := g.encodings.LoadAndDelete(encodingKey{f, target.StartSeq}); isFound {
@@ -94,7 +98,7 @@ func (f *feed) fetchStream(ctx context.Context, target blockstream.Range, nodeID
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerStreamTimeout)
 	defer cancel()
-	request := StreamRequest{StoreID: f.storeID, Target: target, NodeID: nodeID}
+	request := StreamRequest{LogID: f.getLogID(), Target: target, NodeID: nodeID}
 	envelope, err := g.config.FetchStream(ctx, request)
 	for delay := minPeerStreamDelay; err == nil && len(envelope) == 0; delay = min(2*delay, maxPeerStreamDelay) {
 		if err = sleep(ctx, delay); err != nil {
@@ -115,7 +119,7 @@ func (f *feed) fetchStream(ctx context.Context, target blockstream.Range, nodeID
 		f.mutex.Lock()
 		head := f.state.Head()
 		f.mutex.Unlock()
-		err = g.log.VerifyOnly(ctx, f.storeID, end, head)
+		err = g.log.VerifyOnly(ctx, request.LogID, end, head)
 	}
 	if err != nil {
 		return nil

@@ -136,7 +136,7 @@ func (f *feed) readForEncoding(ctx context.Context, afterSeq uint64) (eventlog.B
 	}
 	ctx, cancel := context.WithTimeout(ctx, encodingReadTimeout)
 	defer cancel()
-	return f.gateway.log.ReadUrgently(ctx, f.storeID, afterSeq)
+	return f.gateway.log.ReadUrgently(ctx, f.getLogID(), afterSeq)
 }
 
 // sendFromStream returns the cursor after what it has sent, which may be nothing.

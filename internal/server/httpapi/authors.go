@@ -21,11 +21,11 @@ func (s *Server) serveAuthors(ctx context.Context, current *exchange) error {
 			return err
 		}
 	}
-	head, err := s.clusterLog.readHead(ctx, current.storeID)
+	_, history, err := s.clusterLog.openLog(ctx, current.storeID)
 	if err != nil {
 		return err
 	}
-	clientIDs, err := s.config.Snapshots.ListAuthors(ctx, current.storeID, head.Seq, idPrefixes)
+	clientIDs, err := s.config.Snapshots.ListAuthors(ctx, current.storeID, history.Head.Seq, idPrefixes)
 	if err == nil {
 		WriteJSON(current.response, apiwire.Authors{ClientIDs: append([]string{}, clientIDs...)})
 	}

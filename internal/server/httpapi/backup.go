@@ -170,7 +170,8 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	case fragment.GetIsDeleted():
 		return true, r.target.DeleteStore(ctx, storeID)
 	}
-	if err = r.restoreEvents(ctx, fragment, history.Head); err != nil {
+	pipeline := r.newImport(fragment, history)
+	if err = r.restoreEvents(ctx, fragment, pipeline); err != nil {
 		if history.CutSeq != nil && classifyError(err).Status == http.StatusConflict {
 			// The store's numbers name other events than they do for the backup's clients.
 			err = cmp.Or(r.target.CutStore(ctx, storeID, 0), err)
@@ -188,10 +189,20 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	return isChanged, nil
 }
 
-func (r *pageRestore) restoreEvents(ctx context.Context, fragment *backupwire.Fragment, head eventlog.Cursor) error {
+func (r *pageRestore) newImport(fragment *backupwire.Fragment, history backend.History) *blockImport {
+	log := eventlog.LogID{StoreID: fragment.GetStoreId(), Generation: history.Generation}
+	pipeline := &blockImport{Server: r.Server, LogID: log, head: history.Head, maxBlockSize: eventlog.MaxPlainSize, isRestore: !fragment.GetIsCopy()}
+	// The first write of a restore starts an epoch in a partition without cuts.
+	pipeline.readGeneration = func(ctx context.Context) (eventlog.StoreGeneration, error) {
+		current, err := r.target.ReadHistory(ctx, log.StoreID)
+		return current.Generation, err
+	}
+	return pipeline
+}
+
+func (r *pageRestore) restoreEvents(ctx context.Context, fragment *backupwire.Fragment, pipeline *blockImport) error {
 	storeID, end := fragment.GetStoreId(), fragment.End()
-	pipeline := &blockImport{Server: r.Server, storeID: storeID, head: head, maxBlockSize: eventlog.MaxPlainSize, isRestore: !fragment.GetIsCopy()}
-	if head.Seq < end.Seq {
+	if pipeline.head.Seq < end.Seq {
 		// The cut comes first, because a repeated request skips a store that has its events.
 		if fragment.CutSeq != nil {
 			if err := r.target.CutStore(ctx, storeID, fragment.GetCutSeq()); err != nil {
@@ -199,16 +210,16 @@ func (r *pageRestore) restoreEvents(ctx context.Context, fragment *backupwire.Fr
 			}
 		}
 		if len(fragment.GetSummaries()) > 0 {
-			return r.restoreSummaries(ctx, fragment, head.Seq)
+			return r.restoreSummaries(ctx, fragment, pipeline)
 		} else if err := pipeline.importBlocks(ctx, fragment.NewBlockReader()); err != nil {
 			return err
 		}
 	}
-	return r.clusterLog.Verify(ctx, storeID, end, pipeline.head)
+	return pipeline.verifyCursor(ctx, end)
 }
 
-func (r *pageRestore) restoreSummaries(ctx context.Context, fragment *backupwire.Fragment, headSeq uint64) error {
-	storeID := fragment.GetStoreId()
+func (r *pageRestore) restoreSummaries(ctx context.Context, fragment *backupwire.Fragment, pipeline *blockImport) error {
+	storeID, headSeq := fragment.GetStoreId(), pipeline.head.Seq
 	for _, summary := range fragment.GetSummaries() {
 		endSeq, err := r.target.CheckSummary(summary)
 		if err != nil {
@@ -225,7 +236,7 @@ func (r *pageRestore) restoreSummaries(ctx context.Context, fragment *backupwire
 			return fmt.Errorf("store %q has %d events from another restore, which the archive's summaries do not continue; repeat the command with --allow-partial: %w", storeID, headSeq, eventlog.ErrHistoryMismatch)
 		}
 	}
-	return r.clusterLog.Verify(ctx, storeID, fragment.End(), eventlog.Cursor{})
+	return pipeline.verifyCursor(ctx, fragment.End())
 }
 
 // decodeTombstones returns the keys to restore in a store whose backup ends at headSeq. Version 0.2.0

@@ -11,25 +11,29 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
+
+// generationParameter keeps a client's cache from answering for another generation of the store.
+const generationParameter = "generation"
 
 func (s *Server) startBlockRead(ctx context.Context, current *exchange) (*logRead, error) {
 	read, err := s.startRead(ctx, current)
 	if err == nil && read.UntilSeq != nil {
 		// Blocks are never awaited, so a bound must be in the history.
-		read.head, err = read.log.findHeadAtLeast(ctx, current.storeID, *read.UntilSeq, read.head)
+		read.head, err = read.log.findHeadAtLeast(ctx, read.LogID, *read.UntilSeq, read.head)
 	}
 	return read, err
 }
 
 // findHeadAtLeast returns head, or the cursor of seq if that is a later position.
-func (l logSource) findHeadAtLeast(ctx context.Context, storeID string, seq uint64, head eventlog.Cursor) (eventlog.Cursor, error) {
+func (l logSource) findHeadAtLeast(ctx context.Context, log eventlog.LogID, seq uint64, head eventlog.Cursor) (eventlog.Cursor, error) {
 	if seq <= head.Seq {
 		return head, nil
 	}
-	return l.Resolve(ctx, storeID, seq, head)
+	return l.Resolve(ctx, log, seq, head)
 }
 
 // serveBlocks sends the blocks of a range as they are stored, except where newRangeReader trims one.
@@ -40,7 +44,7 @@ func (s *Server) serveBlocks(ctx context.Context, current *exchange) error {
 	}
 	read.setStreamHeaders(current.response, apiwire.BlocksContentType)
 	for cursor := read.start; cursor.Seq < read.getEndSeq() && ctx.Err() == nil; {
-		block, buffer, err := current.retainBlock(ctx, current.newRangeReader(read, cursor), cursor.Seq)
+		block, buffer, err := current.retainBlock(ctx, current.newRangeReader(read, cursor), read.LogID, cursor.Seq)
 		if err != nil {
 			return err
 		}
@@ -54,8 +58,8 @@ func (s *Server) serveBlocks(ctx context.Context, current *exchange) error {
 
 // newRangeReader reads the block of a response that has reached cursor.
 func (e *exchange) newRangeReader(read *logRead, cursor eventlog.Cursor) blockReader {
-	return func(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error) {
-		block, err := read.log.ReadAfter(ctx, storeID, seq)
+	return func(ctx context.Context, log eventlog.LogID, seq uint64) (eventlog.Block, error) {
+		block, err := read.log.ReadAfter(ctx, log, seq)
 		var trimBlock func() (eventlog.Block, error)
 		switch {
 		case err != nil:
@@ -72,7 +76,7 @@ func (e *exchange) newRangeReader(read *logRead, cursor eventlog.Cursor) blockRe
 		default:
 			return block, nil
 		}
-		err = read.log.RunInLane(ctx, storeID, func() (size int, err error) {
+		err = read.log.RunInLane(ctx, log.StoreID, func() (size int, err error) {
 			size = 2*block.GetStoredSize() + block.PlainSize
 			if err := reserveBuffer(&e.responseMemory, size); err != nil {
 				return 0, err
@@ -109,17 +113,17 @@ type blockKey struct {
 	isCompressed bool
 }
 
-type blockReader func(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error)
+type blockReader func(ctx context.Context, log eventlog.LogID, seq uint64) (eventlog.Block, error)
 
 // retainBlock reads a block, whose data is in a buffer that all its readers share.
 // The caller must release that.
-func (e *exchange) retainBlock(ctx context.Context, read blockReader, seq uint64) (retained eventlog.Block, buffer *memory.Buffer, err error) {
+func (e *exchange) retainBlock(ctx context.Context, read blockReader, log eventlog.LogID, seq uint64) (retained eventlog.Block, buffer *memory.Buffer, err error) {
 	err = e.prepareBody(ctx, func() error {
-		block, err := read(ctx, e.storeID, seq)
+		block, err := read(ctx, log, seq)
 		if err != nil {
 			return err
 		}
-		key := blockKey{rangeKey{e.storeID, block.Start, block.End}, block.IsCompressed}
+		key := blockKey{rangeKey{log, block.Start, block.End}, block.IsCompressed}
 		if buffer = e.server.memory.responseBodies.FindBuffer(key); buffer == nil {
 			if err := reserveBuffer(&e.responseMemory, cap(block.Data)); err != nil {
 				return err
@@ -153,7 +157,7 @@ func (s *Server) serveNextBlock(ctx context.Context, current *exchange) error {
 		current.response.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	block, buffer, err := current.retainBlock(ctx, read.log.ReadAfter, read.start.Seq)
+	block, buffer, err := current.retainBlock(ctx, read.log.ReadAfter, read.LogID, read.start.Seq)
 	if err != nil {
 		return err
 	}
@@ -162,32 +166,38 @@ func (s *Server) serveNextBlock(ctx context.Context, current *exchange) error {
 		return current.writeBlock(block)
 	}
 	// A relative reference keeps a proxy's path prefix.
-	current.response.Header().Set("Location", "blocks/"+block.End.String()+formatAddressingQuery(current.request))
+	query := selectAddressingQuery(current.request)
+	query.Set(generationParameter, read.Generation.String())
+	current.response.Header().Set("Location", "blocks/"+block.End.String()+"?"+query.Encode())
 	current.response.WriteHeader(http.StatusTemporaryRedirect)
 	return nil
 }
 
 // serveSealedBlock sends the sealed block that ends at the cursor in the path. The
-// cursor's prefix hash determines the events, so the response is immutable.
+// cursor's prefix hash determines the events, and the generation their topics and commit times, so the response is immutable.
 func (s *Server) serveSealedBlock(ctx context.Context, current *exchange) error {
 	end, err := eventlog.ParseCursor(path.Base(current.request.URL.Path))
 	if err != nil {
 		return err
 	}
-	head, err := s.clusterLog.readHead(ctx, current.storeID)
-	if err == nil {
-		err = s.clusterLog.Verify(ctx, current.storeID, end, head)
+	log, history, err := s.clusterLog.openLog(ctx, current.storeID)
+	if err != nil {
+		return err
+	}
+	err = s.clusterLog.Verify(ctx, log, end, history.Head)
+	if requested := current.request.URL.Query().Get(generationParameter); err == nil && requested != "" && requested != log.Generation.String() {
+		err = fmt.Errorf("store %q: %w", log.StoreID, backend.ErrGenerationChanged)
 	}
 	if err != nil {
 		return err
 	}
 	var body []byte
 	err = current.prepareBody(ctx, func() error {
-		block, err := s.clusterLog.ReadBefore(ctx, current.storeID, end.Seq)
+		block, err := s.clusterLog.ReadBefore(ctx, log, end.Seq)
 		if err == nil && !block.IsSealed {
 			// The redirect may be from a node that has read another replica, or from before a crash.
 			err = s.clusterLog.RunInLane(ctx, current.storeID, func() (size int, err error) {
-				block, err = s.config.Replica.FindSealedBlock(ctx, current.storeID, end.Seq)
+				block, err = s.config.Replica.FindSealedBlock(ctx, log, end.Seq)
 				return len(block.Data), err
 			})
 		}

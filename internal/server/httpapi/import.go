@@ -45,9 +45,11 @@ type importedBlock struct {
 // store holds a prefix of the request.
 type blockImport struct {
 	*Server
-	storeID      string
+	eventlog.LogID
 	maxBlockSize int
 	isRestore    bool
+	// readGeneration is set if the import may itself change the generation, which it then follows.
+	readGeneration func(ctx context.Context) (eventlog.StoreGeneration, error)
 	// schema, if it is not nil, applies to the events that the store lacks.
 	schema     *schemas.Schema
 	mapVersion uint64
@@ -59,11 +61,11 @@ type blockImport struct {
 }
 
 func (s *Server) serveImport(ctx context.Context, current *exchange) error {
-	head, err := s.clusterLog.readHead(ctx, current.storeID)
+	log, history, err := s.clusterLog.openLog(ctx, current.storeID)
 	if err != nil {
 		return err
 	}
-	pipeline := &blockImport{Server: s, storeID: current.storeID, head: head, maxBlockSize: apiwire.MaxImportBlockSize, reservation: &current.requestMemory}
+	pipeline := &blockImport{Server: s, LogID: log, head: history.Head, maxBlockSize: apiwire.MaxImportBlockSize, reservation: &current.requestMemory}
 	if pipeline.schema, pipeline.mapVersion, err = s.config.Gateway.FindSchema(current.storeID); err != nil {
 		return err
 	}
@@ -180,13 +182,32 @@ func validateBlock(block eventlog.Block, schema *schemas.Schema, headSeq uint64)
 	return nil
 }
 
+// getRequiredGeneration returns the sequencer.AppendRequest.StoreGeneration of the import's writes.
+func (i *blockImport) getRequiredGeneration() eventlog.StoreGeneration {
+	if i.readGeneration != nil {
+		return 0
+	}
+	return i.Generation
+}
+
+func (i *blockImport) verifyCursor(ctx context.Context, cursor eventlog.Cursor) error {
+	err := i.clusterLog.Verify(ctx, i.LogID, cursor, i.head)
+	if i.readGeneration == nil || !errors.Is(err, backend.ErrGenerationChanged) {
+		return err
+	}
+	if i.Generation, err = i.readGeneration(ctx); err != nil {
+		return err
+	}
+	return i.clusterLog.Verify(ctx, i.LogID, cursor, eventlog.Cursor{})
+}
+
 func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) error {
 	if err := <-block.validation; err != nil {
 		return err
 	}
 	if block.End.Seq <= i.head.Seq {
 		// An earlier attempt has committed it, unless the store has other events.
-		return i.clusterLog.Verify(ctx, i.storeID, block.End, i.head)
+		return i.verifyCursor(ctx, block.End)
 	}
 	if block.Start.Seq <= i.head.Seq && block.Start != i.head {
 		rest, err := block.SliceAfter(i.head.Seq)
@@ -194,7 +215,7 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 			return err
 		}
 		if rest.Start != i.head {
-			return fmt.Errorf("store %q has events up to seq %d that differ from the import: %w", i.storeID, i.head.Seq, eventlog.ErrHistoryMismatch)
+			return fmt.Errorf("store %q has events up to seq %d that differ from the import: %w", i.StoreID, i.head.Seq, eventlog.ErrHistoryMismatch)
 		}
 		block.Block = rest.Compress()
 	}
@@ -202,13 +223,13 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 		// A wait for each block of the window would hide the refusal of its first from the client for too long.
 		i.config.Gateway.WaitForStorage(ctx, block.GetStoredSize())
 	}
-	work := i.config.Gateway.DescribePush("", i.storeID, "", block.EventCount(), max(block.GetStoredSize(), block.PlainSize/plainSizeDivisor))
+	work := i.config.Gateway.DescribePush("", i.StoreID, "", block.EventCount(), max(block.GetStoredSize(), block.PlainSize/plainSizeDivisor))
 	grant, err := i.admitAppend(ctx, work, importAdmissionTimeout)
 	if err != nil {
-		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.storeID, err)
+		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.StoreID, err)
 	}
 	appendContext, cancel := context.WithCancel(ctx)
-	wait := i.startAppend(appendContext, i.storeID, sequencer.AppendRequest{Import: &block.Block, IsRestore: i.isRestore, MapVersion: i.mapVersion}, grant)
+	wait := i.startAppend(appendContext, i.StoreID, sequencer.AppendRequest{Import: &block.Block, IsRestore: i.isRestore, MapVersion: i.mapVersion, StoreGeneration: i.getRequiredGeneration()}, grant)
 	block.waitForAppend = func() (sequencer.AppendResult, error) {
 		// The timeout starts late, because a slow upload delays this call.
 		defer cancel()
@@ -222,12 +243,12 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 func (i *blockImport) confirmBlock(ctx context.Context, block *importedBlock) error {
 	result, err := block.waitForAppend()
 	if err != nil {
-		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.storeID, err)
+		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.StoreID, err)
 	}
 	// A concurrent or delayed attempt may have committed the same events.
 	isRejected := result.Status == sequencer.AppendDuplicate || result.Status == sequencer.AppendServerAhead
 	if isRejected && result.HeadSeq >= block.End.Seq {
-		err = i.clusterLog.Verify(ctx, i.storeID, block.End, i.head)
+		err = i.verifyCursor(ctx, block.End)
 		if err != nil && !errors.Is(err, eventlog.ErrHistoryMismatch) {
 			return err
 		}
@@ -242,7 +263,7 @@ func (i *blockImport) confirmBlock(ctx context.Context, block *importedBlock) er
 	case sequencer.AppendDuplicate:
 		return i.describeDuplicate(block.Block, result.Duplicates[0])
 	}
-	return i.describeRejection(ctx, i.storeID, block.Start.Seq, result)
+	return i.describeRejection(ctx, i.StoreID, block.Start.Seq, result)
 }
 
 func (i *blockImport) describeDuplicate(block eventlog.Block, duplicate sequencer.Duplicate) error {

@@ -55,7 +55,7 @@ func TestImportedBlocksPassAdmission(t *testing.T) {
 		server := New(Config{Backend: target, BackendTimeout: time.Minute, Gateway: gateway.New(target, gateway.Config{})})
 		defer server.config.Gateway.Close()
 		start, body := eventlog.StartCursor("store"), encodeImportBody(target.appendCount, 512<<10)
-		pipeline, startTime := &blockImport{Server: server, storeID: "store", head: start, maxBlockSize: apiwire.MaxImportBlockSize}, time.Now()
+		pipeline, startTime := &blockImport{Server: server, LogID: eventlog.LogID{StoreID: "store"}, head: start, maxBlockSize: apiwire.MaxImportBlockSize}, time.Now()
 		require.NoError(t, pipeline.importBlocks(t.Context(), body))
 		require.GreaterOrEqual(t, target.startTimes[1].Sub(startTime), time.Second, "without a receipt, the first block holds its leader's window")
 	})
@@ -85,7 +85,7 @@ func importSmallBlocks(ctx context.Context, use *memory.Use, onAppend func(endSe
 	defer server.config.Gateway.Close()
 	reservation := use.NewReservation("store")
 	defer reservation.Release()
-	pipeline := &blockImport{Server: server, storeID: "store", head: eventlog.StartCursor("store"), maxBlockSize: apiwire.MaxImportBlockSize, reservation: &reservation}
+	pipeline := &blockImport{Server: server, LogID: eventlog.LogID{StoreID: "store"}, head: eventlog.StartCursor("store"), maxBlockSize: apiwire.MaxImportBlockSize, reservation: &reservation}
 	return pipeline.importBlocks(ctx, encodeImportBody(smallBlockCount, smallBlockSize))
 }
 

@@ -36,7 +36,7 @@ func addMemoryUses(account *memory.Account) memoryUses {
 
 // rangeKey identifies events, because the hashes of the cursors cover them.
 type rangeKey struct {
-	storeID    string
+	log        eventlog.LogID
 	start, end eventlog.Cursor
 }
 

@@ -122,18 +122,18 @@ func (p *pageBuilder) admitBlock(block eventlog.Block) error {
 
 // readPlainBlock returns the uncompressed block that continues the page at its cursor.
 func (p *pageBuilder) readPlainBlock(ctx context.Context) (eventlog.Block, error) {
-	block, err := p.log.ReadForPage(ctx, p.storeID, p.cursor.Seq, p.head.Seq, p.IsBackward)
+	block, err := p.log.ReadForPage(ctx, p.LogID, p.cursor.Seq, p.head.Seq, p.IsBackward)
 	if err == nil {
 		err = p.admitBlock(block)
 	}
 	if err != nil {
 		return eventlog.Block{}, err
 	}
-	return p.log.Decompress(p.storeID, block)
+	return p.log.Decompress(p.LogID, block)
 }
 
 func (p *pageBuilder) addNextBlock(ctx context.Context) error {
-	skipped, err := p.log.SkipUnselected(ctx, p.topicQuery, p.cursor, p.getEndSeq(), p.head)
+	skipped, err := p.log.SkipUnselected(ctx, p.getTopicQuery(), p.cursor, p.getEndSeq(), p.head)
 	if err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (p *pageBuilder) addPreviousBlock(ctx context.Context) error {
 
 // waitForEvents follows the store until page has an event or deadline has passed.
 func (s *Server) waitForEvents(ctx context.Context, page *pageBuilder, deadline time.Time) error {
-	follower, err := s.config.Gateway.Follow(page.storeID, page.cursor)
+	follower, err := s.config.Gateway.Follow(page.LogID, page.cursor)
 	if err != nil {
 		return err
 	}
@@ -212,7 +212,7 @@ func (s *Server) waitForEvents(ctx context.Context, page *pageBuilder, deadline 
 		case err != nil:
 			return err
 		case batch.IsStale:
-			return fmt.Errorf("no contact with a majority of the replicas of store %q: %w", page.storeID, backend.ErrUnavailable)
+			return fmt.Errorf("no contact with a majority of the replicas of store %q: %w", page.StoreID, backend.ErrUnavailable)
 		}
 		// Only the sequence number of the head is used from here on.
 		page.head = eventlog.Cursor{Seq: max(page.head.Seq, batch.HeadSeq)}

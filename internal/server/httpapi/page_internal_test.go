@@ -29,9 +29,11 @@ func (congestedLoad) MeasureLoad() pacing.Load      { return pacing.Load{CPUTime
 // fixedLog gives every store the same block.
 type fixedLog struct{ block eventlog.Block }
 
-func (l fixedLog) ReadHead(context.Context, string) (eventlog.Cursor, error) { return l.block.End, nil }
+func (l fixedLog) ReadLogHead(context.Context, eventlog.LogID) (eventlog.Cursor, error) {
+	return l.block.End, nil
+}
 
-func (l fixedLog) ReadBlocks(context.Context, string, uint64, int) ([]eventlog.Block, error) {
+func (l fixedLog) ReadBlocks(context.Context, eventlog.LogID, uint64, int) ([]eventlog.Block, error) {
 	time.Sleep(time.Microsecond)
 	return []eventlog.Block{l.block}, nil
 }
@@ -55,7 +57,7 @@ func runWithFullLane(t *testing.T, eventCount int, test func(t *testing.T, block
 			}()
 		}
 		time.Sleep(time.Second)
-		server := &Server{localLog: logSource{log, logread.New(log, controller, account, 1<<20), time.Minute}, memory: addMemoryUses(account)}
+		server := &Server{localLog: newTestLogSource(log, controller, account), memory: addMemoryUses(account)}
 		test(t, len(log.block.Data)+log.block.PlainSize, func(storeID string, isBackward bool, timeout time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()

@@ -91,7 +91,7 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 		defer context.AfterFunc(current.request.Context(), cancel)()
 	}
 	if push.BaseCursor != nil {
-		if err := s.verifyBase(ctx, current, &push); err != nil {
+		if err := s.verifyBase(ctx, pending, &push); err != nil {
 			return err
 		}
 	}
@@ -112,15 +112,29 @@ func (s *Server) servePush(ctx context.Context, current *exchange) error {
 	return nil
 }
 
-func (s *Server) verifyBase(ctx context.Context, current *exchange, push *apiwire.Push) error {
-	storeID, base := current.storeID, *push.BaseCursor
-	err := current.grant.CheckSubscription(storeID, push.Subscription)
-	switch {
-	case err != nil:
-	case push.Subscription != nil:
-		_, err = s.clusterLog.Unmask(ctx, storeID, push.Subscription, base.Cursor, eventlog.Cursor{})
-	default:
-		err = s.clusterLog.CheckProof(ctx, s.config.Backend, storeID, base, s.clusterLog.Verify(ctx, storeID, base.Cursor, eventlog.Cursor{}))
+// verifyBase also binds pending to the generation in which its base is valid.
+func (s *Server) verifyBase(ctx context.Context, pending *pendingPush, push *apiwire.Push) error {
+	storeID, base := pending.storeID, *push.BaseCursor
+	if err := pending.exchange.grant.CheckSubscription(storeID, push.Subscription); err != nil {
+		return err
+	}
+	history, err := s.config.Backend.ReadHistory(ctx, storeID)
+	if err != nil {
+		return fmt.Errorf("read head of store %q: %w", storeID, err)
+	}
+	log := eventlog.LogID{StoreID: storeID, Generation: history.Generation}
+	if pending.request.StoreGeneration = log.Generation; push.Subscription != nil {
+		_, err = s.clusterLog.Unmask(ctx, log, push.Subscription, base.Cursor, history.Head)
+		return err
+	}
+	return s.clusterLog.CheckProof(ctx, s.config.Backend, storeID, base, s.clusterLog.Verify(ctx, log, base.Cursor, history.Head))
+}
+
+// checkSeqExists returns a history mismatch if seq is beyond a fresh head of the store.
+func (s *Server) checkSeqExists(ctx context.Context, storeID string, seq uint64) error {
+	log, history, err := s.clusterLog.openLog(ctx, storeID)
+	if err == nil && seq > history.Head.Seq {
+		_, err = s.clusterLog.Resolve(ctx, log, seq, history.Head)
 	}
 	return err
 }
@@ -186,7 +200,7 @@ func (s *Server) appendNewEvents(ctx context.Context, push *pendingPush) error {
 		push.request.Turn = ""
 		return push.rateErr
 	case sequencer.AppendDuplicate:
-		return s.resolveDuplicates(ctx, push, result.Duplicates)
+		return s.resolveDuplicates(ctx, push, result)
 	}
 	return s.describeRejection(ctx, push.storeID, request.BaseSeq, result)
 }
@@ -244,12 +258,12 @@ func (s *Server) describeRejection(ctx context.Context, storeID string, baseSeq 
 		}
 	case sequencer.AppendBaseUnknown:
 		// The author may have read an event from a follower that applied it before the leader.
-		if _, err := s.clusterLog.Resolve(ctx, storeID, baseSeq, eventlog.Cursor{}); err != nil {
+		if err := s.checkSeqExists(ctx, storeID, baseSeq); err != nil {
 			return err
 		}
 		return fmt.Errorf("leader of store %q was at seq %d, before base seq %d: %w", storeID, result.HeadSeq, baseSeq, backend.ErrUnavailable)
 	case sequencer.AppendBaseBeyondCut:
-		_, err := s.clusterLog.Resolve(ctx, storeID, baseSeq, eventlog.Cursor{})
+		err := s.checkSeqExists(ctx, storeID, baseSeq)
 		return cmp.Or(err, newCutError(storeID, "base_seq", "base_cursor", baseSeq, result.HeadSeq))
 	case sequencer.AppendInvalid:
 		return &apiwire.Error{Status: http.StatusBadRequest, Code: wire.CodeInvalidRequest, Message: result.Message}
@@ -259,9 +273,11 @@ func (s *Server) describeRejection(ctx context.Context, storeID string, baseSeq 
 	return fmt.Errorf("store %q: %s: %w", storeID, result.Message, errOverloaded)
 }
 
-func (s *Server) resolveDuplicates(ctx context.Context, push *pendingPush, duplicates []sequencer.Duplicate) error {
+func (s *Server) resolveDuplicates(ctx context.Context, push *pendingPush, answer sequencer.AppendResult) error {
+	// The rest of the push builds on these sequence numbers.
+	push.request.StoreGeneration = answer.StoreGeneration
 	var committedIndexes []int
-	for _, duplicate := range duplicates {
+	for _, duplicate := range answer.Duplicates {
 		index := push.newIndexes[duplicate.Index]
 		result := &push.results[index]
 		if duplicate.Outcome.IsRefused {
@@ -295,7 +311,7 @@ func (s *Server) compareWithLog(ctx context.Context, push *pendingPush, indexes 
 	for _, index := range indexes {
 		result := push.results[index]
 		if len(committed) == 0 || result.Seq > committed[len(committed)-1].Seq {
-			block, err := s.clusterLog.ReadBefore(ctx, push.storeID, result.Seq)
+			block, err := s.clusterLog.ReadBefore(ctx, eventlog.LogID{StoreID: push.storeID, Generation: push.request.StoreGeneration}, result.Seq)
 			if err == nil {
 				// The block replaces the parsed body. Beside it, a large retry would exceed its own share.
 				err = reserveBuffer(&push.exchange.requestMemory, 2*push.size+estimateDecodedSize(block))

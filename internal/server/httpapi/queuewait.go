@@ -44,7 +44,7 @@ func (s *Server) limitQueueWait(ctx context.Context, storeID string, timeout tim
 	watch := time.AfterFunc(interval, func() {
 		for ctx.Err() == nil {
 			deadline := time.Now().Add(timeout)
-			if _, err := s.config.Backend.ReadHead(ctx, storeID); err == nil {
+			if _, err := s.config.Backend.ReadHistory(ctx, storeID); err == nil {
 				expiry.Reset(time.Until(deadline))
 			}
 			select {

@@ -249,7 +249,7 @@ func TestSealedBlocksAreCacheable(t *testing.T) {
 	assert.Equal(t, "private, max-age=31536000, immutable", whole.header.Get("Cache-Control"))
 	block, err := apiwire.ReadBlock(bufio.NewReader(strings.NewReader(whole.body)), eventlog.MaxPlainSize)
 	require.NoError(t, err)
-	assert.True(t, block.IsCompressed && block.Start.Seq == 0 && strings.HasSuffix(path, block.End.String()))
+	assert.True(t, block.IsCompressed && block.Start.Seq == 0 && strings.Contains(path, "/blocks/"+block.End.String()+"?generation="))
 
 	part := f.send(http.MethodGet, path, "", "Range", "bytes=100-", "If-Range", whole.header.Get("ETag"))
 	assert.Equal(t, http.StatusPartialContent, part.status)

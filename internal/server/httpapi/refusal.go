@@ -59,7 +59,7 @@ func (s *Server) resolveRefusedDuplicates(ctx context.Context, push *pendingPush
 	for index, duplicate := range result.Duplicates {
 		result.Duplicates[index].Index = offsets[duplicate.Index]
 	}
-	return s.resolveDuplicates(ctx, push, result.Duplicates)
+	return s.resolveDuplicates(ctx, push, result)
 }
 
 func newRefusalError(eventID, reason string) error {

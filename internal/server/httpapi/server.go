@@ -54,10 +54,11 @@ const (
 // local reads wrap backend.ErrNoReplica if the node has none of the store.
 type Replica interface {
 	// FindSealedBlock returns the sealed block that holds event seq if any replica knows its end, and otherwise the zero Block.
-	FindSealedBlock(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error)
-	ReadLocalHead(ctx context.Context, storeID string) (eventlog.Cursor, error)
+	FindSealedBlock(ctx context.Context, log eventlog.LogID, seq uint64) (eventlog.Block, error)
+	// ReadLocalHistory returns only a Head and its Generation.
+	ReadLocalHistory(ctx context.Context, storeID string) (backend.History, error)
 	// ReadLocalBlocks is like backend.Backend.ReadBlocks.
-	ReadLocalBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
+	ReadLocalBlocks(ctx context.Context, log eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
 }
 
 // Config configures a Server. Backend, Gateway, Replica and Snapshots are required.
@@ -130,8 +131,8 @@ func New(config Config) *Server {
 	s := &Server{
 		streamTexts:      newTextCache(),
 		config:           config,
-		clusterLog:       logSource{config.Backend, config.Gateway.Log(), config.BackendTimeout},
-		localLog:         logSource{replica, logread.New(replica, nil, account, replicaCacheSize), config.BackendTimeout},
+		clusterLog:       logSource{config.Gateway.Log(), config.Backend, config.BackendTimeout},
+		localLog:         logSource{logread.New(replica, nil, account, replicaCacheSize), replica, config.BackendTimeout},
 		memory:           addMemoryUses(account),
 		importValidators: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 		requestCounter: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
@@ -147,7 +148,7 @@ func New(config Config) *Server {
 		"head":       {http.MethodGet: {"head", auth.Topics, apiwire.HeadParameters, s.serveHead, false}},
 		"stream":     {http.MethodGet: {streamEndpointName, auth.Topics, apiwire.StreamParameters, s.serveStream, true}},
 		"blocks":     {http.MethodGet: {"blocks", auth.Read, apiwire.BlockParameters, s.serveBlocks, true}},
-		"blocks/":    {http.MethodGet: {"sealed_block", auth.Read, nil, s.serveSealedBlock, true}},
+		"blocks/":    {http.MethodGet: {"sealed_block", auth.Read, []string{generationParameter}, s.serveSealedBlock, true}},
 		"next-block": {http.MethodGet: {"next_block", auth.Read, apiwire.BlockParameters, s.serveNextBlock, true}},
 		"import":     {http.MethodPost: {"import", auth.Admin, nil, s.serveImport, false}},
 		"snapshots/": {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
@@ -31,15 +32,15 @@ const (
 
 // Snapshots reaches the copies of view snapshots on the replicas of a store.
 type Snapshots interface {
-	// ListManifests returns the manifest of each replica that has one.
-	ListManifests(ctx context.Context, storeID string, reducerVersion int) ([]*viewsnapshot.Manifest, error)
+	// ListManifests returns the manifest of each replica that has one of that generation.
+	ListManifests(ctx context.Context, log eventlog.LogID, reducerVersion int) ([]*viewsnapshot.Manifest, error)
 	// ReadPart returns nil if no replica has the part.
 	ReadPart(ctx context.Context, storeID string, id viewsnapshot.PartID) ([]byte, error)
 	WritePart(ctx context.Context, storeID string, id viewsnapshot.PartID, data []byte) error
 	// Publish returns the parts that a reachable replica lacks.
-	Publish(ctx context.Context, storeID string, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error)
+	Publish(ctx context.Context, log eventlog.LogID, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error)
 	// FindOutcomes returns those of the events that are in the log up to cursor, which is in the store's history.
-	FindOutcomes(ctx context.Context, storeID string, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error)
+	FindOutcomes(ctx context.Context, log eventlog.LogID, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error)
 	// ListAuthors returns the clients that have used one of idPrefixes, from a replica that has the confirmed event minSeq.
 	ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefixes []string) ([]string, error)
 	// FindDrops returns those of the events that have a tombstone. An empty ClientID stands for every client.
@@ -87,12 +88,12 @@ func (e *exchange) readJSON(maxSize, maxListSize int, value any) error {
 	return nil
 }
 
-// findSnapshot passes over the snapshots of another history, which a replica keeps after an accepted loss of data.
-func (s *Server) findSnapshot(ctx context.Context, storeID string, reducerVersion int, head eventlog.Cursor) (*viewsnapshot.Manifest, error) {
-	manifests, err := s.config.Snapshots.ListManifests(ctx, storeID, reducerVersion)
+// findSnapshot passes over the snapshots of another history, which may lack a generation or precede a rollback.
+func (s *Server) findSnapshot(ctx context.Context, log eventlog.LogID, reducerVersion int, head eventlog.Cursor) (*viewsnapshot.Manifest, error) {
+	manifests, err := s.config.Snapshots.ListManifests(ctx, log, reducerVersion)
 	slices.SortFunc(manifests, func(a, b *viewsnapshot.Manifest) int { return cmp.Compare(b.Cursor.Seq, a.Cursor.Seq) })
 	for _, manifest := range manifests {
-		if err := s.clusterLog.Verify(ctx, storeID, manifest.Cursor, head); !errors.Is(err, eventlog.ErrHistoryMismatch) {
+		if err := s.clusterLog.Verify(ctx, log, manifest.Cursor, head); !errors.Is(err, eventlog.ErrHistoryMismatch) {
 			return manifest, err
 		}
 	}
@@ -104,12 +105,13 @@ func (s *Server) serveManifest(ctx context.Context, current *exchange) error {
 	if err != nil {
 		return err
 	}
-	head, err := s.clusterLog.readHead(ctx, current.storeID)
+	log, history, err := s.clusterLog.openLog(ctx, current.storeID)
 	if err != nil {
 		return err
 	}
+	head := history.Head
 	latest := apiwire.LatestSnapshot{HeadSeq: head.Seq}
-	if latest.Snapshot, err = s.findSnapshot(ctx, current.storeID, reducerVersion, head); err != nil {
+	if latest.Snapshot, err = s.findSnapshot(ctx, log, reducerVersion, head); err != nil {
 		return err
 	}
 	if latest.Snapshot != nil {
@@ -136,10 +138,10 @@ func (s *Server) servePublication(ctx context.Context, current *exchange) error 
 	if err != nil {
 		return err
 	}
-	latest, err := s.findSnapshot(ctx, current.storeID, reducerVersion, read.head)
+	latest, err := s.findSnapshot(ctx, read.LogID, reducerVersion, read.head)
 	var missing []viewsnapshot.PartID
 	if err == nil && (latest == nil || latest.Cursor.Seq <= manifest.Cursor.Seq) {
-		missing, err = s.config.Snapshots.Publish(ctx, current.storeID, &manifest)
+		missing, err = s.config.Snapshots.Publish(ctx, read.LogID, &manifest)
 	}
 	if err == nil {
 		WriteJSON(current.response, apiwire.PublishResult{Missing: append([]viewsnapshot.PartID{}, missing...)})
@@ -168,6 +170,11 @@ func (s *Server) servePartUpload(ctx context.Context, current *exchange) error {
 	if err == nil {
 		err = s.config.Snapshots.WritePart(ctx, current.storeID, id, data)
 	}
+	if errors.Is(err, backend.ErrUnavailable) {
+		// Replicas refuse the parts of a deleted store, but only the leader can confirm the deletion.
+		_, _, leaderErr := s.clusterLog.openLog(ctx, current.storeID)
+		err = cmp.Or(leaderErr, err)
+	}
 	if err == nil {
 		WriteJSON(current.response, apiwire.StoredPart{ID: id})
 	}
@@ -178,7 +185,7 @@ func (s *Server) servePart(ctx context.Context, current *exchange) error {
 	id, err := current.parsePartID()
 	if err == nil {
 		// A replica may not yet know of the store's deletion.
-		_, err = s.clusterLog.readHead(ctx, current.storeID)
+		_, _, err = s.clusterLog.openLog(ctx, current.storeID)
 	}
 	if err != nil {
 		return err
@@ -229,7 +236,7 @@ func (s *Server) serveDrops(ctx context.Context, current *exchange) error {
 	if err = cmp.Or(err, current.grant.CheckAuthors(current.storeID, events.ClientID)); err != nil {
 		return err
 	}
-	if _, err := s.clusterLog.readHead(ctx, current.storeID); err != nil {
+	if _, _, err := s.clusterLog.openLog(ctx, current.storeID); err != nil {
 		return err
 	}
 	drops, err := s.config.Snapshots.FindDrops(ctx, current.storeID, events)
@@ -251,7 +258,7 @@ func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
 	if err != nil {
 		return err
 	}
-	outcomes, err := s.config.Snapshots.FindOutcomes(ctx, current.storeID, read.start, events)
+	outcomes, err := s.config.Snapshots.FindOutcomes(ctx, read.LogID, read.start, events)
 	if err == nil {
 		WriteJSON(current.response, apiwire.OutcomeResponse{Outcomes: append([]apiwire.LoggedEvent{}, outcomes...)})
 	}
@@ -260,7 +267,7 @@ func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
 
 func (s *Server) serveMarks(ctx context.Context, current *exchange) error {
 	// A replica lists no marks for a deleted store.
-	if _, err := s.clusterLog.readHead(ctx, current.storeID); err != nil {
+	if _, _, err := s.clusterLog.openLog(ctx, current.storeID); err != nil {
 		return err
 	}
 	seqs, err := s.config.Snapshots.ListMarks(ctx, current.storeID)

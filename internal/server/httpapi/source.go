@@ -13,89 +13,91 @@ import (
 	"github.com/wistera/lineal/internal/server/logread"
 )
 
+type historyReader interface {
+	ReadHistory(ctx context.Context, storeID string) (backend.History, error)
+}
+
 // logSource reads logs from the cluster, or from this node's replicas only.
 type logSource struct {
-	source logread.Source
 	*logread.Reader
+	histories   historyReader
 	headTimeout time.Duration
 }
 
-func (l logSource) readHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
+// openLog returns the current generation of a store, and its fresh head.
+func (l logSource) openLog(ctx context.Context, storeID string) (eventlog.LogID, backend.History, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.headTimeout)
 	defer cancel()
-	head, err := l.source.ReadHead(ctx, storeID)
+	history, err := l.histories.ReadHistory(ctx, storeID)
 	if err != nil {
-		return eventlog.Cursor{}, fmt.Errorf("read head of store %q: %w", storeID, err)
+		return eventlog.LogID{}, history, fmt.Errorf("read head of store %q: %w", storeID, err)
 	}
-	return head, nil
-}
-
-func (s *Server) readHistory(ctx context.Context, storeID string) (backend.History, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.config.BackendTimeout)
-	defer cancel()
-	history, err := s.config.Backend.ReadHistory(ctx, storeID)
-	if err != nil {
-		return history, fmt.Errorf("read head of store %q: %w", storeID, err)
-	}
-	return history, nil
+	return eventlog.LogID{StoreID: storeID, Generation: history.Generation}, history, nil
 }
 
 // replicaSource adapts a Replica to logread.Source.
 type replicaSource struct{ replica Replica }
 
-func (r replicaSource) ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
-	return r.replica.ReadLocalHead(ctx, storeID)
+func (r replicaSource) ReadHistory(ctx context.Context, storeID string) (backend.History, error) {
+	return r.replica.ReadLocalHistory(ctx, storeID)
 }
 
-func (r replicaSource) ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	return r.replica.ReadLocalBlocks(ctx, storeID, afterSeq, maxSize)
+func (r replicaSource) ReadLogHead(ctx context.Context, log eventlog.LogID) (eventlog.Cursor, error) {
+	history, err := r.ReadHistory(ctx, log.StoreID)
+	if err == nil && history.Generation != log.Generation {
+		err = backend.ErrGenerationChanged
+	}
+	return history.Head, err
+}
+
+func (r replicaSource) ReadBlocks(ctx context.Context, log eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	return r.replica.ReadLocalBlocks(ctx, log, afterSeq, maxSize)
 }
 
 // logRead is a query that has been resolved against a fresh head.
 type logRead struct {
 	// Query has no IsUntilHead: UntilSeq replaces it.
 	apiwire.Query
+	eventlog.LogID
 	log         logSource
-	storeID     string
 	start, head eventlog.Cursor
 	signer      cursorSigner
-	topicQuery  eventlog.TopicQuery
 }
 
 // startRead verifies the start position of the request.
 func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRead, err error) {
 	storeID, query := current.storeID, current.query
-	read = &logRead{Query: query, log: s.clusterLog, storeID: storeID, signer: cursorSigner{subscription: query.Subscription}}
-	var history backend.History
+	read = &logRead{Query: query, log: s.clusterLog, signer: cursorSigner{subscription: query.Subscription}}
 	if query.IsLocal {
 		// A replica alone knows neither the current epoch nor its cuts.
 		read.log = s.localLog
-		history.Head, err = read.log.readHead(ctx, storeID)
-	} else if history, err = s.readHistory(ctx, storeID); query.Subscription == nil && current.acceptsSignedCursors() {
-		read.signer = newCursorSigner(history.Key, storeID)
 	}
-	if read.head = history.Head; err != nil {
+	logID, history, err := read.log.openLog(ctx, storeID)
+	if err != nil {
 		return nil, err
 	}
-	read.topicQuery = eventlog.TopicQuery{StoreID: storeID, Key: history.Key, Subscription: query.Subscription}
+	read.LogID, read.head = logID, history.Head
+	if !query.IsLocal && query.Subscription == nil && current.acceptsSignedCursors() {
+		read.signer = newCursorSigner(history.Key, storeID)
+	}
 	if query.IsUntilHead {
 		read.UntilSeq, read.IsUntilHead = new(read.head.Seq), false
 	}
 	switch {
 	case query.Cursor != nil && query.Subscription != nil:
-		read.start, err = read.log.Unmask(ctx, storeID, query.Subscription, *query.Cursor, read.head)
+		read.start, err = read.log.Unmask(ctx, logID, query.Subscription, *query.Cursor, read.head)
 	case query.Cursor != nil:
-		read.start, err = *query.Cursor, read.log.Verify(ctx, storeID, *query.Cursor, read.head)
+		read.start, err = *query.Cursor, read.log.Verify(ctx, logID, *query.Cursor, read.head)
 		if !query.IsLocal {
 			err = read.log.CheckProof(ctx, s.config.Backend, storeID, eventlog.SignedCursor{Cursor: read.start, Signature: query.Signature}, err)
 		}
 	case query.AfterSeq != nil:
-		read.start, err = read.log.Resolve(ctx, storeID, *query.AfterSeq, read.head)
+		read.start, err = read.log.Resolve(ctx, logID, *query.AfterSeq, read.head)
 		if err == nil && history.CutSeq != nil && *query.AfterSeq > *history.CutSeq && !query.TrustsSeq {
 			err = newCutError(storeID, "after_seq", "cursor", *query.AfterSeq, *history.CutSeq)
 		}
 	case query.Since != nil:
-		read.start, err = read.log.ResolveTime(ctx, storeID, *query.Since, read.head)
+		read.start, err = read.log.ResolveTime(ctx, logID, *query.Since, read.head)
 	case query.IsFromHead || query.IsBackward:
 		read.start = read.head
 	default:
@@ -106,6 +108,10 @@ func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRea
 		read.head = read.start
 	}
 	return read, err
+}
+
+func (r *logRead) getTopicQuery() eventlog.TopicQuery {
+	return eventlog.TopicQuery{LogID: r.LogID, Subscription: r.Subscription}
 }
 
 // selects reports whether the response includes event.
@@ -159,7 +165,7 @@ func (r *logRead) scanForward(block eventlog.Block, visit func(*blockScan) bool)
 		}
 	}
 	if err := scan.Err(); err != nil {
-		return eventlog.Cursor{}, fmt.Errorf("event %d of store %q (%s): %w", scan.Record.Seq+1, r.storeID, err.Error(), eventlog.ErrCorrupt)
+		return eventlog.Cursor{}, fmt.Errorf("event %d of store %q (%s): %w", scan.Record.Seq+1, r.StoreID, err.Error(), eventlog.ErrCorrupt)
 	}
 	return scan.getCursor(), nil
 }

@@ -30,9 +30,9 @@ func ExpandStoreParameter(next http.Handler) http.Handler {
 	})
 }
 
-// formatAddressingQuery returns the part of the original query that a relative redirect must
+// selectAddressingQuery returns the part of the original query that a relative redirect must
 // keep, with its "?", or "": the store ID if the path has the placeholder, and the token.
-func formatAddressingQuery(request *http.Request) string {
+func selectAddressingQuery(request *http.Request) url.Values {
 	_, rawQuery, _ := strings.Cut(request.RequestURI, "?")
 	original, _ := url.ParseQuery(rawQuery) // The endpoint has accepted it.
 	kept := url.Values{}
@@ -41,8 +41,5 @@ func formatAddressingQuery(request *http.Request) string {
 			kept[name] = original[name]
 		}
 	}
-	if len(kept) == 0 {
-		return ""
-	}
-	return "?" + kept.Encode()
+	return kept
 }

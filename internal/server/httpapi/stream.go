@@ -58,7 +58,7 @@ func (s *Server) serveStream(ctx context.Context, current *exchange) error {
 		current.response.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	follower, err := s.config.Gateway.Follow(current.storeID, read.start)
+	follower, err := s.config.Gateway.Follow(read.LogID, read.start)
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (s *eventStream) sendNextBatch(ctx context.Context) error {
 		if batch, err = s.follower.Peek(ctx, s.admitBlock); err == nil {
 			// The events continue the stream's cursor, so a later epoch includes all its positions.
 			if s.signer.Signer != nil && batch.Key != s.signer.key && batch.Block.EventCount() > 0 {
-				s.signer = newCursorSigner(batch.Key, s.storeID)
+				s.signer = newCursorSigner(batch.Key, s.StoreID)
 			}
 			encoded, err = s.prepareText(batch.Block)
 		}
@@ -160,7 +160,7 @@ func (s *eventStream) skipUnselected(ctx context.Context) {
 		return
 	}
 	// After a failure, the follower meets the cause too.
-	if skipped, err := s.log.SkipUnselected(ctx, s.topicQuery, s.cursor, s.getEndSeq(), s.head); err == nil && skipped != s.cursor {
+	if skipped, err := s.log.SkipUnselected(ctx, s.getTopicQuery(), s.cursor, s.getEndSeq(), s.head); err == nil && skipped != s.cursor {
 		s.cursor = skipped
 		s.follower.Advance(gateway.Batch{Block: eventlog.Block{End: skipped}})
 	}
@@ -182,7 +182,7 @@ func (s *eventStream) canShareText(block eventlog.Block) bool {
 // prepareText returns the events of block in reserved memory.
 func (s *eventStream) prepareText(block eventlog.Block) (encoded encodedEvents, err error) {
 	server, reservation := s.exchange.server, &s.exchange.responseMemory
-	key, isShared := textKey{rangeKey{s.storeID, block.Start, block.End}, s.signer.key}, s.canShareText(block)
+	key, isShared := textKey{rangeKey{s.LogID, block.Start, block.End}, s.signer.key}, s.canShareText(block)
 	encoded = encodedEvents{cursor: block.End, sentCursor: block.End}
 	if isShared && apiwire.EstimateTextSize(block) > unreservedSize {
 		s.sharedText = server.memory.responseBodies.FindBuffer(key)

@@ -11,7 +11,7 @@ import (
 func TestTextCacheSharesOnlyTheSameSmallBlock(t *testing.T) {
 	cache, encodeCount := newTextCache(), 0
 	getText := func(storeID string, block eventlog.Block) []byte {
-		text, err := cache.getText(textKey{rangeKey: rangeKey{storeID, block.Start, block.End}}, block, func() ([]byte, error) {
+		text, err := cache.getText(textKey{rangeKey: rangeKey{eventlog.LogID{StoreID: storeID}, block.Start, block.End}}, block, func() ([]byte, error) {
 			encodeCount++
 			return append(make([]byte, 0, 64), storeID...), nil
 		})

@@ -17,7 +17,7 @@ const (
 )
 
 type cacheEntry struct {
-	storeID string
+	log     eventlog.LogID
 	block   eventlog.Block
 	element *list.Element
 	// isUnused marks a block that was read ahead and has not been requested.
@@ -29,8 +29,8 @@ type cacheEntry struct {
 type cache struct {
 	mutex           sync.Mutex
 	size, maxSize   int
-	stores          map[string][]*cacheEntry // ordered by End.Seq
-	recency         list.List                // of *cacheEntry, most recent first
+	stores          map[eventlog.LogID][]*cacheEntry // ordered by End.Seq
+	recency         list.List                        // of *cacheEntry, most recent first
 	pausedReadCount int
 }
 
@@ -40,10 +40,10 @@ func searchEntries(entries []*cacheEntry, seq uint64) int {
 }
 
 // find returns a block that holds event seq.
-func (c *cache) find(storeID string, seq uint64) (block eventlog.Block, isFound bool) {
+func (c *cache) find(log eventlog.LogID, seq uint64) (block eventlog.Block, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entries := c.stores[storeID]
+	entries := c.stores[log]
 	index := searchEntries(entries, seq)
 	if index == len(entries) || entries[index].block.Start.Seq >= seq {
 		return eventlog.Block{}, false
@@ -62,17 +62,17 @@ func (c *cache) allowReadAhead() bool {
 	return c.pausedReadCount == 0
 }
 
-func (c *cache) add(storeID string, block eventlog.Block, isReadAhead bool) {
+func (c *cache) add(log eventlog.LogID, block eventlog.Block, isReadAhead bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entries := c.stores[storeID]
+	entries := c.stores[log]
 	index := searchEntries(entries, block.End.Seq)
 	if index < len(entries) && entries[index].block.End.Seq == block.End.Seq {
 		return
 	}
-	entry := &cacheEntry{storeID: storeID, block: block, isUnused: isReadAhead}
+	entry := &cacheEntry{log: log, block: block, isUnused: isReadAhead}
 	entry.element = c.recency.PushFront(entry)
-	c.stores[storeID] = slices.Insert(entries, index, entry)
+	c.stores[log] = slices.Insert(entries, index, entry)
 	c.size += cap(block.Data) + cap(block.Metadata) + entryOverhead
 	c.evictExcess()
 }
@@ -93,8 +93,10 @@ func (c *cache) evictExcess() {
 func (c *cache) removeStore(storeID string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for entries := c.stores[storeID]; len(entries) > 0; entries = c.stores[storeID] {
-		c.remove(entries[len(entries)-1])
+	for log := range c.stores {
+		for log.StoreID == storeID && len(c.stores[log]) > 0 {
+			c.remove(c.stores[log][len(c.stores[log])-1])
+		}
 	}
 }
 
@@ -112,11 +114,11 @@ func (c *cache) remove(entry *cacheEntry) {
 	}
 	c.recency.Remove(entry.element)
 	c.size -= cap(entry.block.Data) + cap(entry.block.Metadata) + entryOverhead
-	entries := c.stores[entry.storeID]
+	entries := c.stores[entry.log]
 	if len(entries) == 1 {
-		delete(c.stores, entry.storeID)
+		delete(c.stores, entry.log)
 		return
 	}
 	index := searchEntries(entries, entry.block.End.Seq)
-	c.stores[entry.storeID] = slices.Delete(entries, index, index+1)
+	c.stores[entry.log] = slices.Delete(entries, index, index+1)
 }

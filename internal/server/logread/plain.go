@@ -14,9 +14,9 @@ const (
 	maxCachedPlainSize = 2 * eventlog.TargetBlockSize
 )
 
-// plainKey identifies the records of a block, because the hashes cover them and the store's ID.
+// plainKey has the generation, because the hashes cover neither topics nor commit times.
 type plainKey struct {
-	storeID    string
+	log        eventlog.LogID
 	start, end eventlog.Cursor
 }
 
@@ -27,11 +27,11 @@ func newPlainCache() *lru.Cache[plainKey, eventlog.Block] {
 
 // Decompress is block.Decompress with a small cache. A reader that starts inside a block
 // needs it for its cursor and again for its events, and so does the next page.
-func (r *Reader) Decompress(storeID string, block eventlog.Block) (eventlog.Block, error) {
+func (r *Reader) Decompress(log eventlog.LogID, block eventlog.Block) (eventlog.Block, error) {
 	if !block.IsCompressed || block.PlainSize > maxCachedPlainSize {
 		return block.Decompress()
 	}
-	key := plainKey{storeID, block.Start, block.End}
+	key := plainKey{log, block.Start, block.End}
 	if plain, isFound := r.plainBlocks.Get(key); isFound {
 		return plain, nil
 	}
@@ -43,10 +43,10 @@ func (r *Reader) Decompress(storeID string, block eventlog.Block) (eventlog.Bloc
 }
 
 // cursorFinder returns the cursor of seq, which lies in block.
-type cursorFinder func(storeID string, block eventlog.Block, seq uint64) (eventlog.Cursor, error)
+type cursorFinder func(log eventlog.LogID, block eventlog.Block, seq uint64) (eventlog.Cursor, error)
 
-func (r *Reader) findCursorInCache(storeID string, block eventlog.Block, seq uint64) (_ eventlog.Cursor, err error) {
-	if block, err = r.Decompress(storeID, block); err == nil {
+func (r *Reader) findCursorInCache(log eventlog.LogID, block eventlog.Block, seq uint64) (_ eventlog.Cursor, err error) {
+	if block, err = r.Decompress(log, block); err == nil {
 		block, err = block.SliceAfter(seq)
 	}
 	return block.Start, err
@@ -55,7 +55,7 @@ func (r *Reader) findCursorInCache(storeID string, block eventlog.Block, seq uin
 var plainBuffers = sync.Pool{New: func() any { return new([maxCachedPlainSize]byte) }}
 
 // findCursorInBuffer allocates nothing. A block for each device of a storm would start a garbage collection.
-func findCursorInBuffer(_ string, block eventlog.Block, seq uint64) (_ eventlog.Cursor, err error) {
+func findCursorInBuffer(_ eventlog.LogID, block eventlog.Block, seq uint64) (_ eventlog.Cursor, err error) {
 	buffer := plainBuffers.Get().(*[maxCachedPlainSize]byte)
 	defer plainBuffers.Put(buffer)
 	if block, err = block.DecompressInto(buffer[:]); err == nil {

@@ -19,7 +19,7 @@ func (r *Reader) CheckProof(ctx context.Context, cluster backend.Backend, storeI
 	// The caller's head may be from before a reset of the partition, and so from another history than the key.
 	history, failure := cluster.ReadHistory(ctx, storeID)
 	if failure == nil && eventlog.NewSigner(history.Key, storeID).HasSigned(proof) {
-		if failure = r.Verify(ctx, storeID, proof.Cursor, history.Head); errors.Is(failure, eventlog.ErrHistoryMismatch) {
+		if failure = r.Verify(ctx, eventlog.LogID{StoreID: storeID, Generation: history.Generation}, proof.Cursor, history.Head); errors.Is(failure, eventlog.ErrHistoryMismatch) {
 			failure = cluster.ReportLoss(ctx, storeID, proof.Seq, history.Key)
 		}
 	}

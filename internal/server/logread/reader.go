@@ -1,8 +1,8 @@
 // Package logread reads the confirmed logs of stores for a node's client-facing servers.
 //
-// Confirmed events are immutable, so a cached block is never stale. Sealed blocks
-// are cached as they are stored, and concurrent readers of a block share one
-// read. A Reader is safe for concurrent use; callers must not modify its blocks.
+// Every read and cache key names a generation of its store, within which confirmed events are immutable, so
+// a cached block is never stale. Sealed blocks are cached as they are stored, and concurrent readers of a block share
+// one read. A Reader is safe for concurrent use; callers must not modify its blocks.
 package logread
 
 import (
@@ -45,8 +45,8 @@ func IsShortBacklog(afterSeq, headSeq uint64) bool { return headSeq <= afterSeq+
 
 // Source is the part of backend.Backend that a Reader uses.
 type Source interface {
-	ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error)
-	ReadBlocks(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
+	ReadLogHead(ctx context.Context, log eventlog.LogID) (eventlog.Cursor, error)
+	ReadBlocks(ctx context.Context, log eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
 }
 
 // Reader reads blocks through a shared cache.
@@ -71,7 +71,7 @@ type Reader struct {
 // New returns a Reader that caches up to cacheSize bytes. controller may be nil.
 func New(source Source, controller *admission.Controller, account *memory.Account, cacheSize int) *Reader {
 	r := &Reader{
-		source: source, admission: controller, cache: cache{stores: map[string][]*cacheEntry{}}, recent: cache{stores: map[string][]*cacheEntry{}},
+		source: source, admission: controller, cache: cache{stores: map[eventlog.LogID][]*cacheEntry{}}, recent: cache{stores: map[eventlog.LogID][]*cacheEntry{}},
 		plainBlocks: newPlainCache(), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 		loadMemory: account.AddUse("log_reads", 0.25), excessMemory: account.AddUse("large_block_reads", 0.25),
 		checkMemory: account.AddUse("cursor_checks", 0.25), Encoders: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
@@ -90,16 +90,16 @@ func (r *Reader) ResizeCache(cacheSize int) {
 
 // ReadAfter returns the block that holds event afterSeq+1, which must be known to
 // be confirmed. The block may be compressed, and may start earlier.
-func (r *Reader) ReadAfter(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
-	return r.readInLane(ctx, storeID, afterSeq+1, readAheadSize, false)
+func (r *Reader) ReadAfter(ctx context.Context, log eventlog.LogID, afterSeq uint64) (eventlog.Block, error) {
+	return r.readInLane(ctx, log, afterSeq+1, readAheadSize, false)
 }
 
 // ReadIfAdmitted is like ReadAfter, but also charges the caller's work on the uncompressed events, and calls
 // admit when the lane permits the read. After an error from admit, it reads and charges nothing.
-func (r *Reader) ReadIfAdmitted(ctx context.Context, storeID string, afterSeq uint64, admit func() error) (block eventlog.Block, err error) {
-	err = r.RunInLane(ctx, storeID, func() (int, error) {
+func (r *Reader) ReadIfAdmitted(ctx context.Context, log eventlog.LogID, afterSeq uint64, admit func() error) (block eventlog.Block, err error) {
+	err = r.RunInLane(ctx, log.StoreID, func() (int, error) {
 		if err = admit(); err == nil {
-			block, err = r.read(ctx, storeID, afterSeq+1, readAheadSize)
+			block, err = r.read(ctx, log, afterSeq+1, readAheadSize)
 		}
 		return len(block.Data) + block.PlainSize, err
 	})
@@ -108,7 +108,7 @@ func (r *Reader) ReadIfAdmitted(ctx context.Context, storeID string, afterSeq ui
 
 // ReadForPage is like ReadBefore if isBackward, and else like ReadAfter, and charges the caller's
 // work on the uncompressed events. A short backlog has its own class, and so passes the lane's waiters.
-func (r *Reader) ReadForPage(ctx context.Context, storeID string, seq, headSeq uint64, isBackward bool) (block eventlog.Block, err error) {
+func (r *Reader) ReadForPage(ctx context.Context, log eventlog.LogID, seq, headSeq uint64, isBackward bool) (block eventlog.Block, err error) {
 	class, eventSeq, maxSize := admission.ClassCatchUp, seq+1, readAheadSize
 	if isBackward {
 		eventSeq, maxSize = seq, 0
@@ -116,57 +116,57 @@ func (r *Reader) ReadForPage(ctx context.Context, storeID string, seq, headSeq u
 	if IsShortBacklog(seq, headSeq) {
 		class = admission.ClassRecentPage
 	}
-	err = r.runInClass(ctx, class, storeID, func() (int, error) {
-		block, err = r.read(ctx, storeID, eventSeq, maxSize)
+	err = r.runInClass(ctx, class, log.StoreID, func() (int, error) {
+		block, err = r.read(ctx, log, eventSeq, maxSize)
 		return len(block.Data) + block.PlainSize, err
 	})
 	return block, err
 }
 
 // ReadUrgently is like ReadAfter, but bypasses the lane. The caller must limit its rate.
-func (r *Reader) ReadUrgently(ctx context.Context, storeID string, afterSeq uint64) (eventlog.Block, error) {
-	return r.read(ctx, storeID, afterSeq+1, readAheadSize)
+func (r *Reader) ReadUrgently(ctx context.Context, log eventlog.LogID, afterSeq uint64) (eventlog.Block, error) {
+	return r.read(ctx, log, afterSeq+1, readAheadSize)
 }
 
 // ReadBefore returns the block that holds event seq, without read-ahead, and charges the caller's work on its uncompressed events.
-func (r *Reader) ReadBefore(ctx context.Context, storeID string, seq uint64) (eventlog.Block, error) {
-	return r.readInLane(ctx, storeID, seq, 0, true)
+func (r *Reader) ReadBefore(ctx context.Context, log eventlog.LogID, seq uint64) (eventlog.Block, error) {
+	return r.readInLane(ctx, log, seq, 0, true)
 }
 
-// Resolve returns the cursor of seq. head is any confirmed position of the store.
+// Resolve returns the cursor of seq. head is any confirmed position of log.
 // The error wraps eventlog.ErrHistoryMismatch only if a fresh head is before seq.
-func (r *Reader) Resolve(ctx context.Context, storeID string, seq uint64, head eventlog.Cursor) (eventlog.Cursor, error) {
-	return r.resolve(ctx, storeID, seq, head, r.findCursorInCache)
+func (r *Reader) Resolve(ctx context.Context, log eventlog.LogID, seq uint64, head eventlog.Cursor) (eventlog.Cursor, error) {
+	return r.resolve(ctx, log, seq, head, r.findCursorInCache)
 }
 
-func (r *Reader) resolve(ctx context.Context, storeID string, seq uint64, head eventlog.Cursor, findCursor cursorFinder) (eventlog.Cursor, error) {
+func (r *Reader) resolve(ctx context.Context, log eventlog.LogID, seq uint64, head eventlog.Cursor, findCursor cursorFinder) (eventlog.Cursor, error) {
 	if seq == 0 {
-		return eventlog.StartCursor(storeID), nil
+		return eventlog.StartCursor(log.StoreID), nil
 	}
 	if seq > head.Seq {
 		var err error
-		if head, err = r.source.ReadHead(ctx, storeID); err != nil {
-			return eventlog.Cursor{}, fmt.Errorf("read head of store %q: %w", storeID, err)
+		if head, err = r.source.ReadLogHead(ctx, log); err != nil {
+			return eventlog.Cursor{}, fmt.Errorf("read head of store %q: %w", log.StoreID, err)
 		}
 		if seq > head.Seq {
-			return eventlog.Cursor{}, fmt.Errorf("seq %d is beyond head %d of store %q: %w", seq, head.Seq, storeID, eventlog.ErrHistoryMismatch)
+			return eventlog.Cursor{}, fmt.Errorf("seq %d is beyond head %d of store %q: %w", seq, head.Seq, log.StoreID, eventlog.ErrHistoryMismatch)
 		}
 	}
 	if seq == head.Seq {
 		return head, nil
 	}
-	reservation := r.checkMemory.NewReservation(storeID)
+	reservation := r.checkMemory.NewReservation(log.StoreID)
 	if err := reservation.WaitForSize(ctx, typicalReadSize); err != nil {
 		return eventlog.Cursor{}, err
 	}
 	defer reservation.Release()
 	// The caller usually reads this block next.
 	readContext, cancel := context.WithTimeout(ctx, stalledLoadDuration)
-	block, err := r.read(readContext, storeID, seq+1, 0)
+	block, err := r.read(readContext, log, seq+1, 0)
 	if cancel(); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		// The load waits for the archive or another node, and the checks of other stores must not wait for it.
 		reservation.Release()
-		block, err = r.read(ctx, storeID, seq+1, 0)
+		block, err = r.read(ctx, log, seq+1, 0)
 	}
 	if err != nil || block.Start.Seq == seq {
 		return block.Start, err
@@ -177,30 +177,38 @@ func (r *Reader) resolve(ctx context.Context, storeID string, seq uint64, head e
 	}
 	defer r.decoders.Release(1)
 	reservation.Resize(cap(block.Data) + cap(block.Metadata) + block.PlainSize)
-	cursor, err := findCursor(storeID, block, seq)
+	cursor, err := findCursor(log, block, seq)
 	if err != nil {
-		return eventlog.Cursor{}, fmt.Errorf("resolve seq %d of store %q: %w", seq, storeID, err)
+		return eventlog.Cursor{}, fmt.Errorf("resolve seq %d of store %q: %w", seq, log.StoreID, err)
 	}
 	return cursor, nil
 }
 
 // Verify returns an error that wraps eventlog.ErrHistoryMismatch if cursor is not
 // in the store's history. head is as in Resolve.
-func (r *Reader) Verify(ctx context.Context, storeID string, cursor, head eventlog.Cursor) error {
-	return r.verify(ctx, storeID, cursor, head, r.findCursorInCache)
+func (r *Reader) Verify(ctx context.Context, log eventlog.LogID, cursor, head eventlog.Cursor) error {
+	return r.verify(ctx, log, cursor, head, r.findCursorInCache)
 }
 
 // VerifyOnly is Verify for a caller that does not decode the events after cursor.
-func (r *Reader) VerifyOnly(ctx context.Context, storeID string, cursor, head eventlog.Cursor) error {
-	return r.verify(ctx, storeID, cursor, head, findCursorInBuffer)
+func (r *Reader) VerifyOnly(ctx context.Context, log eventlog.LogID, cursor, head eventlog.Cursor) error {
+	return r.verify(ctx, log, cursor, head, findCursorInBuffer)
 }
 
-func (r *Reader) verify(ctx context.Context, storeID string, cursor, head eventlog.Cursor, findCursor cursorFinder) error {
-	expected, err := r.resolve(ctx, storeID, cursor.Seq, head, findCursor)
+func (r *Reader) verify(ctx context.Context, log eventlog.LogID, cursor, head eventlog.Cursor, findCursor cursorFinder) error {
+	expected, err := r.resolve(ctx, log, cursor.Seq, head, findCursor)
 	if err == nil && cursor != expected {
-		return fmt.Errorf("cursor at seq %d is from another history than that of store %q: %w", cursor.Seq, storeID, eventlog.ErrHistoryMismatch)
+		return r.confirmMismatch(ctx, log, fmt.Errorf("cursor at seq %d is from another history than that of store %q: %w", cursor.Seq, log.StoreID, eventlog.ErrHistoryMismatch))
 	}
 	return err
+}
+
+// confirmMismatch returns mismatch unless the generation of log has ended, in which case the cursor may be from a later one.
+func (r *Reader) confirmMismatch(ctx context.Context, log eventlog.LogID, mismatch error) error {
+	if _, err := r.source.ReadLogHead(ctx, log); err != nil {
+		return fmt.Errorf("read head of store %q: %w", log.StoreID, err)
+	}
+	return mismatch
 }
 
 // Evict removes the blocks of a deleted store from the cache, so that running
@@ -208,12 +216,14 @@ func (r *Reader) verify(ctx context.Context, storeID string, cursor, head eventl
 func (r *Reader) Evict(storeID string) {
 	r.cache.removeStore(storeID)
 	r.recent.removeStore(storeID)
+	r.plainBlocks.Purge()
 }
 
-// EvictAll empties the cache. It must follow an accepted loss, the only change to confirmed events.
+// EvictAll empties the cache. It must follow the reset of a partition, whose replicas change before their generations.
 func (r *Reader) EvictAll() {
 	r.cache.removeAll()
 	r.recent.removeAll()
+	r.plainBlocks.Purge()
 }
 
 // RunInLane runs work, which returns its cost in bytes, once it is admitted as catch-up.
@@ -234,9 +244,9 @@ func (r *Reader) runInClass(ctx context.Context, class admission.Class, storeID 
 	return err
 }
 
-func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, maxSize int, isDecoded bool) (block eventlog.Block, err error) {
-	err = r.RunInLane(ctx, storeID, func() (int, error) {
-		block, err = r.read(ctx, storeID, seq, maxSize)
+func (r *Reader) readInLane(ctx context.Context, log eventlog.LogID, seq uint64, maxSize int, isDecoded bool) (block eventlog.Block, err error) {
+	err = r.RunInLane(ctx, log.StoreID, func() (int, error) {
+		block, err = r.read(ctx, log, seq, maxSize)
 		if isDecoded {
 			return len(block.Data) + block.PlainSize, err
 		}
@@ -246,19 +256,19 @@ func (r *Reader) readInLane(ctx context.Context, storeID string, seq uint64, max
 }
 
 // read returns the block that holds event seq.
-func (r *Reader) read(ctx context.Context, storeID string, seq uint64, maxSize int) (eventlog.Block, error) {
-	if block, isFound := r.cache.find(storeID, seq); isFound {
+func (r *Reader) read(ctx context.Context, log eventlog.LogID, seq uint64, maxSize int) (eventlog.Block, error) {
+	if block, isFound := r.cache.find(log, seq); isFound {
 		return block, nil
 	}
-	results := r.reads.DoChan(strconv.FormatUint(seq, 10)+"/"+storeID, func() (any, error) {
+	results := r.reads.DoChan(strconv.FormatUint(seq, 10)+"/"+log.Generation.String()+log.StoreID, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
 		defer cancel()
-		return r.load(ctx, storeID, seq, maxSize)
+		return r.load(ctx, log, seq, maxSize)
 	})
 	select {
 	case result := <-results:
 		if result.Err != nil {
-			return eventlog.Block{}, fmt.Errorf("read event %d of store %q: %w", seq, storeID, result.Err)
+			return eventlog.Block{}, fmt.Errorf("read event %d of store %q: %w", seq, log.StoreID, result.Err)
 		}
 		return result.Val.(eventlog.Block), nil
 	case <-ctx.Done():
@@ -266,11 +276,11 @@ func (r *Reader) read(ctx context.Context, storeID string, seq uint64, maxSize i
 	}
 }
 
-func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize int) (eventlog.Block, error) {
+func (r *Reader) load(ctx context.Context, log eventlog.LogID, seq uint64, maxSize int) (eventlog.Block, error) {
 	if seq == 0 {
 		return eventlog.Block{}, fmt.Errorf("sequence numbers start at 1: %w", eventlog.ErrInvalid)
 	}
-	ctx, release, err := r.reserveLoad(ctx, storeID)
+	ctx, release, err := r.reserveLoad(ctx, log.StoreID)
 	if err != nil {
 		return eventlog.Block{}, err
 	}
@@ -279,10 +289,10 @@ func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize i
 	if isPaused {
 		maxSize = 0
 	}
-	blocks, err := r.source.ReadBlocks(ctx, storeID, seq-1, maxSize)
+	blocks, err := r.source.ReadBlocks(ctx, log, seq-1, maxSize)
 	if isPaused && len(blocks) == 1 && !blocks[0].IsCompressed {
 		// Within maxSize, a source joins the small pieces of the unsealed tail.
-		blocks, err = r.source.ReadBlocks(ctx, storeID, seq-1, eventlog.TargetBlockSize)
+		blocks, err = r.source.ReadBlocks(ctx, log, seq-1, eventlog.TargetBlockSize)
 	}
 	if err != nil {
 		return eventlog.Block{}, err
@@ -293,7 +303,7 @@ func (r *Reader) load(ctx context.Context, storeID string, seq uint64, maxSize i
 	for index, block := range blocks {
 		// The parts of a tail would overlap the blocks that replace them.
 		if block.IsSealed {
-			r.cache.add(storeID, block, index > 0)
+			r.cache.add(log, block, index > 0)
 		}
 	}
 	return blocks[0], nil

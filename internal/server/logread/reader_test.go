@@ -22,6 +22,8 @@ const (
 	blockEventCount = 10
 )
 
+var logID = eventlog.LogID{StoreID: storeID, Generation: 1}
+
 // testSource has 100 sealed events and 5 unsealed ones.
 type testSource struct {
 	cursors   []eventlog.Cursor
@@ -40,11 +42,11 @@ func newTestSource() *testSource {
 	return source
 }
 
-func (s *testSource) ReadHead(context.Context, string) (eventlog.Cursor, error) {
+func (s *testSource) ReadLogHead(context.Context, eventlog.LogID) (eventlog.Cursor, error) {
 	return s.cursors[len(s.records)], s.headErr
 }
 
-func (s *testSource) ReadBlocks(_ context.Context, _ string, afterSeq uint64, maxSize int) (blocks []eventlog.Block, _ error) {
+func (s *testSource) ReadBlocks(_ context.Context, _ eventlog.LogID, afterSeq uint64, maxSize int) (blocks []eventlog.Block, _ error) {
 	time.Sleep(s.readDelay)
 	for start := int(afterSeq) / blockEventCount * blockEventCount; start < len(s.records) && (len(blocks) == 0 || maxSize > 0); start += blockEventCount {
 		s.readCount.Add(1)
@@ -63,14 +65,14 @@ func TestVerify(t *testing.T) {
 	source := newTestSource()
 	reader, staleHead := New(source, nil, memory.NewAccount(1<<30), 1<<20), source.cursors[50]
 	for _, cursor := range source.cursors {
-		require.NoError(t, reader.Verify(t.Context(), storeID, cursor, staleHead))
+		require.NoError(t, reader.Verify(t.Context(), logID, cursor, staleHead))
 		cursor.Hash++
-		require.ErrorIs(t, reader.Verify(t.Context(), storeID, cursor, staleHead), eventlog.ErrHistoryMismatch)
+		require.ErrorIs(t, reader.Verify(t.Context(), logID, cursor, staleHead), eventlog.ErrHistoryMismatch)
 	}
-	require.ErrorIs(t, reader.Verify(t.Context(), storeID, eventlog.Cursor{Seq: 106}, staleHead), eventlog.ErrHistoryMismatch)
+	require.ErrorIs(t, reader.Verify(t.Context(), logID, eventlog.Cursor{Seq: 106}, staleHead), eventlog.ErrHistoryMismatch)
 
 	source.headErr = context.DeadlineExceeded
-	err := reader.Verify(t.Context(), storeID, eventlog.Cursor{Seq: 106}, staleHead)
+	err := reader.Verify(t.Context(), logID, eventlog.Cursor{Seq: 106}, staleHead)
 	require.ErrorIs(t, err, source.headErr)
 	require.NotErrorIs(t, err, eventlog.ErrHistoryMismatch)
 }
@@ -84,14 +86,14 @@ func TestConcurrentReadersShareReads(t *testing.T) {
 		readers.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
-			_, err := reader.ReadAfter(ctx, storeID, 0)
+			_, err := reader.ReadAfter(ctx, logID, 0)
 			assert.ErrorIs(t, err, context.DeadlineExceeded)
 		})
 		synctest.Wait() // the reader that gives up has started the first read
 		for range 20 {
 			readers.Go(func() {
 				for seq := uint64(0); seq < 100; seq += blockEventCount {
-					block, err := reader.ReadAfter(t.Context(), storeID, seq)
+					block, err := reader.ReadAfter(t.Context(), logID, seq)
 					assert.NoError(t, err)
 					assert.Equal(t, source.cursors[seq+blockEventCount], block.End)
 				}
@@ -107,7 +109,7 @@ func TestCacheStaysWithinSize(t *testing.T) {
 		source := newTestSource()
 		reader := New(source, nil, memory.NewAccount(1<<30), cacheSize)
 		for seq := uint64(105); seq > 0; seq-- {
-			block, err := reader.ReadBefore(t.Context(), storeID, seq)
+			block, err := reader.ReadBefore(t.Context(), logID, seq)
 			require.NoError(t, err)
 			require.Equal(t, source.cursors[(seq-1)/blockEventCount*blockEventCount], block.Start)
 			require.LessOrEqual(t, reader.cache.size, cacheSize)
@@ -121,7 +123,7 @@ func TestResizeCacheEvictsLeastRecentlyUsedBlocks(t *testing.T) {
 	reader := New(source, nil, memory.NewAccount(1<<30), 1<<20)
 	isCached := func(seq uint64) bool {
 		readCount := source.readCount.Load()
-		_, err := reader.ReadBefore(t.Context(), storeID, seq)
+		_, err := reader.ReadBefore(t.Context(), logID, seq)
 		require.NoError(t, err)
 		return source.readCount.Load() == readCount
 	}
@@ -139,7 +141,7 @@ func TestReadAheadPausesWhenWasted(t *testing.T) {
 	source := newTestSource()
 	reader := New(source, nil, memory.NewAccount(1<<30), 0)
 	for seq := uint64(0); seq < 100; seq += blockEventCount {
-		_, err := reader.ReadAfter(t.Context(), storeID, seq)
+		_, err := reader.ReadAfter(t.Context(), logID, seq)
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 11+9, source.readCount.Load(), "only the first read fetches further blocks")
@@ -148,8 +150,8 @@ func TestReadAheadPausesWhenWasted(t *testing.T) {
 // unavailableSource has only the store storeID.
 type unavailableSource struct{ *testSource }
 
-func (s unavailableSource) ReadBlocks(ctx context.Context, id string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	if id == storeID {
+func (s unavailableSource) ReadBlocks(ctx context.Context, id eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	if id == logID {
 		return s.testSource.ReadBlocks(ctx, id, afterSeq, maxSize)
 	}
 	ReportWait(ctx)
@@ -161,11 +163,13 @@ func TestUnavailableStoresLeaveMemoryForOtherReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader := New(unavailableSource{newTestSource()}, nil, memory.NewAccount(64<<20), 1<<20)
 		for index := range 100 {
-			go func() { _, _ = reader.ReadAfter(t.Context(), fmt.Sprint("unavailable-", index), 0) }()
+			go func() {
+				_, _ = reader.ReadAfter(t.Context(), eventlog.LogID{StoreID: fmt.Sprint("unavailable-", index)}, 0)
+			}()
 		}
 		synctest.Wait()
 		start := time.Now()
-		_, err := reader.ReadAfter(t.Context(), storeID, 0)
+		_, err := reader.ReadAfter(t.Context(), logID, 0)
 		require.NoError(t, err)
 		require.Zero(t, time.Since(start))
 		time.Sleep(2 * readTimeout)
@@ -179,7 +183,7 @@ type largeBlockSource struct {
 	runningCount, peakCount int
 }
 
-func (s *largeBlockSource) ReadBlocks(ctx context.Context, id string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+func (s *largeBlockSource) ReadBlocks(ctx context.Context, id eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
 	addReads := func(count int) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -203,7 +207,7 @@ func TestConcurrentReadsOfLargeBlocksFitTheirShare(t *testing.T) {
 			var readers sync.WaitGroup
 			for index := range storeCount {
 				readers.Go(func() {
-					_, err := reader.ReadAfter(t.Context(), fmt.Sprint("store-", index), 0)
+					_, err := reader.ReadAfter(t.Context(), eventlog.LogID{StoreID: fmt.Sprint("store-", index)}, 0)
 					assert.NoError(t, err)
 				})
 			}
@@ -219,8 +223,8 @@ func TestConcurrentReadsOfLargeBlocksFitTheirShare(t *testing.T) {
 // stalledSource never returns a block of another store than storeID.
 type stalledSource struct{ *testSource }
 
-func (s stalledSource) ReadBlocks(ctx context.Context, id string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	if id == storeID {
+func (s stalledSource) ReadBlocks(ctx context.Context, id eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	if id == logID {
 		return s.testSource.ReadBlocks(ctx, id, afterSeq, maxSize)
 	}
 	<-ctx.Done()
@@ -231,11 +235,13 @@ func TestStalledDiskReadsBlockNoOtherStoreInSmallAccount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader := New(stalledSource{newTestSource()}, nil, memory.NewAccount(48<<20), 1<<20)
 		for index := range 4 {
-			go func() { _, _ = reader.ReadAfter(t.Context(), fmt.Sprint("stalled-", index), 0) }()
+			go func() {
+				_, _ = reader.ReadAfter(t.Context(), eventlog.LogID{StoreID: fmt.Sprint("stalled-", index)}, 0)
+			}()
 		}
 		time.Sleep(time.Second)
 		start := time.Now()
-		_, err := reader.ReadAfter(t.Context(), storeID, 0)
+		_, err := reader.ReadAfter(t.Context(), logID, 0)
 		assert.NoError(t, err)
 		assert.Zero(t, time.Since(start))
 		time.Sleep(2 * readTimeout)

@@ -12,15 +12,15 @@ const (
 // CompressRecent takes a block that holds event afterSeq+1 and returns one to send in
 // its place, which holds that event too. The readers that lag behind a busy store need
 // the same unsealed events, so they share the result of compressing a large block.
-func (r *Reader) CompressRecent(storeID string, afterSeq uint64, block eventlog.Block) eventlog.Block {
+func (r *Reader) CompressRecent(log eventlog.LogID, afterSeq uint64, block eventlog.Block) eventlog.Block {
 	if block.IsCompressed || block.PlainSize < minRecentSize {
 		return block
 	}
 	// A block that is mostly behind the reader would waste its link.
-	if shared, isFound := r.recent.find(storeID, afterSeq+1); isFound && shared.End.Seq-afterSeq >= afterSeq-shared.Start.Seq {
+	if shared, isFound := r.recent.find(log, afterSeq+1); isFound && shared.End.Seq-afterSeq >= afterSeq-shared.Start.Seq {
 		return shared
 	}
 	block = block.Compress()
-	r.recent.add(storeID, block, false)
+	r.recent.add(log, block, false)
 	return block
 }

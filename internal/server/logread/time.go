@@ -9,17 +9,17 @@ import (
 
 // ResolveTime returns the position before the first event up to head that was committed at or after since, or
 // else head. Events without a commit time precede all others, and count as earlier than any time after 1970.
-func (r *Reader) ResolveTime(ctx context.Context, storeID string, since time.Time, head eventlog.Cursor) (eventlog.Cursor, error) {
+func (r *Reader) ResolveTime(ctx context.Context, log eventlog.LogID, since time.Time, head eventlog.Cursor) (eventlog.Cursor, error) {
 	sinceMs := since.Add(time.Millisecond - 1).UnixMilli()
 	if sinceMs <= 0 {
-		return eventlog.StartCursor(storeID), nil
+		return eventlog.StartCursor(log.StoreID), nil
 	}
 	// The result is from lowSeq to highSeq. Most reads start shortly before the head, and old blocks may be
 	// evicted, so a probe is at most twice as far from the head as highSeq.
 	lowSeq, highSeq := uint64(0), head.Seq
 	for lowSeq < highSeq {
 		probeSeq := highSeq - min((highSeq-lowSeq)/2, head.Seq-highSeq)
-		block, err := r.readInLane(ctx, storeID, probeSeq, 0, false)
+		block, err := r.readInLane(ctx, log, probeSeq, 0, false)
 		if err == nil {
 			err = block.Metadata.Verify(block.EventCount())
 		}
@@ -34,5 +34,5 @@ func (r *Reader) ResolveTime(ctx context.Context, storeID string, since time.Tim
 			highSeq = min(highSeq, max(boundarySeq, lowSeq))
 		}
 	}
-	return r.Resolve(ctx, storeID, lowSeq, head)
+	return r.Resolve(ctx, log, lowSeq, head)
 }

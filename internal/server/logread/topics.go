@@ -14,10 +14,10 @@ type TopicIndex interface {
 }
 
 // Unmask is Verify for a cursor that is masked for subscription. It returns the position that the cursor names.
-func (r *Reader) Unmask(ctx context.Context, storeID string, subscription *eventlog.Subscription, masked, head eventlog.Cursor) (eventlog.Cursor, error) {
-	cursor, err := r.Resolve(ctx, storeID, masked.Seq, head)
+func (r *Reader) Unmask(ctx context.Context, log eventlog.LogID, subscription *eventlog.Subscription, masked, head eventlog.Cursor) (eventlog.Cursor, error) {
+	cursor, err := r.Resolve(ctx, log, masked.Seq, head)
 	if err == nil && subscription.MaskCursor(cursor) != masked {
-		err = fmt.Errorf("cursor at seq %d is from another subscription, or another history than that of store %q: %w", masked.Seq, storeID, eventlog.ErrHistoryMismatch)
+		err = r.confirmMismatch(ctx, log, fmt.Errorf("cursor at seq %d is from another subscription, or another history than that of store %q: %w", masked.Seq, log.StoreID, eventlog.ErrHistoryMismatch))
 	}
 	return cursor, err
 }
@@ -29,7 +29,7 @@ func (r *Reader) SkipUnselected(
 ) (eventlog.Cursor, error) {
 	if index, hasIndex := r.source.(TopicIndex); hasIndex && query.Subscription != nil && cursor.Seq+1 < endSeq {
 		if seq := min(index.SkipUnselected(ctx, query, cursor.Seq), endSeq-1); seq > cursor.Seq {
-			return r.Resolve(ctx, query.StoreID, seq, head)
+			return r.Resolve(ctx, query.LogID, seq, head)
 		}
 	}
 	return cursor, nil

@@ -102,12 +102,12 @@ func TestClusterWithPeerCertificatesServesStoresThatANodeDoesNotHold(t *testing.
 	c.Stop(c.FindLeader(testStoreID))
 	appendEvent(c, outsider, "second")
 
-	head, err := c.Node(outsider).Backend.ReadHead(t.Context(), testStoreID)
+	history, err := c.Node(outsider).Backend.ReadHistory(t.Context(), testStoreID)
 	require.NoError(t, err)
-	eventIDs, err := readEventIDs(t.Context(), c.Node(outsider).Backend.ReadBlocks, testStoreID, head)
+	eventIDs, err := readEventIDs(t.Context(), c.Node(outsider).Backend.ReadBlocks, testStoreID, history)
 	require.NoError(t, err)
 	require.Equal(t, []string{"first", "second"}, eventIDs)
-	_, err = c.Node(outsider).Backend.ReadLocalHead(t.Context(), testStoreID)
+	_, err = c.Node(outsider).Backend.ReadLocalHistory(t.Context(), testStoreID)
 	require.ErrorIs(t, err, backend.ErrNoReplica)
 }
 

@@ -45,9 +45,9 @@ func TestBatchReadServesNoEventOfAMissedDeletion(t *testing.T) {
 
 	c.Isolate(isolatedIndex)
 	c.WaitUntil(func(ctx context.Context) error { return c.Node(0).Backend.DeleteStore(ctx, testStoreID) })
-	localHead, err := c.Node(isolatedIndex).Backend.ReadLocalHead(t.Context(), testStoreID)
+	local, err := c.Node(isolatedIndex).Backend.ReadLocalHistory(t.Context(), testStoreID)
 	require.NoError(t, err)
-	require.Equal(t, head, localHead)
+	require.Equal(t, head, local.Head)
 	_, err = readRange(t.Context(), nil)
 	var refusal *apiwire.Error
 	require.ErrorAs(t, err, &refusal)

@@ -67,7 +67,7 @@ func TestDeletionEndsADownloadOfCachedBlocks(t *testing.T) {
 	endSeq := downloadLog(func() {
 		require.NoError(t, client.CallJSON(t.Context(), http.MethodPost, apiwire.AdminPrefix+"delete-store", adminapi.StoreDeletion{StoreID: testStoreID}, nil))
 		c.WaitUntil(func(ctx context.Context) error {
-			if _, err := c.Node(1).Backend.ReadLocalHead(ctx, testStoreID); err == nil {
+			if _, err := c.Node(1).Backend.ReadLocalHistory(ctx, testStoreID); err == nil {
 				return errors.New("node 2 has not applied the deletion")
 			}
 			return nil

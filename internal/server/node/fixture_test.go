@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -49,13 +50,14 @@ func appendEvent(c *testcluster.Cluster, index int, eventID string) (seq uint64,
 	return seq, isDuplicate
 }
 
-type blockReader func(ctx context.Context, storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
+type blockReader func(ctx context.Context, log eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error)
 
-// readEventIDs returns the IDs of the events up to head.
-func readEventIDs(ctx context.Context, read blockReader, storeID string, head eventlog.Cursor) ([]string, error) {
+// readEventIDs returns the IDs of the events up to the head of history.
+func readEventIDs(ctx context.Context, read blockReader, storeID string, history backend.History) ([]string, error) {
+	log, head := eventlog.LogID{StoreID: storeID, Generation: history.Generation}, history.Head
 	var records []eventlog.Record
 	for uint64(len(records)) < head.Seq {
-		blocks, err := read(ctx, storeID, uint64(len(records)), 1<<20)
+		blocks, err := read(ctx, log, uint64(len(records)), 1<<20)
 		if err != nil || len(blocks) == 0 {
 			return nil, fmt.Errorf("read store %q after seq %d: got %d blocks and error %v", storeID, len(records), len(blocks), err) //nolint:errorlint // err may be nil.
 		}
@@ -75,15 +77,15 @@ func readEventIDs(ctx context.Context, read blockReader, storeID string, head ev
 // readAgreedLog returns the event IDs of a store once each of the given nodes holds them all.
 func readAgreedLog(t *testing.T, c *testcluster.Cluster, storeID string, indexes ...int) (eventIDs []string) {
 	t.Helper()
-	var head eventlog.Cursor
+	var history backend.History
 	c.WaitUntil(func(ctx context.Context) (err error) {
-		head, err = c.Node(indexes[0]).Backend.ReadHead(ctx, storeID)
+		history, err = c.Node(indexes[0]).Backend.ReadHistory(ctx, storeID)
 		return err
 	})
 	for _, index := range indexes {
 		var localIDs []string
 		c.WaitUntil(func(ctx context.Context) (err error) {
-			localIDs, err = readEventIDs(ctx, c.Node(index).Backend.ReadLocalBlocks, storeID, head)
+			localIDs, err = readEventIDs(ctx, c.Node(index).Backend.ReadLocalBlocks, storeID, history)
 			return err
 		})
 		if eventIDs != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node"
 	"github.com/wistera/lineal/internal/server/node/recovery"
 )
@@ -99,13 +100,21 @@ func startWithSmallBlocks(t *testing.T, nodeCount int) *testcluster.Cluster {
 	return testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, PartitionCount: 1, Configure: func(config *node.Config) { config.Storage.BlockSize = 1 }})
 }
 
+func readFirstBlock(ctx context.Context, c *testcluster.Cluster, index int) ([]eventlog.Block, error) {
+	history, err := c.Node(index).Backend.ReadHistory(ctx, testStoreID)
+	if err != nil {
+		return nil, err
+	}
+	return c.Node(index).Backend.ReadBlocks(ctx, eventlog.LogID{StoreID: testStoreID, Generation: history.Generation}, 0, 1)
+}
+
 // appendAndRead appends three events through a node, and reads the log through it once the first block is sealed.
 func appendAndRead(t *testing.T, c *testcluster.Cluster, index int, prefix string) string {
 	for number := range 3 {
 		appendEvent(c, index, fmt.Sprint(prefix, number))
 	}
 	c.WaitUntil(func(ctx context.Context) error {
-		if blocks, err := c.Node(index).Backend.ReadBlocks(ctx, testStoreID, 0, 1); err != nil || !blocks[0].IsCompressed {
+		if blocks, err := readFirstBlock(ctx, c, index); err != nil || !blocks[0].IsCompressed {
 			return fmt.Errorf("the first block is not sealed: %w", err)
 		}
 		return nil
@@ -160,7 +169,7 @@ func TestDiskThatReturnsAfterAnAcceptedLossServesNoLostEvent(t *testing.T) {
 	}
 	mountDisk(t, c, returningIndex)
 	for range 50 {
-		blocks, err := c.Node(readerIndex).Backend.ReadBlocks(t.Context(), testStoreID, 0, 1)
+		blocks, err := readFirstBlock(t.Context(), c, readerIndex)
 		require.NoError(t, err)
 		records, err := blocks[0].AppendRecords(nil, 0)
 		require.NoError(t, err)

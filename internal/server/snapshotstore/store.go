@@ -18,6 +18,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 )
 
@@ -112,13 +113,24 @@ func (s *Store) ReadPart(storeID string, id viewsnapshot.PartID) []byte {
 	return readFile(s.getDirectory(storeID), id.String())
 }
 
-// ReadManifest returns nil if the reducer version has no snapshot.
-func (s *Store) ReadManifest(storeID string, reducerVersion int) *viewsnapshot.Manifest {
-	return readManifest(s.getDirectory(storeID), getManifestName(reducerVersion))
+// storedManifest has the generation, because the hash of a cursor covers neither topics nor commit times.
+type storedManifest struct {
+	viewsnapshot.Manifest
+	// Generation is 0 in the files of 0.4.0 and earlier.
+	Generation eventlog.StoreGeneration `json:"generation,omitzero"`
 }
 
-func readManifest(directory, name string) *viewsnapshot.Manifest {
-	manifest := new(viewsnapshot.Manifest)
+// ReadManifest returns nil if the reducer version has no snapshot in the generation of log.
+func (s *Store) ReadManifest(log eventlog.LogID, reducerVersion int) *viewsnapshot.Manifest {
+	stored := readManifest(s.getDirectory(log.StoreID), getManifestName(reducerVersion))
+	if stored == nil || stored.Generation != 0 && stored.Generation != log.Generation {
+		return nil
+	}
+	return &stored.Manifest
+}
+
+func readManifest(directory, name string) *storedManifest {
+	manifest := new(storedManifest)
 	if json.Unmarshal(readFile(directory, name), manifest) != nil {
 		return nil
 	}
@@ -126,16 +138,17 @@ func readManifest(directory, name string) *viewsnapshot.Manifest {
 }
 
 // Publish replaces the snapshot of the manifest's reducer version, unless parts are missing.
-func (s *Store) Publish(now time.Time, storeID string, manifest *viewsnapshot.Manifest) (missing []viewsnapshot.PartID, err error) {
+func (s *Store) Publish(now time.Time, log eventlog.LogID, manifest *viewsnapshot.Manifest) (missing []viewsnapshot.PartID, err error) {
+	storeID := log.StoreID
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if missing = s.renewParts(now, storeID, manifest); len(missing) > 0 {
 		return missing, nil
 	}
-	if previous := s.ReadManifest(storeID, manifest.ReducerVersion); previous != nil {
+	if previous := s.ReadManifest(log, manifest.ReducerVersion); previous != nil {
 		s.renewParts(now, storeID, previous)
 	}
-	data, err := json.Marshal(manifest)
+	data, err := json.Marshal(storedManifest{*manifest, log.Generation})
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 )
 
@@ -20,7 +21,7 @@ func publishParts(t *testing.T, s *Store, now time.Time, reducerVersion int, num
 		manifest.Parts = append(manifest.Parts, viewsnapshot.PartInfo{ID: viewsnapshot.PartID{number}})
 	}
 	for {
-		missing, err := s.Publish(now, testStoreID, manifest)
+		missing, err := s.Publish(now, eventlog.LogID{StoreID: testStoreID}, manifest)
 		require.NoError(t, err)
 		if len(missing) == 0 {
 			require.NoError(t, os.Chtimes(filepath.Join(s.getDirectory(testStoreID), getManifestName(reducerVersion)), now, now))
@@ -54,7 +55,7 @@ func TestOldSnapshotsAreRemovedAfterTheGracePeriod(t *testing.T) {
 		publishParts(t, s, now, 2+index, byte(3+index))
 	}
 	require.Equal(t, []byte{3, 4, 5, 6}, listPartsAt(t, s, now))
-	require.Nil(t, s.ReadManifest(testStoreID, 1))
+	require.Nil(t, s.ReadManifest(eventlog.LogID{StoreID: testStoreID}, 1))
 
 	require.NoError(t, s.RemoveUnused(now, func(storeID string) bool { return storeID == testStoreID }))
 	require.NoDirExists(t, s.getDirectory(testStoreID))

@@ -172,10 +172,13 @@ func (a *batchAnswer) addRangeAt(current apiwire.StoreRange, barrier *barrierRes
 
 // addRange appends an element, unless its first event does not fit. isCurrent means that the replica has passed a barrier.
 func (a *batchAnswer) addRange(current apiwire.StoreRange, isCurrent bool) error {
-	head, err := a.replicas.ReadHead(current.StoreID)
+	state, err := a.replicas.ReadStore(current.StoreID)
 	if err != nil {
 		return err
+	} else if state.IsHidden() {
+		return fmt.Errorf("store %q: %w", current.StoreID, backend.ErrStoreDeleted)
 	}
+	log, head := eventlog.LogID{StoreID: current.StoreID, Generation: state.Generation}, state.Cursor
 	start, endSeq := current.GetStart(), head.Seq
 	if current.UntilSeq != nil {
 		if endSeq = min(endSeq, *current.UntilSeq); endSeq < *current.UntilSeq && !isCurrent {
@@ -189,7 +192,7 @@ func (a *batchAnswer) addRange(current apiwire.StoreRange, isCurrent bool) error
 	a.Text = apiwire.AppendStoreStart(a.Text, current.StoreID)
 	// An empty range reads one block too, to verify its cursor.
 	for isVerified := start == head; (cursor.Seq < endSeq || !isVerified) && !a.isFull; isVerified = true {
-		block, err := a.readBlockAt(current.StoreID, cursor)
+		block, err := a.readBlockAt(log, cursor)
 		if isAwaitingArchive(err) && cursor != start {
 			break
 		} else if err != nil {
@@ -215,8 +218,9 @@ func newRangeMismatch(storeID string, seq uint64) error {
 }
 
 // readBlockAt returns an uncompressed block that starts at cursor, which is before the head.
-func (a *batchAnswer) readBlockAt(storeID string, cursor eventlog.Cursor) (eventlog.Block, error) {
-	blocks, err := a.replicas.ReadBlocksWithoutWait(storeID, cursor.Seq, eventlog.TargetBlockSize/8)
+func (a *batchAnswer) readBlockAt(log eventlog.LogID, cursor eventlog.Cursor) (eventlog.Block, error) {
+	storeID := log.StoreID
+	blocks, err := a.replicas.ReadBlocksWithoutWait(log, cursor.Seq, eventlog.TargetBlockSize/8)
 	if err != nil || len(blocks) == 0 {
 		return eventlog.Block{}, errors.Join(err, fmt.Errorf("node %d lacks event %d of store %q", a.env.NodeID, cursor.Seq+1, storeID))
 	}

@@ -48,30 +48,30 @@ func (r *LocalReader) checkEpoch(partition, minAppliedTerm uint64) error {
 }
 
 // ReadBlocks returns no blocks if this node lacks event afterSeq+1.
-func (r *LocalReader) ReadBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
-		return r.disk.DB.ReadBlocks(partition, storeID, afterSeq, maxSize)
+func (r *LocalReader) ReadBlocks(log eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	return readLog(r, log, func(partition uint64) ([]eventlog.Block, error) {
+		return r.disk.DB.ReadBlocks(partition, log.StoreID, afterSeq, maxSize)
 	})
 }
 
 // ReadBlocksWithoutWait is ReadBlocks that starts to load evicted blocks, and then fails with lookup.ErrAwaitsArchive.
-func (r *LocalReader) ReadBlocksWithoutWait(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
-		return r.disk.DB.ReadBlocksWithoutWait(partition, storeID, afterSeq, maxSize)
+func (r *LocalReader) ReadBlocksWithoutWait(log eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	return readLog(r, log, func(partition uint64) ([]eventlog.Block, error) {
+		return r.disk.DB.ReadBlocksWithoutWait(partition, log.StoreID, afterSeq, maxSize)
 	})
 }
 
 // readStoredBlocks is ReadBlocks that returns evicted blocks as headers.
-func (r *LocalReader) readStoredBlocks(storeID string, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
-	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
-		return r.disk.DB.ReadStoredBlocks(partition, storeID, afterSeq, maxSize)
+func (r *LocalReader) readStoredBlocks(log eventlog.LogID, afterSeq uint64, maxSize int) ([]eventlog.Block, error) {
+	return readLog(r, log, func(partition uint64) ([]eventlog.Block, error) {
+		return r.disk.DB.ReadStoredBlocks(partition, log.StoreID, afterSeq, maxSize)
 	})
 }
 
 // readSealedBlock returns no block unless this node knows the end of the one with event afterSeq+1.
-func (r *LocalReader) readSealedBlock(storeID string, afterSeq uint64) ([]eventlog.Block, error) {
-	return r.runBlockRead(storeID, func(partition uint64) ([]eventlog.Block, error) {
-		block, err := r.disk.DB.ReadSealedBlock(partition, storeID, afterSeq)
+func (r *LocalReader) readSealedBlock(log eventlog.LogID, afterSeq uint64) ([]eventlog.Block, error) {
+	return readLog(r, log, func(partition uint64) ([]eventlog.Block, error) {
+		block, err := r.disk.DB.ReadSealedBlock(partition, log.StoreID, afterSeq)
 		if !block.IsSealed {
 			return nil, err
 		}
@@ -79,19 +79,17 @@ func (r *LocalReader) readSealedBlock(storeID string, afterSeq uint64) ([]eventl
 	})
 }
 
-func (r *LocalReader) runBlockRead(storeID string, read func(partition uint64) ([]eventlog.Block, error)) ([]eventlog.Block, error) {
-	partition := r.env.Placement.Load().FindPartition(storeID)
+// readLog returns the result of read if this node's replica holds the generation of log throughout.
+func readLog[R any](r *LocalReader, log eventlog.LogID, read func(partition uint64) (R, error)) (none R, _ error) {
+	partition := r.env.Placement.Load().FindPartition(log.StoreID)
 	if err := r.checkEpoch(partition, 0); err != nil {
-		return nil, err
+		return none, err
 	}
-	blocks, err := read(partition)
+	result, err := storage.ReadInGeneration(r.disk.DB, partition, log, func() (R, error) { return read(partition) })
 	if err != nil {
-		return nil, r.ConvertReadError(partition, err)
+		return none, r.ConvertReadError(partition, err)
 	}
-	if len(blocks) == 0 {
-		_, err = r.ReadHead(storeID)
-	}
-	return blocks, err
+	return result, nil
 }
 
 // serveBlocks leaves the archive to the caller, so that no call waits for it.
@@ -100,17 +98,16 @@ func (r *LocalReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.Rep
 		return err
 	}
 	var blocks []eventlog.Block
+	log := eventlog.LogID{StoreID: call.GetStoreId(), Generation: eventlog.StoreGeneration(call.GetStoreGeneration())}
 	subscription, err := call.GetSubscription().Decode()
 	switch {
 	case err != nil:
 	case subscription != nil:
-		query := eventlog.TopicQuery{StoreID: call.GetStoreId(), Subscription: subscription}
-		copy(query.Key[:], call.GetEpochKey())
-		reply.SkippedSeq = r.skipUnselected(query, call.GetAfterSeq())
+		reply.SkippedSeq = r.skipUnselected(eventlog.TopicQuery{LogID: log, Subscription: subscription}, call.GetAfterSeq())
 	case call.GetShouldSeal():
-		blocks, err = r.readSealedBlock(call.GetStoreId(), call.GetAfterSeq())
+		blocks, err = r.readSealedBlock(log, call.GetAfterSeq())
 	default:
-		blocks, err = r.readStoredBlocks(call.GetStoreId(), call.GetAfterSeq(), int(min(call.GetMaxSize(), MaxForwardedReadSize)))
+		blocks, err = r.readStoredBlocks(log, call.GetAfterSeq(), int(min(call.GetMaxSize(), MaxForwardedReadSize)))
 	}
 	for _, block := range blocks {
 		reply.Blocks, reply.IsSealed = append(reply.Blocks, wire.EncodeBlockWithMetadata(block)), append(reply.IsSealed, block.IsSealed)
@@ -118,19 +115,17 @@ func (r *LocalReader) serveBlocks(call *peerwire.ReadBlocks, reply *peerwire.Rep
 	return err
 }
 
-func (r *LocalReader) ReadHead(storeID string) (eventlog.Cursor, error) {
+// ReadStore returns the state of a store on this node's replica, which may lag unless it has passed a barrier.
+func (r *LocalReader) ReadStore(storeID string) (storage.StoreState, error) {
 	partition := r.env.Placement.Load().FindPartition(storeID)
 	if err := r.checkEpoch(partition, 0); err != nil {
-		return eventlog.Cursor{}, err
+		return storage.StoreState{}, err
 	}
-	head, err := r.disk.DB.ReadHead(partition, storeID)
-	switch {
-	case err != nil:
-		return eventlog.Cursor{}, r.ConvertReadError(partition, err)
-	case head.IsDeleted:
-		return eventlog.Cursor{}, fmt.Errorf("store %q: %w", storeID, backend.ErrStoreDeleted)
+	state, err := r.disk.DB.ReadStore(partition, storeID)
+	if err != nil {
+		return storage.StoreState{}, r.ConvertReadError(partition, err)
 	}
-	return head.Cursor, nil
+	return state, nil
 }
 
 func (r *LocalReader) ListMarks(_ context.Context, storeID string) ([]uint64, error) {

@@ -32,7 +32,7 @@ func (r *LocalReader) FindDrops(storeID string, events apiwire.OutcomeRequest) (
 			drops = append(drops, apiwire.Drop{ID: id, IsRefused: outcome.IsRefused || outcome.IsFailure})
 		}
 	}
-	return drops, r.checkHead(storeID, 0)
+	return drops, r.CheckHead(storeID, 0)
 }
 
 func (r *LocalReader) listPossibleAuthors(storeID string, events apiwire.OutcomeRequest) ([]string, error) {
@@ -48,16 +48,19 @@ func (r *LocalReader) listPossibleAuthors(storeID string, events apiwire.Outcome
 	return r.ListAuthors(storeID, 0, slices.Compact(idPrefixes))
 }
 
-func (r *LocalReader) checkHead(storeID string, minSeq uint64) error {
-	head, err := r.ReadHead(storeID)
-	if err == nil && head.Seq < minSeq {
+// CheckHead fails unless this node's replica serves a store up to minSeq. It may have missed a revival, so it reports no deletion.
+func (r *LocalReader) CheckHead(storeID string, minSeq uint64) error {
+	head, err := r.ReadStore(storeID)
+	if err == nil && head.IsHidden() {
+		err = fmt.Errorf("the replica of store %q is deleted, or not fully restored", storeID)
+	} else if err == nil && head.Seq < minSeq {
 		err = fmt.Errorf("the replica is at seq %d, before seq %d", head.Seq, minSeq)
 	}
 	return err
 }
 
 func (r *LocalReader) ListAuthors(storeID string, minSeq uint64, idPrefixes []string) ([]string, error) {
-	if err := r.checkHead(storeID, minSeq); err != nil {
+	if err := r.CheckHead(storeID, minSeq); err != nil {
 		return nil, err
 	}
 	partition := r.env.Placement.Load().FindPartition(storeID)
@@ -66,7 +69,7 @@ func (r *LocalReader) ListAuthors(storeID string, minSeq uint64, idPrefixes []st
 		return nil, r.ConvertReadError(partition, err)
 	}
 	// A replica that was removed during the lookup has found nothing.
-	return clientIDs, r.checkHead(storeID, minSeq)
+	return clientIDs, r.CheckHead(storeID, minSeq)
 }
 
 func newOutcomeBatch(clientID string, ids []string) (batch lookup.Batch) {
@@ -76,14 +79,13 @@ func newOutcomeBatch(clientID string, ids []string) (batch lookup.Batch) {
 	return batch
 }
 
-func (r *LocalReader) FindOutcomes(storeID string, maxSeq uint64, events apiwire.OutcomeRequest) (outcomes []apiwire.LoggedEvent, err error) {
-	if err := r.checkHead(storeID, maxSeq); err != nil {
+func (r *LocalReader) FindOutcomes(log eventlog.LogID, maxSeq uint64, events apiwire.OutcomeRequest) (outcomes []apiwire.LoggedEvent, err error) {
+	if err := r.CheckHead(log.StoreID, maxSeq); err != nil {
 		return nil, err
 	}
 	batch := newOutcomeBatch(events.ClientID, events.IDs)
-	partition := r.env.Placement.Load().FindPartition(storeID)
-	if err := r.disk.DB.RunLookup(partition, storeID, &batch); err != nil {
-		return nil, r.ConvertReadError(partition, err)
+	if _, err := readLog(r, log, func(partition uint64) (any, error) { return nil, r.disk.DB.RunLookup(partition, log.StoreID, &batch) }); err != nil {
+		return nil, err
 	}
 	for _, query := range batch.Events {
 		if seq := query.Outcome.Seq; seq > 0 && seq <= maxSeq {
@@ -91,5 +93,5 @@ func (r *LocalReader) FindOutcomes(storeID string, maxSeq uint64, events apiwire
 		}
 	}
 	// A replica that was removed during the lookup has found nothing.
-	return outcomes, r.checkHead(storeID, maxSeq)
+	return outcomes, r.CheckHead(log.StoreID, maxSeq)
 }

@@ -28,11 +28,7 @@ func (r *Reader) SkipUnselected(ctx context.Context, query eventlog.TopicQuery, 
 	if len(nodeIDs) == 0 || len(query.Subscription.Names())+len(query.Subscription.Prefixes()) > maxForwardedValueCount {
 		return afterSeq
 	}
-	call := &peerwire.ReadBlocks{
-		StoreId: query.StoreID, AfterSeq: afterSeq, MinAppliedTerm: r.env.EpochStarts.Load(partition),
-		Subscription: wire.EncodeSubscription(query.Subscription), EpochKey: query.Key[:],
-	}
-	reply, _ := r.calls.CallPeer(ctx, nodeIDs[0], skipCallTimeout, &peerwire.Call{Body: &peerwire.Call_ReadBlocks{ReadBlocks: call}})
+	reply, _ := r.callReplica(ctx, nodeIDs[0], skipCallTimeout, query.LogID, &peerwire.ReadBlocks{AfterSeq: afterSeq, Subscription: wire.EncodeSubscription(query.Subscription)})
 	return max(reply.GetSkippedSeq(), afterSeq)
 }
 

@@ -44,6 +44,7 @@ func (c *Client) StartAppend(ctx context.Context, storeID string, request sequen
 			}
 			// A leader does not wait for evicted events, because the store's other pushes would wait too. The blocks of an import must stay in order.
 			result := response.GetAppendResult().Decode()
+			result.StoreGeneration = eventlog.StoreGeneration(response.GetStoreGeneration())
 			if !strings.HasSuffix(result.Message, lookup.ErrAwaitsArchive.Error()) || request.Import != nil || time.Since(start) >= maxArchiveWait {
 				return result, nil
 			}
@@ -55,7 +56,7 @@ func (c *Client) StartAppend(ctx context.Context, storeID string, request sequen
 	}
 }
 
-// ReadHead implements backend.Backend.
+// ReadHead returns a head that includes every event acknowledged before the call, in whichever generation the store has.
 func (c *Client) ReadHead(ctx context.Context, storeID string) (eventlog.Cursor, error) {
 	response, err := c.StartRequest(ctx, peerwire.NewReadHeadRequest(storeID))()
 	return response.Head(), err

@@ -73,3 +73,12 @@ func (c *Client) ReadRestoredHistory(ctx context.Context, storeID string) (backe
 	request.IsRestore = true
 	return c.requestHistory(ctx, request)
 }
+
+// ReadLogHead implements backend.Backend. Only its restore knows the generation of a store whose revival has not ended.
+func (c *Client) ReadLogHead(ctx context.Context, log eventlog.LogID) (eventlog.Cursor, error) {
+	history, err := c.ReadRestoredHistory(ctx, log.StoreID)
+	if err == nil && history.Generation != log.Generation {
+		return eventlog.Cursor{}, fmt.Errorf("store %q: %w", log.StoreID, backend.ErrGenerationChanged)
+	}
+	return history.Head, err
+}

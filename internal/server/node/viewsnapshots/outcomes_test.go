@@ -34,7 +34,9 @@ func TestReplicaOfAnotherHistoryReportsNoOutcomes(t *testing.T) {
 	env.Placement.Store(initial)
 	replicas := reads.NewLocalReader(env, &datadir.Disk{DB: db}, nil, func(uint64) bool { return false })
 
-	call := snapshotCall{StoreID: "crew", MaxSeq: 1, Cursor: buildBlock("lost").End, Events: apiwire.OutcomeRequest{ClientID: "c", IDs: []string{"lost"}}}
+	state, err := replicas.ReadStore("crew")
+	require.NoError(t, err)
+	call := snapshotCall{StoreID: "crew", Generation: state.Generation, MaxSeq: 1, Cursor: buildBlock("lost").End, Events: apiwire.OutcomeRequest{ClientID: "c", IDs: []string{"lost"}}}
 	outcomes, err := findOutcomesInHistory(replicas, call)
 	require.NoError(t, err)
 	require.Equal(t, []apiwire.LoggedEvent{{ID: "lost", Seq: 1}}, outcomes)

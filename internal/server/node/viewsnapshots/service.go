@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
@@ -49,17 +48,22 @@ type Service struct {
 
 // snapshotCall holds the arguments of each procedure.
 type snapshotCall struct {
-	StoreID        string                 `json:"store_id"`
-	ReducerVersion int                    `json:"reducer_version,omitzero"`
-	PartID         viewsnapshot.PartID    `json:"part_id,omitzero"`
-	Data           []byte                 `json:"data,omitzero"`
-	Manifest       *viewsnapshot.Manifest `json:"manifest,omitzero"`
-	MaxSeq         uint64                 `json:"max_seq,omitzero"`
+	StoreID        string                   `json:"store_id"`
+	Generation     eventlog.StoreGeneration `json:"generation,omitzero"`
+	ReducerVersion int                      `json:"reducer_version,omitzero"`
+	PartID         viewsnapshot.PartID      `json:"part_id,omitzero"`
+	Data           []byte                   `json:"data,omitzero"`
+	Manifest       *viewsnapshot.Manifest   `json:"manifest,omitzero"`
+	MaxSeq         uint64                   `json:"max_seq,omitzero"`
 	// Cursor is the one at MaxSeq.
 	Cursor     eventlog.Cursor        `json:"cursor,omitzero"`
 	Events     apiwire.OutcomeRequest `json:"events,omitzero"`
 	IDPrefixes []string               `json:"id_prefixes,omitzero"`
 	Barrier    storage.EntryID        `json:"barrier,omitzero"`
+}
+
+func (c *snapshotCall) getLogID() eventlog.LogID {
+	return eventlog.LogID{StoreID: c.StoreID, Generation: c.Generation}
 }
 
 func New(
@@ -69,7 +73,7 @@ func New(
 	return &Service{
 		env: env, leaders: leaders, calls: calls, replicas: replicas, marks: marks, files: files,
 		readManifest: rpc.Register(calls, "read_view_manifest", func(_ context.Context, call snapshotCall) (*viewsnapshot.Manifest, error) {
-			return files.ReadManifest(call.StoreID, call.ReducerVersion), nil
+			return files.ReadManifest(call.getLogID(), call.ReducerVersion), nil
 		}),
 		readPart: rpc.Register(calls, "read_view_part", func(_ context.Context, call snapshotCall) ([]byte, error) {
 			return files.ReadPart(call.StoreID, call.PartID), nil
@@ -81,7 +85,7 @@ func New(
 			return struct{}{}, files.WritePart(call.StoreID, call.PartID, call.Data)
 		}),
 		publish: rpc.Register(calls, "publish_view", func(_ context.Context, call snapshotCall) ([]viewsnapshot.PartID, error) {
-			missing, err := files.Publish(time.Now(), call.StoreID, call.Manifest)
+			missing, err := files.Publish(time.Now(), call.getLogID(), call.Manifest)
 			if len(missing) > 0 {
 				// The worker would repeat the upload of parts that this replica cannot store.
 				if err = checkAcceptsParts(env.NodeID, directory, replicas, call.StoreID); err == nil {
@@ -107,7 +111,7 @@ func New(
 }
 
 func checkAcceptsParts(nodeID uint64, directory datadir.Directory, replicas *reads.LocalReader, storeID string) error {
-	if _, err := replicas.ReadHead(storeID); err != nil {
+	if err := replicas.CheckHead(storeID, 0); err != nil {
 		return err
 	}
 	usage, err := directory.GetDiskUsage()
@@ -121,7 +125,7 @@ func checkAcceptsParts(nodeID uint64, directory datadir.Directory, replicas *rea
 // its pending event for a part of the snapshot if only the lost history has it.
 func findOutcomesInHistory(replicas *reads.LocalReader, call snapshotCall) ([]apiwire.LoggedEvent, error) {
 	if call.Cursor.Seq > 0 {
-		blocks, err := replicas.ReadBlocks(call.StoreID, call.Cursor.Seq-1, 1)
+		blocks, err := replicas.ReadBlocks(call.getLogID(), call.Cursor.Seq-1, 1)
 		var prefix eventlog.Block
 		if len(blocks) > 0 {
 			prefix, err = blocks[0].SliceUntil(call.Cursor.Seq)
@@ -133,7 +137,7 @@ func findOutcomesInHistory(replicas *reads.LocalReader, call snapshotCall) ([]ap
 			return nil, err
 		}
 	}
-	return replicas.FindOutcomes(call.StoreID, call.MaxSeq, call.Events)
+	return replicas.FindOutcomes(call.getLogID(), call.MaxSeq, call.Events)
 }
 
 // callReplicas returns the results of the replicas that answer, and fails if none does. It
@@ -161,8 +165,8 @@ func callReplicas[R any](ctx context.Context, v *Service, run rpc.Procedure[snap
 	return results, nil
 }
 
-func (v *Service) ListManifests(ctx context.Context, storeID string, reducerVersion int) ([]*viewsnapshot.Manifest, error) {
-	manifests, err := callReplicas(ctx, v, v.readManifest, snapshotCall{StoreID: storeID, ReducerVersion: reducerVersion})
+func (v *Service) ListManifests(ctx context.Context, log eventlog.LogID, reducerVersion int) ([]*viewsnapshot.Manifest, error) {
+	manifests, err := callReplicas(ctx, v, v.readManifest, snapshotCall{StoreID: log.StoreID, Generation: log.Generation, ReducerVersion: reducerVersion})
 	return slices.DeleteFunc(manifests, func(manifest *viewsnapshot.Manifest) bool { return manifest == nil }), err
 }
 
@@ -171,8 +175,8 @@ func (v *Service) WritePart(ctx context.Context, storeID string, id viewsnapshot
 	return err
 }
 
-func (v *Service) Publish(ctx context.Context, storeID string, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error) {
-	lists, err := callReplicas(ctx, v, v.publish, snapshotCall{StoreID: storeID, Manifest: manifest})
+func (v *Service) Publish(ctx context.Context, log eventlog.LogID, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error) {
+	lists, err := callReplicas(ctx, v, v.publish, snapshotCall{StoreID: log.StoreID, Generation: log.Generation, Manifest: manifest})
 	missing := slices.Concat(lists...)
 	slices.SortFunc(missing, func(a, b viewsnapshot.PartID) int { return slices.Compare(a[:], b[:]) })
 	return slices.Compact(missing), err
@@ -195,8 +199,8 @@ func (v *Service) ReadPart(ctx context.Context, storeID string, id viewsnapshot.
 	return nil, nil
 }
 
-func (v *Service) FindOutcomes(ctx context.Context, storeID string, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error) {
-	return rpc.CallFirstReplica(ctx, v.calls, storeID, v.findOutcomes, snapshotCall{StoreID: storeID, MaxSeq: cursor.Seq, Cursor: cursor, Events: events})
+func (v *Service) FindOutcomes(ctx context.Context, log eventlog.LogID, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error) {
+	return rpc.CallFirstReplica(ctx, v.calls, log.StoreID, v.findOutcomes, snapshotCall{StoreID: log.StoreID, Generation: log.Generation, MaxSeq: cursor.Seq, Cursor: cursor, Events: events})
 }
 
 func (v *Service) ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefixes []string) ([]string, error) {
@@ -208,8 +212,8 @@ func (v *Service) ListAuthors(ctx context.Context, storeID string, minSeq uint64
 // removeUnusedFiles also gives up the copies of stores whose replica has moved to another node.
 func (v *Service) removeUnusedFiles() {
 	err := v.files.RemoveUnused(time.Now(), func(storeID string) bool {
-		_, err := v.replicas.ReadHead(storeID)
-		return errors.Is(err, backend.ErrStoreDeleted) || !slices.Contains(v.calls.ListReplicas(storeID), v.env.NodeID)
+		state, err := v.replicas.ReadStore(storeID)
+		return err == nil && state.IsHidden() || !slices.Contains(v.calls.ListReplicas(storeID), v.env.NodeID)
 	})
 	if err != nil {
 		v.env.Logger.Warn("cannot remove old view snapshots", "error", err)
