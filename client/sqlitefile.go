@@ -37,6 +37,8 @@ type sqliteFile struct {
 	files []watchedFile
 	// readOnlyErr is the reason why checkpointFirstMarker has failed, or nil.
 	readOnlyErr error
+	// isWALDurable is false until rewriteWAL has succeeded.
+	isWALDurable bool
 	// walWriteCount counts the transactions since the last checkpoint of the WAL.
 	walWriteCount int
 	// walReader is nil before the first commit.
@@ -159,6 +161,13 @@ func (f *sqliteFile) checkpointIfDue(previousWAL fs.FileInfo) error {
 // runCheckpoint returns the failure of the checkpoint, which loses nothing, apart from a change of the file.
 func (f *sqliteFile) runCheckpoint() (checkpointErr, err error) {
 	f.walWriteCount = 0
+	if wal := &f.files[1]; !f.isWALDurable {
+		checkpointErr = rewriteWAL(wal.path)
+		if err = wal.recordState(); checkpointErr != nil || err != nil {
+			return checkpointErr, err
+		}
+		f.isWALDurable = true
+	}
 	nonce := f.markerNonce
 	err = f.guardCheckpoint(func() {
 		_, checkpointErr = f.connection.ExecContext(context.Background(), `PRAGMA wal_checkpoint(PASSIVE)`)

@@ -195,3 +195,24 @@ func TestWALIsReused(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, info.Size(), int64(2<<20))
 }
+
+// A failed sync leaves frames that only a new write brings from the page cache to the disk.
+func TestRecoveredWALIsWrittenAgain(t *testing.T) {
+	database, path := openTestDatabase(t)
+	require.NoError(t, database.save(&storageChange{isStoreDeleted: new(false)}))
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(path))))
+	walPath := filepath.Join(directory, "store.db-wal")
+	expected, err := os.ReadFile(walPath)
+	require.NoError(t, err)
+	require.NoError(t, os.Chtimes(walPath, time.Time{}, time.Unix(1, 0)))
+
+	recovered := openTestDatabaseAt(t, filepath.Join(directory, "store.db"))
+	require.NoError(t, recovered.readOnlyErr)
+	content, err := os.ReadFile(walPath)
+	require.NoError(t, err)
+	require.Equal(t, expected, content)
+	info, err := os.Stat(walPath)
+	require.NoError(t, err)
+	require.Greater(t, info.ModTime().Unix(), int64(1))
+}

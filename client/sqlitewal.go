@@ -18,6 +18,17 @@ const (
 	walReadBufferSize  = 128 << 10
 )
 
+// rewriteWAL makes the frames that SQLite has recovered durable. A failed sync leaves them in the page cache, marked
+// clean. After a checkpoint and a power loss, the older frames on the disk would hide a part of their pages.
+func rewriteWAL(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, math.MaxInt64))
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
 // walReader reads a WAL as SQLite's recovery does after a crash.
 type walReader struct {
 	// file stays open, so that a commit needs no free descriptor.

@@ -190,6 +190,35 @@ async function prepareCrashedFiles(path: string): Promise<void> {
 test("a commit fails if the database is overwritten at the start of the first checkpoint after a crash", () =>
   expectFailureAfterOverwrite("before", prepareCrashedFiles));
 
+// A failed sync leaves frames that only a new write brings from the page cache to the disk.
+test("a recovered WAL is written again before its first checkpoint", async () => {
+  const path = createTemporaryPath();
+  await prepareCrashedFiles(path);
+  const content = fs.readFileSync(`${path}-wal`);
+  fs.utimesSync(`${path}-wal`, 1, 1);
+  const { pragma } = Database.prototype;
+  const observed: boolean[] = [];
+  const spy = vi.spyOn(Database.prototype, "pragma").mockImplementation(function (this: unknown, source) {
+    if (source === "wal_checkpoint(PASSIVE)")
+      observed.push(fs.statSync(`${path}-wal`).mtimeMs > 1000 && fs.readFileSync(`${path}-wal`).equals(content));
+    return pragma.call(this as Database.Database, source);
+  });
+  onTestFinished(() => spy.mockRestore());
+  await openFile(path);
+  expect(observed[0]).toBe(true);
+});
+
+test("with another driver, no commit continues a recovered WAL", async () => {
+  const path = createTemporaryPath();
+  await prepareCrashedFiles(path);
+  const readSalt = () => fs.readFileSync(`${path}-wal`).readBigUInt64BE(16);
+  const recoveredSalt = readSalt();
+  const store = await openDevice("store", undefined, { storage: sqliteStorage(() => openAsyncDriver(path)) });
+  await store.commitAll(createNotes(1));
+  expect(readSalt()).not.toBe(recoveredSalt);
+  expect(store.getStatus().pendingCount).toBe(3);
+});
+
 function failNextCheckpoint(): void {
   const { pragma } = Database.prototype;
   const spy = vi.spyOn(Database.prototype, "pragma").mockImplementation(function (this: unknown, source) {

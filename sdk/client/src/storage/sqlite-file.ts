@@ -4,10 +4,13 @@ import {
   chmodSync,
   closeSync,
   existsSync,
+  fsyncSync,
   mkdirSync,
   openSync,
+  readFileSync,
   realpathSync,
   statSync,
+  writeFileSync,
 } from "node:fs";
 import { dirname, isAbsolute } from "node:path";
 import type { Database, Statement } from "better-sqlite3";
@@ -83,6 +86,7 @@ function createDriver(
   let initialChangeCount: unknown;
   let isFirstTransaction = true;
   let isReadOnly = false;
+  let isWalDurable = false;
   let releasePinnedLock: (() => void) | undefined;
   const runStatement = (sql: string, parameters: unknown[] = []): SqliteRow[] => {
     const statement = statements.get(sql) ?? database.prepare(sql);
@@ -128,6 +132,11 @@ function createDriver(
   /** Returns false if the WAL still has the commits, as on a full disk. */
   const runCheckpoint = (): boolean => {
     walTransactionCount = 0;
+    if (!isWalDurable) {
+      isWalDurable = tryRewriteWal(walFile.path);
+      walFile.recordState();
+      if (!isWalDurable) return false;
+    }
     // The checkpoint changes the file's size and time itself, so only the content can show another writer.
     const readContent = () => readLastKeys(database) + markers.readMarkers();
     const expectedContent = readContent();
@@ -141,6 +150,7 @@ function createDriver(
     return true;
   };
   return {
+    recoversWal: true,
     execute(sql, parameters) {
       if (!database.inTransaction) for (const file of files) file.checkState();
       if (sql === "COMMIT") {
@@ -186,6 +196,24 @@ function pinSqliteLock(database: Database, locks: SystemLocks): () => void {
 function readLastKeys(database: Database): string {
   database.pragma("shrink_memory");
   return JSON.stringify(database.prepare("SELECT * FROM sqlite_sequence").all());
+}
+
+/**
+ * Makes the frames that SQLite has recovered durable. A failed sync leaves them in the page cache, marked clean.
+ * After a checkpoint and a power loss, the older frames on the disk would hide a part of their pages.
+ */
+function tryRewriteWal(path: string): boolean {
+  let descriptor: number | undefined;
+  try {
+    descriptor = openSync(path, "r+");
+    writeFileSync(descriptor, readFileSync(path));
+    fsyncSync(descriptor);
+    return true;
+  } catch {
+    return false;
+  } finally {
+    if (descriptor !== undefined) closeSync(descriptor);
+  }
 }
 
 function tryCheckpoint(database: Database, mode: "PASSIVE" | "TRUNCATE"): boolean {

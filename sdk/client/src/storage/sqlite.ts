@@ -25,6 +25,8 @@ export interface SqliteDriver {
   /** Runs one statement with `?` parameters and returns its rows. A BLOB is a Uint8Array or an ArrayBuffer. */
   execute(sql: string, parameters: (number | string | Uint8Array)[]): SqliteRow[] | Promise<SqliteRow[]>;
   close(): void | Promise<void>;
+  /** True if the driver makes a recovered WAL durable itself. Otherwise the first write restarts the WAL. */
+  readonly recoversWal?: boolean;
 }
 
 /**
@@ -49,7 +51,11 @@ export function sqliteStorage(openDriver: () => SqliteDriver | Promise<SqliteDri
 }
 
 class SqliteDatabase implements Database {
-  constructor(readonly driver: SqliteDriver) {}
+  #isWalDurable: boolean;
+
+  constructor(readonly driver: SqliteDriver) {
+    this.#isWalDurable = driver.recoversWal ?? false;
+  }
 
   async #execute(sql: string, ...parameters: (number | RowValue)[]): Promise<SqliteRow[]> {
     return this.driver.execute(sql, parameters);
@@ -93,15 +99,26 @@ class SqliteDatabase implements Database {
       }
       if (isNew && initialRows) await this.#applyBatch({ append: initialRows, deleteThrough: {}, readAfter: {} });
     });
+    this.#isWalDurable ||= isNew;
+  }
+
+  /** After a failed sync, recovered frames may be only in the page cache, and a power loss would cut off later ones. */
+  async #restartWal(): Promise<void> {
+    await this.#execute("PRAGMA wal_checkpoint(TRUNCATE)");
+    // SQLite syncs the truncation only with the next write.
+    await this.#execute(`PRAGMA user_version = ${FORMAT_VERSION}`);
+    this.#isWalDurable = true;
   }
 
   runBatch(batch: Batch): Promise<ByLog<Row[]>> {
-    return this.#runTransaction(() => this.#applyBatch(batch));
+    const isWrite = LOG_NAMES.some((name) => batch.append[name]?.length || batch.deleteThrough[name]);
+    return this.#runTransaction(() => this.#applyBatch(batch), isWrite);
   }
 
-  async #runTransaction<Result>(body: () => Promise<Result>): Promise<Result> {
-    await this.#execute("BEGIN EXCLUSIVE");
+  async #runTransaction<Result>(body: () => Promise<Result>, needsDurableWal = false): Promise<Result> {
     try {
+      if (needsDurableWal && !this.#isWalDurable) await this.#restartWal();
+      await this.#execute("BEGIN EXCLUSIVE");
       const result = await body();
       await this.#execute("COMMIT");
       return result;
