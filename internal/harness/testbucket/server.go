@@ -28,8 +28,17 @@ type Endpoint string
 
 // OpenBucket returns the objects below prefix.
 func (e Endpoint) OpenBucket(t testing.TB, prefix string) objectstore.Bucket {
-	static := &credentials.Static{Value: credentials.Value{AccessKeyID: accessKeyID, SecretAccessKey: secretKey, SignerType: credentials.SignatureV4}}
-	bucket, err := objectstore.OpenS3(BucketName, prefix, objectstore.S3Options{Endpoint: string(e), Region: region, Credentials: []credentials.Provider{static}})
+	return e.OpenBucketWith(t, prefix, objectstore.S3Options{})
+}
+
+// OpenBucketWith completes options with the server's address and, if they have none, its credentials.
+func (e Endpoint) OpenBucketWith(t testing.TB, prefix string, options objectstore.S3Options) objectstore.Bucket {
+	if options.Endpoint, options.Region = string(e), region; options.NewProviders == nil {
+		options.NewProviders = func() []credentials.Provider {
+			return []credentials.Provider{&credentials.Static{Value: credentials.Value{AccessKeyID: accessKeyID, SecretAccessKey: secretKey, SignerType: credentials.SignatureV4}}}
+		}
+	}
+	bucket, err := objectstore.OpenS3(BucketName, prefix, options)
 	require.NoError(t, err)
 	return bucket
 }

@@ -10,7 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
+
+// maxRequestTimeout bounds an operation on a directory, which reports no progress.
+const maxRequestTimeout = time.Minute
 
 var (
 	// ErrNotFound means that an object does not exist.
@@ -39,7 +43,10 @@ type Bucket interface {
 }
 
 // Open returns the bucket of s3://BUCKET/PREFIX or file:///DIRECTORY. It sends no request.
-func Open(location string) (Bucket, error) {
+func Open(location string) (Bucket, error) { return OpenWithRetries(location, 0) }
+
+// OpenWithRetries is Open with S3Options.RetryTimeout, for a caller that does not repeat its own work.
+func OpenWithRetries(location string, retryTimeout time.Duration) (Bucket, error) {
 	parsed, err := url.Parse(strings.TrimSpace(location))
 	switch {
 	case err != nil:
@@ -52,6 +59,7 @@ func Open(location string) (Bucket, error) {
 		if err != nil {
 			return nil, err
 		}
+		options.RetryTimeout = retryTimeout
 		return OpenS3(parsed.Host, parsed.Path, options)
 	case parsed.Scheme == "file" && parsed.Host == "" && parsed.Path != "":
 		path := parsed.Path
