@@ -271,9 +271,23 @@ func TestEitherSecretVerifies(t *testing.T) {
 
 func TestURLTokenOfAnIssuerWhoseClockIsAhead(t *testing.T) {
 	authenticator := newAuthenticator(t, Config{Secret: testSecret})
-	for skew, isAccepted := range map[time.Duration]bool{2 * time.Second: true, 90 * time.Second: false} {
-		token := signToken(t, jwt.SigningMethodHS256, testSecret, "", jwt.MapClaims{"exp": time.Now().Add(MaxURLTokenLifetime + skew).Unix()})
+	for _, test := range []struct {
+		skew, lifetime          time.Duration
+		hasIssuedAt, isAccepted bool
+	}{
+		{2 * time.Second, MaxURLTokenLifetime, true, true},
+		{90 * time.Second, MaxURLTokenLifetime, true, false},
+		{0, MaxURLTokenLifetime, false, true},
+		{0, MaxURLTokenLifetime + 55*time.Second, false, false},
+		{0, MaxURLTokenLifetime + 55*time.Second, true, false},
+	} {
+		issuedAt := time.Now().Add(test.skew)
+		content := jwt.MapClaims{"exp": issuedAt.Add(test.lifetime).Unix()}
+		if test.hasIssuedAt {
+			content["iat"] = issuedAt.Unix()
+		}
+		token := signToken(t, jwt.SigningMethodHS256, testSecret, "", content)
 		_, err := authenticator.AuthenticateRequest(httptest.NewRequest(http.MethodGet, "/?access_token="+token, nil))
-		assert.Equal(t, isAccepted, err == nil, "skew %v: %v", skew, err)
+		assert.Equal(t, test.isAccepted, err == nil, "%+v: %v", test, err)
 	}
 }

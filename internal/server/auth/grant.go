@@ -100,7 +100,10 @@ type Grant struct {
 	// ExpiresAt is zero if authentication is disabled.
 	ExpiresAt time.Time
 	// Claims is the token's JSON object of all claims, or nil. Mint takes only the further ones.
-	Claims    []byte
+	Claims []byte
+	// Key has verified the token. Its withdrawal ends the grant like an expiry.
+	Key       *KeyStatus
+	issuedAt  time.Time
 	shareName string
 }
 

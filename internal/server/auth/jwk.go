@@ -17,17 +17,21 @@ import (
 type publicKey struct {
 	id, algorithm string
 	key           crypto.PublicKey
+	status        *KeyStatus
 }
 
 // parseKeySet returns the keys that can verify a signature, and the reasons why it
-// skipped others, as RFC 7517, section 5 recommends.
+// skipped others, as RFC 7517, section 5 recommends. keys is nil only if content is no JWKS.
 func parseKeySet(content []byte) (keys []publicKey, problems error) {
 	var set struct {
 		Keys []json.RawMessage `json:"keys"`
 	}
 	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\uFEFF")), &set); err != nil {
 		return nil, err
+	} else if set.Keys == nil {
+		return nil, errors.New(`response has no array "keys"`)
 	}
+	keys = []publicKey{}
 	for index, encoded := range set.Keys {
 		if key, err := parseKey(encoded); err != nil {
 			problems = errors.Join(problems, fmt.Errorf("key at index %d: %w", index, err))

@@ -103,7 +103,7 @@ func checkKeySetURL(address *url.URL) error {
 func (s *keySet) refreshPeriodically() {
 	for {
 		interval := keySetRefreshInterval
-		if s.checkKeys() != nil {
+		if len(*s.keys.Load()) == 0 {
 			// A node that is not ready gets no tokens that would cause a fetch.
 			interval = unknownKeyInterval
 		}
@@ -117,7 +117,7 @@ func (s *keySet) refreshPeriodically() {
 }
 
 func (s *keySet) checkKeys() error {
-	if len(*s.keys.Load()) == 0 {
+	if *s.keys.Load() == nil {
 		return ErrNoKeys
 	}
 	return nil
@@ -139,22 +139,18 @@ func (s *keySet) selectLimiter(token *jwt.Token, err error) *rate.Limiter {
 	return s.fetchLimiter
 }
 
-func (s *keySet) findKeys(token *jwt.Token) (any, error) {
-	selected := s.selectKeys(token)
-	if len(selected.Keys) == 0 {
-		return nil, fmt.Errorf("%w for kid %.64q and alg %s", errUnknownKey, fmt.Sprint(token.Header["kid"]), token.Method.Alg())
-	}
-	return selected, nil
-}
-
-func (s *keySet) selectKeys(token *jwt.Token) (selected jwt.VerificationKeySet) {
+// selectKeys returns the keys that may have signed token.
+func (s *keySet) selectKeys(token *jwt.Token) (selected []publicKey, _ error) {
 	keyID, hasKeyID := token.Header["kid"].(string)
 	for _, key := range *s.keys.Load() {
 		if (!hasKeyID || key.id == keyID) && (key.algorithm == "" || normalizeAlgorithm(key.algorithm) == normalizeAlgorithm(token.Method.Alg())) {
-			selected.Keys = append(selected.Keys, key.key)
+			selected = append(selected, key)
 		}
 	}
-	return selected
+	if len(selected) == 0 {
+		return nil, fmt.Errorf("%w for kid %.64q and alg %s", errUnknownKey, fmt.Sprint(token.Header["kid"]), token.Method.Alg())
+	}
+	return selected, nil
 }
 
 // refreshKeys waits for the running fetch, or else makes one. isSuppressed reports that limiter, which may be nil, prevented it.
@@ -177,14 +173,16 @@ func (s *keySet) refreshKeys(limiter *rate.Limiter) (latest fetchResult, isSuppr
 func (s *keySet) runFetch() {
 	startTime := time.Now()
 	keys, err := s.fetchKeys()
-	if len(keys) == 0 {
-		s.logger.Warn("JWKS fetch failed; the previous keys stay in use", "error", cmp.Or(err, errors.New("response has no signature key")))
-	} else if s.keys.Store(&keys); err != nil {
+	if keys == nil {
+		s.logger.Warn("JWKS fetch failed; the previous keys stay in use", "error", err)
+	} else if s.replaceKeys(keys); len(keys) == 0 {
+		s.logger.Warn("JWKS has no signature key, so its tokens are refused", "error", err)
+	} else if err != nil {
 		s.logger.Warn("JWKS has unusable keys, which are skipped", "error", err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.latestFetch = fetchResult{startTime, len(keys) == 0}
+	s.latestFetch = fetchResult{startTime, keys == nil}
 	close(s.fetchDone)
 	s.fetchDone = nil
 }

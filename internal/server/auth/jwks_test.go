@@ -74,10 +74,32 @@ func TestSlowRotationUnderTraffic(t *testing.T) {
 	assert.EqualValues(t, 2, fetchCount.Load())
 }
 
+func TestKeyThatLeavesTheSetIsWithdrawn(t *testing.T) {
+	otherKey := fmt.Sprintf(`{"kty":"OKP","crv":"Ed25519","kid":"old","x":%q}`, encodeBase64(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)))
+	for body, isWithdrawn := range map[string]bool{
+		formatKeySet():                                     true,
+		formatKeySet(`{"kty":"RSA"}`):                      true,
+		formatKeySet(formatTestKey("new", `,"use":"enc"`)): true,
+		formatKeySet(otherKey):                             true,
+		formatKeySet(formatTestKey("old", "")):             false,
+	} {
+		authenticator, _ := startProvider(t, formatKeySet(otherKey, formatTestKey("old", ""), otherKey), func(response http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(response, body)
+		})
+		token := signToken(t, jwt.SigningMethodEdDSA, testKey, "old", jwt.MapClaims{"aud": DefaultAudience})
+		grant, err := authenticator.Authenticate(token)
+		require.NoError(t, err)
+		assert.ErrorIs(t, authenticateKeyID(t, authenticator, "new"), ErrUnauthenticated, body)
+		_, err = authenticator.Authenticate(token)
+		assert.Equal(t, isWithdrawn, err != nil, body)
+		assert.Equal(t, isWithdrawn, grant.Key.IsWithdrawn(), body)
+		assert.NoError(t, authenticator.CheckKeys(), "the node stays ready")
+	}
+}
+
 func TestUnusableResponseKeepsTheKeys(t *testing.T) {
 	for _, body := range []string{
-		"", "{}", "null", `{"keys":[]}`, `{"keys":null}`, `{"error":"maintenance"}`, "<html>", `{"keys":[{"kty":`,
-		formatKeySet(`{"kty":"RSA"}`), formatKeySet(formatTestKey("new", `,"use":"enc"`)),
+		"", "{}", "null", `{"keys":null}`, `{"error":"maintenance"}`, "<html>", `{"keys":[{"kty":`,
 		formatKeySet(formatTestKey("new", "")) + strings.Repeat(" ", 1<<20),
 	} {
 		authenticator, fetchCount := startProvider(t, formatKeySet(formatTestKey("old", "")), func(response http.ResponseWriter, _ *http.Request) {

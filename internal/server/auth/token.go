@@ -129,12 +129,10 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	case len(token) > MaxTokenSize:
 		return nil, fmt.Errorf("token has %d bytes, maximum %d: %w", len(token), MaxTokenSize, ErrUnauthenticated)
 	}
-	var content claims
-	parsed, err := a.parser.ParseWithClaims(token, &content, a.findKey)
+	parsed, content, key, err := a.parseToken(token)
 	if a.keySet != nil && isKeyMissing(parsed, err) {
 		fetch, isSuppressed := a.keySet.refreshKeys(a.keySet.selectLimiter(parsed, err))
-		content = claims{}
-		parsed, err = a.parser.ParseWithClaims(token, &content, a.findKey)
+		parsed, content, key, err = a.parseToken(token)
 		isCopyOutdated := fetch.hasFailed || isSuppressed && content.mayBeSignedAfter(fetch.startTime, err)
 		// No key makes an expired token valid, and clients replace a token only after ErrUnauthenticated.
 		if isCopyOutdated && isKeyMissing(parsed, err) && !content.isExpired() {
@@ -156,7 +154,10 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 		return nil, fmt.Errorf("%w: %w", err, ErrUnauthenticated)
 	}
 	grant := newGrant(content.Permissions, content.Subject, content.ExpiresAt.Time)
-	grant.Claims = content.text
+	grant.Claims, grant.Key = content.text, key
+	if content.IssuedAt != nil {
+		grant.issuedAt = content.IssuedAt.Time
+	}
 	return grant, nil
 }
 
@@ -175,38 +176,73 @@ func isSignedWithSecret(token *jwt.Token) bool {
 	return isHMAC
 }
 
-// findKey is called only for an algorithm that New enabled.
-func (a *Authenticator) findKey(token *jwt.Token) (any, error) {
-	if _, hasExtensions := token.Header["crit"]; hasExtensions {
-		// RFC 7515, section 4.1.11.
-		return nil, errors.New(`header "crit" requires extensions, and a node supports none`)
+// parseToken verifies the signature, and then the registered claims.
+func (a *Authenticator) parseToken(token string) (parsed *jwt.Token, content claims, key *KeyStatus, err error) {
+	var candidates []publicKey
+	// The parser calls this only for an algorithm that New enabled.
+	parsed, err = a.parser.ParseWithClaims(token, &content, func(token *jwt.Token) (_ any, err error) {
+		if _, hasExtensions := token.Header["crit"]; hasExtensions {
+			// RFC 7515, section 4.1.11.
+			return nil, errors.New(`header "crit" requires extensions, and a node supports none`)
+		}
+		if isSignedWithSecret(token) {
+			return a.secrets, nil
+		}
+		var keys jwt.VerificationKeySet
+		candidates, err = a.keySet.selectKeys(token)
+		for _, candidate := range candidates {
+			keys.Keys = append(keys.Keys, candidate.key)
+		}
+		return keys, err
+	})
+	if err == nil {
+		key = findSigner(parsed, candidates)
 	}
-	if isSignedWithSecret(token) {
-		return a.secrets, nil
-	}
-	return a.keySet.findKeys(token)
+	return parsed, content, key, err
 }
 
-// AuthenticateRequest verifies the bearer token of request. For EventSource, which
-// cannot set headers, a GET may carry a short-lived token as access_token instead.
-func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, error) {
+// readToken returns the bearer token of request. For EventSource, which cannot set headers, a GET may carry it as access_token.
+func readToken(request *http.Request) (token string, isInURL bool) {
 	header := request.Header.Get("Authorization")
-	if header != "" || request.Method != http.MethodGet || !a.IsEnabled() {
-		scheme, token, _ := strings.Cut(header, " ")
-		if !strings.EqualFold(scheme, "Bearer") {
-			token = ""
-		}
-		return a.Authenticate(strings.TrimSpace(token))
+	if header == "" && request.Method == http.MethodGet {
+		return request.URL.Query().Get("access_token"), true
 	}
-	grant, err := a.Authenticate(request.URL.Query().Get("access_token"))
-	if err != nil {
-		return nil, err
+	if scheme, token, _ := strings.Cut(header, " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token), false
 	}
-	if lifetime := time.Until(grant.ExpiresAt); lifetime > MaxURLTokenLifetime+maxClockSkew {
+	return "", false
+}
+
+// AuthenticateRequest verifies the token of request, which must be short-lived if it is in the URL.
+func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, error) {
+	if !a.IsEnabled() {
+		return unrestrictedGrant, nil
+	}
+	token, isInURL := readToken(request)
+	grant, err := a.Authenticate(token)
+	if err != nil || !isInURL {
+		return grant, err
+	}
+	// An "iat" in the future shows that the issuer's clock is ahead.
+	now := time.Now()
+	lifetime := grant.ExpiresAt.Sub(now) - min(max(grant.issuedAt.Sub(now), 0), maxClockSkew)
+	if lifetime > MaxURLTokenLifetime {
 		return nil, fmt.Errorf("access_token expires in %s, maximum %s in a URL; use the Authorization header: %w",
-			lifetime.Round(time.Second), MaxURLTokenLifetime, ErrUnauthenticated)
+			lifetime.Round(time.Millisecond), MaxURLTokenLifetime, ErrUnauthenticated)
 	}
 	return grant, nil
+}
+
+// ReadSubject returns, for logs, the subject of a request's token if its signature is valid. The token may be expired or otherwise refused.
+func (a *Authenticator) ReadSubject(request *http.Request) string {
+	token, _ := readToken(request)
+	if !a.IsEnabled() || len(token) > MaxTokenSize {
+		return ""
+	}
+	if _, content, _, err := a.parseToken(token); err == nil || errors.Is(err, jwt.ErrTokenInvalidClaims) {
+		return content.Subject
+	}
+	return ""
 }
 
 // Mint signs grant with config.Secret, for config.Issuer and config.Audience.
@@ -215,8 +251,10 @@ func Mint(config Config, grant Grant) (string, error) {
 		return "", err
 	}
 	content := claims{
-		RegisteredClaims: jwt.RegisteredClaims{Issuer: config.Issuer, Subject: grant.Subject, ExpiresAt: jwt.NewNumericDate(grant.ExpiresAt)},
-		Permissions:      grant.Permissions,
+		RegisteredClaims: jwt.RegisteredClaims{
+			Issuer: config.Issuer, Subject: grant.Subject, IssuedAt: jwt.NewNumericDate(time.Now()), ExpiresAt: jwt.NewNumericDate(grant.ExpiresAt),
+		},
+		Permissions: grant.Permissions,
 	}
 	if config.Audience != "" {
 		content.Audience = jwt.ClaimStrings{config.Audience}

@@ -4,6 +4,7 @@ package certificates
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 // other holders of certificates from the same authority out of the cluster.
 const PeerName = "lineal-node"
 
-// reloadInterval is the least time between two reads of the files.
-const reloadInterval = time.Second
+// reloadInterval is the least time between two reads of the files, and the time between two checks of an open peer connection.
+const reloadInterval = 500 * time.Millisecond
 
 // reloadedFiles is the parsed content of PEM files, which handshakes reload on demand.
 type reloadedFiles[T any] struct {
@@ -32,10 +33,14 @@ type reloadedFiles[T any] struct {
 	loadTime time.Time
 }
 
-func loadKeyPair(certificateFile, keyFile string, logger *slog.Logger) (*reloadedFiles[*tls.Certificate], error) {
+// loadKeyPair accepts only a certificate that passes checkLeaf, also in a reload.
+func loadKeyPair(certificateFile, keyFile string, checkLeaf func(*x509.Certificate) error, logger *slog.Logger) (*reloadedFiles[*tls.Certificate], error) {
 	pair := &reloadedFiles[*tls.Certificate]{paths: []string{certificateFile, keyFile}, logger: logger}
 	pair.parse = func(contents [][]byte) (*tls.Certificate, error) {
 		certificate, err := tls.X509KeyPair(contents[0], contents[1])
+		if err == nil {
+			err = checkLeaf(certificate.Leaf)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("certificate %s with key %s: %w", certificateFile, keyFile, err)
 		}
@@ -78,7 +83,7 @@ func (f *reloadedFiles[T]) get() T {
 
 // NewServerConfig returns the configuration of a listener for clients.
 func NewServerConfig(certificateFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {
-	pair, err := loadKeyPair(certificateFile, keyFile, logger)
+	pair, err := loadKeyPair(certificateFile, keyFile, func(*x509.Certificate) error { return nil }, logger)
 	if err != nil {
 		return nil, err
 	}
@@ -93,18 +98,21 @@ func NewServerConfig(certificateFile, keyFile string, logger *slog.Logger) (*tls
 // NewPeerConfig returns the configuration for both ends of a connection between
 // nodes. Each must present a certificate for PeerName from an authority in authorityFile.
 func NewPeerConfig(certificateFile, keyFile, authorityFile string, logger *slog.Logger) (*tls.Config, error) {
-	pair, err := loadKeyPair(certificateFile, keyFile, logger)
+	pair, err := loadKeyPair(certificateFile, keyFile, checkPeerLeaf, logger)
 	if err != nil {
 		return nil, err
 	}
-	authorities := &reloadedFiles[*x509.CertPool]{paths: []string{authorityFile}, logger: logger}
-	authorities.parse = func(contents [][]byte) (*x509.CertPool, error) { return parseAuthorities(authorityFile, contents[0]) }
+	authorities := &reloadedFiles[*peerAuthorities]{paths: []string{authorityFile}, logger: logger}
+	authorities.parse = func(contents [][]byte) (*peerAuthorities, error) {
+		pool, err := parseAuthorities(authorityFile, contents[0])
+		return &peerAuthorities{pool: pool}, err
+	}
 	if err := authorities.load(); err != nil {
 		return nil, err
 	}
 	ownChain, err := x509.ParseCertificates(slices.Concat(pair.current.Certificate...))
 	if err == nil {
-		err = verifyPeerChain(ownChain, authorities.current)
+		err = verifyPeerChain(ownChain, authorities.current.pool)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("certificate %s must be valid for the DNS name %s, for servers and clients, under the authority in %s: %w",
@@ -116,10 +124,55 @@ func NewPeerConfig(certificateFile, keyFile, authorityFile string, logger *slog.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return pair.get(), nil },
 		// RootCAs and ClientCAs cannot change, so VerifyConnection does their work on both ends.
 		InsecureSkipVerify: true, //nolint:gosec // See above.
-		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyPeerChain(state.PeerCertificates, authorities.get())
-		},
+		VerifyConnection:   func(state tls.ConnectionState) error { return authorities.get().verifyConnection(state) },
 	}, nil
+}
+
+// peerAuthorities is one content of the authority file.
+type peerAuthorities struct {
+	pool *x509.CertPool
+	// trustedLeaves has the DER of the certificates that were verified under pool.
+	trustedLeaves sync.Map
+}
+
+// verifyConnection verifies an open connection again only after a change of the authorities.
+func (a *peerAuthorities) verifyConnection(state tls.ConnectionState) error {
+	leaf := string(state.PeerCertificates[0].Raw)
+	if _, isTrusted := a.trustedLeaves.Load(leaf); isTrusted && state.HandshakeComplete {
+		return nil
+	}
+	err := verifyPeerChain(state.PeerCertificates, a.pool)
+	if err == nil {
+		a.trustedLeaves.Store(leaf, nil)
+	}
+	return err
+}
+
+// WatchPeer returns an error once the peer of connection has lost the trust of config, which is from NewPeerConfig.
+// It returns nil when ctx ends. The handshake must be complete.
+func WatchPeer(ctx context.Context, config *tls.Config, connection *tls.Conn) error {
+	state, ticker := connection.ConnectionState(), time.NewTicker(reloadInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		if err := config.VerifyConnection(state); err != nil {
+			return fmt.Errorf("the peer's certificate is no longer trusted: %w", err)
+		}
+	}
+}
+
+// checkPeerLeaf checks the name and the usages. The authority's file may be replaced later than the certificate's.
+func checkPeerLeaf(leaf *x509.Certificate) error {
+	own := x509.NewCertPool()
+	own.AddCert(leaf)
+	if err := verifyPeerChain([]*x509.Certificate{leaf}, own); err != nil {
+		return fmt.Errorf("it must be valid for the DNS name %s, for servers and clients: %w", PeerName, err)
+	}
+	return nil
 }
 
 // verifyPeerChain requires a chain that is not empty, as crypto/tls guarantees with RequireAnyClientCert.

@@ -98,3 +98,15 @@ func TestPeerAuthorityIsReplacedWithoutARestart(t *testing.T) {
 		require.Error(t, connectPeers(&tls.Config{InsecureSkipVerify: true}, running))
 	})
 }
+
+func TestUnusablePeerCertificateIsRefusedInAReload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority := certificatetest.NewAuthority(t)
+		files, unusable := authority.Issue(PeerName), authority.Issue("web.example")
+		config, err := NewPeerConfig(files.Certificate, files.Key, authority.Certificate, discardLogger)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(os.Rename(unusable.Certificate, files.Certificate), os.Rename(unusable.Key, files.Key)))
+		time.Sleep(reloadInterval)
+		require.NoError(t, connectPeers(config, config))
+	})
+}

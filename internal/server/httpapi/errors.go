@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
@@ -71,7 +72,7 @@ func WriteError(response http.ResponseWriter, err error) {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		response.Header().Set("Retry-After", strconv.Itoa(getRetryAfterS(failure)))
 	}
-	writeJSONStatus(response, failure.Status, apiwire.ErrorResponse{Error: failure})
+	writeJSONStatus(pacedWriter{ResponseWriter: response}, failure.Status, apiwire.ErrorResponse{Error: failure})
 }
 
 func getRetryAfterS(failure *apiwire.Error) int {
@@ -80,20 +81,25 @@ func getRetryAfterS(failure *apiwire.Error) int {
 
 // WriteJSON responds with value and the status 200.
 func WriteJSON(response http.ResponseWriter, value any) {
-	writeJSONStatus(response, http.StatusOK, value)
+	WriteJSONUntil(response, value, time.Time{})
 }
 
-func writeJSONStatus(response http.ResponseWriter, status int, value any) {
+// WriteJSONUntil is WriteJSON for a large value, whose transfer ends when its token expires.
+func WriteJSONUntil(response http.ResponseWriter, value any, expiresAt time.Time) {
+	writeJSONStatus(pacedWriter{ResponseWriter: response, expiresAt: expiresAt}, http.StatusOK, value)
+}
+
+func writeJSONStatus(response pacedWriter, status int, value any) {
 	body, err := json.Marshal(value)
 	if err != nil {
-		WriteError(response, fmt.Errorf("encode %T: %w", value, err))
+		WriteError(response.ResponseWriter, fmt.Errorf("encode %T: %w", value, err))
 		return
 	}
 	body = append(body, '\n')
 	setContentHeaders(response, jsonContentType)
 	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	response.WriteHeader(status)
-	_, _ = pacedWriter{ResponseWriter: response}.Write(body) // It fails only if the client is gone.
+	_, _ = response.Write(body) // It fails only if the client is gone.
 }
 
 const jsonContentType = "application/json"

@@ -9,12 +9,22 @@ import (
 	"github.com/wistera/lineal/internal/server/auth"
 )
 
-// WithTokenExpiry returns a context that ends when grant expires, with the cause that WriteError reports.
+// WithTokenExpiry returns a context that ends when grant expires or its key is withdrawn, with the cause that WriteError reports.
 func WithTokenExpiry(ctx context.Context, grant *auth.Grant) (context.Context, context.CancelFunc) {
 	if grant.ExpiresAt.IsZero() {
 		return context.WithCancel(ctx)
 	}
-	return context.WithDeadlineCause(ctx, grant.ExpiresAt, errTokenExpired)
+	ctx, cancelDeadline := context.WithDeadlineCause(ctx, grant.ExpiresAt, errTokenExpired)
+	if grant.Key == nil {
+		return ctx, cancelDeadline
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := grant.Key.AfterWithdrawal(func() { cancel(errTokenExpired) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+		cancelDeadline()
+	}
 }
 
 // CheckTokenExpiry fails from expiresAt on, unless that is zero. It must precede each use of a
@@ -26,23 +36,23 @@ func CheckTokenExpiry(expiresAt time.Time) error {
 	return nil
 }
 
-// expiringBody delivers nothing that arrives after expiresAt.
+// expiringBody delivers nothing that arrives after the end of grant.
 type expiringBody struct {
 	io.ReadCloser
-	expiresAt time.Time
+	grant *auth.Grant
 }
 
 // limitBodyToExpiry returns a copy of request whose body fails once grant has expired.
 func limitBodyToExpiry(request *http.Request, grant *auth.Grant) *http.Request {
 	limited := *request
-	limited.Body = expiringBody{request.Body, grant.ExpiresAt}
+	limited.Body = expiringBody{request.Body, grant}
 	return &limited
 }
 
 func (b expiringBody) Read(buffer []byte) (int, error) {
 	size, err := b.ReadCloser.Read(buffer)
-	if expiryError := CheckTokenExpiry(b.expiresAt); expiryError != nil {
-		return 0, expiryError
+	if b.grant.Key.IsWithdrawn() || CheckTokenExpiry(b.grant.ExpiresAt) != nil {
+		return 0, errTokenExpired
 	}
 	return size, err
 }

@@ -65,15 +65,24 @@ func TestAppendIsNotSubmittedAfterItsDeadline(t *testing.T) {
 }
 
 func TestPageEndsAtTokenExpiry(t *testing.T) {
+	checkResponseEndsAtTokenExpiry(t, "GET "+eventsPath, "")
+}
+
+func TestBatchReadEndsAtTokenExpiry(t *testing.T) {
+	checkResponseEndsAtTokenExpiry(t, "POST /v1/store-events", `{"stores":[{"store_id":"crew"}]}`)
+}
+
+func checkResponseEndsAtTokenExpiry(t *testing.T, target, body string) {
 	f := startAuthenticatedFixture(t)
 	require.NoError(t, f.importEvents(0, generateLargeEvents(2)))
 	token, expiry := mintToken(t, authConfig, shortLifetime, auth.AllPermissions()), time.After(shortLifetime)
 	conn := f.dial()
-	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n", eventsPath, token)
+	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", target, token, len(body), body)
 	<-expiry
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	_, err = io.Copy(io.Discard, response.Body)
+	require.NotEqual(t, http.StatusBadRequest, response.StatusCode)
 	assert.True(t, err != nil || response.StatusCode != http.StatusOK, "the whole page of %d bytes arrived", response.ContentLength)
 }

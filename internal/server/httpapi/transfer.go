@@ -81,11 +81,11 @@ func ReadBody(request *http.Request, maxSize int, reservation *memory.Reservatio
 	return readBody(request, maxSize, reservation)
 }
 
-// WriteJSONText responds with body and the status 200.
-func WriteJSONText(response http.ResponseWriter, body []byte) {
+// WriteJSONText responds with body and the status 200. The transfer ends at expiresAt, unless that is zero.
+func WriteJSONText(response http.ResponseWriter, body []byte, expiresAt time.Time) {
 	setContentHeaders(response, jsonContentType)
 	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	_, _ = pacedWriter{ResponseWriter: response}.Write(body) // It fails only if the client is gone.
+	_, _ = pacedWriter{ResponseWriter: response, expiresAt: expiresAt}.Write(body) // It fails only if the client is gone.
 }
 
 // readBody reserves memory as bytes arrive, so that a mere Content-Length costs nothing.

@@ -26,8 +26,9 @@ func TestEachAdminRequestIsLoggedWithItsSubject(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, IsInMemory: true, Configure: func(config *node.Config) {
 		config.Auth, config.Logger = authConfig, slog.New(slog.NewTextHandler(logFile, nil))
 	}})
+	lifetime, origin := time.Minute, ""
 	mint := func(subject string, permissions auth.Permissions) string {
-		token, err := auth.Mint(authConfig, auth.Grant{Permissions: permissions, Subject: subject, ExpiresAt: time.Now().Add(time.Minute)})
+		token, err := auth.Mint(authConfig, auth.Grant{Permissions: permissions, Subject: subject, ExpiresAt: time.Now().Add(lifetime)})
 		require.NoError(t, err)
 		return token
 	}
@@ -36,6 +37,9 @@ func TestEachAdminRequestIsLoggedWithItsSubject(t *testing.T) {
 		require.NoError(t, err)
 		if token != "" {
 			request.Header.Set("Authorization", "Bearer "+token)
+		}
+		if origin != "" {
+			request.Header.Set("Origin", origin)
 		}
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
@@ -50,13 +54,21 @@ func TestEachAdminRequestIsLoggedWithItsSubject(t *testing.T) {
 	assert.Equal(t, http.StatusUnauthorized, send(http.MethodPost, deletionPath, "invalid", deletion))
 	assert.Equal(t, http.StatusOK, send(http.MethodPost, deletionPath, operator, deletion))
 	assert.Equal(t, http.StatusOK, send(http.MethodGet, "/v1/admin/node?access_token="+operator, "", ""))
+	lifetime = -time.Hour
+	assert.Equal(t, http.StatusUnauthorized, send(http.MethodPost, deletionPath, mint("expired", auth.AllPermissions()), deletion))
+	assert.Equal(t, http.StatusUnauthorized, send(http.MethodPost, deletionPath, mint("forged", auth.AllPermissions())+"AAAA", deletion))
+	origin = "https://foreign.example"
+	assert.Equal(t, http.StatusForbidden, send(http.MethodPost, deletionPath, operator, deletion))
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		text, err := os.ReadFile(logPath)
 		require.NoError(t, err)
-		assert.Equal(t, 4, strings.Count(string(text), `msg="admin request"`))
+		assert.Equal(t, 7, strings.Count(string(text), `msg="admin request"`))
 		for _, pattern := range []string{`delete-store status=403 .* subject=scraper\n`, `delete-store status=401 `, `delete-store status=200 .* subject=ann body=.*crew`, `admin/node status=200 .* subject=ann`} {
 			assert.Regexp(t, pattern, string(text))
 		}
+		assert.Regexp(t, `status=401 .* subject=expired\n`, string(text))
+		assert.Regexp(t, `status=403 .* subject=ann\n`, string(text))
+		assert.NotContains(t, string(text), "forged")
 		assert.NotContains(t, string(text), operator)
 	}, testcluster.Timeout, 10*time.Millisecond)
 }

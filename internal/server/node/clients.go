@@ -113,8 +113,9 @@ func newClientServer(
 	})
 	statuspage.Register(mux)
 	mux.Handle("GET /metrics", metricsHandler)
+	guarded := httpapi.GuardOrigin(origins, s.guardStart(s.requests.trackRequests(httpapi.TrackUploads(httpapi.ExpandStoreParameter(mux)))))
 	s.http = &http.Server{
-		Handler:           httpapi.GuardOrigin(origins, s.guardStart(s.requests.trackRequests(httpapi.TrackUploads(httpapi.ExpandStoreParameter(mux))))),
+		Handler:           httpapi.LogAdminRequests(b.env.Logger, authenticator, []string{apiwire.AdminPrefix, adminapi.ProfilePrefix}, guarded),
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 		ConnContext: httpapi.AttachConnection, ConnState: gateway.TrackIdleSocket,
 		// Anyone can cause these messages, such as those about failed TLS handshakes.
@@ -125,8 +126,8 @@ func newClientServer(
 
 // addOperatorRoutes must be called before serve.
 func (s *clientServer) addOperatorRoutes(admin *adminapi.Server) {
-	s.mux.Handle("POST "+adminapi.InitPath, httpapi.LogAdminRequests(s.env.Logger, httpapi.RequireAdmin(s.authenticator, admin.NewInitHandler())))
-	adminHandler := httpapi.LogAdminRequests(s.env.Logger, httpapi.RequireAdmin(s.authenticator, admin.NewHandler()))
+	s.mux.Handle("POST "+adminapi.InitPath, httpapi.RequireAdmin(s.authenticator, admin.NewInitHandler()))
+	adminHandler := httpapi.RequireAdmin(s.authenticator, admin.NewHandler())
 	s.mux.Handle(apiwire.AdminPrefix, adminHandler)
 	s.mux.Handle(adminapi.ProfilePrefix, adminHandler)
 	s.mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, request *http.Request) {

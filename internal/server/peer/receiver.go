@@ -60,6 +60,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 				if t.recordContact(hello); hello.Class == ClassBulk {
 					source.size = t.getBulkCounter(hello.From)
 				}
+				defer t.watchCertificate(connection, hello.From)()
 				err = t.receiveMessages(hello, connection, reader, source)
 				t.config.Logger.Debug("connection from peer ended", "peer", hello.From, "lane", hello.Class, "error", err)
 			}

@@ -229,6 +229,7 @@ func (s *sender) writeFrames(connection net.Conn) error {
 	ctx, cancel := context.WithCancelCause(s.transport.ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { connection.Close() })
+	defer s.transport.watchCertificate(connection, s.nodeID)()
 	var outstandingPing atomic.Pointer[ping]
 	s.transport.goroutines.Go(func() { cancel(s.readPongs(connection, &outstandingPing)) })
 

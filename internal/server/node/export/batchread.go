@@ -87,7 +87,7 @@ func (r *batchReader) serveBatch(response http.ResponseWriter, request *http.Req
 		return err
 	}
 	reservation.Resize(cap(page))
-	httpapi.WriteJSONText(response, page)
+	httpapi.WriteJSONText(response, page, grant.ExpiresAt)
 	return nil
 }
 
