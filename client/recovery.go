@@ -125,7 +125,9 @@ func (s *Store) DiscardUnresolved(ids ...string) error {
 		ids, err = s.machine.DiscardUnresolved(ids)
 	}
 	if err == nil {
-		s.flush()
+		if s.flush(); s.machine.IsSwitchReady() {
+			sendSignal(s.wakeup) // Their keys leave the subscription, also offline.
+		}
 		// The machine's checkpoint may wait for a callback, which may be the caller.
 		err = s.saveNow(ids)
 	}

@@ -243,6 +243,10 @@ func (n *simulatedNode) receiveMessage(link *simulatedLink, message *wire.Client
 	if message.GetPush() != nil || message.GetReplay() != nil {
 		n.sequencer.Receive(g.now, link.origin, link.clientID, 50*time.Millisecond, message)
 	}
+	// The scenario answers the requests of its own device.
+	if request := message.GetTopicsRequest(); request != nil && link.peer != nil {
+		n.send(link, g.server.listTopics(request, 0))
+	}
 	if message.GetHello() == nil {
 		return
 	}

@@ -13,4 +13,7 @@ func (m *Machine) Connect(_ time.Time, token string) {
 	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Hello{Hello: hello}})
 }
 
+// GetTopicsRequest returns the unanswered request, or nil.
+func (m *Machine) GetTopicsRequest() *wire.TopicsRequest { return m.connection.lookup.request }
+
 var ErrQueuedByCopy = errQueuedByCopy

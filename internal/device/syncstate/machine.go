@@ -57,6 +57,7 @@ type Machine struct {
 type connection struct {
 	isWelcomed, isCurrent bool
 	excerpts              excerptState
+	lookup                topicLookup
 	decoder               decoding.Decoder
 	queue                 tentative.Queue
 	// overlap replaces queue until the connection has reached the cursor, and is nil from then on; see Attach.
@@ -128,21 +129,40 @@ func (m *Machine) send(message *wire.ClientMessage) {
 // Flush does the work that the inputs since the last call require, once for all of them.
 func (m *Machine) Flush(now time.Time) Effects {
 	m.deadline = time.Time{}
-	m.hasBeenLive = m.hasBeenLive || m.connection.isLive()
-	if m.connection.isWelcomed && m.isConnectionOutdated() {
-		m.effects.Err = ErrSubscriptionChanged
-	} else if m.connection.isWelcomed {
-		if m.connection.overlap == nil && m.connection.excerpts.backfill == nil {
-			m.retryUnresolved(now)
-			m.advanceChain(now)
-		}
-		m.checkDelivery(now)
-		m.checkBase(now)
-	}
+	m.advanceConnection(now)
 	m.effects.Checkpoint = m.takeCheckpoint()
 	effects := m.effects
 	m.effects, m.lastBatchSize = Effects{}, min(len(effects.Confirmed), 64)
 	return effects
+}
+
+// advanceConnection pushes, answers the offer and checks the timeouts.
+func (m *Machine) advanceConnection(now time.Time) {
+	if !m.hasBeenLive && m.connection.isLive() && m.connection.lookup.request == nil {
+		m.recordFirstLive()
+	}
+	if m.connection.isWelcomed && m.isConnectionOutdated() {
+		m.effects.Err = ErrSubscriptionChanged
+	} else if m.connection.isWelcomed {
+		if m.connection.overlap == nil && m.connection.excerpts.backfill == nil && m.connection.lookup.request == nil {
+			m.retryUnresolved(now)
+			m.advanceChain(now)
+			m.releaseUnresolvedKeys(now)
+		}
+		m.checkDelivery(now)
+		m.checkBase(now)
+	}
+}
+
+// recordFirstLive follows the first catch-up, which has shown what earlier processes have committed.
+func (m *Machine) recordFirstLive() {
+	m.hasBeenLive = true
+	for _, pending := range m.pending.events {
+		pending.hasOtherTopics = pending.wasSent
+	}
+	if m.topics != nil {
+		m.topics.isTargetStale = true
+	}
 }
 
 // TakeConfirmed returns Effects.Confirmed ahead of the next Flush, which omits them. Between two

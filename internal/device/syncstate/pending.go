@@ -1,7 +1,6 @@
 package syncstate
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -29,6 +28,10 @@ type pendingEvent struct {
 	// wasSent stays set after the chain has ended. staleReason is the result of checkDecision.
 	wasSent     bool
 	staleReason string
+	// lastSent is the latest sent version that is no tombstone, or nil. hasOtherTopics
+	// reports that an earlier push, perhaps of an earlier process, may have had other topics.
+	lastSent       *eventlog.Record
+	hasOtherTopics bool
 	// tombstones holds the latest sent tombstone of each kind, the last one last. The
 	// server may have committed any of them, whatever a later replay has decided.
 	tombstones []*version
@@ -42,7 +45,10 @@ type pendingEvent struct {
 }
 
 func (p *pendingEvent) setSent(sent *version) {
-	if p.sent, p.wasSent = sent, true; sent.dropKind != "" && sent.dropKind != Unresolved {
+	if p.sent, p.wasSent = sent, true; sent.dropKind == "" {
+		p.hasOtherTopics = p.hasOtherTopics || (p.lastSent != nil && !slices.Equal(p.lastSent.Topics, sent.record.Topics))
+		p.lastSent = &sent.record
+	} else if sent.dropKind != Unresolved {
 		p.tombstones = append(slices.DeleteFunc(p.tombstones, func(other *version) bool { return other.dropKind == sent.dropKind }), sent)
 	}
 }
@@ -53,17 +59,6 @@ func (p *pendingEvent) getSentScope() eventlog.Scope {
 		return nil
 	}
 	return p.original.ConflictKeys.Union(p.sent.record.ConflictKeys)
-}
-
-// findTopics returns the topics of logged, which a device without a subscription does not receive.
-func (p *pendingEvent) findTopics(logged *eventlog.Record) []string {
-	switch {
-	case logged.ConflictKeys.IsWholeStore():
-		return nil
-	case p.sent != nil && bytes.Equal(p.sent.record.Bytes, logged.Bytes):
-		return p.sent.record.Topics
-	}
-	return p.original.Topics
 }
 
 // pendingList holds the pending events in commit order.
@@ -124,16 +119,13 @@ func (m *Machine) findPending(clientID, id string) *pendingEvent {
 	return nil
 }
 
-// resolveConfirmed accepts any version in the log as the event's outcome.
+// resolveConfirmed accepts any version in the log as the event's outcome. logged must have its topics.
 func (m *Machine) resolveConfirmed(resolved *pendingEvent, logged *eventlog.Event) {
 	if logged.ClientID != m.config.ClientID && resolved.sent != nil {
 		// The server sees no duplicate, so the next replay of this chain would commit the event again.
 		m.endChain()
 	}
 	record := eventlog.NewRecord(logged)
-	if m.GetSubscription() == nil {
-		record.Topics = resolved.findTopics(&record)
-	}
 	m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: record.EncodeWithTopics(), GroupID: resolved.metadata.GroupID})
 	if resolved.staleReason != "" {
 		m.staleDecisionCount, m.lastStaleReason = m.staleDecisionCount+1, resolved.staleReason
@@ -148,7 +140,8 @@ func (m *Machine) resolveDropped(resolved *pendingEvent, dropped *wire.Dropped) 
 	if dropped.GetIsFailure() {
 		outcome.Kind, outcome.Reason = Refused, "an earlier replay failed on the event"
 	}
-	isKept := false
+	// A tombstone of an earlier process may be due to a revocation, which the server does not record.
+	isKept := outcome.Kind == Refused && m.topics != nil
 	for _, sent := range resolved.tombstones {
 		if sent.dropKind == outcome.Kind {
 			outcome.Reason, isKept = sent.dropReason, sent.isUnfollowed

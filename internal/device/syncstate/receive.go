@@ -24,7 +24,7 @@ const (
 // Receive handles one message. After an error, the caller must close the
 // connection; the state up to the error stays valid.
 func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
-	if err := m.checkMessageKind(message); err != nil {
+	if err := m.checkMessageKind(message); err != nil || m.connection.lookup.deferMessage(message) {
 		return err
 	}
 	switch body := message.GetBody().(type) {
@@ -38,7 +38,12 @@ func (m *Machine) Receive(now time.Time, message *wire.ServerMessage) error {
 		}
 		return m.receiveBlock(block, body.Block.GetIsPartial())
 	case *wire.ServerMessage_Frame:
+		if err := m.applyIncompleteGroup(); err != nil || m.connection.lookup.deferMessage(message) {
+			return err
+		}
 		return m.receiveFrame(body.Frame)
+	case *wire.ServerMessage_TopicLists:
+		return m.receiveTopicLists(now, body.TopicLists)
 	case *wire.ServerMessage_Excerpt:
 		return m.receiveExcerpt(body.Excerpt)
 	case *wire.ServerMessage_Offer:
@@ -105,9 +110,6 @@ func (m *Machine) decodeBlock(block eventlog.Block, cursor eventlog.Cursor) ([]e
 }
 
 func (m *Machine) receiveFrame(frame *wire.Frame) error {
-	if err := m.applyIncompleteGroup(); err != nil {
-		return err
-	}
 	update, err := m.connection.decoder.DecodeFrame(frame)
 	if err != nil {
 		return err
@@ -136,6 +138,9 @@ func (m *Machine) receiveFrame(frame *wire.Frame) error {
 func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor) error {
 	firstIndex := len(m.effects.Confirmed)
 	m.headSeq = max(m.headSeq, end.Seq)
+	if m.requestMissingTopics(records[firstIndex:], end) {
+		return nil
+	}
 	appliedCount, err := m.reduceConfirmed(records[firstIndex:])
 	if failure, hasFailed := errors.AsType[*ReducerError](err); hasFailed {
 		m.failedCursor = advanceOverRecords(m.cursor, records[firstIndex:][:failure.Seq-m.cursor.Seq])
@@ -169,7 +174,7 @@ func (m *Machine) reduceConfirmed(records []eventlog.Record) (appliedCount int, 
 	defer m.local.invalidateWrites(endWrite)
 	for index := range records {
 		event := &records[index].Event
-		m.checkDecision(event)
+		m.checkDecision(&records[index])
 		if err := m.reduceForeign(m.confirmed, event, event.Seq); err != nil {
 			m.confirmed.rollBack(endWrite)
 			return appliedCount, &ReducerError{Seq: event.Seq, Err: err}

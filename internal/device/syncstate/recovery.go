@@ -63,7 +63,12 @@ type recoveredEntry struct {
 	index int
 	// hasTombstone reports that the server has dropped the event, so that a retry is futile.
 	hasTombstone bool
+	// wasReplayed reports that the event did not apply although the target had its keys. It is not stored.
+	wasReplayed bool
 }
+
+// needsKeys reports whether an unresolved event waits for a replay with its keys.
+func (e *recoveredEntry) needsKeys() bool { return !e.IsRefused && !e.hasTombstone && !e.wasReplayed }
 
 // recoveryProgress is nil in a Machine that has never recovered.
 type recoveryProgress struct {
@@ -109,7 +114,7 @@ func (r *recoveryProgress) setEntry(event RecoveredEvent) *recoveredEntry {
 	} else if entry.Reason != "" {
 		r.unresolvedCount--
 	}
-	if entry.RecoveredEvent = event; event.Reason != "" {
+	if entry.RecoveredEvent, entry.wasReplayed = event, false; event.Reason != "" {
 		r.unresolvedCount++
 	}
 	r.changes = append(r.changes, RecoveredChange{RecoveredEvent: event})
@@ -196,7 +201,7 @@ func (m *Machine) IsOwnClient(clientID string) bool {
 	return clientID == m.config.ClientID || clientID == m.config.FormerClientID
 }
 
-// confirmListedEvent reports whether logged is a pending or an unresolved event, which it then ends.
+// confirmListedEvent reports whether logged is a pending or an unresolved event, which it then ends. logged must have its topics.
 func (m *Machine) confirmListedEvent(logged *eventlog.Event) bool {
 	if own := m.findPending(logged.ClientID, logged.ID); own != nil {
 		m.resolveConfirmed(own, logged)
@@ -208,9 +213,6 @@ func (m *Machine) confirmListedEvent(logged *eventlog.Event) bool {
 	entry := m.recovery.removeEntry(logged.ID)
 	if entry != nil {
 		record := eventlog.NewRecord(logged)
-		if m.GetSubscription() == nil && !logged.ConflictKeys.IsWholeStore() {
-			record.Topics = entry.Event.Topics
-		}
 		m.ownEvents = append(m.ownEvents, OwnEvent{Seq: logged.Seq, Record: record.EncodeWithTopics(), GroupID: entry.GroupID})
 	}
 	return entry != nil
@@ -218,6 +220,7 @@ func (m *Machine) confirmListedEvent(logged *eventlog.Event) bool {
 
 // observeConfirmed receives each confirmed event.
 func (m *Machine) observeConfirmed(record *eventlog.Record) {
+	record = m.restoreTopics(record)
 	isListed, r := m.confirmListedEvent(&record.Event), m.recovery
 	if !m.IsOwnClient(record.ClientID) {
 		return
@@ -329,7 +332,9 @@ func (m *Machine) takeRecoveryChanges() (recovery *Recovery, changes []Recovered
 	if r.HasReachedHead = r.HasReachedHead || m.hasBeenLive; r.Recovery != r.reported {
 		r.reported, recovery = r.Recovery, new(r.Recovery)
 	}
-	changes, r.changes = r.changes, nil
+	if changes, r.changes = r.changes, nil; len(changes) > 0 && m.topics != nil {
+		m.topics.isTargetStale = true
+	}
 	return recovery, changes
 }
 

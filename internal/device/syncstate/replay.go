@@ -59,10 +59,7 @@ func (m *Machine) replayEvent(target *layer, original *eventlog.Record, seq uint
 	}
 	result := version{record: *original}
 	if replacement := decision.Replacement; replacement != nil {
-		replaced := *replacement
-		if replaced.ClientID, replaced.ID, replaced.Seq = original.ClientID, original.ID, 0; replaced.Topics == nil && !replaced.ConflictKeys.IsWholeStore() {
-			replaced.Topics = original.Topics
-		}
+		replaced := completeReplacement(*replacement, &original.Event)
 		result.record = eventlog.NewRecord(&replaced)
 		if err = result.record.Validate(); err == nil {
 			err = m.checkScope(replaced.ConflictKeys)
@@ -82,6 +79,17 @@ func (m *Machine) replayEvent(target *layer, original *eventlog.Record, seq uint
 		return version{dropKind: Refused, dropReason: err.Error(), hasReadSeq: result.hasReadSeq}
 	}
 	return result
+}
+
+// completeReplacement adds what replacement inherits. A whole-store event has no topics, even if it has copied them.
+func completeReplacement(replacement eventlog.Event, original *eventlog.Event) eventlog.Event {
+	replacement.ClientID, replacement.ID, replacement.Seq = original.ClientID, original.ID, 0
+	if replacement.Topics == nil || slices.Equal(replacement.Topics, original.Topics) {
+		if replacement.Topics = original.Topics; replacement.ConflictKeys.IsWholeStore() {
+			replacement.Topics = nil
+		}
+	}
+	return replacement
 }
 
 // callRebase takes event by value, so that the app may edit and return its copy.

@@ -52,7 +52,7 @@ func rebaseScenarioEvent(view syncstate.View, event *eventlog.Event) syncstate.D
 	case event.Type == "retopic":
 		event.Topics = []string{string(trail) + "!"}
 	case event.Type == "widen":
-		event.ConflictKeys, event.Topics = nil, nil
+		event.ConflictKeys = nil
 	case event.Type == "grow" && isSet:
 		event.Data = createData(700_000)
 	case event.Type == "invalid":

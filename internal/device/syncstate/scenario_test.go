@@ -51,6 +51,7 @@ type scenario struct {
 	// onSaved, if not nil, receives each checkpoint before it is stored.
 	onSaved      func(*syncstate.Checkpoint)
 	discardedIDs []string
+	delaysTopics bool
 }
 
 func newScenario() *scenario {
@@ -164,12 +165,22 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 	case "stream":
 		s.flushDevice()
 		s.advanceStream(t, c)
+	case "delay-topics":
+		s.delaysTopics = true
+	case "topic-lists":
+		s.receiveMessage(s.server.listTopics(s.machine.GetTopicsRequest(), c.getNumber("end")))
 	default:
 		message, err := s.server.runCommand(c)
 		require.NoError(t, err)
-		if err := s.machine.Receive(s.now, message); err != nil {
-			s.printLine("error %s", classifyError(err))
-		}
+		s.receiveMessage(message)
+	}
+}
+
+func (s *scenario) receiveMessage(message *wire.ServerMessage) {
+	if err := s.machine.Receive(s.now, message); err != nil {
+		s.printLine("error %s", classifyError(err))
+	} else if request := s.machine.GetTopicsRequest(); request != nil && !s.delaysTopics {
+		s.receiveMessage(s.server.listTopics(request, 0))
 	}
 }
 
@@ -292,6 +303,10 @@ func (s *scenario) printMessage(message *wire.ClientMessage) {
 		s.printLine("send hello seq=%d hash=%016x%s", body.Hello.GetCursorSeq(), body.Hello.GetCursorHash(), formatRoute(body.Hello))
 	case *wire.ClientMessage_Progress:
 		s.printLine("send progress seq=%d", body.Progress.GetSeq())
+	case *wire.ClientMessage_TopicsRequest:
+		if s.delaysTopics {
+			s.printLine("send topics_request client=%s after=%d", body.TopicsRequest.GetClientId(), body.TopicsRequest.GetAfterSeq())
+		}
 	case *wire.ClientMessage_Pong:
 		s.printLine("send pong ping=%d", body.Pong.GetPingId())
 	case *wire.ClientMessage_Push:

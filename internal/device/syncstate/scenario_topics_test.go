@@ -97,6 +97,17 @@ func (s *scriptedServer) readRecords(afterSeq, untilSeq uint64) []eventlog.Recor
 	return records
 }
 
+// listTopics answers request up to endSeq, or up to the end of the log if that is 0.
+func (s *scriptedServer) listTopics(request *wire.TopicsRequest, endSeq uint64) *wire.ServerMessage {
+	answer := &wire.TopicLists{EndSeq: cmp.Or(endSeq, uint64(len(s.log)))}
+	for _, record := range s.readRecords(request.GetAfterSeq(), answer.GetEndSeq()) {
+		if record.ClientID == request.GetClientId() && len(record.Topics) > 0 {
+			answer.Lists = append(answer.Lists, &wire.TopicList{Seq: record.Seq, Topics: record.Topics})
+		}
+	}
+	return &wire.ServerMessage{Body: &wire.ServerMessage_TopicLists{TopicLists: answer}}
+}
+
 func (s *scriptedServer) buildExcerpt(c command) *wire.Update {
 	subscription, _ := s.hello.GetSubscription().Decode()
 	builder, endSeq := eventlog.NewExcerptBuilder(subscription, s.getCursor(s.excerptSeq)), cmp.Or(c.getNumber("to"), uint64(len(s.log)))

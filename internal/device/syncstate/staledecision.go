@@ -3,13 +3,14 @@ package syncstate
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // checkDecision repeats the decision on an own event with keys, just before the confirmed view applies
 // logged. The server has checked only the event's keys, so a different result means that they miss a read.
-func (m *Machine) checkDecision(logged *eventlog.Event) {
+func (m *Machine) checkDecision(logged *eventlog.Record) {
 	if m.config.Rebase == nil || len(m.pending.events) == 0 || logged.ClientID != m.config.ClientID {
 		return
 	}
@@ -25,14 +26,15 @@ func (m *Machine) checkDecision(logged *eventlog.Event) {
 	expected := &own.original.Event
 	decision, err := m.callRebase(m.confirmed, *expected)
 	if decision.Replacement != nil {
-		expected = decision.Replacement
+		expected = new(completeReplacement(*decision.Replacement, expected))
 	}
-	if err != nil || decision.IsDropped || !hasSameContent(expected, logged) {
+	if err != nil || decision.IsDropped || !hasSameContent(expected, new(m.restoreTopics(logged).Event)) {
 		own.staleReason = fmt.Sprintf("stale decision: rebase decides otherwise on event %q of type %q at seq %d, "+
 			"so its conflict keys miss a read, or rebase is not deterministic", logged.ID, own.original.Type, logged.Seq)
 	}
 }
 
+// hasSameContent compares all that a replacement can change.
 func hasSameContent(a, b *eventlog.Event) bool {
-	return a.Type == b.Type && bytes.Equal(a.Data, b.Data) && a.ConflictKeys.Equal(b.ConflictKeys)
+	return a.Type == b.Type && bytes.Equal(a.Data, b.Data) && a.ConflictKeys.Equal(b.ConflictKeys) && slices.Equal(a.Topics, b.Topics)
 }

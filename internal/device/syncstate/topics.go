@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -97,7 +98,7 @@ func (t *topicState) invalidateTarget(pending *pendingEvent) {
 func (m *Machine) updateTarget() {
 	t := m.topics
 	isOutdated := t.backfill != nil && t.backfill.endSeq != m.cursor.Seq
-	if t.isTargetStale {
+	if t.isTargetStale || (m.recovery != nil && len(m.recovery.changes) > 0) {
 		previous := t.target
 		t.target, t.isTargetStale = m.computeTarget(), false
 		isOutdated = isOutdated || t.backfill == nil || !t.target.Equal(previous)
@@ -123,14 +124,58 @@ func (m *Machine) computeTarget() *eventlog.Subscription {
 		}
 		keys = append(keys, pending.original.ConflictKeys...)
 	}
-	if keys = slices.DeleteFunc(keys, func(key string) bool { return t.releasedKeys[key] || t.requested.Follows(key) }); len(keys) == 0 {
+	keys, recoveredKeys := slices.DeleteFunc(keys, t.omitsKey), m.listRecoveredKeys()
+	if len(keys)+len(recoveredKeys) == 0 {
 		return t.requested
 	}
-	target, err := eventlog.NewSubscription(append(keys, t.requested.Names()...), t.requested.Prefixes(), t.requested.Authors())
-	if err != nil {
-		return t.active // There are too many keys.
+	// The recovered events whose keys do not fit are unresolved until earlier ones have left.
+	for count := len(recoveredKeys); ; count /= 2 {
+		target, err := eventlog.NewSubscription(slices.Concat(keys, recoveredKeys[:count], t.requested.Names()), t.requested.Prefixes(), t.requested.Authors())
+		if err == nil {
+			return target
+		} else if count == 0 {
+			return t.active // There are too many keys.
+		}
 	}
-	return target
+}
+
+// omitsKey reports whether no event adds key to the target.
+func (t *topicState) omitsKey(key string) bool {
+	return t.releasedKeys[key] || t.requested.Follows(key)
+}
+
+// listRecoveredKeys returns the distinct keys that the recovered events add to the target, in their order. They
+// cause no backfill before the device has been live, because the log may have most of these events.
+func (m *Machine) listRecoveredKeys() (keys []string) {
+	t, isListed := m.topics, map[string]bool{}
+	if t.requested == nil {
+		return nil
+	}
+	for _, event := range m.ListRecovered() {
+		if event.Reason != "" && (!m.hasBeenLive || !m.recovery.entryByID[event.Event.ID].needsKeys()) {
+			continue
+		}
+		for _, key := range event.Event.ConflictKeys {
+			if !isListed[key] && !t.omitsKey(key) && (m.hasBeenLive || t.active.Follows(key)) {
+				keys, isListed[key] = append(keys, key), true
+			}
+		}
+	}
+	return keys
+}
+
+// releaseUnresolvedKeys follows the replays at the head. It takes the keys of the events that did not apply out of the target.
+func (m *Machine) releaseUnresolvedKeys(now time.Time) {
+	t := m.topics
+	if t == nil || m.recovery == nil || m.connection.retriedCursor != m.cursor || t.target == t.requested {
+		return
+	}
+	for _, entry := range m.recovery.entryByID {
+		if entry.Reason != "" && entry.needsKeys() && t.requested.CheckScope(entry.Event.ConflictKeys) != nil && m.checkScope(entry.Event.ConflictKeys) == nil {
+			entry.wasReplayed, t.isTargetStale = true, true
+			m.setDeadline(now)
+		}
+	}
 }
 
 // findMissing returns the part of target that active does not cover.

@@ -148,6 +148,8 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 		if roundTrip, isValid := delivery.MeasureRoundTrip(c.node.readClock(), body.Pong.GetPingId()); isValid {
 			c.roundTrip = roundTrip
 		}
+	case *wire.ClientMessage_TopicsRequest:
+		c.answerTopicsRequest(body.TopicsRequest)
 	case *wire.ClientMessage_Progress:
 		if c.catchUp != nil {
 			c.catchUp.window.RecordProgress(c.node.readClock(), body.Progress.GetSeq())
@@ -173,6 +175,22 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 			c.forwardMessage(message)
 		}
 	}
+}
+
+func (c *connection) answerTopicsRequest(request *wire.TopicsRequest) {
+	c.node.readBlocks(c.feed.store, request.GetAfterSeq(), eventlog.TargetBlockSize, c.world.now+readFailureTimeout, func(blocks []eventlog.Block) {
+		switch {
+		case c.isClosed:
+		case len(blocks) == 0:
+			c.closeFromNode("no replica is readable")
+		default:
+			answer := delivery.NewTopicAnswer(request)
+			for _, block := range blocks {
+				c.world.require(answer.AddBlock(block))
+			}
+			c.Send(delivery.AppendMessage(nil, answer.GetMessage()), nil)
+		}
+	})
 }
 
 // Prefetch implements delivery.Sink.

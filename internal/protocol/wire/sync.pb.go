@@ -265,6 +265,7 @@ type ClientMessage struct {
 	//	*ClientMessage_ClockRequest
 	//	*ClientMessage_HeadRequest
 	//	*ClientMessage_ContactInterval
+	//	*ClientMessage_TopicsRequest
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -415,6 +416,15 @@ func (x *ClientMessage) GetContactInterval() *ContactInterval {
 	return nil
 }
 
+func (x *ClientMessage) GetTopicsRequest() *TopicsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_TopicsRequest); ok {
+			return x.TopicsRequest
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -467,6 +477,10 @@ type ClientMessage_ContactInterval struct {
 	ContactInterval *ContactInterval `protobuf:"bytes,110,opt,name=contact_interval,json=contactInterval,proto3,oneof"`
 }
 
+type ClientMessage_TopicsRequest struct {
+	TopicsRequest *TopicsRequest `protobuf:"bytes,170,opt,name=topics_request,json=topicsRequest,proto3,oneof"`
+}
+
 func (*ClientMessage_Hello) isClientMessage_Body() {}
 
 func (*ClientMessage_Push) isClientMessage_Body() {}
@@ -491,6 +505,8 @@ func (*ClientMessage_HeadRequest) isClientMessage_Body() {}
 
 func (*ClientMessage_ContactInterval) isClientMessage_Body() {}
 
+func (*ClientMessage_TopicsRequest) isClientMessage_Body() {}
+
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -511,6 +527,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Clock
 	//	*ServerMessage_Head
 	//	*ServerMessage_Excerpt
+	//	*ServerMessage_TopicLists
 	//	*ServerMessage_ContactInterval
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -698,6 +715,15 @@ func (x *ServerMessage) GetExcerpt() *Frame {
 	return nil
 }
 
+func (x *ServerMessage) GetTopicLists() *TopicLists {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_TopicLists); ok {
+			return x.TopicLists
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetContactInterval() *ContactInterval {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_ContactInterval); ok {
@@ -776,6 +802,10 @@ type ServerMessage_Excerpt struct {
 	Excerpt *Frame `protobuf:"bytes,170,opt,name=excerpt,proto3,oneof"`
 }
 
+type ServerMessage_TopicLists struct {
+	TopicLists *TopicLists `protobuf:"bytes,171,opt,name=topic_lists,json=topicLists,proto3,oneof"`
+}
+
 type ServerMessage_ContactInterval struct {
 	ContactInterval *ContactInterval `protobuf:"bytes,110,opt,name=contact_interval,json=contactInterval,proto3,oneof"`
 }
@@ -811,6 +841,8 @@ func (*ServerMessage_Clock) isServerMessage_Body() {}
 func (*ServerMessage_Head) isServerMessage_Body() {}
 
 func (*ServerMessage_Excerpt) isServerMessage_Body() {}
+
+func (*ServerMessage_TopicLists) isServerMessage_Body() {}
 
 func (*ServerMessage_ContactInterval) isServerMessage_Body() {}
 
@@ -1215,6 +1247,165 @@ func (x *Excerpt) GetIsPartial() bool {
 	return false
 }
 
+// Asks for the topics of one client's events after after_seq, of which the connection has delivered the first.
+// Blocks and frames lack them. Only a connection without a subscription may send it, and may have one unanswered.
+type TopicsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	AfterSeq      uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopicsRequest) Reset() {
+	*x = TopicsRequest{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopicsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopicsRequest) ProtoMessage() {}
+
+func (x *TopicsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopicsRequest.ProtoReflect.Descriptor instead.
+func (*TopicsRequest) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TopicsRequest) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *TopicsRequest) GetAfterSeq() uint64 {
+	if x != nil {
+		return x.AfterSeq
+	}
+	return 0
+}
+
+// Answers a TopicsRequest for the events up to end_seq, which exceeds after_seq. It omits those without topics.
+type TopicLists struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EndSeq        uint64                 `protobuf:"varint,1,opt,name=end_seq,json=endSeq,proto3" json:"end_seq,omitempty"`
+	Lists         []*TopicList           `protobuf:"bytes,2,rep,name=lists,proto3" json:"lists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopicLists) Reset() {
+	*x = TopicLists{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopicLists) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopicLists) ProtoMessage() {}
+
+func (x *TopicLists) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopicLists.ProtoReflect.Descriptor instead.
+func (*TopicLists) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TopicLists) GetEndSeq() uint64 {
+	if x != nil {
+		return x.EndSeq
+	}
+	return 0
+}
+
+func (x *TopicLists) GetLists() []*TopicList {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+type TopicList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Topics        []string               `protobuf:"bytes,2,rep,name=topics,proto3" json:"topics,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopicList) Reset() {
+	*x = TopicList{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopicList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopicList) ProtoMessage() {}
+
+func (x *TopicList) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopicList.ProtoReflect.Descriptor instead.
+func (*TopicList) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TopicList) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *TopicList) GetTopics() []string {
+	if x != nil {
+		return x.Topics
+	}
+	return nil
+}
+
 // From a device, asks how often the node writes to it. From a node, names the interval that holds from now on.
 // Below 5 s, the node adds empty envelopes, so that it is never silent for longer. From 5 s, it sends events and
 // heartbeats only once in each interval, unless the device has just sent a request. 0 restores the default.
@@ -1227,7 +1418,7 @@ type ContactInterval struct {
 
 func (x *ContactInterval) Reset() {
 	*x = ContactInterval{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1430,7 @@ func (x *ContactInterval) String() string {
 func (*ContactInterval) ProtoMessage() {}
 
 func (x *ContactInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1443,7 @@ func (x *ContactInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactInterval.ProtoReflect.Descriptor instead.
 func (*ContactInterval) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ContactInterval) GetIntervalMs() uint32 {
@@ -1276,7 +1467,7 @@ type ConnectionOrder struct {
 
 func (x *ConnectionOrder) Reset() {
 	*x = ConnectionOrder{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1479,7 @@ func (x *ConnectionOrder) String() string {
 func (*ConnectionOrder) ProtoMessage() {}
 
 func (x *ConnectionOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1492,7 @@ func (x *ConnectionOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionOrder.ProtoReflect.Descriptor instead.
 func (*ConnectionOrder) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConnectionOrder) GetInstanceId() uint32 {
@@ -1341,7 +1532,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1544,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1557,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Welcome) GetHeadSeq() uint64 {
@@ -1440,7 +1631,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1643,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1656,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetReducerVersion() uint64 {
@@ -1499,7 +1690,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1702,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1715,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Marks) GetSeqs() []uint64 {
@@ -1543,7 +1734,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1746,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1759,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -1587,7 +1778,7 @@ type TokenAccepted struct {
 
 func (x *TokenAccepted) Reset() {
 	*x = TokenAccepted{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1790,7 @@ func (x *TokenAccepted) String() string {
 func (*TokenAccepted) ProtoMessage() {}
 
 func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1803,7 @@ func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenAccepted.ProtoReflect.Descriptor instead.
 func (*TokenAccepted) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TokenAccepted) GetTokenLifetimeMs() uint64 {
@@ -1646,7 +1837,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1849,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1862,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Heartbeat) GetHeadSeq() uint64 {
@@ -1739,7 +1930,7 @@ type ClockRequest struct {
 
 func (x *ClockRequest) Reset() {
 	*x = ClockRequest{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1942,7 @@ func (x *ClockRequest) String() string {
 func (*ClockRequest) ProtoMessage() {}
 
 func (x *ClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1955,7 @@ func (x *ClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
 func (*ClockRequest) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
 }
 
 type Clock struct {
@@ -1777,7 +1968,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1980,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1993,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Clock) GetNodeTimeMs() uint64 {
@@ -1821,7 +2012,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +2024,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2037,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
 }
 
 type Head struct {
@@ -1859,7 +2050,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2062,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2075,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Head) GetSeq() uint64 {
@@ -1903,7 +2094,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2106,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2119,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
 }
 
 type Pong struct {
@@ -1940,7 +2131,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2143,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2156,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Pong) GetPingId() uint64 {
@@ -1985,7 +2176,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2188,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2201,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Progress) GetSeq() uint64 {
@@ -2035,7 +2226,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2238,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2251,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Move) GetRedirectUrl() string {
@@ -2093,7 +2284,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2296,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2309,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Error) GetCode() string {
@@ -2179,7 +2370,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2382,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2395,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Block) GetStartSeq() uint64 {
@@ -2292,7 +2483,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2495,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2508,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Frame) GetEncoding() Encoding {
@@ -2369,7 +2560,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2572,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2585,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Update) GetResetTerm() uint64 {
@@ -2459,7 +2650,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2662,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2675,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -2532,7 +2723,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[29]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2735,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[29]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2748,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Scope) GetIsKeyed() bool {
@@ -2602,7 +2793,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[30]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2805,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[30]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2818,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Version) GetIndex() uint64 {
@@ -2713,7 +2904,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2916,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2929,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Push) GetChain() uint64 {
@@ -2809,7 +3000,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[32]
+	mi := &file_lineal_v1_sync_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +3012,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[32]
+	mi := &file_lineal_v1_sync_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +3025,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Acknowledgement) GetChain() uint64 {
@@ -2864,7 +3055,7 @@ type Deferral struct {
 
 func (x *Deferral) Reset() {
 	*x = Deferral{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[33]
+	mi := &file_lineal_v1_sync_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +3067,7 @@ func (x *Deferral) String() string {
 func (*Deferral) ProtoMessage() {}
 
 func (x *Deferral) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[33]
+	mi := &file_lineal_v1_sync_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3080,7 @@ func (x *Deferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deferral.ProtoReflect.Descriptor instead.
 func (*Deferral) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Deferral) GetChain() uint64 {
@@ -2923,7 +3114,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[34]
+	mi := &file_lineal_v1_sync_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3126,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[34]
+	mi := &file_lineal_v1_sync_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3139,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -3013,7 +3204,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[35]
+	mi := &file_lineal_v1_sync_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3216,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[35]
+	mi := &file_lineal_v1_sync_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3229,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{35}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -3108,7 +3299,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[36]
+	mi := &file_lineal_v1_sync_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3311,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[36]
+	mi := &file_lineal_v1_sync_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3324,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{36}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -3188,7 +3379,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[37]
+	mi := &file_lineal_v1_sync_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3391,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[37]
+	mi := &file_lineal_v1_sync_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3404,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{37}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -3245,7 +3436,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[38]
+	mi := &file_lineal_v1_sync_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3448,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[38]
+	mi := &file_lineal_v1_sync_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3461,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{38}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -3309,7 +3500,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0eClientEnvelope\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ClientMessageR\bmessages\"F\n" +
 	"\x0eServerEnvelope\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\x82\x05\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.lineal.v1.ServerMessageR\bmessages\"\xc6\x05\n" +
 	"\rClientMessage\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.lineal.v1.HelloH\x00R\x05hello\x12%\n" +
 	"\x04push\x18\x02 \x01(\v2\x0f.lineal.v1.PushH\x00R\x04push\x12+\n" +
@@ -3325,8 +3516,9 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x04ping\x18\r \x01(\v2\x0f.lineal.v1.PingH\x00R\x04ping\x12>\n" +
 	"\rclock_request\x18\x1e \x01(\v2\x17.lineal.v1.ClockRequestH\x00R\fclockRequest\x12;\n" +
 	"\fhead_request\x18\x1f \x01(\v2\x16.lineal.v1.HeadRequestH\x00R\vheadRequest\x12G\n" +
-	"\x10contact_interval\x18n \x01(\v2\x1a.lineal.v1.ContactIntervalH\x00R\x0fcontactIntervalB\x06\n" +
-	"\x04body\"\xde\x06\n" +
+	"\x10contact_interval\x18n \x01(\v2\x1a.lineal.v1.ContactIntervalH\x00R\x0fcontactInterval\x12B\n" +
+	"\x0etopics_request\x18\xaa\x01 \x01(\v2\x18.lineal.v1.TopicsRequestH\x00R\rtopicsRequestB\x06\n" +
+	"\x04body\"\x99\a\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
 	"\x05frame\x18\x02 \x01(\v2\x10.lineal.v1.FrameH\x00R\x05frame\x12(\n" +
@@ -3343,7 +3535,9 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x04move\x18\x14 \x01(\v2\x0f.lineal.v1.MoveH\x00R\x04move\x12(\n" +
 	"\x05clock\x18\x1e \x01(\v2\x10.lineal.v1.ClockH\x00R\x05clock\x12%\n" +
 	"\x04head\x18\x1f \x01(\v2\x0f.lineal.v1.HeadH\x00R\x04head\x12-\n" +
-	"\aexcerpt\x18\xaa\x01 \x01(\v2\x10.lineal.v1.FrameH\x00R\aexcerpt\x12G\n" +
+	"\aexcerpt\x18\xaa\x01 \x01(\v2\x10.lineal.v1.FrameH\x00R\aexcerpt\x129\n" +
+	"\vtopic_lists\x18\xab\x01 \x01(\v2\x15.lineal.v1.TopicListsH\x00R\n" +
+	"topicLists\x12G\n" +
 	"\x10contact_interval\x18n \x01(\v2\x1a.lineal.v1.ContactIntervalH\x00R\x0fcontactIntervalB\x06\n" +
 	"\x04body\"?\n" +
 	"\n" +
@@ -3388,7 +3582,17 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\rdelivery_hash\x18\x04 \x01(\x06R\fdeliveryHash\x12\x1e\n" +
 	"\vis_catch_up\x18\x05 \x01(\bR\tisCatchUp\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"2\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"I\n" +
+	"\rTopicsRequest\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x1b\n" +
+	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\"Q\n" +
+	"\n" +
+	"TopicLists\x12\x17\n" +
+	"\aend_seq\x18\x01 \x01(\x04R\x06endSeq\x12*\n" +
+	"\x05lists\x18\x02 \x03(\v2\x14.lineal.v1.TopicListR\x05lists\"5\n" +
+	"\tTopicList\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06topics\x18\x02 \x03(\tR\x06topics\"2\n" +
 	"\x0fContactInterval\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\rR\n" +
 	"intervalMs\"J\n" +
@@ -3586,7 +3790,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),           // 0: lineal.v1.Encoding
 	(ChangeKind)(0),         // 1: lineal.v1.ChangeKind
@@ -3598,88 +3802,94 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*Hello)(nil),           // 7: lineal.v1.Hello
 	(*Subscription)(nil),    // 8: lineal.v1.Subscription
 	(*Excerpt)(nil),         // 9: lineal.v1.Excerpt
-	(*ContactInterval)(nil), // 10: lineal.v1.ContactInterval
-	(*ConnectionOrder)(nil), // 11: lineal.v1.ConnectionOrder
-	(*Welcome)(nil),         // 12: lineal.v1.Welcome
-	(*Report)(nil),          // 13: lineal.v1.Report
-	(*Marks)(nil),           // 14: lineal.v1.Marks
-	(*RefreshToken)(nil),    // 15: lineal.v1.RefreshToken
-	(*TokenAccepted)(nil),   // 16: lineal.v1.TokenAccepted
-	(*Heartbeat)(nil),       // 17: lineal.v1.Heartbeat
-	(*ClockRequest)(nil),    // 18: lineal.v1.ClockRequest
-	(*Clock)(nil),           // 19: lineal.v1.Clock
-	(*HeadRequest)(nil),     // 20: lineal.v1.HeadRequest
-	(*Head)(nil),            // 21: lineal.v1.Head
-	(*Ping)(nil),            // 22: lineal.v1.Ping
-	(*Pong)(nil),            // 23: lineal.v1.Pong
-	(*Progress)(nil),        // 24: lineal.v1.Progress
-	(*Move)(nil),            // 25: lineal.v1.Move
-	(*Error)(nil),           // 26: lineal.v1.Error
-	(*Block)(nil),           // 27: lineal.v1.Block
-	(*Frame)(nil),           // 28: lineal.v1.Frame
-	(*Update)(nil),          // 29: lineal.v1.Update
-	(*Change)(nil),          // 30: lineal.v1.Change
-	(*Scope)(nil),           // 31: lineal.v1.Scope
-	(*Version)(nil),         // 32: lineal.v1.Version
-	(*Push)(nil),            // 33: lineal.v1.Push
-	(*Acknowledgement)(nil), // 34: lineal.v1.Acknowledgement
-	(*Deferral)(nil),        // 35: lineal.v1.Deferral
-	(*Offer)(nil),           // 36: lineal.v1.Offer
-	(*Replay)(nil),          // 37: lineal.v1.Replay
-	(*Restart)(nil),         // 38: lineal.v1.Restart
-	(*Duplicate)(nil),       // 39: lineal.v1.Duplicate
-	(*Dropped)(nil),         // 40: lineal.v1.Dropped
+	(*TopicsRequest)(nil),   // 10: lineal.v1.TopicsRequest
+	(*TopicLists)(nil),      // 11: lineal.v1.TopicLists
+	(*TopicList)(nil),       // 12: lineal.v1.TopicList
+	(*ContactInterval)(nil), // 13: lineal.v1.ContactInterval
+	(*ConnectionOrder)(nil), // 14: lineal.v1.ConnectionOrder
+	(*Welcome)(nil),         // 15: lineal.v1.Welcome
+	(*Report)(nil),          // 16: lineal.v1.Report
+	(*Marks)(nil),           // 17: lineal.v1.Marks
+	(*RefreshToken)(nil),    // 18: lineal.v1.RefreshToken
+	(*TokenAccepted)(nil),   // 19: lineal.v1.TokenAccepted
+	(*Heartbeat)(nil),       // 20: lineal.v1.Heartbeat
+	(*ClockRequest)(nil),    // 21: lineal.v1.ClockRequest
+	(*Clock)(nil),           // 22: lineal.v1.Clock
+	(*HeadRequest)(nil),     // 23: lineal.v1.HeadRequest
+	(*Head)(nil),            // 24: lineal.v1.Head
+	(*Ping)(nil),            // 25: lineal.v1.Ping
+	(*Pong)(nil),            // 26: lineal.v1.Pong
+	(*Progress)(nil),        // 27: lineal.v1.Progress
+	(*Move)(nil),            // 28: lineal.v1.Move
+	(*Error)(nil),           // 29: lineal.v1.Error
+	(*Block)(nil),           // 30: lineal.v1.Block
+	(*Frame)(nil),           // 31: lineal.v1.Frame
+	(*Update)(nil),          // 32: lineal.v1.Update
+	(*Change)(nil),          // 33: lineal.v1.Change
+	(*Scope)(nil),           // 34: lineal.v1.Scope
+	(*Version)(nil),         // 35: lineal.v1.Version
+	(*Push)(nil),            // 36: lineal.v1.Push
+	(*Acknowledgement)(nil), // 37: lineal.v1.Acknowledgement
+	(*Deferral)(nil),        // 38: lineal.v1.Deferral
+	(*Offer)(nil),           // 39: lineal.v1.Offer
+	(*Replay)(nil),          // 40: lineal.v1.Replay
+	(*Restart)(nil),         // 41: lineal.v1.Restart
+	(*Duplicate)(nil),       // 42: lineal.v1.Duplicate
+	(*Dropped)(nil),         // 43: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
 	7,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
-	33, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	37, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
-	23, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
-	15, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
-	24, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
+	36, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
+	40, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	26, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
+	18, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
+	27, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
 	6,  // 8: lineal.v1.ClientMessage.structured:type_name -> lineal.v1.Structured
-	13, // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
-	22, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
-	18, // 11: lineal.v1.ClientMessage.clock_request:type_name -> lineal.v1.ClockRequest
-	20, // 12: lineal.v1.ClientMessage.head_request:type_name -> lineal.v1.HeadRequest
-	10, // 13: lineal.v1.ClientMessage.contact_interval:type_name -> lineal.v1.ContactInterval
-	12, // 14: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
-	28, // 15: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
-	27, // 16: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	36, // 17: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	38, // 18: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	40, // 19: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
-	17, // 20: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
-	26, // 21: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
-	16, // 22: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
-	34, // 23: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
-	35, // 24: lineal.v1.ServerMessage.deferral:type_name -> lineal.v1.Deferral
-	14, // 25: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
-	25, // 26: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
-	19, // 27: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
-	21, // 28: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
-	28, // 29: lineal.v1.ServerMessage.excerpt:type_name -> lineal.v1.Frame
-	10, // 30: lineal.v1.ServerMessage.contact_interval:type_name -> lineal.v1.ContactInterval
-	13, // 31: lineal.v1.Hello.report:type_name -> lineal.v1.Report
-	11, // 32: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
-	8,  // 33: lineal.v1.Hello.subscription:type_name -> lineal.v1.Subscription
-	0,  // 34: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 35: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	30, // 36: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	9,  // 37: lineal.v1.Update.excerpt:type_name -> lineal.v1.Excerpt
-	1,  // 38: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	31, // 39: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	32, // 40: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	11, // 41: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
-	32, // 42: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	39, // 43: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	16, // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
+	25, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
+	21, // 11: lineal.v1.ClientMessage.clock_request:type_name -> lineal.v1.ClockRequest
+	23, // 12: lineal.v1.ClientMessage.head_request:type_name -> lineal.v1.HeadRequest
+	13, // 13: lineal.v1.ClientMessage.contact_interval:type_name -> lineal.v1.ContactInterval
+	10, // 14: lineal.v1.ClientMessage.topics_request:type_name -> lineal.v1.TopicsRequest
+	15, // 15: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
+	31, // 16: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
+	30, // 17: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
+	39, // 18: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	41, // 19: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	43, // 20: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	20, // 21: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
+	29, // 22: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
+	19, // 23: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
+	37, // 24: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
+	38, // 25: lineal.v1.ServerMessage.deferral:type_name -> lineal.v1.Deferral
+	17, // 26: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
+	28, // 27: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
+	22, // 28: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
+	24, // 29: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
+	31, // 30: lineal.v1.ServerMessage.excerpt:type_name -> lineal.v1.Frame
+	11, // 31: lineal.v1.ServerMessage.topic_lists:type_name -> lineal.v1.TopicLists
+	13, // 32: lineal.v1.ServerMessage.contact_interval:type_name -> lineal.v1.ContactInterval
+	16, // 33: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	14, // 34: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
+	8,  // 35: lineal.v1.Hello.subscription:type_name -> lineal.v1.Subscription
+	12, // 36: lineal.v1.TopicLists.lists:type_name -> lineal.v1.TopicList
+	0,  // 37: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 38: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	33, // 39: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	9,  // 40: lineal.v1.Update.excerpt:type_name -> lineal.v1.Excerpt
+	1,  // 41: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	34, // 42: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	35, // 43: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	14, // 44: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
+	35, // 45: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	42, // 46: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -3700,6 +3910,7 @@ func file_lineal_v1_sync_proto_init() {
 		(*ClientMessage_ClockRequest)(nil),
 		(*ClientMessage_HeadRequest)(nil),
 		(*ClientMessage_ContactInterval)(nil),
+		(*ClientMessage_TopicsRequest)(nil),
 	}
 	file_lineal_v1_sync_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Welcome)(nil),
@@ -3718,16 +3929,17 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Clock)(nil),
 		(*ServerMessage_Head)(nil),
 		(*ServerMessage_Excerpt)(nil),
+		(*ServerMessage_TopicLists)(nil),
 		(*ServerMessage_ContactInterval)(nil),
 	}
-	file_lineal_v1_sync_proto_msgTypes[38].OneofWrappers = []any{}
+	file_lineal_v1_sync_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,8 @@ type connection struct {
 	order         *wire.ConnectionOrder
 	feed          *feed
 	catchUp       atomic.Pointer[catchUp]
+	// topicReader is nil before the first TopicsRequest.
+	topicReader *topicReader
 	// backlogEndSeq is the last event that the connection must read through the lane.
 	backlogEndSeq uint64
 	// moveTime is the earliest time of the next Move, or zero before the Welcome. Gateway.mutex guards it.
@@ -167,6 +169,9 @@ func (c *connection) finish(err error) {
 		if current := c.catchUp.Load(); current != nil {
 			current.cancel()
 		}
+		if c.topicReader != nil {
+			c.topicReader.cancel()
+		}
 		c.pushMutex.Lock()
 		c.releaseChain()
 		c.pushMutex.Unlock()
@@ -204,6 +209,8 @@ func (c *connection) handleMessage(message *wire.ClientMessage, size int) error 
 	case *wire.ClientMessage_HeadRequest:
 		c.recordRequest()
 		c.requestHead()
+	case *wire.ClientMessage_TopicsRequest:
+		return c.requestTopics(body.TopicsRequest)
 	case *wire.ClientMessage_Pong:
 		c.recordPong(now, body.Pong.GetPingId())
 	case *wire.ClientMessage_Progress:

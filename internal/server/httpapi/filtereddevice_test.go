@@ -1,6 +1,8 @@
 package httpapi_test
 
 import (
+	"testing"
+
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
@@ -110,4 +112,13 @@ func (d *filteredDevice) waitForErrorCode() string {
 
 func (d *filteredDevice) waitForDropped() *wire.Dropped {
 	return d.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetDropped() != nil }).GetDropped()
+}
+
+func TestFilteredDeviceCannotRequestTopics(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	require.NoError(t, f.importEvents(0, generateTopicEvents(20)))
+	device := f.connectFiltered(0, newSubscription(t, []string{"job/1"}, nil), &wire.Hello{})
+	device.waitUntilLive()
+	device.sendMessage(&wire.ClientMessage{Body: &wire.ClientMessage_TopicsRequest{TopicsRequest: &wire.TopicsRequest{ClientId: "device-1"}}})
+	require.Equal(t, wire.CodeInvalidRequest, device.waitForErrorCode())
 }

@@ -116,9 +116,9 @@ export class Replica {
 
   /** Whether the view has the requested topics, and others only for pending events. */
   get hasRequestedTopics(): boolean {
-    const { topics, held, cursor } = this.machine;
+    const { topics, held } = this.machine;
     // A tab that is not the owner never flushes.
-    topics?.updateTarget(cursor, held);
+    topics?.updateTarget(this.machine);
     return topics ? !topics.change && !held?.subscription.findUncovered(topics.requested) : !held;
   }
 

@@ -474,8 +474,11 @@ export class Chain {
     this.#size += version.record.size - (pending.sent?.record.size ?? 0);
     pending.sent = version;
     pending.wasSent = true;
-    const { drop } = version;
-    if (drop && drop.kind !== "unresolved")
+    const { drop, record } = version;
+    if (!drop) {
+      pending.hasOtherTopics ||= pending.lastSent && !areValuesEqual(pending.lastSent.topics, record.topics);
+      pending.lastSent = record;
+    } else if (drop.kind !== "unresolved")
       pending.sentDrops = [...(pending.sentDrops ?? []).filter(({ kind }) => kind !== drop.kind), drop];
   }
 

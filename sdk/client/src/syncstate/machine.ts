@@ -16,7 +16,15 @@ import { ExcerptReader } from "../eventlog/excerpt.js";
 import { decodePayloads, SHOULD_GROUP_PAYLOADS } from "../eventlog/payloads.js";
 import { areRecordsEqual, decodeRecord, type LogRecord } from "../eventlog/record.js";
 import { Subscription } from "../eventlog/subscription.js";
-import type { Block, Dropped, Frame, Hello, Restart, ServerMessage } from "../generated/lineal/v1/sync_pb.js";
+import type {
+  Block,
+  Dropped,
+  Frame,
+  Hello,
+  Restart,
+  ServerMessage,
+  TopicsRequest,
+} from "../generated/lineal/v1/sync_pb.js";
 import { STRUCTURE_VERSION } from "../structure/format.js";
 import type { View } from "../types.js";
 import { Chain, type ChainContext, type OutgoingMessage, REPEATS_PER_MS } from "./chain.js";
@@ -38,6 +46,7 @@ import {
 import { type AppFunctions, checkDecision, reduceForeign } from "./replay.js";
 import { ScratchView } from "./scratch.js";
 import type { StoredView, ViewChanges } from "./stored-view.js";
+import { TopicLookup } from "./topic-lookup.js";
 import { TopicPlanner } from "./topic-planner.js";
 import type { TopicSwitch } from "./topic-switch.js";
 
@@ -107,6 +116,7 @@ interface ConnectionState {
   isCurrent: boolean;
   readonly queue: TentativeQueue;
   readonly chain: Chain;
+  readonly lookup: TopicLookup;
   /** Is set if the connection is a backfill. It is null if the switch has changed since the Hello. */
   backfill?: TopicSwitch | null | undefined;
   /** Stops the node's blocks; see pauseCatchUp. */
@@ -141,6 +151,7 @@ export class Machine {
   held: HeldLog | undefined;
   /** Is undefined while the app requests the whole store. */
   topics: TopicPlanner | undefined;
+  hasBeenLive = false;
 
   readonly #config: MachineConfig;
   #checkpointCursor: Cursor;
@@ -151,7 +162,7 @@ export class Machine {
   #scratch!: ScratchView;
   #connection!: ConnectionState;
   #effects: Effects = { messages: [], confirmed: [], ownEvents: [] };
-  #hasBeenLive = false;
+  #hasHadTopics = false;
   #recoveryRevision: number | undefined;
   #retryTime = -Infinity;
 
@@ -180,7 +191,7 @@ export class Machine {
   /** Is like replaceView for another subscription. cursor is the same position, masked for that. */
   switchSubscription(cursor: Cursor, view: StoredView, held: HeldLog | undefined): void {
     [this.cursor, this.held, this.failedCursor] = [cursor, held, undefined];
-    this.topics?.updateTarget(cursor, held);
+    this.topics?.updateTarget(this);
     const { chain } = this.#connection;
     this.replaceView(view);
     this.#connection = this.#createConnectionState(chain);
@@ -188,8 +199,9 @@ export class Machine {
 
   /** Takes a request that is already durable. Undefined is the whole store. */
   requestSubscription(requested: Subscription | undefined): void {
+    this.#hasHadTopics ||= !!(requested ?? this.held);
     this.topics = requested && new TopicPlanner(this.#config.storeId, requested, this.#pending);
-    this.topics?.updateTarget(this.cursor, this.held);
+    this.topics?.updateTarget(this);
   }
 
   /** Reports whether the connection must end, for a backfill or a switch. */
@@ -244,7 +256,7 @@ export class Machine {
       },
     };
     const chain = new Chain(context, previousChain);
-    return { isWelcomed: false, isCurrent: false, queue, chain, waitStartTime: undefined };
+    return { isWelcomed: false, isCurrent: false, queue, chain, lookup: new TopicLookup(), waitStartTime: undefined };
   }
 
   /** Is false while each confirmed event must be seen, so that a snapshot must not replace any. */
@@ -255,6 +267,11 @@ export class Machine {
       (!this.recovery || !!this.recovery.state.hasReachedHead) &&
       !this.#pending.events.some(({ isCopyable }) => isCopyable)
     );
+  }
+
+  /** Is set until the node has answered it. */
+  get topicsRequest(): TopicsRequest | undefined {
+    return this.#connection.lookup.wait?.request;
   }
 
   /** Is set while the server defers this device's events. */
@@ -337,8 +354,9 @@ export class Machine {
   }
 
   /** Handles one message. If it throws, the caller must close the connection; the state so far stays valid. */
-  receive(now: number, { body }: ServerMessage): void {
-    const connection = this.#connection;
+  receive(now: number, message: ServerMessage): void {
+    const [connection, { body }] = [this.#connection, message];
+    if (connection.lookup.deferMessage(message)) return;
     const { excerpts } = connection.queue;
     if (body?.$case === (excerpts ? "frame" : "excerpt") || (excerpts && body?.$case === "block"))
       throw new LinealError("corrupt", `a ${body.$case} does not match the connection's subscription`);
@@ -356,8 +374,18 @@ export class Machine {
         connection.waitStartTime = undefined;
         if (connection.incompleteGroup) this.#applyConfirmed(connection.incompleteGroup);
         connection.incompleteGroup = undefined;
-        this.#applyConfirmed(connection.queue.applyFrame(body.value, this.cursor));
+        if (!connection.lookup.deferMessage(message))
+          this.#applyConfirmed(connection.queue.applyFrame(body.value, this.cursor));
         break;
+      case "topicLists": {
+        const { batch, messages } = connection.lookup.endWait(body.value);
+        connection.waitStartTime = undefined;
+        this.#applyConfirmed(batch);
+        // Each flush may find the device waiting, as while another storage with its client ID commits.
+        if (messages.some(({ body }) => body?.$case === "frame")) this.#advanceConnection(now);
+        for (const deferred of messages) this.receive(now, deferred);
+        break;
+      }
       case "excerpt":
         this.#receiveExcerpt(body.value);
         break;
@@ -443,13 +471,18 @@ export class Machine {
   /** Applies a verified batch that starts at the cursor. */
   #applyConfirmed(batch: RecordBatch): void {
     this.#raiseHead(batch.end.seq);
+    const missing = batch.records.find((record) => !this.#findTopics(record));
+    if (missing) {
+      this.#send({ $case: "topicsRequest", value: this.#connection.lookup.startWait(missing, batch) });
+      return;
+    }
     if (SHOULD_GROUP_PAYLOADS && this.#config.reduce) decodePayloads(batch.records);
     const firstWrite = this.#confirmed.nextWrite;
     // A failure also undoes the earlier events of an atomic group of this device.
     let [completeSeq, completeWrite] = [batch.start.seq, firstWrite];
     for (const record of batch.records) {
       const own = this.#pending.findPending(record.id, record.clientId);
-      if (own) checkDecision(this.#config, this.#confirmed, own, record, this.held?.subscription);
+      if (own) checkDecision(this.#config, this.#confirmed, own, this.#restoreTopics(record), this.held?.subscription);
       try {
         reduceForeign(this.#config, this.#confirmed, record);
       } catch (error) {
@@ -469,7 +502,7 @@ export class Machine {
     this.#advanceCursor(batch, firstWrite);
   }
 
-  /** Reports whether record is a pending or an unresolved event, which it then ends. */
+  /** Reports whether record is a pending or an unresolved event, which it then ends. record must have its topics. */
   #confirmListedEvent(record: LogRecord): boolean {
     const { id, clientId } = record;
     const own = this.#pending.findPending(id, clientId);
@@ -477,7 +510,7 @@ export class Machine {
     const entry = this.recovery?.events.get(id);
     if (!entry || !(this.#pending.isOwnClient(clientId) || this.#pending.isCopyable(id))) return own !== undefined;
     this.recovery?.setEvent(id, undefined);
-    this.#effects.ownEvents.push(createOwnEvent(this.#restoreTopics(record, entry.record), entry.groupId));
+    this.#effects.ownEvents.push(createOwnEvent(record, entry.groupId));
     return true;
   }
 
@@ -486,8 +519,9 @@ export class Machine {
     this.cursor = batch.end;
     if (batch.records.length === 0) return;
     this.held?.addRecords(batch.records);
-    for (const record of batch.records) {
-      this.#scratch.confirm(record);
+    for (const logged of batch.records) {
+      this.#scratch.confirm(logged);
+      const record = this.#restoreTopics(logged);
       const isListed = this.#confirmListedEvent(record);
       if (!this.#pending.isOwnClient(record.clientId)) continue;
       if (!isListed) this.#effects.ownEvents.push({ ...createOwnEvent(record), isFromOtherStorage: true });
@@ -520,29 +554,38 @@ export class Machine {
       const sent = own.sentDrops?.findLast(({ kind }) => kind === general.kind);
       const { kind, reason } = refusal ?? sent ?? general;
       this.#resolve(own, { kind, reason, record: own.original, isReplaced: false }, Number(dropped.seq));
-      if (!this.held || !(refusal || sent?.isRevoked)) continue;
+      // A tombstone of an earlier process may be due to a revocation, which the server does not record.
+      const isKept = refusal ? this.held : sent ? sent.isRevoked : dropped.isFailure && this.#hasHadTopics;
+      if (!isKept || own.isRecovered) continue;
       // The author has lost a right, and the app may want to hand the event to someone else.
       this.recovery ??= new Recovery({ count: 0, discarded: EMPTY_RANGE, hasReachedHead: true });
       this.recovery.setEvent(id, { record: own.original, groupId: own.metadata.groupId, reason, isRefused: true });
     }
   }
 
-  /** Returns logged with the topics of the own version, since a device without a subscription receives none. */
-  #restoreTopics(logged: LogRecord, { topics }: LogRecord): LogRecord {
-    return this.held || topics.length === 0 || !logged.conflictKeys ? logged : logged.withSeq(logged.seq, topics);
+  /** Returns the topics that the device keeps of a confirmed event, or undefined if only a node knows them. */
+  #findTopics({ seq, id, clientId, conflictKeys, bytes, topics }: LogRecord): readonly string[] | undefined {
+    if (this.held || !conflictKeys) return topics;
+    const list = this.#pending;
+    const own = list.findPending(id, clientId);
+    if (!own && !list.isOwnClient(clientId) && !(this.recovery?.events.has(id) && list.isCopyable(id))) return topics;
+    const sent = this.hasBeenLive && !own?.hasOtherTopics && own?.lastSent;
+    return sent && areBytesEqual(sent.bytes, bytes) ? sent.topics : this.#connection.lookup.findTopics(clientId, seq);
   }
 
-  /** Accepts any version in the log as the event's outcome. */
-  #resolveConfirmed(pending: PendingEvent, logged: LogRecord): void {
+  /** Adds the topics of an own event, which a device without a subscription does not receive. */
+  #restoreTopics(logged: LogRecord): LogRecord {
+    const topics = this.#findTopics(logged);
+    return topics?.length && !this.held ? logged.withSeq(logged.seq, topics) : logged;
+  }
+
+  /** Accepts any version in the log as the event's outcome. record must have its topics. */
+  #resolveConfirmed(pending: PendingEvent, record: LogRecord): void {
     const { sent, original } = pending;
-    const record = this.#restoreTopics(
-      logged,
-      sent && areBytesEqual(sent.record.bytes, logged.bytes) ? sent.record : original,
-    );
     // The server sees no duplicate, so the next replay of this chain would commit the event again.
     if (record.clientId !== this.#config.clientId && sent) this.#connection.chain.end();
     this.#effects.ownEvents.push(createOwnEvent(record, pending.metadata.groupId));
-    const isReplaced = !areBytesEqual(record.withClientId(this.#config.clientId).bytes, original.bytes);
+    const isReplaced = !areRecordsEqual(record.withClientId(this.#config.clientId), original);
     if (pending.staleReason) this.staleDecisionCount++;
     this.#resolve(pending, { kind: "confirmed", record, isReplaced, reason: pending.staleReason ?? "" }, record.seq);
   }
@@ -557,23 +600,36 @@ export class Machine {
 
   /** Does the work that the inputs since the last call require, once for all of them. */
   flush(now: number): Effects {
-    this.#hasBeenLive ||= this.isLive;
+    const effects = this.#effects;
+    this.#advanceConnection(now);
+    effects.checkpoint = this.#takeCheckpoint();
+    this.#effects = { messages: [], confirmed: [], ownEvents: [] };
+    return effects;
+  }
+
+  /** Pushes, answers the offer and checks the timeouts. */
+  #advanceConnection(now: number): void {
+    if (!this.hasBeenLive && this.isLive && !this.topicsRequest) {
+      // The first catch-up has shown what earlier processes have committed.
+      this.hasBeenLive = true;
+      for (const pending of this.#pending.events) pending.hasOtherTopics = pending.wasSent;
+    }
     const effects = this.#effects;
     this.deadline = Infinity;
-    this.topics?.updateTarget(this.cursor, this.held);
+    this.topics?.updateTarget(this);
     if (this.#connection.isWelcomed && this.#isConnectionOutdated()) {
       // A push would refuse the events whose keys the target adds.
       effects.error = new LinealError("subscription_changed", "the subscription has changed");
     } else if (this.#connection.isWelcomed) {
       const { chain, queue } = this.#connection;
-      if (!queue.isOverlapping) this.#retryUnresolved(now);
-      const chainDeadline = queue.isOverlapping ? Infinity : chain.advance(now, this.cursor.seq);
+      const isWaiting = queue.isOverlapping || this.topicsRequest;
+      if (!isWaiting) this.#retryUnresolved(now);
+      const chainDeadline = isWaiting ? Infinity : chain.advance(now, this.cursor.seq);
       this.deadline = Math.min(this.deadline, chainDeadline);
+      if (this.#connection.retriedSeq === this.cursor.seq && this.topics?.releaseUnresolvedKeys(this))
+        this.deadline = now;
       effects.error ??= this.#checkDelivery(now) ?? this.#checkBase(now);
     }
-    effects.checkpoint = this.#takeCheckpoint();
-    this.#effects = { messages: [], confirmed: [], ownEvents: [] };
-    return effects;
   }
 
   #takeCheckpoint(): Checkpoint | undefined {
@@ -581,7 +637,7 @@ export class Machine {
     const isAtHead = this.isLive && this.headSeq <= this.cursor.seq;
     const { outcomes, deferredOutcomes } = this.#pending.takeOutcomes(isAtHead ? Infinity : this.cursor.seq);
     const { recovery } = this;
-    if (this.#hasBeenLive && !recovery?.state.hasReachedHead) recovery?.updateState({ hasReachedHead: true });
+    if (this.hasBeenLive && !recovery?.state.hasReachedHead) recovery?.updateState({ hasReachedHead: true });
     const hasChanged = recovery?.revision !== this.#recoveryRevision || outcomes.length + deferredOutcomes.length > 0;
     this.#recoveryRevision = recovery?.revision;
     if (!hasChanged && areCursorsEqual(this.cursor, this.#checkpointCursor)) return undefined;
@@ -607,7 +663,7 @@ export class Machine {
 
   /** The server checks a replay only within the event's scope, so it would accept a decision that an older view has caused. */
   #hasReachedBase({ metadata: { baseSeq }, isFromLostHistory }: PendingEvent): boolean {
-    return baseSeq === undefined || isFromLostHistory ? this.#hasBeenLive : this.cursor.seq >= baseSeq;
+    return baseSeq === undefined || isFromLostHistory ? this.hasBeenLive : this.cursor.seq >= baseSeq;
   }
 
   /** Detects a log that was restored to between the stored cursor and an event's base, which the handshake cannot notice. */
@@ -670,6 +726,7 @@ export class Machine {
     const remaining = [...(events?.values() ?? [])].map((event) => ({
       ...event,
       hasTombstone: false,
+      wasReplayed: false,
     }));
     return new Recovery(
       { count: (state?.count ?? 0) + 1, discarded: state ? mergeRanges(state.discarded, discarded) : discarded },

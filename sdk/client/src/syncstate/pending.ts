@@ -68,6 +68,10 @@ export interface PendingEvent {
   chainIndex: number;
   /** Stays set after the chain has ended. */
   wasSent?: boolean;
+  /** The latest sent version that is no tombstone. */
+  lastSent?: LogRecord;
+  /** Whether an earlier push, perhaps of an earlier process, may have had other topics than lastSent. */
+  hasOtherTopics?: boolean | undefined;
   /** The result of checkDecision. */
   staleReason?: string;
   /**

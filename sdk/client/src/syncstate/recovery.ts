@@ -23,8 +23,15 @@ export interface RecoveredEvent {
   readonly reason: string;
   /** Is not stored. The server has dropped the event, so a retry is futile. */
   readonly hasTombstone?: boolean;
+  /** Is not stored. The event did not apply although the target had its keys. */
+  wasReplayed?: boolean;
   /** Its outcome `refused` is final, and it is only kept for the app. */
   readonly isRefused?: boolean;
+}
+
+/** Reports whether an unresolved event waits for a replay with its keys. */
+export function needsKeys({ isRefused, hasTombstone, wasReplayed }: RecoveredEvent): boolean {
+  return !isRefused && !hasTombstone && !wasReplayed;
 }
 
 /** Counts a client's events from firstSeq to lastSeq. */

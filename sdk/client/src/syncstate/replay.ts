@@ -1,7 +1,7 @@
 import type { StoreOptions } from "../api.js";
 import { getMessage } from "../errors.js";
-import { areBytesEqual } from "../eventlog/bytes.js";
-import { createRecord, type LogRecord } from "../eventlog/record.js";
+import { areValuesEqual } from "../eventlog/json.js";
+import { areRecordsEqual, createRecord, type LogRecord } from "../eventlog/record.js";
 import type { Subscription } from "../eventlog/subscription.js";
 import { createValidRecord } from "../eventlog/validate.js";
 import type { LogEvent, NewEvent } from "../types.js";
@@ -52,7 +52,7 @@ export function checkDecision(
   if (!rebase || !wasSent || original.conflictKeys === null || logged.clientId !== original.clientId) return;
   // After a revocation, the view lacks the events that the decision has read.
   if (subscription?.checkScope(original.conflictKeys) || subscription?.checkScope(logged.conflictKeys)) return;
-  if (areBytesEqual(replayEvent({ rebase }, confirmed, original, 0).record.bytes, logged.bytes)) return;
+  if (areRecordsEqual(replayEvent({ rebase }, confirmed, original, 0).record, logged)) return;
   own.staleReason =
     `stale decision: rebase decides otherwise on event "${logged.id}" of type "${original.type}" at seq ${logged.seq}, ` +
     "so its conflict keys miss a read, or rebase is not deterministic";
@@ -68,7 +68,7 @@ function removeStalePayload(replacement: NewEvent, original: LogEvent): NewEvent
 
 /** A whole-store event has no topics, even if `{ ...event, conflictKeys: null }` has copied them. */
 function inheritTopics(replacement: NewEvent, { topics }: LogRecord): NewEvent {
-  if (topics.length === 0 || (replacement.topics ?? topics) !== topics) return replacement;
+  if (topics.length === 0 || !areValuesEqual(replacement.topics ?? topics, topics)) return replacement;
   return { ...replacement, topics: replacement.conflictKeys ? topics : undefined };
 }
 

@@ -13,7 +13,7 @@ import type { Drop } from "../../src/eventstream/drops.js";
 import { alignPosition } from "../../src/eventstream/held.js";
 import { IdList } from "../../src/eventstream/id-list.js";
 import { createPosition, formatPosition, type Position, parsePosition } from "../../src/eventstream/token.js";
-import type { Hello, Version } from "../../src/generated/lineal/v1/sync_pb.js";
+import type { Hello, TopicsRequest, Version } from "../../src/generated/lineal/v1/sync_pb.js";
 import { LinealError, type Message, ReducerError, ServerError, type View } from "../../src/index.js";
 import { listDrops } from "../../src/storage/saved-state.js";
 import { OwnLog } from "../../src/store/own-log.js";
@@ -26,6 +26,7 @@ import { Rebuild } from "../../src/syncstate/rebuild.js";
 import { type OwnEvent, Recovery } from "../../src/syncstate/recovery.js";
 import type { AppFunctions } from "../../src/syncstate/replay.js";
 import { StoredView } from "../../src/syncstate/stored-view.js";
+import { listTopics } from "../support/excerpts.js";
 import { abbreviateList, formatEvent, formatRecord, formatScope, parseEvents, rebase, reduce } from "./app.js";
 import { Command, ScriptedServer, STORE_ID } from "./server.js";
 
@@ -81,6 +82,7 @@ class Scenario {
     return [...this.#output, status.filter(Boolean).join(" ")];
   }
 
+  #delaysTopics = false;
   #hello: Hello | undefined;
   #unsentHello: Hello | undefined;
 
@@ -130,10 +132,10 @@ class Scenario {
         break;
       }
       case "forbid": {
-        machine.topics?.updateTarget(machine.cursor, machine.held);
+        machine.topics?.updateTarget(machine);
         const previousKey = machine.topics?.target?.topicKey;
         machine.topics?.releasePendingKeys(command.words);
-        machine.topics?.updateTarget(machine.cursor, machine.held);
+        machine.topics?.updateTarget(machine);
         if (machine.topics?.target?.topicKey !== previousKey) this.#printList("released");
         break;
       }
@@ -188,9 +190,18 @@ class Scenario {
       case "stream":
         this.#advanceStream(command);
         break;
+      case "delay-topics":
+        this.#delaysTopics = true;
+        break;
       default:
         try {
-          machine.receive(this.#now, { body: this.#server.runCommand(command) });
+          const answerTopics = (request: TopicsRequest) =>
+            machine.receive(this.#now, {
+              body: listTopics(this.#server.log, request, command.getNumber("end") || undefined),
+            });
+          if (command.name === "topic-lists") answerTopics(machine.topicsRequest as TopicsRequest);
+          else machine.receive(this.#now, { body: this.#server.runCommand(command) });
+          while (machine.topicsRequest && !this.#delaysTopics) answerTopics(machine.topicsRequest);
         } catch (error) {
           this.#printList(`error ${classifyError(error)}`);
         }
@@ -288,7 +299,8 @@ class Scenario {
     this.#unsavedOwn.push(...ownEvents);
     if (this.#unsentHello) messages.unshift({ $case: "hello", value: this.#unsentHello });
     this.#unsentHello = undefined;
-    for (const message of messages) this.#printList(...formatOutgoingMessage(message));
+    for (const message of messages)
+      if (message.$case !== "topicsRequest" || this.#delaysTopics) this.#printList(...formatOutgoingMessage(message));
     if (confirmed.length > 0) this.#printList("deliver", confirmed.flatMap((batch) => batch.records).map(formatRecord));
     if (checkpoint) {
       this.#unsaved.push(checkpoint);
@@ -347,7 +359,11 @@ function formatRoute({ subscription, backfillEndSeq }: Hello): string {
 }
 
 function copyRecovery(recovery: Recovery | undefined): Recovery | undefined {
-  const events = [...(recovery?.events.values() ?? [])].map((event) => ({ ...event, hasTombstone: false }));
+  const events = [...(recovery?.events.values() ?? [])].map((event) => ({
+    ...event,
+    hasTombstone: false,
+    wasReplayed: false,
+  }));
   return recovery && new Recovery(recovery.state, events);
 }
 
@@ -376,6 +392,8 @@ function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: strin
       ];
     case "progress":
       return [`send progress seq=${value.seq}`];
+    case "topicsRequest":
+      return [`send topics_request client=${value.clientId} after=${value.afterSeq}`];
     case "pong":
       return [`send pong ping=${value.pingId}`];
     case "push":

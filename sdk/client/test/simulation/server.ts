@@ -9,7 +9,7 @@ import { Subscription } from "../../src/eventlog/subscription.js";
 import * as encoders from "../../src/generated/lineal/v1/sync_encode_pb.js";
 import * as wire from "../../src/generated/lineal/v1/sync_pb.js";
 import type { Server, Socket } from "../../src/index.js";
-import { encodeExcerpt } from "../support/excerpts.js";
+import { encodeExcerpt, listTopics } from "../support/excerpts.js";
 import { Process, type Scheduler } from "./scheduler.js";
 
 export const STORE_ID = "store";
@@ -162,6 +162,7 @@ export class SimulatedServer {
     if (body?.$case === "ping") connection.send();
     if (body?.$case === "headRequest") connection.send({ $case: "head", value: { seq: headSeq } });
     if (body?.$case === "clockRequest") connection.send({ $case: "clock", value: { nodeTimeMs: this.#readClock() } });
+    if (body?.$case === "topicsRequest") connection.send(listTopics(this.log, body.value));
     if (body?.$case !== "hello") return;
     const subscription = body.value.subscription && new Subscription(body.value.subscription);
     const seq = this.#findSeq(formatCursor(createCursor(body.value.cursorSeq, body.value.cursorHash)), subscription);

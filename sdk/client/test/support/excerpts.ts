@@ -5,7 +5,12 @@ import { advanceCursor, getHash, getStartCursor } from "../../src/eventlog/curso
 import type { LogRecord } from "../../src/eventlog/record.js";
 import type { Subscription } from "../../src/eventlog/subscription.js";
 import { Update } from "../../src/generated/lineal/v1/sync_encode_pb.js";
-import { ChangeKind, type Frame } from "../../src/generated/lineal/v1/sync_pb.js";
+import {
+  ChangeKind,
+  type Frame,
+  type ServerMessage,
+  type TopicsRequest,
+} from "../../src/generated/lineal/v1/sync_pb.js";
 
 export interface ExcerptOptions {
   readonly isCatchUp?: boolean;
@@ -59,4 +64,17 @@ export function encodeExcerpt(
     },
   }).finish();
   return { encoding: 0, structuredSize: 0, plainSize: 0, data };
+}
+
+/** Returns a node's answer to request, up to endSeq. */
+export function listTopics(
+  log: readonly LogRecord[],
+  request: TopicsRequest,
+  endSeq = log.length,
+): NonNullable<ServerMessage["body"]> {
+  const lists = log
+    .map(({ clientId, topics }, index) => ({ clientId, seq: BigInt(index + 1), topics: [...topics] }))
+    .slice(Number(request.afterSeq), endSeq)
+    .filter(({ clientId, topics }) => clientId === request.clientId && topics.length > 0);
+  return { $case: "topicLists", value: { endSeq: BigInt(endSeq), lists } };
 }

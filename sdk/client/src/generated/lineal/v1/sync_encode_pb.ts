@@ -102,6 +102,7 @@ export interface ClientMessage {
     | { $case: "clockRequest"; value: ClockRequest }
     | { $case: "headRequest"; value: HeadRequest }
     | { $case: "contactInterval"; value: ContactInterval }
+    | { $case: "topicsRequest"; value: TopicsRequest }
     | undefined;
 }
 
@@ -125,6 +126,7 @@ export interface ServerMessage {
     | //
     /** An encoded Update with Update.excerpt. A connection with a subscription gets these instead of frames and blocks. */
     { $case: "excerpt"; value: Frame }
+    | { $case: "topicLists"; value: TopicLists }
     | { $case: "contactInterval"; value: ContactInterval }
     | undefined;
 }
@@ -205,6 +207,26 @@ export interface Excerpt {
   isCatchUp: boolean;
   /** As in Block. */
   isPartial: boolean;
+}
+
+/**
+ * Asks for the topics of one client's events after after_seq, of which the connection has delivered the first.
+ * Blocks and frames lack them. Only a connection without a subscription may send it, and may have one unanswered.
+ */
+export interface TopicsRequest {
+  clientId: string;
+  afterSeq: bigint;
+}
+
+/** Answers a TopicsRequest for the events up to end_seq, which exceeds after_seq. It omits those without topics. */
+export interface TopicLists {
+  endSeq: bigint;
+  lists: TopicList[];
+}
+
+export interface TopicList {
+  seq: bigint;
+  topics: string[];
 }
 
 /**
@@ -608,6 +630,9 @@ export const ClientMessage: MessageFns<ClientMessage> = {
       case "contactInterval":
         ContactInterval.encode(message.body.value, writer.uint32(882).fork()).join();
         break;
+      case "topicsRequest":
+        TopicsRequest.encode(message.body.value, writer.uint32(1362).fork()).join();
+        break;
     }
     return writer;
   },
@@ -663,6 +688,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
         break;
       case "excerpt":
         Frame.encode(message.body.value, writer.uint32(1362).fork()).join();
+        break;
+      case "topicLists":
+        TopicLists.encode(message.body.value, writer.uint32(1370).fork()).join();
         break;
       case "contactInterval":
         ContactInterval.encode(message.body.value, writer.uint32(882).fork()).join();
@@ -804,6 +832,51 @@ export const Excerpt: MessageFns<Excerpt> = {
     }
     if (message.isPartial !== false) {
       writer.uint32(48).bool(message.isPartial);
+    }
+    return writer;
+  },
+};
+
+export const TopicsRequest: MessageFns<TopicsRequest> = {
+  encode(message: TopicsRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.clientId !== "") {
+      writer.uint32(10).string(message.clientId);
+    }
+    if (message.afterSeq !== 0n) {
+      if (BigInt.asUintN(64, message.afterSeq) !== message.afterSeq) {
+        throw new globalThis.Error("value provided for field message.afterSeq of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.afterSeq);
+    }
+    return writer;
+  },
+};
+
+export const TopicLists: MessageFns<TopicLists> = {
+  encode(message: TopicLists, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.endSeq !== 0n) {
+      if (BigInt.asUintN(64, message.endSeq) !== message.endSeq) {
+        throw new globalThis.Error("value provided for field message.endSeq of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.endSeq);
+    }
+    for (const v of message.lists) {
+      TopicList.encode(v!, writer.uint32(18).fork()).join();
+    }
+    return writer;
+  },
+};
+
+export const TopicList: MessageFns<TopicList> = {
+  encode(message: TopicList, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.seq !== 0n) {
+      if (BigInt.asUintN(64, message.seq) !== message.seq) {
+        throw new globalThis.Error("value provided for field message.seq of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.seq);
+    }
+    for (const v of message.topics) {
+      writer.uint32(18).string(v!);
     }
     return writer;
   },

@@ -102,6 +102,7 @@ export interface ClientMessage {
     | { $case: "clockRequest"; value: ClockRequest }
     | { $case: "headRequest"; value: HeadRequest }
     | { $case: "contactInterval"; value: ContactInterval }
+    | { $case: "topicsRequest"; value: TopicsRequest }
     | undefined;
 }
 
@@ -125,6 +126,7 @@ export interface ServerMessage {
     | //
     /** An encoded Update with Update.excerpt. A connection with a subscription gets these instead of frames and blocks. */
     { $case: "excerpt"; value: Frame }
+    | { $case: "topicLists"; value: TopicLists }
     | { $case: "contactInterval"; value: ContactInterval }
     | undefined;
 }
@@ -205,6 +207,26 @@ export interface Excerpt {
   isCatchUp: boolean;
   /** As in Block. */
   isPartial: boolean;
+}
+
+/**
+ * Asks for the topics of one client's events after after_seq, of which the connection has delivered the first.
+ * Blocks and frames lack them. Only a connection without a subscription may send it, and may have one unanswered.
+ */
+export interface TopicsRequest {
+  clientId: string;
+  afterSeq: bigint;
+}
+
+/** Answers a TopicsRequest for the events up to end_seq, which exceeds after_seq. It omits those without topics. */
+export interface TopicLists {
+  endSeq: bigint;
+  lists: TopicList[];
+}
+
+export interface TopicList {
+  seq: bigint;
+  topics: string[];
 }
 
 /**
@@ -743,6 +765,14 @@ export const ClientMessage: MessageFns<ClientMessage> = {
             message.body = { $case: "contactInterval", value: ContactInterval.decode(reader, reader.uint32()) };
             continue;
           }
+          case 170: {
+            if (tag !== 1362) {
+              break;
+            }
+
+            message.body = { $case: "topicsRequest", value: TopicsRequest.decode(reader, reader.uint32()) };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -900,6 +930,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             }
 
             message.body = { $case: "excerpt", value: Frame.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 171: {
+            if (tag !== 1370) {
+              break;
+            }
+
+            message.body = { $case: "topicLists", value: TopicLists.decode(reader, reader.uint32()) };
             continue;
           }
           case 110: {
@@ -1310,6 +1348,147 @@ export const Excerpt: MessageFns<Excerpt> = {
             }
 
             message.isPartial = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseTopicsRequest(): TopicsRequest {
+  return { clientId: "", afterSeq: 0n };
+}
+
+export const TopicsRequest: MessageFns<TopicsRequest> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): TopicsRequest {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseTopicsRequest();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.clientId = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.afterSeq = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseTopicLists(): TopicLists {
+  return { endSeq: 0n, lists: [] };
+}
+
+export const TopicLists: MessageFns<TopicLists> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): TopicLists {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseTopicLists();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.endSeq = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.lists.push(TopicList.decode(reader, reader.uint32()));
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseTopicList(): TopicList {
+  return { seq: 0n, topics: [] };
+}
+
+export const TopicList: MessageFns<TopicList> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): TopicList {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseTopicList();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.seq = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.topics.push(reader.string());
             continue;
           }
         }

@@ -1,0 +1,59 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/client"
+)
+
+func listTopicsByID(log []client.LogEvent) map[string][]string {
+	topicsByID := map[string][]string{}
+	for _, event := range log {
+		topicsByID[event.ID] = event.Topics
+	}
+	return topicsByID
+}
+
+func TestRecoveryAfterAReinstallationKeepsTopics(t *testing.T) {
+	t.Parallel()
+	oldURLs, urls := startNode(t), startNode(t)
+	first, events := openCounterStore(t, oldURLs, client.Options{ClientID: "dispatcher"}), make([]client.Event, 1500)
+	for index := range events {
+		// Their topics exceed one answer.
+		events[index] = newKeyedEvent("note", "job", fmt.Sprintf("%0250d", index))
+	}
+	confirm(t, first, events...)
+	options := client.Options{ClientID: "dispatcher", Storage: client.SQLite(newPath(t))}
+	second := openCounterStore(t, oldURLs, options)
+	require.NoError(t, second.WaitUntilSynced(newContext(t)))
+	waitForSeq(t, second, confirm(t, first, newKeyedEvent("note", "job", "live")).Seq)
+	require.NoError(t, second.Close())
+
+	options.Reduce, options.Rebase = reduceCounter, rebaseCounter
+	require.NoError(t, recoverStore(t, urls, options).WaitUntilSynced(newContext(t)))
+	require.Equal(t, listTopicsByID(readLogWithTopics(t, client.Server{URLs: oldURLs})), listTopicsByID(readLogWithTopics(t, client.Server{URLs: urls})))
+}
+
+func TestRecoveryPushesTheEventsOfMoreRemovedKeysThanASubscriptionHolds(t *testing.T) {
+	t.Parallel()
+	const eventCount, keysPerEvent = 20, 64
+	options := client.Options{Storage: client.SQLite(newPath(t)), Topics: &client.Topics{Prefixes: []string{"j"}}, Reduce: reduceCounter}
+	store, events := openStore(t, startNode(t), options), make([]client.Event, eventCount)
+	for index := range eventCount * keysPerEvent {
+		event := &events[index/keysPerEvent]
+		event.Type, event.Data, event.ConflictKeys = "note", []byte("0"), append(event.ConflictKeys, fmt.Sprint("j", index))
+	}
+	confirm(t, store, events...)
+	options.Topics = newTopics("inbox")
+	require.NoError(t, errors.Join(store.SetTopics(t.Context(), options.Topics), store.WaitForTopics(newContext(t)), store.Close()))
+
+	urls := startNode(t)
+	waitForStatus(t, recoverStore(t, urls, options), func(status client.Status) bool {
+		return status.Cursor.Seq == eventCount && status.UnresolvedCount == 0 && !status.IsChangingTopics
+	})
+	require.Len(t, readLog(t, client.Server{URLs: urls}), eventCount)
+}

@@ -1,0 +1,53 @@
+package delivery
+
+import (
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+)
+
+// The device applies no event while it waits for an answer, so that covers enough to make the next wait rare.
+const (
+	maxTopicAnswerEventCount = 1 << 15
+	maxTopicAnswerSize       = 256 << 10
+)
+
+// TopicAnswer collects the answer to a TopicsRequest.
+type TopicAnswer struct {
+	request *wire.TopicsRequest
+	lists   *wire.TopicLists
+	size    int
+}
+
+// NewTopicAnswer returns an answer that covers no event yet.
+func NewTopicAnswer(request *wire.TopicsRequest) *TopicAnswer {
+	return &TopicAnswer{request: request, lists: &wire.TopicLists{EndSeq: request.GetAfterSeq()}}
+}
+
+// GetEndSeq returns the last event that a covers.
+func (a *TopicAnswer) GetEndSeq() uint64 { return a.lists.GetEndSeq() }
+
+// IsFull reports whether a takes no further block.
+func (a *TopicAnswer) IsFull() bool {
+	return a.size >= maxTopicAnswerSize || a.GetEndSeq()-a.request.GetAfterSeq() >= maxTopicAnswerEventCount
+}
+
+// AddBlock takes the block with the event after GetEndSeq. It decodes only one with topics.
+func (a *TopicAnswer) AddBlock(block eventlog.Block) error {
+	if err := block.Metadata.Verify(block.EventCount()); err != nil || block.GetTopicSize() == 0 {
+		a.lists.EndSeq = block.End.Seq
+		return err
+	}
+	records, err := block.AppendRecords(nil, a.GetEndSeq())
+	for index := 0; index < len(records) && a.size < maxTopicAnswerSize; index++ {
+		record := &records[index]
+		if a.lists.EndSeq = record.Seq; record.ClientID == a.request.GetClientId() && len(record.Topics) > 0 {
+			a.lists.Lists, a.size = append(a.lists.Lists, &wire.TopicList{Seq: record.Seq, Topics: record.Topics}), a.size+record.GetTopicSize()
+		}
+	}
+	return err
+}
+
+// GetMessage requires a successful call of AddBlock.
+func (a *TopicAnswer) GetMessage() *wire.ServerMessage {
+	return &wire.ServerMessage{Body: &wire.ServerMessage_TopicLists{TopicLists: a.lists}}
+}

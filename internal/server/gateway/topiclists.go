@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/admission"
+	"github.com/wistera/lineal/internal/server/gateway/delivery"
+)
+
+// topicReader answers the TopicsRequests of one connection. Its reads pass admission like those of a catch-up.
+type topicReader struct {
+	catchUp
+	ctx    context.Context
+	isBusy atomic.Bool
+}
+
+// requestTopics does not block, because the reader must answer pings meanwhile.
+func (c *connection) requestTopics(request *wire.TopicsRequest) error {
+	if c.subscription != nil {
+		return fmt.Errorf("a connection with a subscription has sent topics_request: %w", eventlog.ErrInvalid)
+	}
+	if c.topicReader == nil {
+		c.feed.mutex.Lock()
+		bypass := newLaneBypass(c.feed, request.GetAfterSeq(), c.feed.state.Head().Seq, c.backlogEndSeq)
+		c.feed.mutex.Unlock()
+		ctx, cancel := context.WithCancel(admission.WithTenant(context.Background(), c.catchUpTenant))
+		c.topicReader = &topicReader{catchUp: catchUp{connection: c, cancel: cancel, bypass: bypass}, ctx: ctx}
+	}
+	reader := c.topicReader
+	if reader.isBusy.Swap(true) {
+		return fmt.Errorf("received a second topics_request before the answer to the first: %w", eventlog.ErrInvalid)
+	}
+	go func() {
+		answer := delivery.NewTopicAnswer(request)
+		if err := reader.fillAnswer(answer); err == nil {
+			reader.isBusy.Store(false)
+			c.sendMessage(answer.GetMessage())
+		} else if reader.ctx.Err() == nil {
+			c.fail(err)
+		}
+	}()
+	return nil
+}
+
+// fillAnswer reads at least one block, and else up to the feed's head.
+func (r *topicReader) fillAnswer(answer *delivery.TopicAnswer) (err error) {
+	f := r.connection.feed
+	for isDone := false; !isDone && err == nil; {
+		f.mutex.Lock()
+		action, block := f.state.Read(eventlog.Cursor{Seq: answer.GetEndSeq()})
+		headSeq := f.state.Head().Seq
+		f.mutex.Unlock()
+		if action != delivery.ActionSendBlock {
+			block, err = r.readBlock(r.ctx, answer.GetEndSeq())
+		}
+		if err == nil {
+			err = answer.AddBlock(block)
+		}
+		isDone = answer.IsFull() || answer.GetEndSeq() >= headSeq
+	}
+	return err
+}
