@@ -61,7 +61,7 @@ func (c *takeOverCommand) Run(ctx context.Context, admin *adminCommand) error {
 	return err
 }
 
-func takeOverArchive(ctx context.Context, flags *clientFlags, bucket objectstore.Bucket) error {
+func takeOverArchive(ctx context.Context, flags *clientFlags, bucket objectstore.Bucket, deletedStoreIDs ...string) error {
 	var status inspection.ClusterStatus
 	if err := flags.callAdmin(ctx, http.MethodGet, "cluster", nil, &status); err != nil {
 		return err
@@ -77,7 +77,7 @@ func takeOverArchive(ctx context.Context, flags *clientFlags, bucket objectstore
 	if ownerID == "" {
 		return fmt.Errorf("node %d has not finished its start or upgrade; run the command again", status.Nodes[index].NodeID)
 	}
-	return archive.TakeOver(ctx, bucket, backupwire.Source{ClusterID: ownerID, PartitionCount: status.PartitionCount})
+	return archive.TakeOver(ctx, bucket, backupwire.Source{ClusterID: ownerID, PartitionCount: status.PartitionCount}, deletedStoreIDs...)
 }
 
 func printArchiveStatus(output io.Writer, members []inspection.MemberStatus) {

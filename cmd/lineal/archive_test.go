@@ -199,7 +199,7 @@ func TestOneStoreIsCopiedExtendedAndRevived(t *testing.T) {
 	f.mustRun("", "push", "other", "--type=a", "--data=1")
 	f.requireFailure("has other content", "", "restore", source, "--store=crew", "--as=other")
 	f.requireFailure(`has no store "missing"`, "", "restore", source, "--store=missing")
-	f.waitForOutput("--store.\n<nil>", "admin", "delete-store", "other", "--yes", "--retry-timeout=1m")
+	f.mustRun("", "admin", "delete-store", "other", "--yes", "--retry-timeout=1m")
 	f.requireFailure("has no event up to", "", "restore", source, "--store=other", "--as=early", "--until=1999-01-01T00:00:00Z")
 	f.requireFailure("with its zone", "", "restore", source, "--store=crew", "--until=2030-01-01 12:00")
 	f.requireFailure("needs --store", "", "restore", source, "--as=copy")
@@ -210,12 +210,6 @@ func TestOneStoreIsCopiedExtendedAndRevived(t *testing.T) {
 	f.waitForSeq(device, 2002)
 	require.NoError(t, device.Close())
 	expected := f.mustRun("", "export", "crew")
-	// The deletion of another store in the partition uploads it too, and says if its timeout was too short.
-	neighborID := "neighbor"
-	for placement.FindPartition(neighborID, 4) != placement.FindPartition("crew", 4) {
-		neighborID += "+"
-	}
-	f.waitForOutput("--store.\n<nil>", "admin", "delete-store", neighborID, "--yes", "--retry-timeout=1m")
 	f.mustRun("", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m")
 	f.Stop(2)
 	f.requireFailure("its revival needs all nodes", "", "restore", source, "--store=crew", "--retry-timeout=1s")
@@ -332,9 +326,7 @@ func TestBusyStoreIsDeletedAndRevivedWithoutALoss(t *testing.T) {
 	}
 	for range 3 {
 		waitForMoreEvents()
-		if output := f.mustRun("", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m"); strings.Contains(output, "may lack") {
-			t.Skipf("the upload has exceeded its timeout on this machine: %s", output)
-		}
+		f.mustRun("", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m")
 		f.mustRun("", "restore", directory, "--store=crew", "--retry-timeout=1m")
 	}
 	waitForMoreEvents()
@@ -405,7 +397,7 @@ func TestInterruptedDeletionShowsInTheStatusAndFailsARestore(t *testing.T) {
 		status = fmt.Sprint(output, err)
 	}
 	f.requireFailure("repeat lineal admin delete-store", "", "restore", storeID, "--store", storeID)
-	f.mustRun("", "admin", "delete-store", storeID, "--yes", "--retry-timeout=1m")
+	f.mustRun("", "admin", "delete-store", storeID, "--yes", "--without-copy", "--retry-timeout=1m")
 	f.mustRun("", "restore", storeID, "--store", storeID)
 	f.requireStored(storeID, formatLines(1, 5))
 	f.mustRun("", "push", storeID, "--type=t", "--data=1")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
@@ -12,34 +13,57 @@ import (
 )
 
 type deleteStoreCommand struct {
-	Store string `arg:"" help:"ID of the store."`
-	Yes   bool   `env:"-" help:"Confirm the deletion. Without it, the command only says what it would delete."`
+	Store       string `arg:"" help:"ID of the store."`
+	Yes         bool   `env:"-" help:"Confirm the deletion. Without it, the command only says what it would delete."`
+	WithoutCopy bool   `env:"-" help:"Delete the store even if its upload to the archive fails. The events that the archive lacks are then lost."`
 }
 
 func (c *deleteStoreCommand) Run(ctx context.Context, admin *adminCommand) error {
 	var result adminapi.DeletionResult
-	if !c.Yes {
-		client, err := admin.Client.newHedgingClient()
-		if err != nil {
-			return err
-		}
-		head, err := client.ReadHead(ctx, c.Store)
-		if err == nil {
-			return fmt.Errorf("store %q has %d events; pass --yes to delete them and block the ID", c.Store, head.Seq)
-		}
-		if !apiwire.HasCode(err, wire.CodeStoreDeleted) {
-			return err
-		}
-	} else if err := admin.Client.callAdmin(ctx, http.MethodPost, "delete-store", adminapi.StoreDeletion{StoreID: c.Store}, &result); err != nil {
+	var err error
+	if c.Yes {
+		result, err = c.deleteStore(ctx, &admin.Client)
+	} else {
+		err = c.describeStore(ctx, &admin.Client)
+	}
+	if apiwire.HasCode(err, apiwire.CodeUploadFailed) {
+		return fmt.Errorf("%w; run the command again once the archive works, or pass --without-copy to lose those events", err)
+	} else if err != nil && !apiwire.HasCode(err, wire.CodeStoreDeleted) {
 		return err
 	}
 	text := fmt.Sprintf("Store %q is deleted.\n", c.Store)
-	if result.ArchiveGraceSeconds > 0 {
+	if result.ArchiveError != "" {
+		text += fmt.Sprintf("The archive may lack its events: %s.\n", result.ArchiveError)
+	} else if result.ArchiveGraceSeconds > 0 {
 		text += fmt.Sprintf("The archive keeps it for %v; see lineal restore --store.\n", time.Duration(result.ArchiveGraceSeconds*float64(time.Second)))
 	}
-	if result.ArchiveError != "" {
-		text += fmt.Sprintf("It may lack the latest events, because %s.\n", result.ArchiveError)
-	}
-	_, err := fmt.Print(text)
+	_, err = fmt.Print(text)
 	return err
+}
+
+// describeStore always returns an error.
+func (c *deleteStoreCommand) describeStore(ctx context.Context, flags *clientFlags) error {
+	client, err := flags.newHedgingClient()
+	if err != nil {
+		return err
+	}
+	head, err := client.ReadHead(ctx, c.Store)
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("store %q has %d events; pass --yes to delete them and block the ID", c.Store, head.Seq)
+}
+
+// deleteStore is not repeated after state_changed, because the store may have been deleted and revived meanwhile.
+func (c *deleteStoreCommand) deleteStore(ctx context.Context, flags *clientFlags) (result adminapi.DeletionResult, err error) {
+	deletion := adminapi.StoreDeletion{StoreID: c.Store, WithoutCopy: c.WithoutCopy}
+	if err = flags.callAdmin(ctx, http.MethodPost, "prepare-deletion", deletion, &deletion); err != nil {
+		return result, err
+	}
+	for {
+		if err = flags.callAdmin(ctx, http.MethodPost, "delete-store", deletion, &result); !apiwire.HasCode(err, apiwire.CodeUploadPending) {
+			return result, err
+		}
+		fmt.Fprintf(os.Stderr, "Store %q refuses pushes and is being uploaded. Its deletion continues without this command.\n", c.Store)
+	}
 }

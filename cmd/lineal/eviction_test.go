@@ -217,7 +217,7 @@ func TestNodeWithEvictedEventsRefusesAnotherArchive(t *testing.T) {
 	f.mustRun("", "push", "other", "--type=t", "--data=1")
 	f.waitForOutput("delete the stores that need it", "status")
 	assert.NoDirExists(t, copied)
-	f.mustRun("", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m")
+	f.mustRun("", "admin", "delete-store", "crew", "--yes", "--without-copy", "--retry-timeout=1m")
 	bucket = objectstore.OpenDirectory(original)
 	f.Restart(0)
 	f.waitForOutput("is intact: 1 events", "verify", "file://"+filepath.ToSlash(original))

@@ -53,7 +53,7 @@ func (j *restoreJob) takeOverSource(ctx context.Context, flags *clientFlags) err
 	if err != nil {
 		return err
 	}
-	return takeOverArchive(ctx, flags, j.source.Bucket)
+	return takeOverArchive(ctx, flags, j.source.Bucket, j.deletedStoreIDs...)
 }
 
 // fillNewCluster restores the backup for which the cluster was created, and then admits clients.

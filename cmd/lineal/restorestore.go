@@ -57,7 +57,7 @@ func (j *restoreJob) restoreStore(ctx context.Context, client *apiclient.Client,
 	})
 	if err != nil {
 		return fmt.Errorf("%w (nothing was restored)", err)
-	} else if result.EventCount == 0 && !request.Until.IsZero() {
+	} else if result.EventCount == 0 && !request.Until.IsZero() && request.TargetID != request.StoreID {
 		return fmt.Errorf("store %q has no event up to %s (nothing was restored)", request.StoreID, request.Until.Format(time.RFC3339Nano))
 	}
 	content := fmt.Sprintf("%d events and %d tombstones of store %q", result.EventCount, result.TombstoneCount, request.StoreID)
@@ -76,6 +76,8 @@ func (j *restoreJob) restoreStore(ctx context.Context, client *apiclient.Client,
 		return fmt.Errorf("store %q has other content in the cluster, which a restore never replaces; choose a new store with --as: %s", request.TargetID, report.Conflicts[0].Message)
 	case report.SkippedStoreCount > 0:
 		return fmt.Errorf("store %q is deleted in the cluster; choose a new store with --as", request.TargetID)
+	case result.EventCount == 0:
+		return j.printResult(result, fmt.Sprintf("Store %q is open. The source has no event of it to restore, and a restore rolls nothing back.\n", request.TargetID))
 	case !result.IsChanged:
 		return j.printResult(result, fmt.Sprintf("Store %q already has the %s, and keeps any later ones: a restore rolls nothing back. --as makes a copy.\n", request.TargetID, content))
 	}

@@ -38,7 +38,8 @@ func (c *StoreChange) GetState() StoreState { return StoreState{c.Head, c.Genera
 
 // Changes holds stores as they were after one entry of their partition.
 type Changes struct {
-	EpochKey eventlog.EpochKey
+	EpochKey  eventlog.EpochKey
+	HistoryID uint64
 	// Stores is in ascending order.
 	Stores []StoreChange
 }
@@ -137,7 +138,7 @@ func (t *ChangeTracker) TakeChanges() (Changes, error) {
 	if err != nil {
 		return Changes{}, err
 	}
-	result := Changes{EpochKey: t.history.Key}
+	result := Changes{EpochKey: t.history.Key, HistoryID: t.history.HistoryID}
 	for _, change := range slices.SortedFunc(maps.Values(changes), func(a, b *StoreChange) int { return strings.Compare(a.ID, b.ID) }) {
 		if cutSeq, _ := t.history.FindCut(change.ID, change.Head.Seq); cutSeq < change.Head.Seq {
 			change.CutSeq = &cutSeq

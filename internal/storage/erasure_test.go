@@ -2,9 +2,10 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
-	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/kv"
+	"github.com/wistera/lineal/internal/storage/pebblekv"
 )
 
 // logAndApply writes command to the Raft log too, as a node does.
@@ -135,32 +137,35 @@ func TestDeletedPayloadsLeaveEveryFile(t *testing.T) {
 	}
 }
 
-// The store is too small for the engine to rewrite its file without a request.
+// erasureRecorder shows which keys are erased on request. In a small database, the engine also rewrites the others by chance.
+type erasureRecorder struct {
+	*pebblekv.Pebble
+	ranges []kv.Range
+}
+
+func (r *erasureRecorder) Erase(ctx context.Context, ranges []kv.Range) error {
+	r.ranges = append(r.ranges, ranges...)
+	return r.Pebble.Erase(ctx, ranges)
+}
+
 func TestRevivalCancelsNoErasure(t *testing.T) {
-	t.Parallel()
 	files := vfs.NewMem()
-	db := openDB(t, openPebble(t, files), smallOptions)
+	engine := &erasureRecorder{Pebble: openPebble(t, files)}
+	db := openDB(t, engine, smallOptions)
 	defer db.Close()
-	compactState := func() {
-		releaseStores(t, db)
-		require.NoError(t, db.engine.(kv.Eraser).Erase(t.Context(), []kv.Range{buildPrefixRange([]byte{spaceState})}))
-	}
 	payload := commitRandomPayload(t, db, "deleted", 0)
-	for index := range 300 {
-		commitRandomPayload(t, db, fmt.Sprint("kept-", index), 2000)
-	}
-	compactState()
-	view, err := db.OpenView(testGroup)
-	require.NoError(t, err)
+	releaseStores(t, db)
 	logAndApply(t, db, Command{Term: testTerm, DeletedStores: []string{"deleted"}})
 	logAndApply(t, db, Command{Term: testTerm, RevivedStores: []string{"deleted"}})
 	commitRandomPayload(t, db, "deleted", 0)
-	// The view lets the deletion reach the same file as the data.
-	compactState()
-	require.NoError(t, view.Close())
+	releaseStores(t, db)
 
 	expected := computeDigest(t, db)
 	runEraser(t, NewEraser(db), 3)
+	key := db.getSpace(testGroup).buildSegmentKey("deleted", 1)
+	require.True(t, slices.ContainsFunc(engine.ranges, func(keys kv.Range) bool {
+		return bytes.Compare(keys.Start, key) <= 0 && bytes.Compare(key, keys.End) < 0
+	}))
 	require.Eventually(t, func() bool { return listFilesWith(files, payload) == nil }, 10*time.Second, time.Millisecond)
 	require.Equal(t, expected, computeDigest(t, db))
 	require.NoError(t, db.Verify(t.Context(), testGroup))

@@ -180,16 +180,24 @@ func (s *shard) prepareWrite(now time.Time, target *store, message *peerwire.App
 	}
 }
 
+// awaitHistory reports whether the history is unknown. It then calls resume once that is read, if waiting is still pending.
+func (s *shard) awaitHistory(waiting *request, resume func(now time.Time)) bool {
+	owner := waiting.attachment.partition
+	if owner.history == nil {
+		owner.historyWaiters = append(owner.historyWaiters, func(now time.Time) {
+			if waiting.isPending() {
+				resume(now)
+			}
+		})
+	}
+	return owner.history == nil
+}
+
 // changeHistory answers a request once its change is applied.
 func (s *shard) changeHistory(now time.Time, added *request, change *peerwire.HistoryChange) {
 	owner := added.attachment.partition
 	history := owner.history
-	if history == nil {
-		owner.historyWaiters = append(owner.historyWaiters, func(now time.Time) {
-			if added.isPending() {
-				s.changeHistory(now, added, change)
-			}
-		})
+	if s.awaitHistory(added, func(now time.Time) { s.changeHistory(now, added, change) }) {
 		return
 	}
 	var open *entry
@@ -211,10 +219,9 @@ func (s *shard) changeHistory(now time.Time, added *request, change *peerwire.Hi
 			s.startEpoch(now, owner, storage.CutAtHead)
 		}
 		open = s.lowerCut(now, owner, added.storeID, change.GetSeq())
-	case peerwire.HistoryChange_KIND_REVIVE_STORE, peerwire.HistoryChange_KIND_END_REVIVAL,
-		peerwire.HistoryChange_KIND_BEGIN_DELETION, peerwire.HistoryChange_KIND_END_DELETION:
+	case peerwire.HistoryChange_KIND_REVIVE_STORE, peerwire.HistoryChange_KIND_END_REVIVAL:
 		if change.GetKind() == peerwire.HistoryChange_KIND_END_REVIVAL && owner.getPhase(added.storeID) == storage.PhaseDeleting {
-			// The store cannot open again, because its sequencer may hold commits that the phase has discarded.
+			// Only its deletion opens the store again.
 			s.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
 			return
 		}

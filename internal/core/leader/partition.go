@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -45,6 +46,8 @@ type partition struct {
 	history          *storage.History
 	historyWaiters   []func(now time.Time)
 	historyRetryTime time.Time
+	// cancellationCount counts the cancelled deletions, each of which invalidates the earlier tickets.
+	cancellationCount uint64
 
 	stores      map[string]*store
 	attachments []*attachment
@@ -280,7 +283,7 @@ func (l *Leader) applyResult(now time.Time, result *storage.ApplyResult) {
 	case storage.StatusValuesStored:
 		for _, answered := range oldest.requests {
 			if answered.isPending() {
-				s.answerRequest(answered, &peerwire.Response{})
+				s.answerRequest(answered, cmp.Or(answered.heldResponse, &peerwire.Response{}))
 			}
 		}
 	case storage.StatusCommitted:
@@ -294,7 +297,7 @@ func (l *Leader) applyResult(now time.Time, result *storage.ApplyResult) {
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
 	case storage.StatusDeleted, storage.StatusRefusedDeleted:
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, IsDeleted: true})
-		s.closeDeletedStore(owner, result.StoreID)
+		s.closeDeletedStore(now, owner, result.StoreID)
 	default:
 		l.resignTerm(owner, fmt.Errorf("entry %d was not applied to store %q: %v", result.Entry.Index, result.StoreID, result.Status))
 	}

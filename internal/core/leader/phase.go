@@ -32,13 +32,6 @@ func (s *shard) setPhase(now time.Time, owner *partition, storeID string, phase 
 // changePhase returns nil if change does not apply to the store's phase.
 func (s *shard) changePhase(now time.Time, owner *partition, storeID string, change *peerwire.HistoryChange) *entry {
 	switch kind, phase := change.GetKind(), owner.getPhase(storeID); {
-	case kind == peerwire.HistoryChange_KIND_BEGIN_DELETION && phase == storage.PhaseOpen:
-		return s.setPhase(now, owner, storeID, storage.PhaseDeleting)
-	case kind == peerwire.HistoryChange_KIND_END_DELETION && phase == storage.PhaseDeleting,
-		// An unfinished revival has no events of clients to upload.
-		kind == peerwire.HistoryChange_KIND_BEGIN_DELETION && phase == storage.PhaseRestoring:
-		s.queueDeletion(now, owner, storeID)
-		return s.setPhase(now, owner, storeID, storage.PhaseOpen)
 	case kind == peerwire.HistoryChange_KIND_END_REVIVAL && phase == storage.PhaseRestoring:
 		s.lowerCut(now, owner, storeID, change.GetSeq())
 		return s.setPhase(now, owner, storeID, storage.PhaseOpen)

@@ -89,7 +89,7 @@ func (l *Leader) CompleteStoreRead(now time.Time, read *StoreRead) {
 	case read.Err != nil:
 		target.headRetryTime = now.Add(headRetryDelay)
 	case read.head.IsDeleted:
-		owner.shard.closeDeletedStore(owner, target.id)
+		owner.shard.closeDeletedStore(now, owner, target.id)
 	default:
 		waiting := target.headWaiters
 		target.head, target.size, target.hasHead, target.headWaiters = read.head.Cursor, read.head.QuotaSize(), true, nil
@@ -123,7 +123,9 @@ type headWaiter struct {
 // failHeadWaiters answers the requests for a store whose head is unreadable. Its devices keep waiting.
 func (s *shard) failHeadWaiters(target *store, cause error) {
 	target.headWaiters = slices.DeleteFunc(target.headWaiters, func(waiter headWaiter) bool {
-		if failed := waiter.request; failed != nil && failed.isPending() {
+		if failed := waiter.request; failed != nil && failed.isPending() && failed.passesDamage {
+			s.answerRequest(failed, &peerwire.Response{})
+		} else if failed != nil && failed.isPending() {
 			s.removeRequest(failed)
 			s.send(failed.attachment.session, &peerwire.LeaderMessage{Id: failed.id, Body: &peerwire.LeaderMessage_Failure{
 				Failure: fmt.Sprintf("its only replica is damaged (%+.300q); see lineal status", cause.Error()),

@@ -7,7 +7,6 @@ import (
 	"github.com/wistera/lineal/internal/base/ordered"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
-	"github.com/wistera/lineal/internal/storage"
 )
 
 const overloadMessage = "the leader has too many unconfirmed events for this store"
@@ -18,10 +17,12 @@ type request struct {
 	attachment *attachment
 	storeID    string
 	isRestore  bool
+	// passesDamage lets the request continue without the head of its store.
+	passesDamage bool
 	// origin identifies an append to its Sequencer. Its NodeID is 0, so that the end
 	// of a node's subscription does not withdraw that node's appends.
 	origin sequencer.Origin
-	// heldResponse is the answer to an append that waits among the reads.
+	// heldResponse is the answer to an append that waits among the reads, or to a request that waits for its entry.
 	heldResponse *peerwire.Response
 }
 
@@ -40,7 +41,7 @@ func (s *shard) executeRequest(now time.Time, attached *attachment, id uint64, m
 		return
 	}
 	attached.requestCount++
-	added := &request{id: id, attachment: attached, storeID: message.GetStoreId(), isRestore: message.GetIsRestore()}
+	added := &request{id: id, attachment: attached, storeID: message.GetStoreId(), isRestore: message.GetIsRestore(), passesDamage: message.GetPassesDamage()}
 	attached.requests[id], attached.session.requests[id] = added, added
 	switch body := message.GetBody().(type) {
 	case *peerwire.Request_Append:
@@ -48,9 +49,7 @@ func (s *shard) executeRequest(now time.Time, attached *attachment, id uint64, m
 	case *peerwire.Request_ReadHead:
 		s.queueRead(added)
 	case *peerwire.Request_DeleteStore:
-		if s.queueDeletion(now, owner, added.storeID); owner.getPhase(added.storeID) != storage.PhaseOpen {
-			s.setPhase(now, owner, added.storeID, storage.PhaseOpen)
-		}
+		s.executeDeletion(now, added, body.DeleteStore)
 	case *peerwire.Request_ChangeHistory:
 		s.changeHistory(now, added, body.ChangeHistory)
 	}

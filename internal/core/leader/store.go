@@ -40,6 +40,8 @@ type store struct {
 	size uint64
 	// revivalIndex is storage.Head.RevivalIndex. It is constant, because a deletion discards the store.
 	revivalIndex uint64
+	// heldCommits are those that the sequencer has issued in storage.PhaseDeleting.
+	heldCommits []eventlog.Commit
 	// proposedTimeMs is the commit time of the last proposed event.
 	proposedTimeMs int64
 	// confirmedMetadata belongs to the events that the sequencer's next update confirms.
@@ -225,12 +227,10 @@ func (s *shard) flushStore(now time.Time, target *store) {
 
 func (s *shard) dispatchEffects(now time.Time, target *store, effects sequencer.Effects) {
 	if target.partition.getPhase(target.id) == storage.PhaseDeleting {
-		// These were queued before the phase. The deletion answers them.
-		effects.Commits = nil
-	}
-	for _, commit := range effects.Commits {
-		s.setCommitTimes(now, target, &commit)
-		s.queueCommit(now, target, commit)
+		// These were queued before the phase. The deletion answers them, or its cancellation proposes them.
+		target.heldCommits = append(target.heldCommits, effects.Commits...)
+	} else {
+		s.proposeCommits(now, target, effects.Commits)
 	}
 	if effects.Lookup != nil {
 		s.queueStoreRead(target, effects.Lookup)
@@ -252,6 +252,13 @@ func (s *shard) dispatchEffects(now time.Time, target *store, effects sequencer.
 		if answered := target.partition.appends[reply.To.ID]; answered != nil {
 			s.answerAppend(answered, reply.Result)
 		}
+	}
+}
+
+func (s *shard) proposeCommits(now time.Time, target *store, commits []eventlog.Commit) {
+	for _, commit := range commits {
+		s.setCommitTimes(now, target, &commit)
+		s.queueCommit(now, target, commit)
 	}
 }
 
@@ -287,12 +294,4 @@ func (s *shard) discardSequencer(target *store) {
 	target.updateReservation()
 	s.stateMemory.updateStore(target)
 	s.timers.setDeadline(target, time.Time{})
-}
-
-func (s *shard) closeDeletedStore(owner *partition, storeID string) {
-	if deleted := owner.stores[storeID]; deleted != nil {
-		s.removeStore(deleted)
-		s.refuseSubscriptions(deleted)
-	}
-	s.refuseRequests(owner, storeID)
 }

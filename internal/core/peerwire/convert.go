@@ -34,7 +34,7 @@ func NewReadBarrierRequest(partition uint64) *Request {
 
 // NewDeleteStoreRequest asks for the permanent deletion of a store.
 func NewDeleteStoreRequest(storeID string) *Request {
-	return &Request{StoreId: storeID, Body: &Request_DeleteStore{&Empty{}}}
+	return &Request{StoreId: storeID, Body: &Request_DeleteStore{&Deletion{}}}
 }
 
 // Decode is the inverse of NewAppendRequest.

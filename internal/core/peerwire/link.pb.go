@@ -29,6 +29,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Deletion_Step int32
+
+const (
+	Deletion_STEP_DELETE Deletion_Step = 0
+	// Starts storage.PhaseDeleting, and is answered with a ticket. It deletes a store whose revival has not ended.
+	Deletion_STEP_BEGIN Deletion_Step = 1
+	// Ends that phase, and opens the store again.
+	Deletion_STEP_CANCEL Deletion_Step = 2
+)
+
+// Enum value maps for Deletion_Step.
+var (
+	Deletion_Step_name = map[int32]string{
+		0: "STEP_DELETE",
+		1: "STEP_BEGIN",
+		2: "STEP_CANCEL",
+	}
+	Deletion_Step_value = map[string]int32{
+		"STEP_DELETE": 0,
+		"STEP_BEGIN":  1,
+		"STEP_CANCEL": 2,
+	}
+)
+
+func (x Deletion_Step) Enum() *Deletion_Step {
+	p := new(Deletion_Step)
+	*p = x
+	return p
+}
+
+func (x Deletion_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Deletion_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_lineal_peer_v1_link_proto_enumTypes[0].Descriptor()
+}
+
+func (Deletion_Step) Type() protoreflect.EnumType {
+	return &file_lineal_peer_v1_link_proto_enumTypes[0]
+}
+
+func (x Deletion_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Deletion_Step.Descriptor instead.
+func (Deletion_Step) EnumDescriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{13, 0}
+}
+
 type HistoryChange_Kind int32
 
 const (
@@ -44,10 +95,7 @@ const (
 	// These change the storage.StorePhase of the request's store. A revival needs the current epoch_key, and empties a deleted store.
 	HistoryChange_KIND_REVIVE_STORE HistoryChange_Kind = 150
 	// Also cuts the store at seq.
-	HistoryChange_KIND_END_REVIVAL    HistoryChange_Kind = 151
-	HistoryChange_KIND_BEGIN_DELETION HistoryChange_Kind = 152
-	// Does nothing once another request has ended the deletion.
-	HistoryChange_KIND_END_DELETION HistoryChange_Kind = 153
+	HistoryChange_KIND_END_REVIVAL HistoryChange_Kind = 151
 )
 
 // Enum value maps for HistoryChange_Kind.
@@ -61,20 +109,16 @@ var (
 		5:   "KIND_LIFT_CUTS",
 		150: "KIND_REVIVE_STORE",
 		151: "KIND_END_REVIVAL",
-		152: "KIND_BEGIN_DELETION",
-		153: "KIND_END_DELETION",
 	}
 	HistoryChange_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":    0,
-		"KIND_REPORT_LOSS":    1,
-		"KIND_ACCEPT_LOSS":    2,
-		"KIND_CUT_PARTITION":  3,
-		"KIND_CUT_STORE":      4,
-		"KIND_LIFT_CUTS":      5,
-		"KIND_REVIVE_STORE":   150,
-		"KIND_END_REVIVAL":    151,
-		"KIND_BEGIN_DELETION": 152,
-		"KIND_END_DELETION":   153,
+		"KIND_UNSPECIFIED":   0,
+		"KIND_REPORT_LOSS":   1,
+		"KIND_ACCEPT_LOSS":   2,
+		"KIND_CUT_PARTITION": 3,
+		"KIND_CUT_STORE":     4,
+		"KIND_LIFT_CUTS":     5,
+		"KIND_REVIVE_STORE":  150,
+		"KIND_END_REVIVAL":   151,
 	}
 )
 
@@ -89,11 +133,11 @@ func (x HistoryChange_Kind) String() string {
 }
 
 func (HistoryChange_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_lineal_peer_v1_link_proto_enumTypes[0].Descriptor()
+	return file_lineal_peer_v1_link_proto_enumTypes[1].Descriptor()
 }
 
 func (HistoryChange_Kind) Type() protoreflect.EnumType {
-	return &file_lineal_peer_v1_link_proto_enumTypes[0]
+	return &file_lineal_peer_v1_link_proto_enumTypes[1]
 }
 
 func (x HistoryChange_Kind) Number() protoreflect.EnumNumber {
@@ -102,7 +146,7 @@ func (x HistoryChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryChange_Kind.Descriptor instead.
 func (HistoryChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{13, 0}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // A batch from a relay. The leader answers one without messages at once.
@@ -1122,7 +1166,9 @@ type Request struct {
 	// Routes a request that has no store_id. The relay does not send it.
 	Partition *uint64 `protobuf:"varint,10,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
 	// Lets read_head pass a store whose revival has not ended.
-	IsRestore     bool `protobuf:"varint,150,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
+	IsRestore bool `protobuf:"varint,150,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
+	// Lets read_head answer without a head or a generation if the store's head is damaged.
+	PassesDamage  bool `protobuf:"varint,151,opt,name=passes_damage,json=passesDamage,proto3" json:"passes_damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,7 +1242,7 @@ func (x *Request) GetReadHead() *Empty {
 	return nil
 }
 
-func (x *Request) GetDeleteStore() *Empty {
+func (x *Request) GetDeleteStore() *Deletion {
 	if x != nil {
 		if x, ok := x.Body.(*Request_DeleteStore); ok {
 			return x.DeleteStore
@@ -1228,6 +1274,13 @@ func (x *Request) GetIsRestore() bool {
 	return false
 }
 
+func (x *Request) GetPassesDamage() bool {
+	if x != nil {
+		return x.PassesDamage
+	}
+	return false
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -1241,7 +1294,7 @@ type Request_ReadHead struct {
 }
 
 type Request_DeleteStore struct {
-	DeleteStore *Empty `protobuf:"bytes,5,opt,name=delete_store,json=deleteStore,proto3,oneof"`
+	DeleteStore *Deletion `protobuf:"bytes,5,opt,name=delete_store,json=deleteStore,proto3,oneof"`
 }
 
 type Request_ChangeHistory struct {
@@ -1256,6 +1309,131 @@ func (*Request_DeleteStore) isRequest_Body() {}
 
 func (*Request_ChangeHistory) isRequest_Body() {}
 
+// One step of the deletion of the request's store. If a condition fails, the answer has is_other_generation.
+type Deletion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  Deletion_Step          `protobuf:"varint,1,opt,name=step,proto3,enum=lineal.peer.v1.Deletion_Step" json:"step,omitempty"`
+	// Unless 0, the store must have this generation.
+	StoreGeneration uint64 `protobuf:"fixed64,2,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
+	// If present, the store must have this head, and no unconfirmed event.
+	HeadSeq *uint64 `protobuf:"varint,3,opt,name=head_seq,json=headSeq,proto3,oneof" json:"head_seq,omitempty"`
+	// If present, the store must have refused commits ever since the STEP_BEGIN that has returned it.
+	Ticket        *DeletionTicket `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Deletion) GetStep() Deletion_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Deletion_STEP_DELETE
+}
+
+func (x *Deletion) GetStoreGeneration() uint64 {
+	if x != nil {
+		return x.StoreGeneration
+	}
+	return 0
+}
+
+func (x *Deletion) GetHeadSeq() uint64 {
+	if x != nil && x.HeadSeq != nil {
+		return *x.HeadSeq
+	}
+	return 0
+}
+
+func (x *Deletion) GetTicket() *DeletionTicket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+type DeletionTicket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The number of times that the partition has executed STEP_CANCEL in that term.
+	CancellationCount uint64 `protobuf:"varint,2,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *DeletionTicket) Reset() {
+	*x = DeletionTicket{}
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionTicket) ProtoMessage() {}
+
+func (x *DeletionTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionTicket.ProtoReflect.Descriptor instead.
+func (*DeletionTicket) Descriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DeletionTicket) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *DeletionTicket) GetCancellationCount() uint64 {
+	if x != nil {
+		return x.CancellationCount
+	}
+	return 0
+}
+
 // Changes the storage.History of the request's partition.
 type HistoryChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1268,7 +1446,7 @@ type HistoryChange struct {
 
 func (x *HistoryChange) Reset() {
 	*x = HistoryChange{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1458,7 @@ func (x *HistoryChange) String() string {
 func (*HistoryChange) ProtoMessage() {}
 
 func (x *HistoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[13]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1471,7 @@ func (x *HistoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryChange.ProtoReflect.Descriptor instead.
 func (*HistoryChange) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{13}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryChange) GetKind() HistoryChange_Kind {
@@ -1333,14 +1511,15 @@ type Response struct {
 	CutSeq          *uint64 `protobuf:"varint,41,opt,name=cut_seq,json=cutSeq,proto3,oneof" json:"cut_seq,omitempty"`
 	StoreGeneration uint64  `protobuf:"fixed64,42,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
 	// The request had no effect, because the store has another generation than it names.
-	IsOtherGeneration bool `protobuf:"varint,43,opt,name=is_other_generation,json=isOtherGeneration,proto3" json:"is_other_generation,omitempty"`
+	IsOtherGeneration bool            `protobuf:"varint,43,opt,name=is_other_generation,json=isOtherGeneration,proto3" json:"is_other_generation,omitempty"`
+	DeletionTicket    *DeletionTicket `protobuf:"bytes,150,opt,name=deletion_ticket,json=deletionTicket,proto3" json:"deletion_ticket,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1531,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[14]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1544,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{14}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Response) GetIsStoreDeleted() bool {
@@ -1438,6 +1617,13 @@ func (x *Response) GetIsOtherGeneration() bool {
 	return false
 }
 
+func (x *Response) GetDeletionTicket() *DeletionTicket {
+	if x != nil {
+		return x.DeletionTicket
+	}
+	return nil
+}
+
 // See sequencer.AppendRequest.
 type Append struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1462,7 +1648,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1660,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[15]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1673,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{15}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Append) GetRecords() []byte {
@@ -1604,7 +1790,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[16]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1802,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[16]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1815,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{16}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AppendResult) GetStatus() int32 {
@@ -1692,7 +1878,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[17]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1890,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[17]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1903,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{17}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Duplicate) GetIndex() uint32 {
@@ -1814,25 +2000,40 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"mapVersion\"g\n" +
 	"\fDeviceOutput\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x122\n" +
-	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\x8e\x03\n" +
+	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\xb7\x03\n" +
 	"\aRequest\x12#\n" +
 	"\rattachment_id\x18\x01 \x01(\x04R\fattachmentId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\tR\astoreId\x120\n" +
 	"\x06append\x18\x03 \x01(\v2\x16.lineal.peer.v1.AppendH\x00R\x06append\x124\n" +
-	"\tread_head\x18\x04 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\breadHead\x12:\n" +
-	"\fdelete_store\x18\x05 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\vdeleteStore\x12F\n" +
+	"\tread_head\x18\x04 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\breadHead\x12=\n" +
+	"\fdelete_store\x18\x05 \x01(\v2\x18.lineal.peer.v1.DeletionH\x00R\vdeleteStore\x12F\n" +
 	"\x0echange_history\x18( \x01(\v2\x1d.lineal.peer.v1.HistoryChangeH\x00R\rchangeHistory\x12!\n" +
 	"\tpartition\x18\n" +
 	" \x01(\x04H\x01R\tpartition\x88\x01\x01\x12\x1e\n" +
 	"\n" +
-	"is_restore\x18\x96\x01 \x01(\bR\tisRestoreB\x06\n" +
+	"is_restore\x18\x96\x01 \x01(\bR\tisRestore\x12$\n" +
+	"\rpasses_damage\x18\x97\x01 \x01(\bR\fpassesDamageB\x06\n" +
 	"\x04bodyB\f\n" +
 	"\n" +
-	"_partition\"\xe2\x02\n" +
+	"_partition\"\x87\x02\n" +
+	"\bDeletion\x121\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x1d.lineal.peer.v1.Deletion.StepR\x04step\x12)\n" +
+	"\x10store_generation\x18\x02 \x01(\x06R\x0fstoreGeneration\x12\x1e\n" +
+	"\bhead_seq\x18\x03 \x01(\x04H\x00R\aheadSeq\x88\x01\x01\x126\n" +
+	"\x06ticket\x18\x04 \x01(\v2\x1e.lineal.peer.v1.DeletionTicketR\x06ticket\"8\n" +
+	"\x04Step\x12\x0f\n" +
+	"\vSTEP_DELETE\x10\x00\x12\x0e\n" +
+	"\n" +
+	"STEP_BEGIN\x10\x01\x12\x0f\n" +
+	"\vSTEP_CANCEL\x10\x02B\v\n" +
+	"\t_head_seq\"S\n" +
+	"\x0eDeletionTicket\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12-\n" +
+	"\x12cancellation_count\x18\x02 \x01(\x04R\x11cancellationCount\"\xb0\x02\n" +
 	"\rHistoryChange\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".lineal.peer.v1.HistoryChange.KindR\x04kind\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
-	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\xe9\x01\n" +
+	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\xb7\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10KIND_REPORT_LOSS\x10\x01\x12\x14\n" +
@@ -1841,9 +2042,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x0eKIND_CUT_STORE\x10\x04\x12\x12\n" +
 	"\x0eKIND_LIFT_CUTS\x10\x05\x12\x16\n" +
 	"\x11KIND_REVIVE_STORE\x10\x96\x01\x12\x15\n" +
-	"\x10KIND_END_REVIVAL\x10\x97\x01\x12\x18\n" +
-	"\x13KIND_BEGIN_DELETION\x10\x98\x01\x12\x16\n" +
-	"\x11KIND_END_DELETION\x10\x99\x01\"\x99\x03\n" +
+	"\x10KIND_END_REVIVAL\x10\x97\x01\"\xe3\x03\n" +
 	"\bResponse\x12(\n" +
 	"\x10is_store_deleted\x18\x01 \x01(\bR\x0eisStoreDeleted\x12A\n" +
 	"\rappend_result\x18\x02 \x01(\v2\x1c.lineal.peer.v1.AppendResultR\fappendResult\x12\x19\n" +
@@ -1855,7 +2054,8 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\tepoch_key\x18( \x01(\fR\bepochKey\x12\x1c\n" +
 	"\acut_seq\x18) \x01(\x04H\x00R\x06cutSeq\x88\x01\x01\x12)\n" +
 	"\x10store_generation\x18* \x01(\x06R\x0fstoreGeneration\x12.\n" +
-	"\x13is_other_generation\x18+ \x01(\bR\x11isOtherGenerationB\n" +
+	"\x13is_other_generation\x18+ \x01(\bR\x11isOtherGeneration\x12H\n" +
+	"\x0fdeletion_ticket\x18\x96\x01 \x01(\v2\x1e.lineal.peer.v1.DeletionTicketR\x0edeletionTicketB\n" +
 	"\n" +
 	"\b_cut_seq\"\xca\x03\n" +
 	"\x06Append\x12\x18\n" +
@@ -1905,65 +2105,71 @@ func file_lineal_peer_v1_link_proto_rawDescGZIP() []byte {
 	return file_lineal_peer_v1_link_proto_rawDescData
 }
 
-var file_lineal_peer_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lineal_peer_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_lineal_peer_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_lineal_peer_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_lineal_peer_v1_link_proto_goTypes = []any{
-	(HistoryChange_Kind)(0),    // 0: lineal.peer.v1.HistoryChange.Kind
-	(*RelayBatch)(nil),         // 1: lineal.peer.v1.RelayBatch
-	(*LeaderBatch)(nil),        // 2: lineal.peer.v1.LeaderBatch
-	(*RelayMessage)(nil),       // 3: lineal.peer.v1.RelayMessage
-	(*LeaderMessage)(nil),      // 4: lineal.peer.v1.LeaderMessage
-	(*Epoch)(nil),              // 5: lineal.peer.v1.Epoch
-	(*Empty)(nil),              // 6: lineal.peer.v1.Empty
-	(*Attach)(nil),             // 7: lineal.peer.v1.Attach
-	(*Detached)(nil),           // 8: lineal.peer.v1.Detached
-	(*Location)(nil),           // 9: lineal.peer.v1.Location
-	(*Subscribe)(nil),          // 10: lineal.peer.v1.Subscribe
-	(*DeviceInput)(nil),        // 11: lineal.peer.v1.DeviceInput
-	(*DeviceOutput)(nil),       // 12: lineal.peer.v1.DeviceOutput
-	(*Request)(nil),            // 13: lineal.peer.v1.Request
-	(*HistoryChange)(nil),      // 14: lineal.peer.v1.HistoryChange
-	(*Response)(nil),           // 15: lineal.peer.v1.Response
-	(*Append)(nil),             // 16: lineal.peer.v1.Append
-	(*AppendResult)(nil),       // 17: lineal.peer.v1.AppendResult
-	(*Duplicate)(nil),          // 18: lineal.peer.v1.Duplicate
-	(*wire.Update)(nil),        // 19: lineal.v1.Update
-	(*wire.ClientMessage)(nil), // 20: lineal.v1.ClientMessage
-	(*wire.ServerMessage)(nil), // 21: lineal.v1.ServerMessage
-	(*wire.Block)(nil),         // 22: lineal.v1.Block
+	(Deletion_Step)(0),         // 0: lineal.peer.v1.Deletion.Step
+	(HistoryChange_Kind)(0),    // 1: lineal.peer.v1.HistoryChange.Kind
+	(*RelayBatch)(nil),         // 2: lineal.peer.v1.RelayBatch
+	(*LeaderBatch)(nil),        // 3: lineal.peer.v1.LeaderBatch
+	(*RelayMessage)(nil),       // 4: lineal.peer.v1.RelayMessage
+	(*LeaderMessage)(nil),      // 5: lineal.peer.v1.LeaderMessage
+	(*Epoch)(nil),              // 6: lineal.peer.v1.Epoch
+	(*Empty)(nil),              // 7: lineal.peer.v1.Empty
+	(*Attach)(nil),             // 8: lineal.peer.v1.Attach
+	(*Detached)(nil),           // 9: lineal.peer.v1.Detached
+	(*Location)(nil),           // 10: lineal.peer.v1.Location
+	(*Subscribe)(nil),          // 11: lineal.peer.v1.Subscribe
+	(*DeviceInput)(nil),        // 12: lineal.peer.v1.DeviceInput
+	(*DeviceOutput)(nil),       // 13: lineal.peer.v1.DeviceOutput
+	(*Request)(nil),            // 14: lineal.peer.v1.Request
+	(*Deletion)(nil),           // 15: lineal.peer.v1.Deletion
+	(*DeletionTicket)(nil),     // 16: lineal.peer.v1.DeletionTicket
+	(*HistoryChange)(nil),      // 17: lineal.peer.v1.HistoryChange
+	(*Response)(nil),           // 18: lineal.peer.v1.Response
+	(*Append)(nil),             // 19: lineal.peer.v1.Append
+	(*AppendResult)(nil),       // 20: lineal.peer.v1.AppendResult
+	(*Duplicate)(nil),          // 21: lineal.peer.v1.Duplicate
+	(*wire.Update)(nil),        // 22: lineal.v1.Update
+	(*wire.ClientMessage)(nil), // 23: lineal.v1.ClientMessage
+	(*wire.ServerMessage)(nil), // 24: lineal.v1.ServerMessage
+	(*wire.Block)(nil),         // 25: lineal.v1.Block
 }
 var file_lineal_peer_v1_link_proto_depIdxs = []int32{
-	3,  // 0: lineal.peer.v1.RelayBatch.messages:type_name -> lineal.peer.v1.RelayMessage
-	4,  // 1: lineal.peer.v1.LeaderBatch.messages:type_name -> lineal.peer.v1.LeaderMessage
-	7,  // 2: lineal.peer.v1.RelayMessage.attach:type_name -> lineal.peer.v1.Attach
-	6,  // 3: lineal.peer.v1.RelayMessage.detach:type_name -> lineal.peer.v1.Empty
-	10, // 4: lineal.peer.v1.RelayMessage.subscribe:type_name -> lineal.peer.v1.Subscribe
-	6,  // 5: lineal.peer.v1.RelayMessage.unsubscribe:type_name -> lineal.peer.v1.Empty
-	11, // 6: lineal.peer.v1.RelayMessage.device_input:type_name -> lineal.peer.v1.DeviceInput
-	13, // 7: lineal.peer.v1.RelayMessage.request:type_name -> lineal.peer.v1.Request
-	6,  // 8: lineal.peer.v1.RelayMessage.withdraw:type_name -> lineal.peer.v1.Empty
-	8,  // 9: lineal.peer.v1.LeaderMessage.detached:type_name -> lineal.peer.v1.Detached
-	19, // 10: lineal.peer.v1.LeaderMessage.update:type_name -> lineal.v1.Update
-	12, // 11: lineal.peer.v1.LeaderMessage.device_output:type_name -> lineal.peer.v1.DeviceOutput
-	6,  // 12: lineal.peer.v1.LeaderMessage.store_deleted:type_name -> lineal.peer.v1.Empty
-	15, // 13: lineal.peer.v1.LeaderMessage.response:type_name -> lineal.peer.v1.Response
-	5,  // 14: lineal.peer.v1.LeaderMessage.epoch:type_name -> lineal.peer.v1.Epoch
-	9,  // 15: lineal.peer.v1.Detached.location:type_name -> lineal.peer.v1.Location
-	20, // 16: lineal.peer.v1.DeviceInput.message:type_name -> lineal.v1.ClientMessage
-	21, // 17: lineal.peer.v1.DeviceOutput.message:type_name -> lineal.v1.ServerMessage
-	16, // 18: lineal.peer.v1.Request.append:type_name -> lineal.peer.v1.Append
-	6,  // 19: lineal.peer.v1.Request.read_head:type_name -> lineal.peer.v1.Empty
-	6,  // 20: lineal.peer.v1.Request.delete_store:type_name -> lineal.peer.v1.Empty
-	14, // 21: lineal.peer.v1.Request.change_history:type_name -> lineal.peer.v1.HistoryChange
-	0,  // 22: lineal.peer.v1.HistoryChange.kind:type_name -> lineal.peer.v1.HistoryChange.Kind
-	17, // 23: lineal.peer.v1.Response.append_result:type_name -> lineal.peer.v1.AppendResult
-	22, // 24: lineal.peer.v1.Append.import:type_name -> lineal.v1.Block
-	18, // 25: lineal.peer.v1.AppendResult.duplicates:type_name -> lineal.peer.v1.Duplicate
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 0: lineal.peer.v1.RelayBatch.messages:type_name -> lineal.peer.v1.RelayMessage
+	5,  // 1: lineal.peer.v1.LeaderBatch.messages:type_name -> lineal.peer.v1.LeaderMessage
+	8,  // 2: lineal.peer.v1.RelayMessage.attach:type_name -> lineal.peer.v1.Attach
+	7,  // 3: lineal.peer.v1.RelayMessage.detach:type_name -> lineal.peer.v1.Empty
+	11, // 4: lineal.peer.v1.RelayMessage.subscribe:type_name -> lineal.peer.v1.Subscribe
+	7,  // 5: lineal.peer.v1.RelayMessage.unsubscribe:type_name -> lineal.peer.v1.Empty
+	12, // 6: lineal.peer.v1.RelayMessage.device_input:type_name -> lineal.peer.v1.DeviceInput
+	14, // 7: lineal.peer.v1.RelayMessage.request:type_name -> lineal.peer.v1.Request
+	7,  // 8: lineal.peer.v1.RelayMessage.withdraw:type_name -> lineal.peer.v1.Empty
+	9,  // 9: lineal.peer.v1.LeaderMessage.detached:type_name -> lineal.peer.v1.Detached
+	22, // 10: lineal.peer.v1.LeaderMessage.update:type_name -> lineal.v1.Update
+	13, // 11: lineal.peer.v1.LeaderMessage.device_output:type_name -> lineal.peer.v1.DeviceOutput
+	7,  // 12: lineal.peer.v1.LeaderMessage.store_deleted:type_name -> lineal.peer.v1.Empty
+	18, // 13: lineal.peer.v1.LeaderMessage.response:type_name -> lineal.peer.v1.Response
+	6,  // 14: lineal.peer.v1.LeaderMessage.epoch:type_name -> lineal.peer.v1.Epoch
+	10, // 15: lineal.peer.v1.Detached.location:type_name -> lineal.peer.v1.Location
+	23, // 16: lineal.peer.v1.DeviceInput.message:type_name -> lineal.v1.ClientMessage
+	24, // 17: lineal.peer.v1.DeviceOutput.message:type_name -> lineal.v1.ServerMessage
+	19, // 18: lineal.peer.v1.Request.append:type_name -> lineal.peer.v1.Append
+	7,  // 19: lineal.peer.v1.Request.read_head:type_name -> lineal.peer.v1.Empty
+	15, // 20: lineal.peer.v1.Request.delete_store:type_name -> lineal.peer.v1.Deletion
+	17, // 21: lineal.peer.v1.Request.change_history:type_name -> lineal.peer.v1.HistoryChange
+	0,  // 22: lineal.peer.v1.Deletion.step:type_name -> lineal.peer.v1.Deletion.Step
+	16, // 23: lineal.peer.v1.Deletion.ticket:type_name -> lineal.peer.v1.DeletionTicket
+	1,  // 24: lineal.peer.v1.HistoryChange.kind:type_name -> lineal.peer.v1.HistoryChange.Kind
+	20, // 25: lineal.peer.v1.Response.append_result:type_name -> lineal.peer.v1.AppendResult
+	16, // 26: lineal.peer.v1.Response.deletion_ticket:type_name -> lineal.peer.v1.DeletionTicket
+	25, // 27: lineal.peer.v1.Append.import:type_name -> lineal.v1.Block
+	21, // 28: lineal.peer.v1.AppendResult.duplicates:type_name -> lineal.peer.v1.Duplicate
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_lineal_peer_v1_link_proto_init() }
@@ -1997,14 +2203,15 @@ func file_lineal_peer_v1_link_proto_init() {
 		(*Request_DeleteStore)(nil),
 		(*Request_ChangeHistory)(nil),
 	}
-	file_lineal_peer_v1_link_proto_msgTypes[14].OneofWrappers = []any{}
+	file_lineal_peer_v1_link_proto_msgTypes[13].OneofWrappers = []any{}
+	file_lineal_peer_v1_link_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_peer_v1_link_proto_rawDesc), len(file_lineal_peer_v1_link_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   18,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,9 @@ const (
 	CodeNoReplica        = "no_replica"
 	CodeStateChanged     = "state_changed"
 	CodeCursorRequired   = "cursor_required"
+	// A deletion gets CodeUploadPending while it waits for the archive, and CodeUploadFailed if it is refused.
+	CodeUploadPending = "upload_pending"
+	CodeUploadFailed  = "upload_failed"
 	// CodeAlreadyInitialized refuses a second lineal init.
 	CodeAlreadyInitialized = "already_initialized"
 	CodeInternal           = "internal"

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/objectstore"
 	"github.com/wistera/lineal/internal/storage"
@@ -52,6 +53,8 @@ type Config struct {
 	ConfirmLeadership func(ctx context.Context, partition, term uint64) error
 	// CheckID fails if Bucket had another archive than the one with archiveID, which is empty before one is created.
 	CheckID func(ctx context.Context, archiveID string) error
+	// DeleteStore deletes a store unless it has left the generation of log, or has another head than headSeq.
+	DeleteStore func(ctx context.Context, log eventlog.LogID, headSeq uint64) error
 	// GetRestoreSource, if set, returns the ID of the backup or archive whose restore has not ended, or "". Until then no upload is complete.
 	GetRestoreSource func() string
 	// ObserveError, if set, gets each failure, which may be damage to DB.
@@ -70,8 +73,8 @@ type Status struct {
 	ID string `json:"id,omitempty"`
 	// ClusterID identifies the node's cluster as an owner.
 	ClusterID string `json:"cluster_id"`
-	// HolderID is a former owner whose hold keeps a deleted store beyond its grace period.
-	HolderID string `json:"holder_id,omitempty"`
+	// KeepReason says why the archive keeps a deleted store beyond its grace period, if it does.
+	KeepReason string `json:"keep_reason,omitempty"`
 	// LagSeconds is the time since the oldest partition was last complete in the archive, or since the node has led it.
 	LagSeconds float64 `json:"lag_s"`
 	// IsLagging means that LagSeconds exceeds two intervals, and at least 30 s.
@@ -253,7 +256,7 @@ func (a *Archiver) GetStatus() Status {
 		if task.ctx.Err() != nil {
 			continue
 		}
-		status.HolderID = cmp.Or(status.HolderID, task.holderID)
+		status.KeepReason = cmp.Or(status.KeepReason, task.keepReason)
 		lag = max(lag, min(time.Since(task.startTime), time.Since(task.completeTime)))
 		if err := cmp.Or(task.uploads.getLastingError(), task.repacks.getLastingError()); err != nil {
 			status.FailingPartitionCount, status.Error = status.FailingPartitionCount+1, cmp.Or(status.Error, err.Error())

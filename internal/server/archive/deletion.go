@@ -1,8 +1,12 @@
 package archive
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -40,7 +44,9 @@ func (w *writer) isExpired(head *backupwire.StoreHead) bool {
 	return w.age.Truncate(min(gracePeriod/4, maxPurgePeriod)) >= decodeAge(head.GetDeletionAgeMs())+gracePeriod
 }
 
-func isRetained(head *backupwire.StoreHead) bool { return isDeleted(head) && hasContent(head) }
+func isRetained(head *backupwire.StoreHead) bool {
+	return isDeleted(head) && hasContent(head) && !head.GetIsDeletionLost()
+}
 
 // isInherited reports whether a former owner of the archive may have evicted events of the store.
 func (u *upload) isInherited(head *backupwire.StoreHead) bool {
@@ -80,11 +86,83 @@ func (u *upload) queuePurges(isAgeDue bool) error {
 	return nil
 }
 
-func (u *upload) applyDeletion(head *backupwire.StoreHead) {
-	if !isDeleted(head) {
-		head.DeletionTimeMs, head.DeletionAgeMs, head.Epoch = time.Now().UnixMilli(), u.age.Milliseconds(), u.epoch
+// needsConfirmation reports whether a deletion in the cluster may precede the archived events. That is so unless the cluster
+// has had the store open since its last restore, accepted loss or takeover, which can bring an old or foreign deletion.
+func (u *upload) needsConfirmation(head *backupwire.StoreHead) bool {
+	return hasContent(head) && !isDeleted(head) && max(head.GetEpoch(), head.GetOpenEpoch()) < u.historyEpoch
+}
+
+// queueEmptyStores gives the stores without any content a head, which tells their deletions from those of unknown stores.
+func (u *upload) queueEmptyStores(storeIDs []string) {
+	for _, storeID := range storeIDs {
+		if _, isChanged := u.backlog[storeID]; !isChanged && u.heads[storeID] == nil {
+			u.backlog[storeID] = storage.StoreChange{StoreInfo: storage.StoreInfo{ID: storeID, Head: storage.Head{Cursor: eventlog.StartCursor(storeID)}}}
+		}
+	}
+}
+
+// confirmDeletions sets confirmedIDs to those of storeIDs that need it.
+func (u *upload) confirmDeletions(storeIDs []string) {
+	storeIDs = slices.DeleteFunc(slices.Clone(storeIDs), func(storeID string) bool { return !u.needsConfirmation(u.heads[storeID]) })
+	slices.Sort(storeIDs)
+	u.confirmedIDs = slices.Compact(storeIDs)
+}
+
+// applyDeletion also gets a store whose revival has not ended.
+func (u *upload) applyDeletion(head *backupwire.StoreHead, change storage.StoreChange) {
+	if _, isConfirmed := slices.BinarySearch(u.confirmedIDs, change.ID); !isConfirmed && u.needsConfirmation(head) {
+		u.withheldIDs[change.ID] = struct{}{}
+	} else if !isDeleted(head) || head.GetIsDeletionLost() {
+		head.DeletionTimeMs, head.DeletionAgeMs, head.DeletedSeq = time.Now().UnixMilli(), u.age.Milliseconds(), head.GetSeq()
+		head.WasEmpty = u.heads[change.ID] != nil && !hasContent(head) && head.GetMinTimeline() == 0
+		head.Epoch, head.IsDeletionLost = u.epoch, false
 	} else if u.mayPurge && u.isPurgeDue(head) {
 		startTimeline(head, head.GetTimeline()+1)
 		head.MinTimeline, u.hasPurge = head.GetTimeline(), true
 	}
+	if change.Phase == storage.PhaseRestoring && head.GetEpoch() == u.epoch {
+		// The store opens without a new epoch, and must be compared then.
+		head.Epoch = 0
+	}
 }
+
+// reviewDeletion gets a store that is open in the cluster. Only a revival or a new event removes its deletion from the archive.
+func (u *upload) reviewDeletion(head *backupwire.StoreHead, local storage.Head, order storeOrder) {
+	hasNoNewEvent := local.Seq <= head.GetSeq() || local.Seq <= head.GetDeletedSeq() && local.CommitTimeMs <= head.GetCommitTimeMs()
+	isLost := isDeleted(head) && order != storesDiverge && local.RevivalIndex == head.GetRevivalIndex() && hasNoNewEvent
+	if !isLost {
+		head.DeletionTimeMs, head.DeletionAgeMs, head.DeletedSeq, head.WasEmpty = 0, 0, 0, false
+	} else if !head.GetIsDeletionLost() {
+		u.config.Logger.Warn("a store is deleted in the archive, but open in the cluster; repeat lineal admin delete-store, or keep it by pushing an event", "store", head.GetStoreId())
+	}
+	head.RevivalIndex, head.OpenEpoch, head.IsDeletionLost = local.RevivalIndex, u.epoch, isLost
+}
+
+// repeatLostDeletion deletes a store whose deletion this cluster has lost after the purge of its evicted events,
+// because nobody can read it again. A former owner's deletion says nothing of what this cluster's operator expects.
+func (u *upload) repeatLostDeletion(head *backupwire.StoreHead, change storage.StoreChange) (isRepeated bool, _ error) {
+	if !head.GetIsDeletionLost() || hasContent(head) || head.GetEpoch() <= u.takeoverEpoch {
+		return false, nil
+	}
+	blocks, err := u.config.DB.ReadStoredBlocks(u.partition, change.ID, 0, 1)
+	if err != nil || len(blocks) == 0 || !storage.IsEvicted(blocks[0]) {
+		return false, err
+	}
+	u.config.Logger.Warn("the cluster repeats the lost deletion of a store whose evicted events are purged", "store", change.ID)
+	return true, u.config.DeleteStore(u.ctx, eventlog.LogID{StoreID: change.ID, Generation: change.Generation}, change.Head.Seq)
+}
+
+// describeKeptStores says why the archive keeps events of deleted stores for longer than their grace period, if it does.
+func (w *writer) describeKeptStores() string {
+	switch {
+	case len(w.withheldIDs) > 0:
+		return fmt.Sprintf("store %q is deleted in the cluster, but the archive has events that may follow that deletion; "+
+			"bring it back with lineal restore --store, and delete it again if it should leave the archive", slices.Min(slices.Collect(maps.Keys(w.withheldIDs))))
+	case w.holderID != "":
+		return fmt.Sprintf("the former cluster %.100s has evicted events there; stop that cluster once it is not needed", w.holderID)
+	}
+	return ""
+}
+
+// WasEmpty reports whether a deleted store had no content, so that an empty store restores it in full.
+func (r *Reader) WasEmpty(storeID string) bool { return r.stored.heads[storeID].GetWasEmpty() }

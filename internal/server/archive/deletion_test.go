@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/storage"
 )
@@ -74,12 +76,12 @@ func TestFormerOwnerKeepsItsEvictedEventsWhileItRuns(t *testing.T) {
 		_, err = former.db.ReadBlocks(0, "crew", 0, 1<<30)
 		require.NoError(t, err)
 		assert.False(t, hasContent(w.readArchivedHead("later")))
-		assert.Equal(t, "first", w.leader.Load().archiver.GetStatus().HolderID)
+		assert.Contains(t, w.leader.Load().archiver.GetStatus().KeepReason, "former cluster first ")
 
 		w.crashFormerLeaders()
 		time.Sleep(2 * testGracePeriod)
 		assert.False(t, hasContent(w.readArchivedHead("crew")))
-		assert.Empty(t, w.leader.Load().archiver.GetStatus().HolderID)
+		assert.Empty(t, w.leader.Load().archiver.GetStatus().KeepReason)
 	})
 }
 
@@ -139,5 +141,107 @@ func TestStoreIsCompleteOnlyAfterTheBarrierAndInTheBucket(t *testing.T) {
 		w.commitCommand(storage.Command{Values: []storage.Value{storage.NewPhaseValue("crew", storage.PhaseDeleting)}})
 		_, err = checkStore(storage.EntryID{Index: 3, Term: 1})
 		require.ErrorContains(t, err, "the object is missing")
+	})
+}
+
+func TestUnfinishedRevivalStaysDeleted(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Minute, 2 * testGracePeriod} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			setPhase := func(phase storage.StorePhase) {
+				w.commitCommand(storage.Command{Values: []storage.Value{storage.NewPhaseValue("crew", phase)}})
+			}
+			w.electLeader()
+			w.commitEvents("crew", 3, 0)
+			time.Sleep(time.Minute + time.Second)
+			w.deleteStore("crew")
+			setPhase(storage.PhaseRestoring)
+			w.reviveStore("crew")
+			w.commitCommand(w.log[1])
+			time.Sleep(pause)
+			require.Equal(t, pause > 0, isDeleted(w.readArchivedHead("crew")))
+			require.Equal(t, pause < testGracePeriod, hasContent(w.readArchivedHead("crew")))
+			setPhase(storage.PhaseOpen)
+			time.Sleep(time.Minute)
+			w.requireComplete(false)
+		})
+	}
+}
+
+// loseDeletion deletes the store "crew", and after pause continues from a disk that has only its first 100 events.
+func (w *world) loseDeletion(pause time.Duration) {
+	w.electLeader()
+	w.commitEvents("crew", 100, 0)
+	time.Sleep(time.Minute)
+	oldLog, oldDisk := slices.Clone(w.log), w.leader.Load()
+	oldDisk.crash()
+	w.electLeader()
+	w.commitEvents("crew", 100, 0)
+	time.Sleep(time.Minute)
+	w.deleteStore("crew")
+	time.Sleep(pause)
+	w.leader.Load().crash()
+	w.log = append(oldLog, w.newEpochCommand())
+	w.startOnDisk(oldDisk.engine.Crash(oldDisk.engine.UnsyncedWriteCount()), w.clusterID, w.log, false)
+}
+
+func TestAcceptedLossKeepsADeletionUntilANewEvent(t *testing.T) {
+	for _, pause := range []time.Duration{time.Minute, 2 * testGracePeriod} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.loseDeletion(pause)
+			time.Sleep(2 * testGracePeriod)
+			head := w.readArchivedHead("crew")
+			require.True(t, isDeleted(head))
+			require.GreaterOrEqual(t, head.GetSeq(), uint64(100), "a store that the cluster serves is not purged")
+			w.commitEvents("crew", 1, 0)
+			time.Sleep(time.Minute)
+			w.requireComplete(false)
+		})
+	}
+}
+
+func TestLostDeletionOfPurgedEventsIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, headSeqs := newWorld(t, 1), make(chan uint64, 100)
+		w.evictsHistory, w.configure = true, func(config *Config) {
+			config.DeleteStore = func(_ context.Context, _ eventlog.LogID, headSeq uint64) error {
+				headSeqs <- headSeq
+				return nil
+			}
+		}
+		w.loseDeletion(2 * testGracePeriod)
+		time.Sleep(time.Minute)
+		require.Len(t, headSeqs, 1)
+		require.EqualValues(t, 100, <-headSeqs)
+	})
+}
+
+func TestDeletionFromAnotherHistoryNeedsAConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.electLeader()
+		for _, storeID := range []string{"revived", "listed", "missing"} {
+			w.commitEvents(storeID, 3, 0)
+		}
+		time.Sleep(time.Minute)
+		w.leader.Load().crash()
+		w.log, w.clusterID = []storage.Command{w.newEpochCommand()}, "second"
+		require.NoError(t, TakeOver(t.Context(), w.newBucket(nil), backupwire.Source{ClusterID: w.clusterID, PartitionCount: 1}, "listed"))
+		w.electLeader()
+		w.deleteStore("revived")
+		w.deleteStore("listed")
+		for progress := (StoreProgress{}); !progress.IsComplete; time.Sleep(time.Second) {
+			progress, _ = w.leader.Load().archiver.CheckStore(0, "missing", storage.EntryID{Index: 1, Term: 1})
+		}
+		w.electLeader()
+		time.Sleep(time.Minute)
+		w.deleteStore("missing")
+		time.Sleep(2 * testGracePeriod)
+		for storeID, isKept := range map[string]bool{"revived": true, "listed": false, "missing": false} {
+			assert.Equal(t, isKept, hasContent(w.readArchivedHead(storeID)), storeID)
+		}
+		assert.Contains(t, w.leader.Load().archiver.GetStatus().KeepReason, `"revived"`)
+		assert.Empty(t, w.openReader().manifest.GetConfirmedDeletions())
 	})
 }

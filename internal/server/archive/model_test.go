@@ -51,10 +51,10 @@ type world struct {
 	idCount   int
 
 	// mutex guards the following fields. commitTimes has the position of every event that was ever committed.
-	mutex         sync.Mutex
-	commitTimes   map[eventlog.Cursor]int64
-	deletionTimes map[string]time.Time
-	archived      map[timelineKey]timelineContent
+	mutex                            sync.Mutex
+	commitTimes                      map[eventlog.Cursor]int64
+	deletionTimes, lastDeletionTimes map[string]time.Time
+	archived                         map[timelineKey]timelineContent
 	// These show that a run has reached the rare paths.
 	purgeCount, forkCount, finalPackCount, coldReadCount int
 }
@@ -73,7 +73,7 @@ type replica struct {
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), clusterID: "first", limits: testLimits,
-		commitTimes: map[eventlog.Cursor]int64{}, deletionTimes: map[string]time.Time{}, archived: map[timelineKey]timelineContent{},
+		commitTimes: map[eventlog.Cursor]int64{}, deletionTimes: map[string]time.Time{}, lastDeletionTimes: map[string]time.Time{}, archived: map[timelineKey]timelineContent{},
 		chooseFate: func(*replica, string) (requestFate, time.Duration, time.Duration) {
 			return fateSuccess, 15 * time.Millisecond, 0
 		},
@@ -228,8 +228,15 @@ func (w *world) deleteStore(storeID string) {
 	if _, wasDeleted := w.deletionTimes[storeID]; !wasDeleted {
 		w.deletionTimes[storeID] = time.Now()
 	}
+	w.lastDeletionTimes[storeID] = time.Now()
 	w.mutex.Unlock()
 	w.commitCommand(storage.Command{DeletedStores: []string{storeID}})
+}
+
+func (w *world) wasDeletedAfter(storeID string, timeMs int64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.lastDeletionTimes[storeID].UnixMilli() >= timeMs
 }
 
 func (w *world) reviveStore(storeID string) {
@@ -385,7 +392,14 @@ func (w *world) requireComplete(mayHaveMore bool) {
 	for _, store := range stores {
 		head := reader.stored.heads[store.ID]
 		require.NotNil(w.t, head, store.ID)
-		require.Equal(w.t, store.Head.IsDeleted, isDeleted(head), store.ID)
+		// After a loss or a takeover, the archive keeps a deletion that the cluster has lost, and reports one that it withholds.
+		if isWithheld := store.Head.IsDeleted && !isDeleted(head); isWithheld || head.GetIsDeletionLost() {
+			require.True(w.t, mayHaveMore, store.ID)
+			require.True(w.t, !isWithheld || w.leader.Load().archiver.GetStatus().KeepReason != "", store.ID)
+			require.True(w.t, isWithheld || !store.Head.IsDeleted && w.wasDeletedAfter(store.ID, store.Head.CommitTimeMs), store.ID)
+		} else {
+			require.Equal(w.t, store.Head.IsDeleted, isDeleted(head), store.ID)
+		}
 		if !store.Head.IsDeleted {
 			archived, err := w.readTimeline(reader, timelineKey{store.ID, head.GetTimeline()})
 			require.NoError(w.t, err)
@@ -449,7 +463,7 @@ func (w *world) requireNoGarbage() {
 	}
 	for storeID, extents := range reader.stored.extents {
 		for _, listed := range extents {
-			if head := reader.stored.heads[storeID]; !isDeleted(head) && listed.GetTimeline() >= head.GetMinTimeline() {
+			if head := reader.stored.heads[storeID]; (!isDeleted(head) || head.GetIsDeletionLost()) && listed.GetTimeline() >= head.GetMinTimeline() {
 				usedSizes[reader.buildPackKey(listed.pack.GetName())] += listed.GetSize()
 			}
 			if listed.pack.GetIsFinal() {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/objectstore"
 )
@@ -132,8 +133,8 @@ func CheckTakeover(bucket objectstore.Bucket, description *Description, partitio
 }
 
 // TakeOver makes cluster the only writer of an archive. It removes nothing, and can be repeated.
-// The next Writer of each partition compares every store, as in a new epoch.
-func TakeOver(ctx context.Context, bucket objectstore.Bucket, cluster backupwire.Source) error {
+// The next Writer of each partition compares every store, as in a new epoch. Of the cluster's earlier deletions, it applies only deletedStoreIDs.
+func TakeOver(ctx context.Context, bucket objectstore.Bucket, cluster backupwire.Source, deletedStoreIDs ...string) error {
 	err := repeatAfterConflicts(ctx, func() error {
 		description, err := ReadDescription(ctx, bucket)
 		if err == nil {
@@ -148,6 +149,11 @@ func TakeOver(ctx context.Context, bucket objectstore.Bucket, cluster backupwire
 	if err != nil {
 		return err
 	}
+	deletions := map[uint64][]string{}
+	for _, storeID := range deletedStoreIDs {
+		partition := placement.FindPartition(storeID, cluster.PartitionCount)
+		deletions[partition] = append(deletions[partition], storeID)
+	}
 	takeovers, ctx := errgroup.WithContext(ctx)
 	takeovers.SetLimit(takeoverParallelism)
 	for number := range uint64(cluster.PartitionCount) {
@@ -159,7 +165,7 @@ func TakeOver(ctx context.Context, bucket objectstore.Bucket, cluster backupwire
 					if manifest.GetClusterId() != cluster.ClusterID {
 						manifest.TakeoverEpoch = manifest.GetEpoch()
 					}
-					manifest.ClusterId, manifest.EpochIds = cluster.ClusterID, nil
+					manifest.ClusterId, manifest.EpochIds, manifest.ConfirmedDeletions = cluster.ClusterID, nil, deletions[number]
 					_, err = objects.replaceManifest(ctx, manifest, version)
 				}
 				return err

@@ -124,7 +124,11 @@ func simulateFaults(t *testing.T, seed uint64) *world {
 	w.startFromSummaries()
 	w.crashFormerLeaders()
 	for _, store := range w.openReader().ListStores() {
-		require.Equal(t, getCursor(w.openReader().stored.heads[store.ID]).Seq, w.readHead(store.ID).Seq)
+		if restored := w.readHead(store.ID); store.DeletionTime.IsZero() {
+			require.Equal(t, getCursor(w.openReader().stored.heads[store.ID]).Seq, restored.Seq)
+		} else {
+			require.True(t, restored.IsDeleted)
+		}
 		w.commitEvents(store.ID, 2, 1)
 	}
 	require.NoError(t, w.leader.Load().db.Verify(t.Context(), 0))

@@ -56,7 +56,7 @@ type partitionTask struct {
 	completeTime, attemptTime time.Time
 	uploads, repacks          failures
 	attemptEnded              chan struct{}
-	holderID                  string
+	keepReason                string
 	verification              verification
 
 	// writer is nil after a failure. stopRepacks waits for its repacks, which isRepackDue wakes.
@@ -142,7 +142,7 @@ func (t *partitionTask) attemptUpload() time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.uploads.recordResult(err); t.writer != nil {
-		t.holderID = t.writer.holderID
+		t.keepReason = t.writer.describeKeptStores()
 	}
 	close(t.attemptEnded)
 	t.attemptTime, t.attemptEnded = startTime, make(chan struct{})
@@ -159,7 +159,7 @@ func (t *partitionTask) attemptUpload() time.Duration {
 	return min(startTime.Add(-phase).Truncate(interval).Add(phase+interval).Sub(startTime), interval) - time.Since(startTime)
 }
 
-func (t *partitionTask) uploadOnce(startTime time.Time) (storeErr, err error) {
+func (t *partitionTask) uploadOnce(startTime time.Time, deletingIDs ...string) (storeErr, err error) {
 	if t.writer != nil && time.Since(t.checkTime) >= idleCheckIntervalCount*t.config.Interval {
 		// Without changes, nothing else would show that the archive is gone or replaced.
 		if err := cmp.Or(t.claim(t.ctx), t.writer.checkManifest(t.ctx)); err != nil {
@@ -184,7 +184,7 @@ func (t *partitionTask) uploadOnce(startTime time.Time) (storeErr, err error) {
 			repacks.Wait()
 		}
 	}
-	return t.writer.uploadChanges(t.ctx, startTime)
+	return t.writer.uploadChanges(t.ctx, startTime, deletingIDs...)
 }
 
 func (t *partitionTask) closeWriter() {

@@ -28,15 +28,17 @@ type upload struct {
 	hasPurge, isBehind bool
 	// keepsCompleteness leaves the manifest's statement about the former cluster, which the restore reports.
 	keepsCompleteness bool
-	// takeoverEpoch and hold are those of the next manifest. mayPurge means that hold is current.
-	takeoverEpoch uint64
-	hold          *backupwire.ObservedHold
-	mayPurge      bool
+	// takeoverEpoch, historyEpoch, confirmedIDs and hold are those of the next manifest. mayPurge means that hold is current.
+	takeoverEpoch, historyEpoch uint64
+	confirmedIDs                []string
+	hold                        *backupwire.ObservedHold
+	mayPurge                    bool
 }
 
 // uploadChanges writes at most one run. If the result is nil and the backlog is empty, the archive has
 // everything that was applied before startTime. storeErr is a failure that has left one store in the backlog.
-func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeErr, _ error) {
+// deletingIDs lists the stores that an operator is deleting.
+func (w *writer) uploadChanges(ctx context.Context, startTime time.Time, deletingIDs ...string) (storeErr, _ error) {
 	manifest, hasEnded := w.getManifest()
 	isRestoring, isRestoreSource := w.getRestoreSource() != "", w.isRestoreSource()
 	changes, err := w.tracker.TakeChanges()
@@ -50,7 +52,12 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeE
 	}
 	builder, endBuild := w.beginBuild(ctx, w.uploadResources)
 	defer endBuild()
-	job := &upload{writer: w, ctx: ctx, startTime: startTime, builder: builder, runs: manifest.GetRuns(), takeoverEpoch: manifest.GetTakeoverEpoch(), hold: manifest.GetHold()}
+	job := &upload{
+		writer: w, ctx: ctx, startTime: startTime, builder: builder, runs: manifest.GetRuns(),
+		takeoverEpoch: manifest.GetTakeoverEpoch(), historyEpoch: manifest.GetHistoryEpoch(), hold: manifest.GetHold(),
+	}
+	job.confirmDeletions(slices.Concat(manifest.GetConfirmedDeletions(), deletingIDs))
+	job.queueEmptyStores(deletingIDs)
 	w.advanceAge(startTime)
 	isAgeDue := w.isAgeDue(manifest)
 	storeErr = job.queuePurges(isAgeDue)
@@ -69,7 +76,7 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time) (storeE
 	// A map keeps its largest size, which here is that of all stores.
 	w.backlog = maps.Collect(maps.All(w.backlog))
 	job.isBehind, job.keepsCompleteness = len(w.backlog) > 0 || isRestoring, isRestoreSource
-	hasChange := len(builder.heads.Stores) > 0 || isAgeDue || job.hold != manifest.GetHold()
+	hasChange := len(builder.heads.Stores) > 0 || isAgeDue || job.hold != manifest.GetHold() || !slices.Equal(job.confirmedIDs, manifest.GetConfirmedDeletions())
 	if !hasChange && (job.keepsCompleteness || manifest.GetIsBehind() == job.isBehind && (job.isBehind || manifest.GetCompleteTimeMs() != 0)) {
 		return storeErr, nil
 	}
@@ -87,11 +94,12 @@ func (u *upload) commitRun() (err error) {
 	for _, head := range u.builder.heads.Stores {
 		u.recordHead(head)
 	}
+	u.confirmDeletions(u.confirmedIDs)
 	return u.changeManifest(u.ctx, func(next *backupwire.Manifest) {
 		if run != nil {
 			next.Runs, u.packs[run.GetIndexPack()] = append(next.Runs, run), u.builder.heads.Packs
 		}
-		if next.AgeMs, next.Hold = u.age.Milliseconds(), u.hold; u.keepsCompleteness {
+		if next.AgeMs, next.Hold, next.ConfirmedDeletions = u.age.Milliseconds(), u.hold, u.confirmedIDs; u.keepsCompleteness {
 			return
 		} else if next.IsBehind = u.isBehind; !next.IsBehind {
 			next.CompleteTimeMs = u.startTime.UnixMilli()
@@ -118,16 +126,16 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 			u.builder.endStore(head)
 		}
 	}()
-	if change.Head.IsDeleted {
-		u.applyDeletion(head)
+	if delete(u.withheldIDs, change.ID); change.GetState().IsHidden() {
+		u.applyDeletion(head, change)
 		return true, nil
 	}
 	if err := u.checkNotBehind(head, change.Head); err != nil {
 		return false, err
 	}
 	var archivedKeys keySet
+	order := clusterHasAll
 	if head.GetEpoch() != u.epoch {
-		var order storeOrder
 		// A restore with --allow-partial leaves a store that ends before a damaged pack. A new timeline removes nothing.
 		isPartial := change.Head.Seq < head.GetSeq() || change.Head.TombstoneCount < head.GetTombstoneCount()
 		if order, archivedKeys, err = u.compareStore(head, change); isPartial && u.getRestoreSource() == "" && u.isLastingDamage(err) {
@@ -135,15 +143,19 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 		} else if err != nil {
 			return false, err
 		}
-		switch head.DeletionTimeMs = 0; order {
-		case archiveHasMore:
-			return true, nil
-		case storesDiverge:
-			startTimeline(head, head.GetTimeline()+1)
-			archivedKeys = nil
-			u.config.Logger.Warn("a store contradicts its archive, which keeps both histories", "store", change.ID, "new_timeline", head.GetTimeline())
-		case clusterHasAll:
-		}
+	}
+	u.reviewDeletion(head, change.Head, order)
+	if isRepeated, err := u.repeatLostDeletion(head, change); isRepeated || err != nil {
+		return err == nil, err
+	}
+	switch order {
+	case archiveHasMore:
+		return true, nil
+	case storesDiverge:
+		startTimeline(head, head.GetTimeline()+1)
+		archivedKeys = nil
+		u.config.Logger.Warn("a store contradicts its archive, which keeps both histories", "store", change.ID, "new_timeline", head.GetTimeline())
+	case clusterHasAll:
 	}
 	u.builder.selectTimeline(change.ID, head.GetTimeline())
 	if err = u.addEvents(head, change); err == nil {
@@ -158,7 +170,7 @@ func (u *upload) addEvents(head *backupwire.StoreHead, change storage.StoreChang
 	const minShareDivisor = 256
 	limits := u.builder.limits
 	remainingSize := max(min(limits.upload/2, limits.upload-u.builder.size), limits.upload/minShareDivisor)
-	head.CutSeq = change.CutSeq
+	head.CutSeq, head.CommitTimeMs = change.CutSeq, change.Head.CommitTimeMs
 	for head.GetSeq() < change.Head.Seq && remainingSize > 0 && u.builder.err == nil {
 		blocks, err := u.readLocalBlocks(change.ID, head.GetSeq(), min(remainingSize, limits.extent))
 		if err != nil {
@@ -226,6 +238,6 @@ func (u *upload) addTombstones(head *backupwire.StoreHead, change storage.StoreC
 		head.Epoch = 0
 		return err
 	}
-	head.TombstoneCount, head.Epoch = change.Head.TombstoneCount, u.epoch
+	head.TombstoneCount, head.Epoch, head.OpenEpoch = change.Head.TombstoneCount, u.epoch, 0
 	return nil
 }

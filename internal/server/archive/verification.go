@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/storage"
@@ -9,10 +10,12 @@ import (
 
 // verification is the result of the latest upload that CheckStore has requested.
 type verification struct {
-	isRequested bool
+	// requestedIDs lists the stores for which the next one is requested.
+	requestedIDs []string
 	// appliedIndex is an entry that the replica had applied before the upload.
 	appliedIndex uint64
-	// err is the failure of the whole upload. Without one, the archive has all stores but those of backlog.
+	storeIDs     []string
+	// err is the failure of the whole upload. Without one, the archive has all of storeIDs but those of backlog.
 	err     error
 	backlog map[string]error
 }
@@ -24,7 +27,7 @@ type StoreProgress struct {
 	RequestCount uint64
 }
 
-// CheckStore reports whether the archive has all that a store had at the entry barrier, and otherwise requests an upload.
+// CheckStore is for a store that an operator deletes. It reports whether the archive has all that a store had at the entry barrier, and otherwise requests an upload.
 // Only the leader of that entry's term answers, after an upload that has found its manifest in the bucket.
 func (a *Archiver) CheckStore(partition uint64, storeID string, barrier storage.EntryID) (StoreProgress, error) {
 	a.mutex.Lock()
@@ -34,7 +37,7 @@ func (a *Archiver) CheckStore(partition uint64, storeID string, barrier storage.
 		return progress, ErrNotLeader
 	}
 	var err error
-	if latest := &task.verification; latest.appliedIndex >= barrier.Index {
+	if latest := &task.verification; latest.appliedIndex >= barrier.Index && slices.Contains(latest.storeIDs, storeID) {
 		storeErr, isInBacklog := latest.backlog[storeID]
 		if progress.IsComplete = latest.err == nil && !isInBacklog; progress.IsComplete {
 			return progress, nil
@@ -42,7 +45,9 @@ func (a *Archiver) CheckStore(partition uint64, storeID string, barrier storage.
 			err = cmp.Or(latest.err, storeErr)
 		}
 	}
-	task.verification.isRequested = true
+	if !slices.Contains(task.verification.requestedIDs, storeID) {
+		task.verification.requestedIDs = append(task.verification.requestedIDs, storeID)
+	}
 	task.requestUpload()
 	return progress, err
 }
@@ -50,10 +55,10 @@ func (a *Archiver) CheckStore(partition uint64, storeID string, barrier storage.
 // uploadAndVerify reads the manifest after a requested upload, because one without changes sends no request.
 func (t *partitionTask) uploadAndVerify(startTime time.Time) (storeErr, err error) {
 	t.mutex.Lock()
-	isRequested := t.verification.isRequested
-	t.verification.isRequested = false
+	storeIDs := t.verification.requestedIDs
+	t.verification.requestedIDs = nil
 	t.mutex.Unlock()
-	if !isRequested {
+	if len(storeIDs) == 0 {
 		return t.uploadOnce(startTime)
 	}
 	applied, err := t.config.DB.ReadApplied(t.partition)
@@ -61,7 +66,7 @@ func (t *partitionTask) uploadAndVerify(startTime time.Time) (storeErr, err erro
 		return nil, err
 	}
 	backlog := map[string]error{}
-	if storeErr, err = t.uploadOnce(startTime); err == nil {
+	if storeErr, err = t.uploadOnce(startTime, storeIDs...); err == nil {
 		err = t.writer.checkManifest(t.ctx)
 		for storeID := range t.writer.backlog {
 			backlog[storeID] = t.writer.storeErrs[storeID]
@@ -69,6 +74,6 @@ func (t *partitionTask) uploadAndVerify(startTime time.Time) (storeErr, err erro
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.verification = verification{t.verification.isRequested, applied.Index, err, backlog}
+	t.verification = verification{t.verification.requestedIDs, applied.Index, storeIDs, err, backlog}
 	return storeErr, err
 }

@@ -40,6 +40,8 @@ type writer struct {
 	backlog  map[string]storage.StoreChange
 	// retainedIDs is the set of the deleted stores that await their purge.
 	retainedIDs map[string]struct{}
+	// withheldIDs is the set of the stores that are deleted in the cluster, but stay open in the archive.
+	withheldIDs map[string]struct{}
 	// storeErrs has the failures of the latest upload. holderID is the cluster whose hold postpones a purge, if any.
 	storeErrs map[string]error
 	holderID  string
@@ -66,7 +68,7 @@ type writer struct {
 func (a *Archiver) openWriter(ctx context.Context, partition, term uint64) (_ *writer, err error) {
 	w := &writer{
 		partitionObjects: partitionObjects{a.config.Bucket, partition}, Archiver: a, lock: make(chan struct{}, 1),
-		backlog: map[string]storage.StoreChange{}, retainedIDs: map[string]struct{}{}, activeBuilds: map[string]struct{}{},
+		backlog: map[string]storage.StoreChange{}, retainedIDs: map[string]struct{}{}, withheldIDs: map[string]struct{}{}, activeBuilds: map[string]struct{}{},
 	}
 	a.mutex.Lock()
 	archiveID := a.archiveID
@@ -121,10 +123,13 @@ func (w *writer) adoptEpoch() error {
 	epochID, epochIDs := computeEpochID(changes.EpochKey), w.manifest.GetEpochIds()
 	if index := slices.Index(epochIDs, epochID); index < 0 {
 		w.manifest.Epoch, w.manifest.EpochIds = w.manifest.GetEpoch()+1, append(epochIDs[max(len(epochIDs)-maxEpochCount, 0):], epochID)
+		if len(epochIDs) == 0 || changes.HistoryID != w.manifest.GetHistoryId() {
+			w.manifest.HistoryEpoch = w.manifest.GetEpoch()
+		}
 	} else if index < len(epochIDs)-1 {
 		return fmt.Errorf("%s is from after a later restore or loss of data: %w", w.bucket.Locate(w.buildManifestKey()), ErrOldCopy)
 	}
-	w.epoch, w.epochKey = w.manifest.GetEpoch(), changes.EpochKey
+	w.epoch, w.epochKey, w.manifest.HistoryId = w.manifest.GetEpoch(), changes.EpochKey, changes.HistoryID
 	for _, change := range changes.Stores {
 		w.backlog[change.ID] = change
 	}
@@ -141,7 +146,7 @@ func (w *writer) checkNotBehind(archived *backupwire.StoreHead, local storage.He
 	if archived.GetEpoch() != w.epoch || local.IsDeleted {
 		return nil
 	}
-	if isDeleted(archived) || local.Seq < archived.GetSeq() || local.TombstoneCount < archived.GetTombstoneCount() ||
+	if isDeleted(archived) && !archived.GetIsDeletionLost() || local.Seq < archived.GetSeq() || local.TombstoneCount < archived.GetTombstoneCount() ||
 		local.Seq > 0 && local.Seq == archived.GetSeq() && local.Hash != archived.GetHash() {
 		return newOldCopyError(archived, local)
 	}

@@ -100,7 +100,7 @@ func (s *Source) readArchivedStore(ctx context.Context, request StoreRequest, st
 	}
 	stores := reader.ListStores()
 	index := slices.IndexFunc(stores, func(listed archive.StoreInfo) bool { return listed.ID == request.StoreID })
-	if index < 0 || stores[index].IsPurged {
+	if index < 0 || stores[index].IsPurged && !reader.WasEmpty(request.StoreID) {
 		return s.newMissingStoreError(request.StoreID, index >= 0)
 	}
 	*store = stores[index]

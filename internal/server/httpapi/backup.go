@@ -44,7 +44,8 @@ func (s *Server) NewBackupHandler(readPage func(context.Context, *backupwire.Pag
 type RestoreTarget struct {
 	// ReadHistory also passes a store whose revival has not ended.
 	ReadHistory func(ctx context.Context, storeID string) (backend.History, error)
-	DeleteStore func(ctx context.Context, storeID string) error
+	// DeleteStore returns backend.ErrGenerationChanged unless the store ends at headSeq when the deletion commits.
+	DeleteStore func(ctx context.Context, log eventlog.LogID, headSeq uint64) error
 	// CutStore makes a store refuse the sequence numbers beyond seq.
 	CutStore func(ctx context.Context, storeID string, seq uint64) error
 	// CheckSummary refuses an element of Fragment.Summaries, or returns its last event.
@@ -168,7 +169,11 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	case fragment.GetIsDeleted() && head.Seq > 0:
 		return false, fmt.Errorf("store %q is deleted in the backup, but has %d events in the cluster: %w", storeID, head.Seq, eventlog.ErrHistoryMismatch)
 	case fragment.GetIsDeleted():
-		return true, r.target.DeleteStore(ctx, storeID)
+		// The restore of another store may change the generation meanwhile.
+		if err = r.target.DeleteStore(ctx, eventlog.LogID{StoreID: storeID}, 0); errors.Is(err, backend.ErrGenerationChanged) {
+			err = fmt.Errorf("store %q is deleted in the backup, but a client is writing it in the cluster: %w", storeID, eventlog.ErrHistoryMismatch)
+		}
+		return err == nil, err
 	}
 	pipeline := r.newImport(fragment, history)
 	if err = r.restoreEvents(ctx, fragment, pipeline); err != nil {

@@ -48,8 +48,13 @@ type Manifest struct {
 	// The last epoch of the previous owner.
 	TakeoverEpoch uint64        `protobuf:"varint,11,opt,name=takeover_epoch,json=takeoverEpoch,proto3" json:"takeover_epoch,omitempty"`
 	Hold          *ObservedHold `protobuf:"bytes,12,opt,name=hold,proto3" json:"hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The partition's storage.Epoch.HistoryID, and the first epoch since that has changed or the archive was taken over.
+	HistoryId    uint64 `protobuf:"fixed64,13,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryEpoch uint64 `protobuf:"varint,14,opt,name=history_epoch,json=historyEpoch,proto3" json:"history_epoch,omitempty"`
+	// Stores that an operator deletes although the cluster has not had them open since history_epoch.
+	ConfirmedDeletions []string `protobuf:"bytes,15,rep,name=confirmed_deletions,json=confirmedDeletions,proto3" json:"confirmed_deletions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -162,6 +167,27 @@ func (x *Manifest) GetTakeoverEpoch() uint64 {
 func (x *Manifest) GetHold() *ObservedHold {
 	if x != nil {
 		return x.Hold
+	}
+	return nil
+}
+
+func (x *Manifest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Manifest) GetHistoryEpoch() uint64 {
+	if x != nil {
+		return x.HistoryEpoch
+	}
+	return 0
+}
+
+func (x *Manifest) GetConfirmedDeletions() []string {
+	if x != nil {
+		return x.ConfirmedDeletions
 	}
 	return nil
 }
@@ -482,7 +508,19 @@ type StoreHead struct {
 	// The Manifest.age_ms at which the grace period began.
 	DeletionAgeMs int64 `protobuf:"varint,10,opt,name=deletion_age_ms,json=deletionAgeMs,proto3" json:"deletion_age_ms,omitempty"`
 	// The Manifest.epoch of the store's first upload.
-	FirstEpoch    uint64 `protobuf:"varint,11,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	FirstEpoch uint64 `protobuf:"varint,11,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// The cluster's storage.Head.RevivalIndex when the store was last open.
+	RevivalIndex uint64 `protobuf:"varint,12,opt,name=revival_index,json=revivalIndex,proto3" json:"revival_index,omitempty"`
+	// The seq at the deletion, which outlasts the purge.
+	DeletedSeq uint64 `protobuf:"varint,13,opt,name=deleted_seq,json=deletedSeq,proto3" json:"deleted_seq,omitempty"`
+	// The cluster serves the store although nobody has revived it, as after an accepted loss. It is not purged meanwhile.
+	IsDeletionLost bool `protobuf:"varint,14,opt,name=is_deletion_lost,json=isDeletionLost,proto3" json:"is_deletion_lost,omitempty"`
+	// If greater than epoch: the last Manifest.epoch in which the store was open in the cluster, with a part of the timeline.
+	OpenEpoch uint64 `protobuf:"varint,15,opt,name=open_epoch,json=openEpoch,proto3" json:"open_epoch,omitempty"`
+	// The commit time of the cluster's last event at the latest upload. It outlasts the purge.
+	CommitTimeMs int64 `protobuf:"varint,16,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
+	// The store was open and had no content when it was deleted.
+	WasEmpty      bool `protobuf:"varint,17,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +630,48 @@ func (x *StoreHead) GetFirstEpoch() uint64 {
 		return x.FirstEpoch
 	}
 	return 0
+}
+
+func (x *StoreHead) GetRevivalIndex() uint64 {
+	if x != nil {
+		return x.RevivalIndex
+	}
+	return 0
+}
+
+func (x *StoreHead) GetDeletedSeq() uint64 {
+	if x != nil {
+		return x.DeletedSeq
+	}
+	return 0
+}
+
+func (x *StoreHead) GetIsDeletionLost() bool {
+	if x != nil {
+		return x.IsDeletionLost
+	}
+	return false
+}
+
+func (x *StoreHead) GetOpenEpoch() uint64 {
+	if x != nil {
+		return x.OpenEpoch
+	}
+	return 0
+}
+
+func (x *StoreHead) GetCommitTimeMs() int64 {
+	if x != nil {
+		return x.CommitTimeMs
+	}
+	return 0
+}
+
+func (x *StoreHead) GetWasEmpty() bool {
+	if x != nil {
+		return x.WasEmpty
+	}
+	return false
 }
 
 type RunExtents struct {
@@ -737,7 +817,7 @@ var File_lineal_backup_v1_archive_proto protoreflect.FileDescriptor
 
 const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1elineal/backup/v1/archive.proto\x12\x10lineal.backup.v1\"\x94\x03\n" +
+	"\x1elineal/backup/v1/archive.proto\x12\x10lineal.backup.v1\"\x89\x04\n" +
 	"\bManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
@@ -754,7 +834,11 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x06age_ms\x18\n" +
 	" \x01(\x03R\x05ageMs\x12%\n" +
 	"\x0etakeover_epoch\x18\v \x01(\x04R\rtakeoverEpoch\x122\n" +
-	"\x04hold\x18\f \x01(\v2\x1e.lineal.backup.v1.ObservedHoldR\x04hold\"\x87\x01\n" +
+	"\x04hold\x18\f \x01(\v2\x1e.lineal.backup.v1.ObservedHoldR\x04hold\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\r \x01(\x06R\thistoryId\x12#\n" +
+	"\rhistory_epoch\x18\x0e \x01(\x04R\fhistoryEpoch\x12/\n" +
+	"\x13confirmed_deletions\x18\x0f \x03(\tR\x12confirmedDeletions\"\x87\x01\n" +
 	"\fObservedHold\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1d\n" +
 	"\n" +
@@ -781,7 +865,7 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x04Pack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x19\n" +
-	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\xe7\x02\n" +
+	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\xb9\x04\n" +
 	"\tStoreHead\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -795,7 +879,15 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x0fdeletion_age_ms\x18\n" +
 	" \x01(\x03R\rdeletionAgeMs\x12\x1f\n" +
 	"\vfirst_epoch\x18\v \x01(\x04R\n" +
-	"firstEpochB\n" +
+	"firstEpoch\x12#\n" +
+	"\rrevival_index\x18\f \x01(\x04R\frevivalIndex\x12\x1f\n" +
+	"\vdeleted_seq\x18\r \x01(\x04R\n" +
+	"deletedSeq\x12(\n" +
+	"\x10is_deletion_lost\x18\x0e \x01(\bR\x0eisDeletionLost\x12\x1d\n" +
+	"\n" +
+	"open_epoch\x18\x0f \x01(\x04R\topenEpoch\x12$\n" +
+	"\x0ecommit_time_ms\x18\x10 \x01(\x03R\fcommitTimeMs\x12\x1b\n" +
+	"\twas_empty\x18\x11 \x01(\bR\bwasEmptyB\n" +
 	"\n" +
 	"\b_cut_seq\"@\n" +
 	"\n" +

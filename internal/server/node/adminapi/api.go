@@ -10,6 +10,8 @@ import (
 	"net/http/pprof"
 	"strconv"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -75,6 +77,9 @@ type Server struct {
 	EvictAll   rpc.Procedure[struct{}, struct{}]
 	// AcceptsTokens is false on a node without authentication.
 	AcceptsTokens bool
+
+	// deletions holds those that wait for their uploads.
+	deletions singleflight.Group
 }
 
 // NewHandler serves apiwire.AdminPrefix, apart from InitPath, and ProfilePrefix. The caller checks the admin right.
@@ -131,11 +136,12 @@ func (s *Server) NewHandler() http.Handler {
 	for _, action := range []placement.Action{placement.ActionSetSchema, placement.ActionRemoveSchema} {
 		route(http.MethodPost, string(action), s.newSchemaHandler(action))
 	}
+	route(http.MethodPost, "prepare-deletion", s.servePreparedDeletion)
 	route(http.MethodPost, "delete-store", acceptChange(s.serveStoreDeletion))
 	route(http.MethodGet, "backup", s.serveBackupSource)
 	mux.Handle("POST "+backupwire.PagePath, refuseParameters(s.Stores.NewBackupHandler(s.Reader.ReadBackupPage)))
 	mux.Handle("POST "+backupwire.RestorePath, refuseParameters(s.Stores.NewRestoreHandler(httpapi.RestoreTarget{
-		ReadHistory: s.Leaders.ReadRestoredHistory, DeleteStore: s.Leaders.DeleteStore, CutStore: s.Leaders.CutStore, CheckSummary: s.Archive.CheckSummary,
+		ReadHistory: s.Leaders.ReadRestoredHistory, DeleteStore: s.Leaders.DeleteUnchangedStore, CutStore: s.Leaders.CutStore, CheckSummary: s.Archive.CheckSummary,
 		IsReleaseBehind: func() bool { return s.Disk.DB.IsReleaseBehind() },
 	})))
 	mux.HandleFunc(apiwire.AdminPrefix, func(response http.ResponseWriter, request *http.Request) {

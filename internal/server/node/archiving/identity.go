@@ -70,5 +70,5 @@ func (i *archiveIdentity) checkID(ctx context.Context, foundID string) error {
 	case knownID == "":
 		return writeArchiveID(i.disk.DB, url, foundID)
 	}
-	return fmt.Errorf("%s had the archive %s, which is missing or replaced; mount or restore its objects, or delete the stores that need it and restart the nodes with another --archive", url, knownID)
+	return fmt.Errorf("%s had the archive %s, which is missing or replaced; mount or restore its objects, or delete the stores that need it --without-copy, and restart the nodes with another --archive", url, knownID)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,19 +27,14 @@ const (
 // Uploader connects an archive.Archiver to the node. Without Config.Archive, it does nothing.
 type Uploader struct {
 	*dependencies
-	identity       *archiveIdentity
-	archiver       atomic.Pointer[archive.Archiver]
-	flushPartition rpc.Procedure[uint64, struct{}]
+	identity   *archiveIdentity
+	archiver   atomic.Pointer[archive.Archiver]
+	checkStore rpc.Procedure[storeQuery, storeAnswer]
 }
 
 func newUploader(owner *dependencies) *Uploader {
 	u := &Uploader{dependencies: owner, identity: newArchiveIdentity(owner)}
-	u.flushPartition = rpc.Register(owner.calls, "flush_archive", func(ctx context.Context, partition uint64) (struct{}, error) {
-		if archiver := u.archiver.Load(); archiver != nil {
-			return struct{}{}, archiver.Flush(ctx, partition)
-		}
-		return struct{}{}, archive.ErrNotLeader
-	})
+	u.checkStore = rpc.Register(owner.calls, "check_archived_store", u.answerStoreQuery)
 	return u
 }
 
@@ -55,6 +49,7 @@ func (u *Uploader) runArchiver(config archive.Config) {
 	config.MemorySize = u.config.UploadMemorySize
 	config.ListTerms, config.ConfirmLeadership = u.listTerms, u.confirmLeadership
 	config.GetRestoreSource, config.CheckID = u.getRestoreSource, u.identity.checkID
+	config.DeleteStore = u.leaders.DeleteUnchangedStore
 	config.Pace = func(ctx context.Context, size int) {
 		u.env.Admission.Charge(ctx, "archive", time.Duration(size)*archiveByteCost)
 	}
@@ -86,24 +81,6 @@ func (u *Uploader) confirmLeadership(ctx context.Context, partition, term uint64
 	}
 	applied, err := u.disk.DB.ReadApplied(partition)
 	return cmp.Or(err, requests.CheckBarrier(u.env.NodeID, partition, applied, barrier))
-}
-
-// FlushStore returns nil once the leader has uploaded what the store had before the call.
-func (u *Uploader) FlushStore(ctx context.Context, storeID string) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, archiveFlushTimeout)
-	defer cancel()
-	partition := u.env.Placement.Load().FindPartition(storeID)
-	for ctx.Err() == nil {
-		results := nodeenv.MapConcurrently(u.env.Placement.Load().Replicas(partition), func(nodeID uint64) error {
-			_, err := u.flushPartition(ctx, nodeID, partition)
-			return err
-		})
-		if slices.Contains(results, nil) {
-			return nil
-		}
-		u.env.Sleep(requests.BarrierPollInterval)
-	}
-	return fmt.Errorf("partition %d was not uploaded within %v", partition, archiveFlushTimeout)
 }
 
 func (u *Uploader) FlushOwnPartitions(ctx context.Context) {

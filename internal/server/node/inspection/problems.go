@@ -53,8 +53,8 @@ func describeArchiveProblems(members []MemberStatus) (problems []string) {
 		if member.Eviction != nil && member.Eviction.Error != "" {
 			report("cannot evict old history, so its disk is filling: %.600s.", member.Eviction.Error)
 		}
-		if member.Archive != nil && member.Archive.HolderID != "" {
-			report("keeps deleted stores in the archive beyond their grace period, because the former cluster %.100s has evicted events there. Stop that cluster once it is not needed.", member.Archive.HolderID)
+		if member.Archive != nil && member.Archive.KeepReason != "" {
+			report("keeps a deleted store in the archive: %.600s.", member.Archive.KeepReason)
 		}
 		switch status := member.Archive; {
 		case status == nil && hasArchive:

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/harness/testbucket"
+	"github.com/wistera/lineal/internal/server/archive"
+)
+
+func TestDeletionWithoutACopyNeedsConsent(t *testing.T) {
+	t.Parallel()
+	server := testbucket.StartServer(t)
+	f := startArchivingCluster(t, 3, archive.Config{Bucket: server.OpenBucket(t, "production")})
+	f.variables = server.ListVariables()
+	f.waitForOutput("is intact", "verify", testArchiveURL)
+	server.InjectFaults(func(*http.Request) testbucket.Fault { return testbucket.Fault{Status: http.StatusForbidden} })
+	for _, storeID := range []string{"crew", "obsolete"} {
+		f.mustRun(formatLines(1, 5), "import", storeID)
+	}
+	f.requireFailure("--without-copy", "", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m")
+	f.mustRun(formatLines(1, 10), "import", "crew")
+	f.mustRun("", "admin", "delete-store", "obsolete", "--yes", "--without-copy", "--retry-timeout=1m")
+	f.requireFailure("store_deleted", "", "export", "obsolete")
+
+	server.InjectFaults(nil)
+	f.waitForOutput("is deleted", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m")
+	f.mustRun("", "restore", testArchiveURL, "--store=crew", "--retry-timeout=1m")
+	f.requireStored("crew", formatLines(1, 10))
+	f.waitForOutput("has none of its events", "restore", testArchiveURL, "--store=obsolete")
+}
+
+func TestLateDeletionLeavesARevivedStore(t *testing.T) {
+	f := startClientFixture(t, nil)
+	postAdmin := func(path, body string) (status int, _ string) {
+		response, err := http.Post(f.URL(0)+"/v1/admin/"+path, "application/json", strings.NewReader(body))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		content, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return response.StatusCode, string(content)
+	}
+	f.mustRun(formatLines(1, 5), "import", "crew")
+	f.mustRun("", "backup", "nightly")
+	_, deletion := postAdmin("prepare-deletion", `{"store_id": "crew"}`)
+	for range 2 {
+		status, body := postAdmin("delete-store", deletion)
+		require.Equal(t, http.StatusOK, status, body)
+	}
+	f.mustRun("", "restore", "nightly", "--store=crew")
+	_, body := postAdmin("delete-store", deletion)
+	assert.Contains(t, body, "state_changed")
+	f.requireStored("crew", formatLines(1, 5))
+}
+
+func TestDeletedStoreReturnsEmptyOnlyIfItWasOrOnRequest(t *testing.T) {
+	f, directory := startDirectoryArchive(t, 1, archive.Config{Interval: time.Hour})
+	f.mustRun("", "push", "imported", "--type=wrong", "--data=1")
+	for storeID, flags := range map[string][]string{"mistyped": nil, "imported": {"--until=1999-01-01T00:00:00Z"}} {
+		f.mustRun("", "admin", "delete-store", storeID, "--yes", "--retry-timeout=1m")
+		f.mustRun("", append([]string{"restore", directory, "--store", storeID, "--retry-timeout=1m"}, flags...)...)
+		f.mustRun(formatLines(1, 5), "import", storeID)
+		f.requireStored(storeID, formatLines(1, 5))
+	}
+}
