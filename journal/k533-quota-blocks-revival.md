@@ -1,0 +1,11 @@
+# K533: a store that has reached its quota cannot be revived
+
+Status: open
+
+**Found** by an independent tester of the operator's tools.
+
+**Symptom.** A store at its quota, with one mark, is deleted. Every `restore --store` fails with `quota_exceeded`, and the store answers 410 until the quota is lifted.
+
+**Cause.** `findRefusal` applies quotas to restores. A store may exceed its quota by one push, and a restore writes its tombstones after its events. By reading, the same refusal ends a restore of all stores, because `recordOutcome` fails the whole request.
+
+**Script.** [`repro/restore/quota-blocks-revival`](../repro/restore/quota-blocks-revival/README.md)
