@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/server/archive"
@@ -37,6 +39,10 @@ func (f *archiveFlags) buildConfig() (config archive.Config, err error) {
 	if config.Bucket, err = objectstore.Open(f.Archive); err != nil {
 		return config, fmt.Errorf("--archive: %w", err)
 	}
+	// Some services merge such segments in a key but not in a listing's prefix, so nothing would ever be purged.
+	if prefix, isS3 := strings.CutPrefix(config.Bucket.Locate(""), "s3://"); isS3 && !fs.ValidPath(prefix) {
+		return config, fmt.Errorf(`--archive is %q, whose prefix has "//", "." or ".."; name the archive without them, and copy its objects there if it then appears empty`, f.Archive)
+	}
 	return config, nil
 }
 
@@ -51,7 +57,7 @@ func (*takeOverCommand) Help() string {
 }
 
 func (c *takeOverCommand) Run(ctx context.Context, admin *adminCommand) error {
-	bucket, err := openBucket(c.Archive)
+	bucket, err := openBucket(c.Archive, admin.Client.RetryTimeout)
 	if err == nil {
 		err = takeOverArchive(ctx, &admin.Client, bucket)
 	}

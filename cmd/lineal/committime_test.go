@@ -91,6 +91,29 @@ func TestImportKeepsCommitTimesWithinTheirBounds(t *testing.T) {
 	f.requireFailure(`committed_at is "yesterday", expected a time in RFC 3339`, `{"id":"a","type":"t","data":1,"committed_at":"yesterday"}`, "import", "other", "-")
 }
 
+func TestImportNamesTheCommitTimesThatItCannotKeep(t *testing.T) {
+	f := startClientFixture(t, nil)
+	writeLines := func(years ...int) {
+		var lines string
+		for _, year := range years {
+			lines += fmt.Sprintf(`{"client_id":"c","id":"%[1]d","type":"t","data":1,"committed_at":"%[1]d-01-01T00:00:00Z"}`+"\n", year)
+		}
+		f.writeFile("events.jsonl", lines)
+	}
+	importFile := func(flags ...string) string {
+		output, err := f.newCommand(append([]string{"import", "crew", "events.jsonl"}, flags...)...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return string(output)
+	}
+	writeLines(2019, 2999, 2020)
+	f.requireFailure("line 2: committed_at is in the future", "", "import", "crew", "events.jsonl")
+	assert.Empty(t, f.mustRun("", "export", "crew"))
+	writeLines(2019, 2020)
+	assert.NotContains(t, importFile(), "committed_at")
+	writeLines(2018, 2022, 2021)
+	assert.Contains(t, importFile("--after-seq=2"), "committed_at of 2 lines, from line 1 on")
+}
+
 func TestReadsStartAtATime(t *testing.T) {
 	f := startClientFixture(t, nil)
 	const eventCount, untimedCount, runCount = 6000, 1000, 1000 // several blocks, and runs that span them
@@ -113,6 +136,7 @@ func TestReadsStartAtATime(t *testing.T) {
 	}
 	for query, expectedStatus := range map[string]int{
 		"since=2020-01-01T05:00:00+02:00": http.StatusOK, "since=2020-01-01": http.StatusBadRequest, "since=2020-01-01T00:00:00Z&after_seq=1": http.StatusBadRequest,
+		"since=2999-01-01T00:00:00Z": http.StatusBadRequest, "since=" + time.Now().Add(time.Second).UTC().Format(time.RFC3339Nano): http.StatusOK,
 	} {
 		response, err := http.Get(f.URL(0) + "/v1/stores/crew/events?" + query)
 		require.NoError(t, err)

@@ -71,7 +71,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if maxPort := math.MaxUint16 - maxDevNodeCount - c.Nodes + 1; c.Port < 1 || c.Port > maxPort {
 		return fmt.Errorf("--port is %d, expected 1 to %d", c.Port, maxPort)
 	}
-	job, request, err := c.Source.verifySource(ctx)
+	job, request, err := c.Source.verifySource(ctx, sourceRetryTimeout)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,10 @@ import (
 type byteSize int64
 
 func (s *byteSize) UnmarshalText(text []byte) error {
+	// The parser would drop it, and read 1,5GiB as 15 GiB.
+	if strings.Contains(string(text), ",") {
+		return fmt.Errorf("%q has a comma; write a size without separators and with a decimal point, such as 1.5GiB", text)
+	}
 	size, err := humanize.ParseBytes(strings.TrimSpace(string(text)))
 	if err != nil || size > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as 512MiB or 2GiB", text)

@@ -30,7 +30,8 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	}
 	// A wrong address or token should not cost a pass over the file.
-	if _, err := client.ReadHead(ctx, c.Store); err != nil {
+	head, err := client.ReadHead(ctx, c.Store)
+	if err != nil {
 		return err
 	}
 	input, err := sliceRegularFile(c.File)
@@ -41,11 +42,28 @@ func (c *importCommand) Run(ctx context.Context) error {
 	lines := c.readLines(ctx, c.File)
 	if input != nil {
 		lines = func(yield func(*jsonlines.Line, error) bool) { c.readLines(ctx, startPass(input))(yield) }
-		if totalCount, err = checkLines(lines); err != nil {
+		if totalCount, err = c.checkFile(ctx, client, head.Seq, lines); err != nil {
 			return fmt.Errorf("%w (nothing was imported)", err)
 		}
 	}
-	err = c.importLines(ctx, client, lines, totalCount)
+	times := timeCheck{}
+	if times.previousMs, err = readLastCommitTime(ctx, client, c.Store, head.Seq); err != nil {
+		return err
+	}
+	err = c.importLines(ctx, client, func(yield func(*jsonlines.Line, error) bool) {
+		for line, err := range lines {
+			if err == nil && line.Seq > head.Seq {
+				_ = times.addLine(line) // A pipe's earlier lines are already imported, so only the report remains.
+			}
+			if !yield(line, err) {
+				return
+			}
+		}
+	}, totalCount)
+	if times.changedCount > 0 {
+		fmt.Fprintf(os.Stderr, "The committed_at of %d lines, from line %d on, is before the previous event's or in the future. Their events get the nearest time in between.\n",
+			times.changedCount, times.firstChangedLine)
+	}
 	if errors.Is(err, eventlog.ErrHistoryMismatch) {
 		return fmt.Errorf("%w; import into an empty store, append with --after-seq set to the store's head, or add only the missing events with lineal push", err)
 	}
@@ -79,6 +97,32 @@ func (c *importCommand) readLines(ctx context.Context, source io.Reader) iter.Se
 			}
 		}
 	}
+}
+
+// checkFile applies the store's schema to the lines after headSeq, as a node does.
+func (c *importCommand) checkFile(ctx context.Context, client *apiclient.Client, headSeq uint64, lines iter.Seq2[*jsonlines.Line, error]) (eventCount uint64, _ error) {
+	schema, err := fetchSchema(ctx, client, c.Store)
+	if err != nil {
+		return 0, err
+	}
+	return checkLines(func(yield func(*jsonlines.Line, error) bool) {
+		var times timeCheck
+		for line, err := range lines {
+			if err == nil && line.Seq > headSeq {
+				if err = times.addLine(line); err == nil && schema != nil {
+					if err = schema.CheckImportedEvent(&line.Event); err != nil {
+						err = describeViolation(line, err)
+					}
+				}
+				if err != nil {
+					err = fmt.Errorf("%s: %w", c.File.Name(), err)
+				}
+			}
+			if !yield(line, err) {
+				return
+			}
+		}
+	})
 }
 
 // checkLines finds a bad line before the import starts, since events cannot be removed.

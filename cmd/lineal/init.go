@@ -26,7 +26,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	job, request, err := c.Source.verifySource(ctx)
+	job, request, err := c.Source.verifySource(ctx, c.Client.RetryTimeout)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/startup"
@@ -25,14 +26,14 @@ type sourceFlags struct {
 }
 
 // verifySource precedes the creation of the cluster, which cannot be undone. job is nil without --from.
-func (f *sourceFlags) verifySource(ctx context.Context) (job *restoreJob, request startup.InitRequest, err error) {
+func (f *sourceFlags) verifySource(ctx context.Context, retryTimeout time.Duration) (job *restoreJob, request startup.InitRequest, err error) {
 	if f.From == nil {
 		if f.Restore.DeletedStores != "" || f.Restore.AllowPartial || f.TakeOver {
 			err = errors.New("each of --deleted-stores, --allow-partial and --take-over needs --from")
 		}
 		return nil, request, err
 	}
-	if job, err = f.Restore.newJob(ctx, *f.From); err != nil {
+	if job, err = f.Restore.newJob(ctx, *f.From, retryTimeout); err != nil {
 		return nil, request, err
 	}
 	if job.takesOver, request.BackupID = f.TakeOver, job.source.ID; job.takesOver {

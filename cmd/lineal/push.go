@@ -98,12 +98,17 @@ func (c *pushCommand) pushInput(ctx context.Context, client *apiclient.Client) e
 	if err != nil {
 		return err
 	}
+	if err := c.checkSchema(ctx, client, lines); err != nil {
+		return fmt.Errorf("%s: %w (nothing was pushed)", c.File.Name(), err)
+	}
 	storedCount, err := c.sendBatches(ctx, client, headSeq, splitBatches(lines))
 	switch {
 	case apiwire.HasCode(err, wire.CodeEventRefused):
 		return fmt.Errorf("%w; the first %d events are stored, and a refused ID stays refused, so push the others with new IDs", err, storedCount)
 	case apiwire.HasCode(err, wire.CodeEventIDConflict) && c.RunID != nil:
 		return fmt.Errorf("%w; --run-id %q was used for other input, so push only new events, with a new --run-id", err, *c.RunID)
+	case err != nil && storedCount > 0:
+		return fmt.Errorf("%w; the first %d events are stored", err, storedCount)
 	case err == nil && storedCount != eventCount:
 		return fmt.Errorf("%s has changed during the push: it had %d events, and then %d", c.File.Name(), eventCount, storedCount)
 	}

@@ -20,7 +20,11 @@ import (
 	"github.com/wistera/lineal/internal/server/objectstore"
 )
 
-const maxUnmatchedExampleCount = 5
+const (
+	maxUnmatchedExampleCount = 5
+	// sourceRetryTimeout is for the commands that read a bucket and have no --retry-timeout.
+	sourceRetryTimeout = 30 * time.Second
+)
 
 type restoreCommand struct {
 	Source  string       `arg:"" type:"source" help:"Directory that lineal backup wrote, or the URL of an archive."`
@@ -70,7 +74,7 @@ func (*restoreCommand) Help() string {
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
-	return (&restoreCommand{Source: c.Source, DryRun: true, Restore: restoreFlags{Transfer: c.Transfer}}).Run(ctx)
+	return (&restoreCommand{Source: c.Source, DryRun: true, Restore: restoreFlags{Transfer: c.Transfer}, Client: clientFlags{RetryTimeout: sourceRetryTimeout}}).Run(ctx)
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -78,7 +82,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	job, err := c.Restore.newJob(ctx, c.Source)
+	job, err := c.Restore.newJob(ctx, c.Source, c.Client.RetryTimeout)
 	if err != nil {
 		return err
 	}
@@ -105,18 +109,18 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	return job.restoreSource(ctx, client)
 }
 
-func openBucket(location string) (objectstore.Bucket, error) {
+func openBucket(location string, retryTimeout time.Duration) (objectstore.Bucket, error) {
 	if urlPattern.MatchString(location) {
-		return objectstore.Open(location)
+		return objectstore.OpenWithRetries(location, retryTimeout)
 	} else if location == "" {
 		return nil, errors.New("an empty path is not a complete backup or an archive")
 	}
 	return objectstore.OpenDirectory(location), nil
 }
 
-func (f *restoreFlags) newJob(ctx context.Context, location string) (*restoreJob, error) {
+func (f *restoreFlags) newJob(ctx context.Context, location string, retryTimeout time.Duration) (*restoreJob, error) {
 	job := &restoreJob{transferFlags: f.Transfer, location: location, allowsPartial: f.AllowPartial, startTime: time.Now()}
-	bucket, err := openBucket(location)
+	bucket, err := openBucket(location, retryTimeout)
 	if err == nil {
 		job.source, err = backup.OpenSource(ctx, bucket)
 	}

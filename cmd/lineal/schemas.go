@@ -43,7 +43,7 @@ func (c *adminCommand) changeSchema(ctx context.Context, action placement.Action
 	return hasExisted, c.waitForMapVersion(ctx, list.MapVersion)
 }
 
-// waitForMapVersion names the nodes that still apply an earlier schema after schemaAdoptionTimeout.
+// waitForMapVersion fails, naming the nodes that still apply an earlier schema after schemaAdoptionTimeout.
 func (c *adminCommand) waitForMapVersion(ctx context.Context, version uint64) error {
 	for start := time.Now(); ; time.Sleep(schemaAdoptionPollInterval) {
 		var status inspection.ClusterStatus
@@ -60,8 +60,9 @@ func (c *adminCommand) waitForMapVersion(ctx context.Context, version uint64) er
 			return nil
 		}
 		if time.Since(start) >= schemaAdoptionTimeout {
-			fmt.Fprintf(os.Stderr, "Nodes %v have not confirmed the change. They get it when they reach the others.\n", nodeIDs)
-			return nil
+			// Stores work without the metadata group, so a node that is cut off cannot know that it must wait.
+			return fmt.Errorf("the change is stored, but NOT in force: nodes %v have not confirmed it, and may commit events under the earlier schema "+
+				"until they reach the others; bring them back or remove them, and run the command again", nodeIDs)
 		}
 	}
 }

@@ -148,7 +148,8 @@ func TestSetSchemaNamesTheCauseOfARefusal(t *testing.T) {
 func TestNodeThatMissedASchemaCommitsNoViolation(t *testing.T) {
 	f := startSchemaFixture(t)
 	f.Stop(2)
-	f.setSchema("crew", claimSchema)
+	f.writeFile("schema.json", claimSchema)
+	f.requireFailure("NOT in force: nodes [3]", "", "admin", "set-schema", "--store-prefix=crew", "schema.json", f.adminFlag)
 	api, err := apiclient.New(apiclient.Config{URLs: []string{f.URL(2)}, GetToken: func(context.Context) (string, error) { return f.userToken, nil }})
 	require.NoError(t, err)
 	f.Restart(2)
@@ -161,4 +162,30 @@ func TestNodeThatMissedASchemaCommitsNoViolation(t *testing.T) {
 		})
 	}
 	pushes.Wait()
+}
+
+func TestViolatingLineOfAFileChangesNothing(t *testing.T) {
+	f := startSchemaFixture(t)
+	formatLine := func(number int, data string) string {
+		return fmt.Sprintf(`{"client_id":"c","id":"e.%d","type":"claimed","data":%s}`+"\n", number, data)
+	}
+	lines := formatLine(1, "null")
+	for _, command := range []string{"push", "import"} {
+		f.mustRun(lines, command, "crew-"+command, f.adminFlag)
+	}
+	f.setSchema("crew", claimSchema)
+	for number := 2; number <= 1500; number++ {
+		lines += formatLine(number, formatClaim(number, "ann"))
+	}
+	for _, test := range []struct{ command, tokenFlag, badData string }{
+		{"push", "--token=" + f.userToken, formatClaim(1, "bob")}, {"import", f.adminFlag, "null"},
+	} {
+		storeID := "crew-" + test.command
+		f.writeFile("events.jsonl", lines+formatLine(1501, test.badData))
+		f.requireFailure("line 1501", "", test.command, storeID, "events.jsonl", test.tokenFlag)
+		assert.Contains(t, f.mustRun("", "stores", "--prefix", storeID, f.adminFlag), `"head_seq":1}`)
+		f.writeFile("events.jsonl", lines)
+		f.mustRun("", test.command, storeID, "events.jsonl", test.tokenFlag)
+		assert.Contains(t, f.mustRun("", "stores", "--prefix", storeID, f.adminFlag), `"head_seq":1500}`, "the committed violation passes")
+	}
 }

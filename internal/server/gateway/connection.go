@@ -107,6 +107,8 @@ type connection struct {
 	idleDeadline atomic.Int64
 	// tokenDeadline is the expiry in the same form, or 0.
 	tokenDeadline atomic.Int64
+	// tokenKey has verified the current token.
+	tokenKey atomic.Pointer[auth.KeyStatus]
 	// transferDeadline postpones idleDeadline while a ping may wait behind a large message.
 	transferDeadline atomic.Int64
 }

@@ -199,6 +199,7 @@ func (c *connection) acceptToken(token, storeID string) (lifetime time.Duration,
 	}
 	c.setWriteRights(grant, storeID)
 	c.expiresAt, c.shareName = grant.ExpiresAt, grant.GetShareName()
+	c.tokenKey.Store(grant.Key)
 	if grant.ExpiresAt.IsZero() {
 		c.tokenDeadline.Store(0)
 		return 0, nil

@@ -52,19 +52,25 @@ func (c *connection) scheduleExpiry(elapsed time.Duration) {
 	}
 }
 
-// closeIdleConnections also schedules the expiry of tokens. It returns false once the gateway has no connections and accepts none.
+// closeIdleConnections also ends the tokens that expire or whose key is withdrawn. It returns false once the gateway has no connections and accepts none.
 func (g *Gateway) closeIdleConnections(now time.Time) (shouldRepeat bool) {
-	var expired []*connection
+	var expired, withdrawn []*connection
 	elapsed := int64(now.Sub(g.startTime))
 	g.mutex.Lock()
 	for current := range g.connections {
 		current.scheduleExpiry(time.Duration(elapsed))
+		if current.tokenKey.Load().IsWithdrawn() {
+			withdrawn = append(withdrawn, current)
+		}
 		if deadline := current.idleDeadline.Load(); deadline != 0 && max(deadline, current.transferDeadline.Load()) < elapsed {
 			expired = append(expired, current)
 		}
 	}
 	shouldRepeat = !g.isDraining || len(g.connections) > 0
 	g.mutex.Unlock()
+	for _, current := range withdrawn {
+		go current.fail(errTokenExpired)
+	}
 	for _, current := range expired {
 		current.socket.abort()
 	}

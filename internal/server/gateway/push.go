@@ -147,7 +147,7 @@ func (c *connection) trySend(message *wire.ClientMessage, push *wire.Push) (isSe
 // sendToLeader requires c.pushMutex. onReceipt may be nil.
 func (c *connection) sendToLeader(message *wire.ClientMessage, onReceipt backend.ReceiptFunc) {
 	// The message may have waited, and the timer can be late on a busy or paused node.
-	if !c.expiresAt.IsZero() && !time.Now().Before(c.expiresAt) {
+	if !c.expiresAt.IsZero() && !time.Now().Before(c.expiresAt) || c.tokenKey.Load().IsWithdrawn() {
 		if c.fail(errTokenExpired); onReceipt != nil {
 			onReceipt(sequencer.ReceiptLost)
 		}

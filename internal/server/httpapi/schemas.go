@@ -51,3 +51,16 @@ func (s *Server) checkSchema(ctx context.Context, push *pendingPush, events []ev
 func newViolationError(eventID string, violation error) error {
 	return &apiwire.Error{Status: http.StatusBadRequest, Code: wire.CodeSchemaViolation, ID: eventID, Message: fmt.Sprintf("event %q: %v", eventID, violation)}
 }
+
+// serveSchema lets a writer check input that needs several pushes before it sends the first.
+func (s *Server) serveSchema(_ context.Context, current *exchange) error {
+	var result apiwire.StoreSchema
+	schema, _, err := s.config.Gateway.FindSchema(current.storeID)
+	if schema != nil {
+		result.Schema = schema.Document
+	}
+	if err == nil {
+		WriteJSONUntil(current.response, result, current.expiresAt)
+	}
+	return err
+}

@@ -162,6 +162,7 @@ func New(config Config) *Server {
 		"authors/": {http.MethodGet: {"authors", auth.Read, nil, s.serveAuthors, false}},
 		"drops":    {http.MethodPost: {"drops", auth.Topics, nil, s.serveDrops, false}},
 		"marks":    {http.MethodGet: {"marks", auth.Topics, nil, s.serveMarks, false}},
+		"schema":   {http.MethodGet: {"schema", auth.Write, nil, s.serveSchema, false}},
 		"outcomes": {http.MethodPost: {"outcomes", auth.Read, []string{"cursor"}, s.serveOutcomes, false}},
 	}
 	return s

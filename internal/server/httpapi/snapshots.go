@@ -78,12 +78,14 @@ func (e *exchange) readJSON(maxSize, maxListSize int, value any) error {
 		return err
 	}
 	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
-	if err := json.Unmarshal(body, value); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
 		return fmt.Errorf("decode the request body (%.512s): %w", err.Error(), eventlog.ErrInvalid)
 	}
 	// encoding/json replaces what is not Unicode, which makes distinct IDs equal.
 	if !jsontext.Value(body).IsValid(jsontext.AllowDuplicateNames(true)) {
-		return fmt.Errorf("the request body has an unpaired surrogate or is not UTF-8: %w", eventlog.ErrInvalid)
+		return fmt.Errorf("the request body has an unpaired surrogate, is not UTF-8, or continues after its JSON value: %w", eventlog.ErrInvalid)
 	}
 	return nil
 }
@@ -117,7 +119,7 @@ func (s *Server) serveManifest(ctx context.Context, current *exchange) error {
 	if latest.Snapshot != nil {
 		latest.HeadSeq = max(head.Seq, latest.Snapshot.Cursor.Seq)
 	}
-	WriteJSON(current.response, latest)
+	WriteJSONUntil(current.response, latest, current.expiresAt)
 	return nil
 }
 
@@ -241,7 +243,7 @@ func (s *Server) serveDrops(ctx context.Context, current *exchange) error {
 	}
 	drops, err := s.config.Snapshots.FindDrops(ctx, current.storeID, events)
 	if err == nil {
-		WriteJSON(current.response, apiwire.DropResponse{Drops: append([]apiwire.Drop{}, drops...)})
+		WriteJSONUntil(current.response, apiwire.DropResponse{Drops: append([]apiwire.Drop{}, drops...)}, current.expiresAt)
 	}
 	return err
 }
@@ -260,7 +262,7 @@ func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
 	}
 	outcomes, err := s.config.Snapshots.FindOutcomes(ctx, read.LogID, read.start, events)
 	if err == nil {
-		WriteJSON(current.response, apiwire.OutcomeResponse{Outcomes: append([]apiwire.LoggedEvent{}, outcomes...)})
+		WriteJSONUntil(current.response, apiwire.OutcomeResponse{Outcomes: append([]apiwire.LoggedEvent{}, outcomes...)}, current.expiresAt)
 	}
 	return err
 }
@@ -272,7 +274,7 @@ func (s *Server) serveMarks(ctx context.Context, current *exchange) error {
 	}
 	seqs, err := s.config.Snapshots.ListMarks(ctx, current.storeID)
 	if err == nil {
-		WriteJSON(current.response, apiwire.Marks{Seqs: append([]uint64{}, seqs...)})
+		WriteJSONUntil(current.response, apiwire.Marks{Seqs: append([]uint64{}, seqs...)}, current.expiresAt)
 	}
 	return err
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/wistera/lineal/internal/server/logread"
 )
 
+// maxSinceLead is the longest wait for the time of since, which tolerates a reader whose clock is ahead.
+const maxSinceLead = 2 * time.Second
+
 type historyReader interface {
 	ReadHistory(ctx context.Context, storeID string) (backend.History, error)
 }
@@ -72,6 +75,10 @@ func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRea
 		// A replica alone knows neither the current epoch nor its cuts.
 		read.log = s.localLog
 	}
+	if query.Since != nil && time.Until(*query.Since) <= maxSinceLead {
+		time.Sleep(time.Until(*query.Since))
+	}
+	startTime := time.Now()
 	logID, history, err := read.log.openLog(ctx, storeID)
 	if err != nil {
 		return nil, err
@@ -98,6 +105,11 @@ func (s *Server) startRead(ctx context.Context, current *exchange) (read *logRea
 		}
 	case query.Since != nil:
 		read.start, err = read.log.ResolveTime(ctx, logID, *query.Since, read.head)
+		// Events before since would follow the head, and its cursor could not exclude them.
+		if err == nil && read.start == read.head && query.Since.After(startTime) {
+			err = fmt.Errorf("since is %s, which is in the future: the node's time is %s; for only new events, start at the head's cursor: %w",
+				query.Since.Format(time.RFC3339Nano), startTime.UTC().Format(time.RFC3339Nano), eventlog.ErrInvalid)
+		}
 	case query.IsFromHead || query.IsBackward:
 		read.start = read.head
 	default:

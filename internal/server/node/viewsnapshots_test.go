@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -93,6 +94,10 @@ func TestViewSnapshotsAreServedByEveryNode(t *testing.T) {
 		outcomes, err := device.FindOutcomes(ctx, testStoreID, cursors[2], apiwire.OutcomeRequest{ClientID: "device", IDs: []string{"p.1", "other", "p.2", "p.3"}})
 		require.NoError(t, err)
 		require.Equal(t, []apiwire.LoggedEvent{{ID: "p.1", Seq: 1}, {ID: "other", Seq: 2}}, outcomes)
+		for _, resource := range []string{"drops", "outcomes?cursor=" + cursors[2].String()} {
+			misspelled := map[string]any{"client_id": "device", "event_ids": []string{"p.1"}}
+			require.ErrorContains(t, device.CallJSON(ctx, http.MethodPost, apiclient.FormatStorePath(testStoreID, resource), misspelled, nil), "event_ids")
+		}
 	}
 
 	require.NoError(t, c.Node((stoppedIndex+1)%4).Backend.DeleteStore(ctx, testStoreID))

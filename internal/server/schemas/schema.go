@@ -38,6 +38,8 @@ type Schema struct {
 	MinReducerVersion uint64
 	// HasClaims reports that it binds a field to a claim.
 	HasClaims bool
+	// Document is the text that was compiled.
+	Document string
 
 	types             map[string]*typeRules
 	refusesOtherTypes bool
@@ -59,6 +61,7 @@ func Compile(text []byte) (*Schema, error) {
 	if err != nil {
 		return nil, fmt.Errorf("schema: %w: %w", err, eventlog.ErrInvalid)
 	}
+	schema.Document = string(text)
 	return schema, nil
 }
 

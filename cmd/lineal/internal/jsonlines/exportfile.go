@@ -43,6 +43,8 @@ type checkpoint struct {
 	FileChecksum *uint32 `json:"file_checksum"`
 	// FirstBytes identifies the file while Size is 0. It is durable before those bytes are written.
 	FirstBytes []byte `json:"first_bytes,omitempty"`
+	// IsClosed means that the export wrote nothing beyond Size, so any further bytes are another writer's.
+	IsClosed bool `json:"is_closed,omitempty"`
 }
 
 // ExportFile is an output file that can be resumed after a crash at any instant.
@@ -55,8 +57,10 @@ type ExportFile struct {
 	saveMutex sync.Mutex
 	saved     checkpoint
 	isResumed bool
-	stop      chan struct{}
-	saver     sync.WaitGroup
+	// isClosable is false before Start, and after a write that may have left a partial line.
+	isClosable bool
+	stop       chan struct{}
+	saver      sync.WaitGroup
 
 	mutex     sync.Mutex
 	written   checkpoint
@@ -111,7 +115,7 @@ func (f *ExportFile) loadCheckpoint(overwrites bool) error {
 		return fmt.Errorf("it has %d bytes and no version %d %s file: %w", info.Size(), checkpointVersion, CheckpointSuffix, ErrNotResumable)
 	case loaded.Selection != f.saved.Selection:
 		return fmt.Errorf("it exports %s, not %s: %w", loaded.Selection, f.saved.Selection, ErrNotResumable)
-	case info.Size() < loaded.Size:
+	case info.Size() < loaded.Size || info.Size() > loaded.Size && loaded.IsClosed:
 		return fmt.Errorf("it has %d bytes, its checkpoint %d: %w", info.Size(), loaded.Size, ErrNotResumable)
 	}
 	f.saved, f.isResumed = loaded, true
@@ -164,13 +168,14 @@ func (f *ExportFile) Start(cursor eventlog.SignedCursor) error {
 		}
 	}
 	f.written = f.saved
-	f.written.Cursor = cursor
+	f.written.Cursor, f.written.IsClosed = cursor, false
 	if err := f.saveCheckpoint(f.written); err != nil {
 		return err
 	}
 	if err := f.file.Truncate(f.written.Size); err != nil {
 		return err
 	}
+	f.isClosable = true
 	f.saver.Go(f.saveCheckpointsUntilStopped)
 	return nil
 }
@@ -183,6 +188,7 @@ func (f *ExportFile) WriteLines(text []byte, cursor eventlog.SignedCursor) error
 		}
 	}
 	if _, err := f.file.WriteAt(text, f.written.Size); err != nil {
+		f.isClosable = false
 		return err
 	}
 	f.mutex.Lock()
@@ -206,6 +212,10 @@ func (f *ExportFile) Close() error {
 	defer f.lock.Release()
 	close(f.stop)
 	f.saver.Wait()
+	if f.isClosable && f.saveError == nil {
+		f.written.IsClosed = true
+		f.saveError = f.saveCheckpoint(f.written)
+	}
 	return errors.Join(f.saveError, f.file.Close())
 }
 

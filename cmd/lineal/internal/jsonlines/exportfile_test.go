@@ -39,6 +39,7 @@ func TestExportResumesBeforeItsFirstCheckpoint(t *testing.T) {
 		require.NoError(t, file.Start(eventlog.SignedCursor{}))
 		// An unchanged cursor gets no checkpoint, as after a kill.
 		require.NoError(t, file.WriteLines([]byte("1\n2\n"), eventlog.SignedCursor{}))
+		file.isClosable = false
 		require.NoError(t, file.Close())
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		require.Equal(t, isOwn, appendToExport(t, path, "") == nil, "%q", content)

@@ -129,8 +129,16 @@ func writeExport(t *testing.T) (path string) {
 
 func TestExportFileDiscardsBytesBeyondItsCheckpoint(t *testing.T) {
 	path := writeExport(t)
-	require.NoError(t, os.WriteFile(path, []byte("1\n2\n3\n\x00\x00partial"), 0o600))
+	// A crash leaves the checkpoint of a running export.
 	file, err := OpenExportFile(path, "store", false)
+	require.NoError(t, err)
+	require.NoError(t, file.Start(eventlog.SignedCursor{Cursor: eventlog.Cursor{Seq: 2}}))
+	running, err := os.ReadFile(path + CheckpointSuffix)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	require.NoError(t, os.WriteFile(path+CheckpointSuffix, running, 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("1\n2\n3\n\x00\x00partial"), 0o600))
+	file, err = OpenExportFile(path, "store", false)
 	require.NoError(t, err)
 	cursor, isResumed := file.GetResumeCursor()
 	require.True(t, isResumed)
@@ -147,7 +155,8 @@ func TestExportFileRefusesForeignFiles(t *testing.T) {
 	for expected, damage := range map[string]func(path string) error{
 		"no version 1 .checkpoint file": func(path string) error { return os.Remove(path + CheckpointSuffix) },
 		"it has 2 bytes":                func(path string) error { return os.Truncate(path, 2) },
-		"modified":                      func(path string) error { return os.WriteFile(path, []byte("other content"), 0o600) },
+		"modified":                      func(path string) error { return os.WriteFile(path, []byte("1\n9\n"), 0o600) },
+		"it has 9 bytes":                func(path string) error { return os.WriteFile(path, []byte("1\n2\nmine\n"), 0o600) },
 	} {
 		path := writeExport(t)
 		require.NoError(t, damage(path))
