@@ -1,0 +1,11 @@
+# K538: a reset beside a conflicting history trusts reused numbers
+
+Status: open
+
+**Found** by an independent tester of replication, from reading `FindLosses`.
+
+**How it showed.** One replica had stopped with a conflicting history, and a second then lost its disk. `accept-data-loss` continued from the third, which had reused sequence numbers. A read with one of those numbers from the lost history got 200 and skipped events.
+
+**Script.** [`repro/membership/reset-after-conflict-trusts-reused-numbers`](../repro/membership/reset-after-conflict-trusts-reused-numbers/README.md).
+
+**Cause.** `FindLosses` reports a conflict only for a group that can continue by itself. In a stopped group, the diverged replica counts as an ordinary lost one. The first term after the reset then selects `CutAtHead`, although the conflict shows that numbers below the head have named other events.
