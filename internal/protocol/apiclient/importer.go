@@ -20,9 +20,9 @@ import (
 // batches: one each that it fills, compresses and sends.
 const importBatchSize = 16 << 20
 
-// Importer appends events in bulk, with their original client IDs. It compares the
-// events that the store already has by hash instead of sending them, so repeating an
-// interrupted import resumes it. It is not safe for concurrent use.
+// Importer appends events in bulk, with their original client IDs. The node compares
+// the events that the store already has, so repeating an interrupted import resumes it.
+// It is not safe for concurrent use.
 type Importer struct {
 	client  *Client
 	storeID string
@@ -34,6 +34,8 @@ type Importer struct {
 	recordCount int
 	metadata    eventlog.MetadataBuilder
 	topicSize   int
+	// hasMetadata is false while all events are from AddRecords, so that one hash compares them with the store's.
+	hasMetadata bool
 	batch       []eventlog.Block
 	batchSize   int
 
@@ -77,13 +79,13 @@ func (i *Importer) Add(event *eventlog.Event) error { return i.AddWithTime(event
 // AddWithTime is Add for an event that was committed before. commitTimeMs is 0 if it is unknown.
 func (i *Importer) AddWithTime(event *eventlog.Event, commitTimeMs int64) error {
 	if i.err == nil {
-		i.records = eventlog.AppendRecord(i.records, event)
+		i.records, i.hasMetadata = eventlog.AppendRecord(i.records, event), true
 		i.countRecord(commitTimeMs, event)
 	}
 	return i.err
 }
 
-// AddRecords queues a copy of eventCount encoded events.
+// AddRecords queues a copy of eventCount encoded events, which have no topics. Of those that the store has, it sends only the last block.
 func (i *Importer) AddRecords(records []byte, eventCount int) error {
 	reader := eventlog.NewReader(records)
 	for index := 0; index < eventCount && i.err == nil; index++ {
@@ -112,9 +114,6 @@ func (i *Importer) Close() (eventlog.Cursor, error) {
 	if i.err == nil && len(i.batch) > 0 {
 		i.submitBatch()
 	}
-	if i.err == nil && i.cursor.Seq < i.existingHead.Seq {
-		i.verifyPrefix()
-	}
 	close(i.batches)
 	if err := i.stages.Wait(); err != nil {
 		i.err = err
@@ -134,22 +133,12 @@ func (i *Importer) sealBlock() {
 	block := eventlog.NewBlock(i.cursor, i.records, i.recordCount)
 	block.Metadata, i.topicSize = i.metadata.Build(), 0
 	i.cursor, i.records, i.recordCount = block.End, make([]byte, 0, eventlog.TargetBlockSize+eventlog.TargetBlockSize/16), 0
-	switch {
-	case block.End.Seq > i.existingHead.Seq:
-		if i.batch, i.batchSize = append(i.batch, block), i.batchSize+block.GetSize(); i.batchSize >= importBatchSize {
-			i.submitBatch()
-		}
-	case block.End == i.existingHead:
-		i.confirmedSeq.Store(block.End.Seq)
-	case block.End.Seq == i.existingHead.Seq:
-		i.err = fmt.Errorf("store %q has events up to seq %d that differ from the input: %w", i.storeID, block.End.Seq, eventlog.ErrHistoryMismatch)
+	if !i.hasMetadata && block.End.Seq <= i.existingHead.Seq {
+		i.batch, i.batchSize = i.batch[:0], 0
 	}
-}
-
-// verifyPrefix checks an input that ends before the store does.
-func (i *Importer) verifyPrefix() {
-	if _, i.err = i.client.ReadPage(i.stageContext, i.storeID, apiwire.Query{Cursor: &i.cursor, UntilSeq: &i.cursor.Seq}); i.err == nil {
-		i.confirmedSeq.Store(i.cursor.Seq)
+	// The retry of a request omits only new events, so they start one of their own.
+	if i.batch, i.batchSize = append(i.batch, block), i.batchSize+block.GetSize(); i.batchSize >= importBatchSize || block.End.Seq == i.existingHead.Seq {
+		i.submitBatch()
 	}
 }
 
@@ -219,7 +208,7 @@ func (i *Importer) sendRequests(requests <-chan importRequest) error {
 func (i *Importer) sendUntilRefusal(request importRequest) (err error) {
 	err = i.sendRequest(request)
 	refusalCodes := []string{wire.CodeInvalidRequest, wire.CodeSchemaViolation, wire.CodeEventIDConflict, wire.CodeEventDropped}
-	if !slices.ContainsFunc(refusalCodes, func(code string) bool { return apiwire.HasCode(err, code) }) {
+	if request.endSeq <= i.existingHead.Seq || !slices.ContainsFunc(refusalCodes, func(code string) bool { return apiwire.HasCode(err, code) }) {
 		return err
 	}
 	if request.endSeq == request.startSeq+1 {
@@ -250,8 +239,8 @@ func (i *Importer) sendRequest(request importRequest) error {
 	err := i.client.retry(i.stageContext, func(current *attempt) error {
 		stopWatching := current.watchHead(i.stageContext, i.storeID)
 		err := current.fetchJSON(i.stageContext, upload, &position)
-		// The last block is always sent. The node compares its hash, which covers the omitted blocks.
-		for headSeq := stopWatching(); len(blocks) > 1 && blocks[0].End.Seq <= headSeq; blocks = blocks[1:] {
+		// The last block is always sent. The node compares its hash, which covers the omitted blocks, but not the topics of earlier imports.
+		for headSeq := stopWatching(); len(blocks) > 1 && blocks[0].Start.Seq >= i.existingHead.Seq && blocks[0].End.Seq <= headSeq; blocks = blocks[1:] {
 			upload.body = upload.body[len(apiwire.AppendBlockHeader(nil, blocks[0]))+len(blocks[0].Data):]
 			current.hasProgressed = true
 		}

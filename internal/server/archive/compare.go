@@ -35,7 +35,8 @@ func (s keySet) hasKey(key eventlog.EventKey) bool {
 // compareStore is for a head of an earlier epoch, whose counts say nothing. It also returns the archived tombstones.
 func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreChange) (_ storeOrder, archivedKeys keySet, err error) {
 	local, archived := change.Head.Cursor, getCursor(head)
-	switch commonSeq := min(local.Seq, archived.Seq); {
+	commonSeq := min(local.Seq, archived.Seq)
+	switch {
 	case commonSeq == 0:
 		local, archived = eventlog.Cursor{}, eventlog.Cursor{}
 	case local.Seq > commonSeq:
@@ -48,6 +49,11 @@ func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreCh
 		archived, err = u.readArchivedCursor(head, commonSeq)
 	}
 	if err != nil || local != archived {
+		return storesDiverge, nil, err
+	}
+	if err := u.compareMetadata(head, change, commonSeq); errors.Is(err, eventlog.ErrHistoryMismatch) {
+		return storesDiverge, nil, nil
+	} else if err != nil {
 		return storesDiverge, nil, err
 	}
 	if head.GetTombstoneCount() > 0 {
@@ -73,6 +79,52 @@ func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreCh
 		return archiveHasMore, nil, err
 	}
 	return storesDiverge, nil, err
+}
+
+// mayRepeatEvents reports whether the store may have committed events a second time, with other topics or times.
+func mayRepeatEvents(change storage.StoreChange) bool {
+	return change.CutSeq != nil || change.Head.RevivalIndex != 0
+}
+
+// compareMetadata compares the topics and times of the events up to commonSeq, whose records are equal. It omits those up to
+// the cut, which a restore has kept, except the last event: an operator may have lifted the cut.
+func (u *upload) compareMetadata(head *backupwire.StoreHead, change storage.StoreChange, commonSeq uint64) error {
+	if commonSeq == 0 || !mayRepeatEvents(change) || head.GetStoreGeneration() == uint64(change.Generation) {
+		return nil
+	}
+	afterSeq := commonSeq - 1
+	if change.CutSeq != nil {
+		afterSeq = min(afterSeq, *change.CutSeq)
+	}
+	extents, err := u.listArchivedExtents(head)
+	if err != nil {
+		return err
+	}
+	comparer := eventlog.MetadataComparer{ReadBlock: func(afterSeq uint64) (eventlog.Block, error) {
+		blocks, err := u.readLocalBlocks(change.ID, afterSeq, 1)
+		if err != nil {
+			return eventlog.Block{}, err
+		}
+		return blocks[0], nil
+	}}
+	for _, listed := range extents {
+		untilSeq := min(listed.GetEndSeq(), commonSeq)
+		if untilSeq <= afterSeq {
+			continue
+		}
+		blocks, err := u.config.DB.ReadStoredBlocks(u.partition, change.ID, untilSeq-1, 1)
+		// The archive is the only source of evicted events.
+		if err == nil && !slices.ContainsFunc(blocks, storage.IsEvicted) {
+			blocks, err = u.newExtentReader(u.stored).readBlocks(u.ctx, listed)
+			for index := 0; index < len(blocks) && err == nil; index++ {
+				err = comparer.Compare(blocks[index], afterSeq, untilSeq)
+			}
+		}
+		if afterSeq = untilSeq; err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isLastingDamage reports whether err is damage to the archive, and not the result of a repack since the upload began.

@@ -157,6 +157,9 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 		u.config.Logger.Warn("a store contradicts its archive, which keeps both histories", "store", change.ID, "new_timeline", head.GetTimeline())
 	case clusterHasAll:
 	}
+	if head.StoreGeneration = 0; mayRepeatEvents(change) {
+		head.StoreGeneration = uint64(change.Generation)
+	}
 	u.builder.selectTimeline(change.ID, head.GetTimeline())
 	if err = u.addEvents(head, change); err == nil {
 		err = u.addTombstones(head, change, archivedKeys)

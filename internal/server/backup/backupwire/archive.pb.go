@@ -520,9 +520,11 @@ type StoreHead struct {
 	// The commit time of the cluster's last event at the latest upload. It outlasts the purge.
 	CommitTimeMs int64 `protobuf:"varint,16,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
 	// The store was open and had no content when it was deleted.
-	WasEmpty      bool `protobuf:"varint,17,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WasEmpty bool `protobuf:"varint,17,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
+	// For a store that is cut or was revived: the eventlog.StoreGeneration in which the cluster had all of the current timeline.
+	StoreGeneration uint64 `protobuf:"fixed64,18,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreHead) Reset() {
@@ -672,6 +674,13 @@ func (x *StoreHead) GetWasEmpty() bool {
 		return x.WasEmpty
 	}
 	return false
+}
+
+func (x *StoreHead) GetStoreGeneration() uint64 {
+	if x != nil {
+		return x.StoreGeneration
+	}
+	return 0
 }
 
 type RunExtents struct {
@@ -865,7 +874,7 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x04Pack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x19\n" +
-	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\xb9\x04\n" +
+	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\xe4\x04\n" +
 	"\tStoreHead\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -887,7 +896,8 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"open_epoch\x18\x0f \x01(\x04R\topenEpoch\x12$\n" +
 	"\x0ecommit_time_ms\x18\x10 \x01(\x03R\fcommitTimeMs\x12\x1b\n" +
-	"\twas_empty\x18\x11 \x01(\bR\bwasEmptyB\n" +
+	"\twas_empty\x18\x11 \x01(\bR\bwasEmpty\x12)\n" +
+	"\x10store_generation\x18\x12 \x01(\x06R\x0fstoreGenerationB\n" +
 	"\n" +
 	"\b_cut_seq\"@\n" +
 	"\n" +
