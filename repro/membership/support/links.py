@@ -1,4 +1,4 @@
-"""TCP proxies between the nodes of a cluster, which can delay the traffic."""
+"""TCP proxies between the nodes of a cluster, which can delay and drop the traffic."""
 
 import contextlib
 import socket
@@ -13,14 +13,19 @@ class Network:
 
     def __init__(self, nodes: list[Node]) -> None:
         self.delay_seconds = 0.0
+        self.reset_count = 0
         for source in nodes:
-            addresses = []
-            for target in nodes:
-                if target is not source:
-                    listener = socket.create_server((HOST, 0))
-                    threading.Thread(target=self.accept_connections, args=(listener, target), daemon=True).start()
-                    addresses.append(f"{target.node_id}={HOST}:{listener.getsockname()[1]}")
-            source.flags += ["--peer-dial", ",".join(addresses)]
+            source.flags += ["--peer-dial", ",".join(f"{target.node_id}={self.start_proxy(target)}" for target in nodes if target is not source)]
+
+    def start_proxy(self, target: Node) -> str:
+        """Returns an address that leads to the peer port of target."""
+        listener = socket.create_server((HOST, 0))
+        threading.Thread(target=self.accept_connections, args=(listener, target), daemon=True).start()
+        return f"{HOST}:{listener.getsockname()[1]}"
+
+    def drop_delayed_data(self) -> None:
+        """Discards the data that is being delayed, and closes its connections."""
+        self.reset_count += 1
 
     def accept_connections(self, listener: socket.socket, target: Node) -> None:
         while True:
@@ -36,7 +41,10 @@ class Network:
     def forward_bytes(self, reader: socket.socket, writer: socket.socket) -> None:
         with contextlib.suppress(OSError):
             while data := reader.recv(1 << 20):
+                reset_count = self.reset_count
                 time.sleep(self.delay_seconds)
+                if self.reset_count != reset_count:
+                    break
                 writer.sendall(data)
         for connection in reader, writer:
             with contextlib.suppress(OSError):
