@@ -40,6 +40,7 @@ func (c *storesCommand) Run(ctx context.Context) error {
 			break
 		}
 		for _, store := range page.Stores {
+			store.Generation = 0 // The lines of the list and of the feed have the same members.
 			err = errors.Join(err, encoder.Encode(store))
 		}
 		if err = errors.Join(err, output.Flush()); err == nil && c.CursorFile != "" {

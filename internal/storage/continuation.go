@@ -13,7 +13,7 @@ func (i *Installer) FindDiscontinuedStore() (discontinuedID string) {
 	}
 	staged := stateReader{current.view, i.space}
 	_ = current.reader.scanHeads("", func(storeID string, head headRecord) bool {
-		if !head.IsDeleted && head.Seq > 0 && staged.lacksPosition(storeID, head.Head) {
+		if !head.IsDeleted && head.Seq > 0 && staged.lacksPosition(storeID, head.Head, current.Applied.Index) {
 			discontinuedID = storeID
 		}
 		return discontinuedID == ""
@@ -21,10 +21,10 @@ func (i *Installer) FindDiscontinuedStore() (discontinuedID string) {
 	return discontinuedID
 }
 
-// lacksPosition is false after an error, and for a deleted store.
-func (r stateReader) lacksPosition(storeID string, position Head) bool {
+// lacksPosition is false after an error, and for a store that is deleted, or was revived after the entry positionIndex.
+func (r stateReader) lacksPosition(storeID string, position Head, positionIndex uint64) bool {
 	head, err := r.readHead(storeID)
-	if err != nil || head.IsDeleted {
+	if err != nil || head.IsDeleted || head.RevivalIndex > positionIndex {
 		return false
 	}
 	if head.Seq <= position.Seq {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -46,6 +47,8 @@ type Epoch struct {
 	// ResetTerm is the first term after the latest reset of the Raft group that precedes the epoch, or 0.
 	ResetTerm uint64
 	CutMode   CutMode
+	// HasLiftedCuts means that an operator has discarded cuts, so the others do not list every reuse of a sequence number.
+	HasLiftedCuts bool
 	// LostSeq, if not 0, is a position of LostStoreID that was signed in this epoch and is not in the log.
 	LostStoreID string
 	LostSeq     uint64
@@ -70,14 +73,6 @@ func NewPhaseValue(storeID string, phase StorePhase) Value {
 	return Value{phaseValuePrefix + storeID, appendUints(nil, uint64(phase))}
 }
 
-// ReadPhase returns the applied phase of a store.
-func (db *DB) ReadPhase(group uint64, storeID string) (StorePhase, error) {
-	return readState(db, group, func(reader stateReader) (StorePhase, error) {
-		history, err := reader.readPartialHistory(phaseValuePrefix + storeID)
-		return history.Phases[storeID], err
-	})
-}
-
 // FindCut returns the last sequence number of a store that has never named another event.
 func (h *History) FindCut(storeID string, headSeq uint64) (cutSeq uint64, isCut bool) {
 	switch recorded, isRecorded := h.CutSeqs[storeID]; {
@@ -92,7 +87,7 @@ func (h *History) FindCut(storeID string, headSeq uint64) (cutSeq uint64, isCut 
 // NewEpochValue returns the entry of Command.Values that stores epoch.
 func NewEpochValue(epoch Epoch) Value {
 	data := appendBytes(appendBytes(nil, epoch.Key[:]), epoch.LostStoreID)
-	return Value{epochValueKey, appendUints(data, epoch.LostSeq, epoch.ResetTerm, uint64(epoch.CutMode), epoch.HistoryID)}
+	return Value{epochValueKey, appendUints(data, epoch.LostSeq, epoch.ResetTerm, uint64(epoch.CutMode), epoch.HistoryID, encodeFlags(epoch.HasLiftedCuts))}
 }
 
 // NewCutValue returns the entry of Command.Values that stores the cut of a store.
@@ -112,6 +107,7 @@ func (h *History) addValue(value Value) error {
 		h.LostSeq, h.ResetTerm, h.CutMode = decoder.readUint(), decoder.readUint(), CutMode(decoder.readUint())
 		if len(decoder.data) > 0 {
 			h.HistoryID = decoder.readUint()
+			decoder.readFlags(&h.HasLiftedCuts)
 		} else { // Formats before 6 end here.
 			h.HistoryID = ComputeHistoryID(h.Key)
 		}
@@ -146,6 +142,14 @@ func (r stateReader) readPartialHistory(keys ...string) (History, error) {
 		}
 	}
 	return history, nil
+}
+
+func (r stateReader) readPhases(history *History) error {
+	table := r.space.buildKey(tableValue)
+	prefix := append(slices.Clip(table), phaseValuePrefix...)
+	return scanValues(r, prefix, prefixEnd(prefix), func(key, data []byte) (bool, error) {
+		return true, history.addValue(Value{string(key[len(table):]), data})
+	})
 }
 
 func (r stateReader) readEpoch() (Epoch, error) {

@@ -15,6 +15,7 @@ type sealedPrefix struct {
 	plainSize uint64
 	// evictedSeq is the last event of the prefix that is only a header.
 	evictedSeq uint64
+	generation eventlog.StoreGeneration
 }
 
 // readSegmentEnd returns the cursor at which the segment with event seq ends, or the zero value.
@@ -33,9 +34,10 @@ func (i *Installer) BuildInventory() (inventory []byte) {
 	var storeIDs []string
 	prefixes := map[string]sealedPrefix{}
 	// An error shortens the inventory, and the snapshot then replaces what is unreadable.
+	epoch, epochErr := base.readEpoch()
 	_ = base.scanHeads("", func(storeID string, head headRecord) bool {
-		if head.sealedSeq > 0 {
-			storeIDs, prefixes[storeID] = append(storeIDs, storeID), sealedPrefix{eventlog.Cursor{Seq: head.sealedSeq}, head.LogSize - head.tailSize, 0}
+		if head.sealedSeq > 0 && epochErr == nil {
+			storeIDs, prefixes[storeID] = append(storeIDs, storeID), sealedPrefix{eventlog.Cursor{Seq: head.sealedSeq}, head.LogSize - head.tailSize, 0, epoch.ComputeGeneration(head.RevivalIndex)}
 		}
 		return true
 	})
@@ -57,7 +59,7 @@ func (i *Installer) BuildInventory() (inventory []byte) {
 			extents = append(extents, added)
 		}
 		i.offeredExtents[storeID], i.offeredEvictions[storeID] = extents, eviction
-		if inventory = appendUints(appendCursor(appendBytes(inventory, storeID), end), prefix.plainSize, eviction.seq); len(inventory) >= maxInventorySize {
+		if inventory = appendUints(appendCursor(appendBytes(inventory, storeID), end), prefix.plainSize, eviction.seq, uint64(prefix.generation)); len(inventory) >= maxInventorySize {
 			break
 		}
 	}
@@ -68,17 +70,22 @@ func (i *Installer) BuildInventory() (inventory []byte) {
 func (i *Installer) IsIncremental() bool { return len(i.keptExtents) > 0 }
 
 // OmitBlocks makes the later chunks leave out the blocks of inventory that this replica has sealed
-// too. Equal cursors prove equal events. It may be called once, after the first chunk, which has no sealed block.
+// too. Only within one generation do equal cursors prove equal topics and commit times. It may be called
+// once, after the first chunk, which has no sealed block.
 func (s *Snapshot) OmitBlocks(inventory []byte) error {
 	s.omittedSeqs = map[string]uint64{}
+	epoch, err := s.reader.readEpoch()
+	if err != nil {
+		return s.wrapError(err)
+	}
 	decoder := decoder{data: inventory}
 	for len(decoder.data) > 0 {
-		storeID, prefix := string(decoder.readBytes()), sealedPrefix{decoder.readCursor(), decoder.readUint(), decoder.readUint()}
+		storeID, prefix := string(decoder.readBytes()), sealedPrefix{decoder.readCursor(), decoder.readUint(), decoder.readUint(), eventlog.StoreGeneration(decoder.readUint())}
 		head, err := s.reader.readHead(storeID)
 		if err != nil {
 			return s.wrapError(err)
 		}
-		if prefix.end.Seq == 0 || prefix.end.Seq > head.sealedSeq {
+		if prefix.end.Seq == 0 || prefix.end.Seq > head.sealedSeq || prefix.generation != epoch.ComputeGeneration(head.RevivalIndex) {
 			continue
 		}
 		eviction, evictionErr := s.reader.readEviction(storeID)

@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/storage/kv"
@@ -123,7 +125,10 @@ func (m *merger) stageGroup(ctx context.Context) error {
 		m.sources = append(m.sources, reader)
 	}
 	slices.SortStableFunc(m.sources, func(a, b *sourceReader) int { return cmp.Compare(b.maxAppliedIndex, a.maxAppliedIndex) })
-	if err = m.stageStores(ctx); err == nil {
+	if err = m.copyPhases(); err == nil {
+		err = m.stageStores(ctx)
+	}
+	if err == nil {
 		err = m.extendStores(ctx)
 	}
 	if err == nil {
@@ -134,6 +139,23 @@ func (m *merger) stageGroup(ctx context.Context) error {
 	}
 	// Local damage must be found before the reset, whose new epoch would rank this replica above the donors.
 	return (&verifier{db: db}).verifyChecksums(ctx, m.installer.space.buildPrefix(0), skipPause)
+}
+
+// copyPhases stages the only values that a merge keeps. Without its phase, a half-restored store would open.
+func (m *merger) copyPhases() error {
+	var values []Value
+	_, err := m.sources[0].scanPairs(PartRequest{Kind: partKeys, Ranges: []keyRange{buildRange(tableValue)}}, func(key, data []byte) error {
+		values = append(values, Value{string(key[1:]), bytes.Clone(data)})
+		return nil
+	})
+	return cmp.Or(err, m.stagePhases(values))
+}
+
+func (m *merger) stagePhases(values []Value) (err error) {
+	if values = slices.DeleteFunc(values, func(value Value) bool { return !strings.HasPrefix(value.Key, phaseValuePrefix) }); len(values) > 0 {
+		_, err = m.applyCommand(Command{Values: values})
+	}
+	return err
 }
 
 func (m *merger) stageStores(ctx context.Context) error {

@@ -118,7 +118,10 @@ func (m *merger) replayEntry(entry *raftpb.Entry) (hasGrown bool, _ error) {
 			return false, err
 		}
 	}
-	return hasGrown, nil
+	if entry.GetIndex() > m.sources[0].minAppliedIndex {
+		err = m.stagePhases(command.Values)
+	}
+	return hasGrown, err
 }
 
 func (m *merger) reviveStore(storeID string, index uint64) error {
@@ -159,21 +162,4 @@ func (m *merger) replayCommit(storeID string, commit eventlog.Commit) (hasAppend
 		}
 	}
 	return hasAppended, m.addTombstones(storeID, commit.Tombstones)
-}
-
-// applyReadableEntries applies the rest of a damaged replica's log in place, for a reset without a merge.
-func (db *DB) applyReadableEntries(group uint64) error {
-	state, err := db.LoadGroup(group)
-	// Without the applied index, an entry could be applied twice.
-	for index := state.Applied.Index + 1; index > 1 && index <= state.EstimateLastEntry().Index && ignoreDamage(err) == nil; index++ {
-		var value []byte
-		if value, err = readValue(db.engine, entryKey(group, index)); value == nil {
-			continue
-		}
-		var entry *raftpb.Entry
-		if entry, err = decodeEntry(entryKey(group, index), value); err == nil {
-			_, err = db.Apply([]ApplyRequest{{Group: group, Entries: []*raftpb.Entry{entry}, MayPostpone: true}})
-		}
-	}
-	return cmp.Or(ignoreDamage(err), db.lockAndCheckpoint(group))
 }

@@ -61,9 +61,9 @@ type Bootstrap struct {
 	Values    []Value
 	// KeepsStores carries the stores and values of the group's current state machine over.
 	KeepsStores bool
-	// AppliesLog first applies the readable entries of the current log to the kept stores.
+	// AppliesLog first applies the readable entries of the current log to the kept stores, and cuts those that uncommitted entries change.
 	AppliesLog bool
-	// NewerStores, if not nil, is the result of MergeReplicas, which replaces the kept stores. It drops the values.
+	// NewerStores, if not nil, is the result of MergeReplicas, which replaces the kept stores. Of the values, it keeps only the phases.
 	NewerStores *Installer
 }
 

@@ -67,3 +67,19 @@ func TestMergeKeepsARevivedStore(t *testing.T) {
 		requireHeadSeqs(t, source, map[string]int{"store": 20})
 	}
 }
+
+func TestMergeKeepsAnUnfinishedRevivalClosed(t *testing.T) {
+	history := newTestHistory()
+	history.addEvents(10, "damaged")
+	for _, storeID := range []string{"applied", "ended", "unapplied"} {
+		history.addCommand(Command{DeletedStores: []string{storeID}, RevivedStores: []string{storeID}, Values: []Value{NewPhaseValue(storeID, PhaseRestoring)}})
+	}
+	appliedIndex := history.getLastIndex() - 1
+	history.addCommand(Command{Values: []Value{NewPhaseValue("ended", PhaseOpen)}})
+	source, donor := history.buildReplica(t, appliedIndex), history.buildReplica(t, appliedIndex)
+	damageKeys(t, source, firstSpace.buildKey(tableHead, "damaged"))
+	installMerge(t, source, buildMergeRequest(t, source, donor))
+	merged, err := source.ReadHistory(testGroup)
+	require.NoError(t, err)
+	require.Equal(t, map[string]StorePhase{"applied": PhaseRestoring, "unapplied": PhaseRestoring}, merged.Phases)
+}

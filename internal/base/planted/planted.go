@@ -77,4 +77,6 @@ const (
 	RouteWithoutTopics Bug = "route_without_topics"
 	// A filtered device applies an excerpt that ends inside an atomic commit.
 	ApplyPartialExcerpt Bug = "apply_partial_excerpt"
+	// A replica answers a read with the events of whichever generation of the store it holds.
+	ReadAnyGeneration Bug = "read_any_generation"
 )

@@ -4,6 +4,9 @@ import (
 	"container/list"
 	"strings"
 	"time"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 // maxChangedStoreCount bounds the change logs of a node together.
@@ -21,8 +24,10 @@ type StoreChange struct {
 	StoreID   string
 	HeadSeq   uint64
 	IsDeleted bool
-	id        uint64
-	log       *changeLog
+	// Generation is 0 for a deleted store.
+	Generation eventlog.StoreGeneration
+	id         uint64
+	log        *changeLog
 }
 
 // changeLog has the stores of a partition that changed in this term after startID. It exists from the first read.
@@ -35,6 +40,13 @@ type changeLog struct {
 func (l *Leader) advanceChangeID(now time.Time) uint64 {
 	l.lastChangeID = max(l.lastChangeID, uint64(max(now.UnixMicro(), 0)))
 	return l.lastChangeID
+}
+
+// recordHead reports the head of result, unless its store is being revived and so still counts as deleted.
+func (l *Leader) recordHead(now time.Time, owner *partition, result *storage.ApplyResult) {
+	if owner.changes != nil && !owner.isRestoring(result.StoreID) {
+		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq, Generation: owner.history.ComputeGeneration(result.RevivalIndex)})
+	}
 }
 
 func (l *Leader) recordChange(now time.Time, owner *partition, change StoreChange) {
@@ -52,7 +64,7 @@ func (l *Leader) recordChange(now time.Time, owner *partition, change StoreChang
 	l.lastChangeID++
 	log.lastID = l.advanceChangeID(now)
 	latest := getChange(element)
-	latest.HeadSeq, latest.IsDeleted, latest.id = change.HeadSeq, change.IsDeleted, log.lastID
+	latest.HeadSeq, latest.IsDeleted, latest.Generation, latest.id = change.HeadSeq, change.IsDeleted, change.Generation, log.lastID
 	if l.storeChanges.Len() > maxChangedStoreCount {
 		// Only the readers that have not passed this change must list its partition again.
 		oldest := l.removeChange(l.storeChanges.Front())

@@ -108,7 +108,9 @@ func (l *Leader) completeHistoryRead(now time.Time, read *StoreRead) {
 func (s *shard) startEpoch(now time.Time, owner *partition, mode storage.CutMode) *entry {
 	history, key := owner.history, s.drawKey()
 	history.HistoryID, history.ResetTerm, history.CutMode = storage.ComputeHistoryID(key), replication.GetEpochStart(owner.term), max(history.CutMode, mode)
-	return s.replaceKey(now, owner, key)
+	open := s.replaceKey(now, owner, key)
+	open.startsHistory = true
+	return open
 }
 
 func (s *shard) drawKey() (key eventlog.EpochKey) {
@@ -219,14 +221,10 @@ func (s *shard) changeHistory(now time.Time, added *request, change *peerwire.Hi
 			s.startEpoch(now, owner, storage.CutAtHead)
 		}
 		open = s.lowerCut(now, owner, added.storeID, change.GetSeq())
-	case peerwire.HistoryChange_KIND_REVIVE_STORE, peerwire.HistoryChange_KIND_END_REVIVAL:
-		if change.GetKind() == peerwire.HistoryChange_KIND_END_REVIVAL && owner.getPhase(added.storeID) == storage.PhaseDeleting {
-			// Only its deletion opens the store again.
-			s.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
-			return
-		}
-		open = s.changePhase(now, owner, added.storeID, change)
+	case peerwire.HistoryChange_KIND_REVIVE_STORE:
+		open = s.beginRevival(now, owner, added.storeID, change)
 	case peerwire.HistoryChange_KIND_LIFT_CUTS:
+		history.HasLiftedCuts = history.HasLiftedCuts || history.CutMode != storage.CutNone || len(history.CutSeqs) > 0
 		history.CutMode = storage.CutNone
 		open = s.discardCuts(now, owner)
 	default:

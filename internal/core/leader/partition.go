@@ -46,6 +46,8 @@ type partition struct {
 	history          *storage.History
 	historyWaiters   []func(now time.Time)
 	historyRetryTime time.Time
+	// abandonedRevivals keeps half-restored stores closed from the proposal of their deletion, which ends their phase, until it is applied.
+	abandonedRevivals map[string]bool
 	// cancellationCount counts the cancelled deletions, each of which invalidates the earlier tickets.
 	cancellationCount uint64
 
@@ -81,6 +83,9 @@ type entry struct {
 	// summaryRequests are answered in order, by the results of the command's Summaries.
 	summaryRequests []*request
 	receipts        []receipt
+	// openedStores lists the revivals that the entry ends. startsHistory means that it has a new history ID.
+	openedStores  []StoreChange
+	startsHistory bool
 }
 
 // StartTerm begins to serve a partition. Every entry of earlier terms must be applied.
@@ -90,7 +95,7 @@ func (l *Leader) StartTerm(now time.Time, partitionID, term uint64) {
 		l.Flush(now)
 	}
 	l.endTerm(partitionID)
-	started := &partition{id: partitionID, term: term, shard: l.getShard(partitionID), isServing: true, stores: map[string]*store{}, appends: map[uint64]*request{}}
+	started := &partition{id: partitionID, term: term, shard: l.getShard(partitionID), isServing: true, stores: map[string]*store{}, appends: map[uint64]*request{}, abandonedRevivals: map[string]bool{}}
 	l.partitions[partitionID] = started
 	started.shard.readHistory(started)
 }
@@ -190,6 +195,9 @@ func (s *shard) queueCommit(now time.Time, target *store, commit eventlog.Commit
 func (s *shard) queueDeletion(now time.Time, owner *partition, storeID string) {
 	open := s.getOpenEntry(now, owner, commitOverhead, true)
 	open.command.DeletedStores = append(open.command.DeletedStores, storeID)
+	if owner.isRestoring(storeID) {
+		owner.abandonedRevivals[storeID] = true
+	}
 }
 
 func (s *shard) markPartitionDirty(target *partition) {
@@ -281,22 +289,29 @@ func (l *Leader) applyResult(now time.Time, result *storage.ApplyResult) {
 	}
 	switch result.Status {
 	case storage.StatusValuesStored:
+		for _, change := range oldest.openedStores {
+			l.recordChange(now, owner, change)
+		}
+		if oldest.startsHistory {
+			// Every store has a new generation, so the feed's readers list the partition again.
+			l.discardChanges(owner)
+		}
 		for _, answered := range oldest.requests {
 			if answered.isPending() {
 				s.answerRequest(answered, cmp.Or(answered.heldResponse, &peerwire.Response{}))
 			}
 		}
 	case storage.StatusCommitted:
-		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
+		l.recordHead(now, owner, result)
 		if !owner.isFailed {
 			s.commits = append(s.commits, appliedCommit{owner, result})
 		}
 	case storage.StatusSummarized:
 		l.confirmSummary(now, owner, oldest, result)
 	case storage.StatusRevived:
-		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
 	case storage.StatusDeleted, storage.StatusRefusedDeleted:
 		l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, IsDeleted: true})
+		delete(owner.abandonedRevivals, result.StoreID)
 		s.closeDeletedStore(now, owner, result.StoreID)
 	default:
 		l.resignTerm(owner, fmt.Errorf("entry %d was not applied to store %q: %v", result.Entry.Index, result.StoreID, result.Status))

@@ -19,7 +19,7 @@ func (p *partition) getPhase(storeID string) storage.StorePhase {
 }
 
 func (p *partition) isRestoring(storeID string) bool {
-	return p.getPhase(storeID) == storage.PhaseRestoring
+	return p.getPhase(storeID) == storage.PhaseRestoring || p.abandonedRevivals[storeID]
 }
 
 func (s *shard) setPhase(now time.Time, owner *partition, storeID string, phase storage.StorePhase) *entry {
@@ -27,24 +27,6 @@ func (s *shard) setPhase(now time.Time, owner *partition, storeID string, phase 
 		delete(owner.history.Phases, storeID)
 	}
 	return s.queueValue(now, owner, storage.NewPhaseValue(storeID, phase))
-}
-
-// changePhase returns nil if change does not apply to the store's phase.
-func (s *shard) changePhase(now time.Time, owner *partition, storeID string, change *peerwire.HistoryChange) *entry {
-	switch kind, phase := change.GetKind(), owner.getPhase(storeID); {
-	case kind == peerwire.HistoryChange_KIND_END_REVIVAL && phase == storage.PhaseRestoring:
-		s.lowerCut(now, owner, storeID, change.GetSeq())
-		return s.setPhase(now, owner, storeID, storage.PhaseOpen)
-	case kind == peerwire.HistoryChange_KIND_REVIVE_STORE && string(change.GetEpochKey()) == string(owner.history.Key[:]):
-		// The key keeps a late copy of the request from closing the store again.
-		s.setPhase(now, owner, storeID, storage.PhaseRestoring)
-		// One entry has the new key and the revival, so that no store shrinks within an epoch, and no old position proves a loss.
-		open := s.replaceKey(now, owner, s.drawKey())
-		open.command.RevivedStores = append(open.command.RevivedStores, storeID)
-		open.resultCount++
-		return open
-	}
-	return nil
 }
 
 // refuseSubscriptions tells the subscribers of target that it is deleted.

@@ -50,6 +50,8 @@ func (s *shard) executeRequest(now time.Time, attached *attachment, id uint64, m
 		s.queueRead(added)
 	case *peerwire.Request_DeleteStore:
 		s.executeDeletion(now, added, body.DeleteStore)
+	case *peerwire.Request_EndRevival:
+		s.endRevival(now, added, body.EndRevival)
 	case *peerwire.Request_ChangeHistory:
 		s.changeHistory(now, added, body.ChangeHistory)
 	}
@@ -65,7 +67,7 @@ func (s *shard) executeAppend(now time.Time, added *request, message *peerwire.A
 	target.awaitHead(now, added, func(now time.Time) {
 		switch cutSeq, isCut := target.partition.history.FindCut(target.id, target.head.Seq); {
 		case !added.isPending():
-		case target.partition.isRestoring(target.id) && !message.GetIsRestore():
+		case target.partition.isRestoring(target.id) && (!message.GetIsRestore() || message.GetStoreGeneration() == 0):
 			s.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
 		case message.GetStoreGeneration() != 0 && message.GetStoreGeneration() != uint64(target.getGeneration()):
 			s.answerRequest(added, &peerwire.Response{IsOtherGeneration: true})

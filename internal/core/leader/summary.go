@@ -27,7 +27,7 @@ func (l *Leader) confirmSummary(now time.Time, owner *partition, applied *entry,
 	if applied.summaryRequests = applied.summaryRequests[1:]; answered.isPending() {
 		owner.shard.answerAppend(answered, sequencer.AppendResult{Status: sequencer.AppendCommitted, HeadSeq: result.Head.Seq})
 	}
-	l.recordChange(now, owner, StoreChange{StoreID: result.StoreID, HeadSeq: result.Head.Seq})
+	l.recordHead(now, owner, result)
 	// An unused store has left the memory, so only a concurrent request leads here.
 	if target := owner.stores[result.StoreID]; target != nil && target.head != result.Head {
 		l.resignTerm(owner, fmt.Errorf("entry %d has restored store %q during another request", result.Entry.Index, result.StoreID))

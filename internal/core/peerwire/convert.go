@@ -82,6 +82,11 @@ func NewHistoryRequest(storeID string, change *HistoryChange) *Request {
 	return &Request{StoreId: storeID, Body: &Request_ChangeHistory{change}}
 }
 
+// NewRevivalEndRequest asks to open a revived store.
+func NewRevivalEndRequest(storeID string, end *RevivalEnd) *Request {
+	return &Request{StoreId: storeID, Body: &Request_EndRevival{end}}
+}
+
 // DecodeEpochKey converts a field epoch_key.
 func DecodeEpochKey(data []byte) (key eventlog.EpochKey) {
 	copy(key[:], data)

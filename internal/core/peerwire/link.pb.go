@@ -92,10 +92,8 @@ const (
 	// Also cuts the request's store at seq or before.
 	HistoryChange_KIND_CUT_STORE HistoryChange_Kind = 4
 	HistoryChange_KIND_LIFT_CUTS HistoryChange_Kind = 5
-	// These change the storage.StorePhase of the request's store. A revival needs the current epoch_key, and empties a deleted store.
+	// Empties the request's store if it is deleted, and keeps it closed until a RevivalEnd. It needs the current epoch_key.
 	HistoryChange_KIND_REVIVE_STORE HistoryChange_Kind = 150
-	// Also cuts the store at seq.
-	HistoryChange_KIND_END_REVIVAL HistoryChange_Kind = 151
 )
 
 // Enum value maps for HistoryChange_Kind.
@@ -108,7 +106,6 @@ var (
 		4:   "KIND_CUT_STORE",
 		5:   "KIND_LIFT_CUTS",
 		150: "KIND_REVIVE_STORE",
-		151: "KIND_END_REVIVAL",
 	}
 	HistoryChange_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -118,7 +115,6 @@ var (
 		"KIND_CUT_STORE":     4,
 		"KIND_LIFT_CUTS":     5,
 		"KIND_REVIVE_STORE":  150,
-		"KIND_END_REVIVAL":   151,
 	}
 )
 
@@ -1162,6 +1158,7 @@ type Request struct {
 	//	*Request_ReadHead
 	//	*Request_DeleteStore
 	//	*Request_ChangeHistory
+	//	*Request_EndRevival
 	Body isRequest_Body `protobuf_oneof:"body"`
 	// Routes a request that has no store_id. The relay does not send it.
 	Partition *uint64 `protobuf:"varint,10,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
@@ -1260,6 +1257,15 @@ func (x *Request) GetChangeHistory() *HistoryChange {
 	return nil
 }
 
+func (x *Request) GetEndRevival() *RevivalEnd {
+	if x != nil {
+		if x, ok := x.Body.(*Request_EndRevival); ok {
+			return x.EndRevival
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPartition() uint64 {
 	if x != nil && x.Partition != nil {
 		return *x.Partition
@@ -1301,6 +1307,10 @@ type Request_ChangeHistory struct {
 	ChangeHistory *HistoryChange `protobuf:"bytes,40,opt,name=change_history,json=changeHistory,proto3,oneof"`
 }
 
+type Request_EndRevival struct {
+	EndRevival *RevivalEnd `protobuf:"bytes,41,opt,name=end_revival,json=endRevival,proto3,oneof"`
+}
+
 func (*Request_Append) isRequest_Body() {}
 
 func (*Request_ReadHead) isRequest_Body() {}
@@ -1308,6 +1318,8 @@ func (*Request_ReadHead) isRequest_Body() {}
 func (*Request_DeleteStore) isRequest_Body() {}
 
 func (*Request_ChangeHistory) isRequest_Body() {}
+
+func (*Request_EndRevival) isRequest_Body() {}
 
 // One step of the deletion of the request's store. If a condition fails, the answer has is_other_generation.
 type Deletion struct {
@@ -1513,8 +1525,10 @@ type Response struct {
 	// The request had no effect, because the store has another generation than it names.
 	IsOtherGeneration bool            `protobuf:"varint,43,opt,name=is_other_generation,json=isOtherGeneration,proto3" json:"is_other_generation,omitempty"`
 	DeletionTicket    *DeletionTicket `protobuf:"bytes,150,opt,name=deletion_ticket,json=deletionTicket,proto3" json:"deletion_ticket,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For end_revival: the request had no effect, because the store ends at head_seq with another cursor than it names.
+	IsOtherHead   bool `protobuf:"varint,44,opt,name=is_other_head,json=isOtherHead,proto3" json:"is_other_head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1624,6 +1638,90 @@ func (x *Response) GetDeletionTicket() *DeletionTicket {
 	return nil
 }
 
+func (x *Response) GetIsOtherHead() bool {
+	if x != nil {
+		return x.IsOtherHead
+	}
+	return false
+}
+
+// Opens and cuts a store that is being revived; see backupwire.RevivalEnd.
+type RevivalEnd struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	StoreGeneration  uint64                 `protobuf:"fixed64,1,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
+	HeadSeq          uint64                 `protobuf:"varint,2,opt,name=head_seq,json=headSeq,proto3" json:"head_seq,omitempty"`
+	HeadHash         uint64                 `protobuf:"fixed64,3,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	IsFromOwnCluster bool                   `protobuf:"varint,4,opt,name=is_from_own_cluster,json=isFromOwnCluster,proto3" json:"is_from_own_cluster,omitempty"`
+	IsFromArchive    bool                   `protobuf:"varint,5,opt,name=is_from_archive,json=isFromArchive,proto3" json:"is_from_archive,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RevivalEnd) Reset() {
+	*x = RevivalEnd{}
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevivalEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevivalEnd) ProtoMessage() {}
+
+func (x *RevivalEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevivalEnd.ProtoReflect.Descriptor instead.
+func (*RevivalEnd) Descriptor() ([]byte, []int) {
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RevivalEnd) GetStoreGeneration() uint64 {
+	if x != nil {
+		return x.StoreGeneration
+	}
+	return 0
+}
+
+func (x *RevivalEnd) GetHeadSeq() uint64 {
+	if x != nil {
+		return x.HeadSeq
+	}
+	return 0
+}
+
+func (x *RevivalEnd) GetHeadHash() uint64 {
+	if x != nil {
+		return x.HeadHash
+	}
+	return 0
+}
+
+func (x *RevivalEnd) GetIsFromOwnCluster() bool {
+	if x != nil {
+		return x.IsFromOwnCluster
+	}
+	return false
+}
+
+func (x *RevivalEnd) GetIsFromArchive() bool {
+	if x != nil {
+		return x.IsFromArchive
+	}
+	return false
+}
+
 // See sequencer.AppendRequest.
 type Append struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1648,7 +1746,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[17]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1758,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[17]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1771,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{17}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Append) GetRecords() []byte {
@@ -1790,7 +1888,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[18]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1900,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[18]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1913,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{18}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AppendResult) GetStatus() int32 {
@@ -1878,7 +1976,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[19]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1988,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_peer_v1_link_proto_msgTypes[19]
+	mi := &file_lineal_peer_v1_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2001,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{19}
+	return file_lineal_peer_v1_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Duplicate) GetIndex() uint32 {
@@ -2000,14 +2098,16 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"mapVersion\"g\n" +
 	"\fDeviceOutput\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x122\n" +
-	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\xb7\x03\n" +
+	"\amessage\x18\x02 \x01(\v2\x18.lineal.v1.ServerMessageR\amessage\"\xf6\x03\n" +
 	"\aRequest\x12#\n" +
 	"\rattachment_id\x18\x01 \x01(\x04R\fattachmentId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\tR\astoreId\x120\n" +
 	"\x06append\x18\x03 \x01(\v2\x16.lineal.peer.v1.AppendH\x00R\x06append\x124\n" +
 	"\tread_head\x18\x04 \x01(\v2\x15.lineal.peer.v1.EmptyH\x00R\breadHead\x12=\n" +
 	"\fdelete_store\x18\x05 \x01(\v2\x18.lineal.peer.v1.DeletionH\x00R\vdeleteStore\x12F\n" +
-	"\x0echange_history\x18( \x01(\v2\x1d.lineal.peer.v1.HistoryChangeH\x00R\rchangeHistory\x12!\n" +
+	"\x0echange_history\x18( \x01(\v2\x1d.lineal.peer.v1.HistoryChangeH\x00R\rchangeHistory\x12=\n" +
+	"\vend_revival\x18) \x01(\v2\x1a.lineal.peer.v1.RevivalEndH\x00R\n" +
+	"endRevival\x12!\n" +
 	"\tpartition\x18\n" +
 	" \x01(\x04H\x01R\tpartition\x88\x01\x01\x12\x1e\n" +
 	"\n" +
@@ -2029,11 +2129,11 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\t_head_seq\"S\n" +
 	"\x0eDeletionTicket\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12-\n" +
-	"\x12cancellation_count\x18\x02 \x01(\x04R\x11cancellationCount\"\xb0\x02\n" +
+	"\x12cancellation_count\x18\x02 \x01(\x04R\x11cancellationCount\"\x99\x02\n" +
 	"\rHistoryChange\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".lineal.peer.v1.HistoryChange.KindR\x04kind\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
-	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\xb7\x01\n" +
+	"\tepoch_key\x18\x03 \x01(\fR\bepochKey\"\xa0\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10KIND_REPORT_LOSS\x10\x01\x12\x14\n" +
@@ -2041,8 +2141,7 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\x12KIND_CUT_PARTITION\x10\x03\x12\x12\n" +
 	"\x0eKIND_CUT_STORE\x10\x04\x12\x12\n" +
 	"\x0eKIND_LIFT_CUTS\x10\x05\x12\x16\n" +
-	"\x11KIND_REVIVE_STORE\x10\x96\x01\x12\x15\n" +
-	"\x10KIND_END_REVIVAL\x10\x97\x01\"\xe3\x03\n" +
+	"\x11KIND_REVIVE_STORE\x10\x96\x01\"\x87\x04\n" +
 	"\bResponse\x12(\n" +
 	"\x10is_store_deleted\x18\x01 \x01(\bR\x0eisStoreDeleted\x12A\n" +
 	"\rappend_result\x18\x02 \x01(\v2\x1c.lineal.peer.v1.AppendResultR\fappendResult\x12\x19\n" +
@@ -2055,9 +2154,17 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\acut_seq\x18) \x01(\x04H\x00R\x06cutSeq\x88\x01\x01\x12)\n" +
 	"\x10store_generation\x18* \x01(\x06R\x0fstoreGeneration\x12.\n" +
 	"\x13is_other_generation\x18+ \x01(\bR\x11isOtherGeneration\x12H\n" +
-	"\x0fdeletion_ticket\x18\x96\x01 \x01(\v2\x1e.lineal.peer.v1.DeletionTicketR\x0edeletionTicketB\n" +
+	"\x0fdeletion_ticket\x18\x96\x01 \x01(\v2\x1e.lineal.peer.v1.DeletionTicketR\x0edeletionTicket\x12\"\n" +
+	"\ris_other_head\x18, \x01(\bR\visOtherHeadB\n" +
 	"\n" +
-	"\b_cut_seq\"\xca\x03\n" +
+	"\b_cut_seq\"\xc6\x01\n" +
+	"\n" +
+	"RevivalEnd\x12)\n" +
+	"\x10store_generation\x18\x01 \x01(\x06R\x0fstoreGeneration\x12\x19\n" +
+	"\bhead_seq\x18\x02 \x01(\x04R\aheadSeq\x12\x1b\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\x12-\n" +
+	"\x13is_from_own_cluster\x18\x04 \x01(\bR\x10isFromOwnCluster\x12&\n" +
+	"\x0fis_from_archive\x18\x05 \x01(\bR\risFromArchive\"\xca\x03\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x19\n" +
 	"\bbase_seq\x18\x02 \x01(\x04R\abaseSeq\x12(\n" +
@@ -2106,7 +2213,7 @@ func file_lineal_peer_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_peer_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_peer_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_lineal_peer_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_lineal_peer_v1_link_proto_goTypes = []any{
 	(Deletion_Step)(0),         // 0: lineal.peer.v1.Deletion.Step
 	(HistoryChange_Kind)(0),    // 1: lineal.peer.v1.HistoryChange.Kind
@@ -2127,13 +2234,14 @@ var file_lineal_peer_v1_link_proto_goTypes = []any{
 	(*DeletionTicket)(nil),     // 16: lineal.peer.v1.DeletionTicket
 	(*HistoryChange)(nil),      // 17: lineal.peer.v1.HistoryChange
 	(*Response)(nil),           // 18: lineal.peer.v1.Response
-	(*Append)(nil),             // 19: lineal.peer.v1.Append
-	(*AppendResult)(nil),       // 20: lineal.peer.v1.AppendResult
-	(*Duplicate)(nil),          // 21: lineal.peer.v1.Duplicate
-	(*wire.Update)(nil),        // 22: lineal.v1.Update
-	(*wire.ClientMessage)(nil), // 23: lineal.v1.ClientMessage
-	(*wire.ServerMessage)(nil), // 24: lineal.v1.ServerMessage
-	(*wire.Block)(nil),         // 25: lineal.v1.Block
+	(*RevivalEnd)(nil),         // 19: lineal.peer.v1.RevivalEnd
+	(*Append)(nil),             // 20: lineal.peer.v1.Append
+	(*AppendResult)(nil),       // 21: lineal.peer.v1.AppendResult
+	(*Duplicate)(nil),          // 22: lineal.peer.v1.Duplicate
+	(*wire.Update)(nil),        // 23: lineal.v1.Update
+	(*wire.ClientMessage)(nil), // 24: lineal.v1.ClientMessage
+	(*wire.ServerMessage)(nil), // 25: lineal.v1.ServerMessage
+	(*wire.Block)(nil),         // 26: lineal.v1.Block
 }
 var file_lineal_peer_v1_link_proto_depIdxs = []int32{
 	4,  // 0: lineal.peer.v1.RelayBatch.messages:type_name -> lineal.peer.v1.RelayMessage
@@ -2146,30 +2254,31 @@ var file_lineal_peer_v1_link_proto_depIdxs = []int32{
 	14, // 7: lineal.peer.v1.RelayMessage.request:type_name -> lineal.peer.v1.Request
 	7,  // 8: lineal.peer.v1.RelayMessage.withdraw:type_name -> lineal.peer.v1.Empty
 	9,  // 9: lineal.peer.v1.LeaderMessage.detached:type_name -> lineal.peer.v1.Detached
-	22, // 10: lineal.peer.v1.LeaderMessage.update:type_name -> lineal.v1.Update
+	23, // 10: lineal.peer.v1.LeaderMessage.update:type_name -> lineal.v1.Update
 	13, // 11: lineal.peer.v1.LeaderMessage.device_output:type_name -> lineal.peer.v1.DeviceOutput
 	7,  // 12: lineal.peer.v1.LeaderMessage.store_deleted:type_name -> lineal.peer.v1.Empty
 	18, // 13: lineal.peer.v1.LeaderMessage.response:type_name -> lineal.peer.v1.Response
 	6,  // 14: lineal.peer.v1.LeaderMessage.epoch:type_name -> lineal.peer.v1.Epoch
 	10, // 15: lineal.peer.v1.Detached.location:type_name -> lineal.peer.v1.Location
-	23, // 16: lineal.peer.v1.DeviceInput.message:type_name -> lineal.v1.ClientMessage
-	24, // 17: lineal.peer.v1.DeviceOutput.message:type_name -> lineal.v1.ServerMessage
-	19, // 18: lineal.peer.v1.Request.append:type_name -> lineal.peer.v1.Append
+	24, // 16: lineal.peer.v1.DeviceInput.message:type_name -> lineal.v1.ClientMessage
+	25, // 17: lineal.peer.v1.DeviceOutput.message:type_name -> lineal.v1.ServerMessage
+	20, // 18: lineal.peer.v1.Request.append:type_name -> lineal.peer.v1.Append
 	7,  // 19: lineal.peer.v1.Request.read_head:type_name -> lineal.peer.v1.Empty
 	15, // 20: lineal.peer.v1.Request.delete_store:type_name -> lineal.peer.v1.Deletion
 	17, // 21: lineal.peer.v1.Request.change_history:type_name -> lineal.peer.v1.HistoryChange
-	0,  // 22: lineal.peer.v1.Deletion.step:type_name -> lineal.peer.v1.Deletion.Step
-	16, // 23: lineal.peer.v1.Deletion.ticket:type_name -> lineal.peer.v1.DeletionTicket
-	1,  // 24: lineal.peer.v1.HistoryChange.kind:type_name -> lineal.peer.v1.HistoryChange.Kind
-	20, // 25: lineal.peer.v1.Response.append_result:type_name -> lineal.peer.v1.AppendResult
-	16, // 26: lineal.peer.v1.Response.deletion_ticket:type_name -> lineal.peer.v1.DeletionTicket
-	25, // 27: lineal.peer.v1.Append.import:type_name -> lineal.v1.Block
-	21, // 28: lineal.peer.v1.AppendResult.duplicates:type_name -> lineal.peer.v1.Duplicate
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 22: lineal.peer.v1.Request.end_revival:type_name -> lineal.peer.v1.RevivalEnd
+	0,  // 23: lineal.peer.v1.Deletion.step:type_name -> lineal.peer.v1.Deletion.Step
+	16, // 24: lineal.peer.v1.Deletion.ticket:type_name -> lineal.peer.v1.DeletionTicket
+	1,  // 25: lineal.peer.v1.HistoryChange.kind:type_name -> lineal.peer.v1.HistoryChange.Kind
+	21, // 26: lineal.peer.v1.Response.append_result:type_name -> lineal.peer.v1.AppendResult
+	16, // 27: lineal.peer.v1.Response.deletion_ticket:type_name -> lineal.peer.v1.DeletionTicket
+	26, // 28: lineal.peer.v1.Append.import:type_name -> lineal.v1.Block
+	22, // 29: lineal.peer.v1.AppendResult.duplicates:type_name -> lineal.peer.v1.Duplicate
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_lineal_peer_v1_link_proto_init() }
@@ -2202,6 +2311,7 @@ func file_lineal_peer_v1_link_proto_init() {
 		(*Request_ReadHead)(nil),
 		(*Request_DeleteStore)(nil),
 		(*Request_ChangeHistory)(nil),
+		(*Request_EndRevival)(nil),
 	}
 	file_lineal_peer_v1_link_proto_msgTypes[13].OneofWrappers = []any{}
 	file_lineal_peer_v1_link_proto_msgTypes[16].OneofWrappers = []any{}
@@ -2211,7 +2321,7 @@ func file_lineal_peer_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_peer_v1_link_proto_rawDesc), len(file_lineal_peer_v1_link_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

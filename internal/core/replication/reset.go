@@ -96,8 +96,11 @@ func (h *Host) ResetGroup(reset Reset) error {
 		return nil
 	}
 	r.reset, r.recovery.isComparing = &reset, true
-	// An entry that the leader has acknowledged may not be known here as committed.
-	r.recovery.learnCommit(last)
+	// An entry that the leader has acknowledged may not be known here as committed. In a partition, the
+	// bootstrap applies those entries, because their stores must be cut at the last event that is known to be.
+	if reset.Group == MetadataGroup {
+		r.recovery.learnCommit(last)
+	}
 	r.markDirty()
 	return nil
 }
@@ -147,9 +150,9 @@ func (h *Host) ListUnappliedValues() []storage.Value {
 	return values
 }
 
-// advanceReset replaces r once it has applied its whole log.
+// advanceReset replaces r once it has stored its log, and applied all that is committed.
 func (r *replica) advanceReset() {
-	if r.applied == r.log.last {
+	if r.applied.Index >= r.hardState.GetCommit() && r.pendingWriteCount == 0 {
 		r.close()
 		r.host.startResetReplica(r.reset)
 	}
@@ -163,7 +166,7 @@ func (h *Host) startResetReplica(reset *Reset) {
 	keepsDamagedStores := isDamaged && reset.Group != MetadataGroup
 	keepsStores := reset.Last.Index > 0 || keepsDamagedStores || reset.NewerStores != nil
 	r := h.bootstrapReplica(Group{ID: reset.Group, Nodes: reset.Voters}, &storage.Bootstrap{
-		Applied: start, Values: reset.Values, KeepsStores: keepsStores, AppliesLog: keepsDamagedStores, NewerStores: reset.NewerStores,
+		Applied: start, Values: reset.Values, KeepsStores: keepsStores, AppliesLog: keepsStores && reset.Group != MetadataGroup && (isDamaged || reset.NewerStores == nil), NewerStores: reset.NewerStores,
 	})
 	if isDamaged {
 		// The tombstone may be what is damaged.

@@ -21,6 +21,8 @@
 //     partition must recover within 20 s, unless it reports that it awaits the missing node.
 //  5. A tenth of the seeds have an outage that needs an operator's command, during which nodes fail again. In one
 //     of fifty, a voter fails during a change of membership.
+//  6. In a seventh of the seeds, an operator deletes and revives a store while nodes fail or get old disks. Clients
+//     read its blocks from any replica, and must agree on each position of each generation.
 //
 // Throughout, clients must agree on each position, fresh reads and rejections must include all earlier
 // confirmations, and no head may regress. An isolated node must report staleness within 4 s.

@@ -51,6 +51,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		planted.SwitchWithoutBackfill:        {checker.Topics},
 		planted.RouteWithoutTopics:           {checker.Topics},
 		planted.ApplyPartialExcerpt:          {checker.Topics},
+		planted.ReadAnyGeneration:            {checker.P1},
 		planted.SkipScopeCheck:               {checker.P6},
 		planted.OfferBeforeDependencies:      {checker.P6},
 	} {

@@ -120,6 +120,9 @@ func (w *world) runPhases() {
 	if w.scenario.hasMoves && w.drawChance(swapPhaseShare) {
 		w.runSwapPhase()
 	}
+	if w.result.Seed%revivalSeedPeriod == 0 {
+		w.runRevivalPhase()
+	}
 	w.checkHistory()
 }
 

@@ -39,7 +39,7 @@ func TestFixedSeeds(t *testing.T) {
 		"device: event forbidden", "device: atomic commit forbidden", "gateway: forbidden replacement", "gateway: slow fan-out",
 		"placement: node changes its set", "placement: group moves between sets", "gateway: paused session gets blocks",
 		"gateway: backfill", "gateway: partial excerpt", "device: switch to the whole store", "device: pending event holds a key",
-		"device: replacement outside the subscription",
+		"device: replacement outside the subscription", "revival: ended", "revival: old disk", "revival: read of another generation refused",
 	} {
 		require.Contains(t, summary.PathCounts, path)
 	}

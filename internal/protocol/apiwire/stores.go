@@ -58,6 +58,8 @@ type StoreHead struct {
 	StoreID   string `json:"store_id"`
 	HeadSeq   uint64 `json:"head_seq"`
 	IsDeleted bool   `json:"is_deleted,omitzero"`
+	// Generation is set in the feed, unless the store is deleted. While it stays the same, the store's log only grows.
+	Generation eventlog.StoreGeneration `json:"generation,omitzero"`
 }
 
 // StorePage is a part of the list or of the feed.

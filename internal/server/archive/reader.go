@@ -135,12 +135,15 @@ func (r *Reader) readRest(ctx context.Context, storeID string, timeline uint64, 
 	if head == nil || timeline < head.GetMinTimeline() || timeline > head.GetTimeline() {
 		return fmt.Errorf("store %q has no timeline %d in %s: %w", storeID, timeline, r.bucket.Locate(""), ErrPurged)
 	}
-	newFragment := func() *backupwire.Fragment {
-		fragment := &backupwire.Fragment{StoreId: storeID, EndSeq: cursor.Seq, EndHash: cursor.Hash, HasMore: true}
-		if timeline == head.GetTimeline() {
-			fragment.CutSeq = head.CutSeq
+	cutSeq := head.CutSeq
+	if timeline != head.GetTimeline() {
+		var err error
+		if cutSeq, err = r.findTimelineCut(ctx, head, timeline); err != nil {
+			return err
 		}
-		return fragment
+	}
+	newFragment := func() *backupwire.Fragment {
+		return &backupwire.Fragment{StoreId: storeID, EndSeq: cursor.Seq, EndHash: cursor.Hash, CutSeq: cutSeq, HasMore: true}
 	}
 	for _, listed := range r.stored.selectExtents(storeID, timeline) {
 		if listed.hasTombstones() {

@@ -50,18 +50,25 @@ func VerifyStore(ctx context.Context, source *Source, request StoreRequest, opti
 // RestoreStore is Restore for one store, which should have passed VerifyStore. Unlike that, it revives a deleted store of the same ID.
 func RestoreStore(ctx context.Context, client *apiclient.Client, source *Source, request StoreRequest, options Options) (Report, error) {
 	job := newRestoration(client, options)
-	callRevival := func(path string) error {
-		if cmp.Or(request.TargetID, request.StoreID) != request.StoreID {
-			return nil
+	end := backupwire.RevivalEnd{Revival: backupwire.Revival{StoreID: request.StoreID}, SourceClusterID: source.ClusterID, IsFromArchive: source.StartTime.IsZero()}
+	isCopy := cmp.Or(request.TargetID, request.StoreID) != request.StoreID
+	if !isCopy {
+		if err := client.CallJSON(ctx, http.MethodPost, backupwire.RevivalPath, map[string]string{"store_id": request.StoreID}, &end.Revival); err != nil {
+			return job.report, err
 		}
-		return client.CallJSON(ctx, http.MethodPost, path, map[string]string{"store_id": request.StoreID}, nil)
 	}
-	err := callRevival(backupwire.RevivalPath)
-	if err == nil {
-		err = job.restorePages(ctx, source.readSelection(ctx, request, new(archive.StoreInfo)))
-	}
-	if err == nil && job.report.ConflictCount+job.report.SkippedStoreCount == 0 {
-		err = callRevival(backupwire.RevivalEndPath)
+	err := job.restorePages(ctx, func(yield func(*backupwire.Page, error) bool) {
+		for page, err := range source.readSelection(ctx, request, new(archive.StoreInfo)) {
+			for _, fragment := range page.GetFragments() {
+				fragment.StoreGeneration, end.Head = uint64(end.Generation), fragment.End()
+			}
+			if !yield(page, err) {
+				return
+			}
+		}
+	})
+	if err == nil && !isCopy && job.report.ConflictCount+job.report.SkippedStoreCount == 0 {
+		err = client.CallJSON(ctx, http.MethodPost, backupwire.RevivalEndPath, end, nil)
 	}
 	return job.report, err
 }

@@ -160,7 +160,7 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	if err := eventlog.ValidateName("store ID", storeID); err != nil {
 		return false, err
 	}
-	history, err := r.target.ReadHistory(ctx, storeID)
+	history, err := r.readHistory(ctx, fragment)
 	switch head := history.Head; {
 	case fragment.GetIsDeleted() && errors.Is(err, backend.ErrStoreDeleted):
 		return false, nil
@@ -185,7 +185,7 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	}
 	isChanged = history.Head.Seq < end.Seq
 	for encoded := range slices.Chunk(fragment.GetTombstones(), maxTombstoneCount) {
-		isAppended, err := r.restoreTombstones(ctx, storeID, encoded, end.Seq)
+		isAppended, err := r.restoreTombstones(ctx, pipeline, encoded, end.Seq)
 		if err != nil {
 			return false, err
 		}
@@ -194,14 +194,23 @@ func (r *pageRestore) restoreFragment(ctx context.Context, fragment *backupwire.
 	return isChanged, nil
 }
 
+// readHistory lets only the fragments of its current revival reach a store that is being revived.
+func (r *pageRestore) readHistory(ctx context.Context, fragment *backupwire.Fragment) (backend.History, error) {
+	if fragment.GetStoreGeneration() == 0 {
+		return r.config.Backend.ReadHistory(ctx, fragment.GetStoreId())
+	}
+	history, err := r.target.ReadHistory(ctx, fragment.GetStoreId())
+	if err == nil && uint64(history.Generation) != fragment.GetStoreGeneration() {
+		err = fmt.Errorf("another revival or restore, or an accepted loss, has interrupted this revival: %w", eventlog.ErrInvalid)
+	}
+	return history, err
+}
+
 func (r *pageRestore) newImport(fragment *backupwire.Fragment, history backend.History) *blockImport {
 	log := eventlog.LogID{StoreID: fragment.GetStoreId(), Generation: history.Generation}
 	pipeline := &blockImport{Server: r.Server, LogID: log, head: history.Head, maxBlockSize: eventlog.MaxPlainSize, isRestore: !fragment.GetIsCopy()}
-	// The first write of a restore starts an epoch in a partition without cuts.
-	pipeline.readGeneration = func(ctx context.Context) (eventlog.StoreGeneration, error) {
-		current, err := r.target.ReadHistory(ctx, log.StoreID)
-		return current.Generation, err
-	}
+	// Outside a revival, the first write of a restore starts an epoch in a partition without cuts.
+	pipeline.followsGeneration = fragment.GetStoreGeneration() == 0
 	return pipeline
 }
 
@@ -267,7 +276,8 @@ func decodeTombstones(encoded []*backupwire.EventKey, headSeq uint64) (keys []ev
 }
 
 // restoreTombstones appends those of the result of decodeTombstones that the store lacks.
-func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, encoded []*backupwire.EventKey, headSeq uint64) (isAppended bool, _ error) {
+func (r *pageRestore) restoreTombstones(ctx context.Context, pipeline *blockImport, encoded []*backupwire.EventKey, headSeq uint64) (isAppended bool, _ error) {
+	storeID := pipeline.StoreID
 	keys, err := decodeTombstones(encoded, headSeq)
 	if err != nil {
 		return false, err
@@ -277,7 +287,7 @@ func (r *pageRestore) restoreTombstones(ctx context.Context, storeID string, enc
 		for _, key := range keys {
 			records = eventlog.AppendTombstone(records, key)
 		}
-		result, err := r.config.Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Records: records, IsRestore: true})()
+		result, err := r.config.Backend.StartAppend(ctx, storeID, sequencer.AppendRequest{Records: records, IsRestore: true, StoreGeneration: pipeline.getRequiredGeneration()})()
 		if err != nil || result.Status == sequencer.AppendCommitted {
 			return true, err
 		}

@@ -48,8 +48,8 @@ type blockImport struct {
 	eventlog.LogID
 	maxBlockSize int
 	isRestore    bool
-	// readGeneration is set if the import may itself change the generation, which it then follows.
-	readGeneration func(ctx context.Context) (eventlog.StoreGeneration, error)
+	// followsGeneration is set if the import may itself change the generation.
+	followsGeneration bool
 	// schema, if it is not nil, applies to the events that the store lacks.
 	schema     *schemas.Schema
 	mapVersion uint64
@@ -184,7 +184,7 @@ func validateBlock(block eventlog.Block, schema *schemas.Schema, headSeq uint64)
 
 // getRequiredGeneration returns the sequencer.AppendRequest.StoreGeneration of the import's writes.
 func (i *blockImport) getRequiredGeneration() eventlog.StoreGeneration {
-	if i.readGeneration != nil {
+	if i.followsGeneration {
 		return 0
 	}
 	return i.Generation
@@ -192,13 +192,15 @@ func (i *blockImport) getRequiredGeneration() eventlog.StoreGeneration {
 
 func (i *blockImport) verifyCursor(ctx context.Context, cursor eventlog.Cursor) error {
 	err := i.clusterLog.Verify(ctx, i.LogID, cursor, i.head)
-	if i.readGeneration == nil || !errors.Is(err, backend.ErrGenerationChanged) {
+	if !i.followsGeneration || !errors.Is(err, backend.ErrGenerationChanged) {
 		return err
 	}
-	if i.Generation, err = i.readGeneration(ctx); err != nil {
+	log, history, err := i.clusterLog.openLog(ctx, i.StoreID)
+	if err != nil {
 		return err
 	}
-	return i.clusterLog.Verify(ctx, i.LogID, cursor, eventlog.Cursor{})
+	i.LogID = log
+	return i.clusterLog.Verify(ctx, log, cursor, history.Head)
 }
 
 func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) error {

@@ -145,11 +145,6 @@ func (s *clientServer) evictStore(_ context.Context, storeID string) (struct{}, 
 	return struct{}{}, nil
 }
 
-func (s *clientServer) evictAll(context.Context, struct{}) (struct{}, error) {
-	s.stores.EvictAll()
-	return struct{}{}, nil
-}
-
 // guardStart answers in the place of next while the node has no engine, or its stores are incomplete.
 func (s *clientServer) guardStart(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {

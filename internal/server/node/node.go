@@ -153,7 +153,7 @@ func (n *Node) createComponents() (err error) {
 	n.clients.addOperatorRoutes(&adminapi.Server{
 		Env: env, Leaders: leaders, Reader: n.Backend.Reader, Stores: n.clients.stores, Archive: n.archive, Disk: n.disk, Marks: marks,
 		Status: n.Status, Cluster: n.Cluster, Starter: n.starter, Membership: n.Membership, Recovery: n.Recovery,
-		EvictStore: rpc.Register(n.calls, "evict_store", n.evictCachedStore), EvictAll: rpc.Register(n.calls, "evict_all", n.clients.evictAll),
+		EvictStore:    rpc.Register(n.calls, "evict_store", n.evictCachedStore),
 		AcceptsTokens: len(config.Auth.Secret) > 0 || config.Auth.JWKSURL != "",
 	})
 	return nil

@@ -86,3 +86,12 @@ func TestRemoveUnusedKeepsFilesOfOtherPrograms(t *testing.T) {
 		require.FileExists(t, filepath.Join(s.directory, name))
 	}
 }
+
+func TestManifestBelongsToItsGeneration(t *testing.T) {
+	s, log := New(t.TempDir()), eventlog.LogID{StoreID: testStoreID, Generation: 1}
+	_, err := s.Publish(time.Now(), log, &viewsnapshot.Manifest{ReducerVersion: 1})
+	require.NoError(t, err)
+	require.NotNil(t, s.ReadManifest(log, 1))
+	log.Generation++
+	require.Nil(t, s.ReadManifest(log, 1))
+}

@@ -101,9 +101,11 @@ type Fragment struct {
 	// In a restore: the events come from another store, so no client holds a sequence number of this one.
 	IsCopy bool `protobuf:"varint,150,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	// Instead of blocks: encoded storage.Summary values of consecutive events, which stay in the archive.
-	Summaries     [][]byte `protobuf:"bytes,151,rep,name=summaries,proto3" json:"summaries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Summaries [][]byte `protobuf:"bytes,151,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	// In a revival: the generation that its start has returned. Without it, a store that is being revived counts as deleted.
+	StoreGeneration uint64 `protobuf:"fixed64,152,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Fragment) Reset() {
@@ -218,6 +220,13 @@ func (x *Fragment) GetSummaries() [][]byte {
 		return x.Summaries
 	}
 	return nil
+}
+
+func (x *Fragment) GetStoreGeneration() uint64 {
+	if x != nil {
+		return x.StoreGeneration
+	}
+	return 0
 }
 
 type EventKey struct {
@@ -335,9 +344,11 @@ type StoreProgress struct {
 	CursorSeq  uint64 `protobuf:"varint,3,opt,name=cursor_seq,json=cursorSeq,proto3" json:"cursor_seq,omitempty"`
 	CursorHash uint64 `protobuf:"fixed64,4,opt,name=cursor_hash,json=cursorHash,proto3" json:"cursor_hash,omitempty"`
 	// The last index key that was searched for tombstones.
-	ScannedKey    *EventKey `protobuf:"bytes,5,opt,name=scanned_key,json=scannedKey,proto3" json:"scanned_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ScannedKey *EventKey `protobuf:"bytes,5,opt,name=scanned_key,json=scannedKey,proto3" json:"scanned_key,omitempty"`
+	// The store's generation when its first fragment was read.
+	StoreGeneration uint64 `protobuf:"fixed64,6,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreProgress) Reset() {
@@ -403,6 +414,13 @@ func (x *StoreProgress) GetScannedKey() *EventKey {
 		return x.ScannedKey
 	}
 	return nil
+}
+
+func (x *StoreProgress) GetStoreGeneration() uint64 {
+	if x != nil {
+		return x.StoreGeneration
+	}
+	return 0
 }
 
 type PageRequest struct {
@@ -612,7 +630,7 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\x1dlineal/backup/v1/backup.proto\x12\x10lineal.backup.v1\"p\n" +
 	"\x04Page\x128\n" +
 	"\tfragments\x18\x01 \x03(\v2\x1a.lineal.backup.v1.FragmentR\tfragments\x12.\n" +
-	"\x04next\x18\x02 \x01(\v2\x1a.lineal.backup.v1.PositionR\x04next\"\x99\x03\n" +
+	"\x04next\x18\x02 \x01(\v2\x1a.lineal.backup.v1.PositionR\x04next\"\xc5\x03\n" +
 	"\bFragment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12\x17\n" +
@@ -629,7 +647,8 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"plain_size\x18\t \x01(\x04R\tplainSize\x12\x1c\n" +
 	"\acut_seq\x18( \x01(\x04H\x00R\x06cutSeq\x88\x01\x01\x12\x18\n" +
 	"\ais_copy\x18\x96\x01 \x01(\bR\x06isCopy\x12\x1d\n" +
-	"\tsummaries\x18\x97\x01 \x03(\fR\tsummariesB\n" +
+	"\tsummaries\x18\x97\x01 \x03(\fR\tsummaries\x12*\n" +
+	"\x10store_generation\x18\x98\x01 \x01(\x06R\x0fstoreGenerationB\n" +
 	"\n" +
 	"\b_cut_seq\"7\n" +
 	"\bEventKey\x12\x1b\n" +
@@ -637,7 +656,7 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"b\n" +
 	"\bPosition\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12;\n" +
-	"\bprogress\x18\x02 \x01(\v2\x1f.lineal.backup.v1.StoreProgressR\bprogress\"\xd0\x01\n" +
+	"\bprogress\x18\x02 \x01(\v2\x1f.lineal.backup.v1.StoreProgressR\bprogress\"\xfb\x01\n" +
 	"\rStoreProgress\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x12'\n" +
 	"\x0ftombstone_count\x18\x02 \x01(\x04R\x0etombstoneCount\x12\x1d\n" +
@@ -646,7 +665,8 @@ const file_lineal_backup_v1_backup_proto_rawDesc = "" +
 	"\vcursor_hash\x18\x04 \x01(\x06R\n" +
 	"cursorHash\x12;\n" +
 	"\vscanned_key\x18\x05 \x01(\v2\x1a.lineal.backup.v1.EventKeyR\n" +
-	"scannedKey\"\xf7\x01\n" +
+	"scannedKey\x12)\n" +
+	"\x10store_generation\x18\x06 \x01(\x06R\x0fstoreGeneration\"\xf7\x01\n" +
 	"\vPageRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +

@@ -22,8 +22,8 @@ const (
 	RestoreStartPath = "/v1/admin/restore/start"
 	// RestorePath answers the POST of a Page, with one fragment for each store, with a RestoreResult.
 	RestorePath = "/v1/admin/restore"
-	// RevivalPath takes the POST of {"store_id": "…"}, and turns that store into an empty one if it is deleted.
-	// For clients it stays deleted until the same POST to RevivalEndPath.
+	// RevivalPath takes the POST of {"store_id": "…"}, turns that store into an empty one if it is deleted, and returns
+	// a Revival. For clients the store stays deleted until the POST of a RevivalEnd to RevivalEndPath.
 	RevivalPath    = "/v1/admin/restore/revive"
 	RevivalEndPath = "/v1/admin/restore/end-revival"
 	// ContentType is the media type of those messages.
@@ -42,6 +42,21 @@ const TombstoneCost = 1 << 10
 type Source struct {
 	ClusterID      string `json:"cluster_id"`
 	PartitionCount int    `json:"partition_count"`
+}
+
+// Revival names one revival of a store. Its Generation is 0 if the store was not deleted.
+type Revival struct {
+	StoreID    string                   `json:"store_id"`
+	Generation eventlog.StoreGeneration `json:"generation,omitzero"`
+}
+
+// RevivalEnd opens a revived store, if that ends at Head.
+type RevivalEnd struct {
+	Revival
+	Head eventlog.Cursor `json:"head"`
+	// SourceClusterID and IsFromArchive describe the source of the events.
+	SourceClusterID string `json:"source_cluster_id"`
+	IsFromArchive   bool   `json:"is_from_archive"`
 }
 
 // End returns the store's cursor after f.

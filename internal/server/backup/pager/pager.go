@@ -40,27 +40,32 @@ func ReadPage(snapshot *storage.Snapshot, position *backupwire.Position, targetS
 	builder := pageBuilder{snapshot: snapshot, page: &backupwire.Page{}, remainingSize: targetSize}
 	storeID := position.GetStoreId()
 	if progress := position.GetProgress(); progress != nil {
-		head, err := snapshot.ReadHead(storeID)
+		head, err := snapshot.ReadStore(storeID)
 		if err != nil {
 			return nil, err
 		}
-		if (head.Seq < progress.GetHeadSeq() || head.TombstoneCount < progress.GetTombstoneCount()) && !head.IsDeleted {
+		if (head.Seq < progress.GetHeadSeq() || head.TombstoneCount < progress.GetTombstoneCount()) && !head.IsHidden() {
 			return nil, fmt.Errorf("store %q has head %d and %d tombstones, expected at least %d and %d: %w",
 				storeID, head.Seq, head.TombstoneCount, progress.GetHeadSeq(), progress.GetTombstoneCount(), eventlog.ErrHistoryMismatch)
+		}
+		if uint64(head.Generation) != progress.GetStoreGeneration() && !head.IsHidden() {
+			return nil, fmt.Errorf("store %q was revived or restored, or has lost data, while it was read: %w", storeID, eventlog.ErrHistoryMismatch)
 		}
 		if err := builder.addStore(storeID, head, proto.CloneOf(progress)); err != nil || builder.page.Next != nil {
 			return builder.page, err
 		}
 	}
 	for {
-		stores, err := snapshot.ListStores(storeID, listedStoreCount)
+		stores, err := snapshot.ListStoreStates(storeID, listedStoreCount)
 		if err != nil || len(stores) == 0 {
 			return builder.page, err
 		}
 		for _, store := range stores {
 			storeID = store.ID
-			progress := &backupwire.StoreProgress{HeadSeq: store.Head.Seq, TombstoneCount: store.Head.TombstoneCount, CursorHash: eventlog.StartCursor(storeID).Hash}
-			if err := builder.addStore(storeID, store.Head, progress); err != nil || builder.page.Next != nil {
+			progress := &backupwire.StoreProgress{
+				HeadSeq: store.Seq, TombstoneCount: store.TombstoneCount, CursorHash: eventlog.StartCursor(storeID).Hash, StoreGeneration: uint64(store.Generation),
+			}
+			if err := builder.addStore(storeID, store.StoreState, progress); err != nil || builder.page.Next != nil {
 				return builder.page, err
 			}
 		}
@@ -68,9 +73,9 @@ func ReadPage(snapshot *storage.Snapshot, position *backupwire.Position, targetS
 }
 
 // addStore adds one fragment, and sets the next position if the page is full.
-func (b *pageBuilder) addStore(storeID string, head storage.Head, progress *backupwire.StoreProgress) error {
-	fragment := &backupwire.Fragment{StoreId: storeID, IsDeleted: head.IsDeleted}
-	if !head.IsDeleted {
+func (b *pageBuilder) addStore(storeID string, head storage.StoreState, progress *backupwire.StoreProgress) error {
+	fragment := &backupwire.Fragment{StoreId: storeID, IsDeleted: head.IsHidden()}
+	if !head.IsHidden() {
 		cutSeq, _, err := b.snapshot.FindCut(storeID, head.Seq)
 		if cutSeq < head.Seq {
 			fragment.CutSeq = &cutSeq

@@ -72,9 +72,8 @@ type Server struct {
 	Starter    *membership.Starter
 	Membership *membership.Manager
 	Recovery   *recovery.Executor
-	// EvictStore and EvictAll empty the caches of a node.
+	// EvictStore empties the caches of a node.
 	EvictStore rpc.Procedure[string, struct{}]
-	EvictAll   rpc.Procedure[struct{}, struct{}]
 	// AcceptsTokens is false on a node without authentication.
 	AcceptsTokens bool
 

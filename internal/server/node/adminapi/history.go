@@ -2,15 +2,11 @@ package adminapi
 
 import (
 	"context"
-	"errors"
-	"maps"
 	"net/http"
-	"slices"
 
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
-	"github.com/wistera/lineal/internal/server/node/nodeenv"
 	"github.com/wistera/lineal/internal/server/node/recovery"
 )
 
@@ -31,14 +27,9 @@ func (s *Server) acceptDataLoss(ctx context.Context, request recovery.LossReques
 	if err != nil || !request.IsConfirmed || len(isAffected) == 0 {
 		return result, err
 	}
-	// A node that kept running would sign its cached blocks of the lost history with the new key.
-	err = errors.Join(nodeenv.MapConcurrently(slices.Collect(maps.Keys(result.StartIDs)), func(nodeID uint64) error {
-		_, err := s.EvictAll(ctx, nodeID, struct{}{})
-		return err
-	})...)
 	// Old disks hold many partitions, and the others would stop one by one as their devices return.
 	// Those with a proof are last, so that a repetition completes an interrupted command.
-	if err == nil && len(result.ProvenLosses) > 0 {
+	if len(result.ProvenLosses) > 0 {
 		err = s.Leaders.ChangeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return !isAffected[partition] })
 	}
 	if err == nil {

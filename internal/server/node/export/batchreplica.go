@@ -29,9 +29,6 @@ const (
 	coldBatchTimeout, mixedBatchTimeout = rpc.ProcedureTimeout * 3 / 4, 200 * time.Millisecond
 )
 
-// errNeedsBarrier means that a replica's answer may be due to its lag.
-var errNeedsBarrier = errors.New("the replica may lag")
-
 // batchCall asks a node for the ranges that its replicas hold, in order, up to MaxSize bytes.
 type batchCall struct {
 	// Owner names the caller's share of the node.
@@ -51,7 +48,7 @@ type batchResult struct {
 }
 
 // batchReplica answers from this node's replicas, after one read barrier for each partition, because a replica may
-// have missed a deletion. Only the successful check of an empty range needs none, so an export starts without a leader.
+// have missed a deletion or a revival.
 type batchReplica struct {
 	env      *nodeenv.Environment
 	leaders  *requests.Client
@@ -71,13 +68,10 @@ type batchAnswer struct {
 
 func (r *batchReplica) readRanges(ctx context.Context, call batchCall) (batchResult, error) {
 	answer := &batchAnswer{batchReplica: r, batchCall: call}
-	startTime := time.Now()
-	deferred, err := answer.addRanges(ctx, call.Ranges, nil)
-	if err != nil || len(deferred) == 0 || answer.isFull {
-		return answer.batchResult, err
-	}
+	startTime, deferred := time.Now(), call.Ranges
 	// The wait for the archive is outside the lane, which the caller's other requests need.
 	for barriers := r.passBarriers(ctx, deferred); ; time.Sleep(requests.MinArchivePollDelay) {
+		var err error
 		deferred, err = answer.addRanges(ctx, deferred, barriers)
 		if age := time.Since(startTime); err != nil || len(deferred) == 0 || answer.isFull || age >= coldBatchTimeout || age >= mixedBatchTimeout && len(answer.Text) > 0 {
 			return answer.batchResult, err
@@ -120,7 +114,7 @@ func (r *batchReplica) passBarriers(ctx context.Context, ranges []apiwire.StoreR
 	return barriers
 }
 
-// addRanges returns the ranges that need a barrier, if barriers is nil, and otherwise those that await the archive.
+// addRanges returns the ranges that await the archive.
 func (a *batchAnswer) addRanges(ctx context.Context, ranges []apiwire.StoreRange, barriers map[uint64]*barrierResult) (deferred []apiwire.StoreRange, _ error) {
 	err := a.log.RunInLane(ctx, string(a.Owner), func() (int, error) {
 		a.readSize = 0
@@ -130,9 +124,7 @@ func (a *batchAnswer) addRanges(ctx context.Context, ranges []apiwire.StoreRange
 			if err != nil {
 				a.Text = a.Text[:startSize]
 			}
-			if errors.Is(err, errNeedsBarrier) {
-				deferred = append(deferred, current)
-			} else if isAwaitingArchive(err) {
+			if isAwaitingArchive(err) {
 				deferred, a.Failure = append(deferred, current), err.Error()
 			} else if err != nil {
 				a.FailedStoreIDs, a.Failure = append(a.FailedStoreIDs, current.StoreID), err.Error()
@@ -146,18 +138,12 @@ func (a *batchAnswer) addRanges(ctx context.Context, ranges []apiwire.StoreRange
 }
 
 func (a *batchAnswer) addRangeAt(current apiwire.StoreRange, barrier *barrierResult) error {
-	if barrier == nil {
-		if current.UntilSeq == nil || *current.UntilSeq > current.GetStart().Seq || a.addRange(current, false) != nil {
-			return errNeedsBarrier
-		}
-		return nil
-	}
 	if barrier.err != nil {
 		return barrier.err
 	}
 	_, err := reads.ReadAfterBarrier(a.replicas, current.StoreID, barrier.entry, func() (any, error) {
 		startSize, failure := len(a.Text), &apiwire.Error{Code: wire.CodeHistoryMismatch}
-		err := a.addRange(current, true)
+		err := a.addRange(current)
 		if errors.Is(err, backend.ErrStoreDeleted) {
 			failure.Code = wire.CodeStoreDeleted
 		} else if !errors.Is(err, eventlog.ErrHistoryMismatch) {
@@ -170,8 +156,8 @@ func (a *batchAnswer) addRangeAt(current apiwire.StoreRange, barrier *barrierRes
 	return err
 }
 
-// addRange appends an element, unless its first event does not fit. isCurrent means that the replica has passed a barrier.
-func (a *batchAnswer) addRange(current apiwire.StoreRange, isCurrent bool) error {
+// addRange appends an element, unless its first event does not fit.
+func (a *batchAnswer) addRange(current apiwire.StoreRange) error {
 	state, err := a.replicas.ReadStore(current.StoreID)
 	if err != nil {
 		return err
@@ -181,9 +167,7 @@ func (a *batchAnswer) addRange(current apiwire.StoreRange, isCurrent bool) error
 	log, head := eventlog.LogID{StoreID: current.StoreID, Generation: state.Generation}, state.Cursor
 	start, endSeq := current.GetStart(), head.Seq
 	if current.UntilSeq != nil {
-		if endSeq = min(endSeq, *current.UntilSeq); endSeq < *current.UntilSeq && !isCurrent {
-			return errNeedsBarrier
-		}
+		endSeq = min(endSeq, *current.UntilSeq)
 	}
 	if start.Seq >= head.Seq && start != head {
 		return newRangeMismatch(current.StoreID, start.Seq)

@@ -97,7 +97,7 @@ func readChanges(now time.Time, led *leader.Leader, call storeCall, terms map[ui
 		return strings.HasPrefix(storeID, call.Prefix) && call.Shard.Contains(storeID)
 	}, call.MaxCount)
 	for _, change := range changes {
-		result.Stores = append(result.Stores, apiwire.StoreHead{StoreID: change.StoreID, HeadSeq: change.HeadSeq, IsDeleted: change.IsDeleted})
+		result.Stores = append(result.Stores, apiwire.StoreHead{StoreID: change.StoreID, HeadSeq: change.HeadSeq, IsDeleted: change.IsDeleted, Generation: change.Generation})
 	}
 	for partition, afterID := range afterIDs {
 		position := result.Positions[partition]
@@ -116,10 +116,10 @@ func (r *storeReader) listPartition(stores []apiwire.StoreHead, partition uint64
 		if err != nil {
 			return nil, err
 		}
-		batch = slices.DeleteFunc(batch, func(store storage.StoreInfo) bool { return !strings.HasPrefix(store.ID, call.Prefix) })
+		batch = slices.DeleteFunc(batch, func(store storage.ListedStore) bool { return !strings.HasPrefix(store.ID, call.Prefix) })
 		for _, store := range batch {
 			if position.AfterStoreID = store.ID; call.Shard.Contains(store.ID) {
-				stores = append(stores, apiwire.StoreHead{StoreID: store.ID, HeadSeq: store.Head.Seq, IsDeleted: store.Head.IsDeleted})
+				stores = append(stores, describeStore(store.ID, store.StoreState, call.IsFeed))
 			}
 		}
 		if len(batch) < maxCount {
@@ -127,6 +127,17 @@ func (r *storeReader) listPartition(stores []apiwire.StoreHead, partition uint64
 		}
 	}
 	return stores, nil
+}
+
+func describeStore(storeID string, state storage.StoreState, isFeed bool) apiwire.StoreHead {
+	if state.IsHidden() {
+		return apiwire.StoreHead{StoreID: storeID, IsDeleted: true}
+	}
+	head := apiwire.StoreHead{StoreID: storeID, HeadSeq: state.Seq}
+	if isFeed {
+		head.Generation = state.Generation
+	}
+	return head
 }
 
 // startTermConfirmation has a majority confirm that term has lasted until after a listing. A deposed

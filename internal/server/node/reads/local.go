@@ -168,8 +168,8 @@ func ReadAfterBarrier[R any](r *LocalReader, storeID string, barrier storage.Ent
 }
 
 // ListStores returns up to maxCount stores of partition after afterID, in order. The caller checks that the replica is current.
-func (r *LocalReader) ListStores(partition uint64, afterID string, maxCount int) ([]storage.StoreInfo, error) {
-	stores, err := r.disk.DB.ListStores(partition, afterID, maxCount)
+func (r *LocalReader) ListStores(partition uint64, afterID string, maxCount int) ([]storage.ListedStore, error) {
+	stores, err := r.disk.DB.ListStoreStates(partition, afterID, maxCount)
 	if err != nil {
 		return nil, r.ConvertReadError(partition, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wistera/lineal/internal/base/memory"
+	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -19,20 +20,25 @@ import (
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
-func TestReplicaOfAnotherHistoryReportsNoOutcomes(t *testing.T) {
+// openReplica returns a replica that has applied command.
+func openReplica(t *testing.T, command storage.Command) *reads.LocalReader {
 	db, err := storage.Open(kv.NewMemory(), storage.Options{})
 	require.NoError(t, err)
-	buildBlock := func(eventID string) eventlog.Block {
-		return eventlog.NewBlock(eventlog.StartCursor("crew"), eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "c", ID: eventID, Type: "t", Data: []byte("1")}), 1)
-	}
-	command := storage.Command{Term: 1, Commits: []storage.StoreCommit{{StoreID: "crew", Commit: eventlog.Commit{Block: buildBlock("lost")}}}}
 	_, err = db.Apply([]storage.ApplyRequest{{Entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1)), Data: storage.EncodeCommand(command)}}}})
 	require.NoError(t, err)
 	initial, err := placement.NewInitialMap([]placement.Node{{ID: 1, PeerAddress: "127.0.0.1:1"}}, 1, 1)
 	require.NoError(t, err)
 	env := &nodeenv.Environment{}
 	env.Placement.Store(initial)
-	replicas := reads.NewLocalReader(env, &datadir.Disk{DB: db}, nil, func(uint64) bool { return false })
+	return reads.NewLocalReader(env, &datadir.Disk{DB: db}, func(uint64, error) {}, func(uint64) bool { return false })
+}
+
+func TestReplicaOfAnotherHistoryReportsNoOutcomes(t *testing.T) {
+	buildBlock := func(eventID string) eventlog.Block {
+		return eventlog.NewBlock(eventlog.StartCursor("crew"), eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "c", ID: eventID, Type: "t", Data: []byte("1")}), 1)
+	}
+	command := storage.Command{Term: 1, Commits: []storage.StoreCommit{{StoreID: "crew", Commit: eventlog.Commit{Block: buildBlock("lost")}}}}
+	replicas := openReplica(t, command)
 
 	state, err := replicas.ReadStore("crew")
 	require.NoError(t, err)
@@ -68,4 +74,14 @@ func TestReplicaBeforeATombstoneListsNoAuthors(t *testing.T) {
 	clientIDs, err := snapshots.listAuthors(t.Context(), 1, call)
 	require.NoError(t, err)
 	require.Equal(t, []string{"c"}, clientIDs)
+}
+
+func TestReplicaThatMayHaveMissedARevivalReportsNoDeletion(t *testing.T) {
+	replicas := openReplica(t, storage.Command{Term: 1, DeletedStores: []string{"crew"}})
+	_, blockErr := replicas.ReadBlocks(eventlog.LogID{StoreID: "crew", Generation: 1}, 0, 1)
+	_, outcomeErr := findOutcomesInHistory(replicas, snapshotCall{StoreID: "crew", Generation: 1})
+	for _, err := range []error{blockErr, outcomeErr} {
+		require.Error(t, err)
+		require.NotErrorIs(t, err, backend.ErrStoreDeleted)
+	}
 }
