@@ -4,7 +4,7 @@ Status: fixed
 
 **Found** by an independent tester. With `until_seq`, a replica answered `store-events` without its leader, so one that was cut off returned the events of a store that had been deleted meanwhile. No release had it.
 
-**Fix.** Events follow a read barrier: one for each partition of a request, all at once. A request asks each partition's leader first. An empty range, which only checks a cursor, still needs no barrier; otherwise no export could start while one partition has no leader.
+**Fix.** Events follow a read barrier: one for each partition of a request, all at once. A request asks each partition's leader first. At first an empty range, which only checks a cursor, needed no barrier, so that an export could start while a partition had no leader. It could then miss a deletion, or confirm a cursor that a revival had removed. It now passes the barrier too, and an export with a cursor in such a partition waits at its start.
 
 **Cost.** `bench/export -stores 10000` with three nodes and one worker, side by side with the old version:
 

@@ -1,6 +1,6 @@
 # K490: after an interrupted revival, `--until` opens the store with later events
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the operator's tools.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** The request that ends a revival names no position, so `serveRevivalEnd` opens the store at any head. The events of an unfinished revival count as content that a restore must keep, although no client has seen them there.
 
-**Script.** [`repro/restore/resumed-revival-ignores-until`](../repro/restore/resumed-revival-ignores-until/README.md)
+**Fix.** Every request of a revival names its [generation](store-generation.md), and the last one also the head that the source ends at. The leader opens the store only if both match. Otherwise the command fails, and asks for `delete-store` first. The `lineal restore --store` of 0.4.0 names neither, so it cannot revive a store on newer nodes. Script: `restore/resumed-revival-ignores-until`.
+
+**Test.** `TestRevivalOpensOnlyWithTheEventsOfItsSource` in `cmd/lineal`.
