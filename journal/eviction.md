@@ -22,7 +22,7 @@ The first plan was a replicated command: the leader reads a range back and propo
 | A snapshot mixes two replicas' blocks and indexes | The sender lets the receiver keep blocks only if the evicted ones stay a prefix that the sender's indexes cover. No eviction commits during an installation. | `TestReplicasThatEvictIndependentlyGiveTheSameAnswers` |
 | The node gets another archive | Its start fails if the URL has changed and the ID differs. With the same URL it starts, and the partition's uploads stop. | `TestNodeWithEvictedEventsRefusesAnotherArchive` |
 
-Two cases remain, with or without an agreement. A cluster that has been taken over loses the evicted events of a store that its successor deletes. And a loss that undoes a deletion after its purge leaves headers without blocks. Both need an operator's deletion, and reads then fail with the cause.
+Two cases remain, with or without an agreement. A cluster that has been taken over loses the evicted events of a store that its successor deletes. And a loss that undoes a deletion after its purge leaves headers without blocks. Both need an operator's deletion, and reads then fail with the cause. [A later design](purge-conditions.md) covers them.
 
 The price is three reads of each byte instead of one. In return there is no new command, and nodes may have different sizes.
 

@@ -1,6 +1,6 @@
 # K488: a takeover purges a revived store because of an old deletion marker
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the operator's tools.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause.** `upload.addStore` applies a deletion to an archived head of another epoch without a comparison, and `checkNotBehind` skips deleted stores. A marker does not say which deletion it stands for. By reading, `accept-data-loss` on a disk from before the revival has the same effect.
 
-**Script.** [`repro/restore/takeover-purges-revived-store`](../repro/restore/takeover-purges-revived-store/README.md)
+**Fix.** The archive applies a deletion only if the cluster has had the store open since its last restore, accepted loss or takeover, or if an operator has confirmed it since, with `delete-store` or with `--deleted-stores` at the takeover. Otherwise the store stays, and the status names it. See [purges](purge-conditions.md).
+
+**Cost.** A deletion that was not uploaded before such an event must be repeated after a revival.
+
+**Script.** `restore/takeover-purges-revived-store`
+
+**Test.** `TestDeletionFromAnotherHistoryNeedsAConfirmation`

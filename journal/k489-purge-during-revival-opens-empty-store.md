@@ -1,6 +1,6 @@
 # K489: a purge during `restore --store` reopens the store empty
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the operator's tools.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause.** `RestoreStore` begins the revival before it reads the archive again. The uploader takes the half-revived store for a live one and clears the deletion time of its purged head, so the rerun finds a live store with no event.
 
-**Script.** [`repro/restore/purge-during-revival-opens-empty-store`](../repro/restore/purge-during-revival-opens-empty-store/README.md)
+**Fix.** That of [K530](k530-interrupted-revival-is-never-purged.md). The purged head stays deleted, so the rerun fails, and a backup can still restore the store.
+
+**Script.** `restore/purge-during-revival-opens-empty-store`
+
+**Test.** `TestUnfinishedRevivalStaysDeleted`

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -11,7 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/harness/testbucket"
+	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/archive"
+	"github.com/wistera/lineal/internal/server/node"
+	"github.com/wistera/lineal/internal/server/objectstore"
 )
 
 func TestDeletionWithoutACopyNeedsConsent(t *testing.T) {
@@ -68,4 +72,24 @@ func TestDeletedStoreReturnsEmptyOnlyIfItWasOrOnRequest(t *testing.T) {
 		f.mustRun(formatLines(1, 5), "import", storeID)
 		f.requireStored(storeID, formatLines(1, 5))
 	}
+}
+
+func TestNodeWithoutAnArchiveUploadsADeletedStore(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	f := newClusterFixture(t, t.TempDir(), testcluster.Options{PartitionCount: 12, Configure: func(config *node.Config) {
+		if config.NodeID > 1 {
+			config.Archive = archive.Config{Bucket: objectstore.OpenDirectory(directory), Interval: time.Minute}
+		}
+	}})
+	storeID := "crew"
+	for index := 0; f.FindLeader(storeID) == 0; index++ {
+		storeID = fmt.Sprint("crew-", index)
+	}
+	f.mustRun(formatLines(1, 5), "import", storeID)
+	// The deletion is refused if node 1 has become the leader meanwhile.
+	if _, err := f.run("", "admin", "delete-store", storeID, "--yes", "--url", f.URL(0), "--retry-timeout=1m"); err == nil {
+		f.mustRun("", "restore", directory, "--store", storeID, "--retry-timeout=1m")
+	}
+	f.requireStored(storeID, formatLines(1, 5))
 }

@@ -53,6 +53,8 @@ type Config struct {
 	ConfirmLeadership func(ctx context.Context, partition, term uint64) error
 	// CheckID fails if Bucket had another archive than the one with archiveID, which is empty before one is created.
 	CheckID func(ctx context.Context, archiveID string) error
+	// ConfirmDeletions, if set, fails unless every replica has applied the deletions of storeIDs, which are then purged.
+	ConfirmDeletions func(ctx context.Context, partition uint64, storeIDs []string) error
 	// DeleteStore deletes a store unless it has left the generation of log, or has another head than headSeq.
 	DeleteStore func(ctx context.Context, log eventlog.LogID, headSeq uint64) error
 	// GetRestoreSource, if set, returns the ID of the backup or archive whose restore has not ended, or "". Until then no upload is complete.

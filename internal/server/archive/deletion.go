@@ -21,8 +21,10 @@ const (
 	maxUnstoredAge = 10 * time.Minute
 )
 
-func (w *writer) advanceAge(now time.Time) {
-	w.age, w.ageTime = w.age+min(max(now.Sub(w.ageTime), 0), 2*max(w.config.Interval, DefaultInterval)), now
+// advanceAge must follow TakeChanges, so that a grace period does not begin before its deletion.
+func (w *writer) advanceAge() {
+	now := time.Now()
+	w.age, w.ageTime = w.age+min(now.Sub(w.ageTime), 2*max(w.config.Interval, DefaultInterval)), now
 }
 
 func (w *writer) getAgeStoragePeriod() time.Duration {
@@ -72,15 +74,32 @@ func (u *upload) queuePurges(isAgeDue bool) error {
 			break
 		}
 	}
-	u.mayPurge, u.holderID = true, ""
+	var dueIDs []string
+	u.purgeErr = nil
 	for storeID := range u.retainedIDs {
 		head := u.heads[storeID]
-		if _, isChanged := u.backlog[storeID]; !isChanged && u.isPurgeDue(head) {
-			u.backlog[storeID] = storage.StoreChange{StoreInfo: storage.StoreInfo{ID: storeID, Head: storage.Head{IsDeleted: true}}}
-		}
 		isRenewed := decodeAge(u.hold.GetStartAgeMs()-head.GetDeletionAgeMs()) > u.config.GracePeriod/2
-		if isRenewed && u.isExpired(head) && u.isHeld(head) {
-			u.holderID = u.hold.GetClusterId()
+		if u.isPurgeDue(head) {
+			dueIDs = append(dueIDs, storeID)
+		} else if isRenewed && u.isExpired(head) {
+			u.purgeErr = fmt.Errorf("the former cluster %.100s has evicted events there; stop that cluster once it is not needed", u.hold.GetClusterId())
+		}
+	}
+	if len(dueIDs) > 0 && u.config.ConfirmDeletions != nil {
+		// A store with an unprocessed change may have been revived, and then would postpone the others.
+		dueIDs = slices.DeleteFunc(dueIDs, func(storeID string) bool {
+			change, isChanged := u.backlog[storeID]
+			return isChanged && !change.GetState().IsHidden()
+		})
+		if err := u.config.ConfirmDeletions(u.ctx, u.partition, dueIDs); err != nil {
+			u.purgeErr = err
+			return nil
+		}
+	}
+	u.mayPurge = true
+	for _, storeID := range dueIDs {
+		if _, isChanged := u.backlog[storeID]; !isChanged {
+			u.backlog[storeID] = storage.StoreChange{StoreInfo: storage.StoreInfo{ID: storeID, Head: storage.Head{IsDeleted: true}}}
 		}
 	}
 	return nil
@@ -158,8 +177,8 @@ func (w *writer) describeKeptStores() string {
 	case len(w.withheldIDs) > 0:
 		return fmt.Sprintf("store %q is deleted in the cluster, but the archive has events that may follow that deletion; "+
 			"bring it back with lineal restore --store, and delete it again if it should leave the archive", slices.Min(slices.Collect(maps.Keys(w.withheldIDs))))
-	case w.holderID != "":
-		return fmt.Sprintf("the former cluster %.100s has evicted events there; stop that cluster once it is not needed", w.holderID)
+	case w.purgeErr != nil:
+		return w.purgeErr.Error()
 	}
 	return ""
 }

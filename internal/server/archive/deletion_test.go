@@ -35,6 +35,7 @@ func TestClockJumpEndsNoGracePeriod(t *testing.T) {
 		opened, err := leader.archiver.openWriter(t.Context(), 0, 1)
 		require.NoError(t, err)
 		for range 2 {
+			opened.ageTime = opened.ageTime.Add(-100 * testGracePeriod)
 			_, err = opened.uploadChanges(t.Context(), time.Now().Add(100*testGracePeriod))
 			require.NoError(t, err)
 		}
@@ -243,5 +244,28 @@ func TestDeletionFromAnotherHistoryNeedsAConfirmation(t *testing.T) {
 		}
 		assert.Contains(t, w.leader.Load().archiver.GetStatus().KeepReason, `"revived"`)
 		assert.Empty(t, w.openReader().manifest.GetConfirmedDeletions())
+	})
+}
+
+func TestPurgeWaitsForEveryReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, returnTime := newWorld(t, 1), time.Now().Add(3*testGracePeriod)
+		w.configure = func(config *Config) {
+			config.ConfirmDeletions = func(context.Context, uint64, []string) error {
+				if time.Now().Before(returnTime) {
+					return errors.New("node 3 is down")
+				}
+				return nil
+			}
+		}
+		w.electLeader()
+		w.commitEvents("crew", 3, 0)
+		time.Sleep(time.Minute)
+		w.deleteStore("crew")
+		time.Sleep(2 * testGracePeriod)
+		require.True(t, hasContent(w.readArchivedHead("crew")))
+		require.Equal(t, "node 3 is down", w.leader.Load().archiver.GetStatus().KeepReason)
+		time.Sleep(testGracePeriod)
+		require.False(t, hasContent(w.readArchivedHead("crew")))
 	})
 }

@@ -10,7 +10,7 @@
 //  3. A store's timeline grows only from a cursor that is in the Writer's own log. A contradiction within one
 //     epoch of the partition stops the Writer. In a later epoch it starts a new timeline, and the old one stays.
 //
-// Only the purge of a deleted store removes events, and a repack reads its packs back before it replaces any.
+// Only the purge of a deleted store removes events (deletion.go), and a repack reads its packs back before it replaces any.
 // Readers write nothing; one that meets a deleted pack
 // reads the manifest again and resumes.
 //
@@ -21,6 +21,7 @@
 //
 //	manifest.json               The format version, the owner's cluster ID and partition count, a backup's times and
 //	                            totals, and a SHA-256 of those
+//	hold.json                   Written by a former owner that has evicted events (hold.go)
 //	partitions/NNNNN/manifest   The partition's runs
 //	partitions/NNNNN/packs/...  Up to about 8 MiB: extents of about 1 MiB of one store, each with a CRC-32C, and a
 //	                            run's index

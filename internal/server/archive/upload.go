@@ -28,7 +28,7 @@ type upload struct {
 	hasPurge, isBehind bool
 	// keepsCompleteness leaves the manifest's statement about the former cluster, which the restore reports.
 	keepsCompleteness bool
-	// takeoverEpoch, historyEpoch, confirmedIDs and hold are those of the next manifest. mayPurge means that hold is current.
+	// takeoverEpoch, historyEpoch, confirmedIDs and hold are those of the next manifest. mayPurge means that queuePurges has checked the conditions.
 	takeoverEpoch, historyEpoch uint64
 	confirmedIDs                []string
 	hold                        *backupwire.ObservedHold
@@ -58,7 +58,7 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time, deletin
 	}
 	job.confirmDeletions(slices.Concat(manifest.GetConfirmedDeletions(), deletingIDs))
 	job.queueEmptyStores(deletingIDs)
-	w.advanceAge(startTime)
+	w.advanceAge()
 	isAgeDue := w.isAgeDue(manifest)
 	storeErr = job.queuePurges(isAgeDue)
 	w.storeErrs = map[string]error{}

@@ -42,9 +42,9 @@ type writer struct {
 	retainedIDs map[string]struct{}
 	// withheldIDs is the set of the stores that are deleted in the cluster, but stay open in the archive.
 	withheldIDs map[string]struct{}
-	// storeErrs has the failures of the latest upload. holderID is the cluster whose hold postpones a purge, if any.
+	// storeErrs has the failures of the latest upload. purgeErr is what postpones a purge, if anything does.
 	storeErrs map[string]error
-	holderID  string
+	purgeErr  error
 	// age continues Manifest.AgeMs up to ageTime.
 	age     time.Duration
 	ageTime time.Time

@@ -60,6 +60,8 @@ func (s *Server) serveStoreDeletion(request *http.Request, deletion StoreDeletio
 		log := eventlog.LogID{StoreID: deletion.StoreID, Generation: cmp.Or(deletion.Generation, generation)}
 		if gracePeriod, hasArchive := s.Archive.GetGracePeriod(); hasArchive {
 			result.ArchiveGraceSeconds = gracePeriod.Seconds()
+		}
+		if s.Archive.IsArchived(ctx, deletion.StoreID) {
 			result.ArchiveError, err = s.waitForDeletion(ctx, log, deletion.WithoutCopy)
 		} else {
 			_, err = s.Leaders.RunDeletionStep(ctx, log, &peerwire.Deletion{})

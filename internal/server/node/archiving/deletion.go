@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/backend"
@@ -37,11 +38,12 @@ type storeQuery struct {
 
 type storeAnswer struct {
 	archive.StoreProgress
-	IsUploader bool
-	Failure    string
+	HasArchive, IsUploader bool
+	Failure                string
 }
 
 func (u *Uploader) answerStoreQuery(_ context.Context, query storeQuery) (answer storeAnswer, _ error) {
+	answer.HasArchive = u.config.Archive.Bucket != nil
 	if archiver := u.archiver.Load(); archiver != nil {
 		progress, err := archiver.CheckStore(u.env.Placement.Load().FindPartition(query.StoreID), query.StoreID, query.Barrier)
 		if answer.StoreProgress, answer.IsUploader = progress, !errors.Is(err, archive.ErrNotLeader); answer.IsUploader && err != nil {
@@ -49,6 +51,18 @@ func (u *Uploader) answerStoreQuery(_ context.Context, query storeQuery) (answer
 		}
 	}
 	return answer, nil
+}
+
+// IsArchived also asks the store's replicas, because the nodes get their --archive one by one.
+func (u *Uploader) IsArchived(ctx context.Context, storeID string) bool {
+	current := u.env.Placement.Load()
+	return u.config.Archive.Bucket != nil || slices.Contains(nodeenv.MapConcurrently(current.Replicas(current.FindPartition(storeID)), func(nodeID uint64) bool {
+		if u.calls.IsSuspect(nodeID) {
+			return false
+		}
+		answer, _ := u.checkStore(ctx, nodeID, storeQuery{StoreID: storeID}) // A silent node must not prevent a deletion.
+		return answer.HasArchive
+	}), true)
 }
 
 // askUploader does not wait for the other replicas, one of which may be silent.

@@ -27,14 +27,16 @@ const (
 // Uploader connects an archive.Archiver to the node. Without Config.Archive, it does nothing.
 type Uploader struct {
 	*dependencies
-	identity   *archiveIdentity
-	archiver   atomic.Pointer[archive.Archiver]
-	checkStore rpc.Procedure[storeQuery, storeAnswer]
+	identity       *archiveIdentity
+	archiver       atomic.Pointer[archive.Archiver]
+	checkStore     rpc.Procedure[storeQuery, storeAnswer]
+	checkDeletions rpc.Procedure[[]string, struct{}]
 }
 
 func newUploader(owner *dependencies) *Uploader {
 	u := &Uploader{dependencies: owner, identity: newArchiveIdentity(owner)}
 	u.checkStore = rpc.Register(owner.calls, "check_archived_store", u.answerStoreQuery)
+	u.checkDeletions = rpc.Register(owner.calls, "check_deletions", u.checkLocalDeletions)
 	return u
 }
 
@@ -49,7 +51,9 @@ func (u *Uploader) runArchiver(config archive.Config) {
 	config.MemorySize = u.config.UploadMemorySize
 	config.ListTerms, config.ConfirmLeadership = u.listTerms, u.confirmLeadership
 	config.GetRestoreSource, config.CheckID = u.getRestoreSource, u.identity.checkID
-	config.DeleteStore = u.leaders.DeleteUnchangedStore
+	if config.DeleteStore = u.leaders.DeleteUnchangedStore; u.config.LocalHistorySize > 0 {
+		config.ConfirmDeletions = u.confirmDeletions
+	}
 	config.Pace = func(ctx context.Context, size int) {
 		u.env.Admission.Charge(ctx, "archive", time.Duration(size)*archiveByteCost)
 	}

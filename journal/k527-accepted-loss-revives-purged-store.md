@@ -1,0 +1,15 @@
+# K527: an accepted loss revived a store whose evicted events were purged (N3)
+
+Status: fixed
+
+**Found** by an independent tester of durability. The store took pushes, reads from its start got 503 for ever, and backups of the cluster failed.
+
+**Script.** `durability/accepted-loss-revives-purged-store`
+
+**Cause.** The purge did not wait for a replica that had missed the deletion, and the new epoch ignored the archive's deletion.
+
+**Fix.** With eviction, a purge waits until every replica has the deletion. If an old copy of a disk still undoes it, the uploader deletes the store again, provided that it has no new event. See [purges](purge-conditions.md).
+
+**Cost.** A node that is down postpones those purges until it returns or is removed, and the status says so. After a loss to such an old copy, a push that precedes the partition's first upload keeps the store open with unreadable old events.
+
+**Test.** `TestPurgeWaitsForEveryReplica` and `TestLostDeletionOfPurgedEventsIsRepeated`
