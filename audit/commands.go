@@ -85,6 +85,7 @@ func (w *httpWriter) importWithKills(ctx, finalContext context.Context, c *clust
 }
 
 // deleteStore deletes a store with one event after delay. No later read may succeed, on any node.
+// It repeats a deletion that is refused because its upload has failed.
 func (a *actor) deleteStore(ctx context.Context, delay time.Duration) {
 	storeID := a.storeID + " deleted"
 	sendUntilAnswered := func(method, path, body string, expectedStatus int) {
@@ -93,7 +94,7 @@ func (a *actor) deleteStore(ctx context.Context, delay time.Duration) {
 			if sleep(ctx, 100*time.Millisecond); status == expectedStatus {
 				a.addRecord(record{Kind: kindDeletion, Result: fmt.Sprint(status)})
 				return
-			} else if !isRetryableStatus(status) {
+			} else if isRefused := strings.Contains(string(response), `"upload_failed"`); !isRetryableStatus(status) && !isRefused {
 				a.addFailure("%s %s: expected status=%d, got %d: %.200s", method, path, expectedStatus, status, response)
 			}
 		}
