@@ -58,6 +58,7 @@ type blockImport struct {
 	// head is the latest confirmed position that the import knows.
 	head                   eventlog.Cursor
 	validating, submitting []*importedBlock
+	comparer               eventlog.MetadataComparer
 }
 
 func (s *Server) serveImport(ctx context.Context, current *exchange) error {
@@ -209,15 +210,15 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 	}
 	if block.End.Seq <= i.head.Seq {
 		// An earlier attempt has committed it, unless the store has other events.
-		return i.verifyCursor(ctx, block.End)
+		return i.verifyStoredEvents(ctx, block.Block, block.End)
 	}
 	if block.Start.Seq <= i.head.Seq && block.Start != i.head {
 		rest, err := block.SliceAfter(i.head.Seq)
 		if err != nil {
 			return err
 		}
-		if rest.Start != i.head {
-			return fmt.Errorf("store %q has events up to seq %d that differ from the import: %w", i.StoreID, i.head.Seq, eventlog.ErrHistoryMismatch)
+		if err := i.verifyStoredEvents(ctx, block.Block, rest.Start); err != nil {
+			return err
 		}
 		block.Block = rest.Compress()
 	}
@@ -250,7 +251,7 @@ func (i *blockImport) confirmBlock(ctx context.Context, block *importedBlock) er
 	// A concurrent or delayed attempt may have committed the same events.
 	isRejected := result.Status == sequencer.AppendDuplicate || result.Status == sequencer.AppendServerAhead
 	if isRejected && result.HeadSeq >= block.End.Seq {
-		err = i.verifyCursor(ctx, block.End)
+		err = i.verifyStoredEvents(ctx, block.Block, block.End)
 		if err != nil && !errors.Is(err, eventlog.ErrHistoryMismatch) {
 			return err
 		}
