@@ -38,7 +38,7 @@ bit changeCount;
 short provenHistory[N];
 
 hidden byte i, j, k, other, next, keys, changedScope;
-hidden byte isBehind, hasPassed, hasWholeStore;
+hidden byte isBehind, wasLazy, hasWholeStore;
 hidden int history, actual, expected, rest, weight, seenHistory[N];
 
 inline keepDependencies(source, result, e) {
@@ -209,19 +209,16 @@ inline propose(e) {
 	assert(actual == provenHistory[e]);
 	log[logLength] = e; logLength++; state[e] = PROPOSED; provenHistory[e] = 0; minSeq[e] = 0;
 
-	hasPassed = 0; hasWholeStore = 0; isBehind = 0;
+	wasLazy = 0; hasWholeStore = 0; isBehind = 0;
 #ifndef IGNORE_LAZY_ORDER
-	hasPassed = isLazy[e];
+	wasLazy = isLazy[e];
 #endif
 	for (i : 0 .. queueLength - 1) {
 		other = queue[i];
 		isBehind = isBehind || other == e;
-#ifndef IGNORE_PASSING
-		hasPassed = hasPassed || (!isBehind && state[other] == QUEUED);
-#endif
-		reorderedSeq = (hasPassed -> logLength : reorderedSeq);
+		reorderedSeq = (wasLazy || (!isBehind && state[other] == QUEUED) -> logLength : reorderedSeq);
 		if
-		:: hasPassed && isBehind && state[other] == QUEUED && !isIndependent[other] && dependsOn(scope(other), scope(e)) &&
+		:: wasLazy && isBehind && state[other] == QUEUED && !isIndependent[other] && dependsOn(scope(other), scope(e)) &&
 			(!hasOneKey(scope(other)) || hasWholeStore) -> invalidate(other)
 		:: else
 		fi;
@@ -239,7 +236,16 @@ inline confirm(e) {
 	reorderedSeq = (reorderedSeq > head -> reorderedSeq : 0)
 }
 
-#define blocks(other, e) (state[other] == QUEUED && (isOwn(other, e) || scope(other) == WHOLE || dependsOn(scope(e), scope(other))))
+/* The event at index is behind e, and was replayed on the order of other and e. */
+#define isAhead(index, e) (queue[0] == e || (index > 1 && queue[1] == e) || (index > 2 && queue[2] == e))
+#define needsOrder(index, other, e) (index < queueLength && isAhead(index, e) && !isIndependent[queue[index]] && !hasOneKey(scope(queue[index])) && \
+	dependsOn(scope(queue[index]), scope(other)) && dependsOn(scope(queue[index]), scope(e)))
+#ifdef IGNORE_PASSING
+#define keepsOrder(other, e) false
+#else
+#define keepsOrder(other, e) (!isLazy[other] && !isLazy[e] && (needsOrder(2, other, e) || needsOrder(3, other, e)))
+#endif
+#define blocks(other, e) (state[other] == QUEUED && (isOwn(other, e) || scope(other) == WHOLE || dependsOn(scope(e), scope(other)) || keepsOrder(other, e)))
 #define canPass(index, e, others) (queue[index] == e || (!blocks(queue[index], e) && others))
 #define canEnter(e) (state[e] == WAITING && (startsChain(e) || state[e - 1] != WAITING))
 #define hasOffer(e) (state[e] == QUEUED && !isValid[e] && head >= minSeq[e])

@@ -100,12 +100,12 @@ inline setMinSeq(e) {
 	minSeq[e] = (seq < reorderedSeq -> seq : reorderedSeq)
 }
 
-inline invalidateDependents(e, wholeOnly) {
+inline invalidateDependents(e) {
 	findPosition(e);
 	for (j : position + 1 .. queueLength - 1) {
 		other = queue[j];
 		if
-		:: state[other] == QUEUED && dependsOn(scope[other], scope[e]) && (!wholeOnly || scope[other] == WHOLE) ->
+		:: state[other] == QUEUED && dependsOn(scope[other], scope[e]) ->
 			isValid[other] = 0; minRevision[other] = revision; setMinSeq(other)
 		:: else
 		fi
@@ -116,14 +116,16 @@ inline dequeue(e) {
 	revision++;
 #ifndef IGNORE_REMOVAL
 	if
-	:: !(version[e] & DROPPED) -> invalidateDependents(e, 0)
+	:: !(version[e] & DROPPED) -> invalidateDependents(e)
 	:: else
 	fi;
 #endif
 	removeFromQueue(e); state[e] = WAITING; isValid[e] = 0
 }
 
-#define blocks(other, e) (state[other] == QUEUED && (dependsOn(scope[e], scope[other]) || scope[other] == WHOLE))
+/* The dependencies of a whole-store event keep their order. That matters only with three queued events, which lazy.pml has. */
+#define keepsOrder (queueLength == 3 && scope[queue[2]] == WHOLE)
+#define blocks(other, e) (state[other] == QUEUED && (dependsOn(scope[e], scope[other]) || scope[other] == WHOLE || (queue[1] == e && keepsOrder)))
 #define canPass(e) (queue[0] == e || (!blocks(queue[0], e) && (queue[1] == e || !blocks(queue[1], e))))
 
 /* Sets isBlocked if e may not pass the queued events before index end. */
@@ -176,7 +178,7 @@ inline receiveReplay(e) {
 			version[e] = sentVersion[e]; isSpeculative[e] = 1; pushHistory[e] = 0;
 			scope[e] = unite(scope[e], scopeOf(version[e]));
 			if
-			:: state[e] == QUEUED -> revision++; invalidateDependents(e, 0)
+			:: state[e] == QUEUED -> revision++; invalidateDependents(e)
 			:: else
 			fi
 		:: else
@@ -275,11 +277,7 @@ end:
 		state[e] == QUEUED && isValid[e] && canPass(e) ->
 		findPosition(e); checkBlocked(e, position);
 		propose(e);
-		/* This rule matters only with three queued events, which lazy.pml has. */
-		if
-		:: hasPassed -> reorderedSeq = logLength; invalidateDependents(e, 1)
-		:: else
-		fi
+		reorderedSeq = (hasPassed -> logLength : reorderedSeq)
 	}
 	/* The retry of an event that survived a leader change. */
 	:: d_step {

@@ -58,6 +58,7 @@ type item struct {
 	isProposed          bool
 	isRemoved           bool
 	isBlocking          bool // as of the last markBlockingItems
+	blocksByOrder       bool // as of the last proposeReadyItems; see passing.go
 	demotionCount       int
 	enqueueTime         time.Time
 }

@@ -132,7 +132,7 @@ func (q *rebaseQueue) markBlockingItems() {
 			continue
 		}
 		author := queued.chain
-		queued.isBlocking = wholeStore.hasOtherThan(author) || (queued.scope.IsWholeStore() && anyScope.hasOtherThan(author))
+		queued.isBlocking = queued.blocksByOrder || wholeStore.hasOtherThan(author) || (queued.scope.IsWholeStore() && anyScope.hasOtherThan(author))
 		for _, key := range queued.scope {
 			authors := byKey[key]
 			queued.isBlocking = queued.isBlocking || authors.hasOtherThan(author)

@@ -20,8 +20,8 @@ func (q *rebaseQueue) canBeLazy(c *chain) bool {
 	if !c.isGroupStart(c.queuedCount) {
 		return c.items[c.queuedCount-1].isLazy
 	}
-	// A whole-store item needs another replay after each lazy item ahead, so they must not alternate.
-	if !added.isValid || added.scope.IsWholeStore() || q.byScope.wholeStoreCount > 0 || added.stagedRef != 0 {
+	// An item with several keys or the whole store needs another replay after a lazy dependency, so they must not alternate.
+	if !added.isValid || added.scope.IsWholeStore() || q.byScope.wholeStoreCount+q.byScope.orderedCount > 0 || added.stagedRef != 0 {
 		return false
 	}
 	// A change to an earlier item with one of its keys would cost it its position.

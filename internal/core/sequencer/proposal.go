@@ -25,22 +25,25 @@ func (t *chainTable) proposeReadyItems() {
 		return
 	}
 	t.queue.isDirty = false
-	// remaining has no keys, because the index of the queue does.
-	var remaining, passed scopeSet
+	// remaining has no keys, because the index of the queue does. lazy has the proposed items that the devices saw out of order.
+	var remaining, lazy scopeSet
+	order := orderCheck{queue: t.queue}
 	isBehindWholeStore := false // That item may have been proposed in this call.
-	for _, queued := range t.queue.items {
+	for index, queued := range t.queue.items {
 		// The items of one chain keep their order. So do those of one key, except
 		// that a whole-store item may be published ahead of an earlier lazy one.
-		if queued.isDependent && (len(queued.scope) != 1 || isBehindWholeStore) && passed.isDependencyOf(queued.scope) {
+		if queued.isDependent && (len(queued.scope) != 1 || isBehindWholeStore) && lazy.isDependencyOf(queued.scope) {
 			t.queue.invalidateItem(queued)
 		}
-		isBehindWholeStore = isBehindWholeStore || (passed.hasAny && queued.scope.IsWholeStore())
+		isBehindWholeStore = isBehindWholeStore || (lazy.hasAny && queued.scope.IsWholeStore())
+		queued.blocksByOrder = false
 		switch {
 		case queued.isProposed:
 			// It passed the remaining items in an earlier call, and blocks nothing.
-		case !queued.isValid || queued.chain.isEnded || queued != queued.chain.items[0] || remaining.blocks(queued.scope) || t.queue.byScope.hasUnproposedPredecessor(queued):
+		case !queued.isValid || queued.chain.isEnded || queued != queued.chain.items[0] || remaining.blocks(queued.scope) ||
+			t.queue.byScope.hasUnproposedPredecessor(queued) || (remaining.hasAny && order.holdItem(index)):
 			remaining.hasAny, remaining.hasWholeStore = true, remaining.hasWholeStore || queued.scope.IsWholeStore()
-			if remaining.hasWholeStore && !passed.hasAny {
+			if remaining.hasWholeStore && !lazy.hasAny {
 				return
 			}
 		case !t.log.canProposeNext(queued.chain):
@@ -51,10 +54,11 @@ func (t *chainTable) proposeReadyItems() {
 				queued.chain.isEnded = true
 				defer t.restartAfterRefusal(queued) // It changes t.queue.items.
 			}
-			isReordered := remaining.hasAny || (queued.isLazy && !planted.IsActive(planted.TrustLazyOrder))
-			if isReordered && !queued.record.IsTombstone() {
-				t.log.reorderedSeq = t.log.proposedHead.Seq
-				passed.add(queued.scope)
+			isLazy := queued.isLazy && !planted.IsActive(planted.TrustLazyOrder)
+			if (isLazy || remaining.hasAny) && !queued.record.IsTombstone() {
+				if t.log.reorderedSeq = t.log.proposedHead.Seq; isLazy {
+					lazy.add(queued.scope)
+				}
 			}
 		}
 	}

@@ -11,6 +11,8 @@ type scopeIndex struct {
 	// A hash retains no push, and a collision costs only a needless replay.
 	byKeyHash       map[uint64]keyItems
 	wholeStoreCount int
+	// orderedCount counts the items with needsOrder.
+	orderedCount int
 }
 
 // keyItems holds the items with one key, in the order of the queue.
@@ -37,6 +39,9 @@ func (x *scopeIndex) hasUnproposedPredecessor(queued *item) bool {
 func (x *scopeIndex) addItem(added *item) {
 	if added.scope.IsWholeStore() {
 		x.wholeStoreCount++
+	}
+	if added.needsOrder() {
+		x.orderedCount++
 	}
 	for _, key := range added.scope {
 		if x.byKeyHash == nil {
@@ -71,6 +76,9 @@ func (x *scopeIndex) removeItems(items []*item) {
 		}
 		if removed.scope.IsWholeStore() {
 			x.wholeStoreCount--
+		}
+		if removed.needsOrder() {
+			x.orderedCount--
 		}
 		for _, key := range removed.scope {
 			hashes = append(hashes, xxh3.HashString(key))
