@@ -31,7 +31,9 @@ func (s *scheduler) admitWaitingChains(now time.Time) {
 	s.extendWindow(now)
 	s.advanceBacklogPhase(now)
 	var admitted []*chain
-	wasQueueEmpty := len(s.queue.items) == 0
+	serial := serialAdmission{queue: s.queue}
+	wasQueueEmpty, hadHeldChain := len(s.queue.items) == 0, s.queue.hasHeldChain
+	s.queue.hasHeldChain = false
 	for index, c := range s.queue.waiting {
 		if c.hasLogOffer() {
 			continue
@@ -43,7 +45,10 @@ func (s *scheduler) admitWaitingChains(now time.Time) {
 		case c.isEvicted || (!c.isAppend && !c.isLagging && s.links.isOnProbation(now, c.link)) ||
 			(!c.isAppend && !s.isWithinDelayLimit(now, c) && !s.isUncontended(now, c, wasQueueEmpty)):
 			s.deferChain(now, c)
-		case s.queue.hasWindowRoom() && s.phase.admitsChain(c):
+		case !s.queue.hasWindowRoom() || !s.phase.admitsChain(c):
+		case !serial.admitsChain(c):
+			s.queue.hasHeldChain, s.queue.needsSearch = true, s.queue.needsSearch || !hadHeldChain
+		default:
 			s.enqueueEntry(now, c)
 			// With a long backlog it must not keep the first claim on the window.
 			admitted, s.queue.waiting[index], c.ticket = append(admitted, c), nil, s.queue.takeTicket()
@@ -58,6 +63,7 @@ func (s *scheduler) admitWaitingChains(now time.Time) {
 		}
 		return !c.isWaiting
 	})
+	s.queue.endCascade()
 }
 
 // rejectChain gives c a plain rejection if it is not to be queued.
@@ -89,7 +95,7 @@ func (s *scheduler) enqueueEntry(now time.Time, c *chain) {
 		c.entryTime, c.timeoutFactor = now, 0
 	}
 	c.timeoutFactor = max(c.timeoutFactor, s.getTimeoutFactor(now, c))
-	maxSize := s.getEntrySize(c)
+	maxSize, firstOffset := s.getEntrySize(c), c.queuedCount
 	var last *item
 	for c.queuedCount < len(c.items) {
 		hasRoom := c.queuedSize < maxSize && !s.queue.isFull()
@@ -103,6 +109,7 @@ func (s *scheduler) enqueueEntry(now time.Time, c *chain) {
 	if last != nil {
 		last.endsEntry = true
 		s.queue.entryCount++
+		s.queue.cascade.addEntry(c.items[firstOffset:c.queuedCount])
 		s.config.Counters.RejectionCount++
 	}
 }

@@ -50,11 +50,15 @@ type item struct {
 	isDependent      bool
 	isLazy           bool // see lazy.go
 	endsEntry        bool
-	replacementCount int // since it was queued
+	isInCascade      bool // It ends an entry that cascadeWindow counts.
+	replacementCount int  // since it was queued
+	// ticket is the one with which its chain has entered.
+	ticket uint64
 	// isValid reports that the author replayed this version on everything ahead.
 	// A replay validates it if it saw minRevision and minSeq.
 	isValid             bool
 	minRevision, minSeq uint64
+	blockedRevision     uint64 // see recordBlockage
 	isProposed          bool
 	isRemoved           bool
 	isBlocking          bool // as of the last markBlockingItems
@@ -156,7 +160,8 @@ func (t *chainTable) endChain(c *chain) {
 	if c.isEnded = true; len(c.items) > 0 {
 		c.link.interruptedWait = c.getWaitProgress()
 	}
-	t.queue.dequeueItems(c, 0)
+	t.queue.releaseItems(c, 0)
+	t.queue.removeReleasedItems()
 	for _, discarded := range c.items {
 		t.queue.unstageItem(discarded)
 		t.removeUnproposed(discarded)

@@ -18,14 +18,13 @@
 // Queued events are tentative: only replays see them. All authors answer their offers at the same time, and an
 // unchanged result is a few bytes.
 //
-//   - An event may pass events of other devices if neither depends on the other. One without an unseen dependency
-//     passes all queued events but those that would depend on it.
+//   - An event may pass events of other devices if neither depends on the other, and no queued event depends on
+//     both (passing.go). One without an unseen dependency passes all queued events but those that would depend on it.
 //   - If an author changes its event or is evicted, the dependent events behind it get new offers. A device that
 //     answers late is evicted only while another waits for it, and enters again later.
 //   - Only a window of the queue gets offers, so a store commits at most one window in each round. Beyond it, a
-//     device's pushes merge into one entry. The window shrinks if each replay changes the events behind it
-//     (window.go), follows the delay and the congestion between nodes (congestion.go), and extends during a
-//     stall (extension.go).
+//     device's pushes merge into one entry. The window follows the delay and the congestion between nodes
+//     (congestion.go), and extends during a stall (extension.go).
 //   - A slow link waits outside the queue, unless nobody else has queued in its scope (slow.go). A backlog
 //     alternates between fast and slow links, and a long one stays on the devices (backlog.go).
 //   - A device far behind the head gets a plain rejection and pulls first. If its latest conflict is far before the
@@ -37,6 +36,21 @@
 //
 // spec/queue.pml models these rules, and bench/contention compares settings.
 //
+// # Progress
+//
+// Only a change ahead of a queued item invalidates it: a replacement, a removal, the push of a turn or the proposal of a lazy
+// item. Nothing but a repeated turn enters ahead of it. So once it is first in its scope, one answer commits it.
+//
+//   - The queue ahead is short in round trips. Unchanged replays take one together. Entries that each take their own, as in
+//     a cascade of replacements (window.go) or with topics (filtered.go), wait outside the queue and merge (serial.go).
+//   - Chains wait in the order of their tickets. A chain keeps its ticket until its entry commits, through evictions,
+//     demotions, cascades and reconnects (waiting.go). A request for a turn keeps its age and position too (turnage.go).
+//   - A slow chain's timeout grows with its wait until it covers its answer, and its demotions are bounded (slow.go).
+//     The leader measures that answer without delaying it: costly offers do not overlap (offer.go).
+//   - A replay that fails on an outdated item ahead is a partial answer, and no timeout (replay.go).
+//
+// progress_test.go checks the resulting bound on a writer's wait with random apps.
+//
 // # Lazy publication
 //
 // A device's events commit in order, so one conflict queues all its later events. With conflict keys, most of those
@@ -46,7 +60,7 @@
 //   - Before an event is published, so are the lazy ones that share a key with it. Every key's events thus appear
 //     in order, and a replay with one key need not wait for their commit.
 //   - An event with several keys or the whole store, which depends on a lazy event and on another device, is
-//     replayed again once the lazy one is in the log. Nothing becomes lazy while a whole-store event is queued.
+//     replayed again once the lazy one is in the log. Nothing becomes lazy while such an event is queued.
 //   - If its author changes a lazy event, or an earlier one with one of its keys, it enters the queue again with
 //     the rest of its chain. So does any event whose replacement has a wider scope.
 //

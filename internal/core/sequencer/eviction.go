@@ -60,20 +60,24 @@ func (s *scheduler) evictOverdueChains(now time.Time) {
 		})
 	}
 	for _, c := range overdue {
-		s.config.Counters.EvictionCount++
-		// The items that were valid at an eviction stay. They follow once they need a replay too.
-		if !c.isEvicted {
-			c.link.recordMiss(now, c.getUnansweredTime(now))
-		}
-		s.links.recordEviction(now, c.link)
-		c.isEvicted = true
-		s.queue.releaseItems(c, c.findInvalidOffset())
-		s.queue.markWaiting(c)
+		s.chains.evictChain(now, c, c.getUnansweredTime(now))
 	}
 	if len(overdue) > 0 {
 		s.queue.removeReleasedItems()
 		s.demoteSlowChains(now)
 	}
+}
+
+// evictChain returns the items of c that need a replay to waiting. removeReleasedItems must follow.
+func (t *chainTable) evictChain(now time.Time, c *chain, timeout time.Duration) {
+	t.config.Counters.EvictionCount++
+	// The items that were valid at an eviction stay. They follow once they need a replay too.
+	if !c.isEvicted {
+		c.link.recordMiss(now, timeout)
+	}
+	t.links.recordEviction(now, c.link)
+	c.isEvicted = true
+	t.queue.returnItems(c, c.findInvalidOffset())
 }
 
 func (q *rebaseQueue) isWindowContended() bool { return !q.hasWindowRoom() && len(q.waiting) > 0 }
@@ -132,7 +136,8 @@ func (q *rebaseQueue) markBlockingItems() {
 			continue
 		}
 		author := queued.chain
-		queued.isBlocking = queued.blocksByOrder || wholeStore.hasOtherThan(author) || (queued.scope.IsWholeStore() && anyScope.hasOtherThan(author))
+		isSerial := queued.isInCascade || (author != nil && author.isFiltered)
+		queued.isBlocking = queued.blocksByOrder || (isSerial && q.hasHeldChain) || wholeStore.hasOtherThan(author) || (queued.scope.IsWholeStore() && anyScope.hasOtherThan(author))
 		for _, key := range queued.scope {
 			authors := byKey[key]
 			queued.isBlocking = queued.isBlocking || authors.hasOtherThan(author)

@@ -343,6 +343,9 @@ func (r *interleaving) uploadMessage(d *interleavedDevice) {
 		if push := d.outbox[0].GetPush(); push != nil {
 			push.IsFiltered = d.isFiltered
 		}
+		if d.outbox[0].GetTopicsRequest() != nil {
+			d.inbox = append(d.inbox, &wire.ServerMessage{Body: &wire.ServerMessage_TopicLists{TopicLists: &wire.TopicLists{EndSeq: r.sequencer.log.head.Seq}}})
+		}
 		r.sequencer.Receive(r.now, d.origin, d.clientID, 0, d.outbox[0])
 		d.outbox = d.outbox[1:]
 	}

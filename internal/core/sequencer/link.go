@@ -14,20 +14,26 @@ const (
 	// A sample counts as at least minSample, and as within maxSampleRatio of the average.
 	minSample      = 10 * time.Millisecond
 	maxSampleRatio = 3.0
+	// An answer is costly if it takes minAnswerCost beyond the link's fastest round trip, as for a long replay or upload.
+	minAnswerCost = 500 * time.Millisecond
 )
 
 // link is what the sequencer knows of a client's responsiveness. It is kept by
 // client ID, so that reconnecting does not clear a penalty.
 type link struct {
-	clientID   string
-	origin     Origin        // of the client's latest chain
-	nodeID     uint64        // of the client's latest connection
-	roundTrip  time.Duration // the average; see addSample
-	isMeasured bool
+	clientID     string
+	origin       Origin        // of the client's latest chain
+	nodeID       uint64        // of the client's latest connection
+	roundTrip    time.Duration // the average; see addSample
+	minRoundTrip time.Duration
+	isMeasured   bool
 	// isConnected reports that the connection origin is open.
 	isConnected bool
 	sample      time.Duration // the latest round trip, measured at sampleTime
-	sampleTime  time.Time
+	// answerCost is the shorter of the last two round trips that did not overlap. One stall cannot raise it.
+	answerCost   time.Duration
+	answeredSize int // the replay size of the chain at that time
+	sampleTime   time.Time
 	// missCount counts the timeouts since the client's last commit.
 	missCount     int
 	missTime      time.Time     // see recordMiss
@@ -45,7 +51,7 @@ type link struct {
 // its previous node, which it has often left for being slow. Its penalties stay.
 func (l *link) setNode(nodeID uint64) {
 	if l.nodeID != nodeID {
-		l.nodeID, l.isMeasured, l.sample, l.sampleTime = nodeID, false, 0, time.Time{}
+		l.nodeID, l.isMeasured, l.sample, l.answerCost, l.sampleTime = nodeID, false, 0, 0, time.Time{}
 	}
 }
 
@@ -65,8 +71,12 @@ func (c *chain) recordDisconnect() {
 }
 
 func (l *link) setInitialRoundTrip(roundTrip time.Duration) {
-	if !l.isMeasured && roundTrip > 0 {
-		l.roundTrip, l.isMeasured = roundTrip, true
+	switch {
+	case roundTrip <= 0:
+	case l.isMeasured:
+		l.minRoundTrip = min(l.minRoundTrip, roundTrip)
+	default:
+		l.roundTrip, l.minRoundTrip, l.isMeasured = roundTrip, roundTrip, true
 	}
 }
 
@@ -77,8 +87,21 @@ func (l *link) addSample(now time.Time, sample time.Duration) {
 	weight := min(float64(now.Sub(l.sampleTime))/float64(smoothingPeriod), 0.25)
 	ratio := float64(max(sample, minSample)) / float64(l.roundTrip)
 	l.roundTrip = scaleDuration(l.roundTrip, math.Pow(min(max(ratio, 1/maxSampleRatio), maxSampleRatio), weight))
+	if l.answerCost = min(l.answerCost, sample); !now.Add(-sample).Before(l.sampleTime) {
+		l.answerCost = min(sample, l.sample)
+	}
 	l.sample, l.sampleTime = sample, now
 }
+
+// getUsualDelay is the average, unless the answers have become costly, which that would take a minute to follow.
+func (l *link) getUsualDelay() time.Duration {
+	if l.isCostly(l.answerCost) {
+		return max(l.roundTrip, l.answerCost)
+	}
+	return l.roundTrip
+}
+
+func (l *link) isCostly(delay time.Duration) bool { return delay-l.minRoundTrip >= minAnswerCost }
 
 // estimateRoundTrip predicts the next round trip. The latest one predicts it
 // better than the average does, as long as it is recent.
@@ -94,7 +117,7 @@ func (l *link) recordProgress() { l.missCount, l.wasRejected = 0, false }
 // recordMiss counts an offer that was not answered within timeout. If that was less than
 // the link's known round trip, the device is not at fault, and its wait does not start again.
 func (l *link) recordMiss(now time.Time, timeout time.Duration) {
-	if timeout >= l.roundTrip || l.hasRepeatedTimeouts() {
+	if timeout >= l.getUsualDelay() || l.hasRepeatedTimeouts() {
 		l.missTime = now
 	}
 	l.missCount++

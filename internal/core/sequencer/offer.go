@@ -7,6 +7,15 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
+// A device may answer each outstanding offer with a replay and an upload, and the later ones wait for the earlier.
+// So offers overlap only while that costs little. Otherwise the leader would measure the delay that it causes.
+const (
+	// maxOutstandingSize bounds the bytes that they ask to replay. An event counts as at least minReplaySize.
+	maxOutstandingSize, minReplaySize = 64 << 10, 256
+	// An answer predicts the cost of a chain with up to maxSizeGrowth times its size.
+	maxSizeGrowth = 8
+)
+
 // offer is an outstanding request to replay.
 type offer struct {
 	message  *wire.Offer
@@ -30,9 +39,25 @@ func (c *chain) isLatestOfferIncomplete() bool {
 	return offset < c.queuedCount && c.firstIndex+uint64(offset) < c.offers[len(c.offers)-1].message.GetFirstIndex()
 }
 
+func (c *chain) getReplaySize() int { return max(c.size, len(c.items)*minReplaySize) }
+
+// isBusy reports whether another offer for c would only wait behind the outstanding ones.
+func (s *scheduler) isBusy(now time.Time, c *chain) bool {
+	if len(c.offers) == 0 {
+		return false
+	}
+	size, delay := c.getReplaySize(), max(c.link.sample, c.link.roundTrip)
+	isLarge, isCostly := len(c.offers)*size >= maxOutstandingSize, c.link.isCostly(delay)
+	if c.queuedCount == 0 {
+		return isLarge || isCostly
+	}
+	// Others wait for a queued chain, so its offers overlap unless it is slower than they are, or may be.
+	return (isLarge && size > maxSizeGrowth*c.link.answeredSize) || (isCostly && delay > s.links.getSlowThreshold(now))
+}
+
 func (s *scheduler) sendOffers(now time.Time) {
 	s.queue.active = slices.DeleteFunc(s.queue.active, func(c *chain) bool {
-		if c.needsOffer && (len(c.offers) < s.config.MaxOfferCount || c.isLatestOfferIncomplete()) {
+		if c.needsOffer && ((len(c.offers) < s.config.MaxOfferCount && !s.isBusy(now, c)) || c.isLatestOfferIncomplete()) {
 			if sendTime := c.lastOfferTime.Add(s.config.OfferInterval); len(c.offers) > 0 && now.Before(sendTime) {
 				s.output.setDeadline(sendTime)
 			} else {

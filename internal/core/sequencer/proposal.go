@@ -84,7 +84,7 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 	first := c.items[0]
 	t.queue.unstageItem(first)
 	if first.isQueued() {
-		t.queue.window.recordProposal(first, t.config.WindowEntryCount)
+		t.queue.cascade.recordProposal(first)
 		t.queue.congestion.recordProposal(first.record.GetSize(), t.config.WindowSize)
 		t.queue.extension.recentSize += float64(first.record.GetSize())
 		t.queue.releaseWindow(first)

@@ -24,7 +24,7 @@ type rebaseQueue struct {
 	changes      tentative.ChangeList // since the last Flush
 	// These describe the unproposed items. size covers the published ones.
 	entryCount, size, unpublishedSize int
-	window                            window
+	cascade                           cascadeWindow
 	extension                         windowExtension
 	congestion                        congestionControl
 	staged                            stagingArea
@@ -32,8 +32,10 @@ type rebaseQueue struct {
 	waiting                           []*chain // chains with items beyond the window, by ticket
 	active                            []*chain // chains that need or await a replay
 
-	isDirty     bool // an item may have become ready
-	needsSearch bool // the queue has changed since the last search for blocking chains
+	// hasHeldChain reports that a chain waits for a queued one that is serial; see serial.go.
+	hasHeldChain bool
+	isDirty      bool // an item may have become ready
+	needsSearch  bool // the queue has changed since the last search for blocking chains
 }
 
 // findQueueConflicts compares scope with the unproposed items outside chain own.
@@ -45,14 +47,18 @@ func (q *rebaseQueue) findQueueConflicts(scope eventlog.Scope, own *chain) (isBl
 
 // findConflictsBefore is findQueueConflicts for the items ahead of position.
 func (q *rebaseQueue) findConflictsBefore(position uint64, scope eventlog.Scope, own *chain) (isBlocked, isDependent bool) {
-	isOutside := func(queued *item) bool { return queued.position < position && queued.isUnproposedOutside(own) }
+	return q.findConflicts(scope, func(queued *item) bool { return queued.position < position && queued.isUnproposedOutside(own) })
+}
+
+// findConflicts is findQueueConflicts for the items that isMatch selects.
+func (q *rebaseQueue) findConflicts(scope eventlog.Scope, isMatch func(*item) bool) (isBlocked, isDependent bool) {
 	// The scope of an append can have 65,536 keys, so it is never compared with an item's.
-	if slices.ContainsFunc(scope, func(key string) bool { return slices.ContainsFunc(q.byScope.findItems(key), isOutside) }) {
+	if slices.ContainsFunc(scope, func(key string) bool { return slices.ContainsFunc(q.byScope.findItems(key), isMatch) }) {
 		return true, true
 	}
 	if scope.IsWholeStore() || q.byScope.wholeStoreCount > 0 {
 		for _, queued := range slices.Backward(q.items) {
-			if isOutside(queued) && (scope.IsWholeStore() || queued.scope.IsWholeStore()) {
+			if isMatch(queued) && (scope.IsWholeStore() || queued.scope.IsWholeStore()) {
 				return true, !scope.IsEmpty()
 			}
 		}
@@ -70,6 +76,7 @@ func (i *item) isQueued() bool { return i.ref != 0 || i.isLazy }
 // enqueueItem puts the first waiting item of c at the end of the queue.
 func (q *rebaseQueue) enqueueItem(c *chain) *item {
 	added := c.items[c.queuedCount]
+	added.ticket = c.ticket
 	if added.isDependent = false; !added.scope.IsEmpty() {
 		_, added.isDependent = q.findQueueConflicts(added.scope, c)
 	}
@@ -123,20 +130,19 @@ func (q *rebaseQueue) addToWindow(queued *item, size int) {
 func (q *rebaseQueue) releaseWindow(queued *item) {
 	queued.chain.queuedCount--
 	q.addToWindow(queued, -queued.record.GetSize())
-	if queued.endsEntry {
+	if q.cascade.removeItem(queued); queued.endsEntry {
 		queued.endsEntry = false
 		q.entryCount--
 	}
 }
 
-// dequeueItems moves the queued items of c, from offset on, back beyond the window.
-func (q *rebaseQueue) dequeueItems(c *chain, offset int) {
+// returnItems moves the queued items of c, from offset on, back to waiting. They keep their age.
+// removeReleasedItems must follow. It visits the whole queue, so one call serves many chains.
+func (q *rebaseQueue) returnItems(c *chain, offset int) {
+	q.restoreTicket(c, c.items[offset].ticket)
 	q.releaseItems(c, offset)
-	q.removeReleasedItems()
 }
 
-// releaseItems is the part of dequeueItems that does not visit the whole queue, so
-// that one call of removeReleasedItems can follow it for many chains.
 func (q *rebaseQueue) releaseItems(c *chain, offset int) {
 	for _, queued := range c.items[offset:c.queuedCount] {
 		q.publishDequeue(queued)

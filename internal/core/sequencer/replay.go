@@ -14,6 +14,28 @@ type replacement struct {
 	*version
 }
 
+// replayState is what a replay has seen. It proves nothing for the items from endOffset on.
+type replayState struct {
+	seq, revision uint64
+	endOffset     int
+}
+
+func (c *chain) decodeReplayState(replay *wire.Replay) replayState {
+	partial := replay.GetPartial()
+	if partial == nil {
+		return replayState{replay.GetBaseSeq(), replay.GetRevision(), len(c.items)}
+	}
+	endOffset := int(min(max(partial.GetEndIndex(), c.firstIndex), c.getNextIndex()) - c.firstIndex)
+	for !c.isGroupStart(endOffset) {
+		endOffset--
+	}
+	return replayState{replay.GetBaseSeq(), partial.GetRevision(), endOffset}
+}
+
+func (s replayState) isCurrentFor(queued *item) bool {
+	return s.revision >= queued.minRevision && s.seq >= queued.minSeq
+}
+
 func (t *chainTable) receiveReplay(now time.Time, from Origin, replay *wire.Replay) {
 	c := t.byOrigin[from]
 	if c == nil || c.isEnded || c.number != replay.GetChain() {
@@ -25,10 +47,10 @@ func (t *chainTable) receiveReplay(now time.Time, from Origin, replay *wire.Repl
 		t.breakChain(c, "offer %d of term %d is not outstanding", replay.GetOfferNumber(), replay.GetTerm())
 		return
 	}
-	answered := c.offers[offerIndex]
-	if replay.GetRevision() < answered.message.GetMinRevision() || replay.GetBaseSeq() < answered.message.GetMinSeq() ||
-		replay.GetBaseSeq() > t.log.head.Seq || (t.queue.revision > 0 && replay.GetRevision() > t.queue.revision) {
-		t.breakChain(c, "replay at seq %d and revision %d does not match offer %d", replay.GetBaseSeq(), replay.GetRevision(), replay.GetOfferNumber())
+	answered, seen := c.offers[offerIndex], c.decodeReplayState(replay)
+	if seen.revision < answered.message.GetMinRevision() || seen.seq < answered.message.GetMinSeq() ||
+		seen.seq > t.log.head.Seq || (t.queue.revision > 0 && seen.revision > t.queue.revision) || (replay.GetPartial() != nil && replay.GetTerm() == 0) {
+		t.breakChain(c, "replay at seq %d and revision %d does not match offer %d", seen.seq, seen.revision, replay.GetOfferNumber())
 		return
 	}
 	firstIndex := max(answered.message.GetFirstIndex(), c.firstIndex)
@@ -44,10 +66,26 @@ func (t *chainTable) receiveReplay(now time.Time, from Origin, replay *wire.Repl
 		return
 	}
 	c.link.addSample(now, now.Sub(answered.sendTime))
-	t.applyReplay(c, int(firstIndex-c.firstIndex), replay, replacements)
+	c.link.answeredSize = c.getReplaySize()
+	if t.applyReplay(c, int(firstIndex-c.firstIndex), seen, replacements); seen.endOffset < c.queuedCount {
+		t.recordBlockedReplay(now, c, seen)
+	}
 	t.queue.isDirty = true
 	if len(c.offers) == 0 && c.findInvalidOffset() < c.queuedCount {
 		t.queue.requestOffer(c)
+	}
+}
+
+// recordBlockedReplay follows a partial answer. Usually an item ahead is outdated, which is no fault of c, and the next
+// offer follows. If none can be, the device cannot replay its event, and must not hold the queue with such answers.
+func (t *chainTable) recordBlockedReplay(now time.Time, c *chain, seen replayState) {
+	blocked := c.items[seen.endOffset]
+	if t.queue.cascade.recordBlockage(c.items[seen.endOffset:c.queuedCount]); c.findInvalidOffset() != seen.endOffset || !seen.isCurrentFor(blocked) {
+		return
+	}
+	if _, isDependent := t.queue.findConflictsBefore(blocked.position, blocked.scope, c); !isDependent {
+		t.evictChain(now, c, t.config.MaxTimeout)
+		t.queue.removeReleasedItems()
 	}
 }
 
@@ -82,10 +120,10 @@ func (t *chainTable) decodeReplacements(c *chain, minIndex uint64, messages []*w
 
 // applyReplay installs the versions of a replay that covered the items of c from
 // offset firstOffset, and validates those for which it saw the current state.
-func (t *chainTable) applyReplay(c *chain, firstOffset int, replay *wire.Replay, replacements []replacement) {
+func (t *chainTable) applyReplay(c *chain, firstOffset int, seen replayState, replacements []replacement) {
 	if offset := c.findDisplacedOffset(replacements); offset < c.queuedCount {
-		t.queue.dequeueItems(c, offset)
-		t.queue.markWaiting(c)
+		t.queue.returnItems(c, offset)
+		t.queue.removeReleasedItems()
 	}
 	previousRevision := t.queue.revision
 	var changed scopeSet
@@ -100,8 +138,7 @@ func (t *chainTable) applyReplay(c *chain, firstOffset int, replay *wire.Replay,
 		// An item that the changes do not affect keeps what earlier replays proved.
 		replayed.isSpeculative = replayed.isSpeculative || isAffected
 		if replayed.ref != 0 && !replayed.isLazy {
-			isCurrent := replay.GetRevision() >= replayed.minRevision && replay.GetBaseSeq() >= replayed.minSeq
-			isCurrent = isCurrent || planted.IsActive(planted.CommitUnderStaleOffer)
+			isCurrent := offset < seen.endOffset && (seen.isCurrentFor(replayed) || planted.IsActive(planted.CommitUnderStaleOffer))
 			wasValid := replayed.isValid
 			replayed.isValid = isCurrent || replayed.scope.IsEmpty() || (wasValid && !isAffected)
 			if !replayed.isValid && wasValid {
@@ -153,7 +190,7 @@ func (t *chainTable) replaceItem(replaced *item, version replacement) {
 	if replaced.ref == 0 {
 		return
 	}
-	t.queue.window.recordReplacement(replaced)
+	t.queue.cascade.recordReplacement(replaced)
 	ref := t.queue.incrementRevision()
 	t.queue.changes.AddReplace(replaced.ref, ref, replaced.record.Bytes)
 	replaced.ref = ref

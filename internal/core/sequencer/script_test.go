@@ -146,9 +146,14 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 		if offerNumber > 0 {
 			offer = &wire.Offer{Chain: offer.GetChain(), Term: offer.GetTerm(), Number: offerNumber}
 		}
+		var partial *wire.PartialReplay
+		if command.HasArg("end-index") {
+			partial, revision = &wire.PartialReplay{Revision: revision}, 0
+			command.ScanArgs(t, "end-index", &partial.EndIndex)
+		}
 		receive(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{
 			Chain: offer.GetChain(), Term: offer.GetTerm(), OfferNumber: offer.GetNumber(), BaseSeq: cmp.Or(base, s.head.Seq), Revision: revision, Versions: versions,
-			IsLagging: command.HasArg("lagging"),
+			IsLagging: command.HasArg("lagging"), Partial: partial,
 		}}})
 	}
 

@@ -51,7 +51,7 @@ func New(config Config, term uint64, head eventlog.Cursor) *Sequencer {
 		term: term, head: head, proposedHead: head, proposed: map[eventlog.EventKey]eventlog.Outcome{},
 	}
 	s.index = logIndex{config: &s.config, output: &s.output, log: &s.log, history: newWriteHistory(head.Seq)}
-	s.queue = rebaseQueue{config: &s.config, log: &s.log, index: &s.index, window: window{entryLimit: config.WindowEntryCount}, congestion: congestionControl{share: 1}}
+	s.queue = rebaseQueue{config: &s.config, log: &s.log, index: &s.index, congestion: congestionControl{share: 1}}
 	s.links = linkMonitor{config: &s.config, queue: &s.queue, byClient: linkTable{}}
 	s.chains = chainTable{
 		config: &s.config, output: &s.output, log: &s.log, index: &s.index, queue: &s.queue, links: &s.links,

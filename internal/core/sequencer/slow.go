@@ -70,15 +70,16 @@ func (c *chain) getDelayLimit(now time.Time, threshold time.Duration, config *Co
 	if wait >= maxWaitFactor*config.MaxTimeout {
 		return max(threshold, config.MaxTimeout)
 	}
-	unit := min(max(c.link.roundTrip, scaleDuration(threshold, minUnitFactor)), maxUnitFactor*threshold)
+	usualDelay := c.link.getUsualDelay()
+	unit := min(max(usualDelay, scaleDuration(threshold, minUnitFactor)), maxUnitFactor*threshold)
 	unitWait := max(config.SlowWait, scaleDuration(threshold, minWaitFactor))
 	limit := scaleDuration(unit, math.Sqrt(float64(wait)/float64(unitWait)))
-	if c.link.roundTrip > unit {
+	if usualDelay > unit {
 		limit = max(limit, wait/maxWaitFactor)
 	}
 	// An outlier usually ends within a second or two.
 	if !c.link.hasRepeatedTimeouts() {
-		limit = min(limit, max(outlierThresholdFactor*threshold, scaleDuration(c.link.roundTrip, outlierAverageFactor), scaleDuration(wait, outlierWaitFactor)))
+		limit = min(limit, max(outlierThresholdFactor*threshold, scaleDuration(usualDelay, outlierAverageFactor), scaleDuration(wait, outlierWaitFactor)))
 	}
 	return max(limit, threshold)
 }
@@ -92,7 +93,7 @@ func (s *scheduler) isWithinDelayLimit(now time.Time, c *chain) bool {
 
 // isUncontended reports whether c is unlikely to delay anybody, as no other chain has queued in its scope.
 func (s *scheduler) isUncontended(now time.Time, c *chain, wasQueueEmpty bool) bool {
-	if c.link.hasRepeatedTimeouts() {
+	if c.link.hasRepeatedTimeouts() || (c.link.missCount > 0 && c.link.isCostly(c.link.answerCost)) {
 		return false // The queue may be empty because it has just been evicted.
 	}
 	if c.items[c.queuedCount].scope.IsWholeStore() && (s.phase.isSlow() || s.phase.isFast(now, s.links.getSlowThreshold(now))) {
@@ -125,7 +126,7 @@ func (s *scheduler) deferChain(now time.Time, c *chain) {
 	if c.isDeferred = true; c.deferralTime.IsZero() {
 		c.deferralTime = now
 	}
-	if 2*len(c.offers) >= s.config.MaxOfferCount {
+	if 2*len(c.offers) >= s.config.MaxOfferCount || s.isBusy(now, c) {
 		return
 	}
 	interval := probeInterval
@@ -153,8 +154,7 @@ func (s *scheduler) demoteSlowChains(now time.Time) {
 		}
 		if c := queued.chain; c.predictDelay(now, threshold, s.config.MaxTimeout) > threshold && !s.phase.keepsPosition(now, c, threshold) {
 			queued.demotionCount++
-			s.queue.releaseItems(c, slices.Index(c.items, queued))
-			s.queue.markWaiting(c)
+			s.queue.returnItems(c, slices.Index(c.items, queued))
 		}
 	}
 	s.queue.removeReleasedItems()

@@ -20,13 +20,14 @@ const reportedWaitPeriod = 10 * time.Second
 type waitProgress struct {
 	eventID  string
 	pushTime time.Time
-	// ticket is 0 unless the chain was waiting.
-	ticket uint64
+	ticket   uint64
 }
 
 func (c *chain) getWaitProgress() waitProgress {
 	progress := waitProgress{eventID: strings.Clone(c.items[0].record.ID), pushTime: c.items[0].pushTime}
-	if c.isWaiting {
+	if c.queuedCount > 0 {
+		progress.ticket = c.items[0].ticket
+	} else {
 		progress.ticket = c.ticket
 	}
 	return progress
@@ -71,6 +72,16 @@ func (q *rebaseQueue) markWaiting(c *chain) {
 	}
 	index, _ := slices.BinarySearchFunc(q.waiting, c.ticket+1, func(other *chain, ticket uint64) int { return cmp.Compare(other.ticket, ticket) })
 	q.waiting = slices.Insert(q.waiting, index, c)
+}
+
+// restoreTicket lists c by an earlier ticket.
+func (q *rebaseQueue) restoreTicket(c *chain, ticket uint64) {
+	if c.isWaiting {
+		index := slices.Index(q.waiting, c)
+		q.waiting = slices.Delete(q.waiting, index, index+1)
+	}
+	c.isWaiting, c.ticket = false, ticket
+	q.markWaiting(c)
 }
 
 func (q *rebaseQueue) takeTicket() uint64 {

@@ -1,60 +1,125 @@
 package sequencer
 
-const (
-	// An event's first replacements are the normal result of conflicts. Further ones
-	// are excess: they come from a cascade, in which each change causes the next.
-	normalReplacementCount = 2
-	minExcessCount         = 32
+import (
+	"slices"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// window limits the entries that get offers. If every replay changes the events
-// behind it, as with a counter, one entry commits per round trip whatever the
-// queue's length. A short window then merges each device's pushes into one entry.
-type window struct {
-	entryLimit int
-	// excessCount is the number of excess replacements less the commits since.
-	excessCount int
+// If every replay changes the events behind it, as with a counter, one entry commits per round trip whatever
+// the queue's length. That is a cascade. The chains in its scopes then wait outside the queue, oldest first,
+// where each device's pushes merge into one entry and no replay is wasted.
+const (
+	// An event's first replacements are the normal result of conflicts. cascadeReplacementCount shows a cascade.
+	normalReplacementCount, cascadeReplacementCount = 2, 8
+	// A cascade leaves one in shrinkDivisor of its entries queued.
+	shrinkDivisor = 8
+	// maxCascadeKeyCount is the number of keys beyond which a cascade covers the whole store.
+	maxCascadeKeyCount = 4096
+)
+
+// cascadeWindow limits the queued entries that depend on scopes. The zero value limits nothing.
+type cascadeWindow struct {
+	scopes                 scopeSet
+	entryCount, entryLimit int
+	needsShrinking         bool
 }
 
 func (q *rebaseQueue) hasWindowRoom() bool {
 	if q.config.Policy == PolicyTurns {
 		return q.entryCount == 0
 	}
-	return q.entryCount < q.window.entryLimit && !q.isFull()
+	return q.entryCount < q.config.WindowEntryCount && !q.isFull()
 }
 
 func (q *rebaseQueue) isFull() bool {
 	return q.size >= q.getExtendedSize() || q.unpublishedSize >= q.config.UnpublishedSize
 }
 
-func (w *window) recordReplacement(queued *item) {
-	if queued.replacementCount++; queued.replacementCount > normalReplacementCount {
-		w.excessCount++
+func (w *cascadeWindow) coversAny(items []*item) bool {
+	return w.scopes.hasAny && slices.ContainsFunc(items, func(other *item) bool { return w.scopes.isDependencyOf(other.scope) })
+}
+
+// addEntry takes the items of one queued entry.
+func (w *cascadeWindow) addEntry(items []*item) {
+	last := items[len(items)-1]
+	if !last.isInCascade && w.coversAny(items) {
+		last.isInCascade = true
+		w.entryCount++
 	}
 }
 
-func (w *window) recordProposal(queued *item, maxEntryLimit int) {
-	w.excessCount = max(w.excessCount-1, 0)
-	if queued.endsEntry && queued.replacementCount <= normalReplacementCount {
-		w.entryLimit = min(w.entryLimit+1, maxEntryLimit)
+func (w *cascadeWindow) removeItem(removed *item) {
+	if removed.isInCascade {
+		removed.isInCascade = false
+		w.entryCount--
 	}
 }
 
-// shrinkWindow ends a cascade: all but the first entries go back to waiting.
+func (w *cascadeWindow) recordReplacement(queued *item) {
+	queued.replacementCount++
+	w.needsShrinking = w.needsShrinking || queued.replacementCount >= cascadeReplacementCount
+}
+
+// recordBlockage takes the items that a partial answer has omitted. That counts as a replacement, once for each change ahead.
+func (w *cascadeWindow) recordBlockage(omitted []*item) {
+	for _, queued := range omitted {
+		if !queued.isValid && queued.blockedRevision != queued.minRevision {
+			queued.blockedRevision = queued.minRevision
+			w.recordReplacement(queued)
+		}
+	}
+}
+
+func (w *cascadeWindow) recordProposal(queued *item) {
+	if queued.isInCascade && queued.replacementCount <= normalReplacementCount {
+		w.entryLimit++
+	}
+}
+
+// shrinkWindow follows the detection of a cascade: all but its first entries go back to waiting, with their age.
 func (q *rebaseQueue) shrinkWindow() {
-	if q.window.excessCount < len(q.items)+minExcessCount {
+	w := &q.cascade
+	if !w.needsShrinking {
 		return
 	}
-	q.window = window{entryLimit: max(q.entryCount/8, 1)}
-	for index := len(q.items) - 1; index >= 0 && q.entryCount > q.window.entryLimit; index = min(index, len(q.items)) - 1 {
-		if last := q.items[index]; last.endsEntry {
-			c := last.chain
-			offset := c.queuedCount - 1
-			for offset > 0 && !c.items[offset-1].endsEntry {
-				offset--
-			}
-			q.dequeueItems(c, offset)
-			q.markWaiting(c)
+	unproposed := slices.DeleteFunc(slices.Clone(q.items), func(queued *item) bool { return queued.isProposed || queued.turn != nil })
+	for _, queued := range unproposed {
+		if queued.replacementCount > normalReplacementCount {
+			w.scopes.add(cloneScope(queued.scope))
 		}
+		queued.replacementCount = 0
+	}
+	if len(w.scopes.keys) > maxCascadeKeyCount {
+		w.scopes = scopeSet{}
+		w.scopes.add(eventlog.Scope(nil))
+	}
+	// The items of an entry are consecutive in the queue.
+	var firstItems []*item
+	startIndex := 0
+	for index, queued := range unproposed {
+		if queued.chain != unproposed[startIndex].chain {
+			startIndex = index
+		}
+		if queued.endsEntry {
+			if w.addEntry(unproposed[startIndex : index+1]); queued.isInCascade {
+				firstItems = append(firstItems, unproposed[startIndex])
+			}
+			startIndex = index + 1
+		}
+	}
+	w.entryLimit, w.needsShrinking = max(len(firstItems)/shrinkDivisor, 1), false
+	for _, first := range firstItems[min(w.entryLimit, len(firstItems)):] {
+		if !first.isRemoved {
+			q.returnItems(first.chain, slices.Index(first.chain.items, first))
+		}
+	}
+	q.removeReleasedItems()
+}
+
+// endCascade follows the admissions of a Flush, and lifts the limit once no chain needs it.
+func (q *rebaseQueue) endCascade() {
+	if q.cascade.entryCount == 0 && !q.hasHeldChain {
+		q.cascade = cascadeWindow{}
 	}
 }

@@ -28,9 +28,6 @@ const (
 	// A late store has long chains, and would otherwise use up the processor time that it lacks.
 	repeatsPerMillisecond = 8
 	maxPushInterval       = 100 * time.Millisecond
-	// A replay of slowReplayDuration or more is followed by replayPause without one.
-	slowReplayDuration = 100 * time.Millisecond
-	replayPause        = 10 * time.Millisecond
 )
 
 var errPushTimeout = errors.New("push timed out")
@@ -51,7 +48,7 @@ type chain struct {
 	// progressTime is when the chain was last known to be alive; zero means now.
 	progressTime time.Time
 	nextPushTime time.Time
-	pauseEndTime time.Time
+	pause        replayPause
 
 	// The next chain starts no earlier than at minSeq and retryTime.
 	minSeq       uint64
@@ -187,22 +184,6 @@ func (m *Machine) advanceChain(now time.Time) {
 	}
 }
 
-// replayUnlessPaused lets the messages that arrived during a slow replay precede the next one. With a
-// replay for each of them, the device would fall ever further behind, and answer only outdated offers.
-func (m *Machine) replayUnlessPaused(now time.Time) {
-	c := &m.connection.chain
-	if now.Before(c.pauseEndTime) {
-		m.setDeadline(c.pauseEndTime)
-		return
-	}
-	m.pushUnsentEvents(now, m.answerOffer(now))
-	if m.config.GetTime != nil {
-		if endTime := m.config.GetTime(); endTime.Sub(now) >= slowReplayDuration {
-			c.pauseEndTime = endTime.Add(replayPause)
-		}
-	}
-}
-
 func (c *chain) getDeadline() time.Time {
 	return c.progressTime.Add(pushTimeout + time.Duration(c.size/minUploadRate)*time.Second)
 }
@@ -224,19 +205,10 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 		return false
 	}
 	hasUnsent := len(m.selectUnsentEvents(now)) > 0
-	changed, err := m.replayChain(queue.Entries, max(offer.GetFirstIndex(), c.acknowledgedIndex), hasUnsent)
+	changed, blocked := m.replayChain(queue.Entries, max(offer.GetFirstIndex(), c.acknowledgedIndex), hasUnsent)
 	if isLogOffer && m.scratch.hasFailure {
 		// The replay lacks a kept version, so it proves nothing.
 		m.endChain()
-		return false
-	}
-	if err != nil {
-		m.pushError = err
-		if errors.Is(err, errCircularWait) {
-			// A replay covers the whole chain, so only a new chain can replace the outdated version.
-			m.endChain()
-		}
-		// Otherwise the offer stays open, and the chain keeps its position, until the queue changes.
 		return false
 	}
 	if m.withdrawChain(now) {
@@ -254,11 +226,15 @@ func (m *Machine) answerOffer(now time.Time) (hasScratch bool) {
 		return false
 	}
 	c.isLagging = !m.connection.isInStep()
-	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: &wire.Replay{
+	replay := &wire.Replay{
 		Chain: c.number, Term: queue.Term, OfferNumber: offer.GetNumber(), BaseSeq: m.cursor.Seq, Revision: queue.Revision, Versions: changed,
 		IsLagging: c.isLagging,
-	}}})
-	return hasUnsent && !isLogOffer
+	}
+	if blocked != nil {
+		m.pushError, replay.Revision, replay.Partial = blocked.err, 0, &wire.PartialReplay{EndIndex: blocked.chainIndex, Revision: queue.Revision}
+	}
+	m.send(&wire.ClientMessage{Body: &wire.ClientMessage_Replay{Replay: replay}})
+	return hasUnsent && !isLogOffer && blocked == nil
 }
 
 func (m *Machine) isPushDelayed(record *eventlog.Record) bool {

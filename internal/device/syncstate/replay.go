@@ -11,10 +11,6 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-// errCircularWait reports a reducer failure on another author's event that is behind an
-// outdated version of this device. That author may be waiting for the version's replay.
-var errCircularWait = errors.New("an earlier queued version of this device is outdated")
-
 // errQueuedByCopy makes an event wait for its queued version with another client ID, of which only one may commit.
 var errQueuedByCopy = errors.New("it is a pending event of this device")
 
@@ -112,27 +108,28 @@ type chainReplay struct {
 	remaining []*pendingEvent
 	// The sent events from firstIndex on are replayed; earlier ones keep their version.
 	firstIndex uint64
-	// changedGroups lists the groups with a new version, and changes all their events.
-	changedGroups []group
-	changes       []versionChange
+	// changes lists the groups with a new version.
+	changes []groupChange
 	// failures lists the queued events and sent versions so far that the reducer failed on.
 	failures []queueFailure
-	// hasOutdatedVersion is set once a sent version has changed or failed in the reducer.
-	hasOutdatedVersion bool
-	// err is set once an event was replayed without a queued event that it depends on.
-	err error
+	// blocked is nil unless an event was replayed without a queued event that it depends on.
+	blocked *blockedReplay
 }
 
-type versionChange struct {
-	pending  *pendingEvent
-	previous *version
+// blockedReplay names the first such event.
+type blockedReplay struct {
+	chainIndex uint64
+	err        error
+}
+
+type groupChange struct {
+	members  group
+	previous []*version
 }
 
 type queueFailure struct {
 	event *eventlog.Event
 	err   error
-	// isCircular marks another author's event that is behind an outdated sent version.
-	isCircular bool
 }
 
 // replayChain applies the sent events, each at its position in queue or else at
@@ -140,10 +137,10 @@ type queueFailure struct {
 // with all of queue, as new events need it.
 //
 // A queued event that the reducer fails on is passed over: usually it is a version
-// that its author has yet to replay. That is an error, which changes no version,
-// only if a replayed event in queue depends on it. The server accepts no replay as
-// proof for an event that the device did not see in the queue.
-func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComplete bool) (changed []*wire.Version, err error) {
+// that its author has yet to replay. If a replayed event in queue depends on it, that
+// event's group and the later ones keep their versions, and blocked is not nil. The server
+// accepts no replay as proof for an event that the device did not see in the queue.
+func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComplete bool) (changed []*wire.Version, blocked *blockedReplay) {
 	m.scratch.rewind()
 	r := chainReplay{machine: m, remaining: m.pending.events[:m.findUnsentIndex()], firstIndex: firstIndex}
 	for _, entry := range queue {
@@ -156,7 +153,7 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 		}
 		if own := m.findPending(entry.ClientID, entry.ID); own != nil && entry.ClientID != m.config.ClientID {
 			if !entry.IsTombstone() {
-				r.failures = append(r.failures, queueFailure{&entry.Event, errQueuedByCopy, false})
+				r.failures = append(r.failures, queueFailure{&entry.Event, errQueuedByCopy})
 			}
 			continue
 		} else if own != nil {
@@ -169,37 +166,33 @@ func (m *Machine) replayChain(queue []tentative.Entry, firstIndex uint64, isComp
 		}
 		seq := m.scratch.predictSeq(m.cursor)
 		if err := m.reduceForeign(m.scratch.beginStep(), &entry.Event, seq); err != nil {
-			r.failures = append(r.failures, queueFailure{&entry.Event, err, r.hasOutdatedVersion})
+			r.failures = append(r.failures, queueFailure{&entry.Event, err})
 			continue
 		}
 		m.scratch.endStep(entry.Record, seq)
 	}
 	r.applyThrough(m.pending.nextPosition)
 	m.scratch.hasFailure = len(r.failures) > 0
-	if r.err != nil {
-		for _, change := range r.changes {
-			m.setSentVersion(change.pending, change.previous)
+	for _, change := range r.changes {
+		if last := change.members[len(change.members)-1]; r.blocked == nil || last.chainIndex < r.blocked.chainIndex {
+			changed = change.members.appendVersions(changed, &m.config)
+			continue
 		}
-		return nil, r.err
+		for index, member := range change.members {
+			m.setSentVersion(member, change.previous[index])
+		}
 	}
-	for _, members := range r.changedGroups {
-		changed = members.appendVersions(changed, &m.config)
-	}
-	return changed, nil
+	return changed, r.blocked
 }
 
 func (r *chainReplay) checkDependencies(own *pendingEvent) {
-	if errors.Is(r.err, errCircularWait) {
+	if own.chainIndex < r.firstIndex || (r.blocked != nil && r.blocked.chainIndex < own.chainIndex) {
 		return
 	}
 	for _, failure := range r.failures {
-		failed := failure.event
-		if own.chainIndex >= r.firstIndex && own.getSentScope().DependsOn(failed.ConflictKeys) {
-			r.err = fmt.Errorf("reduce queued event %q of client %q: %w", failed.ID, failed.ClientID, failure.err)
-			if failure.isCircular {
-				r.err = fmt.Errorf("%w: %w", errCircularWait, r.err)
-				return
-			}
+		if failed := failure.event; own.getSentScope().DependsOn(failed.ConflictKeys) {
+			r.blocked = &blockedReplay{own.chainIndex, fmt.Errorf("reduce queued event %q of client %q: %w", failed.ID, failed.ClientID, failure.err)}
+			return
 		}
 	}
 }
@@ -235,8 +228,7 @@ func (r *chainReplay) applyKeptVersion(record *eventlog.Record) {
 	seq := m.scratch.predictSeq(m.cursor)
 	if err := m.scratch.beginStep().reduce(m.config.Reduce, &record.Event, seq); err != nil {
 		// The version is outdated, or was replayed on queued events that this view lacks.
-		r.hasOutdatedVersion = true
-		r.failures = append(r.failures, queueFailure{&record.Event, err, false})
+		r.failures = append(r.failures, queueFailure{&record.Event, err})
 		return
 	}
 	m.scratch.endStep(record, seq)
@@ -253,12 +245,13 @@ func (r *chainReplay) replaySentGroup(members group) {
 		return member.sent.hasSameContent(&result.record) && member.sent.isWidened == result.isWidened && member.sent.dropKind == result.dropKind
 	})
 	if hasChanged {
-		r.hasOutdatedVersion, r.changedGroups = true, append(r.changedGroups, members)
+		change := groupChange{members: members}
+		for _, member := range members {
+			change.previous = append(change.previous, member.sent)
+		}
+		r.changes = append(r.changes, change)
 	}
 	for index, member := range members {
-		if hasChanged {
-			r.changes = append(r.changes, versionChange{member, member.sent})
-		}
 		m.setSentVersion(member, &results[index])
 	}
 }

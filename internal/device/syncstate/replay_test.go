@@ -36,7 +36,7 @@ func (q *testQueue) publish(t *testing.T, m *Machine) {
 	require.NoError(t, m.Receive(now, &wire.ServerMessage{Body: &wire.ServerMessage_Frame{Frame: &wire.Frame{Data: data}}}))
 }
 
-func TestReducerFailureOnQueuedEventOnlyDelaysTheAnswer(t *testing.T) {
+func TestReducerFailureOnQueuedEventGivesAPartialAnswer(t *testing.T) {
 	m := New(Config{
 		StoreID: "store", ClientID: "device",
 		Reduce: func(transaction Transaction, event *eventlog.Event) error {
@@ -69,11 +69,17 @@ func TestReducerFailureOnQueuedEventOnlyDelaysTheAnswer(t *testing.T) {
 	changes.publish(t, m)
 	offer := &wire.Offer{Chain: push.GetChain(), Term: 1, Number: 1, MinRevision: changes.revision}
 	require.NoError(t, m.Receive(now, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: offer}}))
-	require.Empty(t, m.Flush(now).Messages)
+	partial := m.Flush(now).Messages[0].GetReplay()
+	require.NotNil(t, partial.GetPartial())
+	require.Zero(t, partial.GetPartial().GetEndIndex())
+	require.Zero(t, partial.GetRevision(), "a node that ignores the field must refuse the answer")
+	require.Empty(t, partial.GetVersions())
 	require.ErrorContains(t, m.Status().PushError, `queued event "conflicting"`)
 
 	changes.AddReplace(2, 5, encode("conflicting", "valid", "job"))
 	changes.publish(t, m)
+	offer = &wire.Offer{Chain: push.GetChain(), Term: 1, Number: 2, MinRevision: changes.revision}
+	require.NoError(t, m.Receive(now, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: offer}}))
 	messages = m.Flush(now).Messages
 	require.Len(t, messages, 1)
 	replay := messages[0].GetReplay()
@@ -143,6 +149,7 @@ func TestOffersThatArriveDuringASlowReplayShareOneAnswer(t *testing.T) {
 	for index := range uint64(10) {
 		offer := &wire.Offer{Chain: push.GetChain(), Term: 1, Number: index + 1, MinRevision: changes.revision}
 		require.NoError(t, m.Receive(currentTime, &wire.ServerMessage{Body: &wire.ServerMessage_Offer{Offer: offer}}))
+		currentTime = currentTime.Add(50 * time.Millisecond) // for the events of its envelope
 		require.Empty(t, m.Flush(currentTime).Messages)
 	}
 	currentTime = m.Deadline()

@@ -320,7 +320,7 @@ func (s *scenario) printMessage(message *wire.ClientMessage) {
 	case *wire.ClientMessage_Replay:
 		replay := body.Replay
 		s.printList(fmt.Sprintf("send replay chain=%d term=%d number=%d base=%d revision=%d",
-			replay.GetChain(), replay.GetTerm(), replay.GetOfferNumber(), replay.GetBaseSeq(), replay.GetRevision())+formatLag(replay),
+			replay.GetChain(), replay.GetTerm(), replay.GetOfferNumber(), replay.GetBaseSeq(), replay.GetRevision())+formatPartial(replay.GetPartial())+formatLag(replay),
 			formatVersions(replay.GetVersions()))
 	}
 }
@@ -442,4 +442,11 @@ func classifyError(err error) string {
 		return "network"
 	}
 	return err.Error()
+}
+
+func formatPartial(partial *wire.PartialReplay) string {
+	if partial == nil {
+		return ""
+	}
+	return fmt.Sprintf(" partial(end=%d revision=%d)", partial.GetEndIndex(), partial.GetRevision())
 }

@@ -3197,7 +3197,9 @@ type Replay struct {
 	// atomic groups, by ascending index.
 	Versions []*Version `protobuf:"bytes,6,rep,name=versions,proto3" json:"versions,omitempty"`
 	// As in Push.
-	IsLagging     bool `protobuf:"varint,7,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	IsLagging bool `protobuf:"varint,7,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	// If this is set, revision is 0, so that no node can take the answer for a complete one.
+	Partial       *PartialReplay `protobuf:"bytes,8,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3281,6 +3283,68 @@ func (x *Replay) GetIsLagging() bool {
 	return false
 }
 
+func (x *Replay) GetPartial() *PartialReplay {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
+}
+
+// The reducer has failed on a queued record that the event at end_index depends on. That
+// event's atomic group and all later ones keep their versions, and need another offer.
+type PartialReplay struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	EndIndex uint64                 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	// Stands for Replay.revision.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialReplay) Reset() {
+	*x = PartialReplay{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialReplay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialReplay) ProtoMessage() {}
+
+func (x *PartialReplay) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialReplay.ProtoReflect.Descriptor instead.
+func (*PartialReplay) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *PartialReplay) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
+func (x *PartialReplay) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Ends a chain. The device starts a new one with all its pending events, after
 // it has reached min_seq and retry_after_ms has passed.
 type Restart struct {
@@ -3299,7 +3363,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[39]
+	mi := &file_lineal_v1_sync_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3375,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[39]
+	mi := &file_lineal_v1_sync_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3388,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{39}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -3379,7 +3443,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[40]
+	mi := &file_lineal_v1_sync_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3455,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[40]
+	mi := &file_lineal_v1_sync_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3468,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{40}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -3436,7 +3500,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[41]
+	mi := &file_lineal_v1_sync_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3512,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[41]
+	mi := &file_lineal_v1_sync_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3525,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{41}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -3730,7 +3794,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\vfirst_index\x18\x04 \x01(\x04R\n" +
 	"firstIndex\x12\x17\n" +
 	"\amin_seq\x18\x05 \x01(\x04R\x06minSeq\x12!\n" +
-	"\fmin_revision\x18\x06 \x01(\x04R\vminRevision\"\xdb\x01\n" +
+	"\fmin_revision\x18\x06 \x01(\x04R\vminRevision\"\x8f\x02\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3739,7 +3803,11 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12.\n" +
 	"\bversions\x18\x06 \x03(\v2\x12.lineal.v1.VersionR\bversions\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18\a \x01(\bR\tisLagging\"\xc2\x01\n" +
+	"is_lagging\x18\a \x01(\bR\tisLagging\x122\n" +
+	"\apartial\x18\b \x01(\v2\x18.lineal.v1.PartialReplayR\apartial\"H\n" +
+	"\rPartialReplay\x12\x1b\n" +
+	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xc2\x01\n" +
 	"\aRestart\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x17\n" +
 	"\amin_seq\x18\x02 \x01(\x04R\x06minSeq\x12$\n" +
@@ -3790,7 +3858,7 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_lineal_v1_sync_proto_goTypes = []any{
 	(Encoding)(0),           // 0: lineal.v1.Encoding
 	(ChangeKind)(0),         // 1: lineal.v1.ChangeKind
@@ -3833,9 +3901,10 @@ var file_lineal_v1_sync_proto_goTypes = []any{
 	(*Deferral)(nil),        // 38: lineal.v1.Deferral
 	(*Offer)(nil),           // 39: lineal.v1.Offer
 	(*Replay)(nil),          // 40: lineal.v1.Replay
-	(*Restart)(nil),         // 41: lineal.v1.Restart
-	(*Duplicate)(nil),       // 42: lineal.v1.Duplicate
-	(*Dropped)(nil),         // 43: lineal.v1.Dropped
+	(*PartialReplay)(nil),   // 41: lineal.v1.PartialReplay
+	(*Restart)(nil),         // 42: lineal.v1.Restart
+	(*Duplicate)(nil),       // 43: lineal.v1.Duplicate
+	(*Dropped)(nil),         // 44: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
@@ -3857,8 +3926,8 @@ var file_lineal_v1_sync_proto_depIdxs = []int32{
 	31, // 16: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
 	30, // 17: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
 	39, // 18: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	41, // 19: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	43, // 20: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	42, // 19: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	44, // 20: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
 	20, // 21: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
 	29, // 22: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
 	19, // 23: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
@@ -3884,12 +3953,13 @@ var file_lineal_v1_sync_proto_depIdxs = []int32{
 	35, // 43: lineal.v1.Push.versions:type_name -> lineal.v1.Version
 	14, // 44: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
 	35, // 45: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	42, // 46: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	41, // 46: lineal.v1.Replay.partial:type_name -> lineal.v1.PartialReplay
+	43, // 47: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -3932,14 +4002,14 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_TopicLists)(nil),
 		(*ServerMessage_ContactInterval)(nil),
 	}
-	file_lineal_v1_sync_proto_msgTypes[41].OneofWrappers = []any{}
+	file_lineal_v1_sync_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

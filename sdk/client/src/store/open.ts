@@ -93,6 +93,7 @@ async function openRuntime(options: StoreOptions): Promise<{ runtime: DeviceRunt
       reduce: addHeartbeat(reduce),
       rebase: addHeartbeat(rebase),
       skipEvent,
+      getTime: () => performance.now(),
     };
     const replica = new Replica(config, retainedSize, reducerVersion, recoverySize);
     replica.applyRows(rows, () => {});

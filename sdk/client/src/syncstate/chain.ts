@@ -15,6 +15,7 @@ import { type ReplayResult, readGroup, replayGroup, SUCCESSOR_FLAG } from "./gro
 import type { PendingEvent, PendingList, Version } from "./pending.js";
 import type { QueueEntry, TentativeQueue } from "./queue.js";
 import { type AppFunctions, reduceForeign } from "./replay.js";
+import { ReplayPause } from "./replay-pause.js";
 import type { ScratchView } from "./scratch.js";
 import { UploadWindow } from "./upload-window.js";
 
@@ -49,6 +50,7 @@ export interface ChainContext {
   readonly pending: PendingList;
   readonly scratch: ScratchView;
   readonly queue: TentativeQueue;
+  readonly getTime: (() => number) | undefined;
   send(message: OutgoingMessage): void;
   reportError(error: LinealError): void;
   /** Reports whether the confirmed view is as recent as the one that pending was committed on. */
@@ -72,6 +74,7 @@ export class Chain {
   /** As sent last. */
   #isLagging = false;
   readonly #window: UploadWindow;
+  readonly #pause = new ReplayPause();
   /** The latest offer, until it is answered. */
   #offer: Offer | undefined;
   /** When the chain was last known to be alive; undefined means now. */
@@ -198,9 +201,7 @@ export class Chain {
       this.#fail(now, 0);
     }
     this.#window.advancePeriod(now);
-    const hasQueueInScratch = this.#answerOffer(now, cursorSeq);
-    const isPaced = !hasQueueInScratch && this.#eventCount > 0 && now < this.#nextPushTime;
-    const pushTime = isPaced ? this.#nextPushTime : this.#pushUnsentEvents(now, cursorSeq, hasQueueInScratch);
+    const pushTime = this.#replayUnlessPaused(now, cursorSeq);
     const { pending } = this.#context;
     if (this.deferralError && this.#eventCount === 0 && pending.findUnsentIndex() === pending.events.length)
       this.deferralError = undefined;
@@ -210,6 +211,18 @@ export class Chain {
     this.#progressTime ??= now;
     this.#window.recordWait(now);
     return Math.min(pushTime, this.#getDeadline(now));
+  }
+
+  /** Returns when to call it again without further input. */
+  #replayUnlessPaused(now: number, cursorSeq: number): number {
+    const getInput = () => [cursorSeq, this.#context.queue.revision, this.#offer];
+    const pauseEndTime = this.#pause.getEndTime(now, getInput());
+    if (now < pauseEndTime) return pauseEndTime;
+    const hasQueueInScratch = this.#answerOffer(now, cursorSeq);
+    const isPaced = !hasQueueInScratch && this.#eventCount > 0 && now < this.#nextPushTime;
+    const pushTime = isPaced ? this.#nextPushTime : this.#pushUnsentEvents(now, cursorSeq, hasQueueInScratch);
+    this.#pause.recordReplay(now, this.#context.getTime?.() ?? now, getInput());
+    return pushTime;
   }
 
   #getDeadline(now: number): number {
@@ -226,7 +239,7 @@ export class Chain {
     const { term, revision, entries } = isLogOffer ? { term: offer.term, revision: 0n, entries: [] } : queue;
     if (offer.term !== term || (!isLogOffer && revision < offer.minRevision) || cursorSeq < offer.minSeq) return false;
     const hasUnsent = this.#selectUnsentGroups(now, cursorSeq).length > 0;
-    const versions = this.#replayChain(
+    const { versions, blockedIndex } = this.#replayChain(
       cursorSeq,
       entries,
       Math.max(Number(offer.firstIndex), this.#acknowledgedIndex),
@@ -237,8 +250,6 @@ export class Chain {
       this.end();
       return false;
     }
-    // Unless the chain has ended, the offer stays open and the chain keeps its position until the queue changes.
-    if (!versions) return false;
     const withdrawn = this.#listSentEvents().filter(({ sent }) => sent?.drop?.kind === "unresolved");
     if (withdrawn.length > 0) {
       for (const event of withdrawn) this.#context.markUnresolved(event, event.sent?.drop?.reason as string);
@@ -258,6 +269,7 @@ export class Chain {
       return false;
     }
     this.#isLagging = !queue.isInStep;
+    const partial = blockedIndex === Infinity ? undefined : { endIndex: BigInt(blockedIndex), revision };
     this.#context.send({
       $case: "replay",
       value: {
@@ -265,12 +277,13 @@ export class Chain {
         term,
         offerNumber: offer.number,
         baseSeq: BigInt(cursorSeq),
-        revision,
+        revision: partial ? 0n : revision,
         versions,
         isLagging: this.#isLagging,
+        partial,
       },
     });
-    return hasUnsent && !isLogOffer;
+    return hasUnsent && !isLogOffer && !partial;
   }
 
   /** Returns the groups that may be pushed now. During catch-up, only the leading ones with lists of keys. */
@@ -384,24 +397,22 @@ export class Chain {
    * with all entries, as new events need it.
    *
    * An entry or kept version that the reducer fails on is passed over: usually it is outdated. If a
-   * replayed event behind it in entries depends on it, no version changes and the result is undefined.
-   * If it is another author's and behind an outdated sent version, that author may be waiting for this
-   * chain too. A replay covers the whole chain, so the chain ends and a new one replaces the version.
+   * replayed event behind it in entries depends on it, that event's group and the later ones keep their
+   * versions. blockedIndex is the chain index of the first such event, or Infinity.
    */
   #replayChain(
     cursorSeq: number,
     entries: readonly QueueEntry[],
     firstIndex: number,
     isComplete: boolean,
-  ): VersionMessage[] | undefined {
+  ): { versions: VersionMessage[]; blockedIndex: number } {
     const { app, scratch, pending: list } = this.#context;
     const sentEvents = this.#listSentEvents();
     let appliedCount = 0;
     const changedGroups: PendingEvent[][] = [];
     const previousVersions = new Map<PendingEvent, Version>();
-    const failures: { record: LogRecord; cause: unknown; isCircular: boolean }[] = [];
-    let hasKeptVersionFailure = false;
-    let isWaitCircular = false;
+    const failures: { record: LogRecord; cause: unknown }[] = [];
+    let blockedIndex = Infinity;
     let blockingFailure: (typeof failures)[number] | undefined;
     const applyRecord = (record: LogRecord, isOwn: boolean) => {
       if (isOwn) scratch.repeatCount++;
@@ -411,8 +422,7 @@ export class Chain {
         else reduceForeign(app, scratch.beginStep(), record, seq);
         scratch.endStep(record, false);
       } catch (cause) {
-        hasKeptVersionFailure ||= isOwn;
-        failures.push({ record, cause, isCircular: !isOwn && (hasKeptVersionFailure || previousVersions.size > 0) });
+        failures.push({ record, cause });
       }
     };
     const applyThrough = (position: number) => {
@@ -445,29 +455,31 @@ export class Chain {
         applyRecord(record, false);
       } else if (record.clientId !== list.clientId) {
         // Only one of the two may commit, so the event waits for its queued version with another client ID.
-        if (!record.isTombstone)
-          failures.push({ record, cause: "it is a pending event of this device", isCircular: false });
+        if (!record.isTombstone) failures.push({ record, cause: "it is a pending event of this device" });
       } else if (own.sent) {
         // Otherwise the entry is from another chain, and is superseded or makes this chain restart.
         applyThrough(own.position);
-        if (own.chainIndex < firstIndex) continue;
+        if (own.chainIndex < firstIndex || own.chainIndex > blockedIndex) continue;
         const scopes = listSentScopes(own);
-        const dependencies = failures.filter((failure) =>
-          scopes.some((scope) => dependsOnScope(scope, failure.record.conflictKeys)),
+        const failure = failures.find(({ record }) =>
+          scopes.some((scope) => dependsOnScope(scope, record.conflictKeys)),
         );
-        blockingFailure ??= dependencies[0];
-        isWaitCircular ||= dependencies.some((failure) => failure.isCircular);
+        if (failure) [blockingFailure, blockedIndex] = [failure, own.chainIndex];
       }
     }
     applyThrough(Infinity);
     scratch.hasFailure = failures.length > 0;
-    if (!blockingFailure) return changedGroups.flatMap((group) => encodeGroup(group, this.#context.pending));
-    for (const [pending, version] of previousVersions) this.#setSentVersion(pending, version);
-    if (isWaitCircular) this.end();
-    const { record, cause } = blockingFailure;
-    const message = `reduce queued event "${record.id}" of client "${record.clientId}": ${getMessage(cause)}`;
-    this.#context.reportError(new LinealError("reducer", message, { cause }));
-    return undefined;
+    const versions: VersionMessage[] = [];
+    for (const group of changedGroups) {
+      if (group.every(({ chainIndex }) => chainIndex < blockedIndex)) versions.push(...encodeGroup(group, list));
+      else for (const pending of group) this.#setSentVersion(pending, previousVersions.get(pending) as Version);
+    }
+    if (blockingFailure) {
+      const { record, cause } = blockingFailure;
+      const message = `reduce queued event "${record.id}" of client "${record.clientId}": ${getMessage(cause)}`;
+      this.#context.reportError(new LinealError("reducer", message, { cause }));
+    }
+    return { versions, blockedIndex };
   }
 
   #setSentVersion(pending: PendingEvent, version: Version): void {

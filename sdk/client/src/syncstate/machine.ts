@@ -68,6 +68,8 @@ export interface MachineConfig extends AppFunctions {
   readonly formerClientId?: string | undefined;
   /** Reports whether a copy of the storage may push the event under another client ID, so that its ID alone identifies it. */
   readonly isCopyable?: ((id: string) => boolean) | undefined;
+  /** Reads the clock of flush, to measure the duration of replays. */
+  readonly getTime?: (() => number) | undefined;
 }
 
 /** What a device stores. */
@@ -242,6 +244,7 @@ export class Machine {
       pending: this.#pending,
       scratch: this.#scratch,
       queue,
+      getTime: this.#config.getTime,
       send: (message) => this.#send(message),
       reportError: (error) => {
         // A new error would announce a change of the status at every flush.

@@ -402,9 +402,10 @@ function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: strin
         value.versions.map(formatVersion),
       ];
     case "replay": {
-      const { chain, term, offerNumber, baseSeq, revision, versions } = value;
+      const { chain, term, offerNumber, baseSeq, revision, versions, partial } = value;
+      const partialText = partial ? ` partial(end=${partial.endIndex} revision=${partial.revision})` : "";
       return [
-        `send replay chain=${chain} term=${term} number=${offerNumber} base=${baseSeq} revision=${revision}${formatLag(value)}`,
+        `send replay chain=${chain} term=${term} number=${offerNumber} base=${baseSeq} revision=${revision}${partialText}${formatLag(value)}`,
         versions.map(formatVersion),
       ];
     }

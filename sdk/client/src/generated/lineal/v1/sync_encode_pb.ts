@@ -539,6 +539,18 @@ export interface Replay {
   versions: Version[];
   /** As in Push. */
   isLagging: boolean;
+  /** If this is set, revision is 0, so that no node can take the answer for a complete one. */
+  partial: PartialReplay | undefined;
+}
+
+/**
+ * The reducer has failed on a queued record that the event at end_index depends on. That
+ * event's atomic group and all later ones keep their versions, and need another offer.
+ */
+export interface PartialReplay {
+  endIndex: bigint;
+  /** Stands for Replay.revision. */
+  revision: bigint;
 }
 
 /**
@@ -1460,6 +1472,27 @@ export const Replay: MessageFns<Replay> = {
     }
     if (message.isLagging !== false) {
       writer.uint32(56).bool(message.isLagging);
+    }
+    if (message.partial !== undefined) {
+      PartialReplay.encode(message.partial, writer.uint32(66).fork()).join();
+    }
+    return writer;
+  },
+};
+
+export const PartialReplay: MessageFns<PartialReplay> = {
+  encode(message: PartialReplay, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.endIndex !== 0n) {
+      if (BigInt.asUintN(64, message.endIndex) !== message.endIndex) {
+        throw new globalThis.Error("value provided for field message.endIndex of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.endIndex);
+    }
+    if (message.revision !== 0n) {
+      if (BigInt.asUintN(64, message.revision) !== message.revision) {
+        throw new globalThis.Error("value provided for field message.revision of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.revision);
     }
     return writer;
   },

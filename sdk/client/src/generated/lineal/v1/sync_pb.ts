@@ -539,6 +539,18 @@ export interface Replay {
   versions: Version[];
   /** As in Push. */
   isLagging: boolean;
+  /** If this is set, revision is 0, so that no node can take the answer for a complete one. */
+  partial: PartialReplay | undefined;
+}
+
+/**
+ * The reducer has failed on a queued record that the event at end_index depends on. That
+ * event's atomic group and all later ones keep their versions, and need another offer.
+ */
+export interface PartialReplay {
+  endIndex: bigint;
+  /** Stands for Replay.revision. */
+  revision: bigint;
 }
 
 /**
@@ -3127,7 +3139,16 @@ export const Offer: MessageFns<Offer> = {
 };
 
 function createBaseReplay(): Replay {
-  return { chain: 0n, term: 0n, offerNumber: 0n, baseSeq: 0n, revision: 0n, versions: [], isLagging: false };
+  return {
+    chain: 0n,
+    term: 0n,
+    offerNumber: 0n,
+    baseSeq: 0n,
+    revision: 0n,
+    versions: [],
+    isLagging: false,
+    partial: undefined,
+  };
 }
 
 export const Replay: MessageFns<Replay> = {
@@ -3198,6 +3219,61 @@ export const Replay: MessageFns<Replay> = {
             }
 
             message.isLagging = reader.bool();
+            continue;
+          }
+          case 8: {
+            if (tag !== 66) {
+              break;
+            }
+
+            message.partial = PartialReplay.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBasePartialReplay(): PartialReplay {
+  return { endIndex: 0n, revision: 0n };
+}
+
+export const PartialReplay: MessageFns<PartialReplay> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): PartialReplay {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBasePartialReplay();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.endIndex = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.revision = reader.uint64() as bigint;
             continue;
           }
         }
