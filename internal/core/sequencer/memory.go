@@ -49,7 +49,7 @@ func (t *turnTable) expireMissedTurns(now time.Time) {
 func (s *Sequencer) EstimateStateSize() (size, idleSize int) {
 	userCount := len(s.chains.byOrigin) + len(s.chains.closed) + s.turns.countTurns() + len(s.turns.missed)
 	idleSize = linkSize*max(len(s.links.byClient)-userCount, 0) + eventSlotSize*max(s.peakEventCount-s.countEvents(), 0)
-	size = sequencerSize + (linkSize+chainSize)*userCount + idleSize
+	size = sequencerSize + (linkSize+chainSize)*userCount + turnAgeSize*s.turns.ageCount + idleSize
 	if s.isQuiescent() && !s.keepsLaggingChain && len(s.turns.missed) == 0 {
 		return size, size
 	}
@@ -123,6 +123,10 @@ func (s *Sequencer) retainLinks(isRetained func(*link) bool) {
 		if isRetained(current) {
 			links[clientID] = current
 		}
+	}
+	s.turns.ageCount = 0
+	for _, current := range links {
+		s.turns.ageCount += len(current.turnUsage.ages)
 	}
 	s.links.byClient, s.chains.byOrigin = links, maps.Collect(maps.All(s.chains.byOrigin))
 	if eventCount := s.countEvents(); s.peakEventCount > eventCount {

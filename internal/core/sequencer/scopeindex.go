@@ -49,7 +49,11 @@ func (x *scopeIndex) addItem(added *item) {
 		}
 		hash := xxh3.HashString(key)
 		entry := x.byKeyHash[hash]
-		x.byKeyHash[hash] = keyItems{append(entry.items, added), entry.hasUnpublished || added.isLazy}
+		index := len(entry.items)
+		for index > 0 && entry.items[index-1].position > added.position { // only for a turn; see enqueueTurn
+			index--
+		}
+		x.byKeyHash[hash] = keyItems{slices.Insert(entry.items, index, added), entry.hasUnpublished || added.isLazy}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"strings"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/deadline"
@@ -28,14 +27,12 @@ const (
 // tentative events. Turns hold positions together only if their scopes are
 // independent, so conflicting turns and devices that answer offers alternate.
 type turn struct {
-	origin  Origin
-	link    *link
-	eventID string // the first of the push
-	// requestTime is when the client first asked for a turn for eventID.
-	requestTime time.Time
-	scopes      scopeSet
-	position    *item
-	token       string // empty until it is granted
+	origin Origin
+	link   *link
+	turnAge
+	scopes   scopeSet
+	position *item
+	token    string // empty until it is granted
 	// The client gets its token at startTime, once the log is confirmed up to grantSeq.
 	grantSeq                         uint64
 	enqueueTime, startTime, deadline time.Time
@@ -66,6 +63,7 @@ type turnTable struct {
 	// missCount counts the unused turns in a row, apart from promoted ones.
 	missCount      int
 	promotesNewest bool
+	ageCount       int // of all links
 }
 
 func (t *turnTable) countTurns() int { return len(t.waiting) + len(t.queued) }
@@ -77,9 +75,9 @@ type turnUsage struct {
 	duration        time.Duration // from its latest token to the push with it, or 0 without such a push
 	missedToken     string
 	missedStartTime time.Time
-	// eventID and requestTime are those of its latest turn.
-	eventID     string
+	// requestTime is that of its latest turn, and ages belong to the requests that it may repeat.
 	requestTime time.Time
+	ages        []turnAge
 	// grantDelay is the moving average of the time that the queued turns in its scope wait for the devices ahead.
 	grantDelay time.Duration
 	// See turnshare.go.
@@ -113,8 +111,7 @@ func (t *turnTable) hasRoomForKeys(keyCount int) bool {
 	return keyCount <= maxWideKeyCount
 }
 
-// requestTurn gives a retry the turn of its earlier request, whose answer may be lost, or at least its
-// position. Otherwise a client whose request timeout is shorter than the wait would starve.
+// requestTurn gives a retry the turn of its earlier request, whose answer may be lost, or at least its age.
 func (t *turnTable) requestTurn(now time.Time, from Origin, link *link, eventID string, scope eventlog.Scope) {
 	for _, turns := range [][]*turn{t.queued, t.waiting} {
 		for _, earlier := range turns {
@@ -135,11 +132,8 @@ func (t *turnTable) requestTurn(now time.Time, from Origin, link *link, eventID 
 		t.log.reply(from, AppendResult{Status: AppendUnavailable, Message: fmt.Sprintf("%d requests wait for a turn", turnCount)})
 		return
 	}
-	usage := &link.turnUsage
-	if usage.eventID != eventID {
-		usage.eventID, usage.requestTime = strings.Clone(eventID), now
-	}
-	requested := &turn{origin: from, link: link, eventID: usage.eventID, requestTime: usage.requestTime}
+	requested := &turn{origin: from, link: link, turnAge: t.takeAge(now, &link.turnUsage, eventID)}
+	link.turnUsage.requestTime = requested.requestTime
 	requested.position = &item{turn: requested, scope: cloneScope(scope)}
 	requested.scopes.add(requested.position.scope)
 	index := sort.Search(len(t.waiting), func(index int) bool { return t.waiting[index].requestTime.After(requested.requestTime) })
@@ -229,7 +223,7 @@ func (t *turnTable) enqueueTurns(now time.Time) {
 		if ahead.add(scope); !isBlocked {
 			next.isQueued, next.enqueueTime, next.wasExempt = true, now, paused.getScopes(rankSlow).blocks(scope)
 			t.queued = append(t.queued, next)
-			t.queue.appendItem(next.position)
+			t.queue.enqueueTurn(next)
 		}
 	}
 	if promoted := t.findPromotedTurn(now); promoted != nil {
@@ -287,6 +281,7 @@ func (t *turnTable) endTurn(now time.Time, used *turn, scope eventlog.Scope) {
 	}
 	t.chargeTurn(now, used)
 	t.removeTurn(used)
+	t.takeAge(now, &used.link.turnUsage, used.eventID)
 	var written scopeSet
 	written.add(scope)
 	for _, queued := range t.queue.items {
@@ -303,16 +298,23 @@ func (t *turnTable) removeTurn(removed *turn) {
 // withdrawTurns removes the turns of matching origins that have no token yet.
 func (t *turnTable) withdrawTurns(isMatch func(Origin) bool) {
 	isWithdrawn := func(requested *turn) bool { return requested.token == "" && isMatch(requested.origin) }
-	if slices.ContainsFunc(t.waiting, isWithdrawn) {
-		t.waiting, t.isDirty = slices.DeleteFunc(t.waiting, isWithdrawn), true
-	}
+	t.waiting = slices.DeleteFunc(t.waiting, func(requested *turn) bool {
+		if !isWithdrawn(requested) {
+			return false
+		}
+		t.saveAge(requested)
+		t.isDirty = true
+		return true
+	})
 	t.removeQueuedTurns(isWithdrawn)
 }
 
 func (t *turnTable) removeQueuedTurns(isRemoved func(*turn) bool) {
 	queuedCount := len(t.queued)
 	t.queued = slices.DeleteFunc(t.queued, func(queued *turn) bool {
-		queued.position.isRemoved = isRemoved(queued)
+		if queued.position.isRemoved = isRemoved(queued); queued.position.isRemoved {
+			t.saveAge(queued)
+		}
 		return queued.position.isRemoved
 	})
 	if len(t.queued) < queuedCount {

@@ -79,10 +79,12 @@ func (t *turnTable) chargeTurn(now time.Time, ended *turn) {
 	t.findDelayedDevices(ended)
 	// Clients that use their turns within the default timeout keep the order of arrival among themselves.
 	keepsOrder := !ended.delayed.hasAny && rank == rankSlow && !isMissed && duration <= defaultTurnTimeout
-	if t.findDelayedTurns(ended, duration); !ended.delayed.hasAny {
-		return
+	// An occasional writer never earns a rank. It may be slow too, so it causes no shared pause.
+	hasDelayedNewClient := t.findDelayedTurns(ended, duration)
+	if ended.delayed.hasAny || (hasDelayedNewClient && rank == rankSlow) {
+		usage.pauseEndTime = now.Add(pauseFactor * duration)
 	}
-	if usage.pauseEndTime = now.Add(pauseFactor * duration); keepsOrder {
+	if !ended.delayed.hasAny || keepsOrder {
 		return
 	}
 	// A turn within a pause does not count towards it. Only the limit keeps concurrent turns from adding up.
@@ -129,13 +131,19 @@ func (t *turnTable) findDelayedDevices(ended *turn) {
 	}
 }
 
-// findDelayedTurns does the same for the turns of fast clients.
-func (t *turnTable) findDelayedTurns(ended *turn, duration time.Duration) {
+// findDelayedTurns does the same for the turns of fast clients, and reports whether a new client waits for the turn.
+func (t *turnTable) findDelayedTurns(ended *turn, duration time.Duration) (hasDelayedNewClient bool) {
+	if duration < minSlowAmongTurns {
+		return false
+	}
 	for _, next := range t.waiting {
-		if next.link.turnUsage.rank == rankFast && duration >= minSlowAmongTurns {
+		if rank := next.link.turnUsage.rank; rank == rankFast {
 			ended.recordDelayIfBlocked(next.position.scope)
+		} else if rank == rankNew {
+			hasDelayedNewClient = hasDelayedNewClient || ended.scopes.blocks(next.position.scope)
 		}
 	}
+	return hasDelayedNewClient
 }
 
 // pausedScopes holds the union of the running pauses for each rank.

@@ -239,3 +239,26 @@ func TestNearAndDistantWritersKeepTheOrderOfArrival(t *testing.T) {
 		s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
 	}
 }
+
+func TestSlowTurnsKeepToTheirShareAgainstOccasionalWriters(t *testing.T) {
+	s := newTestStore()
+	s.runLine(t, "append client=first events=(e)")
+	const stepCount, stepsPerWriter = 6000, 100
+	holder, blockedCount := turnWriter{name: "holder", replayDuration: 3 * time.Second}, 0
+	var occasional []turnWriter
+	for step := range stepCount {
+		if holder.advance(t, s); step%stepsPerWriter == 0 {
+			occasional = append(occasional, turnWriter{name: fmt.Sprint("occasional", step)})
+		}
+		for index := range occasional {
+			if occasional[index].commitCount == 0 {
+				occasional[index].advance(t, s)
+			}
+		}
+		if queued := s.sequencer.turns.queued; len(queued) > 0 && queued[0].link.clientID == holder.getClientID() {
+			blockedCount++
+		}
+		s.runLine(t, fmt.Sprint("sleep ms=", turnTestStep.Milliseconds()))
+	}
+	require.Less(t, float64(blockedCount)/stepCount, 0.35)
+}
