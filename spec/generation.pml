@@ -1,45 +1,74 @@
 /*
  * The rules of internal/core/replication/generation.go: two processes run with the ID of one
- * node, beside two peers. Each may start with any generation, pause anywhere, and reach any peer.
+ * node, beside two peers. Either may start first, pause anywhere, and reach any peer.
  *
- * Asserted: once a process has finished a comparison, no peer counts the vote or the acknowledgement of
- * a lower generation. So the processes act as the successive starts of one node in recovery.pml.
+ * Asserted: when a vote or an acknowledgement of a process counts, no peer has counted one of the other process
+ * since it answered this one's comparison. So the processes act as the successive starts of one node in recovery.pml.
  *
- * A peer may restart at any time, also with an empty disk. WITHOUT_LOST_DISKS leaves only plain restarts. Without it, the
- * assertion fails for two restarts. WITH_STALLED_DISKS lets a peer answer before it has stored the generation.
+ * Any answer may come from a stalled disk, and a peer may restart any number of times. It may also lose its
+ * disk, unless another node has yet to catch up. WITH_CONCURRENT_LOSSES lifts that condition, which is the fault model's.
  * Each IGNORE_ macro removes one rule, and the check must then fail.
  */
-#ifndef RESTART_LIMIT
-#define RESTART_LIMIT 1
-#endif
-#define MAX_GENERATION 8
+#define MAX_GENERATION 4
 #define BOTH 3
 #define max(a, b) (a > b -> a : b)
 
 /* By process. The generations of process 0 are even, and those of process 1 odd. */
-byte generation[2], answers[2];
+byte generation[2];
 bit hasCompared[2];
-/* knownStarts[2 * x + p] is the generation of peer p that process x knows. */
-byte knownStarts[4];
+/* Sets of peers: those that have answered, had not stored the generation then, and have counted the other process since. */
+byte answers[2], unstoredAnswers[2], outdatedAnswers[2];
+/* The peers that have restarted since their answer, and those of which the other peer knows that, in memory and on disk. */
+byte restarted[2], knownRestarts[2], storedRestarts[2];
 
-/* By peer: the highest generation of the node in memory and on disk, its own, and the other peer's. */
-byte known[2], stored[2], starts[2], otherStarts[2];
-bit isComparing[2];
+/* By peer: the highest generation of the node, in memory and on disk. */
+byte known[2], stored[2];
+bit isComparing[2], isLost[2];
 
-byte comparedGeneration[2], highestCompared, restartCount;
+hidden byte learned;
 
-inline learnStart(x, p, start) {
-#ifndef IGNORE_DISCARDED_ANSWERS
-	answers[x] = (start > knownStarts[2 * x + p] -> answers[x] & ~(1 << p) : answers[x]);
-#endif
-	knownStarts[2 * x + p] = max(knownStarts[2 * x + p], start)
+#define copyBits(target, source, mask) target = (target & ~(mask)) | (source & (mask))
+
+inline discardAnswers(x, mask) {
+	answers[x] = answers[x] & ~(mask); unstoredAnswers[x] = unstoredAnswers[x] & ~(mask); outdatedAnswers[x] = outdatedAnswers[x] & ~(mask);
+	forgetRestarts(x, mask)
 }
 
-inline repeatComparison(x) {
-#ifndef IGNORE_REPEATED_COMPARISON
-	hasCompared[x] = 0;
+inline forgetRestarts(x, mask) {
+	restarted[x] = restarted[x] & ~(mask); knownRestarts[x] = knownRestarts[x] & ~(mask); storedRestarts[x] = storedRestarts[x] & ~(mask)
+}
+
+inline repeatComparison(x) { hasCompared[x] = 0; discardAnswers(x, BOTH) }
+
+/* Process x learns that the peers in mask have restarted. */
+inline learnRestarts(x, mask) {
+	if
+#ifndef IGNORE_UNSTORED_ANSWERS
+	:: hasCompared[x] && (unstoredAnswers[x] & mask) -> repeatComparison(x)
 #endif
-	answers[x] = 0
+#ifndef IGNORE_DISCARDED_ANSWERS
+	:: !hasCompared[x] -> discardAnswers(x, mask)
+#endif
+	:: else
+	fi;
+	skip
+}
+
+#define otherPeer(p) (2 >> p)
+#define revocableAnswers(x) (hasCompared[x] -> unstoredAnswers[x] : answers[x])
+
+inline store(p) {
+	stored[p] = known[p]; isLost[p] = isLost[p] & isComparing[p];
+	copyBits(storedRestarts[0], knownRestarts[0], otherPeer(p)); copyBits(storedRestarts[1], knownRestarts[1], otherPeer(p))
+}
+
+/* An envelope from process x to peer p, and one back. */
+inline exchangeHeaders(x, p) {
+	known[p] = max(known[p], generation[x]);
+	learned = (restarted[x] & 1 << p) | (knownRestarts[x] & otherPeer(p));
+	learnRestarts(x, learned);
+	unstoredAnswers[x] = (stored[p] == generation[x] && !(restarted[x] & 1 << p) -> unstoredAnswers[x] & ~(1 << p) : unstoredAnswers[x]);
+	forgetRestarts(x, ~revocableAnswers(x))
 }
 
 #ifdef IGNORE_SUPERSESSION
@@ -48,45 +77,54 @@ inline repeatComparison(x) {
 #define accepts(p, x) (generation[x] >= known[p])
 #endif
 
-#ifdef WITH_STALLED_DISKS
-#define storeBeforeAnswer(p) skip
+#ifdef IGNORE_REPEATED_COMPARISON
+#define takeOver(x) skip
 #else
-#define storeBeforeAnswer(p) stored[p] = known[p]
+#define takeOver(x) repeatComparison(x)
 #endif
 
-#define PEER_STEPS(p, other) \
+#define PEER_STEPS(p) \
+	:: d_step { accepts(p, x) -> known[p] = max(known[p], generation[x]) } \
 	:: d_step { !hasCompared[x] && accepts(p, x) -> \
-		known[p] = max(known[p], generation[x]); storeBeforeAnswer(p); \
-		learnStart(x, p, starts[p]); learnStart(x, other, otherStarts[p]); \
-		answers[x] = answers[x] | 1 << p } \
-	:: d_step { known[p] > generation[x] && known[p] < MAX_GENERATION -> generation[x] = known[p] + 1; repeatComparison(x) } \
+		exchangeHeaders(x, p); \
+		discardAnswers(x, 1 << p); answers[x] = answers[x] | 1 << p; \
+		unstoredAnswers[x] = unstoredAnswers[x] | (stored[p] != generation[x]) << p } \
+	:: d_step { known[p] > generation[x] && known[p] < MAX_GENERATION -> generation[x] = known[p] + 1; takeOver(x) } \
 	:: d_step { hasCompared[x] && !isComparing[p] && accepts(p, x) -> \
-		known[p] = max(known[p], generation[x]); \
-		assert(comparedGeneration[x] == highestCompared) }
+		exchangeHeaders(x, p); \
+		if \
+		:: hasCompared[x] -> \
+			assert(outdatedAnswers[x] == 0); \
+			store(p); outdatedAnswers[1 - x] = outdatedAnswers[1 - x] | (answers[1 - x] & 1 << p) \
+		:: else \
+		fi }
 
 active [2] proctype Process() {
 #define x _pid
-	if
-	:: generation[x] = 2 + x
-	:: generation[x] = 4 + x
-	fi;
+	generation[x] = 2 + x;
 end:
 	do
-	PEER_STEPS(0, 1)
-	PEER_STEPS(1, 0)
-	:: d_step { !hasCompared[x] && answers[x] == BOTH ->
-		hasCompared[x] = 1; comparedGeneration[x] = generation[x]; highestCompared = max(highestCompared, generation[x]) }
+	PEER_STEPS(0)
+	PEER_STEPS(1)
+	:: d_step { !hasCompared[x] && answers[x] == BOTH -> hasCompared[x] = 1; forgetRestarts(x, ~revocableAnswers(x)) }
 	od
 }
 
-inline restart(p, remembered) {
-	known[p] = remembered; stored[p] = known[p]; otherStarts[p] = 0; isComparing[p] = 1; starts[p]++; restartCount++
+inline restart(p) {
+#ifdef IGNORE_STORAGE
+	stored[p] = 0;
+#endif
+	known[p] = stored[p]; isComparing[p] = 1;
+	copyBits(knownRestarts[0], storedRestarts[0], otherPeer(p)); copyBits(knownRestarts[1], storedRestarts[1], otherPeer(p));
+	copyBits(restarted[0], revocableAnswers(0), 1 << p); copyBits(restarted[1], revocableAnswers(1), 1 << p)
 }
 
-#ifdef IGNORE_STORAGE
-#define readStored(p) 0
+/* A peer has caught up once it has compared and synced, and a process once the peers have stored its generation. */
+#define isCatchingUp(x) (answers[x] != 0 && (!hasCompared[x] || unstoredAnswers[x] != 0))
+#ifdef WITH_CONCURRENT_LOSSES
+#define mayLoseDisk(p) true
 #else
-#define readStored(p) stored[p]
+#define mayLoseDisk(p) (!isLost[1 - p] && stored[1 - p] >= stored[p] && !isCatchingUp(0) && !isCatchingUp(1))
 #endif
 
 active [2] proctype Peer() {
@@ -94,13 +132,13 @@ active [2] proctype Peer() {
 #define peer (3 - _pid)
 end:
 	do
-	:: d_step { stored[self] != known[self] -> stored[self] = known[self] }
-	:: d_step { restartCount < RESTART_LIMIT -> restart(self, readStored(self)) }
-#ifndef WITHOUT_LOST_DISKS
-	:: d_step { restartCount < RESTART_LIMIT -> restart(self, 0) }
-#endif
+	:: d_step { store(self) }
+	:: d_step { restart(self) }
+	:: d_step { mayLoseDisk(self) ->
+		stored[self] = 0; copyBits(storedRestarts[0], 0, otherPeer(self)); copyBits(storedRestarts[1], 0, otherPeer(self));
+		isLost[self] = 1; restart(self) }
 	:: d_step { isComparing[self] ->
-		otherStarts[peer] = starts[self]; otherStarts[self] = starts[peer];
+		knownRestarts[0] = restarted[0]; knownRestarts[1] = restarted[1];
 #ifndef IGNORE_PROPAGATION
 		known[self] = max(known[self], known[peer]);
 #endif

@@ -64,14 +64,9 @@ func TestRecoveryModel(t *testing.T) {
 
 func TestGenerationModel(t *testing.T) {
 	const model = "generation.pml"
-	stored := []string{"WITHOUT_LOST_DISKS", "RESTART_LIMIT=2"}
-	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, model, "WITH_STALLED_DISKS") })
-	t.Run("two restarts", func(t *testing.T) { requireModelHolds(t, model, stored...) })
-	for _, macro := range []string{"IGNORE_STORAGE", "WITH_STALLED_DISKS"} {
-		t.Run("two restarts with "+macro, func(t *testing.T) { requireModelFails(t, model, slices.Concat(stored, []string{macro})...) })
-	}
-	t.Run("two restarts with lost disks", func(t *testing.T) { requireModelFails(t, model, "RESTART_LIMIT=2") })
-	for _, rule := range []string{"SUPERSESSION", "REPEATED_COMPARISON", "PROPAGATION", "DISCARDED_ANSWERS"} {
-		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, model, "WITH_STALLED_DISKS", "IGNORE_"+rule) })
+	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, model) })
+	t.Run("concurrent losses", func(t *testing.T) { requireModelFails(t, model, "WITH_CONCURRENT_LOSSES") })
+	for _, rule := range []string{"SUPERSESSION", "REPEATED_COMPARISON", "PROPAGATION", "STORAGE", "DISCARDED_ANSWERS", "UNSTORED_ANSWERS"} {
+		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, model, "IGNORE_"+rule) })
 	}
 }

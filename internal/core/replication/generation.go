@@ -20,8 +20,9 @@ import (
 //  2. A process that learns of a higher generation of its own node exceeds it, and all its replicas compare again.
 //  3. Envelopes carry the generations that their receiver may lack, unless they are idle. So a node
 //     that has lost its disk, or has never heard a process, knows of it before anything that depends on it.
-//  4. A node stores the generations before its next vote or entry and, unless its disk is stalled, before its answer counts.
-//     A comparison discards the answer of a process that has a successor.
+//  4. A node stores the generations before its next vote or entry. A comparison discards the answer of a process that has a successor.
+//  5. An answer counts once its sender has stored the generation. One from a stalled disk counts earlier, but only for
+//     as long as that process runs: if it gets a successor first, all replicas compare again.
 //
 // The clock only makes it likely that a new process has the highest generation without rule 2.
 
@@ -80,6 +81,7 @@ func (t *generationTable) fillHeader(p *peer, envelope *replicationpb.Envelope) 
 		return
 	}
 	envelope.ReceiverGeneration, envelope.GenerationHash = t.byNodeID[p.nodeID], t.hash
+	envelope.IsGenerationUnstored = t.stored[p.nodeID] < envelope.ReceiverGeneration
 	if p.generationHash != t.hash {
 		for _, nodeID := range slices.Sorted(maps.Keys(t.byNodeID)) {
 			envelope.Generations = append(envelope.Generations, &replicationpb.NodeGeneration{NodeId: nodeID, Generation: t.byNodeID[nodeID]})
@@ -101,6 +103,9 @@ func (t *generationTable) receiveHeader(p *peer, envelope *replicationpb.Envelop
 	if !t.isSuperseded(p, envelope) {
 		t.raiseGeneration(p.nodeID, envelope.Incarnation)
 		p.generationHash = cmp.Or(envelope.GenerationHash, p.generationHash)
+		if !envelope.IsGenerationUnstored {
+			p.storedGeneration = max(p.storedGeneration, envelope.ReceiverGeneration)
+		}
 	}
 	return true
 }
@@ -110,6 +115,12 @@ func (t *generationTable) raiseGeneration(nodeID, generation uint64) {
 		return
 	}
 	t.setGeneration(nodeID, generation)
+	if p := t.host.peers.get(nodeID); p != nil {
+		isForgotten := p.storedGeneration < p.countedGeneration && p.countedGeneration == t.getOwnGeneration()
+		if p.storedGeneration, p.countedGeneration = 0, 0; isForgotten {
+			t.repeatComparisons()
+		}
+	}
 	for _, r := range t.host.replicas.values {
 		if c := &r.recovery; c.isComparing && c.answers[nodeID] != nil {
 			delete(c.answers, nodeID)
@@ -135,11 +146,15 @@ func (t *generationTable) takeOverFrom(generation uint64, p *peer) {
 		t.warningTime = h.now + generationWarningInterval
 		h.logger.Warn("a peer knows a later process with this node ID, so the replicas compare their state again; if both processes run, stop one", "peer", p.nodeID)
 	}
-	for _, r := range slices.Clone(h.replicas.values) {
-		r.returnToStartState()
-	}
+	t.repeatComparisons()
 	t.exceedGeneration(generation)
 	t.takeoverTime = h.now + h.tuning.PingInterval
+}
+
+func (t *generationTable) repeatComparisons() {
+	for _, r := range slices.Clone(t.host.replicas.values) {
+		r.returnToStartState()
+	}
 }
 
 // returnToStartState abandons everything that a restart would, and begins a comparison.
@@ -160,7 +175,11 @@ func (t *generationTable) requestWrite() {
 	}
 }
 
-// mustStoreBeforeAnswer applies rule 4 to a probe from nodeID.
-func (t *generationTable) mustStoreBeforeAnswer(nodeID uint64) bool {
-	return t.stored[nodeID] < t.byNodeID[nodeID] && t.host.measureDiskDelay() < t.host.tuning.PeerTimeout/2
+// countAnswer reports whether rule 5 lets an answer from p count.
+func (t *generationTable) countAnswer(p *peer) bool {
+	if p.storedGeneration < t.getOwnGeneration() && p.diskDelay < t.host.tuning.PeerTimeout/2 {
+		return false
+	}
+	p.countedGeneration = t.getOwnGeneration()
+	return true
 }

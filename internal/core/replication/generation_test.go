@@ -177,6 +177,55 @@ func TestComparisonEndsOnlyOnceThePeersHaveStoredTheGeneration(t *testing.T) {
 	waitForConvergence(t, c, 0)
 }
 
+// Both peers answer the replacement from stalled disks and then forget it, so the former machine continues without a comparison.
+func TestAnswersFromStalledDisksEndWithTheirProcesses(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	lagging := c.FindLeader(0)
+	current, former := findFollowers(c, lagging)
+	syncDelay := lagging.SyncDelay
+	lagging.SyncDelay, current.SyncDelay = time.Hour, time.Hour
+	replacement := c.ReplaceMachine(former.ID)
+	replacement.Start()
+	c.Run(2500 * time.Millisecond)
+	require.NotEqual(t, replication.StateComparing, getGroupStatus(replacement, 0).State)
+
+	c.RouteAllTo(former)
+	lagging.SyncDelay, current.SyncDelay = syncDelay, syncDelay
+	restartNode(lagging)
+	restartNode(current)
+	waitForConvergence(t, c, 0)
+	c.Isolate(lagging.ID, true, true)
+	c.Run(1500 * time.Millisecond)
+	commitEvents(t, c)
+
+	former.Crash(false)
+	c.HealLinks()
+	c.Isolate(current.ID, true, true)
+	c.RouteAllTo(replacement)
+	requireNoCommits(t, c, 20*time.Second)
+	require.Equal(t, []uint64{current.ID}, getGroupStatus(replacement, 0).AwaitedNodes)
+	c.HealLinks()
+	waitForConvergence(t, c, 0)
+}
+
+func TestRestartOfAPeerThatHasStoredTheGenerationRepeatsNoComparison(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	restarted, stalled := findFollowers(c, c.FindLeader(0))
+	syncDelay := stalled.SyncDelay
+	stalled.SyncDelay = 4 * time.Second
+	restartNode(restarted)
+	c.Run(time.Second)
+	stalled.SyncDelay = syncDelay
+	c.Run(10 * time.Second)
+	c.Isolate(c.FindLeader(0).ID, true, true)
+	c.Run(1500 * time.Millisecond)
+	commitEvents(t, c)
+
+	restartNode(stalled)
+	c.Run(time.Second)
+	require.NotEqual(t, replication.StateComparing, getGroupStatus(restarted, 0).State)
+}
+
 // Each peer reaches a random one of a node's two machines, beside network partitions and restarts.
 func TestRandomRoutesToTwoProcessesOfOneNode(t *testing.T) {
 	for seed := range *seedCount {

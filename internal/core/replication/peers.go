@@ -24,6 +24,8 @@ type peer struct {
 	incarnations incarnationList
 	// generationHash is the peer's last generationTable.hash.
 	generationHash uint64
+	// Generations of this node: the highest that the peer's process has stored, and the last for which an answer of that process has counted.
+	storedGeneration, countedGeneration uint64
 	// isReceiving: envelopes from the peer arrive. isLive: the peer also receives ours.
 	isReceiving bool
 	isLive      bool

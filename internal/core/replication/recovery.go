@@ -194,7 +194,6 @@ func (h *Host) buildProbeReply(probe *replicationpb.Probe) *replicationpb.ProbeR
 	reply := h.describeGroup(probe.Group)
 	mark := h.watermarks.Groups[probe.Group]
 	reply.Nonce, reply.WatermarkIndex, reply.WatermarkTerm = probe.Nonce, mark.Index, mark.Term
-	reply.IsGenerationUnstored = h.generations.mustStoreBeforeAnswer(replicaID(probe.ReplicaId).nodeID())
 	if reply.DataState != dataComplete && h.findSuccessors != nil {
 		reply.SuccessorNodes = h.findSuccessors(probe.Group)
 	}
@@ -263,7 +262,7 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 	if reply.Nonce != r.recovery.nonce || r.isClosed || r.isCaughtUp() {
 		return
 	}
-	if c := &r.recovery; reply.IsGenerationUnstored && c.isComparing {
+	if c := &r.recovery; c.isComparing && !h.generations.countAnswer(p) {
 		c.probeTime = min(c.probeTime, h.scheduleScan(h.now+timerResolution<<min(c.probeCount, 4)/2))
 		return
 	}

@@ -106,13 +106,15 @@ type Envelope struct {
 	// The hash of all generations that the sender knows.
 	GenerationHash uint64 `protobuf:"fixed64,51,opt,name=generation_hash,json=generationHash,proto3" json:"generation_hash,omitempty"`
 	// Those generations, if the receiver's last generation_hash differs.
-	Generations    []*NodeGeneration `protobuf:"bytes,52,rep,name=generations,proto3" json:"generations,omitempty"`
-	RaftMessages   []*RaftMessage    `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	Probes         []*Probe          `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
-	ProbeReplies   []*ProbeReply     `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
-	Digests        []*Digest         `protobuf:"bytes,11,rep,name=digests,proto3" json:"digests,omitempty"`
-	SnapshotChunks []*SnapshotChunk  `protobuf:"bytes,12,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
-	SnapshotAcks   []*SnapshotAck    `protobuf:"bytes,13,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
+	Generations []*NodeGeneration `protobuf:"bytes,52,rep,name=generations,proto3" json:"generations,omitempty"`
+	// The sender has yet to sync receiver_generation.
+	IsGenerationUnstored bool             `protobuf:"varint,53,opt,name=is_generation_unstored,json=isGenerationUnstored,proto3" json:"is_generation_unstored,omitempty"`
+	RaftMessages         []*RaftMessage   `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Probes               []*Probe         `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
+	ProbeReplies         []*ProbeReply    `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
+	Digests              []*Digest        `protobuf:"bytes,11,rep,name=digests,proto3" json:"digests,omitempty"`
+	SnapshotChunks       []*SnapshotChunk `protobuf:"bytes,12,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
+	SnapshotAcks         []*SnapshotAck   `protobuf:"bytes,13,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
 	// Opaque messages of the placement layer.
 	Controls      [][]byte       `protobuf:"bytes,14,rep,name=controls,proto3" json:"controls,omitempty"`
 	CopyRequests  []*CopyRequest `protobuf:"bytes,70,rep,name=copy_requests,json=copyRequests,proto3" json:"copy_requests,omitempty"`
@@ -261,6 +263,13 @@ func (x *Envelope) GetGenerations() []*NodeGeneration {
 		return x.Generations
 	}
 	return nil
+}
+
+func (x *Envelope) GetIsGenerationUnstored() bool {
+	if x != nil {
+		return x.IsGenerationUnstored
+	}
+	return false
 }
 
 func (x *Envelope) GetRaftMessages() []*RaftMessage {
@@ -782,10 +791,8 @@ type ProbeReply struct {
 	// The last entry that the sender is known to have applied, also on an earlier disk, or 0.
 	WatermarkIndex uint64 `protobuf:"varint,70,opt,name=watermark_index,json=watermarkIndex,proto3" json:"watermark_index,omitempty"`
 	WatermarkTerm  uint64 `protobuf:"varint,71,opt,name=watermark_term,json=watermarkTerm,proto3" json:"watermark_term,omitempty"`
-	// The sender has yet to sync the generation of the probing process.
-	IsGenerationUnstored bool `protobuf:"varint,72,opt,name=is_generation_unstored,json=isGenerationUnstored,proto3" json:"is_generation_unstored,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -907,13 +914,6 @@ func (x *ProbeReply) GetWatermarkTerm() uint64 {
 		return x.WatermarkTerm
 	}
 	return 0
-}
-
-func (x *ProbeReply) GetIsGenerationUnstored() bool {
-	if x != nil {
-		return x.IsGenerationUnstored
-	}
-	return false
 }
 
 // CopyRequest asks a replica without a leader for its log after the entry at index, which the sender has synced.
@@ -1513,7 +1513,8 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xec\t\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xa2\n" +
+	"\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1532,7 +1533,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x16received_bulk_sequence\x18+ \x01(\x04R\x14receivedBulkSequence\x12/\n" +
 	"\x13receiver_generation\x182 \x01(\x06R\x12receiverGeneration\x12'\n" +
 	"\x0fgeneration_hash\x183 \x01(\x06R\x0egenerationHash\x12G\n" +
-	"\vgenerations\x184 \x03(\v2%.lineal.replication.v1.NodeGenerationR\vgenerations\x12G\n" +
+	"\vgenerations\x184 \x03(\v2%.lineal.replication.v1.NodeGenerationR\vgenerations\x124\n" +
+	"\x16is_generation_unstored\x185 \x01(\bR\x14isGenerationUnstored\x12G\n" +
 	"\rraft_messages\x18\b \x03(\v2\".lineal.replication.v1.RaftMessageR\fraftMessages\x124\n" +
 	"\x06probes\x18\t \x03(\v2\x1c.lineal.replication.v1.ProbeR\x06probes\x12F\n" +
 	"\rprobe_replies\x18\n" +
@@ -1585,7 +1587,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
 	"\fis_comparing\x18\x04 \x01(\bR\visComparing\x12\x1f\n" +
 	"\vreceiver_id\x18F \x01(\x04R\n" +
-	"receiverId\"\xb7\x04\n" +
+	"receiverId\"\x87\x04\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -1605,8 +1607,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	" \x01(\bR\aisReset\x12'\n" +
 	"\x0fsuccessor_nodes\x18\v \x03(\x04R\x0esuccessorNodes\x12'\n" +
 	"\x0fwatermark_index\x18F \x01(\x04R\x0ewatermarkIndex\x12%\n" +
-	"\x0ewatermark_term\x18G \x01(\x04R\rwatermarkTerm\x124\n" +
-	"\x16is_generation_unstored\x18H \x01(\bR\x14isGenerationUnstoredJ\x04\b\f\x10\x0f\"\xaa\x01\n" +
+	"\x0ewatermark_term\x18G \x01(\x04R\rwatermarkTermJ\x04\b\f\x10\x0fJ\x04\bH\x10I\"\xaa\x01\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1d\n" +
 	"\n" +

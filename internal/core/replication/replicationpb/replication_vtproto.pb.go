@@ -85,6 +85,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.IsGenerationUnstored {
+		i--
+		if m.IsGenerationUnstored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Generations) > 0 {
 		for iNdEx := len(m.Generations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Generations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -711,18 +723,6 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsGenerationUnstored {
-		i--
-		if m.IsGenerationUnstored {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.WatermarkTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatermarkTerm))
@@ -1458,6 +1458,9 @@ func (m *Envelope) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsGenerationUnstored {
+		n += 3
+	}
 	if m.DiskSpace != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskSpace))
 	}
@@ -1683,9 +1686,6 @@ func (m *ProbeReply) SizeVT() (n int) {
 	}
 	if m.WatermarkTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WatermarkTerm))
-	}
-	if m.IsGenerationUnstored {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2493,6 +2493,26 @@ func (m *Envelope) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGenerationUnstored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGenerationUnstored = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskSpace", wireType)
@@ -4014,26 +4034,6 @@ func (m *ProbeReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 72:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsGenerationUnstored", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsGenerationUnstored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
