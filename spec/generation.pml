@@ -29,13 +29,11 @@ hidden byte learned;
 
 #define copyBits(target, source, mask) target = (target & ~(mask)) | (source & (mask))
 
+#define forgetRestarts(x, mask) restarted[x] = restarted[x] & ~(mask); knownRestarts[x] = knownRestarts[x] & ~(mask); storedRestarts[x] = storedRestarts[x] & ~(mask)
+
 inline discardAnswers(x, mask) {
 	answers[x] = answers[x] & ~(mask); unstoredAnswers[x] = unstoredAnswers[x] & ~(mask); outdatedAnswers[x] = outdatedAnswers[x] & ~(mask);
 	forgetRestarts(x, mask)
-}
-
-inline forgetRestarts(x, mask) {
-	restarted[x] = restarted[x] & ~(mask); knownRestarts[x] = knownRestarts[x] & ~(mask); storedRestarts[x] = storedRestarts[x] & ~(mask)
 }
 
 inline repeatComparison(x) { hasCompared[x] = 0; discardAnswers(x, BOTH) }

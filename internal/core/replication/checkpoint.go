@@ -32,6 +32,17 @@ func (c *checkpoint) propose() {
 	}
 }
 
+// request has the digests compared at once. A commit that does not start at its store's head may be from another history.
+func (c *checkpoint) request() {
+	r := c.replica
+	if r.leader != nil {
+		r.leader.checkpointTime = r.host.scheduleScan(r.host.now)
+	} else if r.leaderPeer != nil {
+		outbox := r.host.peers.reserveOutbox(r.leaderPeer, 0)
+		outbox.Digests = append(outbox.Digests, &replicationpb.Digest{Group: r.group})
+	}
+}
+
 func (c *checkpoint) publishDigest(index, hash uint64) {
 	r := c.replica
 	digest := &replicationpb.Digest{Group: r.group, Index: index, Hash: hash}
@@ -45,8 +56,12 @@ func (c *checkpoint) publishDigest(index, hash uint64) {
 }
 
 func (h *Host) receiveDigest(p *peer, digest *replicationpb.Digest) {
-	if r := h.replicas.get(digest.Group); r != nil {
+	switch r := h.replicas.get(digest.Group); {
+	case r == nil:
+	case digest.Index > 0:
 		r.checkpoint.recordDigest(p.nodeID, digest)
+	case r.leader != nil:
+		r.checkpoint.request()
 	}
 }
 

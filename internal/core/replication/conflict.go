@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/confchange"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -17,6 +18,28 @@ import (
 // Only an operator gives that up: by Host.DiscardConflict, or by a reset, whose later epoch conflicts with nothing.
 
 var errDiverged = errors.New("the committed history differs from that of other replicas")
+
+// Skips shrink as an epoch's terms approach skippedTermLimit, so that millions of starts stay below half a ResetGap.
+const (
+	skippedTermLimit = ResetGap / 4
+	termSkipDivisor  = 1 << 11
+	minTermSkipLimit = 1 << 10
+)
+
+// skipTerms moves a replica's first campaign to a random term, unless it has had a leader since its start. All disks may be
+// old copies whose next terms another history has used, and Raft takes entries with the same index and term to be equal.
+func (e *election) skipTerms() {
+	r := e.replica
+	if e.hasFreshTerm {
+		return
+	}
+	if status := r.raft.BasicStatus(); status.RaftState == raft.StateCandidate {
+		remainingCount := skippedTermLimit - min(status.GetTerm()%ResetGap, skippedTermLimit)
+		r.raft.adoptTerm(status.GetTerm() + 1 + hashPair(r.host.incarnation, r.group)%max(remainingCount/termSkipDivisor, minTermSkipLimit))
+		r.raft.startVote()
+		e.hasFreshTerm = true
+	}
+}
 
 // contradicts reports whether no log can hold both entry and the replica's committed entries.
 func (r *replica) contradicts(entry storage.EntryID) bool {

@@ -27,6 +27,8 @@ type election struct {
 	campaignCount int
 	// isPreVoteCanceled makes the replica ignore the grants of its latest pre-vote.
 	isPreVoteCanceled bool
+	// hasFreshTerm: the replica has had a leader or skipped terms since its start; see skipTerms.
+	hasFreshTerm bool
 }
 
 // updateRole follows a change of Raft's term, state or leader.
@@ -39,6 +41,7 @@ func (e *election) updateRole() {
 	hadLeader := r.leaderID != 0
 	r.leaderID, r.leaderPeer = replicaID(status.Lead), nil
 	if !hadLeader && r.leaderID != 0 {
+		e.hasFreshTerm = true
 		r.host.snapshotSender.cancel(r)
 	}
 	switch {

@@ -10,9 +10,6 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
-// maxTermSkip leaves a sole voter room for millions of starts within an epoch.
-const maxTermSkip = 1 << 10
-
 // recovery protects a group from a replica that may have forgotten votes and acknowledgements.
 // Any disk may be an old copy, so the rules apply at every start. spec/recovery.pml models them.
 //
@@ -330,10 +327,6 @@ func (c *recovery) endComparison() {
 	c.termFloor = r.host.describeGroup(r.group).Term
 	for _, answer := range c.answers {
 		c.termFloor = max(c.termFloor, answer.Term)
-	}
-	if r.isOnlyVoter() && r.hasData {
-		// Nobody may have seen its last term. If the disk is an old copy, conflict.go then tells the two histories apart.
-		c.termFloor += r.host.random.Uint64N(maxTermSkip)
 	}
 	c.isComparing, r.logCopy.isRequestDue = false, true
 	r.raft.adoptTerm(c.termFloor)

@@ -121,6 +121,7 @@ func (r *replica) process() {
 		r.leader.startReads()
 	}
 	for !r.isClosed && r.raft.HasReady() {
+		r.election.skipTerms()
 		r.processReady(r.raft.Ready())
 	}
 	if r.isClosed {

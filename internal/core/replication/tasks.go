@@ -278,6 +278,11 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 		h.taskQueues.completeWrite(&task.writes[index])
 	}
 	h.output.Applied = append(h.output.Applied, task.results...)
+	for index := range task.results {
+		if result := &task.results[index]; result.Status == storage.StatusHeadMismatch && h.replicas.get(result.Group) != nil {
+			h.replicas.get(result.Group).checkpoint.request()
+		}
+	}
 	for _, item := range task.applies {
 		h.taskQueues.completeApply(item)
 	}
