@@ -8,6 +8,7 @@
  * WITH_ASSERTION adds to WITH_EXCLUSION, for three nodes, and starts after the exclusion: the operator may end
  * the comparison of any current disk, and have the last node promoted beside either voter (promotion.go), while
  * the other one keeps running. WITH_WATERMARKS, the term of an order outlives the disk.
+ * WITH_DISK_TICKS, the other voter's answer shows LOSER that its disk may be old (disktick.go).
  *
  * Asserted: a term has one leader; of any two committed logs one is a prefix of the
  * other (P1, P2); a replica that counts as a voter holds every committed entry; and an
@@ -196,13 +197,19 @@ inline observeTerm(n, t) {
 	fi
 }
 
+#ifdef WITH_DISK_TICKS
+#define suspectsOldDisk(n) (n == LOSER && hasOldDisk)
+#else
+#define suspectsOldDisk(n) false
+#endif
+
 inline restart(n) {
 	becomeFollower(n);
 	role[n] = COMPARING;
 	termFloor[n] = 0;
 	logFloor[n] = 0;
 	newest[n] = stage[n];
-	knowsPromotion[n] = (reportsPromotion(n) || (n == LOSER && watermarkTerm != 0 && (log[n] & committed) < entry(watermarkTerm, 0)));
+	knowsPromotion[n] = (reportsPromotion(n) || suspectsOldDisk(n) || (n == LOSER && watermarkTerm != 0 && (log[n] & committed) < entry(watermarkTerm, 0)));
 	hasLostVoter[n] = isLostVoter(n);
 	orderTerm[n] = 0;
 	orderVoter[n] = 0;

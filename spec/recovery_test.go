@@ -51,10 +51,13 @@ func TestRecoveryModel(t *testing.T) {
 			requireModelFails(t, model, slices.Concat(assertion, []string{"WITHOUT_BACKUPS", "IGNORE_" + rule})...)
 		})
 	}
-	// The voter that has missed the promotion is a second old copy.
+	// A copy from the moment at which the other voter failed has the tick that this one has heard.
 	t.Run("assertion and an old disk without watermarks", func(t *testing.T) { requireModelFails(t, model, assertion...) })
 	t.Run("assertion and an old disk with watermarks", func(t *testing.T) {
 		requireModelHolds(t, model, slices.Concat(assertion, []string{"WITH_WATERMARKS"})...)
+	})
+	t.Run("assertion and an old disk with ticks", func(t *testing.T) {
+		requireModelHolds(t, model, slices.Concat(assertion, []string{"WITH_DISK_TICKS"})...)
 	})
 	// With three nodes, the joint configuration already needs both remaining voters.
 	t.Run("removal without DEMOTION", func(t *testing.T) {

@@ -26,7 +26,7 @@ const (
 	minTermSkipLimit = 1 << 10
 )
 
-// skipTerms moves a replica's first campaign to a random term, unless it has had a leader since its start. All disks may be
+// skipTerms moves a replica's first campaign to a random term, unless a running replica has had a leader. All disks may be
 // old copies whose next terms another history has used, and Raft takes entries with the same index and term to be equal.
 func (e *election) skipTerms() {
 	r := e.replica

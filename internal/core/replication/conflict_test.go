@@ -88,6 +88,7 @@ func TestMembershipChangeOfAnotherHistoryStopsTheReplica(t *testing.T) {
 				c.Write(0)
 				c.Run(100 * time.Millisecond)
 			}
+			c.Run(500 * time.Millisecond)
 			returning, follower := findFollowers(c, c.FindLeader(0))
 			restored := []*replicationtest.Node{c.FindLeader(0), follower}
 			require.NoError(t, returning.DB.Sync())

@@ -54,8 +54,9 @@
 //     A replica whose log ends earlier is known to be old. If no replica reaches a watermark, the group stops. A
 //     watermark also proves a commit to the replicas that have its entry. A missing or outdated file has no effect.
 //   - An old disk cannot revive a group that has moved (holders.go).
-//   - Replicas notice a conflicting history from their messages and snapshots, or from the prefix hashes of their
-//     stores, which they compare every five minutes. The others continue if they are a majority.
+//   - Replicas notice a conflicting history from their messages and snapshots, because a group without a leader
+//     starts in a random term. They also compare the prefix hashes of their stores, every five minutes and after a
+//     commit that does not fit its store. The others continue if they are a majority.
 //   - A replica that fails a checksum stops serving and gets a snapshot. Its data is deleted only once that is
 //     complete.
 //
@@ -70,6 +71,8 @@
 //   - Two of five replicas are down, and a third restarts. An assertion ends the wait.
 //   - A voter is lost and another restarts, while the metadata group has no leader and any node is down. The group
 //     may have moved to that node. An assertion ends the wait.
+//   - The two voters stop over a second apart, and the later one restarts before they are in contact again. It may have
+//     promoted the excluded node, and returned on an old disk (disktick.go). An assertion ends the wait.
 //   - A voter fails before an excluded node is readmitted. An assertion promotes the excluded replica. That needs a
 //     majority of all replicas, running and intact. It is safe even if the missing voter runs, deletes nothing, and
 //     can be repeated.

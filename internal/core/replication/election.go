@@ -27,7 +27,7 @@ type election struct {
 	campaignCount int
 	// isPreVoteCanceled makes the replica ignore the grants of its latest pre-vote.
 	isPreVoteCanceled bool
-	// hasFreshTerm: the replica has had a leader or skipped terms since its start; see skipTerms.
+	// hasFreshTerm: the replica, or one that answered its comparison, has had a leader or skipped terms since its start; see skipTerms.
 	hasFreshTerm bool
 }
 

@@ -28,10 +28,10 @@ func TestReplicasRestartWhileOneIsDown(t *testing.T) {
 			c.GetNode(1).Crash(false)
 			c.Run(exclusionTime)
 			for index, n := range c.Nodes[1:] {
-				disks := []*kv.Memory{n.Engine.Crash(0), backups[index]}
+				disks := []*kv.Memory{n.Engine.Crash(0)}
 				if replicaCount == 5 {
 					// The other three are a majority. TestLostVoterOfTwoWaitsForTheExcludedNode has three replicas.
-					disks = append(disks, kv.NewMemory())
+					disks = append(disks, backups[index], kv.NewMemory())
 				}
 				for _, disk := range disks {
 					restartWithDisk(n, disk)

@@ -160,7 +160,7 @@ func (t *generationTable) repeatComparisons() {
 // returnToStartState abandons everything that a restart would, and begins a comparison.
 func (r *replica) returnToStartState() {
 	r.host.snapshotReceiver.cancel(r)
-	r.election.isPreVoteCanceled = true
+	r.election.isPreVoteCanceled, r.election.hasFreshTerm = true, false
 	// The other process may have asked for votes in the same term, under the same replica ID.
 	if status := r.raft.BasicStatus(); status.RaftState == raft.StateCandidate {
 		r.raft.adoptTerm(status.GetTerm() + 1)

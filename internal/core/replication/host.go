@@ -103,6 +103,7 @@ type Host struct {
 	lossLog     lossLog
 	watermarks  watermarkTable
 	generations generationTable
+	diskTicks   diskTicks
 	// The next task of the log worker writes record if isRecordChanged.
 	record          nodeRecord
 	isRecordChanged bool
@@ -146,6 +147,7 @@ func NewHost(now time.Time, config Config, stored StoredState) (*Host, error) {
 	h.record = stored.nodeRecord
 	h.peers.host, h.snapshotSender.host, h.snapshotReceiver.host = h, h, h
 	h.restoreGenerations(now)
+	h.restoreDiskTicks()
 	h.restoreGroups(stored)
 	h.restoreWatermarks(config.Watermarks)
 	return h, nil
@@ -200,6 +202,7 @@ func (h *Host) runTimers() {
 			r.election.runTimers()
 		}
 	}
+	h.diskTicks.runTimers()
 	h.snapshotSender.runTimers()
 	h.snapshotReceiver.runTimers()
 }

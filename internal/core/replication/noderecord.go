@@ -25,6 +25,9 @@ type nodeRecord struct {
 	GoneNodes []uint64 `json:"gone_nodes,omitempty"`
 	// Generations is a copy from the generationTable.
 	Generations map[uint64]uint64 `json:"generations,omitempty"`
+	// DiskTick is this node's last tick, and PeerDiskTicks the highest that it has received, by node; see disktick.go.
+	DiskTick      uint64            `json:"disk_tick,omitempty"`
+	PeerDiskTicks map[uint64]uint64 `json:"peer_disk_ticks,omitempty"`
 }
 
 // takeRecordChange returns the record to write, or nil.
@@ -34,6 +37,7 @@ func (h *Host) takeRecordChange() *nodeRecord {
 	}
 	record := h.record
 	record.Generations, h.isRecordChanged = maps.Clone(h.generations.byNodeID), false
+	record.PeerDiskTicks = maps.Clone(record.PeerDiskTicks)
 	return &record
 }
 

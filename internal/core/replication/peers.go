@@ -38,6 +38,8 @@ type peer struct {
 	avoidsLeadership bool
 	diskDelay        time.Duration
 	diskSpace        DiskSpace
+	// sentDiskTick is the last tick that envelopes to the peer may carry.
+	sentDiskTick uint64
 
 	// sharedGroupCount counts the local replicas whose membership includes the peer.
 	sharedGroupCount int
@@ -67,7 +69,7 @@ type peerTable struct {
 func (t *peerTable) getPeer(nodeID uint64) *peer {
 	p := t.get(nodeID)
 	if p == nil {
-		p = &peer{nodeID: nodeID, contactTime: t.host.now}
+		p = &peer{nodeID: nodeID, contactTime: t.host.now, sentDiskTick: t.host.diskTicks.started}
 		t.insert(nodeID, p)
 	}
 	return p
@@ -201,6 +203,7 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 		return nil
 	}
 	h.peers.receiveHeader(p, envelope)
+	h.diskTicks.receiveHeader(p, envelope)
 	h.peers.sendQueuedAppends(p)
 	for _, probe := range envelope.Probes {
 		h.receiveProbe(p, probe)
@@ -300,6 +303,7 @@ func (t *peerTable) sealEnvelope(p *peer) {
 func (t *peerTable) encodeWithHeader(p *peer, envelope *replicationpb.Envelope) []byte {
 	p.link.fillHeader(t.host.now, envelope)
 	t.host.generations.fillHeader(p, envelope)
+	t.host.diskTicks.fillHeader(p, envelope)
 	envelope.SilentNodes = t.silentNodes
 	envelope.AvoidsLeadership = t.host.avoidsLeadership
 	envelope.DiskDelayMs = uint32(t.host.measureDiskDelay().Milliseconds())

@@ -84,7 +84,7 @@ func (c *recovery) describeComparison() *comparison {
 			addAnswer(nodeID, dataLost)
 		}
 	}
-	if h.watermarks.Groups[r.group].PromotionTerm <= state.members.entry.Term || planted.IsActive(planted.ForgetPromotion) {
+	if (h.watermarks.Groups[r.group].PromotionTerm <= state.members.entry.Term && !c.mayHaveForgottenPromotion()) || planted.IsActive(planted.ForgetPromotion) {
 		state.silentLearners = slices.DeleteFunc(listNodes(state.members.learners), func(nodeID uint64) bool { return !c.isSilent(nodeID) })
 	}
 	return state
@@ -163,6 +163,7 @@ func (h *Host) describeGroup(group uint64) *replicationpb.ProbeReply {
 		known.term = max(known.term, r.hardState.GetTerm())
 		known.members = selectNewerMembership(known.members, r.getNewestMembership())
 		reply.PendingMembers, reply.DataState = r.listPendingMembers(), r.dataState
+		reply.HasFreshTerm = r.election.hasFreshTerm
 		reply.IsReset = r.isAwaitingFirstCommit() && r.isCaughtUp()
 		// A learner cannot lead, so nobody must wait for the uncommitted end of its log.
 		if last = r.members.entry; r.mayBeVoter() {
@@ -191,6 +192,7 @@ func (h *Host) buildProbeReply(probe *replicationpb.Probe) *replicationpb.ProbeR
 	reply := h.describeGroup(probe.Group)
 	mark := h.watermarks.Groups[probe.Group]
 	reply.Nonce, reply.WatermarkIndex, reply.WatermarkTerm = probe.Nonce, mark.Index, mark.Term
+	reply.HeardDiskTick = h.record.PeerDiskTicks[replicaID(probe.ReplicaId).nodeID()]
 	if reply.DataState != dataComplete && h.findSuccessors != nil {
 		reply.SuccessorNodes = h.findSuccessors(probe.Group)
 	}
@@ -267,6 +269,7 @@ func (h *Host) receiveProbeReply(p *peer, reply *replicationpb.ProbeReply) {
 		r.recovery.answers = map[uint64]*replicationpb.ProbeReply{}
 	}
 	r.recovery.answers[p.nodeID] = reply
+	h.diskTicks.receiveAnswer(p, reply)
 	if r.recovery.isComparing && (reply.IsLearnerConfirmed || (reply.IsReset && members.hasVoter(r.id))) {
 		r.recovery.isLearnerConfirmed = reply.IsLearnerConfirmed
 		r.recovery.endComparison()
@@ -327,6 +330,7 @@ func (c *recovery) endComparison() {
 	c.termFloor = r.host.describeGroup(r.group).Term
 	for _, answer := range c.answers {
 		c.termFloor = max(c.termFloor, answer.Term)
+		r.election.hasFreshTerm = r.election.hasFreshTerm || answer.HasFreshTerm
 	}
 	c.isComparing, r.logCopy.isRequestDue = false, true
 	r.raft.adoptTerm(c.termFloor)

@@ -11,13 +11,14 @@ import (
 	"github.com/wistera/lineal/internal/storage/kv"
 )
 
-// The third case has no watermark, so nothing shows that the disk is old.
+// In the third case, only the tick that the other voter has stored shows that the disk is old.
 func TestLostVoterOfTwoWaitsForTheExcludedNode(t *testing.T) {
 	for _, name := range []string{"empty disk", "old disk", "old disk without watermarks"} {
 		t.Run(name, func(t *testing.T) {
 			c := excludeThirdNode(t, 1)
 			disk := c.GetNode(1).Engine.Clone()
 			commitEvents(t, c)
+			c.Run(time.Second)
 			switch name {
 			case "empty disk":
 				disk = kv.NewMemory()
@@ -26,9 +27,7 @@ func TestLostVoterOfTwoWaitsForTheExcludedNode(t *testing.T) {
 			}
 			restartNode(c.GetNode(2))
 			restartWithDisk(c.GetNode(1), disk)
-			if name != "old disk without watermarks" {
-				requireNoRevival(t, c)
-			}
+			requireNoRevival(t, c)
 			waitForConvergence(t, c, 0)
 		})
 	}

@@ -92,6 +92,8 @@ type Envelope struct {
 	DiskDelayMs uint32 `protobuf:"varint,7,opt,name=disk_delay_ms,json=diskDelayMs,proto3" json:"disk_delay_ms,omitempty"`
 	// A replication.DiskSpace.
 	DiskSpace uint32 `protobuf:"varint,60,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
+	// A counter that the sender has synced, or 0; see disktick.go.
+	DiskTick uint64 `protobuf:"varint,61,opt,name=disk_tick,json=diskTick,proto3" json:"disk_tick,omitempty"`
 	// The nodes that share a group with the sender and have been out of contact for long enough to be excluded.
 	SilentNodes []uint64 `protobuf:"varint,23,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	// The highest sequence that the sender has received from the receiver, or 0, and the time since its arrival.
@@ -205,6 +207,13 @@ func (x *Envelope) GetDiskDelayMs() uint32 {
 func (x *Envelope) GetDiskSpace() uint32 {
 	if x != nil {
 		return x.DiskSpace
+	}
+	return 0
+}
+
+func (x *Envelope) GetDiskTick() uint64 {
+	if x != nil {
+		return x.DiskTick
 	}
 	return 0
 }
@@ -791,8 +800,12 @@ type ProbeReply struct {
 	// The last entry that the sender is known to have applied, also on an earlier disk, or 0.
 	WatermarkIndex uint64 `protobuf:"varint,70,opt,name=watermark_index,json=watermarkIndex,proto3" json:"watermark_index,omitempty"`
 	WatermarkTerm  uint64 `protobuf:"varint,71,opt,name=watermark_term,json=watermarkTerm,proto3" json:"watermark_term,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest disk_tick that the sender has received from the probing node.
+	HeardDiskTick uint64 `protobuf:"varint,73,opt,name=heard_disk_tick,json=heardDiskTick,proto3" json:"heard_disk_tick,omitempty"`
+	// The sender has had a leader or skipped terms since its start, so no other history has used the terms after its own.
+	HasFreshTerm  bool `protobuf:"varint,74,opt,name=has_fresh_term,json=hasFreshTerm,proto3" json:"has_fresh_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -914,6 +927,20 @@ func (x *ProbeReply) GetWatermarkTerm() uint64 {
 		return x.WatermarkTerm
 	}
 	return 0
+}
+
+func (x *ProbeReply) GetHeardDiskTick() uint64 {
+	if x != nil {
+		return x.HeardDiskTick
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetHasFreshTerm() bool {
+	if x != nil {
+		return x.HasFreshTerm
+	}
+	return false
 }
 
 // CopyRequest asks a replica without a leader for its log after the entry at index, which the sender has synced.
@@ -1064,7 +1091,7 @@ func (x *CopyReply) GetLastTerm() uint64 {
 	return 0
 }
 
-// Digest is the hash of a replica's stores at a checkpoint entry.
+// Digest is the hash of a replica's stores at a checkpoint entry. With index 0, it asks the leader for such an entry.
 type Digest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1513,7 +1540,7 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xa2\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xbf\n" +
 	"\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
@@ -1525,7 +1552,8 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x11avoids_leadership\x18\x06 \x01(\bR\x10avoidsLeadership\x12\"\n" +
 	"\rdisk_delay_ms\x18\a \x01(\rR\vdiskDelayMs\x12\x1d\n" +
 	"\n" +
-	"disk_space\x18< \x01(\rR\tdiskSpace\x12!\n" +
+	"disk_space\x18< \x01(\rR\tdiskSpace\x12\x1b\n" +
+	"\tdisk_tick\x18= \x01(\x04R\bdiskTick\x12!\n" +
 	"\fsilent_nodes\x18\x17 \x03(\x04R\vsilentNodes\x12+\n" +
 	"\x11received_sequence\x18( \x01(\x04R\x10receivedSequence\x128\n" +
 	"\x18acknowledgement_delay_ms\x18) \x01(\rR\x16acknowledgementDelayMs\x12#\n" +
@@ -1587,7 +1615,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
 	"\fis_comparing\x18\x04 \x01(\bR\visComparing\x12\x1f\n" +
 	"\vreceiver_id\x18F \x01(\x04R\n" +
-	"receiverId\"\x87\x04\n" +
+	"receiverId\"\xd5\x04\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -1607,7 +1635,9 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	" \x01(\bR\aisReset\x12'\n" +
 	"\x0fsuccessor_nodes\x18\v \x03(\x04R\x0esuccessorNodes\x12'\n" +
 	"\x0fwatermark_index\x18F \x01(\x04R\x0ewatermarkIndex\x12%\n" +
-	"\x0ewatermark_term\x18G \x01(\x04R\rwatermarkTermJ\x04\b\f\x10\x0fJ\x04\bH\x10I\"\xaa\x01\n" +
+	"\x0ewatermark_term\x18G \x01(\x04R\rwatermarkTerm\x12&\n" +
+	"\x0fheard_disk_tick\x18I \x01(\x04R\rheardDiskTick\x12$\n" +
+	"\x0ehas_fresh_term\x18J \x01(\bR\fhasFreshTermJ\x04\b\f\x10\x0fJ\x04\bH\x10I\"\xaa\x01\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1d\n" +
 	"\n" +

@@ -78,6 +78,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.DiskTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskTick))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.DiskSpace != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskSpace))
 		i--
@@ -723,6 +730,25 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasFreshTerm {
+		i--
+		if m.HasFreshTerm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.HeardDiskTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardDiskTick))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.WatermarkTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatermarkTerm))
@@ -1464,6 +1490,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.DiskSpace != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskSpace))
 	}
+	if m.DiskTick != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskTick))
+	}
 	if len(m.CopyRequests) > 0 {
 		for _, e := range m.CopyRequests {
 			l = e.SizeVT()
@@ -1686,6 +1715,12 @@ func (m *ProbeReply) SizeVT() (n int) {
 	}
 	if m.WatermarkTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WatermarkTerm))
+	}
+	if m.HeardDiskTick != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardDiskTick))
+	}
+	if m.HasFreshTerm {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2528,6 +2563,25 @@ func (m *Envelope) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskSpace |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskTick", wireType)
+			}
+			m.DiskTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskTick |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4034,6 +4088,45 @@ func (m *ProbeReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardDiskTick", wireType)
+			}
+			m.HeardDiskTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardDiskTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFreshTerm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFreshTerm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,87 @@
+package replication_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/storage/kv"
+)
+
+// checkOldDiskAfterPromotion copies the disk of node 1 at copyOffset from the failure of node 2, and promotes node 3.
+// Nodes 1 and 2 then meet again, the first on that copy and without watermarks.
+func checkOldDiskAfterPromotion(t *testing.T, copyOffset time.Duration, isKilled bool) {
+	const failureDelay = 2 * time.Second
+	c := excludeThirdNode(t, 1)
+	restored, missing, promoted := c.GetNode(1), c.GetNode(2), c.GetNode(3)
+	var backup *kv.Memory
+	c.Schedule(failureDelay+copyOffset, func() { backup = restored.Engine.Clone() })
+	c.Run(failureDelay)
+	if c.Isolate(missing.ID, true, true); isKilled {
+		missing.Crash(true)
+	}
+	promoted.Start()
+	for range 3 {
+		c.Run(4 * time.Second)
+		assertDisksWithout(t, c, missing)
+	}
+	c.Run(2 * time.Second)
+	commitEvents(t, c)
+
+	promoted.Crash(true)
+	restartWithDisk(restored, backup)
+	if c.HealLinks(); isKilled {
+		missing.Start()
+	}
+	for range 2 {
+		requireNoCommits(t, c, 5*time.Second)
+		require.Equal(t, []uint64{promoted.ID}, getGroupStatus(restored, 0).AwaitedNodes)
+		restartNode(restored)
+	}
+	promoted.Start()
+	waitForConvergence(t, c, 0)
+	commitEvents(t, c)
+}
+
+func TestVoterOnAnOldDiskAwaitsTheLearnerThatItMayHavePromoted(t *testing.T) {
+	for _, copyOffset := range []time.Duration{-2 * time.Second, -800 * time.Millisecond, 1400 * time.Millisecond, 3 * time.Second} {
+		for _, isKilled := range []bool{false, true} {
+			t.Run(fmt.Sprintf("offset=%v/killed=%t", copyOffset, isKilled), func(t *testing.T) { checkOldDiskAfterPromotion(t, copyOffset, isKilled) })
+		}
+	}
+}
+
+func TestKnownBugCopyFromTheFailureOfTheOtherVoterRevivesItsHistory(t *testing.T) {
+	knownbug.ExpectFailure(t, "K45")
+	checkOldDiskAfterPromotion(t, 0, true)
+}
+
+func TestTwoVotersResumeWithoutTheLearnerAfterAPowerLoss(t *testing.T) {
+	c := excludeThirdNode(t, 1)
+	for range 20 {
+		c.Run(c.DrawDuration(time.Second))
+		restartNode(c.GetNode(1))
+		restartNode(c.GetNode(2))
+		c.Run(3 * time.Second)
+		commitEvents(t, c)
+	}
+}
+
+func TestAssertionResumesTwoVotersThatStoppedAtDifferentTimes(t *testing.T) {
+	c := excludeThirdNode(t, 1)
+	c.GetNode(2).Crash(true)
+	c.Run(5 * time.Second)
+	restartNode(c.GetNode(1))
+	c.GetNode(2).Start()
+	requireNoCommits(t, c, 5*time.Second)
+	assertDisks(t, c)
+	c.Run(time.Second)
+	commitEvents(t, c)
+
+	restartNode(c.GetNode(1))
+	c.Run(2 * time.Second)
+	commitEvents(t, c)
+}
