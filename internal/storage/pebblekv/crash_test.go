@@ -2,12 +2,15 @@ package pebblekv
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -166,3 +169,42 @@ func collectCrashImages(t *testing.T, random *rand.Rand, start crashImage) (imag
 	require.NoError(t, engine.Close())
 	return images
 }
+
+// The sync of a compaction's edit fails, so only the page cache shows that its input tables are obsolete.
+// Pebble must write a new manifest before it deletes them.
+func TestRestartAfterAFailedManifestSyncSurvivesAPowerLoss(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	var isFailing atomic.Bool
+	engine := mustOpenPebble(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, "MANIFEST") {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	const stepCount = 200
+	for step := 1; step <= stepCount; step++ {
+		require.NoError(t, logWriter(0).writeStep(engine, step, true))
+		if step%100 == 0 {
+			require.NoError(t, engine.db.Flush())
+		}
+	}
+	isFailing.Store(true)
+	require.ErrorIs(t, engine.runUntilFailure(func() error { return engine.db.Compact(t.Context(), []byte("k"), []byte("l"), false) }), syscall.EIO)
+	require.Error(t, engine.Close())
+
+	engine = mustOpenPebble(t, unlockedFS{files})
+	engine.db.TestOnlyWaitForCleaning()
+	directory, err := files.OpenDir(engine.space.directory)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(directory.Sync(), directory.Close()))
+	crashed := files.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, engine.Close())
+	engine = mustOpenPebble(t, crashed)
+	requireSteps(t, engine, [3]int{stepCount})
+	require.NoError(t, engine.Close())
+}
+
+// unlockedFS ignores the lock of a failed engine, which only the end of its process releases.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

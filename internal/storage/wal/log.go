@@ -2,7 +2,7 @@
 //
 // A position counts the bytes appended since the log was created. Sync writes all
 // pending appends as one record and waits for the disk, so at most the last record is
-// torn by a crash, and any other invalid record is damage. A Log is safe for concurrent use.
+// torn by a crash (tailcopy.go), and any other invalid record is damage. A Log is safe for concurrent use.
 package wal
 
 import (
@@ -71,12 +71,8 @@ func Open(directory string, recovered Recovered, options Options) (*Log, error) 
 	if count := len(l.sealed); count > 0 {
 		l.lastNumber = l.sealed[count-1].number
 	}
-	// After a crash of the process, the last record may be only in the page cache.
-	err := l.syncSegment(recovered.lastWrittenName)
-	if err == nil {
-		l.directoryFile, err = options.FS.OpenDir(directory)
-	}
-	if err != nil {
+	var err error
+	if l.directoryFile, err = options.FS.OpenDir(directory); err != nil {
 		return nil, fmt.Errorf("open write-ahead log in %s: %w", directory, err)
 	}
 	if l.syncedEndFile, err = options.FS.OpenReadWrite(l.getPath(syncedEndName), vfs.WriteCategoryUnspecified); err != nil {
@@ -86,19 +82,14 @@ func Open(directory string, recovered Recovered, options Options) (*Log, error) 
 		return nil, errors.Join(err, l.syncedEndFile.Close(), l.directoryFile.Close())
 	}
 	l.active.capacity /= firstSegmentDivisor
+	// The last record may be only in the page cache. After a failed sync its pages count as clean, so another sync would not write them.
+	if last := recovered.unsyncedRecord; last != nil {
+		if err := l.writeRecord(append(make([]byte, headerSize), last.Payload...), last.Start); err != nil {
+			return nil, fmt.Errorf("write %s: %w", l.getPath(l.active.getName()), errors.Join(err, l.closeFiles()))
+		}
+	}
 	l.manager.Go(l.runSegmentManager)
 	return l, nil
-}
-
-func (l *Log) syncSegment(name string) error {
-	if name == "" {
-		return nil
-	}
-	file, err := l.options.FS.OpenReadWrite(l.getPath(name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.SyncData(), file.Close())
 }
 
 // Append copies data to memory. It returns the position after data, and the number of bytes that await Sync.
@@ -129,7 +120,7 @@ func (l *Log) Sync() error {
 	record, end := l.pending, l.end
 	l.pending, l.spareBuffer = append(l.spareBuffer[:0], make([]byte, headerSize)...), nil
 	l.mutex.Unlock()
-	if err := l.writeRecord(record); err != nil {
+	if err := l.writeRecord(record, l.syncedEnd); err != nil {
 		l.err = fmt.Errorf("write %s: %w", l.getPath(l.active.getName()), err)
 		return l.err
 	}
@@ -141,7 +132,7 @@ func (l *Log) Sync() error {
 	return l.err
 }
 
-func (l *Log) writeRecord(record []byte) error {
+func (l *Log) writeRecord(record []byte, start uint64) error {
 	plainSize := len(record) - headerSize
 	if plainSize >= minCompressedSize {
 		l.compressed = compressRecord(l.compressed, record)
@@ -153,11 +144,15 @@ func (l *Log) writeRecord(record []byte) error {
 		}
 	}
 	active := l.active
-	sealRecord(record, active.salt, l.syncedEnd)
-	if _, err := active.file.WriteAt(record, active.offset); err != nil {
+	sealRecord(record, active.salt, start)
+	recordOffset := active.offset
+	active.offset += int64(len(record))
+	if _, err := active.file.WriteAt(active.encodeTailCopy(record)); err != nil {
 		return err
 	}
-	active.offset += int64(len(record))
+	if _, err := active.file.WriteAt(record, recordOffset); err != nil {
+		return err
+	}
 	active.plainSize += int64(plainSize)
 	active.recordCount++
 	if active.getFill() >= active.capacity/2 && len(l.spare) == 0 {
@@ -189,5 +184,9 @@ func (l *Log) Close() error {
 	err := l.Sync()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	return errors.Join(err, l.discardSpare(), l.deleteRecycled(time.Now()), l.active.file.Close(), l.syncedEndFile.Close(), l.directoryFile.Close())
+	return errors.Join(err, l.discardSpare(), l.deleteRecycled(time.Now()), l.closeFiles())
+}
+
+func (l *Log) closeFiles() error {
+	return errors.Join(l.active.file.Close(), l.syncedEndFile.Close(), l.directoryFile.Close())
 }

@@ -116,6 +116,68 @@ func TestOpenMakesRecoveredRecordsDurable(t *testing.T) {
 	require.Equal(t, beforePowerLoss, afterPowerLoss)
 }
 
+// After a failed sync, Linux keeps the pages in its cache but never writes them.
+func TestRecordOfAFailedSyncLeavesNoGap(t *testing.T) {
+	files := vfs.NewMem()
+	var isFailing atomic.Bool
+	log, _ := openLog(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData && isFailing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})), 0)
+	log.Append([]byte("synced,"))
+	require.NoError(t, log.Sync())
+	isFailing.Store(true)
+	name := log.active.getName()
+	durableContent, err := readFile(files, name)
+	require.NoError(t, err)
+	log.Append([]byte("failed,"))
+	require.ErrorIs(t, log.Close(), syscall.EIO)
+
+	for _, text := range []string{"", "", "later"} {
+		log, _ = openLog(t, files, 0)
+		log.Append([]byte(text))
+		require.NoError(t, log.Close())
+	}
+	_, cachedData, err := readLog(files, 0)
+	require.NoError(t, err)
+	writeFile(t, files, name, durableContent)
+	_, durableData, err := readLog(files, 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{"synced,failed,later", "synced,failed,later"}, []string{string(cachedData), string(durableData)})
+}
+
+// The power fails during an append, and destroys any of the sectors that this changes.
+func TestTornSectorsLoseNoEarlierRecord(t *testing.T) {
+	random, files := rand.New(rand.NewPCG(3, 0)), vfs.NewMem()
+	log, err := Open("/", Recovered{}, Options{FS: files, SegmentSize: 64 << 20, ReportError: func(err error) { t.Log(err) }})
+	require.NoError(t, err)
+	defer log.Close()
+	name := log.active.getName()
+	var synced, previous []byte
+	for range 200 {
+		data := drawData(random, 64<<random.IntN(8))
+		log.Append(data)
+		require.NoError(t, log.Sync())
+		content, err := readFile(files, name)
+		require.NoError(t, err)
+		previous = append(previous, make([]byte, len(content)-len(previous))...)
+		torn := bytes.Clone(content)
+		for start := 0; start < len(content); start += 4096 {
+			if end := min(start+4096, len(content)); !bytes.Equal(previous[start:end], content[start:end]) && random.IntN(3) > 0 {
+				copy(torn[start:end], bytes.Repeat([]byte{0xA5}, 4096))
+			}
+		}
+		crashed := vfs.NewMem()
+		writeFile(t, crashed, name, torn)
+		_, recovered, err := readLog(crashed, 0)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(synced, recovered) || bytes.Equal(slices.Concat(synced, data), recovered), "recovered %d of %d bytes", len(recovered), len(synced))
+		synced, previous = append(synced, data...), content
+	}
+}
+
 func TestDamageBeforeLastRecordIsReported(t *testing.T) {
 	random, original := rand.New(rand.NewPCG(2, 0)), vfs.NewCrashableMem()
 	log, _ := openLog(t, original, 0)

@@ -59,27 +59,39 @@ func sealRecord(encoded []byte, salt, start uint64) {
 	binary.LittleEndian.PutUint32(encoded[checksumOffset:], crc32.Checksum(encoded[positionOffset:], castagnoliTable))
 }
 
+// parseRecord returns the record at the start of content, with its encoded body as the payload.
+func parseRecord(content []byte, salt uint64) (record Record, encoding byte, isIntact bool) {
+	if len(content) < headerSize || binary.LittleEndian.Uint64(content) != salt {
+		return Record{}, 0, false
+	}
+	size := headerSize + int(binary.LittleEndian.Uint32(content[sizeOffset:]))
+	if size > len(content) || binary.LittleEndian.Uint32(content[checksumOffset:]) != crc32.Checksum(content[positionOffset:size], castagnoliTable) {
+		return Record{}, 0, false
+	}
+	return Record{binary.LittleEndian.Uint64(content[positionOffset:]), content[headerSize:size:size]}, content[encodingOffset], true
+}
+
 // findRecords returns every intact record in the content of a segment, also those after
 // damage. The salt excludes the records of the file's earlier use, and any that a payload imitates.
 func findRecords(content []byte, salt uint64) (records []Record, err error) {
 	marker := binary.LittleEndian.AppendUint64(nil, salt)
+	restoreTails(content, salt)
 	for {
 		offset := bytes.Index(content, marker)
-		if offset < 0 || len(content)-offset < headerSize {
+		if offset < 0 {
 			return records, nil
 		}
-		content = content[offset:]
-		size := headerSize + int(binary.LittleEndian.Uint32(content[sizeOffset:]))
-		if size > len(content) || binary.LittleEndian.Uint32(content[checksumOffset:]) != crc32.Checksum(content[positionOffset:size], castagnoliTable) {
-			content = content[1:]
+		record, encoding, isIntact := parseRecord(content[offset:], salt)
+		if !isIntact {
+			content = content[offset+1:]
 			continue
 		}
-		record := Record{binary.LittleEndian.Uint64(content[positionOffset:]), content[headerSize:size:size]}
-		if content[encodingOffset] == encodingSnappy {
+		content = content[offset+headerSize+len(record.Payload):]
+		if encoding == encodingSnappy {
 			if record.Payload, err = s2.Decode(nil, record.Payload); err != nil {
 				return nil, fmt.Errorf("decompress the record at position %d (%w): %w", record.Start, err, eventlog.ErrCorrupt)
 			}
 		}
-		records, content = append(records, record), content[size:]
+		records = append(records, record)
 	}
 }

@@ -18,8 +18,8 @@ type Recovered struct {
 	Records    []Record
 	start, end uint64
 	segments   []segment
-	// lastWrittenName is the segment that holds the last of Records.
-	lastWrittenName string
+	// unsyncedRecord is the last of Records, unless its sync is known to have succeeded.
+	unsyncedRecord *Record
 }
 
 // Read returns the records after the position start, and changes no file. The log must
@@ -79,14 +79,15 @@ func readSegments(files vfs.FS, directory string, names []string, start, minEnd 
 		}
 		suspectNames = append(suspectNames, name)
 		for _, record := range records {
-			if record.End() <= start {
+			// Open repeats the last record in its new segment.
+			if count := len(result.Records); record.End() <= start || (count > 0 && record.Start == result.Records[count-1].Start && record.End() == result.end) {
 				continue
 			}
 			// A record is written only once its predecessor is durable, so no crash leaves a gap.
 			if record.Start != result.end {
 				return Recovered{}, newGapError(suspectNames, result.end, record.Start)
 			}
-			result.Records, result.end, result.lastWrittenName = append(result.Records, record), record.End(), name
+			result.Records, result.end = append(result.Records, record), record.End()
 			suspectNames = suspectNames[len(suspectNames)-1:]
 		}
 		current.End = result.end
@@ -98,6 +99,9 @@ func readSegments(files vfs.FS, directory string, names []string, start, minEnd 
 	if result.end < syncedEnd {
 		return Recovered{}, fmt.Errorf("the file %s shows synced writes that are lost; deleting it gives them up: %w",
 			syncedEndName, newGapError(suspectNames, result.end, syncedEnd))
+	}
+	if count := len(result.Records); count > 0 && result.end > syncedEnd {
+		result.unsyncedRecord = &result.Records[count-1]
 	}
 	return result, nil
 }

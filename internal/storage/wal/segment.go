@@ -51,6 +51,8 @@ type openSegment struct {
 	// The log moves to the next segment, if one is ready, once getFill has reached capacity.
 	offset, capacity       int64
 	recordCount, plainSize int64
+	// tail is the content of the last sector, and slot the buffer for its copy.
+	tail, slot []byte
 }
 
 // getFill also counts the size before compression, which a replay and a release must handle.
@@ -61,7 +63,7 @@ func (l *Log) getPath(name string) string { return l.options.FS.PathJoin(l.direc
 // createSegment returns an empty segment with a durable name, in the file of recycled if that is not nil.
 func (l *Log) createSegment(recycled *segment, shouldZero bool) (created *openSegment, err error) {
 	l.lastNumber++
-	created = &openSegment{segment: segment{number: l.lastNumber, salt: rand.Uint64()}, capacity: l.options.SegmentSize}
+	created = &openSegment{segment: segment{number: l.lastNumber, salt: rand.Uint64()}, offset: firstRecordOffset, capacity: l.options.SegmentSize}
 	path := l.getPath(created.getName())
 	if recycled == nil {
 		created.file, err = l.options.FS.Create(path, vfs.WriteCategoryUnspecified)
