@@ -56,6 +56,7 @@ func (e extension) HandleOutput(now time.Time, output *replication.Output) {
 		data, err := json.Marshal(effects.Map)
 		require.NoError(e.cluster.t, err)
 		require.NoError(e.cluster.t, e.node.DB.WriteNodeValue("map", data))
+		e.ReportMapStored(effects.Map)
 	}
 	for _, result := range effects.Results {
 		e.cluster.results[result.RequestID] = result

@@ -25,7 +25,7 @@ func (n Node) CheckReplacement(listed Node) error {
 // describeSelf returns listed with the settings and the disk of this process.
 func (m *Manager) describeSelf(listed Node) Node {
 	self := mergeSettings(listed, m.config.Self)
-	self.DiskEpoch, self.HasUpgradeID = m.config.Self.DiskEpoch, listed.HasUpgradeID || m.config.Self.HasUpgradeID
+	self.DiskEpoch = m.config.Self.DiskEpoch
 	return self
 }
 

@@ -57,7 +57,7 @@ type Node struct {
 	JoinID uint64 `json:"join_id,omitempty,string"`
 	// DiskEpoch counts the empty data directories that have taken over the node's ID.
 	DiskEpoch uint64 `json:"disk_epoch,omitempty"`
-	// HasUpgradeID: the node has stored Map.UpgradeID.
+	// HasUpgradeID: the node has stored Map.UpgradeID beside intact replicas of all its groups.
 	HasUpgradeID bool `json:"has_upgrade_id,omitempty"`
 }
 

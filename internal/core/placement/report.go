@@ -121,7 +121,8 @@ func (m *Manager) guessController() uint64 {
 // findOwnChange returns this node with its configured settings, or nil if the map has them.
 func (m *Manager) findOwnChange() *Node {
 	listed, isFound := m.current.FindNode(m.host.NodeID())
-	if changed := m.describeSelf(listed); isFound && changed != listed {
+	changed := m.describeSelf(listed)
+	if changed.HasUpgradeID = listed.HasUpgradeID || m.replacesEarlierDirectories(); isFound && changed != listed {
 		return &changed
 	}
 	return nil

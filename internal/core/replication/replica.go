@@ -236,6 +236,12 @@ func (h *Host) HasReplica(group uint64) bool {
 	return r != nil && r.hasData
 }
 
+// HasIntactReplica reports whether the node has a replica of group that does not count as lost, and would not after a restart.
+func (h *Host) HasIntactReplica(group uint64) bool {
+	r := h.replicas.get(group)
+	return r != nil && r.isDurablyComplete()
+}
+
 // evictEntries drops from memory the applied entries that no live follower is about to need.
 func (r *replica) evictEntries(minimumIndex uint64) {
 	index := r.applied.Index
