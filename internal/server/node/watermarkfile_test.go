@@ -119,6 +119,19 @@ func TestWatermarkFileOfAnEarlierClusterHasNoEffect(t *testing.T) {
 	appendEvent(c, 0, "first")
 }
 
+func TestDamagedWatermarkFileHasNoEffect(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 1, Configure: usePeerFile})
+	appendEvent(c, 0, "first")
+	waitForWatermarkIndex(c, 1)
+	c.Stop(0)
+	data, err := os.ReadFile(getWatermarkPath(c, 0))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(getWatermarkPath(c, 0), regexp.MustCompile(`"applied":\d`).ReplaceAll(data, []byte(`"applied":99`)), 0o600))
+	c.Restart(0)
+	appendEvent(c, 0, "second")
+}
+
 // waitForWatermarkIndex waits until the first node's file has minIndex for the first partition.
 func waitForWatermarkIndex(c *testcluster.Cluster, minIndex uint64) {
 	c.WaitUntil(func(context.Context) error {
@@ -170,6 +183,7 @@ func TestAcceptedLossExceedsTheEpochOfThePeerFile(t *testing.T) {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
 		data = regexp.MustCompile(`"map_version": *\d+`).ReplaceAll(data, fmt.Append(nil, `"map_version":`, replication.ResetGap+1000))
+		data = regexp.MustCompile(`"checksum":\d+,`).ReplaceAll(data, nil)
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 	}
 	for index := range 3 {

@@ -66,7 +66,9 @@ func NewManager(loop nodeenv.Loop, config Config, disk *datadir.Disk, watermarks
 
 // Open takes the peer file that the start has read, and the stored map. It precedes the loop's first iteration.
 func (m *Manager) Open(record *startup.PeerRecord, stored *placement.Map) {
-	m.peerRecord = record
+	if m.peerRecord = record; record != nil {
+		_ = writePeerFile(m.config.PeerFile, record) // Only to add the checksum to the file of an earlier release.
+	}
 	m.publishPlacement(stored)
 	m.recordPeers(stored)
 }

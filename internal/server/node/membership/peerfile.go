@@ -1,13 +1,10 @@
 package membership
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
-	"github.com/wistera/lineal/internal/base/atomicfile"
 	"github.com/wistera/lineal/internal/core/startup"
 )
 
@@ -25,13 +22,10 @@ type peerFileContent struct {
 
 // readPeerFile returns nil if path is empty or the file does not exist.
 func readPeerFile(path string) (*startup.PeerRecord, error) {
-	data, err := os.ReadFile(path)
+	content := peerFileContent{PeerRecord: &startup.PeerRecord{}}
+	err := readCheckedJSON(path, &content)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	}
-	content := peerFileContent{PeerRecord: &startup.PeerRecord{}}
-	if err == nil {
-		err = json.Unmarshal(data, &content)
 	}
 	if err == nil && content.Version != peerFileVersion {
 		err = fmt.Errorf("version is %d, expected %d", content.Version, peerFileVersion)
@@ -43,9 +37,5 @@ func readPeerFile(path string) (*startup.PeerRecord, error) {
 }
 
 func writePeerFile(path string, record *startup.PeerRecord) error {
-	data, err := json.MarshalIndent(peerFileContent{peerFileVersion, record}, "", "  ")
-	if err != nil {
-		return err
-	}
-	return atomicfile.Replace(path, data)
+	return writeCheckedJSON(path, peerFileContent{peerFileVersion, record})
 }

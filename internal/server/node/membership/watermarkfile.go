@@ -2,14 +2,11 @@ package membership
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
-	"os"
 	"sync"
 	"time"
 
-	"github.com/wistera/lineal/internal/base/atomicfile"
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
@@ -56,10 +53,7 @@ func (f *WatermarkFile) ReadWatermarks(clusterID string) replication.Watermarks 
 		return replication.Watermarks{}
 	}
 	var record watermarkRecord
-	data, err := os.ReadFile(f.getPath())
-	if err == nil {
-		err = json.Unmarshal(data, &record)
-	}
+	err := readCheckedJSON(f.getPath(), &record)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.env.Logger.Warn("ignoring the watermark file", "path", f.getPath(), "error", err)
 	}
@@ -93,10 +87,7 @@ func (f *WatermarkFile) StoreWatermarks(ctx context.Context, promotions ...repli
 	if err != nil || current == nil {
 		return
 	}
-	data, err := json.Marshal(watermarkRecord{watermarkFileVersion, f.env.Placement.Load().ClusterID, f.env.NodeID, *current})
-	if err == nil {
-		err = atomicfile.Replace(f.getPath(), data)
-	}
+	err = writeCheckedJSON(f.getPath(), watermarkRecord{watermarkFileVersion, f.env.Placement.Load().ClusterID, f.env.NodeID, *current})
 	if err == nil {
 		f.unwritten = nil
 		return
