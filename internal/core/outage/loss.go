@@ -39,7 +39,7 @@ func (l Loss) String() string {
 		groups = append(groups, "the metadata group")
 	}
 	if l.IsConflict {
-		return fmt.Sprintf("The nodes %v have had events that the other replicas lack, so they have stopped their replicas of %s", l.LostNodes, strings.Join(groups, " and "))
+		return fmt.Sprintf("The nodes %v have a conflicting history, with events that the other replicas lack, so they have stopped their replicas of %s", l.LostNodes, strings.Join(groups, " and "))
 	}
 	return fmt.Sprintf("The nodes %v have lost their data, which has stopped %s", l.LostNodes, strings.Join(groups, " and "))
 }
