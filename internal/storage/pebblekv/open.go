@@ -70,6 +70,7 @@ func Open(directory string, options Options) (*Pebble, error) {
 	p.background.Go(func() { p.compactor.serveRequests(ctx, p.db) })
 	p.background.Go(func() { p.runLogReleaser(ctx) })
 	p.background.Go(func() { p.runReclaimer(ctx) })
+	p.background.Go(func() { p.monitorManifest(ctx) })
 	p.background.Go(func() { p.runCompactionPacer(ctx, options.MemTableSize) })
 	p.background.Go(func() { p.retryCompactions(ctx) })
 	return p, nil

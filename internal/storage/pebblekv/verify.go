@@ -14,7 +14,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-// VerifyTables checks every block of every table, and records a damaged or missing one, or a missing manifest, for Damage.
+// VerifyTables checks every block of every table, and records a damaged or missing one, or such a manifest, for Damage.
 // Other reads miss what the block cache or an open file still holds. It calls pause before each read.
 func (p *Pebble) VerifyTables(ctx context.Context, pause func()) error {
 	return p.verifyFiles(ctx, pause, (*sstable.Reader).ValidateBlockChecksums)
@@ -62,36 +62,6 @@ func (p *Pebble) verifyFiles(ctx context.Context, pause func(), checkBlocks func
 		}
 	}
 	return p.verifyManifest()
-}
-
-func (p *Pebble) verifyManifest() error {
-	var path string
-	// A listing can miss both markers while Pebble replaces its manifest.
-	for range 2 {
-		var err error
-		if path, err = p.findMissingManifestFile(); err != nil || path == "" {
-			return err
-		}
-	}
-	return p.recordDamage(fmt.Errorf("file %s is missing: %w", path, eventlog.ErrCorrupt))
-}
-
-// findMissingManifestFile returns the path of the manifest or of a marker that Open needs for it, or "" if all exist.
-func (p *Pebble) findMissingManifestFile() (string, error) {
-	files, directory := p.space.files, p.space.directory
-	description, err := pebble.Peek(directory, files)
-	switch {
-	case err != nil:
-		return "", err
-	case !description.Exists:
-		return files.PathJoin(directory, "marker.manifest.*"), nil
-	case description.FormatMajorVersion == pebble.FormatDefault:
-		return files.PathJoin(directory, "marker.format-version.*"), nil
-	}
-	if _, err := files.Stat(description.ManifestFilename); !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	return description.ManifestFilename, nil
 }
 
 func (p *Pebble) listTablePaths() (paths []string, err error) {

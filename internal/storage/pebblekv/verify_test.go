@@ -4,7 +4,9 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -80,7 +82,18 @@ func TestVerifyTablesFindsADeletedManifestOrMarker(t *testing.T) {
 	}
 }
 
+func TestIdleEngineFindsADamagedManifest(t *testing.T) {
+	engine, files, _ := openWithCachedTable(t)
+	description, err := pebble.Peek(testDirectory, files)
+	require.NoError(t, err)
+	flipBit(t, files, description.ManifestFilename, 20)
+	require.Eventually(t, func() bool { return engine.Damage() != nil }, time.Minute, 10*time.Millisecond)
+	require.ErrorContains(t, engine.Damage(), description.ManifestFilename)
+}
+
 func TestVerifyFilesOpenFindsADamagedLog(t *testing.T) {
+	// The log's only record follows a copy of its last sector, so both are damaged.
+	const firstRecordOffset = 16 << 10
 	engine, files, _ := openWithCachedTable(t)
 	require.NoError(t, engine.VerifyFilesOpen(t.Context()))
 	names, err := files.List(testDirectory)
@@ -88,6 +101,7 @@ func TestVerifyFilesOpenFindsADamagedLog(t *testing.T) {
 	for _, name := range names {
 		if strings.HasPrefix(name, "000000000001-") {
 			flipBit(t, files, files.PathJoin(testDirectory, name), 80)
+			flipBit(t, files, files.PathJoin(testDirectory, name), 8*firstRecordOffset+80)
 		}
 	}
 	require.ErrorIs(t, engine.VerifyFilesOpen(t.Context()), eventlog.ErrCorrupt)
