@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/core/replication/replicationtest"
 	"github.com/wistera/lineal/internal/storage"
@@ -157,13 +158,24 @@ func TestResetKeepsTheWholeLogAndSupersedesReturningDisks(t *testing.T) {
 }
 
 func TestOldDisksOnAMajorityStopTheGroupIfTheirWatermarksAreCurrent(t *testing.T) {
+	checkOldDisksOnAMajority(t, true)
+}
+
+func TestKnownBugOldDisksOnAMajorityWithoutWatermarksStartASecondHistory(t *testing.T) {
+	knownbug.ExpectFailure(t, "K11")
+	checkOldDisksOnAMajority(t, false)
+}
+
+func checkOldDisksOnAMajority(t *testing.T, hasWatermarks bool) {
 	c, _ := startIdleCluster(t, 1, 1)
 	leader := c.FindLeader(0)
 	follower, lagging := findFollowers(c, leader)
 	leaderDisk, followerDisk := leader.Engine.Clone(), follower.Engine.Clone()
 	c.Isolate(lagging.ID, true, true)
 	commitEvents(t, c)
-	c.StoreWatermarks()
+	if hasWatermarks {
+		c.StoreWatermarks()
+	}
 	follower.Crash(true)
 	restartWithDisk(leader, leaderDisk)
 	follower.Engine = followerDisk
