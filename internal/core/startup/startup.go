@@ -85,7 +85,8 @@ func (s Settings) listSeeds() []string {
 // Environment is what a Starter uses apart from its database.
 type Environment struct {
 	Settings
-	// PeerRecord is nil without a peer file, or after PeerFileErr. DeletePeerFile removes that of another node or cluster.
+	// PeerRecord is nil without a readable peer file. DeletePeerFile removes that of another node or cluster.
+	// PeerFileErr says why the files beside an empty directory may belong to a cluster all the same.
 	PeerRecord     *PeerRecord
 	PeerFileErr    error
 	DeletePeerFile func() error

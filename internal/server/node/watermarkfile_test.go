@@ -14,10 +14,13 @@ import (
 
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/server/node"
 	"github.com/wistera/lineal/internal/server/node/membership"
 )
 
 const watermarkPartitionCount = 4
+
+var checksumPattern = regexp.MustCompile(`"checksum":\d+,`)
 
 func getWatermarkPath(c *testcluster.Cluster, index int) string {
 	return c.DataDirectory(index) + membership.PeerFileExtension + membership.WatermarkFileExtension
@@ -132,6 +135,26 @@ func TestDamagedWatermarkFileHasNoEffect(t *testing.T) {
 	appendEvent(c, 0, "second")
 }
 
+func TestSingleNodeCreatesNoClusterOnAnUnmountedVolume(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 1, Configure: func(config *node.Config) {
+		usePeerFile(config)
+		config.ClusterID, config.InitialNodes = "", nil
+	}})
+	waitForWatermarkIndex(c, 1)
+	wipeDisks(t, c, 0)
+	c.Restart(0)
+	appendEvent(c, 0, "first")
+
+	// The directory's own path becomes its mount point, as if the node had run on a volume.
+	wipeDisks(t, c, 0)
+	data, err := os.ReadFile(getWatermarkPath(c, 0))
+	require.NoError(t, err)
+	data = regexp.MustCompile(`"mount_point":"[^"]+"`).ReplaceAll(data, fmt.Appendf(nil, `"mount_point":%q`, c.DataDirectory(0)))
+	require.NoError(t, os.WriteFile(getWatermarkPath(c, 0), checksumPattern.ReplaceAll(data, nil), 0o600))
+	require.ErrorContains(t, c.TryRestart(0), "the data was on a volume at "+c.DataDirectory(0))
+}
+
 // waitForWatermarkIndex waits until the first node's file has minIndex for the first partition.
 func waitForWatermarkIndex(c *testcluster.Cluster, minIndex uint64) {
 	c.WaitUntil(func(context.Context) error {
@@ -183,7 +206,7 @@ func TestAcceptedLossExceedsTheEpochOfThePeerFile(t *testing.T) {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
 		data = regexp.MustCompile(`"map_version": *\d+`).ReplaceAll(data, fmt.Append(nil, `"map_version":`, replication.ResetGap+1000))
-		data = regexp.MustCompile(`"checksum":\d+,`).ReplaceAll(data, nil)
+		data = checksumPattern.ReplaceAll(data, nil)
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 	}
 	for index := range 3 {

@@ -69,6 +69,7 @@ func (m *Manager) Open(record *startup.PeerRecord, stored *placement.Map) {
 	if m.peerRecord = record; record != nil {
 		_ = writePeerFile(m.config.PeerFile, record) // Only to add the checksum to the file of an earlier release.
 	}
+	m.watermarks.mountPoint = findMountPoint(m.config.DataDirectory)
 	m.publishPlacement(stored)
 	m.recordPeers(stored)
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -132,6 +133,7 @@ func (s *Starter) EstablishIdentity(ctx context.Context, disk *datadir.Disk, opt
 	if err != nil {
 		return member, err
 	}
+	env.PeerFileErr = cmp.Or(env.PeerFileErr, checkVolumeMounted(s.config.PeerFile, s.config.DataDirectory))
 	steps, err := startup.NewStarter(env, disk.DB, stored)
 	if err != nil {
 		return member, err

@@ -25,6 +25,8 @@ type watermarkRecord struct {
 	Version   int    `json:"version"`
 	ClusterID string `json:"cluster_id"`
 	NodeID    uint64 `json:"node_id"`
+	// MountPoint is that of the data directory's volume.
+	MountPoint string `json:"mount_point,omitempty"`
 	replication.Watermarks
 }
 
@@ -33,6 +35,8 @@ type WatermarkFile struct {
 	env      *nodeenv.Environment
 	loop     nodeenv.Loop
 	peerFile string
+	// mountPoint is set by Manager.Open.
+	mountPoint string
 
 	// mutex orders the writes.
 	mutex sync.Mutex
@@ -87,7 +91,7 @@ func (f *WatermarkFile) StoreWatermarks(ctx context.Context, promotions ...repli
 	if err != nil || current == nil {
 		return
 	}
-	err = writeCheckedJSON(f.getPath(), watermarkRecord{watermarkFileVersion, f.env.Placement.Load().ClusterID, f.env.NodeID, *current})
+	err = writeCheckedJSON(f.getPath(), watermarkRecord{watermarkFileVersion, f.env.Placement.Load().ClusterID, f.env.NodeID, f.mountPoint, *current})
 	if err == nil {
 		f.unwritten = nil
 		return
