@@ -15,7 +15,7 @@ The watermark file is such state too, in every cluster. While a partition has tw
 
 **Detection.** A client's [signed position](signed-positions-and-cuts.md) stops the partition.
 
-**Outside the fault model.** Copies on a majority without current watermark files, or while the third replica lags but is not excluded yet; copies on all three; and empty disks on all nodes of a cluster that has never grown and runs with `--peers`. Devices and cursors that have seen a lost event get `history_mismatch`. `TestKnownBugOldDisksOnAMajorityStopTheGroup` shows it.
+**Outside the fault model.** Copies on a majority without current watermark files, or while the third replica lags but is not excluded yet; copies on all three; and empty disks on all nodes of a cluster that has never grown and runs with `--peers`. Devices and cursors that have seen a lost event get `history_mismatch`. `TestKnownBugOldDisksOnAMajorityWithoutWatermarksStartASecondHistory` shows it.
 
 **Tests.** `TestOldDisksOfAllVotersThatAreKnownToLackNodesReviveNothing`, `TestOldDisksOfBothVotersStopTheGroup` and `TestWatermarkFilesStopAMajorityOfOldDisks` fail without the fixes. There is no script.
 

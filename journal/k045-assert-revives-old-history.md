@@ -1,5 +1,5 @@
 # K45: after `assert-disk-current`, the missing node revived the earlier history
-Status: fixed
+Status: open for a copy from within about a second of the other voter's failure, which no rule can recognize
 
 **Found by** an independent tester of replication. Nodes 1 and 3 had continued without node 2. Then node 3 paused, node 1 lost its disk and node 2 returned. Nodes 1 and 2 acknowledged 20 pushes at used sequence numbers.
 
@@ -23,3 +23,22 @@ The assertion cannot write to node 2, and node 1's disk has forgotten it. So nod
 **Cost.** With one node excluded and down, a voter that restarts while the other has an empty disk and no watermark file waits for the excluded node, or for `accept-data-loss --gone`. It used to continue. If both voters restart together on their disks, they wait 1 s for the excluded node. A missing node that runs 0.2.0 does not apply the rule.
 
 **In 0.4.0.** Substitution is gone; see [the rule for lost disks](lost-disks-are-no-evidence.md). Case 2 is closed, and the missing nodes may be running (`TestVoterThatWasOnlyCutOffRevivesNothingBesideAnEmptyDisk`, `TestAssertionsOnBothSidesOfANetworkPartitionKeepOneHistory`). Case 1 without the watermark file is two old copies of three, which is [K11](k011-old-disks-on-a-majority.md).
+
+## After 0.4.0: one restored volume
+
+**Found** by an independent tester of durability. In `durability/old-disk-after-assertion-loses-events`, node 1 returns to a snapshot of the volume with its data and its watermark file. It continues with node 2, which has missed the promotion, and 20 events are lost.
+
+| Option | Result, by reasoning except for the last |
+|---|---|
+| Await the learner whenever both voters have restarted | It misses a node 2 that was only cut off, and stops the partition after each power loss. |
+| Store the inode and birth time of the watermark file | It recognizes `cp`, and so passes the script, but not the volume snapshot that the script stands for. |
+| Append an empty entry several times a second | Every partition's log grows for as long as the node is down. |
+| A counter on each disk, which the other voter records | Chosen (`replication/disktick.go`). |
+
+While a node is one of two voters beside a learner, it syncs a higher tick every 0.2 s, and the other voter records it. A copy from before that voter's failure has a lower tick than was heard. A later copy has a much higher one, so the node has run alone and may have taken an assertion. In both cases it awaits the learner. `WITH_DISK_TICKS` in `spec/recovery.pml` shows that this suffices; the model assumes the detection.
+
+**What remains.** A copy from the moment of node 2's failure is, byte for byte, the disk after a power loss of both, and node 2's disk is the same in both runs. The partition must continue after that power loss, so it continues here. The time that a tick needs to reach the other disk widens the moment to about 0.6 s before and 1.2 s after. A cold copy, taken after both nodes have stopped together, is in it. `TestKnownBugCopyFromTheFailureOfTheOtherVoterRevivesItsHistory` shows it.
+
+**Tests.** `TestVoterOnAnOldDiskAwaitsTheLearnerThatItMayHavePromoted` has copies from before and after the failure, and a killed or cut-off node 2. Two earlier tests required the group to continue with an old disk and no watermarks beside the excluded node, which is this bug's state. `TestLostVoterOfTwoWaitsForTheExcludedNode` now requires the wait, and `TestReplicasRestartWhileOneIsDown` keeps its old disks for five replicas.
+
+**Cost.** Five small synced writes a second on both voters while a node is excluded. While that node is down, the partition also waits for it or for an assertion if the other two stop over a second apart, or if one returns on an old disk.

@@ -18,3 +18,5 @@ The map's epoch also fences the former membership. Relays ignore its leaders, an
 **Cost.** In a cluster with more nodes than replicas, a restarted node's replicas take part up to 1 s later while another node is down.
 
 **In 0.4.0.** Gone nodes that run out of contact with all others hold a majority of the earlier membership, so no rule can stop them. The fault model lists that as a false statement of the operator.
+
+**After 0.4.0.** A node without peers created a new cluster on the empty mount point of its volume. Its watermark file now records that mount point, and the node refuses an empty directory on an outer file system (`TestSingleNodeCreatesNoClusterOnAnUnmountedVolume`). Refusing every empty directory beside a watermark file was rejected, because it would also refuse a directory that was emptied on purpose. If the watermark file was on that volume too, nothing is left to tell the start from a first one; `--cluster-id` covers that.

@@ -10,7 +10,9 @@ Status: fixed
 
 **Rejected.** Failing on `ENOENT` alone leaves the 30 s before the first flush. The link count misses a directory that is renamed, replaced or hidden by a mount.
 
-**Not covered.** A deleted `MANIFEST` or earlier segment is found only at the next start. The [scan](k334-scan-misses-cached-block.md) finds a deleted table.
+**The manifest.** After 0.4.0, a node checks every 5 s that its `MANIFEST` and markers exist and that its checksums are right (`TestIdleEngineFindsADamagedManifest`). That reads up to 4 MB, usually from the page cache.
+
+**Not covered.** A deleted or damaged earlier segment is found only by a start before its release, which follows within 30 s. The [scan](k334-scan-misses-cached-block.md) finds a deleted table.
 
 **Test.** `TestSyncFailsIfARestartWouldNotFindTheLog`, `TestIdleEngineFailsWithoutItsDirectory` and `TestFlushIsRetriedOnlyAfterATransientError`. No test mounts a file system. The script held with and without its control, and is deleted.
 

@@ -25,3 +25,21 @@ The two processes never run at once there. If they do, `/v1/admin/cluster` lists
 **Cost.** Each start of a node causes one synced write on every node. A start on an empty or old disk takes one more round trip if its clock is behind the node's last generation.
 
 **In 0.4.0.** A peer's answer counts only once it has stored the generation, unless its disk has stalled for 0.5 s. The model then holds for two restarts. Requiring that of one peer only was not enough: the model still failed. What remains needs a stalled disk and two crashes during one comparison, or a lost disk beside the replaced one. A restart takes one more sync and about 10 ms.
+
+## After 0.4.0: stalled disks
+
+**Found** by an independent tester of durability. `durability/replaced-machine-forms-second-history` stalls the syncs of both peers while the replacement compares, and cuts their power. They forget the replacement, both processes vote, and 20 events are lost.
+
+| Option | Result |
+|---|---|
+| Always wait for the peer's sync | Safe and simplest. Rejected: one stalled disk and one restart would stop a partition, and a node that answers pings is never excluded. `TestStartWithEarlierClockDoesNotWaitForDiskOfPeer` forbids that. |
+| Wait for the sync of one peer | The earlier model failed. |
+| An unstored answer counts only while the process that gave it runs | Chosen. |
+
+The replacement can do nothing without a peer's synced vote or entry, which stores its generation. If a peer forgets it instead, that peer has restarted. Its new generation reaches the replacement before any message that could count, and the replacement compares again. Envelopes say whether the generation is stored, so a peer that has synced since restarts without that effect.
+
+**Model.** The old assertion, that no peer counts a lower generation after a comparison, is false by design now. `spec/generation.pml` asserts what recovery needs instead: no process acts on an answer that the other has outdated. It holds for stalled disks, any number of restarts and one lost disk at a time (2.8 million states), and fails without any of its six rules. A first version counted restarts, and did not finish in ten minutes with three. Two counterexamples of later versions lost a second disk before the other peer had synced what it knew, which the fault model excludes; `WITH_CONCURRENT_LOSSES` keeps them.
+
+**Test.** `TestAnswersFromStalledDisksEndWithTheirProcesses` fails without the fix.
+
+**Cost.** One more comparison on a node if a peer restarts whose disk has been stalled since that node's start. A field of the peer protocol has moved.
