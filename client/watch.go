@@ -4,39 +4,44 @@ import (
 	"bytes"
 	"context"
 	"iter"
-	"reflect"
 	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/device/keyvalue"
 )
 
-// watchPauseFactor is the multiple of its query's time for which a Watch pauses, since a query holds up the sync.
-const watchPauseFactor = 2
+const (
+	// watchPauseFactor is the multiple of its query's time for which a Watch pauses, since a query holds up the sync.
+	watchPauseFactor = 2
+	// A query that takes longer may include a suspension of the process. It counts in full only if it keeps recurring.
+	maxTrustedQueryDuration = 500 * time.Millisecond
+)
 
-// Watch yields the result of query at once, and again whenever it differs (by reflect.DeepEqual).
+// Watch yields the result of query at once, and again whenever its content differs. The caller may modify a result.
 // query runs again only if something that it has read from the view has changed. It ends like Store.Changes.
 func Watch[T any](ctx context.Context, store *Store, query func(view View) T) iter.Seq[T] {
 	return func(yield func(T) bool) {
-		var previous *T
+		var previousHash *uint64
 		var reads recordingView
+		maxDuration := maxTrustedQueryDuration
 		for range store.Changes(ctx) {
 			var result *T
 			var duration time.Duration
 			store.queryShared(func(view View) {
 				start := time.Now()
-				if previous == nil || reads.hasChanged(view) {
+				if previousHash == nil || reads.hasChanged(view) {
 					reads = recordingView{view: view}
 					result = new(query(copyingView{&reads}))
 				}
 				duration = time.Since(start)
 			})
-			pause := time.After(watchPauseFactor * duration)
+			pause := time.After(watchPauseFactor * min(duration, maxDuration))
 			if result != nil {
-				if (previous == nil || !reflect.DeepEqual(*previous, *result)) && !yield(*result) {
+				hash := hashResult(result)
+				if (previousHash == nil || *previousHash != hash) && !yield(*result) {
 					return
 				}
-				previous = result
+				previousHash, maxDuration = &hash, max(min(duration, 2*maxDuration), maxTrustedQueryDuration)
 			}
 			select {
 			case <-pause:

@@ -73,3 +73,51 @@ func TestSlowWatchPausesForTwiceItsTime(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, startTimes[1].Sub(startTimes[0]), 3*queryDuration)
 }
+
+func TestWatchYieldsAChangeThatTheCallerHasAnticipated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, setKey := openKeyStore(t)
+		type result struct {
+			counts map[string][]int
+			self   *result
+		}
+		yieldCount := 0
+		go client.Watch(t.Context(), store, func(view client.View) *result {
+			view.Get("other")
+			next := &result{counts: map[string][]int{"jobs": {view.Count("job/")}, "notes": nil}}
+			next.self = next
+			return next
+		})(func(next *result) bool {
+			next.counts["jobs"][0]++
+			yieldCount++
+			return true
+		})
+		for index, key := range []string{"job/1", "job/2", "other"} {
+			synctest.Wait()
+			require.Equal(t, index+1, yieldCount)
+			setKey(key)
+		}
+		synctest.Wait()
+		require.Equal(t, 3, yieldCount, "an equal result is no change")
+	})
+}
+
+func TestSuspensionDuringAQueryDelaysItsWatchOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, setKey := openKeyStore(t)
+		counts := make(chan int)
+		// Virtual time stands still while another goroutine waits for the mutex that a query holds.
+		time.Sleep(time.Hour)
+		go client.Watch(t.Context(), store, func(view client.View) int {
+			if view.Count("") == 0 {
+				time.Sleep(3 * time.Second)
+			}
+			return view.Count("")
+		})(func(count int) bool { counts <- count; return true })
+		<-counts
+		start := time.Now()
+		setKey("job/1")
+		require.Equal(t, 1, <-counts)
+		require.LessOrEqual(t, time.Since(start), time.Second)
+	})
+}

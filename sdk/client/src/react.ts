@@ -2,8 +2,8 @@
 import { type DependencyList, useMemo, useSyncExternalStore } from "react";
 import type { Store } from "./api.js";
 import { Notifier, sleep } from "./async.js";
-import { PAUSE_FACTOR } from "./query/engine.js";
-import { areResultsEqual } from "./query/results.js";
+import { createPauseMeter } from "./query/pause.js";
+import { ResultCache } from "./query/results.js";
 import type { LogEvent, QueryView, Status } from "./types.js";
 
 /** A busy store changes more often than a screen can show. The first change after a pause renders at once. */
@@ -22,7 +22,7 @@ interface RenderThrottle {
 
 /** A hook's last result, and the throttle's version and the dependency for which it is current. */
 interface Selection<Result> {
-  result?: Result;
+  cache: ResultCache<Result>;
   version?: number;
   dependency?: unknown;
 }
@@ -55,25 +55,24 @@ function useSelection<Result>(store: ObservedStore, select: () => Result, depend
   const [throttle, selection] = useMemo((): [RenderThrottle, Selection<Result>] => {
     const shared = throttleByStore.get(store) ?? createThrottle(store);
     throttleByStore.set(store, shared);
-    return [shared, {}];
+    return [shared, { cache: new ResultCache() }];
   }, [store]);
   const getSnapshot = () => {
     if (selection.version !== throttle.version || selection.dependency !== dependency) {
       // A component that mounts or renders for another reason reads the current state, so the others must follow.
       throttle.flushChange();
-      const result = select();
-      if (!areResultsEqual(selection.result, result)) selection.result = result;
+      selection.cache.update(select());
       selection.version = throttle.version;
       selection.dependency = dependency;
     }
-    return selection.result as Result;
+    return selection.cache.result;
   };
   return useSyncExternalStore(throttle.subscribe, getSnapshot, getSnapshot);
 }
 
 /** Notifies all hooks of a store together. With a timer for each, two could show different parts of an atomic commit. */
 function createThrottle(store: ObservedStore): RenderThrottle {
-  const notifier = new Notifier();
+  const [notifier, measurePause] = [new Notifier(), createPauseMeter()];
   let [isRunning, hasChanged] = [false, false];
   const render = () => {
     if (!hasChanged) return;
@@ -88,7 +87,7 @@ function createThrottle(store: ObservedStore): RenderThrottle {
       render();
       // React renders in a microtask, which is ahead of this one.
       await Promise.resolve();
-      await sleep(Math.max(MIN_RENDER_INTERVAL_MS, PAUSE_FACTOR * (performance.now() - startTime)));
+      await sleep(Math.max(MIN_RENDER_INTERVAL_MS, measurePause(startTime)));
     }
   };
   const throttle: RenderThrottle = {

@@ -21,7 +21,7 @@ export function viewCollectionOptions<Events, Values, Prefix extends string>(
     getKey: (row) => row.key,
     sync: {
       rowUpdateMode: "full",
-      sync({ begin, write, commit, markReady }) {
+      sync({ begin, write, commit, markReady, markError }) {
         const controller = createController();
         const copyChanges = async () => {
           for await (const changes of store.watchKeys(prefix, { signal: controller.signal })) {
@@ -37,7 +37,10 @@ export function viewCollectionOptions<Events, Values, Prefix extends string>(
         };
         copyChanges().catch((error) =>
           runCallback(() => {
-            if (!controller.signal.aborted) throw error;
+            if (controller.signal.aborted) return;
+            // commit rethrows a subscriber's exception, after which others may lack that batch. So none may go on.
+            markError(error);
+            throw error;
           }),
         );
         return () => controller.abort();

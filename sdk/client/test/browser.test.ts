@@ -272,6 +272,21 @@ describeBrowsers(({ browserName, loadPage }) => {
     expect(await page.evaluate(() => tab.jobRenderCount)).toBe(renderCount);
   });
 
+  test("the React hooks continue after a render that a dialog has blocked for an hour", async () => {
+    const page = await openTab(createStoreId(), getNode().url, true);
+    await page.evaluate(() => {
+      tab.renderJobs(["1"]);
+      const readClock = performance.now.bind(performance);
+      performance.now = () => readClock() + (tab.jobRenderCount > 1 ? 3_600_000 : 0);
+    });
+    await commitEach(page, [{ type: "claim", data: { job: "1", by: "me" } }]);
+    const getText = () => page.evaluate(() => document.getElementById("root")?.textContent);
+    await expect.poll(getText).toBe("me");
+    await page.evaluate(() => tab.renderJobs(["1", "2"]));
+    await commitEach(page, [{ type: "claim", data: { job: "2", by: "you" } }]);
+    await expect.poll(getText).toBe("meyou");
+  });
+
   test.each(["before", "after"])("two hooks show a whole atomic commit if one mounts %s it", async (mountOrder) => {
     const page = await openTab(createStoreId(), getNode().url, true);
     const texts = await page.evaluate(async (mountOrder) => {

@@ -110,6 +110,51 @@ test("a result may have a cycle", async () => {
   expect(getBoard().jobCount).toBe(1);
 });
 
+test("a suspension during a query delays no subscription for long, but a query that stays slow does", async () => {
+  const store = await openDevice(createStoreId(), undefined);
+  vi.useFakeTimers({ toFake: ["performance", "setTimeout"] });
+  onTestFinished(() => void vi.useRealTimers());
+  const [durationsMs, pausesMs] = [[30_000, 2000, 2000, 2000, 0], [] as number[]];
+  let endTime = 0;
+  const results = store.watch((view) => {
+    pausesMs.push(performance.now() - endTime);
+    vi.advanceTimersByTime(durationsMs.shift() ?? 0);
+    endTime = performance.now();
+    return view.get("count");
+  });
+  await results.next();
+  while (durationsMs.length > 0) {
+    await store.commitAll(createNotes(1));
+    const next = results.next();
+    for (const count = durationsMs.length; durationsMs.length === count;) await vi.advanceTimersByTimeAsync(100);
+    await next;
+  }
+  expect(pausesMs).toEqual([0, 1000, 2000, 4000, 4000]);
+});
+
+test("a change counts although the app has made the previous result equal to the next", async () => {
+  const store = await openDevice(createStoreId(), undefined);
+  const getResult = store.memoizeQuery((view) => ({ counts: [view.get("count") ?? 0] }));
+  const first = getResult();
+  first.counts[0] = 1;
+  await store.commitAll(createNotes(1));
+  expect(getResult()).not.toBe(first);
+});
+
+test("a TanStack DB collection reports a subscriber's exception as its status", async () => {
+  const store = await openDevice(createStoreId(), undefined);
+  const jobs = createCollection(viewCollectionOptions(store, "job/"));
+  await jobs.preload();
+  jobs.subscribeChanges(() => {
+    throw new Error("the subscriber failed");
+  });
+  const reported = new Promise((resolve) => process.setUncaughtExceptionCaptureCallback(resolve));
+  onTestFinished(() => process.setUncaughtExceptionCaptureCallback(null));
+  await store.commit(createClaim("1", "Bob"));
+  expect(await reported).toMatchObject({ message: "the subscriber failed" });
+  expect(jobs.status).toBe("error");
+});
+
 test("slow subscriptions pause for twice their time", async () => {
   const store = await openDevice(createStoreId(), undefined);
   vi.useFakeTimers({ toFake: ["performance", "setTimeout"] });

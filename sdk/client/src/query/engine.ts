@@ -9,11 +9,9 @@ import type { LocalView } from "../syncstate/local-view.js";
 import { areIndistinguishable } from "../syncstate/values.js";
 import type { Json, KeyChange, QueryView, ViewIndex } from "../types.js";
 import { createIndexRange, decodeViewKey } from "./index-keys.js";
+import { createPauseMeter } from "./pause.js";
 import { type Ordering, Projection } from "./projection.js";
-import { areResultsEqual } from "./results.js";
-
-/** Subscriptions pause for this multiple of the time that they have taken, which leaves two thirds to the sync. */
-export const PAUSE_FACTOR = 2;
+import { ResultCache } from "./results.js";
 
 /** Reports whether a read would still have the same result. */
 type ReadCheck = () => boolean;
@@ -44,6 +42,7 @@ export class QueryEngine {
   #checks: ReadCheck[] | undefined;
   /** Subscriptions wait until then. */
   #resumeTime = 0;
+  readonly #measurePause = createPauseMeter();
 
   constructor(source: QuerySource, indexes: readonly ViewIndex<Json>[]) {
     this.#source = source;
@@ -127,7 +126,7 @@ export class QueryEngine {
   /** Implements Store.memoizeQuery. */
   memoizeQuery<Result>(query: (view: QueryView) => Result): () => Result {
     let checks: ReadCheck[] | undefined;
-    let result: Result;
+    const cache = new ResultCache<Result>();
     const isCurrent = () => {
       try {
         // A check adopts the state that it has seen, so a failure must be remembered.
@@ -144,11 +143,10 @@ export class QueryEngine {
         if (!isCurrent()) {
           const ownChecks: ReadCheck[] = [];
           this.#checks = ownChecks;
-          const next = query(this.view);
-          if (!areResultsEqual(result, next)) result = next;
+          cache.update(query(this.view));
           checks = ownChecks;
         }
-        return result;
+        return cache.result;
       } finally {
         this.#checks = outerChecks;
         const usedChecks = checks;
@@ -160,7 +158,7 @@ export class QueryEngine {
 
   /** Counts the time since startTime as taken by subscriptions. */
   #chargeTime(startTime: number): void {
-    this.#resumeTime = Math.max(this.#resumeTime, startTime) + (1 + PAUSE_FACTOR) * (performance.now() - startTime);
+    this.#resumeTime = performance.now() + Math.max(this.#resumeTime - startTime, 0) + this.#measurePause(startTime);
   }
 
   /** Implements Store.prepareQueries. */

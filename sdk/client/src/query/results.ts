@@ -20,3 +20,27 @@ export function areResultsEqual(first: unknown, second: unknown, depth = 0): boo
     )
   );
 }
+
+/** Copies what areResultsEqual compares by content. The view's values are frozen, and need no copy. */
+function copyResult(value: unknown, copies = new Map<object, object>()): unknown {
+  if (typeof value !== "object" || !value || Object.isFrozen(value)) return value;
+  const isArray = Array.isArray(value);
+  if (Object.getPrototypeOf(value) !== (isArray ? Array.prototype : Object.prototype)) return value;
+  if (copies.has(value)) return copies.get(value);
+  const copy = (isArray ? value.slice() : { ...value }) as Record<string, unknown>;
+  copies.set(value, copy);
+  for (const name of Object.keys(copy)) copy[name] = copyResult(copy[name], copies);
+  return copy;
+}
+
+/** Keeps the identity of a result while its successors are equal. It compares with a copy, because the app may modify the result. */
+export class ResultCache<Result> {
+  result = undefined as Result;
+  #copy: unknown;
+
+  update(next: Result): void {
+    if (Object.is(next, this.result) || areResultsEqual(this.#copy, next)) return;
+    this.result = next;
+    this.#copy = copyResult(next);
+  }
+}

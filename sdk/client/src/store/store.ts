@@ -212,7 +212,11 @@ export class LocalStore implements Store {
   async waitUntilSynced({ signal }: WaitOptions = {}): Promise<void> {
     const runtime = this.#runtime;
     const { recoveryCount } = runtime.replica;
-    const headSeq = await runtime.headReads.readHead(runtime.haltSignal, signal);
+    // Another tab may have stored commits that this one has not read yet.
+    const [headSeq] = await Promise.all([
+      runtime.headReads.readHead(runtime.haltSignal, signal),
+      raceSignal(runtime.saver.refresh(), signal),
+    ]);
     for await (const { state, seq, pendingCount, lastError } of this.changes({ signal })) {
       if (state === "stopped") throw lastError;
       // headSeq may be that of the lost history.
