@@ -51,9 +51,14 @@ export function applyMessage(
 export const isRetracted = ({ state }: TimelineEntry) => state === "rolled_back" || state === "dropped";
 
 function trimEntries(entries: readonly TimelineEntry[]): readonly TimelineEntry[] {
-  const expired = new Set([
-    ...entries.filter((entry) => entry.state === "confirmed").slice(0, -MAX_CONFIRMED_ENTRY_COUNT),
-    ...entries.filter(isRetracted).slice(0, -MAX_RETRACTED_ENTRY_COUNT),
-  ]);
-  return entries.filter((entry) => !expired.has(entry));
+  const getIdentity = ({ event }: TimelineEntry) => JSON.stringify([event.clientId, event.id]);
+  // Without its confirmed entry, an event's rolled-back one would look like its outcome.
+  const expiredIdentities = new Set(
+    entries
+      .filter((entry) => entry.state === "confirmed")
+      .slice(0, -MAX_CONFIRMED_ENTRY_COUNT)
+      .map(getIdentity),
+  );
+  const expired = new Set(entries.filter(isRetracted).slice(0, -MAX_RETRACTED_ENTRY_COUNT));
+  return entries.filter((entry) => !expired.has(entry) && !expiredIdentities.has(getIdentity(entry)));
 }
