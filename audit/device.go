@@ -27,8 +27,6 @@ type deviceConfig struct {
 	CommitDuration time.Duration
 	FinalSeq       uint64
 	Profile        deviceProfile
-	// Topics, if not nil, replaces the stored subscription.
-	Topics *client.Topics
 	// Credentials is nil without TLS and tokens.
 	Credentials   *credentials
 	Rights        map[string]any
@@ -82,8 +80,12 @@ func (d *device) run() (err error) {
 		server.TLSConfig = d.Credentials.buildTLSConfig()
 		server.Token = func(context.Context) (string, error) { return d.Credentials.signToken(d.TokenLifetime, d.Rights), nil }
 	}
+	var topics *client.Topics
+	if d.Profile == profileLimited {
+		topics = d.Profile.drawTopics(random)
+	}
 	d.store, err = client.Open(client.Options{
-		Topics:  d.Topics,
+		Topics:  topics,
 		StoreID: d.StoreID, ClientID: d.ClientID, Storage: client.SQLite(d.Path), Server: server,
 		MinSnapshotBacklog: minSnapshotBacklog, StartOffline: true, RetainedSize: pickOne(random, []int{0, 0, -1, 2000}),
 		Reduce: reduceEvent, Rebase: d.rebaseEvent,

@@ -162,7 +162,6 @@ async function runDevice() {
     storage: sqliteFileStorage(config.Path),
     server,
     startOffline: true,
-    topics: config.Topics ? (config.Topics.names ?? []) : undefined,
     reduce: reduceEvent,
     rebase: rebaseEvent,
     async onConfirmed(events) {

@@ -94,10 +94,6 @@ func (s *deviceSupervisor) runProcess(ctx context.Context, commitDuration time.D
 	config, command := s.config, s.getCommand()
 	config.CommitDuration, config.FinalSeq, config.Seed = commitDuration, finalSeq, s.random.Uint64()
 	config.Path, config.StreamCursor = filepath.Join(s.directory, "device.db"), s.streamCursor
-	// A storage that has never had topics refuses the cursor of one that has, so a new one starts with them.
-	if _, err := os.Stat(config.Path); config.Profile == profileLimited || config.Profile == profileFiltered && err != nil {
-		config.Topics = profileLimited.drawTopics(s.random)
-	}
 	var input io.Reader
 	if strings.HasPrefix(config.ClientID, typeScriptPrefix) {
 		if input, err = config.encodeCommits(); err != nil {

@@ -32,3 +32,29 @@ func (s *Store) ListOwnEvents() []syncstate.OwnEvent {
 	defer s.mutex.Unlock()
 	return slices.Clone(s.own.Events)
 }
+
+// PauseSaver keeps later changes unsaved until SwitchBeforeSaving. It reports false while a change is being saved.
+func (s *Store) PauseSaver() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wasSaving := s.isSaving
+	s.isSaving = true
+	return !wasSaving
+}
+
+func (s *Store) CountUnsavedCommits() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.unsavedCount
+}
+
+// SwitchBeforeSaving acts as if a request for topics had just been stored, and the sync goroutine preceded the saver.
+func (s *Store) SwitchBeforeSaving(topics *Topics) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isSaving = false
+	s.startSaver()
+	requested, _ := topics.newSubscription(s.options.ClientID)
+	s.applyRequest(requested)
+	s.switchIfReady()
+}

@@ -44,7 +44,8 @@ func (c *summedCheckpoint) add(next *syncstate.Checkpoint) {
 
 // saveState is the work that waits for the storage. The Store's mutex guards it.
 type saveState struct {
-	group *commitGroup
+	// group follows savingGroup, which is being written. Both may be nil.
+	group, savingGroup *commitGroup
 	// checkpoint is the sum of the checkpoints since the last one that was saved.
 	checkpoint      *summedCheckpoint
 	isCheckpointDue bool
@@ -178,7 +179,9 @@ func (s *Store) runSaver() {
 	for s.group != nil || s.isCheckpointDue {
 		group, change := s.takeChange()
 		if s.storageErr == nil {
+			s.savingGroup = group
 			s.saveChange(change)
+			s.savingGroup = nil
 		}
 		// Uploads need no write: losing their checkpoints is the same as a crash before them.
 		if s.storageErr != nil && (len(s.pending)+s.machineStatus.RecoveringCount == 0 || !isDiskFull(s.storageErr)) {

@@ -117,7 +117,7 @@ func (s *Store) takeSnapshot(includePending bool) (storeSnapshot, <-chan struct{
 	if includePending {
 		snapshot.device = &eventstream.Device{
 			ClientID: s.options.ClientID, Cursor: snapshot.end, Pending: s.machine.PendingEvents(),
-			Unsettled: s.listUnsettledIDs(), Drops: s.drops, IsCopyable: s.isCopyable,
+			Unsettled: s.listUnsettledIDs(), Drops: s.drops, IsCopyable: s.isCopyable, FindOwnTopics: s.findOwnTopics,
 		}
 	}
 	return snapshot, s.getChangeSignal()
@@ -125,7 +125,7 @@ func (s *Store) takeSnapshot(includePending bool) (storeSnapshot, <-chan struct{
 
 // needsReset reports whether err, from a read at position, may be due to a change of the topics.
 func (s *storeSnapshot) needsReset(position *eventstream.Position, err error) bool {
-	return s.hasSwitched && errors.Is(err, ErrHistoryMismatch) && position.Confirmed != s.start
+	return (s.hasSwitched || syncstate.IsLocalCursor(position.Confirmed)) && errors.Is(err, ErrHistoryMismatch) && position.Confirmed != s.start
 }
 
 // waitForChange fails once the consumer has everything from before sync stopped.
@@ -183,8 +183,11 @@ func signalFreshness(c *consumer, snapshot storeSnapshot, isFinal bool) error {
 // readAfter is readConfirmed for any Store. It moves a position among held events to the event before it.
 func (s *Store) readAfter(ctx context.Context, position *eventstream.Position, snapshot storeSnapshot, maxCount int, backlog *retainedLog) ([]Record, error) {
 	held := snapshot.held
-	if held == nil {
+	if position.IsLocal = held != nil; held == nil {
 		return s.readConfirmed(ctx, position.Confirmed, snapshot, maxCount, backlog)
+	}
+	if position.Confirmed.Seq > snapshot.Cursor.Seq && !snapshot.State.isAtHead() {
+		return nil, nil // After a crash the device is behind its consumers for a while.
 	}
 	index, isFound := held.FindCursor(position.Confirmed)
 	if !isFound {

@@ -147,7 +147,15 @@ func (s *Store) switchIfReady() {
 	}
 	s.flush()
 	// The callbacks release the mutex.
-	if s.deliverEffects(); s.ctx.Err() != nil || !s.machine.IsSwitchReady() {
+	s.deliverEffects()
+	// So does this wait, after which the target has the keys of those commits.
+	for group := s.findUnfollowedCommits(); group != nil; group = s.findUnfollowedCommits() {
+		s.mutex.Unlock()
+		<-group.saved
+		s.mutex.Lock()
+		s.deliverEffects()
+	}
+	if s.ctx.Err() != nil || !s.machine.IsSwitchReady() {
 		return
 	}
 	if err := s.machine.SwitchSubscription(); s.recordReducerError(err) {
@@ -166,6 +174,17 @@ func (s *Store) switchIfReady() {
 	s.deliverEffects()
 	s.resumeSkippedEvents()
 	s.deliverEffects()
+}
+
+// findUnfollowedCommits returns a group with an unsaved commit that only a later request than the stored one follows, or nil.
+func (s *Store) findUnfollowedCommits() *commitGroup {
+	isUnfollowed := func(receipt *Receipt) bool { return s.storedRequest.CheckScope(receipt.record.ConflictKeys) != nil }
+	for _, group := range []*commitGroup{s.group, s.savingGroup} {
+		if group != nil && slices.ContainsFunc(group.receipts, isUnfollowed) {
+			return group
+		}
+	}
+	return nil
 }
 
 // waitForBackfill protects the nodes from an app whose view and topics change each other in a loop.
@@ -220,6 +239,19 @@ func (s *Store) getLocalCursor() Cursor {
 		cursor.Hash = held.GetEnd().Hash
 	}
 	return cursor
+}
+
+// findOwnTopics is eventstream.Device.FindOwnTopics. A stream can precede the callbacks of an event.
+func (s *Store) findOwnTopics(seq uint64) []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	topics, isFound := syncstate.FindOwnTopics(s.own.Events, seq)
+	for index := 0; index < len(s.undelivered) && !isFound; index++ {
+		if checkpoint := s.undelivered[index].Checkpoint; checkpoint != nil {
+			topics, isFound = syncstate.FindOwnTopics(checkpoint.OwnEvents, seq)
+		}
+	}
+	return topics
 }
 
 // readHeldPage is readBackwardPage for a filtered Store.

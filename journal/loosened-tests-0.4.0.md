@@ -41,3 +41,5 @@ With six nodes and TLS on three cores, `-seed 305` had an HTTP probe of 30.2 s d
 ## Cursors of a storage that has never had topics
 
 `audit -seed 305 -nodes 6 -secure` restored a device to a copy from before its first subscription, and kept the stream's cursor. The stream then failed with `history_mismatch` instead of a `reset`, because only a storage that has had topics takes a foreign cursor for one of an earlier subscription. By reading, Go does the same, and so does a crash before the first switch is stored. No answer was wrong, so this became a limit in the manual, and the audit's new storages now start with topics. They still switch to the whole store and back.
+
+[K505](k505-topic-cursor-gets-history-mismatch.md) has since fixed this, and the audit's change is undone.

@@ -34,6 +34,9 @@ type Device struct {
 	Unsettled IDList
 	// Drops holds the latest MaxDropCount stored drops.
 	Drops []Drop
+	// FindOwnTopics, if not nil, returns the topics of an own confirmed event, which its record lacks without a
+	// subscription. If it has none, the confirmation of a pending event with topics follows a rollback.
+	FindOwnTopics func(seq uint64) []string
 }
 
 // Advance yields the messages for confirmed, which must directly follow
@@ -99,7 +102,7 @@ func (s *step) prepare(confirmed []eventlog.Record) bool {
 	digestByID := map[string]uint64{}
 	for _, record := range slices.Concat(confirmed, s.device.Pending) {
 		if record.ClientID == s.device.ClientID {
-			digestByID[record.ID] = computeDigest(&record)
+			digestByID[record.ID] = s.computeDigest(&record)
 		}
 	}
 	digests := slices.Clone(s.digests)
@@ -110,6 +113,15 @@ func (s *step) prepare(confirmed []eventlog.Record) bool {
 		s.digests = digests
 	}
 	return s.rollBack(len(s.digests))
+}
+
+// computeDigest identifies a version of an own event.
+func (s *step) computeDigest(record *eventlog.Record) uint64 {
+	topics := record.Topics
+	if record.Seq != 0 && !s.IsLocal && !record.ConflictKeys.IsWholeStore() && s.device.FindOwnTopics != nil {
+		topics = s.device.FindOwnTopics(record.Seq)
+	}
+	return syncstate.HashEvent(0, record.Bytes, topics)
 }
 
 func sumDigests(digests []uint64) (sum uint64) {
@@ -136,7 +148,7 @@ func (s *step) confirm(record *eventlog.Record) bool {
 	// An event that was shown needs its final message, even if its replacement has left the filter.
 	isMatch := isOpen || s.filter.Matches(&record.Event)
 	switch {
-	case isOpen && len(s.digests) > 0 && s.digests[0] == computeDigest(record):
+	case isOpen && len(s.digests) > 0 && s.digests[0] == s.computeDigest(record):
 		s.shown.removeID(record.ID)
 		s.digestSum -= s.digests[0]
 		s.digests, s.shownRecords = s.digests[1:], nil
@@ -148,8 +160,11 @@ func (s *step) confirm(record *eventlog.Record) bool {
 	if isOpen {
 		s.open.removeID(record.ID)
 	}
-	s.Confirmed = s.Confirmed.Advance(record.Bytes, 1)
-	s.Confirmed.Seq = max(s.Confirmed.Seq, record.Seq) // Held events have gaps.
+	if s.IsLocal {
+		s.Confirmed = syncstate.AdvanceLocalCursor(s.Confirmed, record)
+	} else {
+		s.Confirmed = s.Confirmed.Advance(record.Bytes, 1)
+	}
 	if !isMatch {
 		s.hasSkipped = true
 		return true
@@ -159,13 +174,13 @@ func (s *step) confirm(record *eventlog.Record) bool {
 
 func (s *step) showPending() bool {
 	pending, keptCount := s.device.Pending, 0
-	if count := len(s.shownRecords); count > 0 && count <= len(pending) && slices.EqualFunc(s.shownRecords, pending[:count], hasEqualBytes) {
+	if count := len(s.shownRecords); count > 0 && count <= len(pending) && slices.EqualFunc(s.shownRecords, pending[:count], areVersionsEqual) {
 		pending, keptCount = pending[count:], len(s.digests)
 	}
 	s.shownRecords = nil
 	for ; len(pending) > 0 && keptCount < len(s.digests); pending = pending[1:] {
 		if s.filter.Matches(&pending[0].Event) {
-			if computeDigest(&pending[0]) != s.digests[keptCount] {
+			if s.computeDigest(&pending[0]) != s.digests[keptCount] {
 				break
 			}
 			keptCount++
@@ -179,7 +194,7 @@ func (s *step) showPending() bool {
 		if !s.filter.Matches(&record.Event) {
 			continue
 		}
-		digest := computeDigest(record)
+		digest := s.computeDigest(record)
 		s.shown.appendID(record.ID)
 		s.digests, s.digestSum = append(s.digests, digest), s.digestSum+digest
 		if !s.open.containsID(record.ID) {
@@ -193,8 +208,10 @@ func (s *step) showPending() bool {
 	return true
 }
 
-// hasEqualBytes takes constant time for records that share their memory.
-func hasEqualBytes(a, b eventlog.Record) bool { return bytes.Equal(a.Bytes, b.Bytes) }
+// areVersionsEqual takes constant time for records that share their memory.
+func areVersionsEqual(a, b eventlog.Record) bool {
+	return bytes.Equal(a.Bytes, b.Bytes) && slices.Equal(a.Topics, b.Topics)
+}
 
 // reportDrops ends the open events that the device has resolved. The consumer is
 // at the device's cursor, so it has already passed those that were confirmed.

@@ -27,6 +27,8 @@ const (
 // events. Advance modifies it in place, so it must not be copied.
 type Position struct {
 	Confirmed eventlog.Cursor
+	// IsLocal reports that Confirmed is a position of a syncstate.HeldLog. It is not part of the token.
+	IsLocal bool
 	// shown lists the pending events that the consumer holds.
 	shown segmentedList
 	// digests identifies the versions in shown. After ParsePosition it may cover
@@ -50,10 +52,6 @@ type pendingToken struct {
 	PackedOpen  []packedRange `json:"po,omitempty"`
 	// Digests holds big-endian 64-bit values: the sum, then the first digests.
 	Digests []byte `json:"d"`
-}
-
-func computeDigest(record *eventlog.Record) uint64 {
-	return eventlog.Cursor{}.Advance(record.Bytes, 0).Hash
 }
 
 var tokenBuffers = sync.Pool{New: func() any { return new([]byte) }}

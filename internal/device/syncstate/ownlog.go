@@ -1,5 +1,12 @@
 package syncstate
 
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
 // OwnEvent is a confirmed event of this client.
 type OwnEvent struct {
 	Seq uint64
@@ -8,6 +15,16 @@ type OwnEvent struct {
 	GroupID string
 	// IsFromOtherStorage is not stored. It reports that the event was never pending here, so GroupID is unknown.
 	IsFromOtherStorage bool
+}
+
+// FindOwnTopics returns the topics of event seq, if events has it. They are in log order.
+func FindOwnTopics(events []OwnEvent, seq uint64) (topics []string, isFound bool) {
+	index, isFound := slices.BinarySearchFunc(events, seq, func(event OwnEvent, seq uint64) int { return cmp.Compare(event.Seq, seq) })
+	if !isFound {
+		return nil, false
+	}
+	record, _ := eventlog.DecodeStoredEvent(events[index].Record) // It was decoded before.
+	return record.Topics, true
 }
 
 // EventRange counts a client's events from FirstSeq to LastSeq.

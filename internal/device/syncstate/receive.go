@@ -142,6 +142,9 @@ func (m *Machine) applyConfirmed(records []eventlog.Record, end eventlog.Cursor)
 		return nil
 	}
 	appliedCount, err := m.reduceConfirmed(records[firstIndex:])
+	if errors.Is(err, errNeedsTopics) {
+		return m.applyConfirmed(records, end)
+	}
 	if failure, hasFailed := errors.AsType[*ReducerError](err); hasFailed {
 		m.failedCursor = advanceOverRecords(m.cursor, records[firstIndex:][:failure.Seq-m.cursor.Seq])
 		records = slices.Clip(records[:firstIndex+appliedCount])
@@ -170,11 +173,15 @@ func (m *Machine) FailedCursor() eventlog.Cursor { return m.failedCursor }
 // reduceConfirmed applies records to the confirmed view. A failure also undoes the
 // earlier events of an atomic commit of this device.
 func (m *Machine) reduceConfirmed(records []eventlog.Record) (appliedCount int, err error) {
-	endWrite := m.confirmed.getNextWrite()
-	defer m.local.invalidateWrites(endWrite)
+	startWrite := m.confirmed.getNextWrite()
+	endWrite := startWrite
+	defer m.local.invalidateWrites(startWrite)
 	for index := range records {
 		event := &records[index].Event
-		m.checkDecision(&records[index])
+		if m.checkDecision(&records[index]) {
+			m.confirmed.rollBack(startWrite)
+			return 0, errNeedsTopics
+		}
 		if err := m.reduceForeign(m.confirmed, event, event.Seq); err != nil {
 			m.confirmed.rollBack(endWrite)
 			return appliedCount, &ReducerError{Seq: event.Seq, Err: err}

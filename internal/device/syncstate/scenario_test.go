@@ -334,13 +334,14 @@ func (s *scenario) advanceStream(t *testing.T, c command) {
 	if position == nil {
 		position = &eventstream.Position{Confirmed: start}
 	}
-	if c.getNumber("resume") == 1 {
+	if token := c.options["after"]; token != "" || c.getNumber("resume") == 1 {
 		var err error
-		position, err = eventstream.ParsePosition(position.String())
+		position, err = eventstream.ParsePosition(cmp.Or(token, position.String()))
 		require.NoError(t, err)
 	}
 	s.consumers[c.words[0]] = position
 	device := &eventstream.Device{ClientID: "me", Cursor: cursor, Pending: s.machine.PendingEvents(), Drops: s.drops}
+	device.FindOwnTopics = func(seq uint64) []string { return s.server.log[seq-1].Topics }
 	for _, pending := range s.saved.Pending {
 		device.Unsettled.Append(pending.Event.ID)
 	}
@@ -353,7 +354,7 @@ func (s *scenario) advanceStream(t *testing.T, c command) {
 		device = nil
 	}
 	var confirmed []eventlog.Record
-	if held != nil {
+	if position.IsLocal = held != nil; held != nil {
 		confirmed = s.readHeldEvents(position, held)
 	}
 	for seq := position.Confirmed.Seq + 1; held == nil && seq <= cursor.Seq; seq++ {

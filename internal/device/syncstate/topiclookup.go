@@ -2,6 +2,7 @@ package syncstate
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 // Blocks and frames have no topics, but outcomes and recoveries need those of the device's own events. Unless its
 // pushes determine them, it asks the node before it applies such an event: journal/own-topics.md.
+
+// errNeedsTopics means that checkDecision has made the topics of an event unknown, and that none was applied.
+var errNeedsTopics = errors.New("the topics of an own event are in doubt")
 
 // topicLookup holds the answers of one connection.
 type topicLookup struct {

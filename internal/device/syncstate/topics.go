@@ -59,7 +59,9 @@ func (m *Machine) GetHeldLog() *HeldLog {
 	if m.GetSubscription() == nil {
 		return nil
 	}
-	return new(m.topics.held)
+	held := m.topics.held
+	held.hasRecovered = m.recovery != nil && m.recovery.Count > 0
+	return &held
 }
 
 // RequestSubscription takes a request that is already durable. Its only author must be the client ID.

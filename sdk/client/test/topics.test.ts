@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import { describe, expect, onTestFinished, test } from "vitest";
+import { yieldToEventLoop } from "../src/async.js";
 import { getHash } from "../src/eventlog/cursor.js";
 import { getFirstCursor, Subscription } from "../src/eventlog/subscription.js";
 import { Encoding, ServerEnvelope } from "../src/generated/lineal/v1/sync_pb.js";
@@ -255,6 +256,54 @@ test("a store opens with other topics at a full quota, and follows them once the
   isFull = false;
   await store.waitForTopics();
   expect(listNotes(store)).toEqual([2, 3, 5, 7]);
+});
+
+test("a switch keeps the key of a commit that is being stored", async () => {
+  const file = createStorage();
+  let [hasRequest, onRequestLoading] = [false, () => {}];
+  const storage: StorageBackend = {
+    async open(initialRows) {
+      const database = await file.open(initialRows);
+      return {
+        async runBatch(batch) {
+          if (hasRequest) onRequestLoading();
+          hasRequest = !!batch.append.device;
+          // A switch that does not wait for the commit needs no task.
+          if (batch.append.pending?.length) await yieldToEventLoop();
+          return database.runBatch(batch);
+        },
+        close: () => database.close(),
+      };
+    },
+  };
+  const store = await openDevice(createStoreId(), getNode().url, { storage, topics: ["job/1"] });
+  await (await store.commit(createNote(1))).wait();
+  store.goOffline();
+  const committed = new Promise((resolve) => {
+    onRequestLoading = () => resolve(store.commit({ ...createNote(2), conflictKeys: ["job/1"] }));
+  });
+  await store.setTopics([]);
+  await committed;
+  expect([listNotes(store), store.getStatus().topics]).toEqual([[1, 2], ["job/1"]]);
+});
+
+test("a storage that has never had topics resets a cursor of topics", async () => {
+  const [storeId, { url }] = [createStoreId(), getNode()];
+  const dispatcher = await openDispatcher(storeId, url);
+  const store = await openDevice(storeId, url, { topics: ["job/2"] });
+  await store.waitUntilSynced();
+  const after = store.getStatus().cursor;
+  expect(describeMessages((await dispatcher.readPage({ after })).messages)).toEqual(["reset"]);
+  expect(describeMessages(await collect(dispatcher.stream({ after }))).slice(0, 3)).toEqual(["reset", 1, 2]);
+});
+
+test("the confirmation of unchanged topics causes no rollback", async () => {
+  const store = await openDevice(createStoreId(), getNode().url, { startOffline: true });
+  await store.commit(createNote(1, "job/1"));
+  const stream = store.stream({ isLive: true, includePending: true });
+  await readThrough(stream, "pending");
+  store.goOnline();
+  expect(describeMessages(await readThrough(stream, "confirmed"))).not.toContain("rollback");
 });
 
 test("a reader takes topics", async () => {

@@ -5,6 +5,7 @@
 import { advanceCursor, areCursorsEqual, type Cursor, getHash, hashBytes } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import type { Subscription } from "../eventlog/subscription.js";
+import { advanceLocalCursor, hashValues } from "../syncstate/held-log.js";
 import type { Filter, Message, MessageBody } from "../types.js";
 import type { Drop } from "./drops.js";
 import { IdList, listIds } from "./id-list.js";
@@ -22,6 +23,11 @@ export interface Device {
   readonly unsettled: IdList;
   /** The latest MAX_DROP_COUNT stored drops. */
   readonly drops: readonly Drop[];
+  /**
+   * Returns the topics of an own confirmed event, which its record lacks without a subscription.
+   * If it has none, the confirmation of a pending event with topics follows a rollback.
+   */
+  readonly findOwnTopics?: (seq: number) => readonly string[] | undefined;
 }
 
 /** A filter for a read from the server. */
@@ -52,7 +58,7 @@ export function* advancePosition(
   device?: Device,
   filter?: Filter,
 ): Generator<Message, void> {
-  const step = new Step(position, filter);
+  const step = new Step(position, filter, device);
   position.unknownIds = [];
   if (device) {
     yield* step.restoreDigests(confirmed, device);
@@ -70,7 +76,9 @@ export function* advancePosition(
     // An event that was shown needs its final message, even if its replacement has left the filter.
     const isMatch = isOpen || matchesFilter(record, filter);
     if (hasOpenEvents && isMatch) yield* step.settleShownEvents(record, isOpen);
-    position.confirmed = advanceCursor(position.confirmed, record.bytes, record.seq - position.confirmed.seq);
+    position.confirmed = position.isLocal
+      ? advanceLocalCursor(position.confirmed, record)
+      : advanceCursor(position.confirmed, record.bytes, 1);
     if (isMatch) yield step.createMessage({ kind: "confirmed", event: record.event });
     else step.hasSkipped = true;
   }
@@ -82,7 +90,7 @@ export function* advancePosition(
 export function resetPosition(position: Position, start: Cursor): Message[] {
   const step = new Step(position, undefined);
   const rollback = [...step.rollBack(0)];
-  position.confirmed = start;
+  [position.confirmed, position.isLocal] = [start, false];
   return [...rollback, step.createMessage({ kind: "reset" })];
 }
 
@@ -92,14 +100,8 @@ export function* endUnknownEvents(position: Position, drops: readonly Drop[]): G
   for (const id of position.unknownIds) yield step.endEvent(id, dropById.get(id));
 }
 
-const digestCache = new WeakMap<Uint8Array, bigint>();
-
-/** Each change of a store compares all pending versions again, so the result is cached. */
-function computeDigest({ bytes }: LogRecord): bigint {
-  const digest = digestCache.get(bytes) ?? getHash(hashBytes(bytes));
-  digestCache.set(bytes, digest);
-  return digest;
-}
+/** Each change of a store compares all pending versions again. */
+const digestCache = new WeakMap<LogRecord, bigint>();
 
 function sumDigests(digests: readonly bigint[]): bigint {
   return BigInt.asUintN(
@@ -116,7 +118,19 @@ class Step {
   constructor(
     readonly position: Position,
     readonly filter: Filter | undefined,
+    readonly device?: Device,
   ) {}
+
+  /** Identifies a version of an own event. */
+  #computeDigest(record: LogRecord): bigint {
+    let digest = digestCache.get(record);
+    if (digest !== undefined) return digest;
+    const topics =
+      (record.seq > 0 && !this.position.isLocal && this.device?.findOwnTopics?.(record.seq)) || record.topics;
+    digest = getHash(hashValues(hashBytes(record.bytes), topics));
+    if (record.seq === 0) digestCache.set(record, digest);
+    return digest;
+  }
 
   createMessage(body: MessageBody): Message {
     this.hasSkipped = false;
@@ -130,7 +144,7 @@ class Step {
     // The token held only the sum of the later digests. If the versions at hand
     // give that sum, they are the ones that were shown.
     const own = [...confirmed, ...device.pending].filter((record) => record.clientId === device.clientId);
-    const digestById = new Map(own.map((record) => [record.id, computeDigest(record)]));
+    const digestById = new Map(own.map((record) => [record.id, this.#computeDigest(record)]));
     const digests = position.shown.toArray().map((id, index) => position.digests[index] ?? digestById.get(id) ?? 0n);
     if (sumDigests(digests) === position.digestSum) position.digests = digests;
     yield* this.rollBack(position.digests.length);
@@ -148,7 +162,7 @@ class Step {
   /** Prepares for a confirmed record: it is the first shown event, or it displaces them. */
   *settleShownEvents(record: LogRecord, isOpen: boolean): Generator<Message> {
     const { position } = this;
-    if (isOpen && position.digests[0] === computeDigest(record)) {
+    if (isOpen && position.digests[0] === this.#computeDigest(record)) {
       position.shown.remove(record.id);
       position.digestSum = BigInt.asUintN(64, position.digestSum - (position.digests.shift() as bigint));
     } else {
@@ -160,12 +174,14 @@ class Step {
   *showPending(device: Device): Generator<Message> {
     const { position } = this;
     const pending = device.pending.filter((record) => matchesFilter(record, this.filter));
-    const differenceIndex = pending.findIndex((record, index) => computeDigest(record) !== position.digests[index]);
+    const differenceIndex = pending.findIndex(
+      (record, index) => this.#computeDigest(record) !== position.digests[index],
+    );
     const keptCount = differenceIndex < 0 ? pending.length : differenceIndex;
     yield* this.rollBack(keptCount);
     yield* this.#reportDrops(device);
     for (const record of pending.slice(keptCount)) {
-      const digest = computeDigest(record);
+      const digest = this.#computeDigest(record);
       position.shown.append(record.id);
       position.digests.push(digest);
       position.digestSum = sumDigests([position.digestSum, digest]);

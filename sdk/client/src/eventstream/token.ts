@@ -20,6 +20,8 @@ const MAX_ID_COUNT = 1 << 24;
 /** What a consumer holds: a confirmed prefix followed by pending events. */
 export interface Position {
   confirmed: Cursor;
+  /** Whether confirmed is a position of a HeldLog. It is not part of the token. */
+  isLocal?: boolean;
   /** The pending events that the consumer holds. */
   readonly shown: IdList;
   /** Identifies the versions in shown. After parsePosition it may cover only the first DIGEST_COUNT. */

@@ -15,7 +15,7 @@ import {
 import type { Drop } from "../eventstream/drops.js";
 import { alignPosition, findLocalCursor } from "../eventstream/held.js";
 import { createPosition, formatPosition, type Position } from "../eventstream/token.js";
-import type { HeldLog } from "../syncstate/held-log.js";
+import { advanceLocalCursor, type HeldLog, LOCAL_HASH_MARKER } from "../syncstate/held-log.js";
 import type { RemoteLog } from "../transport/remote-log.js";
 import type { Message, Page, PageOptions, Status, StreamOptions } from "../types.js";
 import { Consumer, getPageLimit, parseStart, TimeSlice } from "./consumer.js";
@@ -82,13 +82,13 @@ export class DeviceReader implements Reader {
   /** Returns `reset` if position is not in the held events. After a crash the device is behind its consumers for a while. */
   #alignPosition(position: Position, { held, seq, status }: ReadSnapshot): Message[] {
     if (!held || (position.confirmed.seq > seq && !isAtHead(status.state))) return [];
-    return alignPosition(this.#source.remoteLog.endpoint.storeId, held, position);
+    return alignPosition(this.#source.remoteLog.endpoint.storeId, held, position, status.recoveryCount);
   }
 
   /** Reports whether error means that a read of the whole store has started from a cursor of an earlier subscription. */
   #needsReset(error: unknown, { confirmed }: Position, first: Cursor, { status }: ReadSnapshot): boolean {
     const isForeign = confirmed === first && hasCode(error, "history_mismatch") && status.state !== "stopped";
-    return isForeign && this.#source.replica.hasHadTopics;
+    return isForeign && (this.#source.replica.hasHadTopics || first.high === LOCAL_HASH_MARKER);
   }
 
   /** The cursor may be that of another tab, whose commits would be unknown until this one has read them. */
@@ -335,11 +335,11 @@ export class DeviceReader implements Reader {
     const { replica, remoteLog } = this.#source;
     const { held } = replica.machine;
     if (held) {
-      const end = findLocalCursor(remoteLog.endpoint.storeId, held, before);
+      const end = findLocalCursor(remoteLog.endpoint.storeId, held, before, replica.recoveryCount);
       if (!end) throw new LinealError("history_mismatch", "the cursor belongs to another subscription or history");
       const endIndex = held.countUntil(end.seq);
       const records = held.records.slice(Math.max(0, endIndex - scanCount), endIndex);
-      return createBackwardPage(held.getLocalCursor((records[0]?.seq ?? 1) - 1), records, end, options, limit);
+      return createBackwardPage(held.getLocalCursor((records[0]?.seq ?? 1) - 1), records, end, options, limit, true);
     }
     if (before.seq === 0) {
       checkCursor("the cursor", before, getStartCursor(remoteLog.endpoint.storeId), "history_mismatch");
@@ -366,11 +366,12 @@ function createBackwardPage(
   before: Cursor,
   options: PageOptions,
   limit: number,
+  isLocal = false,
 ): Page {
   let previous = start;
   const matches: { record: LogRecord; start: Cursor; end: Cursor }[] = [];
   for (const record of records) {
-    const end = advanceCursor(previous, record.bytes, record.seq - previous.seq);
+    const end = isLocal ? advanceLocalCursor(previous, record) : advanceCursor(previous, record.bytes, 1);
     if (matchesFilter(record, options.filter)) matches.push({ record, start: previous, end });
     previous = end;
   }

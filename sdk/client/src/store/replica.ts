@@ -23,6 +23,7 @@ import { type Effects, Machine, type MachineConfig } from "../syncstate/machine.
 import type { Resolution } from "../syncstate/pending.js";
 import { DEFAULT_REDUCER_VERSION, Rebuild } from "../syncstate/rebuild.js";
 import { createOwnEvent, Recovery } from "../syncstate/recovery.js";
+import { findPartitionPoint } from "../syncstate/search.js";
 import { StoredView } from "../syncstate/stored-view.js";
 import type { Json, Topics } from "../types.js";
 import { DEFAULT_RECOVERY_SIZE, OwnLog } from "./own-log.js";
@@ -193,6 +194,11 @@ export class Replica {
       pending: machine.getPendingRecords(),
       unsettled,
       drops: this.#drops,
+      findOwnTopics: (seq) => {
+        const { events } = this.own;
+        const event = events[findPartitionPoint(events, (own) => own.seq < seq)];
+        return event?.seq === seq ? event.topics : undefined;
+      },
     };
   }
 

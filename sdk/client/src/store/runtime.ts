@@ -374,6 +374,7 @@ export class DeviceRuntime {
       syncedAt: this.replica.progress.syncedAt ?? 0,
       replica: this.replica,
       listPendingIds: () => this.replica.listUnsettledIds(),
+      waitForCommits: () => (this.saver.unsavedSize > 0 ? this.saver.refresh() : undefined),
       onEffects: (effects: Effects) => {
         if (term.signal.aborted) return;
         this.#handleEffects(effects, callbacks);

@@ -74,6 +74,8 @@ export interface SyncerHost {
     setSavedNode(savedNode: string): void;
   };
   listPendingIds(): string[];
+  /** Resolves once the machine has the commits that this tab has accepted so far. Returns undefined if it has them. */
+  waitForCommits(): Promise<void> | undefined;
   /** Receives the result of every flush. The link state may have changed too. */
   onEffects(effects: Effects): void;
   /** Reports an error that no new connection would overcome. */
@@ -339,6 +341,9 @@ export class Syncer {
     );
     try {
       const [{ rebuilder }, flush] = [this, () => this.flush()];
+      // A commit that was checked against the previous request adds its keys to the target.
+      await this.host.waitForCommits();
+      if (version !== this.#wakeup.version) return;
       if (change) await applySwitch(rebuilder.replica, change, rebuilder.createInitialView(), controller.signal, flush);
       else await this.#runRebuild(controller.signal, flush);
     } catch (error) {

@@ -1,3 +1,4 @@
+import { encodeText } from "../eventlog/bytes.js";
 import { advanceCursor, type Cursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { getFirstCursor, type Subscription } from "../eventlog/subscription.js";
@@ -5,6 +6,19 @@ import { findPartitionPoint } from "./search.js";
 
 /** Bounds the records that the check of a stream's cursor hashes. */
 const HASH_INTERVAL = 64;
+
+/** The high half of the hash of a local cursor. Even a storage that has never had topics recognizes it. */
+export const LOCAL_HASH_MARKER = 0x746f7063;
+
+/** Continues the hash of cursor over each of values, as topics follow a record. */
+export function hashValues(cursor: Cursor, values: readonly (string | number)[]): Cursor {
+  return values.length > 0 ? advanceCursor(cursor, encodeText(`\0${values.join("\0")}`), 0) : cursor;
+}
+
+/** Returns the position after the next held event. Its hash covers the record, the topics and the seq. */
+export function advanceLocalCursor(cursor: Cursor, { seq, bytes, topics }: LogRecord): Cursor {
+  return { seq, high: LOCAL_HASH_MARKER, low: hashValues(advanceCursor(cursor, bytes, 0), [...topics, seq]).low };
+}
 
 /** All confirmed events that the active subscription selects, in log order. It only grows; a switch replaces it. */
 export class HeldLog {
@@ -17,7 +31,7 @@ export class HeldLog {
     readonly subscription: Subscription,
     readonly records: LogRecord[] = [],
   ) {
-    this.#last = { count: 0, cursor: getFirstCursor(storeId, subscription) };
+    this.#last = { count: 0, cursor: { ...getFirstCursor(storeId, subscription), high: LOCAL_HASH_MARKER } };
     this.#cursors = [this.#last.cursor];
   }
 
@@ -44,8 +58,7 @@ export class HeldLog {
       ? this.#last
       : { count: index * HASH_INTERVAL, cursor: this.#cursors[index] as Cursor };
     while (passedCount < count) {
-      const record = this.records[passedCount++] as LogRecord;
-      cursor = advanceCursor(cursor, record.bytes, record.seq - cursor.seq);
+      cursor = advanceLocalCursor(cursor, this.records[passedCount++] as LogRecord);
       if (passedCount % HASH_INTERVAL === 0) this.#cursors[passedCount / HASH_INTERVAL] = cursor;
     }
     if (count > this.#last.count) this.#last = { count, cursor };

@@ -485,7 +485,14 @@ export class Machine {
     let [completeSeq, completeWrite] = [batch.start.seq, firstWrite];
     for (const record of batch.records) {
       const own = this.#pending.findPending(record.id, record.clientId);
-      if (own) checkDecision(this.#config, this.#confirmed, own, this.#restoreTopics(record), this.held?.subscription);
+      if (
+        own &&
+        checkDecision(this.#config, this.#confirmed, own, this.#restoreTopics(record), this.held?.subscription)
+      ) {
+        this.#confirmed.rollBack(firstWrite);
+        this.#applyConfirmed(batch);
+        return;
+      }
       try {
         reduceForeign(this.#config, this.#confirmed, record);
       } catch (error) {

@@ -1,5 +1,6 @@
 import type { StoreOptions } from "../api.js";
 import { getMessage } from "../errors.js";
+import { areBytesEqual } from "../eventlog/bytes.js";
 import { areValuesEqual } from "../eventlog/json.js";
 import { areRecordsEqual, createRecord, type LogRecord } from "../eventlog/record.js";
 import type { Subscription } from "../eventlog/subscription.js";
@@ -38,7 +39,8 @@ export function replayEvent(app: AppFunctions, target: Layer, original: LogRecor
 
 /**
  * Repeats the decision on an own event with keys, just before the confirmed view applies logged. The server has
- * checked only the event's keys, so a different result means that they miss a read.
+ * checked only the event's keys, so a different result means that they miss a read. If only the topics
+ * that it has assumed differ, it instead reports that the device must ask for them.
  */
 export function checkDecision(
   { rebase }: AppFunctions,
@@ -46,16 +48,23 @@ export function checkDecision(
   own: PendingEvent,
   logged: LogRecord,
   subscription: Subscription | undefined,
-): void {
+): boolean {
   const { original, wasSent } = own;
   // An earlier process may have decided with another version of the app.
-  if (!rebase || !wasSent || original.conflictKeys === null || logged.clientId !== original.clientId) return;
+  if (!rebase || !wasSent || original.conflictKeys === null || logged.clientId !== original.clientId) return false;
   // After a revocation, the view lacks the events that the decision has read.
-  if (subscription?.checkScope(original.conflictKeys) || subscription?.checkScope(logged.conflictKeys)) return;
-  if (areRecordsEqual(replayEvent({ rebase }, confirmed, original, 0).record, logged)) return;
+  if (subscription?.checkScope(original.conflictKeys) || subscription?.checkScope(logged.conflictKeys)) return false;
+  const { record } = replayEvent({ rebase }, confirmed, original, 0);
+  if (areRecordsEqual(record, logged)) return false;
+  // A copy of the storage may have pushed the same record with other topics.
+  if (!subscription && !own.hasOtherTopics && areBytesEqual(record.bytes, logged.bytes)) {
+    own.hasOtherTopics = true;
+    return true;
+  }
   own.staleReason =
     `stale decision: rebase decides otherwise on event "${logged.id}" of type "${original.type}" at seq ${logged.seq}, ` +
     "so its conflict keys miss a read, or rebase is not deterministic";
+  return false;
 }
 
 /** Lets `{ ...event, data }` and `{ ...event, dataJson }` mean what their author intends. */

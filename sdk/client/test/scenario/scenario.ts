@@ -314,17 +314,22 @@ class Scenario {
 
   #advanceStream(command: Command): void {
     let position = this.#consumers.get(command.words[0]) ?? createPosition(this.#server.getCursor(0));
-    if (command.getNumber("resume")) position = parsePosition(formatPosition(position));
+    const token = command.options.get("after");
+    if (token || command.getNumber("resume")) position = parsePosition(token ?? formatPosition(position));
     this.#consumers.set(command.words[0], position);
     const { held } = this.#machine;
     const cursor = held?.getLocalCursor(this.#machine.cursor.seq) ?? this.#machine.cursor;
-    if (held) this.#output.push(...alignPosition(STORE_ID, held, position).map(formatStreamMessage));
+    if (held)
+      this.#output.push(
+        ...alignPosition(STORE_ID, held, position, this.#machine.recovery?.state.count ?? 0).map(formatStreamMessage),
+      );
     const device = {
       clientId: "me",
       cursor,
       pending: this.#machine.getPendingRecords(),
       unsettled: new IdList(),
       drops: this.#drops,
+      findOwnTopics: (seq: number) => this.#server.log[seq - 1]?.topics,
     };
     const recovered = [...(this.#machine.recovery?.events.values() ?? [])].filter(({ isRefused }) => !isRefused);
     for (const { record } of [...this.#saved.pending, ...recovered])
