@@ -115,6 +115,8 @@ type catalog struct {
 	extents map[string][]extent
 	// prefetched holds the content of small packs, by name.
 	prefetched map[string][]byte
+	// problems holds the damage that readIntactCatalog has skipped.
+	problems []error
 }
 
 func (c *catalog) listStoreIDs() []string { return slices.Sorted(maps.Keys(c.heads)) }
@@ -127,6 +129,7 @@ type runIndex struct {
 	heads      backupwire.RunHeads
 	extents    backupwire.RunExtents
 	prefetched []byte
+	damageErr  error
 }
 
 func (p partitionObjects) readIndex(ctx context.Context, run *backupwire.Run, needsExtents bool, index *runIndex) error {
@@ -159,11 +162,37 @@ func (p partitionObjects) readIndex(ctx context.Context, run *backupwire.Run, ne
 
 // readCatalog leaves out the extents and the prefetched packs unless needsExtents.
 func (p partitionObjects) readCatalog(ctx context.Context, runs []*backupwire.Run, needsExtents bool) (*catalog, error) {
+	return mergeIndexes(ctx, runs, func(ctx context.Context, run *backupwire.Run, index *runIndex) error {
+		return p.readIndex(ctx, run, needsExtents, index)
+	})
+}
+
+// readIntactCatalog leaves out the extents of each run whose index is missing or damaged.
+func (p partitionObjects) readIntactCatalog(ctx context.Context, runs []*backupwire.Run) (*catalog, error) {
+	return mergeIndexes(ctx, runs, func(ctx context.Context, run *backupwire.Run, index *runIndex) error {
+		damageErr := p.readIndex(ctx, run, true, index)
+		if !IsDamage(damageErr) {
+			return damageErr
+		}
+		// Its heads may survive, and keep a store deleted whose events are in other runs.
+		for _, source := range []*backupwire.Run{run, cmp.Or(run.GetCondensed(), run)} {
+			*index = runIndex{damageErr: damageErr}
+			if err := p.readIndex(ctx, source, false, index); !IsDamage(err) {
+				index.prefetched = nil
+				return err
+			}
+		}
+		*index = runIndex{damageErr: damageErr}
+		return nil
+	})
+}
+
+func mergeIndexes(ctx context.Context, runs []*backupwire.Run, readIndex func(context.Context, *backupwire.Run, *runIndex) error) (*catalog, error) {
 	indexes := make([]runIndex, len(runs))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(indexParallelism)
 	for runNumber, run := range runs {
-		reads.Go(func() error { return p.readIndex(ctx, run, needsExtents, &indexes[runNumber]) })
+		reads.Go(func() error { return readIndex(ctx, run, &indexes[runNumber]) })
 	}
 	if err := reads.Wait(); err != nil {
 		return nil, err
@@ -171,6 +200,9 @@ func (p partitionObjects) readCatalog(ctx context.Context, runs []*backupwire.Ru
 	result := &catalog{heads: map[string]*backupwire.StoreHead{}, packs: map[string][]*backupwire.Pack{}, extents: map[string][]extent{}, prefetched: map[string][]byte{}}
 	for runNumber, run := range runs {
 		index := &indexes[runNumber]
+		if index.damageErr != nil {
+			result.problems = append(result.problems, index.damageErr)
+		}
 		result.packs[run.GetIndexPack()], result.prefetched[run.GetIndexPack()] = index.heads.GetPacks(), index.prefetched
 		for _, head := range index.heads.GetStores() {
 			result.heads[head.GetStoreId()] = head

@@ -172,13 +172,22 @@ func (p partitionObjects) checkPacksExist(ctx context.Context, stored *catalog) 
 	return nil
 }
 
-// ReadSummaries is ReadTimeline for the current timeline, with summaries that name archiveID instead of blocks.
-func (r *Reader) ReadSummaries(ctx context.Context, storeID, archiveID string, visit func(*backupwire.Fragment) error) error {
+// ReadSummaries is ReadCurrent with summaries that name archiveID instead of blocks.
+// It passes blocks for a store with a restore point, because the condensed runs have only the newest timeline as a whole.
+func (r *Reader) ReadSummaries(ctx context.Context, storeID, archiveID string, visit func(*backupwire.Fragment) error) (err error) {
 	head, cursor := r.stored.heads[storeID], eventlog.StartCursor(storeID)
+	if head.GetRestorePoint() != nil {
+		if r.blockReader == nil {
+			if r.blockReader, err = OpenReader(ctx, r.bucket, r.partition, func(storeID string) bool { return r.stored.heads[storeID].GetRestorePoint() != nil }); err != nil {
+				return err
+			}
+		}
+		return r.blockReader.ReadCurrent(ctx, storeID, visit)
+	}
 	newFragment := func() *backupwire.Fragment {
 		return &backupwire.Fragment{StoreId: storeID, EndSeq: cursor.Seq, EndHash: cursor.Hash, CutSeq: head.CutSeq, HasMore: true}
 	}
-	err := r.summaries.readStore(ctx, storeID, func(summary *storage.Summary) error {
+	err = r.summaries.readStore(ctx, storeID, func(summary *storage.Summary) error {
 		if summary.GetStart() != cursor {
 			return r.newMissingEventsError(head, cursor.Seq+1)
 		}

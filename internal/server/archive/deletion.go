@@ -137,7 +137,7 @@ func (u *upload) applyDeletion(head *backupwire.StoreHead, change storage.StoreC
 		head.Epoch, head.IsDeletionLost = u.epoch, false
 	} else if u.mayPurge && u.isPurgeDue(head) {
 		startTimeline(head, head.GetTimeline()+1)
-		head.MinTimeline, u.hasPurge = head.GetTimeline(), true
+		head.MinTimeline, head.RestorePoint, u.hasPurge = head.GetTimeline(), nil, true
 	}
 	if change.Phase == storage.PhaseRestoring && head.GetEpoch() == u.epoch {
 		// The store opens without a new epoch, and must be compared then.

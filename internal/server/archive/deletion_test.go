@@ -31,7 +31,7 @@ func TestClockJumpEndsNoGracePeriod(t *testing.T) {
 		time.Sleep(time.Minute)
 		leader := w.leader.Load()
 		leader.crash()
-		synctest.Wait()
+		time.Sleep(time.Second) // Its last request may still be in flight.
 		opened, err := leader.archiver.openWriter(t.Context(), 0, 1)
 		require.NoError(t, err)
 		for range 2 {

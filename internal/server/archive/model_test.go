@@ -405,6 +405,9 @@ func (w *world) requireComplete(mayHaveMore bool) {
 			require.NoError(w.t, err)
 			local := w.readLocalStore(view, store)
 			require.True(w.t, archived.covers(local) && (mayHaveMore || local.covers(archived)), "store %s is %+v, and its archive %v", store.ID, store.Head, head)
+			require.False(w.t, isNewTimelinePending(head) && !mayHaveMore, store.ID)
+			restored := getCurrentHead(head)
+			require.True(w.t, restored.GetSeq() == store.Head.Seq || mayHaveMore && restored.GetSeq() > store.Head.Seq, "store %s is %+v, and its archive %v", store.ID, store.Head, head)
 			w.forkCount += int(head.GetTimeline() - head.GetMinTimeline())
 		}
 	}
@@ -431,6 +434,13 @@ func (w *world) startFromSummaries() {
 		require.NoError(w.t, reader.ReadSummaries(context.Background(), store.ID, description.ID, func(fragment *backupwire.Fragment) error {
 			for _, summary := range fragment.GetSummaries() {
 				w.log = append(w.log, storage.Command{Summaries: []storage.StoreSummary{{StoreID: store.ID, Data: summary}}})
+			}
+			blocks, err := fragment.DecodeBlocks()
+			require.NoError(w.t, err)
+			for _, block := range blocks {
+				plain, err := block.Decompress()
+				require.NoError(w.t, err)
+				w.log = append(w.log, storage.Command{Commits: []storage.StoreCommit{{StoreID: store.ID, Commit: eventlog.Commit{Block: plain}}}})
 			}
 			commit := eventlog.Commit{Block: eventlog.Block{Start: fragment.End(), End: fragment.End()}}
 			for _, key := range fragment.GetTombstones() {

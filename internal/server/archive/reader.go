@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,12 @@ const maxFragmentKeyCount = 1024
 // StoreInfo describes an archived store.
 type StoreInfo struct {
 	ID string
-	// The timelines from MinTimeline to Timeline are readable. The latter is the current one.
+	// The timelines from MinTimeline to Timeline are readable. The latter is the newest one, and ends at Head.
 	Timeline, MinTimeline uint64
+	Head                  eventlog.Cursor
+	// A restore returns CurrentTimeline up to CurrentHead.
+	CurrentTimeline uint64
+	CurrentHead     eventlog.Cursor
 	// DeletionTime is zero unless the store is deleted. IsPurged means that it is, and has no content.
 	DeletionTime time.Time
 	IsPurged     bool
@@ -32,10 +37,12 @@ type Reader struct {
 	manifest *backupwire.Manifest
 	stored   *catalog
 	extents  *extentReader
-	// summaries is set only by OpenSummaryReader, and extents only by OpenReader.
-	summaries *summaryReader
+	// OpenSummaryReader sets summaries instead of extents. ReadSummaries opens blockReader when it needs it.
+	summaries   *summaryReader
+	blockReader *Reader
 	// isPlanned selects the stores that the caller will read.
-	isPlanned func(storeID string) bool
+	isPlanned   func(storeID string) bool
+	skipsDamage bool
 }
 
 // OpenReader reads the manifest and the indexes. isPlanned tells it for which stores it may read ahead.
@@ -43,6 +50,24 @@ func OpenReader(ctx context.Context, bucket objectstore.Bucket, partition uint64
 	reader := &Reader{partitionObjects: partitionObjects{bucket, partition}, isPlanned: isPlanned}
 	return reader, reader.reloadCatalog(ctx, nil)
 }
+
+// OpenPartialReader is OpenReader that skips the runs without a readable index, which ListProblems names.
+// A read that fails at damage has passed all intact events before it, and all intact tombstones.
+func OpenPartialReader(ctx context.Context, bucket objectstore.Bucket, partition uint64, isPlanned func(storeID string) bool) (*Reader, error) {
+	reader := &Reader{partitionObjects: partitionObjects{bucket, partition}, isPlanned: isPlanned, skipsDamage: true}
+	err := reader.reloadCatalog(ctx, nil)
+	// Only a second read of the manifest tells a lost pack from a repacked one.
+	for err == nil && len(reader.ListProblems()) > 0 {
+		problem := reader.ListProblems()[0]
+		if err = reader.reloadCatalog(ctx, problem); errors.Is(err, problem) {
+			return reader, nil
+		}
+	}
+	return reader, err
+}
+
+// ListProblems returns the damage that OpenPartialReader has skipped.
+func (r *Reader) ListProblems() []error { return r.stored.problems }
 
 // reloadCatalog returns missingErr if no repack explains it.
 func (r *Reader) reloadCatalog(ctx context.Context, missingErr error) error {
@@ -55,7 +80,12 @@ func (r *Reader) reloadCatalog(ctx context.Context, missingErr error) error {
 			slices.EqualFunc(previous.GetRuns(), runs[:len(previous.GetRuns())], func(a, b *backupwire.Run) bool { return a.GetIndexPack() == b.GetIndexPack() }) {
 			return missingErr
 		}
-		stored, err := r.readCatalog(ctx, manifest.GetRuns(), true)
+		var stored *catalog
+		if r.skipsDamage && (r.stored == nil || len(r.stored.problems) > 0) {
+			stored, err = r.readIntactCatalog(ctx, manifest.GetRuns())
+		} else {
+			stored, err = r.readCatalog(ctx, manifest.GetRuns(), true)
+		}
 		if errors.Is(err, objectstore.ErrNotFound) {
 			previous, missingErr = manifest, err
 			continue
@@ -104,91 +134,153 @@ func measureRun(run *backupwire.Run, packs []*backupwire.Pack) uint64 {
 // ListStores returns the stores in ascending order.
 func (r *Reader) ListStores() (stores []StoreInfo) {
 	for _, storeID := range r.stored.listStoreIDs() {
-		head := r.stored.heads[storeID]
-		stores = append(stores, StoreInfo{storeID, head.GetTimeline(), head.GetMinTimeline(), decodeTime(head.GetDeletionTimeMs()), isDeleted(head) && !hasContent(head)})
+		store, _ := r.FindStore(storeID)
+		stores = append(stores, store)
 	}
 	return stores
+}
+
+// FindStore describes one store.
+func (r *Reader) FindStore(storeID string) (_ StoreInfo, isFound bool) {
+	head := r.stored.heads[storeID]
+	current := getCurrentHead(head)
+	return StoreInfo{
+		ID: storeID, Timeline: head.GetTimeline(), MinTimeline: head.GetMinTimeline(), Head: getCursor(head),
+		CurrentTimeline: current.GetTimeline(), CurrentHead: getCursor(current),
+		DeletionTime: decodeTime(head.GetDeletionTimeMs()), IsPurged: isDeleted(head) && !hasContent(head),
+	}, head != nil
 }
 
 // ReadTimeline passes the content of a store to visit: consecutive blocks from the first event, and then the
 // tombstones, possibly repeated. Every fragment has HasMore. It verifies checksums and cursors, but decompresses no block.
 func (r *Reader) ReadTimeline(ctx context.Context, storeID string, timeline uint64, visit func(*backupwire.Fragment) error) error {
-	cursor := eventlog.StartCursor(storeID)
-	for {
-		var visitErr error
-		err := r.readRest(ctx, storeID, timeline, &cursor, func(fragment *backupwire.Fragment) bool {
-			visitErr = visit(fragment)
-			return visitErr == nil
-		})
-		if visitErr != nil {
-			return visitErr
-		} else if !errors.Is(err, objectstore.ErrNotFound) {
-			return err
-		} else if err := r.reloadCatalog(ctx, err); err != nil {
-			return err
-		}
-	}
+	return r.readPrefix(ctx, &timelineRead{storeID: storeID, timeline: timeline, untilSeq: math.MaxUint64}, visit)
 }
 
-func (r *Reader) readRest(ctx context.Context, storeID string, timeline uint64, cursor *eventlog.Cursor, yield func(*backupwire.Fragment) bool) error {
+// ReadCurrent is ReadTimeline for what a restore returns.
+func (r *Reader) ReadCurrent(ctx context.Context, storeID string, visit func(*backupwire.Fragment) error) error {
 	head := r.stored.heads[storeID]
-	if head == nil || timeline < head.GetMinTimeline() || timeline > head.GetTimeline() {
-		return fmt.Errorf("store %q has no timeline %d in %s: %w", storeID, timeline, r.bucket.Locate(""), ErrPurged)
+	if point := head.GetRestorePoint(); point != nil {
+		return r.readPrefix(ctx, &timelineRead{storeID: storeID, timeline: point.GetTimeline(), untilSeq: point.GetSeq()}, visit)
 	}
-	cutSeq := head.CutSeq
-	if timeline != head.GetTimeline() {
-		var err error
-		if cutSeq, err = r.findTimelineCut(ctx, head, timeline); err != nil {
+	return r.ReadTimeline(ctx, storeID, head.GetTimeline(), visit)
+}
+
+// timelineRead is the state of a read, which continues after a repack.
+type timelineRead struct {
+	storeID            string
+	timeline, untilSeq uint64
+	cursor             eventlog.Cursor
+	cutSeq             *uint64
+	// unread holds the extents that the latest attempt has not begun.
+	unread []extent
+	// yield returns false to end the read.
+	yield func(*backupwire.Fragment) bool
+}
+
+func (t *timelineRead) newFragment() *backupwire.Fragment {
+	return &backupwire.Fragment{StoreId: t.storeID, EndSeq: t.cursor.Seq, EndHash: t.cursor.Hash, CutSeq: t.cutSeq, HasMore: true}
+}
+
+func (r *Reader) readPrefix(ctx context.Context, read *timelineRead, visit func(*backupwire.Fragment) error) error {
+	var visitErr error
+	read.cursor, read.yield = eventlog.StartCursor(read.storeID), func(fragment *backupwire.Fragment) bool {
+		if visitErr == nil {
+			visitErr = visit(fragment)
+		}
+		return visitErr == nil
+	}
+	err := r.readRest(ctx, read)
+	for errors.Is(err, objectstore.ErrNotFound) {
+		if err = r.reloadCatalog(ctx, err); err != nil {
+			break
+		}
+		err = r.readRest(ctx, read)
+	}
+	// A dropped event stays dropped even if its store ends early.
+	for index := 0; index < len(read.unread) && r.skipsDamage && IsDamage(err) && visitErr == nil; index++ {
+		if listed := read.unread[index]; listed.hasTombstones() {
+			if keysErr := r.readKeys(ctx, listed, read); keysErr != nil && !IsDamage(keysErr) {
+				return keysErr
+			}
+		}
+	}
+	return cmp.Or(visitErr, err)
+}
+
+func (r *Reader) readRest(ctx context.Context, read *timelineRead) (err error) {
+	head := r.stored.heads[read.storeID]
+	if head == nil || read.timeline < head.GetMinTimeline() || read.timeline > head.GetTimeline() {
+		return fmt.Errorf("store %q has no timeline %d in %s: %w", read.storeID, read.timeline, r.bucket.Locate(""), ErrPurged)
+	}
+	expectedSeq := min(head.GetSeq(), read.untilSeq)
+	if read.cutSeq = head.CutSeq; read.timeline != head.GetTimeline() {
+		if read.cutSeq, err = r.findTimelineCut(ctx, head, read.timeline); err != nil {
 			return err
+		} else if expectedSeq = read.untilSeq; expectedSeq == math.MaxUint64 {
+			expectedSeq = 0
 		}
 	}
-	newFragment := func() *backupwire.Fragment {
-		return &backupwire.Fragment{StoreId: storeID, EndSeq: cursor.Seq, EndHash: cursor.Hash, CutSeq: cutSeq, HasMore: true}
-	}
-	for _, listed := range r.stored.selectExtents(storeID, timeline) {
-		if listed.hasTombstones() {
-			stored, err := r.extents.readFragment(ctx, listed)
-			if err != nil {
-				return err
-			}
-			for keys := range slices.Chunk(stored.GetTombstones(), maxFragmentKeyCount) {
-				fragment := newFragment()
-				if fragment.Tombstones = keys; !yield(fragment) {
-					return nil
-				}
-			}
-		} else if listed.GetEndSeq() > cursor.Seq {
-			fragment := newFragment()
-			if err := r.readEvents(ctx, listed, fragment); err != nil {
-				return err
-			}
-			if *cursor = fragment.End(); !yield(fragment) {
-				return nil
-			}
+	for read.unread = r.stored.selectExtents(read.storeID, read.timeline); len(read.unread) > 0 && err == nil; {
+		listed := read.unread[0]
+		if read.unread = read.unread[1:]; listed.hasTombstones() {
+			err = r.readKeys(ctx, listed, read)
+		} else if min(listed.GetEndSeq(), read.untilSeq) > read.cursor.Seq {
+			err = r.readEvents(ctx, listed, read)
 		}
 	}
-	if timeline == head.GetTimeline() && *cursor != getCursor(head) {
-		return r.newMissingEventsError(head, cursor.Seq+1)
+	if err == nil && (read.cursor.Seq < expectedSeq || read.timeline == head.GetTimeline() && expectedSeq == head.GetSeq() && read.cursor != getCursor(head)) {
+		return r.explainGap(r.newMissingEventsError(head, read.cursor.Seq+1))
+	}
+	return err
+}
+
+// errReadEnded means that timelineRead.yield has returned false.
+var errReadEnded = errors.New("the consumer has ended the read")
+
+// explainGap names the run that has probably had the missing events, instead of an intact object.
+func (r *Reader) explainGap(err error) error {
+	return cmp.Or(cmp.Or(r.stored.problems...), err)
+}
+
+func (r *Reader) readKeys(ctx context.Context, source extent, read *timelineRead) error {
+	stored, err := r.extents.readFragment(ctx, source)
+	if err != nil {
+		return err
+	}
+	for keys := range slices.Chunk(stored.GetTombstones(), maxFragmentKeyCount) {
+		fragment := read.newFragment()
+		if fragment.Tombstones = keys; !read.yield(fragment) {
+			return errReadEnded
+		}
 	}
 	return nil
 }
 
-// readEvents adds the events of source that follow the end of fragment.
-func (r *Reader) readEvents(ctx context.Context, source extent, fragment *backupwire.Fragment) error {
+// readEvents yields the events of source that follow the cursor of read.
+func (r *Reader) readEvents(ctx context.Context, source extent, read *timelineRead) error {
 	blocks, err := r.extents.readBlocks(ctx, source)
+	if err != nil {
+		return err
+	}
+	fragment := read.newFragment()
 	for _, block := range blocks {
-		if block.End.Seq <= fragment.EndSeq {
+		if min(block.End.Seq, read.untilSeq) <= fragment.EndSeq {
 			continue
+		} else if block.Start.Seq <= fragment.EndSeq {
+			if block, err = sliceBlock(block, fragment.EndSeq, read.untilSeq); err != nil {
+				return r.extents.newExtentError(source, err)
+			}
 		}
-		if block, err = sliceBlock(block, fragment.EndSeq, math.MaxUint64); err == nil && block.Start != fragment.End() {
-			err = fmt.Errorf("it does not continue store %q after seq %d", fragment.StoreId, fragment.EndSeq)
-		}
-		if err != nil {
-			return r.extents.newExtentError(source, err)
+		if block.Start != fragment.End() {
+			return r.explainGap(r.extents.newExtentError(source, fmt.Errorf("it does not continue store %q after seq %d", fragment.StoreId, fragment.EndSeq)))
 		}
 		fragment.AppendBlock(block)
 	}
-	return err
+	if read.cursor = fragment.End(); !read.yield(fragment) {
+		return errReadEnded
+	}
+	return nil
 }
 
 // ErrPurged means that a timeline is not in the archive, or has left it during a read.

@@ -125,7 +125,7 @@ func simulateFaults(t *testing.T, seed uint64) *world {
 	w.crashFormerLeaders()
 	for _, store := range w.openReader().ListStores() {
 		if restored := w.readHead(store.ID); store.DeletionTime.IsZero() {
-			require.Equal(t, getCursor(w.openReader().stored.heads[store.ID]).Seq, restored.Seq)
+			require.Equal(t, store.CurrentHead.Seq, restored.Seq)
 		} else {
 			require.True(t, restored.IsDeleted)
 		}

@@ -136,11 +136,7 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 	var archivedKeys keySet
 	order := clusterHasAll
 	if head.GetEpoch() != u.epoch {
-		// A restore with --allow-partial leaves a store that ends before a damaged pack. A new timeline removes nothing.
-		isPartial := change.Head.Seq < head.GetSeq() || change.Head.TombstoneCount < head.GetTombstoneCount()
-		if order, archivedKeys, err = u.compareStore(head, change); isPartial && u.getRestoreSource() == "" && u.isLastingDamage(err) {
-			order = storesDiverge
-		} else if err != nil {
+		if order, archivedKeys, err = u.orderStore(head, change); err != nil {
 			return false, err
 		}
 	}
@@ -163,6 +159,9 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 	u.builder.selectTimeline(change.ID, head.GetTimeline())
 	if err = u.addEvents(head, change); err == nil {
 		err = u.addTombstones(head, change, archivedKeys)
+	}
+	if err == nil && head.GetSeq() >= head.GetRestorePoint().GetWholeSeq() {
+		head.RestorePoint = nil
 	}
 	return head.GetSeq() == change.Head.Seq, err
 }

@@ -137,7 +137,7 @@ func (s *Source) readPart(ctx context.Context, read part, mode readMode) iter.Se
 		if mode.readsSummaries {
 			return s.readSummaries(ctx, read, mode.inventory, pages)
 		}
-		reader, err := archive.OpenReader(ctx, s.Bucket, read.partition, func(string) bool { return true })
+		reader, err := s.openReader(ctx, read.partition, mode, func(string) bool { return true })
 		if err != nil {
 			return mode.handleError(err)
 		}
@@ -154,6 +154,20 @@ func (s *Source) readPart(ctx context.Context, read part, mode readMode) iter.Se
 		}
 		return nil
 	})
+}
+
+func (s *Source) openReader(ctx context.Context, partition uint64, mode readMode, isPlanned func(storeID string) bool) (*archive.Reader, error) {
+	if !mode.skipsDamage {
+		return archive.OpenReader(ctx, s.Bucket, partition, isPlanned)
+	}
+	reader, err := archive.OpenPartialReader(ctx, s.Bucket, partition, isPlanned)
+	if err != nil {
+		return nil, err
+	}
+	for _, problem := range reader.ListProblems() {
+		mode.inventory.addProblem(problem)
+	}
+	return reader, nil
 }
 
 func (s *Source) readSummaries(ctx context.Context, read part, inventory *Inventory, pages *pageBuilder) error {
@@ -185,7 +199,8 @@ func (s *Source) readSummaries(ctx context.Context, read part, inventory *Invent
 
 func readStore(ctx context.Context, reader *archive.Reader, store archive.StoreInfo, mode readMode, pages *pageBuilder) error {
 	isDeleted := !store.DeletionTime.IsZero()
-	for timeline := store.MinTimeline; mode.inventory != nil && (timeline < store.Timeline || isDeleted && timeline == store.Timeline); timeline++ {
+	isNewestRestored := !isDeleted && store.CurrentTimeline == store.Timeline && store.CurrentHead == store.Head
+	for timeline := store.MinTimeline; mode.inventory != nil && (timeline < store.Timeline || !isNewestRestored && timeline == store.Timeline); timeline++ {
 		err := reader.ReadTimeline(ctx, store.ID, timeline, func(fragment *backupwire.Fragment) error {
 			if _, err := checkFragment(fragment); err != nil {
 				return fmt.Errorf("timeline %d of store %q: %w", timeline, store.ID, err)
@@ -199,7 +214,7 @@ func readStore(ctx context.Context, reader *archive.Reader, store archive.StoreI
 	if isDeleted {
 		return pages.addFragment(&backupwire.Fragment{StoreId: store.ID, IsDeleted: true})
 	}
-	if err := mode.handleError(reader.ReadTimeline(ctx, store.ID, store.Timeline, pages.addFragment)); err != nil {
+	if err := mode.handleError(reader.ReadCurrent(ctx, store.ID, pages.addFragment)); err != nil {
 		return err
 	}
 	return pages.endStore(store.ID)

@@ -44,7 +44,7 @@ func VerifyStore(ctx context.Context, source *Source, request StoreRequest, opti
 	if err != nil {
 		return StoreSelection{}, err
 	}
-	return StoreSelection{totals.EventCount, totals.TombstoneCount, store.MinTimeline, store.Timeline}, nil
+	return StoreSelection{totals.EventCount, totals.TombstoneCount, store.MinTimeline, store.CurrentTimeline}, nil
 }
 
 // RestoreStore is Restore for one store, which should have passed VerifyStore. Unlike that, it revives a deleted store of the same ID.
@@ -105,12 +105,13 @@ func (s *Source) readArchivedStore(ctx context.Context, request StoreRequest, st
 	if err != nil {
 		return err
 	}
-	stores := reader.ListStores()
-	index := slices.IndexFunc(stores, func(listed archive.StoreInfo) bool { return listed.ID == request.StoreID })
-	if index < 0 || stores[index].IsPurged && !reader.WasEmpty(request.StoreID) {
-		return s.newMissingStoreError(request.StoreID, index >= 0)
+	var isFound bool
+	if *store, isFound = reader.FindStore(request.StoreID); !isFound || store.IsPurged && !reader.WasEmpty(request.StoreID) {
+		return s.newMissingStoreError(request.StoreID, isFound)
+	} else if request.Timeline == nil && store.CurrentTimeline < store.Timeline {
+		return reader.ReadCurrent(ctx, store.ID, visit)
 	}
-	*store = stores[index]
+	// This includes the events that a revival has left out, so that its operator can choose again.
 	return reader.ReadTimeline(ctx, store.ID, *cmp.Or(request.Timeline, &store.Timeline), visit)
 }
 

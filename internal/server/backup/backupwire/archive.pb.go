@@ -491,7 +491,7 @@ func (x *Pack) GetIsFinal() bool {
 type StoreHead struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId string                 `protobuf:"bytes,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// The end of the current timeline.
+	// The end of the newest timeline.
 	Seq  uint64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	Hash uint64 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The cluster's count of tombstone writes. It is comparable only within epoch.
@@ -523,8 +523,10 @@ type StoreHead struct {
 	WasEmpty bool `protobuf:"varint,17,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
 	// For a store that is cut or was revived: the eventlog.StoreGeneration in which the cluster had all of the current timeline.
 	StoreGeneration uint64 `protobuf:"fixed64,18,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, a restore returns this instead of the end of the newest timeline.
+	RestorePoint  *RestorePoint `protobuf:"bytes,19,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHead) Reset() {
@@ -683,6 +685,99 @@ func (x *StoreHead) GetStoreGeneration() uint64 {
 	return 0
 }
 
+func (x *StoreHead) GetRestorePoint() *RestorePoint {
+	if x != nil {
+		return x.RestorePoint
+	}
+	return nil
+}
+
+// A position in a timeline. Its first fields are as in StoreHead.
+type RestorePoint struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Timeline        uint64                 `protobuf:"varint,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Seq             uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Hash            uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	TombstoneCount  uint64                 `protobuf:"varint,4,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"`
+	StoreGeneration uint64                 `protobuf:"fixed64,5,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
+	// A newer timeline replaces the point once it has this event.
+	WholeSeq      uint64 `protobuf:"varint,6,opt,name=whole_seq,json=wholeSeq,proto3" json:"whole_seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestorePoint) Reset() {
+	*x = RestorePoint{}
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestorePoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestorePoint) ProtoMessage() {}
+
+func (x *RestorePoint) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
+func (*RestorePoint) Descriptor() ([]byte, []int) {
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RestorePoint) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *RestorePoint) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *RestorePoint) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *RestorePoint) GetTombstoneCount() uint64 {
+	if x != nil {
+		return x.TombstoneCount
+	}
+	return 0
+}
+
+func (x *RestorePoint) GetStoreGeneration() uint64 {
+	if x != nil {
+		return x.StoreGeneration
+	}
+	return 0
+}
+
+func (x *RestorePoint) GetWholeSeq() uint64 {
+	if x != nil {
+		return x.WholeSeq
+	}
+	return 0
+}
+
 type RunExtents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Extents       []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
@@ -692,7 +787,7 @@ type RunExtents struct {
 
 func (x *RunExtents) Reset() {
 	*x = RunExtents{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +799,7 @@ func (x *RunExtents) String() string {
 func (*RunExtents) ProtoMessage() {}
 
 func (x *RunExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +812,7 @@ func (x *RunExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunExtents.ProtoReflect.Descriptor instead.
 func (*RunExtents) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunExtents) GetExtents() []*Extent {
@@ -745,7 +840,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[7]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +852,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[7]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +865,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{7}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Extent) GetStoreIndex() uint64 {
@@ -874,7 +969,7 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x04Pack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x19\n" +
-	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\xe4\x04\n" +
+	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\xa9\x05\n" +
 	"\tStoreHead\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -897,9 +992,17 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"open_epoch\x18\x0f \x01(\x04R\topenEpoch\x12$\n" +
 	"\x0ecommit_time_ms\x18\x10 \x01(\x03R\fcommitTimeMs\x12\x1b\n" +
 	"\twas_empty\x18\x11 \x01(\bR\bwasEmpty\x12)\n" +
-	"\x10store_generation\x18\x12 \x01(\x06R\x0fstoreGenerationB\n" +
+	"\x10store_generation\x18\x12 \x01(\x06R\x0fstoreGeneration\x12C\n" +
+	"\rrestore_point\x18\x13 \x01(\v2\x1e.lineal.backup.v1.RestorePointR\frestorePointB\n" +
 	"\n" +
-	"\b_cut_seq\"@\n" +
+	"\b_cut_seq\"\xc1\x01\n" +
+	"\fRestorePoint\x12\x1a\n" +
+	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12'\n" +
+	"\x0ftombstone_count\x18\x04 \x01(\x04R\x0etombstoneCount\x12)\n" +
+	"\x10store_generation\x18\x05 \x01(\x06R\x0fstoreGeneration\x12\x1b\n" +
+	"\twhole_seq\x18\x06 \x01(\x04R\bwholeSeq\"@\n" +
 	"\n" +
 	"RunExtents\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.lineal.backup.v1.ExtentR\aextents\"\xc5\x01\n" +
@@ -926,7 +1029,7 @@ func file_lineal_backup_v1_archive_proto_rawDescGZIP() []byte {
 	return file_lineal_backup_v1_archive_proto_rawDescData
 }
 
-var file_lineal_backup_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_lineal_backup_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_lineal_backup_v1_archive_proto_goTypes = []any{
 	(*Manifest)(nil),     // 0: lineal.backup.v1.Manifest
 	(*ObservedHold)(nil), // 1: lineal.backup.v1.ObservedHold
@@ -934,8 +1037,9 @@ var file_lineal_backup_v1_archive_proto_goTypes = []any{
 	(*RunHeads)(nil),     // 3: lineal.backup.v1.RunHeads
 	(*Pack)(nil),         // 4: lineal.backup.v1.Pack
 	(*StoreHead)(nil),    // 5: lineal.backup.v1.StoreHead
-	(*RunExtents)(nil),   // 6: lineal.backup.v1.RunExtents
-	(*Extent)(nil),       // 7: lineal.backup.v1.Extent
+	(*RestorePoint)(nil), // 6: lineal.backup.v1.RestorePoint
+	(*RunExtents)(nil),   // 7: lineal.backup.v1.RunExtents
+	(*Extent)(nil),       // 8: lineal.backup.v1.Extent
 }
 var file_lineal_backup_v1_archive_proto_depIdxs = []int32{
 	2, // 0: lineal.backup.v1.Manifest.runs:type_name -> lineal.backup.v1.Run
@@ -943,12 +1047,13 @@ var file_lineal_backup_v1_archive_proto_depIdxs = []int32{
 	2, // 2: lineal.backup.v1.Run.condensed:type_name -> lineal.backup.v1.Run
 	4, // 3: lineal.backup.v1.RunHeads.packs:type_name -> lineal.backup.v1.Pack
 	5, // 4: lineal.backup.v1.RunHeads.stores:type_name -> lineal.backup.v1.StoreHead
-	7, // 5: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 5: lineal.backup.v1.StoreHead.restore_point:type_name -> lineal.backup.v1.RestorePoint
+	8, // 6: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_lineal_backup_v1_archive_proto_init() }
@@ -963,7 +1068,7 @@ func file_lineal_backup_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_backup_v1_archive_proto_rawDesc), len(file_lineal_backup_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,116 @@
+package archive
+
+import (
+	"sort"
+
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/storage"
+)
+
+// A restore returns the end of a store's newest timeline, unless its head has a restore point. It has one
+// while a new timeline is uploaded, and while the timeline ends with events that a revival has left out.
+
+// getCurrentHead returns the timeline and the position that a restore returns.
+func getCurrentHead(head *backupwire.StoreHead) *backupwire.StoreHead {
+	point := head.GetRestorePoint()
+	if point == nil {
+		return head
+	}
+	return &backupwire.StoreHead{
+		StoreId: head.GetStoreId(), Timeline: point.GetTimeline(), Seq: point.GetSeq(), Hash: point.GetHash(),
+		TombstoneCount: point.GetTombstoneCount(), StoreGeneration: point.GetStoreGeneration(),
+	}
+}
+
+func newRestorePoint(head *backupwire.StoreHead, end eventlog.Cursor) *backupwire.RestorePoint {
+	return &backupwire.RestorePoint{
+		Timeline: head.GetTimeline(), Seq: end.Seq, Hash: end.Hash, TombstoneCount: head.GetTombstoneCount(), StoreGeneration: head.GetStoreGeneration(),
+	}
+}
+
+func isNewTimelinePending(head *backupwire.StoreHead) bool {
+	return getCurrentHead(head).GetTimeline() < head.GetTimeline()
+}
+
+// isRevived reports whether an operator has chosen the store's events since its last upload. The RevivalIndex of another history says nothing.
+func (u *upload) isRevived(head *backupwire.StoreHead, local storage.Head) bool {
+	return local.RevivalIndex != 0 && local.RevivalIndex != head.GetRevivalIndex() && !u.needsConfirmation(head)
+}
+
+// orderStore compares a store with a head of an earlier epoch, and moves the restore point accordingly.
+// It also returns the tombstones of the newest timeline.
+func (u *upload) orderStore(head *backupwire.StoreHead, change storage.StoreChange) (storeOrder, keySet, error) {
+	local, current, isRevived := change.Head, getCurrentHead(head), u.isRevived(head, change.Head)
+	if isNewTimelinePending(head) {
+		// A cluster that is being restored from the point must not replace it with the part that it has.
+		if order, _, err := u.compareStore(current, change); err != nil && !u.isLastingDamage(err) {
+			return order, nil, err
+		} else if order == archiveHasMore && err == nil {
+			if isRevived {
+				head.RestorePoint = newRestorePoint(current, local.Cursor)
+			}
+			return order, nil, nil
+		}
+	}
+	// A restore with --allow-partial leaves a store that ends before a damaged pack. A new timeline removes nothing.
+	isPartial := local.Seq < head.GetSeq() || local.TombstoneCount < head.GetTombstoneCount()
+	order, archivedKeys, err := u.compareStore(head, change)
+	if isPartial && u.getRestoreSource() == "" && u.isLastingDamage(err) {
+		order = storesDiverge
+	} else if err != nil {
+		return order, nil, err
+	}
+	switch {
+	case order == archiveHasMore:
+		if isRevived || isNewTimelinePending(head) || head.GetRestorePoint() != nil && local.Seq > current.GetSeq() {
+			if head.RestorePoint = nil; local.Seq < head.GetSeq() {
+				head.RestorePoint = newRestorePoint(head, local.Cursor)
+			}
+		}
+	case isRevived && (order == storesDiverge || isNewTimelinePending(head)):
+		if !isNewTimelinePending(head) {
+			current = head
+		}
+		shared, err := u.findSharedCursor(current, local.Cursor)
+		if err != nil {
+			return order, nil, err
+		}
+		head.RestorePoint = newRestorePoint(current, shared)
+		head.RestorePoint.WholeSeq = shared.Seq
+	case order == storesDiverge || isNewTimelinePending(head):
+		head.RestorePoint = newRestorePoint(current, getCursor(current))
+		head.RestorePoint.WholeSeq = local.Seq
+	default:
+		head.RestorePoint = nil
+	}
+	return order, archivedKeys, nil
+}
+
+// findSharedCursor returns the end of the common prefix of an archived timeline and the local log. A damaged object ends it.
+func (u *upload) findSharedCursor(archived *backupwire.StoreHead, localEnd eventlog.Cursor) (shared eventlog.Cursor, failure error) {
+	shared = eventlog.StartCursor(archived.GetStoreId())
+	sort.Search(int(min(archived.GetSeq(), localEnd.Seq)), func(index int) (isDifferent bool) {
+		seq := uint64(index) + 1
+		var local eventlog.Cursor
+		expected, err := u.readArchivedCursor(archived, seq)
+		if err == nil {
+			local, err = u.readLocalCursor(archived.GetStoreId(), seq)
+		}
+		if isDifferent = err != nil || local != expected; !isDifferent {
+			shared = local
+		} else if err != nil && !u.isLastingDamage(err) {
+			failure = err
+		}
+		return isDifferent
+	})
+	return shared, failure
+}
+
+func (u *upload) readLocalCursor(storeID string, seq uint64) (eventlog.Cursor, error) {
+	blocks, err := u.readLocalBlocks(storeID, seq-1, 1)
+	if err != nil {
+		return eventlog.Cursor{}, err
+	}
+	return findCursor(blocks, seq)
+}
