@@ -58,3 +58,9 @@ func (s *Store) SwitchBeforeSaving(topics *Topics) {
 	s.applyRequest(requested)
 	s.switchIfReady()
 }
+
+func (s *Store) GetSignedHead() []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.header.SignedHead
+}

@@ -125,7 +125,7 @@ func (s *Store) takeSnapshot(includePending bool) (storeSnapshot, <-chan struct{
 
 // needsReset reports whether err, from a read at position, may be due to a change of the topics.
 func (s *storeSnapshot) needsReset(position *eventstream.Position, err error) bool {
-	return (s.hasSwitched || syncstate.IsLocalCursor(position.Confirmed)) && errors.Is(err, ErrHistoryMismatch) && position.Confirmed != s.start
+	return (s.hasSwitched || eventlog.IsLocalCursor(position.Confirmed)) && errors.Is(err, ErrHistoryMismatch) && position.Confirmed != s.start
 }
 
 // waitForChange fails once the consumer has everything from before sync stopped.

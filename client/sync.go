@@ -276,15 +276,21 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 			stopTimer(&s.refreshTimer)
 			s.refreshTimer = time.AfterFunc(minRefreshDelay, func() { s.refreshToken(connection, 0) })
 		}
+	case *wire.ServerMessage_SelectionReceipt:
+		s.setSignedHead(body.SelectionReceipt.GetData())
 	case *wire.ServerMessage_Heartbeat:
-		if signedHead := body.Heartbeat.GetSignedHead(); len(signedHead) > 0 && !bytes.Equal(signedHead, s.header.SignedHead) {
-			s.header.SignedHead = bytes.Clone(signedHead)
-			s.openCheckpoint()
-		}
+		s.setSignedHead(body.Heartbeat.GetSignedHead())
 		if isStale := !body.Heartbeat.GetIsCurrent(); isStale != s.isNodeStale {
 			s.isNodeStale = isStale
 			s.notifyChange()
 		}
+	}
+}
+
+func (s *Store) setSignedHead(signedHead []byte) {
+	if len(signedHead) > 0 && !bytes.Equal(signedHead, s.header.SignedHead) {
+		s.header.SignedHead = bytes.Clone(signedHead)
+		s.openCheckpoint()
 	}
 }
 

@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
 )
 
 func listTopicsByID(log []client.LogEvent) map[string][]string {
@@ -56,4 +59,38 @@ func TestRecoveryPushesTheEventsOfMoreRemovedKeysThanASubscriptionHolds(t *testi
 		return status.Cursor.Seq == eventCount && status.UnresolvedCount == 0 && !status.IsChangingTopics
 	})
 	require.Len(t, readLog(t, client.Server{URLs: urls}), eventCount)
+}
+
+func TestDeviceNoticesAnImportWithOtherTopics(t *testing.T) {
+	t.Parallel()
+	startWithImport := func(secondTopic string) []string {
+		urls := startNode(t)
+		api, err := apiclient.New(apiclient.Config{URLs: urls})
+		require.NoError(t, err)
+		importer, err := api.NewImporter(newContext(t), storeID, 0)
+		require.NoError(t, err)
+		for index, topic := range []string{"ann", secondTopic, "ann", "bob"} {
+			event := newKeyedEvent("note", "j", topic)
+			event.ClientID, event.ID = "dispatcher", fmt.Sprint(index)
+			require.NoError(t, importer.Add(new(event.ToLogEvent())))
+		}
+		_, err = importer.Close()
+		require.NoError(t, err)
+		return urls
+	}
+	options := client.Options{Storage: client.SQLite(newPath(t)), Topics: newTopics("ann")}
+	var receipt []byte
+	for range 2 {
+		store := openCounterStore(t, startWithImport("bob"), options)
+		require.NoError(t, store.WaitUntilSynced(newContext(t)))
+		require.Eventually(t, func() bool { return !bytes.Equal(receipt, store.GetSignedHead()) }, testTimeout, time.Millisecond)
+		receipt = store.GetSignedHead()
+		require.NoError(t, store.Close())
+	}
+
+	urls := startWithImport("ann")
+	store := openCounterStore(t, urls, options)
+	require.ErrorIs(t, waitForState(t, store, client.StateStopped).LastError, client.ErrHistoryMismatch)
+	require.NoError(t, store.Recover(newContext(t)))
+	checkFilteredView(t, readLogWithTopics(t, client.Server{URLs: urls}), store, options.Topics)
 }

@@ -121,7 +121,7 @@ func (s *step) computeDigest(record *eventlog.Record) uint64 {
 	if record.Seq != 0 && !s.IsLocal && !record.ConflictKeys.IsWholeStore() && s.device.FindOwnTopics != nil {
 		topics = s.device.FindOwnTopics(record.Seq)
 	}
-	return syncstate.HashEvent(0, record.Bytes, topics)
+	return eventlog.HashEvent(0, record.Bytes, topics)
 }
 
 func sumDigests(digests []uint64) (sum uint64) {
@@ -161,7 +161,7 @@ func (s *step) confirm(record *eventlog.Record) bool {
 		s.open.removeID(record.ID)
 	}
 	if s.IsLocal {
-		s.Confirmed = syncstate.AdvanceLocalCursor(s.Confirmed, record)
+		s.Confirmed = eventlog.AdvanceLocalCursor(s.Confirmed, record)
 	} else {
 		s.Confirmed = s.Confirmed.Advance(record.Bytes, 1)
 	}

@@ -3,17 +3,15 @@ package syncstate
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"slices"
 	"sort"
-	"strconv"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // HeldLog has every event that a subscription selects, up to the device's cursor. A copy stays valid.
 //
-// Its cursors are local: a Seq, and the hash of the held events up to it; see AdvanceLocalCursor.
+// Its cursors are local: a Seq, and the hash of the held events up to it; see eventlog.AdvanceLocalCursor.
 type HeldLog struct {
 	// Records must not be modified.
 	Records []eventlog.Record
@@ -24,42 +22,17 @@ type HeldLog struct {
 	hasRecovered bool
 }
 
-// localHashMarker is the high half of the hash of a local cursor. Even a storage that has never had topics recognizes it.
-const localHashMarker = 0x746f7063
-
-// IsLocalCursor reports whether cursor is from a HeldLog. It is also true for one in 2^32 other cursors.
-func IsLocalCursor(cursor eventlog.Cursor) bool { return cursor.Hash>>32 == localHashMarker }
-
-func markLocalCursor(seq, hash uint64) eventlog.Cursor {
-	return eventlog.Cursor{Seq: seq, Hash: localHashMarker<<32 | hash&math.MaxUint32}
-}
-
-// HashEvent continues hash over a record and its topics.
-func HashEvent(hash uint64, record []byte, topics []string) uint64 {
-	cursor := eventlog.Cursor{Hash: hash}.Advance(record, 0)
-	for _, topic := range topics {
-		cursor = cursor.Advance([]byte("\x00"+topic), 0)
-	}
-	return cursor.Hash
-}
-
-// AdvanceLocalCursor returns the position after the next held event. Its hash covers the record, the topics and the Seq.
-func AdvanceLocalCursor(cursor eventlog.Cursor, record *eventlog.Record) eventlog.Cursor {
-	cursor.Hash = HashEvent(cursor.Hash, record.Bytes, record.Topics)
-	return markLocalCursor(record.Seq, cursor.Advance(strconv.AppendUint([]byte{0}, record.Seq, 10), 0).Hash)
-}
-
 func newHeldLog(start eventlog.Cursor, records []eventlog.Record) HeldLog {
 	log := HeldLog{Records: slices.Clip(records), start: start, hashes: make([]uint64, len(records))}
 	for index := range records {
-		log.hashes[index] = AdvanceLocalCursor(log.GetCursor(index), &records[index]).Hash
+		log.hashes[index] = eventlog.AdvanceLocalCursor(log.GetCursor(index), &records[index]).Hash
 	}
 	return log
 }
 
 func (l *HeldLog) appendRecords(records []eventlog.Record) {
 	for _, record := range records {
-		l.hashes = append(l.hashes, AdvanceLocalCursor(l.GetEnd(), &record).Hash)
+		l.hashes = append(l.hashes, eventlog.AdvanceLocalCursor(l.GetEnd(), &record).Hash)
 		l.Records = append(l.Records, record)
 	}
 }
@@ -67,7 +40,7 @@ func (l *HeldLog) appendRecords(records []eventlog.Record) {
 // GetCursor returns the position after the first eventCount events.
 func (l *HeldLog) GetCursor(eventCount int) eventlog.Cursor {
 	if eventCount == 0 {
-		return markLocalCursor(0, l.start.Hash)
+		return eventlog.NewLocalCursor(0, l.start.Hash)
 	}
 	return eventlog.Cursor{Seq: l.Records[eventCount-1].Seq, Hash: l.hashes[eventCount-1]}
 }
@@ -79,7 +52,7 @@ func (l *HeldLog) GetEnd() eventlog.Cursor { return l.GetCursor(len(l.Records)) 
 func (l *HeldLog) FindCursor(cursor eventlog.Cursor) (eventCount int, isFound bool) {
 	eventCount = l.CountEvents(cursor.Seq)
 	local := l.GetCursor(eventCount)
-	if IsLocalCursor(cursor) {
+	if eventlog.IsLocalCursor(cursor) {
 		return eventCount, local.Hash == cursor.Hash
 	}
 	// The hash of a cursor that 0.4.0 has issued covers only the records.

@@ -13,13 +13,16 @@ import (
 // NewHello returns the first message for another connection. The current one is unaffected.
 func (m *Machine) NewHello(token string) *wire.Hello {
 	subscription, cursor, backfillEndSeq := m.GetSubscription(), m.cursor, uint64(0)
+	var heldHash uint64
 	if m.IsBackfilling() {
 		subscription, cursor, backfillEndSeq = m.topics.backfill.subscription, m.topics.backfill.cursor, m.cursor.Seq
+	} else if subscription != nil {
+		heldHash = m.topics.held.GetEnd().Hash
 	}
 	return &wire.Hello{
 		StoreId: m.config.StoreID, ClientId: m.config.ClientID, CursorSeq: cursor.Seq, CursorHash: cursor.Hash, Token: token,
 		StructureVersion: structure.Version, AcceptsPartialBlocks: true,
-		Subscription: wire.EncodeSubscription(subscription), BackfillEndSeq: backfillEndSeq,
+		Subscription: wire.EncodeSubscription(subscription), BackfillEndSeq: backfillEndSeq, HeldHash: heldHash,
 	}
 }
 

@@ -528,6 +528,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Head
 	//	*ServerMessage_Excerpt
 	//	*ServerMessage_TopicLists
+	//	*ServerMessage_SelectionReceipt
 	//	*ServerMessage_ContactInterval
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -724,6 +725,15 @@ func (x *ServerMessage) GetTopicLists() *TopicLists {
 	return nil
 }
 
+func (x *ServerMessage) GetSelectionReceipt() *SelectionReceipt {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_SelectionReceipt); ok {
+			return x.SelectionReceipt
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetContactInterval() *ContactInterval {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_ContactInterval); ok {
@@ -806,6 +816,10 @@ type ServerMessage_TopicLists struct {
 	TopicLists *TopicLists `protobuf:"bytes,171,opt,name=topic_lists,json=topicLists,proto3,oneof"`
 }
 
+type ServerMessage_SelectionReceipt struct {
+	SelectionReceipt *SelectionReceipt `protobuf:"bytes,172,opt,name=selection_receipt,json=selectionReceipt,proto3,oneof"`
+}
+
 type ServerMessage_ContactInterval struct {
 	ContactInterval *ContactInterval `protobuf:"bytes,110,opt,name=contact_interval,json=contactInterval,proto3,oneof"`
 }
@@ -843,6 +857,8 @@ func (*ServerMessage_Head) isServerMessage_Body() {}
 func (*ServerMessage_Excerpt) isServerMessage_Body() {}
 
 func (*ServerMessage_TopicLists) isServerMessage_Body() {}
+
+func (*ServerMessage_SelectionReceipt) isServerMessage_Body() {}
 
 func (*ServerMessage_ContactInterval) isServerMessage_Body() {}
 
@@ -919,7 +935,7 @@ type Hello struct {
 	Order            *ConnectionOrder `protobuf:"bytes,13,opt,name=order,proto3" json:"order,omitempty"`
 	// Must be true. A node refuses a device that does not know Block.is_partial with "upgrade_required".
 	AcceptsPartialBlocks bool `protobuf:"varint,21,opt,name=accepts_partial_blocks,json=acceptsPartialBlocks,proto3" json:"accepts_partial_blocks,omitempty"`
-	// The latest Heartbeat.signed_head that the device has stored.
+	// The latest Heartbeat.signed_head or SelectionReceipt.data that the device has stored.
 	SignedHead []byte `protobuf:"bytes,40,opt,name=signed_head,json=signedHead,proto3" json:"signed_head,omitempty"`
 	// The 32-bit FNV-1a hashes of the URLs that the app has configured. A node may name these
 	// to the device, and others only if its operator has declared them reachable.
@@ -934,8 +950,11 @@ type Hello struct {
 	Subscription *Subscription `protobuf:"bytes,170,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// If not 0, the connection is a backfill: it gets the excerpts up to exactly this event, and may not push.
 	BackfillEndSeq uint64 `protobuf:"varint,171,opt,name=backfill_end_seq,json=backfillEndSeq,proto3" json:"backfill_end_seq,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With a subscription and without a backfill: the hash of the device's local cursor. If it is not 0, the node
+	// follows Welcome with a SelectionReceipt, unless signed_head has it, or with the error "history_mismatch".
+	HeldHash      uint64 `protobuf:"fixed64,172,opt,name=held_hash,json=heldHash,proto3" json:"held_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1094,6 +1113,59 @@ func (x *Hello) GetBackfillEndSeq() uint64 {
 	return 0
 }
 
+func (x *Hello) GetHeldHash() uint64 {
+	if x != nil {
+		return x.HeldHash
+	}
+	return 0
+}
+
+// Reports that the subscription selects the device's events in the current generation of the store.
+type SelectionReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque. The device stores it for Hello.signed_head.
+	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SelectionReceipt) Reset() {
+	*x = SelectionReceipt{}
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SelectionReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SelectionReceipt) ProtoMessage() {}
+
+func (x *SelectionReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SelectionReceipt.ProtoReflect.Descriptor instead.
+func (*SelectionReceipt) Descriptor() ([]byte, []int) {
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SelectionReceipt) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // Selects the whole-store events, those with a listed topic or conflict key, and those of the listed client IDs.
 type Subscription struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1106,7 +1178,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1190,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[6]
+	mi := &file_lineal_v1_sync_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1203,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{6}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Subscription) GetNames() []string {
@@ -1177,7 +1249,7 @@ type Excerpt struct {
 
 func (x *Excerpt) Reset() {
 	*x = Excerpt{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1261,7 @@ func (x *Excerpt) String() string {
 func (*Excerpt) ProtoMessage() {}
 
 func (x *Excerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[7]
+	mi := &file_lineal_v1_sync_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1274,7 @@ func (x *Excerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excerpt.ProtoReflect.Descriptor instead.
 func (*Excerpt) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{7}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Excerpt) GetStartSeq() uint64 {
@@ -1259,7 +1331,7 @@ type TopicsRequest struct {
 
 func (x *TopicsRequest) Reset() {
 	*x = TopicsRequest{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1343,7 @@ func (x *TopicsRequest) String() string {
 func (*TopicsRequest) ProtoMessage() {}
 
 func (x *TopicsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[8]
+	mi := &file_lineal_v1_sync_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1356,7 @@ func (x *TopicsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicsRequest.ProtoReflect.Descriptor instead.
 func (*TopicsRequest) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{8}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TopicsRequest) GetClientId() string {
@@ -1312,7 +1384,7 @@ type TopicLists struct {
 
 func (x *TopicLists) Reset() {
 	*x = TopicLists{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1396,7 @@ func (x *TopicLists) String() string {
 func (*TopicLists) ProtoMessage() {}
 
 func (x *TopicLists) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[9]
+	mi := &file_lineal_v1_sync_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1409,7 @@ func (x *TopicLists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicLists.ProtoReflect.Descriptor instead.
 func (*TopicLists) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{9}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TopicLists) GetEndSeq() uint64 {
@@ -1364,7 +1436,7 @@ type TopicList struct {
 
 func (x *TopicList) Reset() {
 	*x = TopicList{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1448,7 @@ func (x *TopicList) String() string {
 func (*TopicList) ProtoMessage() {}
 
 func (x *TopicList) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[10]
+	mi := &file_lineal_v1_sync_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1461,7 @@ func (x *TopicList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicList.ProtoReflect.Descriptor instead.
 func (*TopicList) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{10}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TopicList) GetSeq() uint64 {
@@ -1418,7 +1490,7 @@ type ContactInterval struct {
 
 func (x *ContactInterval) Reset() {
 	*x = ContactInterval{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1502,7 @@ func (x *ContactInterval) String() string {
 func (*ContactInterval) ProtoMessage() {}
 
 func (x *ContactInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[11]
+	mi := &file_lineal_v1_sync_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1515,7 @@ func (x *ContactInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactInterval.ProtoReflect.Descriptor instead.
 func (*ContactInterval) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{11}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ContactInterval) GetIntervalMs() uint32 {
@@ -1467,7 +1539,7 @@ type ConnectionOrder struct {
 
 func (x *ConnectionOrder) Reset() {
 	*x = ConnectionOrder{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1551,7 @@ func (x *ConnectionOrder) String() string {
 func (*ConnectionOrder) ProtoMessage() {}
 
 func (x *ConnectionOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[12]
+	mi := &file_lineal_v1_sync_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1564,7 @@ func (x *ConnectionOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionOrder.ProtoReflect.Descriptor instead.
 func (*ConnectionOrder) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{12}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConnectionOrder) GetInstanceId() uint32 {
@@ -1532,7 +1604,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1616,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[13]
+	mi := &file_lineal_v1_sync_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1629,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{13}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Welcome) GetHeadSeq() uint64 {
@@ -1631,7 +1703,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1715,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[14]
+	mi := &file_lineal_v1_sync_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1728,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{14}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Report) GetReducerVersion() uint64 {
@@ -1690,7 +1762,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1774,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[15]
+	mi := &file_lineal_v1_sync_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1787,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{15}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Marks) GetSeqs() []uint64 {
@@ -1734,7 +1806,7 @@ type RefreshToken struct {
 
 func (x *RefreshToken) Reset() {
 	*x = RefreshToken{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1818,7 @@ func (x *RefreshToken) String() string {
 func (*RefreshToken) ProtoMessage() {}
 
 func (x *RefreshToken) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[16]
+	mi := &file_lineal_v1_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1831,7 @@ func (x *RefreshToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshToken.ProtoReflect.Descriptor instead.
 func (*RefreshToken) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{16}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RefreshToken) GetToken() string {
@@ -1778,7 +1850,7 @@ type TokenAccepted struct {
 
 func (x *TokenAccepted) Reset() {
 	*x = TokenAccepted{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1862,7 @@ func (x *TokenAccepted) String() string {
 func (*TokenAccepted) ProtoMessage() {}
 
 func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[17]
+	mi := &file_lineal_v1_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1875,7 @@ func (x *TokenAccepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenAccepted.ProtoReflect.Descriptor instead.
 func (*TokenAccepted) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{17}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TokenAccepted) GetTokenLifetimeMs() uint64 {
@@ -1837,7 +1909,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1921,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[18]
+	mi := &file_lineal_v1_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1934,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{18}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Heartbeat) GetHeadSeq() uint64 {
@@ -1930,7 +2002,7 @@ type ClockRequest struct {
 
 func (x *ClockRequest) Reset() {
 	*x = ClockRequest{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2014,7 @@ func (x *ClockRequest) String() string {
 func (*ClockRequest) ProtoMessage() {}
 
 func (x *ClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[19]
+	mi := &file_lineal_v1_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2027,7 @@ func (x *ClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRequest.ProtoReflect.Descriptor instead.
 func (*ClockRequest) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{19}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
 }
 
 type Clock struct {
@@ -1968,7 +2040,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2052,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[20]
+	mi := &file_lineal_v1_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2065,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{20}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Clock) GetNodeTimeMs() uint64 {
@@ -2012,7 +2084,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2096,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[21]
+	mi := &file_lineal_v1_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2109,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{21}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
 }
 
 type Head struct {
@@ -2050,7 +2122,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2134,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[22]
+	mi := &file_lineal_v1_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2147,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{22}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Head) GetSeq() uint64 {
@@ -2094,7 +2166,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2178,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[23]
+	mi := &file_lineal_v1_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2191,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{23}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
 }
 
 type Pong struct {
@@ -2131,7 +2203,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2215,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[24]
+	mi := &file_lineal_v1_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2228,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{24}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Pong) GetPingId() uint64 {
@@ -2176,7 +2248,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2260,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[25]
+	mi := &file_lineal_v1_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2273,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{25}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Progress) GetSeq() uint64 {
@@ -2226,7 +2298,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2310,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[26]
+	mi := &file_lineal_v1_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2323,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{26}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Move) GetRedirectUrl() string {
@@ -2284,7 +2356,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2368,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[27]
+	mi := &file_lineal_v1_sync_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2381,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{27}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Error) GetCode() string {
@@ -2370,7 +2442,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2454,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[28]
+	mi := &file_lineal_v1_sync_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2467,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{28}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Block) GetStartSeq() uint64 {
@@ -2483,7 +2555,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[29]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2567,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[29]
+	mi := &file_lineal_v1_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2580,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{29}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Frame) GetEncoding() Encoding {
@@ -2560,7 +2632,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[30]
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2644,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[30]
+	mi := &file_lineal_v1_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2657,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{30}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Update) GetResetTerm() uint64 {
@@ -2650,7 +2722,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2734,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[31]
+	mi := &file_lineal_v1_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2747,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{31}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -2723,7 +2795,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[32]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2807,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[32]
+	mi := &file_lineal_v1_sync_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2820,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{32}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Scope) GetIsKeyed() bool {
@@ -2793,7 +2865,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[33]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2877,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[33]
+	mi := &file_lineal_v1_sync_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2890,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{33}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Version) GetIndex() uint64 {
@@ -2904,7 +2976,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[34]
+	mi := &file_lineal_v1_sync_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +2988,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[34]
+	mi := &file_lineal_v1_sync_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3001,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{34}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Push) GetChain() uint64 {
@@ -3000,7 +3072,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[35]
+	mi := &file_lineal_v1_sync_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3084,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[35]
+	mi := &file_lineal_v1_sync_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3097,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{35}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Acknowledgement) GetChain() uint64 {
@@ -3055,7 +3127,7 @@ type Deferral struct {
 
 func (x *Deferral) Reset() {
 	*x = Deferral{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[36]
+	mi := &file_lineal_v1_sync_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3139,7 @@ func (x *Deferral) String() string {
 func (*Deferral) ProtoMessage() {}
 
 func (x *Deferral) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[36]
+	mi := &file_lineal_v1_sync_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3152,7 @@ func (x *Deferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deferral.ProtoReflect.Descriptor instead.
 func (*Deferral) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{36}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Deferral) GetChain() uint64 {
@@ -3114,7 +3186,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[37]
+	mi := &file_lineal_v1_sync_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3198,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[37]
+	mi := &file_lineal_v1_sync_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3211,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{37}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Offer) GetChain() uint64 {
@@ -3206,7 +3278,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[38]
+	mi := &file_lineal_v1_sync_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3290,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[38]
+	mi := &file_lineal_v1_sync_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3303,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{38}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Replay) GetChain() uint64 {
@@ -3303,7 +3375,7 @@ type PartialReplay struct {
 
 func (x *PartialReplay) Reset() {
 	*x = PartialReplay{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[39]
+	mi := &file_lineal_v1_sync_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3387,7 @@ func (x *PartialReplay) String() string {
 func (*PartialReplay) ProtoMessage() {}
 
 func (x *PartialReplay) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[39]
+	mi := &file_lineal_v1_sync_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3400,7 @@ func (x *PartialReplay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialReplay.ProtoReflect.Descriptor instead.
 func (*PartialReplay) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{39}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PartialReplay) GetEndIndex() uint64 {
@@ -3363,7 +3435,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[40]
+	mi := &file_lineal_v1_sync_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3447,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[40]
+	mi := &file_lineal_v1_sync_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3460,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{40}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Restart) GetChain() uint64 {
@@ -3443,7 +3515,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[41]
+	mi := &file_lineal_v1_sync_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3527,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[41]
+	mi := &file_lineal_v1_sync_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3540,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{41}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Duplicate) GetEventId() string {
@@ -3500,7 +3572,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_lineal_v1_sync_proto_msgTypes[42]
+	mi := &file_lineal_v1_sync_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3584,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_v1_sync_proto_msgTypes[42]
+	mi := &file_lineal_v1_sync_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3597,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{42}
+	return file_lineal_v1_sync_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Dropped) GetEventIds() []string {
@@ -3582,7 +3654,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\fhead_request\x18\x1f \x01(\v2\x16.lineal.v1.HeadRequestH\x00R\vheadRequest\x12G\n" +
 	"\x10contact_interval\x18n \x01(\v2\x1a.lineal.v1.ContactIntervalH\x00R\x0fcontactInterval\x12B\n" +
 	"\x0etopics_request\x18\xaa\x01 \x01(\v2\x18.lineal.v1.TopicsRequestH\x00R\rtopicsRequestB\x06\n" +
-	"\x04body\"\x99\a\n" +
+	"\x04body\"\xe6\a\n" +
 	"\rServerMessage\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x12.lineal.v1.WelcomeH\x00R\awelcome\x12(\n" +
 	"\x05frame\x18\x02 \x01(\v2\x10.lineal.v1.FrameH\x00R\x05frame\x12(\n" +
@@ -3601,14 +3673,15 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x04head\x18\x1f \x01(\v2\x0f.lineal.v1.HeadH\x00R\x04head\x12-\n" +
 	"\aexcerpt\x18\xaa\x01 \x01(\v2\x10.lineal.v1.FrameH\x00R\aexcerpt\x129\n" +
 	"\vtopic_lists\x18\xab\x01 \x01(\v2\x15.lineal.v1.TopicListsH\x00R\n" +
-	"topicLists\x12G\n" +
+	"topicLists\x12K\n" +
+	"\x11selection_receipt\x18\xac\x01 \x01(\v2\x1b.lineal.v1.SelectionReceiptH\x00R\x10selectionReceipt\x12G\n" +
 	"\x10contact_interval\x18n \x01(\v2\x1a.lineal.v1.ContactIntervalH\x00R\x0fcontactIntervalB\x06\n" +
 	"\x04body\"?\n" +
 	"\n" +
 	"Structured\x12\x1d\n" +
 	"\n" +
 	"plain_size\x18\x01 \x01(\rR\tplainSize\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x82\x06\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa0\x06\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -3632,7 +3705,10 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x15accepts_optional_move\x18p \x01(\bR\x13acceptsOptionalMove\x12.\n" +
 	"\x13contact_interval_ms\x18q \x01(\rR\x11contactIntervalMs\x12<\n" +
 	"\fsubscription\x18\xaa\x01 \x01(\v2\x17.lineal.v1.SubscriptionR\fsubscription\x12)\n" +
-	"\x10backfill_end_seq\x18\xab\x01 \x01(\x04R\x0ebackfillEndSeq\"Z\n" +
+	"\x10backfill_end_seq\x18\xab\x01 \x01(\x04R\x0ebackfillEndSeq\x12\x1c\n" +
+	"\theld_hash\x18\xac\x01 \x01(\x06R\bheldHash\"&\n" +
+	"\x10SelectionReceipt\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"Z\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12\x18\n" +
@@ -3858,108 +3934,110 @@ func file_lineal_v1_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_lineal_v1_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_lineal_v1_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_lineal_v1_sync_proto_goTypes = []any{
-	(Encoding)(0),           // 0: lineal.v1.Encoding
-	(ChangeKind)(0),         // 1: lineal.v1.ChangeKind
-	(*ClientEnvelope)(nil),  // 2: lineal.v1.ClientEnvelope
-	(*ServerEnvelope)(nil),  // 3: lineal.v1.ServerEnvelope
-	(*ClientMessage)(nil),   // 4: lineal.v1.ClientMessage
-	(*ServerMessage)(nil),   // 5: lineal.v1.ServerMessage
-	(*Structured)(nil),      // 6: lineal.v1.Structured
-	(*Hello)(nil),           // 7: lineal.v1.Hello
-	(*Subscription)(nil),    // 8: lineal.v1.Subscription
-	(*Excerpt)(nil),         // 9: lineal.v1.Excerpt
-	(*TopicsRequest)(nil),   // 10: lineal.v1.TopicsRequest
-	(*TopicLists)(nil),      // 11: lineal.v1.TopicLists
-	(*TopicList)(nil),       // 12: lineal.v1.TopicList
-	(*ContactInterval)(nil), // 13: lineal.v1.ContactInterval
-	(*ConnectionOrder)(nil), // 14: lineal.v1.ConnectionOrder
-	(*Welcome)(nil),         // 15: lineal.v1.Welcome
-	(*Report)(nil),          // 16: lineal.v1.Report
-	(*Marks)(nil),           // 17: lineal.v1.Marks
-	(*RefreshToken)(nil),    // 18: lineal.v1.RefreshToken
-	(*TokenAccepted)(nil),   // 19: lineal.v1.TokenAccepted
-	(*Heartbeat)(nil),       // 20: lineal.v1.Heartbeat
-	(*ClockRequest)(nil),    // 21: lineal.v1.ClockRequest
-	(*Clock)(nil),           // 22: lineal.v1.Clock
-	(*HeadRequest)(nil),     // 23: lineal.v1.HeadRequest
-	(*Head)(nil),            // 24: lineal.v1.Head
-	(*Ping)(nil),            // 25: lineal.v1.Ping
-	(*Pong)(nil),            // 26: lineal.v1.Pong
-	(*Progress)(nil),        // 27: lineal.v1.Progress
-	(*Move)(nil),            // 28: lineal.v1.Move
-	(*Error)(nil),           // 29: lineal.v1.Error
-	(*Block)(nil),           // 30: lineal.v1.Block
-	(*Frame)(nil),           // 31: lineal.v1.Frame
-	(*Update)(nil),          // 32: lineal.v1.Update
-	(*Change)(nil),          // 33: lineal.v1.Change
-	(*Scope)(nil),           // 34: lineal.v1.Scope
-	(*Version)(nil),         // 35: lineal.v1.Version
-	(*Push)(nil),            // 36: lineal.v1.Push
-	(*Acknowledgement)(nil), // 37: lineal.v1.Acknowledgement
-	(*Deferral)(nil),        // 38: lineal.v1.Deferral
-	(*Offer)(nil),           // 39: lineal.v1.Offer
-	(*Replay)(nil),          // 40: lineal.v1.Replay
-	(*PartialReplay)(nil),   // 41: lineal.v1.PartialReplay
-	(*Restart)(nil),         // 42: lineal.v1.Restart
-	(*Duplicate)(nil),       // 43: lineal.v1.Duplicate
-	(*Dropped)(nil),         // 44: lineal.v1.Dropped
+	(Encoding)(0),            // 0: lineal.v1.Encoding
+	(ChangeKind)(0),          // 1: lineal.v1.ChangeKind
+	(*ClientEnvelope)(nil),   // 2: lineal.v1.ClientEnvelope
+	(*ServerEnvelope)(nil),   // 3: lineal.v1.ServerEnvelope
+	(*ClientMessage)(nil),    // 4: lineal.v1.ClientMessage
+	(*ServerMessage)(nil),    // 5: lineal.v1.ServerMessage
+	(*Structured)(nil),       // 6: lineal.v1.Structured
+	(*Hello)(nil),            // 7: lineal.v1.Hello
+	(*SelectionReceipt)(nil), // 8: lineal.v1.SelectionReceipt
+	(*Subscription)(nil),     // 9: lineal.v1.Subscription
+	(*Excerpt)(nil),          // 10: lineal.v1.Excerpt
+	(*TopicsRequest)(nil),    // 11: lineal.v1.TopicsRequest
+	(*TopicLists)(nil),       // 12: lineal.v1.TopicLists
+	(*TopicList)(nil),        // 13: lineal.v1.TopicList
+	(*ContactInterval)(nil),  // 14: lineal.v1.ContactInterval
+	(*ConnectionOrder)(nil),  // 15: lineal.v1.ConnectionOrder
+	(*Welcome)(nil),          // 16: lineal.v1.Welcome
+	(*Report)(nil),           // 17: lineal.v1.Report
+	(*Marks)(nil),            // 18: lineal.v1.Marks
+	(*RefreshToken)(nil),     // 19: lineal.v1.RefreshToken
+	(*TokenAccepted)(nil),    // 20: lineal.v1.TokenAccepted
+	(*Heartbeat)(nil),        // 21: lineal.v1.Heartbeat
+	(*ClockRequest)(nil),     // 22: lineal.v1.ClockRequest
+	(*Clock)(nil),            // 23: lineal.v1.Clock
+	(*HeadRequest)(nil),      // 24: lineal.v1.HeadRequest
+	(*Head)(nil),             // 25: lineal.v1.Head
+	(*Ping)(nil),             // 26: lineal.v1.Ping
+	(*Pong)(nil),             // 27: lineal.v1.Pong
+	(*Progress)(nil),         // 28: lineal.v1.Progress
+	(*Move)(nil),             // 29: lineal.v1.Move
+	(*Error)(nil),            // 30: lineal.v1.Error
+	(*Block)(nil),            // 31: lineal.v1.Block
+	(*Frame)(nil),            // 32: lineal.v1.Frame
+	(*Update)(nil),           // 33: lineal.v1.Update
+	(*Change)(nil),           // 34: lineal.v1.Change
+	(*Scope)(nil),            // 35: lineal.v1.Scope
+	(*Version)(nil),          // 36: lineal.v1.Version
+	(*Push)(nil),             // 37: lineal.v1.Push
+	(*Acknowledgement)(nil),  // 38: lineal.v1.Acknowledgement
+	(*Deferral)(nil),         // 39: lineal.v1.Deferral
+	(*Offer)(nil),            // 40: lineal.v1.Offer
+	(*Replay)(nil),           // 41: lineal.v1.Replay
+	(*PartialReplay)(nil),    // 42: lineal.v1.PartialReplay
+	(*Restart)(nil),          // 43: lineal.v1.Restart
+	(*Duplicate)(nil),        // 44: lineal.v1.Duplicate
+	(*Dropped)(nil),          // 45: lineal.v1.Dropped
 }
 var file_lineal_v1_sync_proto_depIdxs = []int32{
 	4,  // 0: lineal.v1.ClientEnvelope.messages:type_name -> lineal.v1.ClientMessage
 	5,  // 1: lineal.v1.ServerEnvelope.messages:type_name -> lineal.v1.ServerMessage
 	7,  // 2: lineal.v1.ClientMessage.hello:type_name -> lineal.v1.Hello
-	36, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
-	40, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
-	26, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
-	18, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
-	27, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
+	37, // 3: lineal.v1.ClientMessage.push:type_name -> lineal.v1.Push
+	41, // 4: lineal.v1.ClientMessage.replay:type_name -> lineal.v1.Replay
+	27, // 5: lineal.v1.ClientMessage.pong:type_name -> lineal.v1.Pong
+	19, // 6: lineal.v1.ClientMessage.refresh_token:type_name -> lineal.v1.RefreshToken
+	28, // 7: lineal.v1.ClientMessage.progress:type_name -> lineal.v1.Progress
 	6,  // 8: lineal.v1.ClientMessage.structured:type_name -> lineal.v1.Structured
-	16, // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
-	25, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
-	21, // 11: lineal.v1.ClientMessage.clock_request:type_name -> lineal.v1.ClockRequest
-	23, // 12: lineal.v1.ClientMessage.head_request:type_name -> lineal.v1.HeadRequest
-	13, // 13: lineal.v1.ClientMessage.contact_interval:type_name -> lineal.v1.ContactInterval
-	10, // 14: lineal.v1.ClientMessage.topics_request:type_name -> lineal.v1.TopicsRequest
-	15, // 15: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
-	31, // 16: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
-	30, // 17: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
-	39, // 18: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
-	42, // 19: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
-	44, // 20: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
-	20, // 21: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
-	29, // 22: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
-	19, // 23: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
-	37, // 24: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
-	38, // 25: lineal.v1.ServerMessage.deferral:type_name -> lineal.v1.Deferral
-	17, // 26: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
-	28, // 27: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
-	22, // 28: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
-	24, // 29: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
-	31, // 30: lineal.v1.ServerMessage.excerpt:type_name -> lineal.v1.Frame
-	11, // 31: lineal.v1.ServerMessage.topic_lists:type_name -> lineal.v1.TopicLists
-	13, // 32: lineal.v1.ServerMessage.contact_interval:type_name -> lineal.v1.ContactInterval
-	16, // 33: lineal.v1.Hello.report:type_name -> lineal.v1.Report
-	14, // 34: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
-	8,  // 35: lineal.v1.Hello.subscription:type_name -> lineal.v1.Subscription
-	12, // 36: lineal.v1.TopicLists.lists:type_name -> lineal.v1.TopicList
-	0,  // 37: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
-	0,  // 38: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
-	33, // 39: lineal.v1.Update.changes:type_name -> lineal.v1.Change
-	9,  // 40: lineal.v1.Update.excerpt:type_name -> lineal.v1.Excerpt
-	1,  // 41: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
-	34, // 42: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
-	35, // 43: lineal.v1.Push.versions:type_name -> lineal.v1.Version
-	14, // 44: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
-	35, // 45: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
-	41, // 46: lineal.v1.Replay.partial:type_name -> lineal.v1.PartialReplay
-	43, // 47: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	17, // 9: lineal.v1.ClientMessage.report:type_name -> lineal.v1.Report
+	26, // 10: lineal.v1.ClientMessage.ping:type_name -> lineal.v1.Ping
+	22, // 11: lineal.v1.ClientMessage.clock_request:type_name -> lineal.v1.ClockRequest
+	24, // 12: lineal.v1.ClientMessage.head_request:type_name -> lineal.v1.HeadRequest
+	14, // 13: lineal.v1.ClientMessage.contact_interval:type_name -> lineal.v1.ContactInterval
+	11, // 14: lineal.v1.ClientMessage.topics_request:type_name -> lineal.v1.TopicsRequest
+	16, // 15: lineal.v1.ServerMessage.welcome:type_name -> lineal.v1.Welcome
+	32, // 16: lineal.v1.ServerMessage.frame:type_name -> lineal.v1.Frame
+	31, // 17: lineal.v1.ServerMessage.block:type_name -> lineal.v1.Block
+	40, // 18: lineal.v1.ServerMessage.offer:type_name -> lineal.v1.Offer
+	43, // 19: lineal.v1.ServerMessage.restart:type_name -> lineal.v1.Restart
+	45, // 20: lineal.v1.ServerMessage.dropped:type_name -> lineal.v1.Dropped
+	21, // 21: lineal.v1.ServerMessage.heartbeat:type_name -> lineal.v1.Heartbeat
+	30, // 22: lineal.v1.ServerMessage.error:type_name -> lineal.v1.Error
+	20, // 23: lineal.v1.ServerMessage.token_accepted:type_name -> lineal.v1.TokenAccepted
+	38, // 24: lineal.v1.ServerMessage.acknowledgement:type_name -> lineal.v1.Acknowledgement
+	39, // 25: lineal.v1.ServerMessage.deferral:type_name -> lineal.v1.Deferral
+	18, // 26: lineal.v1.ServerMessage.marks:type_name -> lineal.v1.Marks
+	29, // 27: lineal.v1.ServerMessage.move:type_name -> lineal.v1.Move
+	23, // 28: lineal.v1.ServerMessage.clock:type_name -> lineal.v1.Clock
+	25, // 29: lineal.v1.ServerMessage.head:type_name -> lineal.v1.Head
+	32, // 30: lineal.v1.ServerMessage.excerpt:type_name -> lineal.v1.Frame
+	12, // 31: lineal.v1.ServerMessage.topic_lists:type_name -> lineal.v1.TopicLists
+	8,  // 32: lineal.v1.ServerMessage.selection_receipt:type_name -> lineal.v1.SelectionReceipt
+	14, // 33: lineal.v1.ServerMessage.contact_interval:type_name -> lineal.v1.ContactInterval
+	17, // 34: lineal.v1.Hello.report:type_name -> lineal.v1.Report
+	15, // 35: lineal.v1.Hello.order:type_name -> lineal.v1.ConnectionOrder
+	9,  // 36: lineal.v1.Hello.subscription:type_name -> lineal.v1.Subscription
+	13, // 37: lineal.v1.TopicLists.lists:type_name -> lineal.v1.TopicList
+	0,  // 38: lineal.v1.Block.encoding:type_name -> lineal.v1.Encoding
+	0,  // 39: lineal.v1.Frame.encoding:type_name -> lineal.v1.Encoding
+	34, // 40: lineal.v1.Update.changes:type_name -> lineal.v1.Change
+	10, // 41: lineal.v1.Update.excerpt:type_name -> lineal.v1.Excerpt
+	1,  // 42: lineal.v1.Change.kind:type_name -> lineal.v1.ChangeKind
+	35, // 43: lineal.v1.Version.original_scope:type_name -> lineal.v1.Scope
+	36, // 44: lineal.v1.Push.versions:type_name -> lineal.v1.Version
+	15, // 45: lineal.v1.Push.order:type_name -> lineal.v1.ConnectionOrder
+	36, // 46: lineal.v1.Replay.versions:type_name -> lineal.v1.Version
+	42, // 47: lineal.v1.Replay.partial:type_name -> lineal.v1.PartialReplay
+	44, // 48: lineal.v1.Restart.duplicates:type_name -> lineal.v1.Duplicate
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_lineal_v1_sync_proto_init() }
@@ -4000,16 +4078,17 @@ func file_lineal_v1_sync_proto_init() {
 		(*ServerMessage_Head)(nil),
 		(*ServerMessage_Excerpt)(nil),
 		(*ServerMessage_TopicLists)(nil),
+		(*ServerMessage_SelectionReceipt)(nil),
 		(*ServerMessage_ContactInterval)(nil),
 	}
-	file_lineal_v1_sync_proto_msgTypes[42].OneofWrappers = []any{}
+	file_lineal_v1_sync_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_v1_sync_proto_rawDesc), len(file_lineal_v1_sync_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,7 +59,7 @@ type connection struct {
 	order         *wire.ConnectionOrder
 	feed          *feed
 	catchUp       atomic.Pointer[catchUp]
-	// topicReader is nil before the first TopicsRequest.
+	// topicReader is nil until it is needed.
 	topicReader *topicReader
 	// backlogEndSeq is the last event that the connection must read through the lane.
 	backlogEndSeq uint64

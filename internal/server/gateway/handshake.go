@@ -139,6 +139,8 @@ func (c *connection) handleHello(hello *wire.Hello) error {
 	}
 	if c.allowMoves(moveTime); failedSeq != 0 {
 		go c.sendMarks(failedSeq, false) // The reader must answer pings while this waits for a leader.
+	} else {
+		c.checkSelection(hello, cursor)
 	}
 	if intervalMs := hello.GetContactIntervalMs(); intervalMs != 0 {
 		return c.setContactInterval(intervalMs)

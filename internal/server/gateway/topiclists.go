@@ -11,11 +11,20 @@ import (
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
 
-// topicReader answers the TopicsRequests of one connection. Its reads pass admission like those of a catch-up.
+// topicReader answers the TopicsRequests of one connection, or checks its selection. Its reads pass admission like those of a catch-up.
 type topicReader struct {
 	catchUp
 	ctx    context.Context
 	isBusy atomic.Bool
+}
+
+// openTopicReader takes the arguments of newLaneBypass.
+func (c *connection) openTopicReader(startSeq, backlogEndSeq uint64) {
+	c.feed.mutex.Lock()
+	bypass := newLaneBypass(c.feed, startSeq, c.feed.state.Head().Seq, backlogEndSeq)
+	c.feed.mutex.Unlock()
+	ctx, cancel := context.WithCancel(admission.WithTenant(context.Background(), c.catchUpTenant))
+	c.topicReader = &topicReader{catchUp: catchUp{connection: c, cancel: cancel, bypass: bypass}, ctx: ctx}
 }
 
 // requestTopics does not block, because the reader must answer pings meanwhile.
@@ -24,11 +33,7 @@ func (c *connection) requestTopics(request *wire.TopicsRequest) error {
 		return fmt.Errorf("a connection with a subscription has sent topics_request: %w", eventlog.ErrInvalid)
 	}
 	if c.topicReader == nil {
-		c.feed.mutex.Lock()
-		bypass := newLaneBypass(c.feed, request.GetAfterSeq(), c.feed.state.Head().Seq, c.backlogEndSeq)
-		c.feed.mutex.Unlock()
-		ctx, cancel := context.WithCancel(admission.WithTenant(context.Background(), c.catchUpTenant))
-		c.topicReader = &topicReader{catchUp: catchUp{connection: c, cancel: cancel, bypass: bypass}, ctx: ctx}
+		c.openTopicReader(request.GetAfterSeq(), c.backlogEndSeq)
 	}
 	reader := c.topicReader
 	if reader.isBusy.Swap(true) {

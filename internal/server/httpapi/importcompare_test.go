@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -43,4 +45,20 @@ func TestRepeatedImportComparesTimes(t *testing.T) {
 	}
 	require.ErrorIs(t, importWithTimes(1000, 2999), eventlog.ErrHistoryMismatch)
 	require.ErrorIs(t, importWithTimes(1000, 3001), eventlog.ErrHistoryMismatch)
+}
+
+func TestKnownBugTopicCursorOutlastsAnImportWithOtherTopics(t *testing.T) {
+	knownbug.ExpectFailure(t, "K579")
+	query := apiwire.Query{Subscription: newSubscription(t, []string{"ann"}, nil)}
+	readAfterImport := func(f *fixture, topic string) (apiwire.Page, error) {
+		events := generateEvents(1)
+		events[0].ConflictKeys, events[0].Topics = eventlog.Scope{}, []string{topic}
+		require.NoError(t, f.importEvents(0, events))
+		return f.client.ReadPage(f.ctx, storeID, query)
+	}
+	page, err := readAfterImport(startFixture(t, 1, nil), "bob")
+	require.NoError(t, err)
+	query.Cursor = &page.Cursor
+	_, err = readAfterImport(startSerialFixture(t, testcluster.Options{NodeCount: 1}), "ann")
+	require.ErrorIs(t, err, eventlog.ErrHistoryMismatch)
 }

@@ -1,5 +1,5 @@
 import { execFile } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import { describe, expect, onTestFinished, test } from "vitest";
@@ -304,6 +304,27 @@ test("the confirmation of unchanged topics causes no rollback", async () => {
   await readThrough(stream, "pending");
   store.goOnline();
   expect(describeMessages(await readThrough(stream, "confirmed"))).not.toContain("rollback");
+});
+
+test("a device notices that the same events were imported with other topics", async () => {
+  const [storeId, storage] = [createStoreId(), createStorage()];
+  const openAfterImport = async (...topics: string[]) => {
+    const [{ url }, path] = [await startOwnNode(), createTemporaryPath("events.jsonl")];
+    const event = { client_id: "dispatcher", type: "note", conflict_keys: [] };
+    const lines = topics.map((topic, index) => ({ ...event, id: `e${index}`, data: { index }, topics: [topic] }));
+    writeFileSync(path, lines.map((line) => `${JSON.stringify(line)}\n`).join(""));
+    await promisify(execFile)(LINEAL_PATH, ["import", storeId, path, `--url=${url}`]);
+    return openDevice(storeId, url, { storage, topics: ["ann"] });
+  };
+  let store = await openAfterImport("ann", "bob");
+  await store.waitUntilSynced();
+  await store.close();
+  store = await openAfterImport("ann", "ann");
+  await expect.poll(() => store.getStatus().lastError?.code).toBe("history_mismatch");
+  await store.recover();
+  await store.waitUntilSynced();
+  expect(listNotes(store)).toEqual([0, 1]);
+  expect(store.getStatus().state).toBe("live");
 });
 
 test("a reader takes topics", async () => {

@@ -495,6 +495,7 @@ export class Syncer {
     // The next token may permit the push.
     if (body.$case === "restart" && body.value.code === "forbidden" && this.endpoint.server.getToken)
       this.#scheduleRefresh(connection, MIN_REFRESH_DELAY_MS, 0);
+    if (body.$case === "selectionReceipt") this.host.replica.setSignedHead(base64Encode(body.value.data));
     if (body.$case !== "heartbeat") return;
     this.#isStale = !body.value.isCurrent;
     if (body.value.signedHead.length > 0) this.host.replica.setSignedHead(base64Encode(body.value.signedHead));

@@ -325,6 +325,7 @@ export class Machine {
       contactIntervalMs: 0,
       subscription: (backfill?.added ?? this.held?.subscription)?.fields,
       backfillEndSeq: BigInt(backfill?.cursor.seq ?? 0),
+      heldHash: this.held && !backfill ? getHash(this.streamCursor) : 0n,
     };
   }
 

@@ -127,6 +127,7 @@ export interface ServerMessage {
     /** An encoded Update with Update.excerpt. A connection with a subscription gets these instead of frames and blocks. */
     { $case: "excerpt"; value: Frame }
     | { $case: "topicLists"; value: TopicLists }
+    | { $case: "selectionReceipt"; value: SelectionReceipt }
     | { $case: "contactInterval"; value: ContactInterval }
     | undefined;
 }
@@ -162,7 +163,7 @@ export interface Hello {
     | undefined;
   /** Must be true. A node refuses a device that does not know Block.is_partial with "upgrade_required". */
   acceptsPartialBlocks: boolean;
-  /** The latest Heartbeat.signed_head that the device has stored. */
+  /** The latest Heartbeat.signed_head or SelectionReceipt.data that the device has stored. */
   signedHead: Uint8Array;
   /**
    * The 32-bit FNV-1a hashes of the URLs that the app has configured. A node may name these
@@ -181,6 +182,17 @@ export interface Hello {
     | undefined;
   /** If not 0, the connection is a backfill: it gets the excerpts up to exactly this event, and may not push. */
   backfillEndSeq: bigint;
+  /**
+   * With a subscription and without a backfill: the hash of the device's local cursor. If it is not 0, the node
+   * follows Welcome with a SelectionReceipt, unless signed_head has it, or with the error "history_mismatch".
+   */
+  heldHash: bigint;
+}
+
+/** Reports that the subscription selects the device's events in the current generation of the store. */
+export interface SelectionReceipt {
+  /** Opaque. The device stores it for Hello.signed_head. */
+  data: Uint8Array;
 }
 
 /** Selects the whole-store events, those with a listed topic or conflict key, and those of the listed client IDs. */
@@ -704,6 +716,9 @@ export const ServerMessage: MessageFns<ServerMessage> = {
       case "topicLists":
         TopicLists.encode(message.body.value, writer.uint32(1370).fork()).join();
         break;
+      case "selectionReceipt":
+        SelectionReceipt.encode(message.body.value, writer.uint32(1378).fork()).join();
+        break;
       case "contactInterval":
         ContactInterval.encode(message.body.value, writer.uint32(882).fork()).join();
         break;
@@ -792,6 +807,21 @@ export const Hello: MessageFns<Hello> = {
         throw new globalThis.Error("value provided for field message.backfillEndSeq of type uint64 too large");
       }
       writer.uint32(1368).uint64(message.backfillEndSeq);
+    }
+    if (message.heldHash !== 0n) {
+      if (BigInt.asUintN(64, message.heldHash) !== message.heldHash) {
+        throw new globalThis.Error("value provided for field message.heldHash of type fixed64 too large");
+      }
+      writer.uint32(1377).fixed64(message.heldHash);
+    }
+    return writer;
+  },
+};
+
+export const SelectionReceipt: MessageFns<SelectionReceipt> = {
+  encode(message: SelectionReceipt, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.data.length !== 0) {
+      writer.uint32(10).bytes(message.data);
     }
     return writer;
   },

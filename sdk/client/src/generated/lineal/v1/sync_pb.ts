@@ -127,6 +127,7 @@ export interface ServerMessage {
     /** An encoded Update with Update.excerpt. A connection with a subscription gets these instead of frames and blocks. */
     { $case: "excerpt"; value: Frame }
     | { $case: "topicLists"; value: TopicLists }
+    | { $case: "selectionReceipt"; value: SelectionReceipt }
     | { $case: "contactInterval"; value: ContactInterval }
     | undefined;
 }
@@ -162,7 +163,7 @@ export interface Hello {
     | undefined;
   /** Must be true. A node refuses a device that does not know Block.is_partial with "upgrade_required". */
   acceptsPartialBlocks: boolean;
-  /** The latest Heartbeat.signed_head that the device has stored. */
+  /** The latest Heartbeat.signed_head or SelectionReceipt.data that the device has stored. */
   signedHead: Uint8Array;
   /**
    * The 32-bit FNV-1a hashes of the URLs that the app has configured. A node may name these
@@ -181,6 +182,17 @@ export interface Hello {
     | undefined;
   /** If not 0, the connection is a backfill: it gets the excerpts up to exactly this event, and may not push. */
   backfillEndSeq: bigint;
+  /**
+   * With a subscription and without a backfill: the hash of the device's local cursor. If it is not 0, the node
+   * follows Welcome with a SelectionReceipt, unless signed_head has it, or with the error "history_mismatch".
+   */
+  heldHash: bigint;
+}
+
+/** Reports that the subscription selects the device's events in the current generation of the store. */
+export interface SelectionReceipt {
+  /** Opaque. The device stores it for Hello.signed_head. */
+  data: Uint8Array;
 }
 
 /** Selects the whole-store events, those with a listed topic or conflict key, and those of the listed client IDs. */
@@ -952,6 +964,14 @@ export const ServerMessage: MessageFns<ServerMessage> = {
             message.body = { $case: "topicLists", value: TopicLists.decode(reader, reader.uint32()) };
             continue;
           }
+          case 172: {
+            if (tag !== 1378) {
+              break;
+            }
+
+            message.body = { $case: "selectionReceipt", value: SelectionReceipt.decode(reader, reader.uint32()) };
+            continue;
+          }
           case 110: {
             if (tag !== 882) {
               break;
@@ -1040,6 +1060,7 @@ function createBaseHello(): Hello {
     contactIntervalMs: 0,
     subscription: undefined,
     backfillEndSeq: 0n,
+    heldHash: 0n,
   };
 }
 
@@ -1209,6 +1230,53 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.backfillEndSeq = reader.uint64() as bigint;
+            continue;
+          }
+          case 172: {
+            if (tag !== 1377) {
+              break;
+            }
+
+            message.heldHash = reader.fixed64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseSelectionReceipt(): SelectionReceipt {
+  return { data: new Uint8Array(0) };
+}
+
+export const SelectionReceipt: MessageFns<SelectionReceipt> = {
+  decode(input: BinaryReader | Uint8Array, length?: number): SelectionReceipt {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseSelectionReceipt();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.data = reader.bytes();
             continue;
           }
         }
