@@ -83,7 +83,7 @@ var networkScripts = []string{
 var outageScripts = []string{
 	"kill:0 exclude:r kill:1 start:1 probe:r recover:r kill:2 sleep start:2 probe:r start:0 heal",
 	"kill:0 exclude:r kill:1 wipe:1 start:1 expire kill:2 start:2 start:0 probe:r heal",
-	"copy:1 kill:0 exclude:r probe:r kill:1 rollback:1 forget:1 start:1 probe:r recover:r kill:2 wipe:2 start:2 expire start:0 probe:r heal",
+	"copy:1 kill:0 exclude:r probe:r kill:1 rollback:1 forget:1 start:1 expire assert:2 probe:r recover:r kill:2 wipe:2 start:2 expire start:0 probe:r heal",
 	"cut:0-rc exclude:r copy:1 probe:r kill:1 rollback:1 start:1 expire terminate:2 start:2 reconnect probe:r heal",
 	"pause:0 exclude:r kill:12 start:12 probe:r resume:0 heal",
 	// Nodes 0 and 1 were a majority before the exclusion, and neither disk knows of it.
@@ -94,6 +94,7 @@ var outageScripts = []string{
 	// Node 1 is only cut off during an assertion, and returns beside an empty or old disk while the promoted node is away.
 	"kill:0 exclude:r cut:1-0r start:0 assert:2 probe:02 kill:02 wipe:2 forget:2 reconnect start:2 expire sleep start:0 heal",
 	"kill:0 exclude:r copy:2 cut:1-0r start:0 assert:2 probe:02 kill:02 rollback:2 reconnect start:2 expire sleep start:0 heal",
+	"kill:0 exclude:r copy:2 expire cut:1-0r start:0 assert:2 probe:02 kill:02 rollback:2 forget:2 reconnect start:2 expire sleep start:0 heal",
 }
 
 // In overloadScripts, "overload" floods the given nodes until "relieve", and "storm" connects empty devices.

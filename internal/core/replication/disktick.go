@@ -12,20 +12,27 @@ import (
 // disk ends where the other voter last heard from it:
 //
 //  1. While it is one of two voters beside a learner, a node stores a higher tick in every Tuning.PingInterval.
-//     Envelopes carry the stored tick, and their receiver stores the highest one with its own.
+//     Envelopes carry the stored tick, and their receiver stores the highest one with its own. While
+//     they are in contact, the ticks wait for both disks, so that a slow one does not fall behind.
 //  2. An answer to a probe has that tick. If the disk's is lower, the disk is an old copy. If it is higher
 //     by more than maxUnheardTickCount, the node has run without the other voter, and may have done so for longer.
 //  3. A node sends no later tick to a voter with which it is comparing, so the evidence outlasts further restarts.
 //
 // A copy from the moment at which the other voter failed equals the disk after a power loss of both, and passes.
 
-// maxUnheardTickCount covers the time that a tick needs to reach the other voter's disk.
-const maxUnheardTickCount = 5
+const (
+	// maxUnconfirmedTickCount covers the time that a tick needs to reach the other voter's disk, and its confirmation to return.
+	maxUnconfirmedTickCount = 3
+	// maxUnheardTickCount adds the tick that is being written, and one for the time between two stops.
+	maxUnheardTickCount = maxUnconfirmedTickCount + 2
+)
 
 type diskTicks struct {
 	host *Host
 	// started is the tick on the disk at this start, and stored is the last that was synced.
 	started, stored uint64
+	// storedByNodeID is nodeRecord.PeerDiskTicks as last synced.
+	storedByNodeID map[uint64]uint64
 	// isTicking: rule 1 applies.
 	isTicking bool
 	tickTime  time.Duration
@@ -47,29 +54,41 @@ func (r *replica) mayPromoteAlone() bool {
 // runTimers applies rules 1 and 3.
 func (t *diskTicks) runTimers() {
 	h := t.host
-	t.isTicking = slices.ContainsFunc(h.replicas.values, func(r *replica) bool { return !r.recovery.isComparing && r.mayPromoteAlone() })
-	if !t.isTicking {
+	isTicking := func(r *replica) bool { return !r.recovery.isComparing && r.mayPromoteAlone() }
+	if t.isTicking = slices.ContainsFunc(h.replicas.values, isTicking); !t.isTicking {
 		return
 	}
-	if h.isDue(t.tickTime) {
-		h.record.DiskTick, h.isRecordChanged, t.tickTime = h.record.DiskTick+1, true, h.peers.alignWithPings(h.now)
-	}
-	var comparedNodes []uint64
+	isCompared, isOtherVoter := map[uint64]bool{}, map[uint64]bool{}
 	for _, r := range h.replicas.values {
-		if members := r.getNewestMembership(); r.recovery.isComparing && members.hasVoter(r.id) {
-			comparedNodes = append(comparedNodes, listNodes(members.voters)...)
+		if members := r.getNewestMembership(); members.hasVoter(r.id) && (r.recovery.isComparing || isTicking(r)) {
+			for _, id := range members.voters {
+				if nodeID := replicaID(id).nodeID(); r.recovery.isComparing {
+					isCompared[nodeID] = true
+				} else {
+					isOtherVoter[nodeID] = true
+				}
+			}
 		}
 	}
+	nextTick := t.stored + 1
 	for _, p := range h.peers.values {
-		if !slices.Contains(comparedNodes, p.nodeID) {
+		if !isCompared[p.nodeID] {
 			p.sentDiskTick = t.stored
 		}
+		isInContact := p.isLive && h.now-p.receiveTime < 2*h.tuning.PingInterval
+		if isOtherVoter[p.nodeID] && isInContact && p.sentDiskTick > p.confirmedDiskTick+maxUnconfirmedTickCount {
+			nextTick = t.stored
+		}
+	}
+	// The record is written without a higher tick too, for those of the peers.
+	if h.isDue(t.tickTime) {
+		h.record.DiskTick, h.isRecordChanged, t.tickTime = max(h.record.DiskTick, nextTick), true, h.peers.alignWithPings(h.now)
 	}
 }
 
 func (t *diskTicks) fillHeader(p *peer, envelope *replicationpb.Envelope) {
 	if t.isTicking {
-		envelope.DiskTick = p.sentDiskTick
+		envelope.DiskTick, envelope.StoredDiskTick = p.sentDiskTick, t.storedByNodeID[p.nodeID]
 	}
 }
 
@@ -77,6 +96,7 @@ func (t *diskTicks) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	if heard := t.host.record.PeerDiskTicks; envelope.DiskTick > heard[p.nodeID] {
 		heard[p.nodeID] = envelope.DiskTick
 	}
+	p.confirmedDiskTick = max(p.confirmedDiskTick, envelope.StoredDiskTick)
 }
 
 // receiveAnswer moves the tick of an old disk beyond those that pass rule 2.

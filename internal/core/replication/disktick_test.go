@@ -61,8 +61,13 @@ func TestKnownBugCopyFromTheFailureOfTheOtherVoterRevivesItsHistory(t *testing.T
 
 func TestTwoVotersResumeWithoutTheLearnerAfterAPowerLoss(t *testing.T) {
 	c := excludeThirdNode(t, 1)
-	for range 20 {
-		c.Run(c.DrawDuration(time.Second))
+	syncDelay := c.GetNode(1).SyncDelay
+	for round := range 30 {
+		// In two of three rounds, one disk is stalled when the power fails.
+		stalled := c.Nodes[round%3]
+		stalled.SyncDelay = 2 * time.Second
+		c.Run(c.DrawDuration(4 * time.Second))
+		stalled.SyncDelay = syncDelay
 		restartNode(c.GetNode(1))
 		restartNode(c.GetNode(2))
 		c.Run(3 * time.Second)

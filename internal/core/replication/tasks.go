@@ -272,7 +272,8 @@ func (h *Host) Complete(now time.Time, task *Task) error {
 		h.recordWriteDuration(h.now - task.startTime)
 	}
 	if task.nodeRecord != nil {
-		h.generations.stored, h.diskTicks.stored = task.nodeRecord.Generations, task.nodeRecord.DiskTick
+		h.generations.stored = task.nodeRecord.Generations
+		h.diskTicks.stored, h.diskTicks.storedByNodeID = task.nodeRecord.DiskTick, task.nodeRecord.PeerDiskTicks
 	}
 	for index := range task.writes {
 		h.taskQueues.completeWrite(&task.writes[index])
