@@ -1,6 +1,6 @@
 # K533: a store that has reached its quota cannot be revived
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the operator's tools.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** `findRefusal` applies quotas to restores. A store may exceed its quota by one push, and a restore writes its tombstones after its events. By reading, the same refusal ends a restore of all stores, because `recordOutcome` fails the whole request.
 
-**Script.** [`repro/restore/quota-blocks-revival`](../repro/restore/quota-blocks-revival/README.md)
+**Fix.** No quota applies to the writes of a restore; a full disk still refuses them. The cost is that an operator's restore can exceed a quota. The events of a copy with `--as` still count. Script: `restore/quota-blocks-revival`.
+
+**Test.** `TestStoreBeyondItsQuotaIsRevived` in `cmd/lineal`.

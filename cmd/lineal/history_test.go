@@ -19,6 +19,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/node/recovery"
 )
 
 // callStore sends a request as a plain HTTP client, and returns the code and the body of the response.
@@ -256,9 +257,9 @@ func TestResetCutsNumbersAndProvesNothing(t *testing.T) {
 	require.Empty(t, f.Node(0).Cluster.DescribeCluster(t.Context()).ProvenLosses)
 }
 
-// Nodes 0 and 1 return to old disks and acknowledge other events, before node 2 returns with the lost ones.
-func TestConflictingReplicaServesNoReadAndItsLossStartsAnEpoch(t *testing.T) {
-	f := startAdminFixture(t, 3)
+// startConflict lets nodes 0 and 1 return to old disks and acknowledge other events, before node 2 returns with the lost ones.
+func startConflict(t *testing.T) (f *clientFixture, lost, current eventlog.SignedCursor) {
+	f = startAdminFixture(t, 3)
 	root, copyDirectory := filepath.Dir(f.DataDirectory(0)), t.TempDir()
 	stopNodes := func(headSeq uint64) {
 		for index := range 3 {
@@ -281,7 +282,7 @@ func TestConflictingReplicaServesNoReadAndItsLossStartsAnEpoch(t *testing.T) {
 		f.Restart(index)
 	}
 	f.WaitUntilReady()
-	lost := f.pushEventIDs("crew", strings.Fields("2 3 4 5 6 7 8 9 10 11 12")...)
+	lost = f.pushEventIDs("crew", strings.Fields("2 3 4 5 6 7 8 9 10 11 12")...)
 	stopNodes(lost.Seq)
 	paths, err := filepath.Glob(filepath.Join(root, "node[12]*"))
 	require.NoError(t, err)
@@ -303,10 +304,39 @@ func TestConflictingReplicaServesNoReadAndItsLossStartsAnEpoch(t *testing.T) {
 			return err
 		})
 	}
-	current := f.pushEventIDs("crew", "new-2")
+	current = f.pushEventIDs("crew", "new-2")
 	f.pushEventIDs("crew", "new-3")
 	f.Restart(2)
 	f.WaitUntil(f.checkLossIsReported)
+	return f, lost, current
+}
+
+// The command may be interrupted once the conflict is discarded, which is the only record of it.
+func TestConflictIsDiscardedOnlyAfterItsPartitionIsCut(t *testing.T) {
+	f, _, _ := startConflict(t)
+	f.WaitUntil(func(ctx context.Context) error {
+		found, err := f.Node(0).Recovery.AcceptDataLoss(ctx, recovery.LossRequest{})
+		if err == nil {
+			_, err = f.Node(0).Recovery.AcceptDataLoss(ctx, recovery.LossRequest{IsConfirmed: true, StartIDs: found.StartIDs, LossID: found.LossID})
+		}
+		return err
+	})
+	f.requireCut("crew", 0)
+}
+
+func TestResetBesideAConflictTrustsNoNumber(t *testing.T) {
+	f, _, _ := startConflict(t)
+	f.Stop(1)
+	f.WaitUntil(func(context.Context) error {
+		_, err := f.run("", "admin", "accept-data-loss", "--yes", "--gone=2")
+		return err
+	})
+	f.waitForOutput("new-3", "export", "crew")
+	f.requireCut("crew", 0)
+}
+
+func TestConflictingReplicaServesNoReadAndItsLossStartsAnEpoch(t *testing.T) {
+	f, lost, current := startConflict(t)
 	checkReads := func() {
 		for _, query := range []string{"cursor=" + current.String(), "from=start"} {
 			waitUntil(t, func(t *assert.CollectT) {

@@ -167,3 +167,15 @@ func TestResetCutsBeforeTheUncommittedEventsOfItsSurvivor(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, new(uint64(1)), history.CutSeq, "the head is %d", history.Head.Seq)
 }
+
+func TestStoreBeyondItsQuotaIsRevived(t *testing.T) {
+	f := startClientFixture(t, nil)
+	f.mustRun(formatLines(1, 5), "import", "crew")
+	f.mustRun("", "admin", "mark-event", "crew", "2", "--yes")
+	f.mustRun("", "backup", "nightly")
+	f.mustRun("", "admin", "set-quota", "1KiB", "--store=crew")
+	f.deleteCrew()
+	f.mustRun("", "restore", "nightly", "--store=crew", "--retry-timeout=10s")
+	f.requireStored("crew", formatLines(1, 5))
+	f.requireCode(wire.CodeQuotaExceeded, "/v1/stores/crew/events", formatPush("refused", `"base_seq":0`))
+}

@@ -65,6 +65,8 @@ type Bootstrap struct {
 	AppliesLog bool
 	// NewerStores, if not nil, is the result of MergeReplicas, which replaces the kept stores. Of the values, it keeps only the phases.
 	NewerStores *Installer
+	// DropsEpoch deletes the kept Epoch, so that the next leader cuts every store at 0.
+	DropsEpoch bool
 }
 
 // RaftUpdate changes one group, in the order of the fields. Zero fields change nothing.
@@ -230,7 +232,9 @@ func (w *raftWrite) replaceState(update *RaftUpdate) error {
 	}
 	if bootstrap := update.Bootstrap; bootstrap != nil {
 		applied = bootstrap.Applied
-		writeApplied(w.batch, current, applied)
+		if writeApplied(w.batch, current, applied); bootstrap.DropsEpoch {
+			w.Delete(append(current.buildKey(tableValue), epochValueKey...))
+		}
 		if err := writeGroupState(w.batch, current, bootstrap.ConfState, bootstrap.Values); err != nil {
 			return err
 		}

@@ -37,8 +37,8 @@ type capacityRefusals struct {
 	quotas *placement.Quotas
 }
 
-func (c collaborator) CheckCapacity(partition uint64, storeID string, size uint64) sequencer.Refusal {
-	if quota, isReached := c.Manager.FindReachedQuota(storeID, size); isReached {
+func (c collaborator) CheckCapacity(partition uint64, storeID string, size uint64, isRestore bool) sequencer.Refusal {
+	if quota, isReached := c.Manager.FindReachedQuota(storeID, size); isReached && !isRestore {
 		subject := fmt.Sprintf("store %q has", storeID)
 		if quota.Kind == placement.QuotaPrefix {
 			subject = fmt.Sprintf("the stores with the prefix %q have", quota.Name)

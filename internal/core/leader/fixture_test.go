@@ -56,7 +56,9 @@ func (f *fixture) Propose(_, _ uint64, data []byte) bool {
 
 func (*fixture) StartRead(_, _ uint64) {}
 
-func (*fixture) CheckCapacity(uint64, string, uint64) sequencer.Refusal { return sequencer.Refusal{} }
+func (*fixture) CheckCapacity(uint64, string, uint64, bool) sequencer.Refusal {
+	return sequencer.Refusal{}
+}
 
 func (*fixture) IsCongested(uint64) bool                   { return false }
 func (f *fixture) Resign(_, _ uint64, err error)           { f.t.Fatal(err) }

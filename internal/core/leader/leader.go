@@ -41,7 +41,8 @@ type Cluster interface {
 	// IsCongested reports whether a partition's replication cannot keep up.
 	IsCongested(partition uint64) bool
 	// CheckCapacity returns why a store with the given storage.Head.QuotaSize may not grow, or the zero value.
-	CheckCapacity(partition uint64, storeID string, size uint64) sequencer.Refusal
+	// No quota applies to a restore, because the store may have exceeded it before.
+	CheckCapacity(partition uint64, storeID string, size uint64, isRestore bool) sequencer.Refusal
 	// GetSchemaVersion returns the version of the placement map that last changed a schema, or 0.
 	GetSchemaVersion() uint64
 	// Resign ends this node's term, in which err has occurred. It keeps the replica.

@@ -18,7 +18,7 @@ const (
 
 // findRefusal returns why target accepts no new events, or the zero value. Every push,
 // import and restore passes it, once the head of target is known. Deletions do not.
-func (s *shard) findRefusal(target *store) sequencer.Refusal {
+func (s *shard) findRefusal(target *store, isRestore bool) sequencer.Refusal {
 	if owner := target.partition; owner.history.LostSeq != 0 {
 		// The message names no store, which may be another tenant's.
 		message := fmt.Sprintf("partition %d has lost acknowledged events, and refuses pushes until an operator runs: lineal admin accept-data-loss", owner.id)
@@ -31,7 +31,7 @@ func (s *shard) findRefusal(target *store) sequencer.Refusal {
 	if target.sequencer != nil {
 		size += uint64(target.sequencer.UnconfirmedSize())
 	}
-	return s.config.Cluster.CheckCapacity(target.partition.id, target.id, size)
+	return s.config.Cluster.CheckCapacity(target.partition.id, target.id, size, isRestore)
 }
 
 var outdatedSchemaRefusal = sequencer.Refusal{Code: wire.CodeUnavailable, Message: "the node has not received the latest schemas yet"}

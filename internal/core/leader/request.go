@@ -80,7 +80,7 @@ func (s *shard) executeAppend(now time.Time, added *request, message *peerwire.A
 			target.partition.appends[added.origin.ID] = added
 			request := message.Decode()
 			s.setImportTimes(now, &request)
-			if request.StoreRefusal = s.findRefusal(target); s.usesOutdatedSchemas(message.GetMapVersion()) {
+			if request.StoreRefusal = s.findRefusal(target, message.GetIsRestore()); s.usesOutdatedSchemas(message.GetMapVersion()) {
 				request.StoreRefusal = outdatedSchemaRefusal
 			}
 			if request.StoreRefusal.Code == "" && !request.IsLookup {

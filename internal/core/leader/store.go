@@ -158,7 +158,7 @@ func (s *shard) receiveDeviceInput(now time.Time, source *subscription, input *p
 func (s *shard) sequenceDeviceInput(now time.Time, source *subscription, input *peerwire.DeviceInput) {
 	origin := source.getOrigin(input.GetConnectionId())
 	if push := input.GetMessage().GetPush(); len(push.GetVersions()) > 0 {
-		if refusal := s.findRefusal(source.store); refusal.Code != "" {
+		if refusal := s.findRefusal(source.store, false); refusal.Code != "" {
 			s.restartChain(source, origin, push.GetChain(), refusal, refusalRetryDelay)
 			s.markStoreDirty(source.store)
 			return

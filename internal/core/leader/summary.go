@@ -11,7 +11,7 @@ import (
 
 // queueSummary needs no Sequencer, because a cluster that takes summaries serves no client yet.
 func (s *shard) queueSummary(now time.Time, added *request, target *store, message *peerwire.Append) {
-	if refusal := s.findRefusal(target); refusal.Code != "" {
+	if refusal := s.findRefusal(target, message.GetIsRestore()); refusal.Code != "" {
 		s.answerAppend(added, sequencer.AppendResult{Status: sequencer.AppendRefused, Code: refusal.Code, Message: refusal.Message})
 		return
 	}

@@ -244,6 +244,7 @@ func (s *Survey) planReset(g group, voters []uint64) replication.Reset {
 	}
 	for _, replica := range g.replicas {
 		reset.Highest.Index = max(reset.Highest.Index, replica.LastIndex, replica.MembershipIndex, replica.CreationIndex)
+		reset.HasConflict = reset.HasConflict || replica.IsDiverged
 	}
 	return reset
 }

@@ -163,7 +163,9 @@ func (s leaderSide) StartRead(partition, readID uint64) {
 	}
 }
 
-func (leaderSide) CheckCapacity(uint64, string, uint64) sequencer.Refusal { return sequencer.Refusal{} }
+func (leaderSide) CheckCapacity(uint64, string, uint64, bool) sequencer.Refusal {
+	return sequencer.Refusal{}
+}
 
 func (s leaderSide) IsCongested(uint64) bool { return false }
 

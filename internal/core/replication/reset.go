@@ -48,6 +48,8 @@ type Reset struct {
 	Highest storage.EntryID `json:"highest"`
 	// Values replaces those values of the metadata group.
 	Values []storage.Value `json:"values,omitempty"`
+	// HasConflict means that a replica has stopped with another history, so the stores must trust no sequence number.
+	HasConflict bool `json:"has_conflict,omitempty"`
 	// Donors lists the damaged replicas that are ahead of the local log, the most recent first.
 	// The node merges them with its own replica into NewerStores before it starts the reset.
 	Donors      []Donor            `json:"donors,omitempty"`
@@ -167,6 +169,7 @@ func (h *Host) startResetReplica(reset *Reset) {
 	keepsStores := reset.Last.Index > 0 || keepsDamagedStores || reset.NewerStores != nil
 	r := h.bootstrapReplica(Group{ID: reset.Group, Nodes: reset.Voters}, &storage.Bootstrap{
 		Applied: start, Values: reset.Values, KeepsStores: keepsStores, AppliesLog: keepsStores && reset.Group != MetadataGroup && (isDamaged || reset.NewerStores == nil), NewerStores: reset.NewerStores,
+		DropsEpoch: reset.HasConflict,
 	})
 	if isDamaged {
 		// The tombstone may be what is damaged.

@@ -139,7 +139,7 @@ func (n *Node) createComponents() (err error) {
 	n.loop.observeMembership = n.Membership.ApplyOutput
 	n.Leadership = &Leadership{env: env, loop: n.loop}
 	n.readProbe = datadir.NewReadProbe(env, n.disk.Directory)
-	n.Recovery = recovery.NewExecutor(n.loop, n.disk, n.calls, n.Membership, n.watermarks)
+	n.Recovery = recovery.NewExecutor(n.loop, n.disk, n.calls, leaders, n.Membership, n.watermarks)
 	n.Status = inspection.NewStatusReporter(n.loop, n.disk, replicas, n.clients.gateway, n.archive, n.eviction)
 	n.Cluster = inspection.NewClusterInspector(n.loop, n.calls, n.Status, marks, config.Replication.PeerTimeout)
 	n.Maintenance = maintenance.NewRunner(n.loop, n.disk, maintenance.Callbacks{

@@ -10,39 +10,36 @@ import (
 	"github.com/wistera/lineal/internal/server/node/recovery"
 )
 
-// acceptDataLoss also starts an epoch in the partitions that Executor.AcceptDataLoss does not reset, because they have a leader.
+// acceptDataLoss also starts an epoch in every partition if a client has proven a loss.
 func (s *Server) acceptDataLoss(ctx context.Context, request recovery.LossRequest) (recovery.LossResult, error) {
 	result, err := s.Recovery.AcceptDataLoss(ctx, request, s.Cluster.DescribeCluster(ctx).ProvenLosses...)
-	isAffected := map[uint64]bool{}
+	isProven := map[uint64]bool{}
 	for _, loss := range result.ProvenLosses {
-		isAffected[loss.Partition] = true
+		isProven[loss.Partition] = true
 	}
-	for _, loss := range result.Losses {
-		for _, partition := range loss.Partitions {
-			if loss.IsConflict {
-				isAffected[partition] = true
-			}
-		}
-	}
-	if err != nil || !request.IsConfirmed || len(isAffected) == 0 {
+	if err != nil || !request.IsConfirmed || len(isProven) == 0 {
 		return result, err
 	}
 	// Old disks hold many partitions, and the others would stop one by one as their devices return.
 	// Those with a proof are last, so that a repetition completes an interrupted command.
-	if len(result.ProvenLosses) > 0 {
-		err = s.Leaders.ChangeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return !isAffected[partition] })
-	}
+	err = s.Leaders.ChangeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return !isProven[partition] })
 	if err == nil {
 		s.Env.Logger.Warn("an operator accepts a loss of acknowledged events", "proven_loss_count", len(result.ProvenLosses))
-		err = s.Leaders.ChangeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return isAffected[partition] })
+		err = s.Leaders.ChangeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool { return isProven[partition] })
 	}
 	return result, err
+}
+
+// isOwnSource takes the cluster ID of a backup or of an archive.
+func (s *Server) isOwnSource(clusterID string) bool {
+	current := s.Env.Placement.Load()
+	return clusterID == current.ClusterID || clusterID == current.GetUniqueID()
 }
 
 // serveRestoreStart also cuts the partitions for which the backup has no store. A cluster's own backup
 // says nothing of a loss, so it cuts only the partitions to which it adds events.
 func (s *Server) serveRestoreStart(request *http.Request, source backupwire.Source) (any, error) {
-	if current := s.Env.Placement.Load(); (source.ClusterID == current.ClusterID || source.ClusterID == current.GetUniqueID()) && !current.IsRestoring() {
+	if s.isOwnSource(source.ClusterID) && !s.Env.Placement.Load().IsRestoring() {
 		return struct{}{}, nil
 	}
 	return struct{}{}, s.Leaders.ChangeHistories(request.Context(), peerwire.HistoryChange_KIND_CUT_PARTITION, nil)

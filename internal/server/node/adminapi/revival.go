@@ -56,7 +56,7 @@ func (s *Server) serveRevivalEnd(request *http.Request, end backupwire.RevivalEn
 	}
 	response, err := s.Leaders.StartRequest(request.Context(), peerwire.NewRevivalEndRequest(end.StoreID, &peerwire.RevivalEnd{
 		StoreGeneration: uint64(end.Generation), HeadSeq: end.Head.Seq, HeadHash: end.Head.Hash,
-		IsFromOwnCluster: end.SourceClusterID == s.Env.Placement.Load().ClusterID, IsFromArchive: end.IsFromArchive,
+		IsFromOwnCluster: s.isOwnSource(end.SourceClusterID), IsFromArchive: end.IsFromArchive,
 	}))()
 	var message string
 	switch {

@@ -18,11 +18,13 @@ import (
 	"github.com/wistera/lineal/internal/core/engine"
 	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/outage"
+	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/server/node/datadir"
 	"github.com/wistera/lineal/internal/server/node/membership"
 	"github.com/wistera/lineal/internal/server/node/nodeenv"
+	"github.com/wistera/lineal/internal/server/node/requests"
 	"github.com/wistera/lineal/internal/server/node/rpc"
 )
 
@@ -79,6 +81,7 @@ type diskAssertion struct {
 type Executor struct {
 	env         *nodeenv.Environment
 	loop        nodeenv.Loop
+	leaders     *requests.Client
 	membership  *membership.Manager
 	merger      *storeMerger
 	surveyNode  rpc.Procedure[struct{}, nodeSurvey]
@@ -87,8 +90,8 @@ type Executor struct {
 	watermarks  *membership.WatermarkFile
 }
 
-func NewExecutor(loop nodeenv.Loop, disk *datadir.Disk, calls *rpc.Calls, manager *membership.Manager, watermarks *membership.WatermarkFile) *Executor {
-	r := &Executor{env: loop.Environment(), loop: loop, membership: manager, watermarks: watermarks, merger: newStoreMerger(loop, disk, calls)}
+func NewExecutor(loop nodeenv.Loop, disk *datadir.Disk, calls *rpc.Calls, leaders *requests.Client, manager *membership.Manager, watermarks *membership.WatermarkFile) *Executor {
+	r := &Executor{env: loop.Environment(), loop: loop, leaders: leaders, membership: manager, watermarks: watermarks, merger: newStoreMerger(loop, disk, calls)}
 	r.surveyNode = rpc.Register(calls, "survey_node", r.surveyOwnReplicas)
 	r.resetGroups = rpc.Register(calls, "reset_groups", r.resetOwnGroups)
 	r.assertDisk = rpc.Register(calls, "assert_disk_is_current", r.assertOwnDisk)
@@ -233,11 +236,23 @@ func (r *Executor) tryAcceptDataLoss(ctx context.Context, request LossRequest, p
 	if request.LossID != "" && request.LossID != result.LossID {
 		return LossResult{}, fmt.Errorf("the losses differ from those of loss_id %.32q: %w", request.LossID, placement.ErrStateChanged)
 	}
+	if err := r.cutConflicts(ctx, losses, provenLosses); err != nil {
+		return result, err
+	}
 	err := r.executeOrders(ctx, orders)
 	if err == nil && isPending {
 		err = fmt.Errorf("node %d has not stored its resets yet; repeat the command: %w", pendingNodeID, backend.ErrUnavailable)
 	}
 	return result, err
+}
+
+// cutConflicts precedes the orders, which discard the only record of a conflict. A proof of a loss
+// outlasts them, and the caller cuts its partition last.
+func (r *Executor) cutConflicts(ctx context.Context, losses []outage.Loss, provenLosses []leader.ProvenLoss) error {
+	return r.leaders.ChangeHistories(ctx, peerwire.HistoryChange_KIND_ACCEPT_LOSS, func(partition uint64) bool {
+		return slices.ContainsFunc(losses, func(loss outage.Loss) bool { return loss.IsConflict && slices.Contains(loss.Partitions, partition) }) &&
+			!slices.ContainsFunc(provenLosses, func(loss leader.ProvenLoss) bool { return loss.Partition == partition })
+	})
 }
 
 // AssertDisksAreCurrent states that no running node's disk is a restored copy, so that the groups that
