@@ -34,7 +34,7 @@ func TestMain(m *testing.M) {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	histories, err := runAudit(t.Context(), options{
 		seed: 1, duration: 20 * time.Second, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
-		scripts: nodeScripts, hasEviction: true,
+		scripts: nodeScripts, hasEviction: true, hasRevivals: true,
 	})
 	require.NoError(t, err)
 	t.Log(summarizeHistories(histories))

@@ -127,6 +127,9 @@ func (r *run) startSpecializedClients(ctx context.Context) error {
 		r.startTopicStore(ctx)
 	}
 	r.startClusterReaders(ctx)
+	if r.hasRevivals {
+		r.startRevivals(ctx)
+	}
 	return nil
 }
 

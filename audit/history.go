@@ -26,7 +26,7 @@ const (
 	kindAtomic   recordKind = "atomic"   // Events, without IDs, before CommitAtomic is called
 	kindAttempt  recordKind = "attempt"  // the same before CommitAll
 	kindRefusal  recordKind = "refusal"  // Result, the error code or status of a push that a limit or a token has stopped
-	kindDeletion recordKind = "deletion" // Result, the expected status of a request for a store that is deleted halfway
+	kindDeletion recordKind = "deletion" // Result, the expected status of a request for a store that is deleted halfway, or "revived"
 	kindFeed     recordKind = "feed"     // Seq, the store's head in the change feed
 	kindList     recordKind = "list"     // Result, how often a list that began at Start has the store
 	kindSince    recordKind = "since"    // Seq, after which a read from the time in Text began; its event count in Result

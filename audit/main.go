@@ -40,6 +40,7 @@ func main() {
 	flag.BoolVar(&options.hasEviction, "evict", false, "as -archive, and the nodes evict all that they can (implied by -faults eviction)")
 	flag.StringVar(&options.sdkDirectory, "typescript-sdk", "", "directory of the built TypeScript SDK (default: that of this checkout)")
 	nodeFlags := flag.String("node-flags", "", "further flags of lineal serve, separated by spaces")
+	flag.BoolVar(&options.hasRevivals, "revive", false, "as -archive, and one store is deleted and revived with --until again and again")
 	faultClass := flag.String("faults", "all", "nodes, network, outage, overload, or all of these; archive; eviction; membership; or system, which needs root")
 	script := flag.String("script", "", "one fault script to repeat instead, in the syntax of scripts.go")
 	rollsBackAllDisks := flag.Bool("roll-back-all-disks", false, "leave the fault model and lose acknowledged events, to show that the audit fails")

@@ -32,17 +32,17 @@ const (
 )
 
 type options struct {
-	seed                  uint64
-	duration              time.Duration
-	storeCount, nodeCount int
-	binary, directory     string
-	scripts               []string
-	keepsDirectory        bool
-	isSecure, hasArchive  bool
-	hasEviction           bool
-	nodeFlags             []string
-	sdkDirectory          string
-	probeTimeout          time.Duration
+	seed                     uint64
+	duration                 time.Duration
+	storeCount, nodeCount    int
+	binary, directory        string
+	scripts                  []string
+	keepsDirectory           bool
+	isSecure, hasArchive     bool
+	hasEviction, hasRevivals bool
+	nodeFlags                []string
+	sdkDirectory             string
+	probeTimeout             time.Duration
 	// oldBinary, if set, creates the cluster. oldAuditBinary runs devices of the old SDK.
 	oldBinary, oldAuditBinary string
 }
@@ -109,7 +109,7 @@ func runAudit(ctx context.Context, options options) (histories []*history, err e
 		options.hasArchive, options.nodeFlags = true, slices.Concat(evictionFlags, options.nodeFlags)
 	}
 	r := &run{options: options, executable: executable, random: rand.New(rand.NewPCG(options.seed, 0)), faultCounts: map[string]int{}}
-	if options.hasArchive || options.usesAction(bucketDown, bucketFlaky, "disaster") {
+	if options.hasArchive || options.hasRevivals || options.usesAction(bucketDown, bucketFlaky, "disaster") {
 		if options.oldBinary != "" {
 			return nil, errors.New("the nodes of -upgrade-from have no archive")
 		}
