@@ -7,6 +7,7 @@
  *
  * Any answer may come from a stalled disk, and a peer may restart any number of times. It may also lose its
  * disk, unless another node has yet to catch up. WITH_CONCURRENT_LOSSES lifts that condition, which is the fault model's.
+ * With WITH_ONE_RESTART, the peers restart only once, which is safe without the condition.
  * Each IGNORE_ macro removes one rule, and the check must then fail.
  */
 #define MAX_GENERATION 4
@@ -24,6 +25,12 @@ byte restarted[2], knownRestarts[2], storedRestarts[2];
 /* By peer: the highest generation of the node, in memory and on disk. */
 byte known[2], stored[2];
 bit isComparing[2], isLost[2];
+
+#ifdef WITH_ONE_RESTART
+bit mayRestart = 1;
+#else
+#define mayRestart true
+#endif
 
 hidden byte learned;
 
@@ -109,6 +116,9 @@ end:
 }
 
 inline restart(p) {
+#ifdef WITH_ONE_RESTART
+	mayRestart = 0;
+#endif
 #ifdef IGNORE_STORAGE
 	stored[p] = 0;
 #endif
@@ -131,8 +141,8 @@ active [2] proctype Peer() {
 end:
 	do
 	:: d_step { store(self) }
-	:: d_step { restart(self) }
-	:: d_step { mayLoseDisk(self) ->
+	:: d_step { mayRestart -> restart(self) }
+	:: d_step { mayRestart && mayLoseDisk(self) ->
 		stored[self] = 0; copyBits(storedRestarts[0], 0, otherPeer(self)); copyBits(storedRestarts[1], 0, otherPeer(self));
 		isLost[self] = 1; restart(self) }
 	:: d_step { isComparing[self] ->

@@ -69,7 +69,12 @@ func TestGenerationModel(t *testing.T) {
 	const model = "generation.pml"
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, model) })
 	t.Run("concurrent losses", func(t *testing.T) { requireModelFails(t, model, "WITH_CONCURRENT_LOSSES") })
-	for _, rule := range []string{"SUPERSESSION", "REPEATED_COMPARISON", "PROPAGATION", "STORAGE", "DISCARDED_ANSWERS", "UNSTORED_ANSWERS"} {
+	oneLoss := []string{"WITH_CONCURRENT_LOSSES", "WITH_ONE_RESTART"}
+	t.Run("one loss at any time", func(t *testing.T) { requireModelHolds(t, model, oneLoss...) })
+	t.Run("one loss at any time without DISCARDED_ANSWERS", func(t *testing.T) {
+		requireModelFails(t, model, slices.Concat(oneLoss, []string{"IGNORE_DISCARDED_ANSWERS"})...)
+	})
+	for _, rule := range []string{"SUPERSESSION", "REPEATED_COMPARISON", "PROPAGATION", "STORAGE", "UNSTORED_ANSWERS"} {
 		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, model, "IGNORE_"+rule) })
 	}
 }
