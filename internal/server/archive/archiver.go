@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -61,7 +60,8 @@ type Config struct {
 	GetRestoreSource func() string
 	// ObserveError, if set, gets each failure, which may be damage to DB.
 	ObserveError func(partition uint64, err error)
-	// Pace, if set, waits until the processing of size bytes is admitted.
+	// Pace, if set, waits until a repack of size bytes is admitted. An upload never waits: its
+	// cost follows from pushes that were admitted, and an overload must not widen a disaster's loss.
 	Pace   func(ctx context.Context, size int)
 	Logger *slog.Logger
 
@@ -77,7 +77,7 @@ type Status struct {
 	ClusterID string `json:"cluster_id"`
 	// KeepReason says why the archive keeps a deleted store beyond its grace period, if it does.
 	KeepReason string `json:"keep_reason,omitempty"`
-	// LagSeconds is the time since the oldest partition was last complete in the archive, or since the node has led it.
+	// LagSeconds is the time since the oldest partition was last complete in the archive, under any leader.
 	LagSeconds float64 `json:"lag_s"`
 	// IsLagging means that LagSeconds exceeds two intervals, and at least 30 s.
 	IsLagging bool `json:"is_lagging,omitempty"`
@@ -106,6 +106,10 @@ type Archiver struct {
 	mutex      sync.Mutex
 	archiveID  string
 	partitions map[uint64]*partitionTask
+	lagStarts  map[uint64]lagStart
+	// Before quietEndTime, no lag is a problem.
+	quietEndTime time.Time
+	isStopping   bool
 }
 
 // NewArchiver sends no request.
@@ -118,10 +122,11 @@ func NewArchiver(config Config) *Archiver {
 	largeCount := min(max(config.MemorySize/2/largeJobSize, 1), maxLargeUploadCount)
 	return &Archiver{
 		config: config, meter: meter,
-		uploadResources: resources{config.limits, make(chan struct{}, largeCount), config.Pace},
+		uploadResources: resources{config.limits, make(chan struct{}, largeCount), nil},
 		repackResources: resources{config.limits, make(chan struct{}, (largeCount+3)/4), config.Pace},
 		uploadSlots:     make(chan struct{}, uploadCount), repackSlots: make(chan struct{}, uploadCount/4),
 		warnings: rate.Sometimes{Interval: warningInterval}, claimLock: make(chan struct{}, 1), partitions: map[uint64]*partitionTask{},
+		lagStarts: map[uint64]lagStart{}, quietEndTime: time.Now().Add(startupQuietPeriod),
 	}
 }
 
@@ -144,20 +149,24 @@ func (a *Archiver) updateTasks(ctx context.Context, terms map[uint64]uint64, tas
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for partition, task := range a.partitions {
-		// A successor starts only after the end, so that a partition has one tracker.
-		if terms[partition] != task.term {
+		if term, isLeader := terms[partition]; isLeader && (term != task.term || task.isDeposed()) {
 			task.cancel()
-			select {
-			case <-task.done:
-				delete(a.partitions, partition)
-			default:
-			}
+		} else if !isLeader && !task.isDeposed() {
+			task.deposalTime = time.Now()
+			task.requestUpload()
+		}
+		// A successor starts only after the end, so that a partition has one tracker.
+		select {
+		case <-task.done:
+			delete(a.partitions, partition)
+		default:
 		}
 	}
 	for partition, term := range terms {
 		if a.partitions[partition] == nil {
 			task := a.newTask(ctx, partition, term)
 			a.partitions[partition] = task
+			a.recordLag(partition, lagStart{time: time.Now()})
 			tasks.Go(task.run)
 		}
 	}
@@ -200,7 +209,9 @@ func (a *Archiver) isRestoreSource() bool {
 	return sourceID != "" && sourceID == a.archiveID
 }
 
-func (a *Archiver) getMinRetryDelay() time.Duration { return a.config.Interval / 32 }
+func (a *Archiver) getMinRetryDelay() time.Duration {
+	return min(a.config.Interval, DefaultInterval) / 32
+}
 
 func acquireSlot(ctx context.Context, slots chan struct{}) (release func(), _ error) {
 	select {
@@ -214,40 +225,6 @@ func acquireSlot(ctx context.Context, slots chan struct{}) (release func(), _ er
 // ErrNotLeader means that this node does not upload a partition, or not yet.
 var ErrNotLeader = errors.New("the node does not upload the partition")
 
-// ListPartitions returns the partitions that the node uploads.
-func (a *Archiver) ListPartitions() []uint64 {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.partitions)), func(partition uint64) bool { return a.partitions[partition].ctx.Err() != nil })
-}
-
-// Flush uploads partitions at once. It returns nil when the archive has everything that this node had applied to them before the call.
-func (a *Archiver) Flush(ctx context.Context, partitions ...uint64) error {
-	callTime := time.Now()
-	a.mutex.Lock()
-	tasks := make([]*partitionTask, len(partitions))
-	for index, partition := range partitions {
-		tasks[index] = a.partitions[partition]
-	}
-	a.mutex.Unlock()
-	for _, task := range tasks {
-		if task != nil {
-			task.requestUpload()
-		}
-	}
-	var firstErr error
-	for index, task := range tasks {
-		err := ErrNotLeader
-		if task != nil {
-			err = task.waitForUpload(ctx, callTime)
-		}
-		if err != nil && firstErr == nil {
-			firstErr = fmt.Errorf("upload partition %d: %w", partitions[index], err)
-		}
-	}
-	return firstErr
-}
-
 // GetStatus does not wait for the bucket.
 func (a *Archiver) GetStatus() Status {
 	a.mutex.Lock()
@@ -255,16 +232,16 @@ func (a *Archiver) GetStatus() Status {
 	status, lag := Status{URL: a.config.Bucket.Locate(""), ID: a.archiveID, ClusterID: a.config.Cluster.ClusterID}, time.Duration(0)
 	for _, partition := range slices.Sorted(maps.Keys(a.partitions)) {
 		task := a.partitions[partition]
-		if task.ctx.Err() != nil {
+		if !task.isLeading() {
 			continue
 		}
 		status.KeepReason = cmp.Or(status.KeepReason, task.keepReason)
-		lag = max(lag, min(time.Since(task.startTime), time.Since(task.completeTime)))
+		lag = max(lag, time.Since(a.lagStarts[partition].time))
 		if err := cmp.Or(task.uploads.getLastingError(), task.repacks.getLastingError()); err != nil {
 			status.FailingPartitionCount, status.Error = status.FailingPartitionCount+1, cmp.Or(status.Error, err.Error())
 		}
 	}
-	status.LagSeconds, status.IsLagging = lag.Seconds(), lag > 2*max(a.config.Interval, DefaultInterval)
+	status.LagSeconds, status.IsLagging = lag.Seconds(), lag > a.getMaxLag() && time.Now().After(a.quietEndTime)
 	status.ReadCount, status.WriteCount, status.WrittenBytes = a.meter.ReadCount.Load(), a.meter.WriteCount.Load(), a.meter.WrittenSize.Load()
 	return status
 }

@@ -18,8 +18,7 @@ const (
 	minCompressedSize = 512
 	// A builder needs one of the few large buffers for a pack above maxSmallPackSize.
 	maxSmallPackSize = 512 << 10
-	// pacedSize is the number of bytes between two calls of resources.pace. A smaller upload never waits for
-	// admission: its cost follows from pushes that were admitted, and overload must not widen a disaster's loss.
+	// pacedSize is the number of bytes between two calls of resources.pace.
 	pacedSize = 256 << 10
 )
 

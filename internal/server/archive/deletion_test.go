@@ -26,12 +26,13 @@ func TestClockJumpEndsNoGracePeriod(t *testing.T) {
 		w := newWorld(t, 1)
 		w.electLeader()
 		w.commitEvents("crew", 3, 0)
-		time.Sleep(time.Minute)
+		// Neither the deletion nor the crash may coincide with an upload.
+		time.Sleep(time.Minute + time.Second)
 		w.deleteStore("crew")
 		time.Sleep(time.Minute)
 		leader := w.leader.Load()
 		leader.crash()
-		time.Sleep(time.Second) // Its last request may still be in flight.
+		synctest.Wait()
 		opened, err := leader.archiver.openWriter(t.Context(), 0, 1)
 		require.NoError(t, err)
 		for range 2 {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wistera/lineal/internal/server/objectstore"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -43,17 +44,18 @@ func (f *failures) computeDelay(minDelay, maxDelay time.Duration) time.Duration 
 	return min(minDelay<<min(f.count-1, 16), maxDelay)
 }
 
-// partitionTask runs the writers of one term.
+// partitionTask runs the writers of one term. After the term it opens none, but makes a last
+// upload with the one that it has, because a partition that has lost its majority gets no successor.
 type partitionTask struct {
 	*Archiver
 	partition, term uint64
-	startTime       time.Time
 	ctx             context.Context
 	cancel          context.CancelFunc
 	done, isDue     chan struct{}
 
 	// Archiver.mutex guards the following fields. attemptEnded is closed and replaced after each upload.
 	completeTime, attemptTime time.Time
+	deposalTime               time.Time
 	uploads, repacks          failures
 	attemptEnded              chan struct{}
 	keepReason                string
@@ -68,7 +70,7 @@ type partitionTask struct {
 
 func (a *Archiver) newTask(ctx context.Context, partition, term uint64) *partitionTask {
 	task := &partitionTask{
-		Archiver: a, partition: partition, term: term, startTime: time.Now(),
+		Archiver: a, partition: partition, term: term,
 		done: make(chan struct{}), isDue: make(chan struct{}, 1), attemptEnded: make(chan struct{}), isRepackDue: make(chan struct{}, 1),
 	}
 	task.ctx, task.cancel = context.WithCancel(ctx)
@@ -80,6 +82,25 @@ func signal(target chan struct{}) {
 	case target <- struct{}{}:
 	default:
 	}
+}
+
+// isDeposed requires Archiver.mutex.
+func (t *partitionTask) isDeposed() bool { return !t.deposalTime.IsZero() }
+
+// isLeading requires Archiver.mutex.
+func (t *partitionTask) isLeading() bool { return t.ctx.Err() == nil && !t.isDeposed() }
+
+func (t *partitionTask) checkDeposed() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isDeposed()
+}
+
+// isFinished reports whether a deposed task has nothing more to upload, or cannot.
+func (t *partitionTask) isFinished() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isDeposed() && (t.writer == nil || t.uploads.count > 0 || !t.isStopping && !t.completeTime.Before(t.deposalTime))
 }
 
 func (t *partitionTask) requestUpload() { signal(t.isDue) }
@@ -98,9 +119,15 @@ func (t *partitionTask) waitForUpload(ctx context.Context, callTime time.Time) e
 		select {
 		case <-attemptEnded:
 		case <-t.ctx.Done():
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			// Only a conflict shows that a successor has a writer.
+			if err := t.uploads.lastErr; err != nil && !t.attemptTime.Before(callTime) && !errors.Is(err, objectstore.ErrConflict) && !errors.Is(err, errWriterEnded) {
+				return err
+			}
 			return ErrNotLeader
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 	}
 }
@@ -108,9 +135,14 @@ func (t *partitionTask) waitForUpload(ctx context.Context, callTime time.Time) e
 func (t *partitionTask) run() {
 	defer close(t.done)
 	defer t.closeWriter()
-	for t.ctx.Err() == nil {
+	defer t.cancel()
+	for t.ctx.Err() == nil && !t.isFinished() {
+		delay := t.attemptUpload()
+		if t.isFinished() {
+			return
+		}
 		select {
-		case <-time.After(t.attemptUpload()):
+		case <-time.After(delay):
 		case <-t.isDue:
 		case <-t.ctx.Done():
 		}
@@ -132,12 +164,14 @@ func (t *partitionTask) attemptUpload() time.Duration {
 	}
 	if err != nil {
 		t.closeWriter()
-	} else if !errors.Is(storeErr, storage.ErrArchiveUnavailable) {
+	} else if !errors.Is(storeErr, storage.ErrArchiveUnavailable) && !t.checkDeposed() {
 		// The archive lacks evicted events otherwise, and a repack would invalidate the manifest that has them.
 		signal(t.isRepackDue)
 	}
-	err = cmp.Or(err, storeErr)
-	t.reportError(err)
+	// The last upload of a term competes with the first of the next one.
+	if err = cmp.Or(err, storeErr); !errors.Is(err, objectstore.ErrConflict) || t.uploads.count > 0 {
+		t.reportError(err)
+	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -152,7 +186,9 @@ func (t *partitionTask) attemptUpload() time.Duration {
 	case !isComplete:
 		return 0
 	}
-	t.completeTime = startTime
+	if t.completeTime = startTime; !t.isDeposed() {
+		t.recordLag(t.partition, lagStart{startTime, true})
+	}
 	// The golden ratio spreads the partitions evenly over the interval.
 	_, fraction := math.Modf(float64(t.partition) * math.Phi)
 	interval, phase := t.config.Interval, time.Duration(fraction*float64(t.config.Interval))
@@ -167,7 +203,10 @@ func (t *partitionTask) uploadOnce(startTime time.Time, deletingIDs ...string) (
 		}
 		t.checkTime = time.Now()
 	}
-	if t.writer == nil {
+	isDeposed := t.checkDeposed()
+	if t.writer == nil && isDeposed {
+		return nil, errWriterEnded
+	} else if t.writer == nil {
 		t.checkTime = time.Now()
 		if err := t.claim(t.ctx); err != nil {
 			return nil, err
@@ -184,6 +223,7 @@ func (t *partitionTask) uploadOnce(startTime time.Time, deletingIDs ...string) (
 			repacks.Wait()
 		}
 	}
+	t.writer.mayBeStale = isDeposed
 	return t.writer.uploadChanges(t.ctx, startTime, deletingIDs...)
 }
 

@@ -26,7 +26,7 @@ type upload struct {
 	// stored is nil until a comparison needs the extents.
 	stored             *catalog
 	hasPurge, isBehind bool
-	// keepsCompleteness leaves the manifest's statement about the former cluster, which the restore reports.
+	// keepsCompleteness leaves the manifest's statement, which a restore reports about the former cluster, and which only a leader can make.
 	keepsCompleteness bool
 	// takeoverEpoch, historyEpoch, confirmedIDs and hold are those of the next manifest. mayPurge means that queuePurges has checked the conditions.
 	takeoverEpoch, historyEpoch uint64
@@ -75,7 +75,7 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time, deletin
 	}
 	// A map keeps its largest size, which here is that of all stores.
 	w.backlog = maps.Collect(maps.All(w.backlog))
-	job.isBehind, job.keepsCompleteness = len(w.backlog) > 0 || isRestoring, isRestoreSource
+	job.isBehind, job.keepsCompleteness = len(w.backlog) > 0 || isRestoring, isRestoreSource || w.mayBeStale
 	hasChange := len(builder.heads.Stores) > 0 || isAgeDue || job.hold != manifest.GetHold() || !slices.Equal(job.confirmedIDs, manifest.GetConfirmedDeletions())
 	if !hasChange && (job.keepsCompleteness || manifest.GetIsBehind() == job.isBehind && (job.isBehind || manifest.GetCompleteTimeMs() != 0)) {
 		return storeErr, nil

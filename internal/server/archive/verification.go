@@ -33,7 +33,7 @@ func (a *Archiver) CheckStore(partition uint64, storeID string, barrier storage.
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	progress, task := StoreProgress{RequestCount: a.meter.ReadCount.Load() + a.meter.WriteCount.Load()}, a.partitions[partition]
-	if task == nil || task.term != barrier.Term || task.ctx.Err() != nil {
+	if task == nil || task.term != barrier.Term || !task.isLeading() {
 		return progress, ErrNotLeader
 	}
 	var err error

@@ -38,6 +38,8 @@ type writer struct {
 	epochKey eventlog.EpochKey
 	heads    map[string]*backupwire.StoreHead
 	backlog  map[string]storage.StoreChange
+	// mayBeStale means that the term has ended, so the replica may lack acknowledged events.
+	mayBeStale bool
 	// retainedIDs is the set of the deleted stores that await their purge.
 	retainedIDs map[string]struct{}
 	// withheldIDs is the set of the stores that are deleted in the cluster, but stay open in the archive.

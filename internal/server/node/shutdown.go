@@ -17,17 +17,19 @@ const (
 	// A load balancer counts as updated once it has sent no request for balancerQuietPeriod.
 	balancerQuietPeriod = 1500 * time.Millisecond
 	maxBalancerDelay    = 5 * time.Second
+	// maxShutdownDuration ends the last uploads before the 60 s after which the files in deploy/ kill a node.
+	maxShutdownDuration = 55 * time.Second
 	// peerDrainTimeout bounds the wait for a peer that is silent.
 	peerDrainTimeout = time.Second
 )
 
 // Shutdown hands over this node's leaderships, moves its devices away within
-// maxDrainPeriod, lets running requests finish and closes the node. Ending ctx
+// maxDrainPeriod, lets running requests and uploads finish and closes the node. Ending ctx
 // shortens each step.
 func (n *Node) Shutdown(ctx context.Context, maxDrainPeriod time.Duration) error {
 	n.env.Logger.Info("shutting down", "connection_count", n.clients.gateway.ConnectionCount())
-	// If all nodes stop together, no successor uploads the latest changes.
-	n.archive.FlushOwnPartitions(ctx)
+	uploadDeadline := time.Now().Add(max(maxShutdownDuration, maxDrainPeriod+maxShutdownDuration/2))
+	n.archive.BeginShutdown()
 	n.env.IsStopping.Store(true)
 	var steps sync.WaitGroup
 	steps.Go(func() { n.Leadership.handOverLeaderships(ctx) })
@@ -41,7 +43,7 @@ func (n *Node) Shutdown(ctx context.Context, maxDrainPeriod time.Duration) error
 	graceCtx, cancel := context.WithTimeout(ctx, requestGracePeriod)
 	defer cancel()
 	n.clients.shutDown(graceCtx)
-	n.archive.FlushOwnPartitions(ctx)
+	n.archive.FlushOwnPartitions(ctx, uploadDeadline)
 	n.drainPeerMessages(ctx)
 	return n.Close()
 }

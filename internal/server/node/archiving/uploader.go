@@ -3,7 +3,6 @@ package archiving
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -18,11 +17,8 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
-const (
-	archiveFlushTimeout = 2 * time.Second
-	// archiveByteCost estimates the processor time for each uploaded or repacked byte.
-	archiveByteCost = 10 * time.Nanosecond
-)
+// archiveByteCost estimates the processor time for each repacked or evicted byte.
+const archiveByteCost = 10 * time.Nanosecond
 
 // Uploader connects an archive.Archiver to the node. Without Config.Archive, it does nothing.
 type Uploader struct {
@@ -31,12 +27,14 @@ type Uploader struct {
 	archiver       atomic.Pointer[archive.Archiver]
 	checkStore     rpc.Procedure[storeQuery, storeAnswer]
 	checkDeletions rpc.Procedure[[]string, struct{}]
+	listLags       rpc.Procedure[lagQuery, map[uint64]archive.Lag]
 }
 
 func newUploader(owner *dependencies) *Uploader {
 	u := &Uploader{dependencies: owner, identity: newArchiveIdentity(owner)}
 	u.checkStore = rpc.Register(owner.calls, "check_archived_store", u.answerStoreQuery)
 	u.checkDeletions = rpc.Register(owner.calls, "check_deletions", u.checkLocalDeletions)
+	u.listLags = rpc.Register(owner.calls, "list_archive_lags", u.answerLagQuery)
 	return u
 }
 
@@ -58,7 +56,9 @@ func (u *Uploader) runArchiver(config archive.Config) {
 		u.env.Admission.Charge(ctx, "archive", time.Duration(size)*archiveByteCost)
 	}
 	archiver := archive.NewArchiver(config)
+	u.loadLags(archiver)
 	u.archiver.Store(archiver)
+	u.env.Goroutines.Go(func() { u.runLagExchange(archiver) })
 	archiver.Run(u.env.Context)
 }
 
@@ -87,13 +87,22 @@ func (u *Uploader) confirmLeadership(ctx context.Context, partition, term uint64
 	return cmp.Or(err, requests.CheckBarrier(u.env.NodeID, partition, applied, barrier))
 }
 
-func (u *Uploader) FlushOwnPartitions(ctx context.Context) {
+// BeginShutdown must precede the handover of the node's leaderships.
+func (u *Uploader) BeginShutdown() {
 	if archiver := u.archiver.Load(); archiver != nil {
-		ctx, cancel := context.WithTimeout(ctx, archiveFlushTimeout)
+		archiver.BeginShutdown()
+	}
+}
+
+// FlushOwnPartitions waits while the uploads progress, until deadline.
+func (u *Uploader) FlushOwnPartitions(ctx context.Context, deadline time.Time) {
+	if archiver := u.archiver.Load(); archiver != nil {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		if err := archiver.Flush(ctx, archiver.ListPartitions()...); err != nil && !errors.Is(err, archive.ErrNotLeader) {
+		if err := archiver.Flush(ctx); err != nil {
 			u.env.Logger.Warn("the archive lacks the latest changes until the next leader uploads them", "error", err)
 		}
+		u.storeLags(archiver)
 	}
 }
 

@@ -1,0 +1,65 @@
+package archive
+
+import "time"
+
+// startupQuietPeriod lets a node make its first uploads before the time for which it was down counts as a problem.
+const startupQuietPeriod = 30 * time.Second
+
+// Lag is what a node knows of a partition's uploads, whichever node has made them. Nodes exchange
+// and store it, because a new leader cannot read it from a bucket that is down.
+type Lag struct {
+	// Age is the time since the archive was last complete. Unless WasComplete, it is the time since the first attempt.
+	Age         time.Duration
+	WasComplete bool
+}
+
+// lagStart is the time from which a Lag counts.
+type lagStart struct {
+	time        time.Time
+	wasComplete bool
+}
+
+// recordLag requires a.mutex. It keeps the latest completion, or without one the earliest attempt.
+func (a *Archiver) recordLag(partition uint64, start lagStart) {
+	known, isKnown := a.lagStarts[partition]
+	if !isKnown || start.wasComplete && !known.wasComplete || start.wasComplete == known.wasComplete && start.time.After(known.time) == start.wasComplete {
+		a.lagStarts[partition] = start
+	}
+}
+
+// ListLags returns the lag of those of partitions that the node knows.
+func (a *Archiver) ListLags(partitions []uint64) map[uint64]Lag {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	lags := map[uint64]Lag{}
+	for _, partition := range partitions {
+		if start, isKnown := a.lagStarts[partition]; isKnown {
+			lags[partition] = Lag{time.Since(start.time), start.wasComplete}
+		}
+	}
+	return lags
+}
+
+// MergeLags adds a result of ListLags, which any node has computed at listTime or later.
+func (a *Archiver) MergeLags(lags map[uint64]Lag, listTime time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for partition, lag := range lags {
+		a.recordLag(partition, lagStart{listTime.Add(-lag.Age), lag.WasComplete})
+	}
+}
+
+// LoadLags is MergeLags for what the node has stored at listTime, before its restart.
+func (a *Archiver) LoadLags(lags map[uint64]Lag, listTime time.Time) {
+	// The result has a monotonic reading, and is not in the future after a step of the clock.
+	a.MergeLags(lags, time.Now().Add(-max(time.Since(listTime), 0)))
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, lag := range lags {
+		if lag.Age > a.getMaxLag() {
+			a.quietEndTime = time.Time{}
+		}
+	}
+}
+
+func (a *Archiver) getMaxLag() time.Duration { return 2 * max(a.config.Interval, DefaultInterval) }

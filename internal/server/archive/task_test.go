@@ -1,0 +1,114 @@
+package archive
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestUploadDoesNotWaitForAdmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.limits, w.configure = defaultLimits, func(config *Config) {
+			config.Pace = func(ctx context.Context, _ int) { <-ctx.Done() }
+		}
+		w.objects.observeChange = nil
+		w.electLeader()
+		for range 10 {
+			w.commitEvents("crew", 4000, 0)
+		}
+		time.Sleep(2 * DefaultInterval)
+		require.Greater(t, w.openReader().MeasureSize(), uint64(pacedSize))
+		require.EqualValues(t, 40_000, w.readArchivedHead("crew").GetSeq())
+	})
+}
+
+// startDeposableLeader returns between two uploads. No other replica succeeds the leader.
+func (w *world) startDeposableLeader() (_ *Archiver, isDeposed *atomic.Bool) {
+	isDeposed = new(atomic.Bool)
+	w.configure = func(config *Config) {
+		config.ListTerms = func(context.Context) (map[uint64]uint64, error) {
+			if isDeposed.Load() {
+				return nil, nil
+			}
+			return map[uint64]uint64{0: 1}, nil
+		}
+	}
+	w.electLeader()
+	time.Sleep(time.Minute + time.Second)
+	return w.leader.Load().archiver, isDeposed
+}
+
+func TestLeaderThatLosesItsMajorityMakesALastUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		_, isDeposed := w.startDeposableLeader()
+		completeTime, _ := w.openReader().GetCompleteTime()
+		w.commitEvents("crew", 3, 0)
+		isDeposed.Store(true)
+		time.Sleep(time.Minute)
+		w.commitEvents("crew", 1, 0)
+		time.Sleep(time.Minute)
+		assert.EqualValues(t, 3, w.readArchivedHead("crew").GetSeq())
+		assert.Equal(t, completeTime.UnixMilli(), w.openReader().manifest.GetCompleteTimeMs(), "only a leader knows that nothing is missing")
+	})
+}
+
+func TestShutdownWaitsWhileItsUploadsProgress(t *testing.T) {
+	for requestDelay, expectedError := range map[time.Duration]string{time.Second: "", time.Minute: "has succeeded for 5s"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			var delay atomic.Int64
+			w.chooseFate = func(*replica, string) (requestFate, time.Duration, time.Duration) {
+				return fateSuccess, time.Duration(delay.Load()), 0
+			}
+			archiver, isDeposed := w.startDeposableLeader()
+			archiver.BeginShutdown()
+			isDeposed.Store(true)
+			time.Sleep(2 * time.Second)
+			delay.Store(int64(requestDelay))
+			for range 5 {
+				w.commitEvents("crew", 400, 0)
+			}
+			if err := archiver.Flush(t.Context()); expectedError != "" {
+				require.ErrorContains(t, err, expectedError)
+			} else if assert.NoError(t, err) {
+				require.EqualValues(t, 2000, w.readArchivedHead("crew").GetSeq())
+			}
+		})
+	}
+}
+
+func TestNewLeaderInheritsTheLag(t *testing.T) {
+	for _, healthyDuration := range []time.Duration{0, time.Minute + time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			outageTime := time.Now().Add(healthyDuration)
+			w.chooseFate = func(*replica, string) (requestFate, time.Duration, time.Duration) {
+				if time.Now().Before(outageTime) {
+					return fateSuccess, 0, 0
+				}
+				return fateLostRequest, 0, 0
+			}
+			w.electLeader()
+			time.Sleep(time.Until(outageTime))
+			w.commitEvents("crew", 1, 0)
+			time.Sleep(time.Minute)
+			former := w.leader.Load().archiver
+			w.electLeader()
+			time.Sleep(time.Second)
+			successor := w.leader.Load().archiver
+			former.MergeLags(successor.ListLags([]uint64{0}), time.Now())
+			successor.LoadLags(former.ListLags([]uint64{0}), time.Now())
+			for _, archiver := range []*Archiver{former, successor} {
+				assert.InDelta(t, 62, archiver.GetStatus().LagSeconds, 1)
+				assert.True(t, archiver.GetStatus().IsLagging)
+			}
+		})
+	}
+}
