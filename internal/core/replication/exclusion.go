@@ -33,7 +33,8 @@ func (t *peerTable) findSilentNodes() {
 		switch {
 		case p.isLive:
 			p.contactTime = p.receiveTime
-		case p.sharedGroupCount == 0:
+		case !t.isWatching(p):
+			// An empty replica has no members, but watches those that it awaits.
 			p.contactTime = t.host.now
 		case t.host.isDue(p.contactTime + t.host.tuning.ExclusionDelay):
 			t.silentNodes = append(t.silentNodes, p.nodeID)

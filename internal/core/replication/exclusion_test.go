@@ -221,3 +221,14 @@ func TestLeaderReportsThatItCommitsNothing(t *testing.T) {
 	require.True(t, getGroupStatus(leader, 0).IsStalled)
 	require.Contains(t, getGroupStatus(leader, 0).LaggingNodes, stalled.ID)
 }
+
+func TestEmptyReplicaDoesNotPreventAnExclusion(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, replicationtest.Options{})
+	waitForConvergence(t, c, 0)
+	commitEvents(t, c)
+	c.GetNode(5).Crash(true)
+	restartWithDisk(c.GetNode(4), kv.NewMemory())
+	c.Run(2 * exclusionTime)
+	require.Equal(t, []uint64{1, 2, 3, 4}, getGroupStatus(c.FindLeader(0), 0).Voters)
+	waitForConvergence(t, c, 0)
+}
