@@ -24,4 +24,4 @@ The skipped node campaigns in a term above the others'. It collects the vote of 
 
 **Test.** `repro/replication/four-replicas-need-another-assertion` shows it.
 
-**In 0.4.0.** New clusters have 1, 3 or 5 replicas, so this concerns only clusters that were created with four. The script is deleted, because it cannot create one.
+**In 0.4.0.** New clusters have 1, 3 or 5 replicas, so this concerns clusters that were created with four, and those of five that have removed a node without a successor ([K596](k596-five-replicas-wait-after-removal.md)). The script is deleted, because it cannot create one with four.

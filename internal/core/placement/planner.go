@@ -246,9 +246,21 @@ func (p *planner) replaceReplica(group *plannedGroup, source *plannedNode) {
 	destination, isPossible := p.findSuccessor(group, source)
 	// With a target of one node, the leader would demote a live voter that a cancelled move has left.
 	canShrink := !group.isMoving || len(group.replicas) > 2
-	// A removed node never returns, so it leaves even without a successor.
-	if destination != nil || (!isPossible && source != nil && source.State == NodeRemoved && canShrink) {
+	if destination != nil {
 		p.startMove(group, source, destination)
+	} else if !isPossible && source != nil && source.State == NodeRemoved && canShrink {
+		// A removed node never returns, so it leaves even without a successor.
+		p.startMove(group, source, nil)
+		p.dropSilentReplica(group)
+	}
+}
+
+// dropSilentReplica follows a removal that has left four or six replicas. Those exclude nobody, so each restart
+// would wait for one that is down. That node gets a new replica when it returns.
+func (p *planner) dropSilentReplica(group *plannedGroup) {
+	index := slices.IndexFunc(group.replicas, func(replica *plannedNode) bool { return !replica.isLive })
+	if index >= 0 && len(group.replicas) > 2 && len(group.replicas)%2 == 0 {
+		p.startMove(group, group.replicas[index], nil)
 	}
 }
 

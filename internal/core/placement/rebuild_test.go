@@ -487,3 +487,25 @@ func TestKnownBugPausesOfAllNodesInTurnMoveReplicas(t *testing.T) {
 		require.Equal(t, initialVersion, getManager(c.GetNode(1)).Map().Version)
 	}
 }
+
+func TestRemovalOfEitherDeadNodeOfFiveEndsTheWaitsOfRestarts(t *testing.T) {
+	t.Parallel()
+	for _, removedID := range []uint64{5, 4} {
+		c := startClusterWithReplicaCount(t, 1, clusterSize{nodeCount: 5, partitionCount: 2}, 5)
+		c.waitUntilSettled()
+		for _, nodeID := range []uint64{5, 4} {
+			c.GetNode(nodeID).Crash(true)
+			c.Run(10 * time.Second)
+		}
+		require.NoError(t, c.submit(placement.ActionRemove, removedID).Err)
+		c.Run(5 * time.Second)
+		c.GetNode(2).Crash(true)
+		c.GetNode(2).Start()
+		c.RunUntil(10*time.Second, func() error { return c.CheckConvergence(c.listAllGroups()...) })
+
+		c.GetNode(9 - removedID).Start()
+		c.Run(rebuildDelay)
+		c.requirePlacementHolds()
+		require.Equal(t, []uint64{1, 2, 3, 9 - removedID}, c.getControllerMap().Replicas(0))
+	}
+}
