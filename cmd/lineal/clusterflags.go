@@ -33,7 +33,8 @@ type clusterFlags struct {
 }
 
 func (f *clusterFlags) applyTo(config *node.Config) error {
-	config.NodeID, config.PeerAddress, config.FailureDomain = f.NodeID, cmp.Or(f.PeerAddress, f.Peers.findAddress(f.NodeID)), f.FailureDomain
+	listed := f.Peers.findNode(f.NodeID)
+	config.NodeID, config.PeerAddress, config.FailureDomain = f.NodeID, cmp.Or(f.PeerAddress, listed.PeerAddress), cmp.Or(f.FailureDomain, listed.FailureDomain)
 	config.InitialNodes, config.ReplicaCount = f.Peers, f.ReplicaCount
 	config.PartitionCount = *cmp.Or(f.PartitionCount, new(placement.GetDefaultPartitionCount(len(f.Peers))))
 	config.MinOutlierDelay = f.SlowNodeDelay
@@ -52,7 +53,7 @@ func (f *clusterFlags) applyTo(config *node.Config) error {
 		return fmt.Errorf("--partition-count is %d, --replica-count %d and --rebuild-delay %v, but each must be positive", config.PartitionCount, f.ReplicaCount, f.RebuildDelay)
 	case len(f.Peers) > 0 && f.NodeID == 0:
 		return errors.New("--peers needs --node-id, to say which of them this node is")
-	case len(f.Peers) > 0 && f.Peers.findAddress(f.NodeID) == "":
+	case len(f.Peers) > 0 && listed.PeerAddress == "":
 		return fmt.Errorf("--node-id is %d, but --peers has no such node", f.NodeID)
 	case len(f.Join) > 0 && f.PeerAddress == "" && f.PeerListen == "":
 		return errors.New("--join needs --peer-address, under which the other nodes reach this one")

@@ -42,7 +42,7 @@ func (l *peerList) UnmarshalText(text []byte) error {
 		switch {
 		case idErr != nil || id == 0 || addressErr != nil:
 			return fmt.Errorf("%q is not of the form ID=HOST:PORT or ID=HOST:PORT@DOMAIN, with an ID from 1", item)
-		case l.findAddress(id) != "":
+		case l.findNode(id).ID != 0:
 			return fmt.Errorf("node %d is listed twice", id)
 		}
 		*l = append(*l, placement.Node{ID: id, PeerAddress: address, FailureDomain: domain})
@@ -50,12 +50,12 @@ func (l *peerList) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// findAddress returns "" for a node that is not listed.
-func (l peerList) findAddress(nodeID uint64) string {
+// findNode returns a zero Node for one that is not listed.
+func (l peerList) findNode(nodeID uint64) placement.Node {
 	for _, listed := range l {
 		if listed.ID == nodeID {
-			return listed.PeerAddress
+			return listed
 		}
 	}
-	return ""
+	return placement.Node{}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/internal/server/node"
 )
 
 func TestSizeWithACommaIsRefused(t *testing.T) {
@@ -19,4 +21,12 @@ func TestArchiveWhosePrefixCannotBeListedIsRefused(t *testing.T) {
 		_, err := (&archiveFlags{Archive: url, ArchiveInterval: time.Second, ArchiveGracePeriod: time.Hour}).buildConfig()
 		require.Equal(t, isValid, err == nil, "%s: %v", url, err)
 	}
+}
+
+func TestNodeTakesItsFailureDomainFromPeers(t *testing.T) {
+	flags := clusterFlags{NodeID: 2, ReplicaCount: 3, RebuildDelay: time.Minute, SlowNodeDelay: time.Second}
+	require.NoError(t, flags.Peers.UnmarshalText([]byte("1=a:7001@west,2=b:7001@east")))
+	var config node.Config
+	require.NoError(t, flags.applyTo(&config))
+	require.Equal(t, "east", config.FailureDomain)
 }

@@ -44,6 +44,16 @@ func (m *Map) applyReportedSettings(listed, reported Node) {
 	}
 }
 
+// FindJoinedNode returns the node that an earlier request of the data directory and the address of joining has added.
+func (m *Map) FindJoinedNode(joining Node) (Node, bool) {
+	for _, node := range m.Nodes() {
+		if joining.JoinID != 0 && node.JoinID == joining.JoinID && node.PeerAddress == joining.PeerAddress {
+			return node, true
+		}
+	}
+	return Node{}, false
+}
+
 // HasPeerAddress reports whether any node, removed or not, is listed at address.
 func (m *Map) HasPeerAddress(address string) bool {
 	return slices.ContainsFunc(m.nodes, func(node Node) bool { return node.PeerAddress == address })

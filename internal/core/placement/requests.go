@@ -96,9 +96,14 @@ func admitNode(next *Map, joining Node) (Node, error) {
 	if joining.PeerAddress == "" || max(len(joining.PeerAddress), len(joining.URL), len(joining.FailureDomain)) > maxSettingLength {
 		return joining, fmt.Errorf("the peer address is empty, or a setting is longer than %d bytes", maxSettingLength)
 	}
+	if joined, isFound := next.FindJoinedNode(joining); isFound && joining.ID == 0 {
+		joining.ID = joined.ID
+	}
 	for _, node := range next.Nodes() {
+		// An operator's request has no JoinID, so it counts as a repetition only if it changes nothing.
+		isRepeated := joining.ID == 0 && joining.JoinID == 0 && node.JoinID == 0 && mergeSettings(node, joining) == node
 		switch isSameAddress := node.PeerAddress == joining.PeerAddress; {
-		case isSameAddress && (node.ID == joining.ID || (joining.ID == 0 && node.JoinID == joining.JoinID)):
+		case isSameAddress && (node.ID == joining.ID || isRepeated):
 			return mergeSettings(node, joining), nil
 		case isSameAddress || node.ID == joining.ID:
 			return joining, fmt.Errorf("node %d is registered at %s; to replace it, start the node with --node-id %[1]d, and otherwise remove it first or use another ID and address",

@@ -77,6 +77,19 @@ func TestAddressConfersNoID(t *testing.T) {
 	require.Contains(t, join("c", 9).Refusal, "--node-id 3")
 }
 
+func TestAdditionWithoutAnIDChangesNoMember(t *testing.T) {
+	current, err := NewInitialMap([]Node{{ID: 1, PeerAddress: "a", FailureDomain: "west"}}, 1, 1)
+	require.NoError(t, err)
+	c, next := newFleet(t, 1, current).controller, current.clone(current.Version+1)
+	addNode := func(address, domain string) *response {
+		return c.handleRequest(0, next, Request{Action: ActionJoin, Node: Node{PeerAddress: address, FailureDomain: domain}, BaseVersion: next.Version})
+	}
+	require.Contains(t, addNode("a", "east").Refusal, "node 1 is registered at a")
+	require.Equal(t, "west", next.nodes[0].FailureDomain)
+	require.Equal(t, &response{NodeID: 2}, addNode("b", "east"))
+	require.Equal(t, &response{NodeID: 2}, addNode("b", "east"), "the operator repeats the command")
+}
+
 func TestReplacedDiskTakesItsIDBackOnlyAtTheListedAddress(t *testing.T) {
 	next, err := NewInitialMap([]Node{{ID: 1, PeerAddress: "a"}}, 1, 1)
 	require.NoError(t, err)

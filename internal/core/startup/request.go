@@ -137,6 +137,9 @@ func (s *Starter) Answer(request Request) Response {
 // passes a KindJoin to placement.Manager.Submit, and a KindRebuild to outage.Survey.CheckRebuild.
 func AnswerAsMember(request Request, self placement.Node, current *placement.Map, hasController bool) (_ Response, isAnswered bool) {
 	sender, isListed := current.FindNode(request.Node.ID)
+	if request.Kind == KindJoin && request.Node.ID == 0 {
+		sender, isListed = current.FindJoinedNode(request.Node)
+	}
 	switch {
 	case request.Kind == KindIdentify:
 		return Response{Identity: Identity{
@@ -150,7 +153,7 @@ func AnswerAsMember(request Request, self placement.Node, current *placement.Map
 	case sender.State == placement.NodeRemoved:
 		return Response{Error: newError(CodeRefused, "node %d was removed from cluster %s, and an ID is never used again", sender.ID, current.ClusterID)}, true
 	case request.Kind == KindJoin:
-		// The metadata group may be waiting for the very node that has lost its disk.
+		// The metadata group may be waiting for the very node that has lost its disk, or the first answer.
 		return Response{NodeID: sender.ID, Map: current}, isListed
 	case request.Kind == KindRebuild && isListed:
 		return Response{}, false
