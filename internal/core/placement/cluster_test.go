@@ -23,6 +23,7 @@ type testCluster struct {
 	// startMaps holds the map with which a node starts on an empty disk.
 	startMaps     map[uint64]*placement.Map
 	minMapVersion uint64
+	hasSeeds      bool
 	rebuildDelay  time.Duration
 	domainCount   int
 	groups        []uint64
@@ -97,6 +98,7 @@ func startClusterWithReplicaCount(t *testing.T, seed uint64, size clusterSize, r
 		Seed: seed, ListInitialGroups: initial.ListGroups,
 		CreateExtension: func(n *replicationtest.Node) replicationtest.Extension {
 			config := placement.Config{Map: c.startMaps[n.ID], Self: c.describeNode(n.ID), RebuildDelay: c.rebuildDelay, MinMapVersion: c.minMapVersion}
+			config.HasUnknownSeeds = c.hasSeeds
 			data, err := n.DB.ReadNodeValue("map")
 			require.NoError(t, err)
 			if data != nil {

@@ -20,10 +20,28 @@ func (m *Manager) findPossibleHolders(group uint64) (nodeIDs []uint64, isKnown b
 	return nodeIDs, !m.AwaitsSeeds()
 }
 
-// AwaitsSeeds reports whether the map may lack nodes that the node was told of: it is known to be outdated, or has no other node.
+// AwaitsSeeds reports whether the map may lack nodes that hold the groups: it is known to be outdated, or may be from before the growth of a single node.
 func (m *Manager) AwaitsSeeds() bool {
-	isPeer := func(node Node) bool { return node.State != NodeRemoved && node.ID != m.host.NodeID() }
-	return m.HasOutdatedMap() || (m.config.HasUnknownSeeds && !slices.ContainsFunc(m.current.nodes, isPeer))
+	return m.HasOutdatedMap() || (!m.hasSeedAnswers && m.AwaitsSeedJoins())
+}
+
+// AwaitsSeedJoins reports whether the groups stay on this node, because its seeds could not yet tell a copy of its disk that they have spread.
+func (m *Manager) AwaitsSeedJoins() bool { return m.config.HasUnknownSeeds }
+
+// forgetSeedsAfterGrowth must follow each change of the map.
+func (m *Manager) forgetSeedsAfterGrowth() {
+	m.config.HasUnknownSeeds = m.config.HasUnknownSeeds && m.current.IsOnlyHolder(m.host.NodeID())
+}
+
+// IsOnlyHolder reports whether no other node than nodeID, apart from removed ones, holds or receives a group.
+func (m *Map) IsOnlyHolder(nodeID uint64) bool {
+	isOther := func(holderID uint64) bool {
+		holder, _ := m.FindNode(holderID)
+		return holderID != nodeID && holder.State != NodeRemoved
+	}
+	return !slices.ContainsFunc(m.groups, func(group assignment) bool {
+		return slices.ContainsFunc(group.Replicas, isOther) || slices.ContainsFunc(group.Target, isOther)
+	})
 }
 
 // HasOutdatedMap reports whether the map is older than Config.MinMapVersion.
@@ -37,8 +55,10 @@ func (m *Manager) AssertDiskIsCurrent(coversPeers bool) (releasedCount int) {
 	return releasedCount
 }
 
-// ConfirmNewSeeds reports that the peers of Config.HasUnknownSeeds have yet to join, so that they know no newer state.
-func (m *Manager) ConfirmNewSeeds() { m.config.HasUnknownSeeds = false }
+// ConfirmSeeds reports that a quorum of the seeds knows no newer map and, if haveJoined, that a quorum belongs to the cluster.
+func (m *Manager) ConfirmSeeds(haveJoined bool) {
+	m.hasSeedAnswers, m.config.HasUnknownSeeds = true, m.config.HasUnknownSeeds && !haveJoined
+}
 
 // ExchangeMaps makes this node and nodeID adopt the newer of their maps. The messages may be lost.
 func (m *Manager) ExchangeMaps(nodeID uint64) {

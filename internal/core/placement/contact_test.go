@@ -178,3 +178,20 @@ func TestNodeThatCountsAsDrainedCanBeRemoved(t *testing.T) {
 		require.NoError(t, c.submit(placement.ActionRemove, 4).Err, "seed %d", seed)
 	}
 }
+
+// Otherwise the seeds that have not joined could be a quorum for a copy of the disk from before the growth.
+func TestSingleNodeKeepsItsGroupsUntilItsSeedsHaveJoined(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, clusterSize{nodeCount: 1, partitionCount: 2})
+	first := c.GetNode(1)
+	first.Crash(true)
+	c.hasSeeds = true
+	first.Start()
+	getManager(first).ConfirmSeeds(false)
+	c.joinNodes(2)
+	c.Run(time.Minute)
+	require.True(t, getManager(first).Map().IsOnlyHolder(1))
+	getManager(first).ConfirmSeeds(true)
+	c.waitUntilSettled()
+	require.Equal(t, []uint64{1, 2, 3}, getManager(first).Map().Replicas(0))
+}

@@ -20,6 +20,9 @@ const (
 // its node leads the metadata group, and has at most one proposal outstanding.
 // All its own state is soft: a successor rebuilds it from one round of reports.
 type controller struct {
+	// isPlacementPaused: no move starts; see Manager.AwaitsSeedJoins.
+	isPlacementPaused bool
+
 	nodeID uint64
 	config Config
 	nonce  uint64
@@ -349,7 +352,9 @@ func (c *controller) contactSilentNodes(now time.Duration) {
 }
 
 func (c *controller) planPlacement(now time.Duration, next *Map) {
-	c.settleMoves(now, next)
+	if c.settleMoves(now, next); c.isPlacementPaused {
+		return
+	}
 	p := c.newPlanner(now, next)
 	p.updateSets()
 	p.repairGroups()

@@ -51,7 +51,7 @@ type Config struct {
 	Self Node
 	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere. 0 selects DefaultRebuildDelay.
 	RebuildDelay time.Duration
-	// HasUnknownSeeds: the node was told of peers that Map does not list. See Manager.AwaitsSeeds.
+	// HasUnknownSeeds: the node was told of peers that may know a newer Map. See Manager.ConfirmSeeds.
 	HasUnknownSeeds bool
 	// MinMapVersion, if not 0, is a version that the node is known to have had. An older Map is from an old copy of its disk.
 	MinMapVersion uint64
@@ -112,6 +112,8 @@ type Manager struct {
 	transferBatches [][]transfer
 	// uncheckedNodes lists the nodes whose maps the start still awaits.
 	uncheckedNodes []uint64
+	// hasSeedAnswers: ConfirmSeeds has been called.
+	hasSeedAnswers bool
 }
 
 type pendingRequest struct {
@@ -134,6 +136,7 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 		return m.current.hasPendingSuccessor(group, nodeID, voters)
 	})
 	host.SetHolderLookup(m.findPossibleHolders)
+	m.forgetSeedsAfterGrowth()
 	m.ReportMapStored(config.Map)
 	if m.HasOutdatedMap() {
 		host.MarkDiskOld()
@@ -242,6 +245,7 @@ func (m *Manager) adoptMap(next *Map) {
 			next.quotas = m.current.quotas // A decoded copy would make storage count its prefixes again.
 		}
 		m.current, m.effects.Map = next, next
+		m.forgetSeedsAfterGrowth()
 		m.setTargets()
 	}
 }
@@ -274,6 +278,7 @@ func (m *Manager) startController() *controller {
 }
 
 func (m *Manager) driveController() {
+	m.controller.isPlacementPaused = m.AwaitsSeedJoins()
 	next, messages := m.controller.flush(m.now, m.current)
 	if next != nil {
 		// A failure ends the leadership, and with it this controller.

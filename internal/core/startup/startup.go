@@ -234,9 +234,7 @@ func (s *Starter) TryStart() (Member, error) {
 	}
 	member := Member{Self: s.Self, Placement: stored.Placement, PeerRecord: record}
 	member.Self.ID, member.Self.DiskEpoch = stored.Identity.NodeID, stored.directory.DiskEpoch
-	member.HasUnknownSeeds = slices.ContainsFunc(s.SeedAddresses, func(address string) bool {
-		return address != s.Self.PeerAddress && !stored.Placement.HasPeerAddress(address)
-	})
+	member.HasUnknownSeeds = len(s.listPresentSeeds(stored.Placement)) > 0
 	if record != nil && record.MapVersion > stored.Placement.Version {
 		member.MinMapVersion = record.MapVersion
 	}

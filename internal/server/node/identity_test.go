@@ -89,6 +89,42 @@ func TestDiskFromBeforeTheGrowthWaitsForItsSeeds(t *testing.T) {
 	require.Equal(t, []string{"single", "grown"}, eventIDs[:2])
 }
 
+// The first of two seeds suffices for a start, but not the first of three.
+func TestUnjoinedSeedDoesNotReviveADiskFromBeforeTheGrowth(t *testing.T) {
+	t.Parallel()
+	var seedIDs []uint64
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, SpareNodeCount: 3, Configure: func(config *node.Config) {
+		for _, seedID := range seedIDs {
+			if config.NodeID == 1 {
+				config.InitialNodes, config.SeedAddresses = nil, append(config.SeedAddresses, config.DialAddresses[seedID])
+			}
+		}
+	}})
+	appendEvent(c, 0, "single")
+	c.Stop(0)
+	copyPath := t.TempDir()
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(c.DataDirectory(0))))
+	seedIDs = []uint64{2, 3}
+	c.Restart(0)
+	c.Restart(1)
+	appendEvent(c, 0, "pair")
+	c.Restart(2)
+	waitUntilHeldBy(c, 0, 1, 2)
+	appendEvent(c, 1, "grown")
+
+	c.Stop(1)
+	c.Stop(2)
+	restoreDisk(t, c, 0, copyPath)
+	seedIDs = []uint64{4, 2, 3}
+	c.Restart(0)
+	requireWaiting(t, c, 3, "")
+	requireNoAcknowledgement(t, c.Node(0))
+	c.Restart(1)
+	c.Restart(2)
+	appendEvent(c, 0, "restored")
+	require.Equal(t, []string{"single", "pair", "grown"}, readAgreedLog(t, c, testStoreID, 0, 1, 2)[:3])
+}
+
 func TestAssertionReleasesASingleNodeWhoseSeedsNeverStart(t *testing.T) {
 	t.Parallel()
 	hasSeeds := false
