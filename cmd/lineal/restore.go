@@ -22,6 +22,7 @@ import (
 
 const (
 	maxUnmatchedExampleCount = 5
+	byteOrderMark            = "\uFEFF"
 	// sourceRetryTimeout is for the commands that read a bucket and have no --retry-timeout.
 	sourceRetryTimeout = 30 * time.Second
 )
@@ -97,7 +98,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 	}
 	if request != nil {
-		return job.restoreStore(ctx, client, *request)
+		return job.restoreStore(ctx, client, *request, c.Client.RetryTimeout)
 	}
 	if err := job.verifySource(ctx); err != nil {
 		return err
@@ -169,14 +170,19 @@ func (j *restoreJob) restoreSource(ctx context.Context, client *apiclient.Client
 		return err
 	}
 	var report backup.Report
-	err := j.runPhase("Restoring", j.inventory.EventCount, j.matchDeletedStores(func(options backup.Options) (err error) {
+	restore := func(options backup.Options) (err error) {
 		if !j.restoresSummaries {
 			report, err = backup.Restore(ctx, client, j.source, j.allowsPartial, options)
 		} else if j.inventory, report, err = backup.RestoreSummaries(ctx, client, j.source, options); err == nil && j.inventory.ProblemCount > 0 {
 			err = fmt.Errorf("%w: %w", eventlog.ErrCorrupt, j.inventory.Check())
 		}
 		return err
-	}))
+	}
+	if j.restoresSummaries {
+		// No verification has preceded this pass.
+		restore = j.matchDeletedStores(restore)
+	}
+	err := j.runPhase("Restoring", j.inventory.EventCount, restore)
 	if j.restoresSummaries && archive.IsDamage(err) {
 		return fmt.Errorf("%w; restore the object and run the command again, or add --allow-partial to copy what is readable", err)
 	} else if err != nil {
@@ -242,12 +248,15 @@ func readStoreIDs(path string) (storeIDs []string, _ error) {
 	}
 	text, err := textfile.Read(path)
 	for index, line := range strings.Split(text, "\n") {
-		switch storeID := strings.TrimSuffix(line, "\r"); {
+		// Each of several concatenated files may begin with a byte order mark.
+		switch storeID := strings.TrimLeft(strings.TrimSuffix(line, "\r"), byteOrderMark); {
 		case err != nil:
 		case strings.TrimSpace(storeID) == "":
 		case strings.TrimSpace(storeID) != storeID || strings.HasPrefix(storeID, `"`) || strings.HasPrefix(storeID, "{"):
 			// Taken as it is, it would match no store, and the intended one would be restored.
 			err = fmt.Errorf("%s: line %d is %q, expected a store ID without surrounding spaces or JSON", path, index+1, storeID)
+		case strings.Contains(storeID, byteOrderMark):
+			err = fmt.Errorf("%s: line %d is %q, which has a byte order mark; end each concatenated file with a line break", path, index+1, storeID)
 		default:
 			storeIDs, err = append(storeIDs, storeID), eventlog.ValidateName(fmt.Sprintf("%s: line %d: store ID", path, index+1), storeID)
 		}

@@ -58,13 +58,13 @@ func TestRestoreLeavesOutLaterDeletions(t *testing.T) {
 	}
 	source.mustRun("", "backup", "nightly")
 	f := newClusterFixture(t, source.directory, testcluster.Options{NodeCount: 1})
-	for _, line := range []string{"former crew ", `"former crew"`, "a\tb"} {
+	for _, line := range []string{"former crew ", `"former crew"`, "a\tb", "kept\uFEFFformer crew"} {
 		f.writeFile("deleted.txt", "\n"+line)
 		f.requireFailure("line 2", "", "restore", "nightly", "--deleted-stores=deleted.txt")
 	}
 	f.requireFailure("missing.txt", "", "restore", "nightly", "--deleted-stores=missing.txt")
 
-	f.writeFile("deleted.txt", "\uFEFFformer crew\r\n\r\ncreated later\r\nformer crew")
+	f.writeFile("deleted.txt", "\uFEFFformer crew\r\n\r\n\uFEFFcreated later\r\nformer crew")
 	const unmatchedText = `The backup lacks 1 of the 2 stores in --deleted-stores, such as ["created later"]`
 	assert.Contains(t, f.mustRun("", "restore", "nightly", "--deleted-stores=deleted.txt", "--dry-run"), unmatchedText)
 	assert.Contains(t, f.mustRun("", "restore", "nightly", "--deleted-stores=deleted.txt", "--dry-run", "--json"), `"unmatched_store_ids":["created later"]`)

@@ -45,16 +45,44 @@ type storeRestoreResult struct {
 	IsDryRun bool   `json:"is_dry_run"`
 	// IsChanged is false if the cluster already had the content.
 	IsChanged bool `json:"is_changed"`
+	// CompleteTime is set if the source may lack the selected events that were committed after it.
+	CompleteTime time.Time `json:"complete_time,omitzero"`
 	backup.StoreSelection
 }
 
-// restoreStore takes a nil client for a dry run.
-func (j *restoreJob) restoreStore(ctx context.Context, client *apiclient.Client, request backup.StoreRequest) error {
-	result := storeRestoreResult{StoreID: request.StoreID, TargetID: request.TargetID, IsDryRun: client == nil}
-	err := j.runPhase("Verifying", 0, func(options backup.Options) (err error) {
+// verifyStore fails if the source is known to lack a selected event, unless request has a timeline. It returns lines for the report.
+func (j *restoreJob) verifyStore(ctx context.Context, client *apiclient.Client, request backup.StoreRequest, stallTimeout time.Duration, options backup.Options, result *storeRestoreResult) (notes string, err error) {
+	if request.Timeline != nil {
 		result.StoreSelection, err = backup.VerifyStore(ctx, j.source, request, options)
+		return "", err
+	}
+	coverage, err := backup.AwaitCoverage(ctx, client, j.source, request, stallTimeout)
+	if err != nil {
+		return "", err
+	} else if result.StoreSelection, err = backup.VerifyStore(ctx, j.source, request, options); err != nil {
+		return "", err
+	}
+	if isCertain, err := coverage.Check(request, result.EventCount); err != nil {
+		return "", fmt.Errorf("%w; --timeline %d takes what it has", err, result.CurrentTimeline)
+	} else if !isCertain && (request.Until.IsZero() || request.Until.After(coverage.CompleteTime)) {
+		result.CompleteTime = coverage.CompleteTime
+		notes = fmt.Sprintf("The source may lack changes since %s.\n", coverage.CompleteTime.Format(time.RFC3339))
+	}
+	if count := coverage.CountRemovedEvents(result.EventCount); count > 0 {
+		notes += fmt.Sprintf("That includes %d events that an earlier revival had left out; see --until.\n", count)
+	}
+	return notes, nil
+}
+
+// restoreStore takes a nil client for a dry run.
+func (j *restoreJob) restoreStore(ctx context.Context, client *apiclient.Client, request backup.StoreRequest, stallTimeout time.Duration) error {
+	result := storeRestoreResult{StoreID: request.StoreID, TargetID: request.TargetID, IsDryRun: client == nil}
+	var notes string
+	err := j.runPhase("Verifying", 0, func(options backup.Options) (err error) {
+		notes, err = j.verifyStore(ctx, client, request, stallTimeout, options, &result)
 		return err
 	})
+	printResult := func(text string) error { return j.printResult(result, text+notes) }
 	if err != nil {
 		return fmt.Errorf("%w (nothing was restored)", err)
 	} else if result.EventCount == 0 && !request.Until.IsZero() && request.TargetID != request.StoreID {
@@ -62,7 +90,7 @@ func (j *restoreJob) restoreStore(ctx context.Context, client *apiclient.Client,
 	}
 	content := fmt.Sprintf("%d events and %d tombstones of store %q", result.EventCount, result.TombstoneCount, request.StoreID)
 	if result.IsDryRun {
-		return j.printResult(result, fmt.Sprintf("The source has %s intact. Its timelines are %d to %d.\n", content, result.MinTimeline, result.CurrentTimeline))
+		return printResult(fmt.Sprintf("The source has %s intact. Its timelines are %d to %d.\n", content, result.MinTimeline, result.CurrentTimeline))
 	}
 	var report backup.Report
 	err = j.runPhase("Restoring", result.EventCount, func(options backup.Options) (err error) {
@@ -77,13 +105,13 @@ func (j *restoreJob) restoreStore(ctx context.Context, client *apiclient.Client,
 	case report.SkippedStoreCount > 0:
 		return fmt.Errorf("store %q is deleted in the cluster; choose a new store with --as", request.TargetID)
 	case result.EventCount == 0:
-		return j.printResult(result, fmt.Sprintf("Store %q is open. The source has no event of it to restore, and a restore rolls nothing back.\n", request.TargetID))
+		return printResult(fmt.Sprintf("Store %q is open. The source has no event of it to restore, and a restore rolls nothing back.\n", request.TargetID))
 	case !result.IsChanged:
-		return j.printResult(result, fmt.Sprintf("Store %q already has the %s, and keeps any later ones: a restore rolls nothing back. --as makes a copy.\n", request.TargetID, content))
+		return printResult(fmt.Sprintf("Store %q already has the %s, and keeps any later ones: a restore rolls nothing back. --as makes a copy.\n", request.TargetID, content))
 	}
 	text := fmt.Sprintf("Restored %s as %q in %v.\n", content, request.TargetID, time.Since(j.startTime).Round(time.Millisecond))
 	if request.TargetID == request.StoreID {
 		text += "Its later positions need cursors, and so do those of its partition unless it was deleted; see lineal admin trust-sequence-numbers --help\n"
 	}
-	return j.printResult(result, text)
+	return printResult(text)
 }

@@ -225,6 +225,15 @@ func acquireSlot(ctx context.Context, slots chan struct{}) (release func(), _ er
 // ErrNotLeader means that this node does not upload a partition, or not yet.
 var ErrNotLeader = errors.New("the node does not upload the partition")
 
+// RequestUpload uploads partition at once, if this node does.
+func (a *Archiver) RequestUpload(partition uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if task := a.partitions[partition]; task != nil {
+		task.requestUpload()
+	}
+}
+
 // GetStatus does not wait for the bucket.
 func (a *Archiver) GetStatus() Status {
 	a.mutex.Lock()

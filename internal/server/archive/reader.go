@@ -29,6 +29,8 @@ type StoreInfo struct {
 	// DeletionTime is zero unless the store is deleted. IsPurged means that it is, and has no content.
 	DeletionTime time.Time
 	IsPurged     bool
+	// IsInherited is false for a store that only the archive's present owner has uploaded.
+	IsInherited bool
 }
 
 // Reader reads the stores of one partition, while its Writer may run. It is not safe for concurrent use.
@@ -148,7 +150,26 @@ func (r *Reader) FindStore(storeID string) (_ StoreInfo, isFound bool) {
 		ID: storeID, Timeline: head.GetTimeline(), MinTimeline: head.GetMinTimeline(), Head: getCursor(head),
 		CurrentTimeline: current.GetTimeline(), CurrentHead: getCursor(current),
 		DeletionTime: decodeTime(head.GetDeletionTimeMs()), IsPurged: isDeleted(head) && !hasContent(head),
+		IsInherited: head.GetFirstEpoch() <= r.manifest.GetTakeoverEpoch(),
 	}, head != nil
+}
+
+// HasCursor reports whether the newest timeline of a store is its current one, and has the events up to cursor.
+func (r *Reader) HasCursor(ctx context.Context, storeID string, cursor eventlog.Cursor) (bool, error) {
+	for cursor.Seq > 0 {
+		head := r.stored.heads[storeID]
+		extents := r.listEventExtents(storeID, head.GetTimeline())
+		if isNewTimelinePending(head) || len(extents) == 0 || extents[len(extents)-1].GetEndSeq() < cursor.Seq {
+			return false, nil
+		}
+		archived, err := r.extents.readCursor(ctx, extents, cursor.Seq)
+		if !errors.Is(err, objectstore.ErrNotFound) {
+			return archived == cursor, err
+		} else if err := r.reloadCatalog(ctx, err); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // ReadTimeline passes the content of a store to visit: consecutive blocks from the first event, and then the

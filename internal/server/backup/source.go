@@ -180,7 +180,9 @@ func (s *Source) readSummaries(ctx context.Context, read part, inventory *Invent
 	defer inventory.update(func() { inventory.Add(totals) })
 	for _, store := range reader.ListStores() {
 		var endSeq uint64
-		if !store.DeletionTime.IsZero() {
+		if store.IsPurged && !store.IsInherited {
+			continue // The new cluster has uploaded this marker since the takeover.
+		} else if !store.DeletionTime.IsZero() {
 			totals.DeletedStoreCount++
 			err = pages.addFragment(&backupwire.Fragment{StoreId: store.ID, IsDeleted: true})
 		} else if err = reader.ReadSummaries(ctx, store.ID, s.ID, func(fragment *backupwire.Fragment) error {

@@ -26,6 +26,8 @@ const (
 	// a Revival. For clients the store stays deleted until the POST of a RevivalEnd to RevivalEndPath.
 	RevivalPath    = "/v1/admin/restore/revive"
 	RevivalEndPath = "/v1/admin/restore/end-revival"
+	// UploadPath takes the POST of an Upload, starts it, and returns an UploadResult.
+	UploadPath = "/v1/admin/restore/upload"
 	// ContentType is the media type of those messages.
 	ContentType = "application/vnd.lineal.backup.v1"
 )
@@ -42,6 +44,18 @@ const TombstoneCost = 1 << 10
 type Source struct {
 	ClusterID      string `json:"cluster_id"`
 	PartitionCount int    `json:"partition_count"`
+}
+
+// Upload asks for the latest events of a store in the archive with ArchiveID.
+type Upload struct {
+	StoreID   string `json:"store_id"`
+	ArchiveID string `json:"archive_id"`
+}
+
+// UploadResult has the store's head if the cluster writes that archive. Its Seq is 0 for a deleted store.
+type UploadResult struct {
+	IsOwnArchive bool            `json:"is_own_archive"`
+	Head         eventlog.Cursor `json:"head"`
 }
 
 // Revival names one revival of a store. Its Generation is 0 if the store was not deleted.

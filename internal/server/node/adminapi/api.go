@@ -124,6 +124,7 @@ func (s *Server) NewHandler() http.Handler {
 	}))
 	route(http.MethodPost, "trust-sequence-numbers", acceptChange(s.serveCutRemoval))
 	route(http.MethodPost, "restore/start", acceptChange(s.serveRestoreStart))
+	route(http.MethodPost, "restore/upload", acceptChange(s.serveStoreUpload))
 	route(http.MethodPost, "restore/revive", acceptChange(s.serveStoreRevival))
 	route(http.MethodPost, "restore/end-revival", acceptChange(s.serveRevivalEnd))
 	route(http.MethodPost, "restore/end", acceptChange(s.serveRestoreEnd))

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -11,6 +12,13 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
+
+func (s *Server) serveStoreUpload(request *http.Request, upload backupwire.Upload) (any, error) {
+	if err := cmp.Or(eventlog.ValidateName("store_id", upload.StoreID), eventlog.ValidateName("archive_id", upload.ArchiveID)); err != nil {
+		return nil, err
+	}
+	return s.Archive.RequestUpload(request.Context(), upload)
+}
 
 // serveStoreRevival needs every node, so that none still holds the deleted events when the store opens again.
 func (s *Server) serveStoreRevival(request *http.Request, revival backupwire.Revival) (any, error) {

@@ -28,6 +28,7 @@ type Uploader struct {
 	checkStore     rpc.Procedure[storeQuery, storeAnswer]
 	checkDeletions rpc.Procedure[[]string, struct{}]
 	listLags       rpc.Procedure[lagQuery, map[uint64]archive.Lag]
+	startUpload    rpc.Procedure[uint64, struct{}]
 }
 
 func newUploader(owner *dependencies) *Uploader {
@@ -35,6 +36,7 @@ func newUploader(owner *dependencies) *Uploader {
 	u.checkStore = rpc.Register(owner.calls, "check_archived_store", u.answerStoreQuery)
 	u.checkDeletions = rpc.Register(owner.calls, "check_deletions", u.checkLocalDeletions)
 	u.listLags = rpc.Register(owner.calls, "list_archive_lags", u.answerLagQuery)
+	u.startUpload = rpc.Register(owner.calls, "start_upload", u.startLocalUpload)
 	return u
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,7 +18,11 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
-const backupPageProcedure = "read_backup_page"
+const (
+	backupPageProcedure = "read_backup_page"
+	// maxArchiveDelay keeps an answer within 11 s while the archive is down. A read of it fails after 10 s.
+	maxArchiveDelay = 10800 * time.Millisecond
+)
 
 // ReadBackupPage returns an encoded backupwire.Page from any replica that holds every
 // event that the partition acknowledged before the call. It modifies request.
@@ -30,6 +35,7 @@ func (r *Reader) ReadBackupPage(ctx context.Context, request *backupwire.PageReq
 	if r.env.Placement.Load().IsRestoring() {
 		return nil, fmt.Errorf("the cluster is incomplete: it %s: %w", nodeenv.RestoreExplanation, eventlog.ErrInvalid)
 	}
+	startTime := time.Now()
 	barrier, err := r.leaders.ReadBarrier(ctx, partition)
 	if err != nil {
 		return nil, err
@@ -43,6 +49,11 @@ func (r *Reader) ReadBackupPage(ctx context.Context, request *backupwire.PageReq
 	if encodingError != nil {
 		return nil, encodingError
 	}
+	// Another replica may not have evicted the events, but gets only the rest of the time.
+	var archiveTimeout <-chan time.Time
+	if errors.Is(err, storage.ErrArchiveUnavailable) {
+		archiveTimeout = time.After(maxArchiveDelay - time.Since(startTime))
+	}
 	// A client repeats a request that is late, and each copy of the page would delay it further on a slow link.
 	// A shared page is fresh enough: it follows the first copy of this request, or has the same barrier.
 	select {
@@ -53,6 +64,8 @@ func (r *Reader) ReadBackupPage(ctx context.Context, request *backupwire.PageReq
 			return nil, errors.Join(err, result.Err)
 		}
 		return result.Val.([]byte), nil
+	case <-archiveTimeout:
+		return nil, err
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
@@ -81,7 +94,9 @@ func (r *LocalReader) readBackupPage(request *backupwire.PageRequest) ([]byte, e
 		return nil, err
 	}
 	page, err := pager.ReadPage(snapshot, request.GetPosition(), MaxForwardedReadSize)
-	if err != nil {
+	if errors.Is(err, storage.ErrArchiveUnavailable) {
+		return nil, fmt.Errorf("read partition %d on node %d (%w): %w", partition, r.env.NodeID, err, backend.ErrUnavailable)
+	} else if err != nil {
 		return nil, r.ConvertReadError(partition, err)
 	}
 	return proto.Marshal(page)
