@@ -143,6 +143,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 		Memory:  cmp.Or(config.Memory, memory.NewAccount(defaultMemorySize)), ObserveCommit: config.ObserveCommit,
 		ShardCount: config.ShardCount, RunTasks: config.RunTasks,
 	})
+	e.Host.SetHandoverPreparer(e.prepareHandover)
 	e.Relay = relay.New(collaborator{e}, random.Uint64())
 	e.Relay.ObserveReset = config.ObserveReset
 	e.health = health.NewMonitor(now, health.Config{

@@ -21,6 +21,11 @@ func (e *Engine) updateAvailability(verdict health.Verdict) {
 	e.Manager.SetProbation(!e.avoidsLeadership && verdict.State == health.Probation)
 }
 
+// prepareHandover lets the turns in use end first, unless this node is degraded: all writers of the partition would wait.
+func (e *Engine) prepareHandover(partition uint64, isPending bool) (isReady bool) {
+	return e.Leader.PrepareHandover(partition, isPending) || e.health.Verdict().AvoidsLeadership
+}
+
 func (e *Engine) flushHealth(now time.Time) {
 	if !e.health.Tick(now) {
 		return

@@ -29,6 +29,8 @@ type partition struct {
 	shard    *shard
 	// isServing is false while the leader lacks recent contact with a majority.
 	isServing bool
+	// isHandoverPending suspends the grants of turns; see PrepareHandover.
+	isHandoverPending bool
 	// endTime is set once the term is closing: it ignores input and proposes nothing.
 	endTime time.Time
 	// isFailed is true from an error until the term ends.

@@ -205,6 +205,7 @@ func (s *shard) flushStore(now time.Time, target *store) {
 	wasReading, hasCommit := target.isReading, false
 	if target.sequencer != nil {
 		target.sequencer.SetSlowLinks(now.Before(*s.slowLinksEndTime))
+		target.sequencer.SuspendTurns(target.partition.isHandoverPending)
 		effects := target.sequencer.Flush(now)
 		s.dispatchEffects(now, target, effects)
 		hasCommit = len(effects.Commits) > 0

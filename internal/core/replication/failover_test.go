@@ -261,3 +261,17 @@ func TestReceiveRefusesMalformedEnvelopes(t *testing.T) {
 	require.ErrorContains(t, n.Host.Receive(n.Now(), 1, []byte{8, 1}), "invalid sender 1")
 	require.NoError(t, c.CheckConvergence(0))
 }
+
+func TestHandoverWaitsForItsPreparerForALimitedTime(t *testing.T) {
+	c, _ := startIdleCluster(t, 1, 1)
+	leader := c.FindLeader(0)
+	leader.Host.SetHandoverPreparer(func(group uint64, _ bool) bool {
+		return group != 0
+	})
+	require.NoError(t, leader.Host.TransferLeadership(0, 0))
+	c.Run(8 * time.Second)
+	require.True(t, leader.Host.HasPendingHandover())
+	require.Equal(t, leader.ID, c.FindLeader(0).ID)
+	c.Run(3 * time.Second)
+	require.NotEqual(t, leader.ID, c.FindLeader(0).ID)
+}

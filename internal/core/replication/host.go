@@ -97,6 +97,7 @@ type Host struct {
 	findPredecessor     PredecessorLookup
 	hasPendingSuccessor PendingSuccessorLookup
 	findPossibleHolders HolderLookup
+	prepareHandover     HandoverPreparer // may be nil
 	// remnants holds what is known of groups whose replica was removed or damaged.
 	remnants    map[uint64]*remnant
 	peers       peerTable

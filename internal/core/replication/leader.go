@@ -38,6 +38,7 @@ type leaderState struct {
 	// transferee, if not 0, is the replica that is to lead by transferDeadline.
 	transferee       replicaID
 	transferDeadline time.Duration
+	pendingHandover  *pendingHandover // may be nil
 	// changeIndex is the index of the last proposed membership change.
 	changeIndex    uint64
 	checkpointTime time.Duration
@@ -282,6 +283,9 @@ func (l *leaderState) runTimers(shouldHandOver bool) {
 	}
 	if shouldHandOver && l.transferee == 0 {
 		l.startTransfer(0)
+	}
+	if l.pendingHandover != nil {
+		l.retryHandover()
 	}
 	if r.reconfiguration.findFollowerToExclude() != nil || r.reconfiguration.hasSurplusVoter() {
 		r.markDirty()

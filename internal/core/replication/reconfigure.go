@@ -131,6 +131,9 @@ func (c *reconfiguration) shouldKeepLearner(f *follower) bool {
 // Such a leader hands over instead if it can, and its successor proposes the change.
 func (c *reconfiguration) leaveJointConfiguration() {
 	r := c.replica
+	if r.leader.pendingHandover != nil {
+		return
+	}
 	if slices.Contains(r.log.confState.GetVoters(), uint64(r.id)) || !r.leader.startTransfer(0) {
 		c.proposeChange(&raftpb.ConfChangeV2{})
 		return

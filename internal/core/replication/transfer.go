@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -12,6 +13,8 @@ var ErrNoTransferee = errors.New("no replica can take over the leadership")
 const (
 	// A failed handover stops the group for Tuning.PeerTimeout. The next waits this many times as long.
 	transferBackoffFactor = 10
+	// A handover waits for its HandoverPreparer for up to maxHandoverDelay, which exceeds the longest turn.
+	maxHandoverDelay, handoverRetryInterval = 10 * time.Second, 10 * time.Millisecond
 	// diskSampleLifetime is how long the duration of a write says something about the disk.
 	diskSampleLifetime = 10 * time.Second
 )
@@ -81,7 +84,48 @@ func (h *Host) TransferLeadership(group, nodeID uint64) error {
 	return err
 }
 
-// startTransfer hands the replica over to the replica on nodeID, or any if that is 0.
+// HandoverPreparer learns whether a handover of group is pending, and reports whether that can start. It must not call the Host.
+type HandoverPreparer func(group uint64, isPending bool) (isReady bool)
+
+// SetHandoverPreparer lets the caller finish the work that a handover would cancel.
+func (h *Host) SetHandoverPreparer(prepare HandoverPreparer) { h.prepareHandover = prepare }
+
+// HasPendingHandover reports whether a handover waits for the HandoverPreparer.
+func (h *Host) HasPendingHandover() bool {
+	return slices.ContainsFunc(h.replicas.values, func(r *replica) bool { return r.leader != nil && r.leader.pendingHandover != nil })
+}
+
+// pendingHandover is a call of startTransfer that the timers repeat.
+type pendingHandover struct {
+	nodeID   uint64
+	deadline time.Duration
+}
+
+// delayHandover reports whether the handover to nodeID must wait.
+func (l *leaderState) delayHandover(nodeID uint64) bool {
+	h := l.replica.host
+	if h.prepareHandover == nil || h.prepareHandover(l.replica.group, true) || (l.pendingHandover != nil && h.now >= l.pendingHandover.deadline) {
+		l.pendingHandover = nil
+		return false
+	}
+	if l.pendingHandover == nil {
+		l.pendingHandover = &pendingHandover{deadline: h.now + maxHandoverDelay}
+	}
+	l.pendingHandover.nodeID = nodeID
+	h.scheduleScan(h.now + handoverRetryInterval)
+	return true
+}
+
+// retryHandover abandons the pending handover if it has lost its transferee.
+func (l *leaderState) retryHandover() {
+	if !l.startTransfer(l.pendingHandover.nodeID) {
+		l.pendingHandover = nil
+		l.replica.host.prepareHandover(l.replica.group, false)
+		l.replica.markDirty()
+	}
+}
+
+// startTransfer hands the replica over to the replica on nodeID, or any if that is 0. It reports whether that has started or is pending.
 func (l *leaderState) startTransfer(nodeID uint64) bool {
 	r := l.replica
 	var best *follower
@@ -100,6 +144,9 @@ func (l *leaderState) startTransfer(nodeID uint64) bool {
 	}
 	if best == nil || r.host.now < r.transferTime {
 		return false
+	}
+	if l.delayHandover(nodeID) {
+		return true
 	}
 	r.host.counters.TransferCount++
 	l.isReady = false

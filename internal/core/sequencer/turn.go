@@ -63,7 +63,10 @@ type turnTable struct {
 	// missCount counts the unused turns in a row, apart from promoted ones.
 	missCount      int
 	promotesNewest bool
-	ageCount       int // of all links
+	// isSuspended stops the grants. usedSeq is the last event that was pushed with a turn.
+	isSuspended bool
+	usedSeq     uint64
+	ageCount    int // of all links
 }
 
 func (t *turnTable) countTurns() int { return len(t.waiting) + len(t.queued) }
@@ -166,6 +169,14 @@ func (s *Sequencer) HasTurn(now time.Time, request AppendRequest) bool {
 	return s.findTurn(now, request) != nil
 }
 
+// SuspendTurns sets whether the next Flush calls grant no turn.
+func (s *Sequencer) SuspendTurns(isSuspended bool) { s.turns.isSuspended = isSuspended }
+
+// HasTurnInUse reports whether a turn is granted, or its push is unconfirmed.
+func (s *Sequencer) HasTurnInUse() bool {
+	return s.log.head.Seq < s.turns.usedSeq || slices.ContainsFunc(s.turns.queued, func(queued *turn) bool { return queued.token != "" })
+}
+
 // ReleaseTurn ends the turn of a request that the caller refuses. Its expiry would count against the client.
 func (s *Sequencer) ReleaseTurn(now time.Time, request AppendRequest) {
 	s.turns.removeTurn(s.findTurn(now, request))
@@ -185,7 +196,7 @@ func (t *turnTable) advanceTurns(now time.Time) {
 		t.enqueueTurns(now)
 	}
 	t.output.setDeadline(t.admissionTime)
-	if slices.ContainsFunc(t.queued, func(queued *turn) bool { return queued.token == "" }) {
+	if !t.isSuspended && slices.ContainsFunc(t.queued, func(queued *turn) bool { return queued.token == "" }) {
 		t.grantTurns()
 	}
 	for _, queued := range t.queued {
@@ -276,6 +287,7 @@ func (t *turnTable) expireTurns(now time.Time) {
 func (t *turnTable) endTurn(now time.Time, used *turn, scope eventlog.Scope) {
 	used.link.turnUsage.recordUse(now.Sub(used.startTime), t.config.MaxTimeout)
 	t.history.recordPush(now, &used.link.turnUsage)
+	t.usedSeq = t.log.proposedHead.Seq
 	if !used.isPromoted && !used.wasExempt {
 		t.missCount = 0
 	}

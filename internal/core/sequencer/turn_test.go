@@ -64,3 +64,18 @@ func TestTurnHoldersTogetherStayWithinTheSizeOfACommit(t *testing.T) {
 	}
 	require.Equal(t, holderCount*eventCount, proposedCount)
 }
+
+func TestSuspendedTurnsEndWithTheCommitOfTheLastHolder(t *testing.T) {
+	s := newTestStore()
+	s.runLine(t, "append client=first events=(e)")
+	s.runLine(t, "append client=holder events=(e) wait")
+	s.runLine(t, "append client=next events=(e) wait")
+	s.sequencer.SuspendTurns(true)
+	require.True(t, s.sequencer.HasTurnInUse())
+	s.runLine(t, "append client=holder base=1 events=(e) turn hold")
+	require.True(t, s.sequencer.HasTurnInUse(), "the push is not confirmed")
+	require.NotContains(t, s.runLine(t, "confirm"), "has_turn=true")
+	require.False(t, s.sequencer.HasTurnInUse())
+	s.sequencer.SuspendTurns(false)
+	require.Contains(t, s.runLine(t, "confirm"), "next: server_ahead first_seq=0 head=2 duplicates=[] has_turn=true")
+}

@@ -14,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/core/backend"
+	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/node"
 	"github.com/wistera/lineal/internal/server/node/adminapi"
 	"github.com/wistera/lineal/internal/server/node/inspection"
@@ -259,4 +261,19 @@ func confirmDataLoss(ctx context.Context, via *node.Node, goneNodes ...uint64) e
 	}
 	_, err = via.Recovery.AcceptDataLoss(ctx, recovery.LossRequest{GoneNodes: goneNodes, IsConfirmed: true, StartIDs: result.StartIDs, LossID: result.LossID})
 	return err
+}
+
+func TestHandoverWaitsForAGrantedTurn(t *testing.T) {
+	t.Parallel()
+	const turnTimeout = time.Second
+	c := testcluster.Start(t, testcluster.Options{Configure: tolerateStalls})
+	appendEvent(c, 0, "first")
+	stale := eventlog.Event{ClientID: "holder", ID: "stale", Type: "note", Data: []byte("1")}
+	request := sequencer.AppendRequest{Records: eventlog.AppendRecord(nil, &stale), WaitForTurn: true}
+	leader, requestTime := c.FindLeader(testStoreID), time.Now()
+	result, err := c.Node(leader).Backend.StartAppend(t.Context(), testStoreID, request)()
+	require.NoError(t, err)
+	require.NotEmpty(t, result.Turn)
+	moveLeadership(c, testStoreID, (leader+1)%3)
+	require.GreaterOrEqual(t, time.Since(requestTime), turnTimeout, "the leadership has moved before the turn has expired")
 }

@@ -45,14 +45,16 @@ func (l *Leadership) handOverLeaderships(ctx context.Context) {
 	// Counting polls instead of reading the clock excludes the time for which this process was not running.
 	for waited := time.Duration(0); waited < handoverStallTimeout; waited += handoverPollInterval {
 		// The Leader keeps a partition until it has answered the last appends.
+		var isPending bool
 		count, err := runOnLoop(ctx, l.loop, func(time.Time) int {
+			isPending = l.loop.engine.Host.HasPendingHandover()
 			return max(l.loop.engine.Host.LeaderCount(), len(l.loop.engine.Leader.ListPartitions()))
 		})
 		if err != nil || count == 0 {
 			return
 		}
-		if count < lowestCount {
-			lowestCount, waited = count, 0
+		if count < lowestCount || isPending {
+			lowestCount, waited = min(count, lowestCount), 0
 		}
 		l.env.Sleep(handoverPollInterval)
 	}
