@@ -50,8 +50,9 @@ type item struct {
 	isDependent      bool
 	isLazy           bool // see lazy.go
 	endsEntry        bool
-	isInCascade      bool // It ends an entry that cascadeWindow counts.
-	replacementCount int  // since it was queued
+	filteredBlocker  *item // see serial.go
+	isInCascade      bool  // It ends an entry that cascadeWindow counts.
+	replacementCount int   // since it was queued
 	// ticket is the one with which its chain has entered.
 	ticket uint64
 	// isValid reports that the author replayed this version on everything ahead.

@@ -76,6 +76,17 @@ func TestFilteredDevicesKeepPromises(t *testing.T) {
 	require.NotZero(t, queuedCount)
 }
 
+// TestRepeatedTurnsKeepPromises lets requests for turns time out and return to their earlier positions.
+func TestRepeatedTurnsKeepPromises(t *testing.T) {
+	config := DefaultConfig()
+	for offset := range (*interleavingSeedCount + 3) / 4 {
+		r := newInterleaving(t, *firstInterleavingSeed+offset, config)
+		r.repeatsRequests, r.maxID = true, 2*r.maxID
+		r.runSteps()
+	}
+	require.NotZero(t, config.Counters.TurnCount)
+}
+
 type interleaving struct {
 	t           *testing.T
 	seed        uint64
@@ -100,6 +111,10 @@ type interleaving struct {
 	proposedSeq             uint64
 	hashesFields            bool
 	replays                 map[replayProof]bool
+	// With repeatsRequests, requested is pushed until it has committed. requestOrigin is zero between two requests.
+	repeatsRequests bool
+	requested       *eventlog.Event
+	requestOrigin   Origin
 }
 
 // replayProof says that a replay on history, the records in an event's scope, gave version.
@@ -151,6 +166,9 @@ func (r *interleaving) runSteps() {
 	addSteps(2, 8, r.downloadMessages, r.uploadMessage)
 	addSteps(1, 4, r.commitEvents, r.confirmCommit, r.advanceTime)
 	addSteps(0, 1, r.reconnectDevice, r.appendEvent)
+	if r.repeatsRequests {
+		addSteps(3, 6, r.repeatRequest)
+	}
 	for range 60 {
 		steps[r.random.IntN(len(steps))](r.devices[r.random.IntN(len(r.devices))])
 	}
@@ -277,6 +295,21 @@ func (r *interleaving) appendEvent(*interleavedDevice) {
 	r.flushSequencer()
 }
 
+func (r *interleaving) repeatRequest(*interleavedDevice) {
+	defer r.flushSequencer()
+	if r.requestOrigin != (Origin{}) {
+		r.sequencer.Disconnect(r.requestOrigin)
+		r.requestOrigin = Origin{}
+		return
+	}
+	if r.requested == nil || strings.Contains(r.formatHistory(r.proposed, nil), r.requested.ID+"=") {
+		r.requested = new(r.generateEvent("t", "keep"))
+	}
+	r.addTrace("request %s %#v", r.requested.ID, r.requested.ConflictKeys)
+	r.replays[r.buildProof(r.requested, r.confirmed)], r.requestOrigin = true, Origin{NodeID: 1, ID: r.random.Uint64()}
+	r.sequencer.Append(r.now, r.requestOrigin, AppendRequest{Records: eventlog.NewRecord(r.requested).Bytes, BaseSeq: r.sequencer.log.head.Seq, WaitForTurn: true, Turn: r.turn})
+}
+
 func (r *interleaving) reconnectDevice(d *interleavedDevice) {
 	d.isFiltered = d.isFiltered != r.changesSubscriptions
 	r.addTrace("reconnect %s filtered=%t", d.clientID, d.isFiltered)
@@ -344,7 +377,7 @@ func (r *interleaving) uploadMessage(d *interleavedDevice) {
 			push.IsFiltered = d.isFiltered
 		}
 		if d.outbox[0].GetTopicsRequest() != nil {
-			d.inbox = append(d.inbox, &wire.ServerMessage{Body: &wire.ServerMessage_TopicLists{TopicLists: &wire.TopicLists{EndSeq: r.sequencer.log.head.Seq}}})
+			d.inbox = append(d.inbox, newEmptyTopicLists(r.sequencer))
 		}
 		r.sequencer.Receive(r.now, d.origin, d.clientID, 0, d.outbox[0])
 		d.outbox = d.outbox[1:]
@@ -352,6 +385,11 @@ func (r *interleaving) uploadMessage(d *interleavedDevice) {
 	if r.random.IntN(4) > 0 {
 		r.flushSequencer()
 	}
+}
+
+// newEmptyTopicLists answers a TopicsRequest for a log without topics.
+func newEmptyTopicLists(s *Sequencer) *wire.ServerMessage {
+	return &wire.ServerMessage{Body: &wire.ServerMessage_TopicLists{TopicLists: &wire.TopicLists{EndSeq: s.log.head.Seq}}}
 }
 
 func (r *interleaving) confirmCommit(*interleavedDevice) {

@@ -31,9 +31,10 @@ type link struct {
 	isConnected bool
 	sample      time.Duration // the latest round trip, measured at sampleTime
 	// answerCost is the shorter of the last two round trips that did not overlap. One stall cannot raise it.
-	answerCost   time.Duration
-	answeredSize int // the replay size of the chain at that time
-	sampleTime   time.Time
+	answerCost time.Duration
+	// answeredSize is the replay size of the chain at its latest answer, and uploadSize that of its replacements.
+	answeredSize, uploadSize int
+	sampleTime               time.Time
 	// missCount counts the timeouts since the client's last commit.
 	missCount     int
 	missTime      time.Time     // see recordMiss

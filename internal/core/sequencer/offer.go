@@ -12,6 +12,9 @@ import (
 const (
 	// maxOutstandingSize bounds the bytes that they ask to replay. An event counts as at least minReplaySize.
 	maxOutstandingSize, minReplaySize = 64 << 10, 256
+	// maxOutstandingUploadSize bounds the bytes of replacements that they may cause, judging by the latest answer.
+	// One with replacements counts as at least minUploadSize, because a push in flight may have added many events.
+	maxOutstandingUploadSize, minUploadSize = 16 << 10, 4 << 10
 	// An answer predicts the cost of a chain with up to maxSizeGrowth times its size.
 	maxSizeGrowth = 8
 )
@@ -42,22 +45,25 @@ func (c *chain) isLatestOfferIncomplete() bool {
 func (c *chain) getReplaySize() int { return max(c.size, len(c.items)*minReplaySize) }
 
 // isBusy reports whether another offer for c would only wait behind the outstanding ones.
-func (s *scheduler) isBusy(now time.Time, c *chain) bool {
+func (c *chain) isBusy() bool {
 	if len(c.offers) == 0 {
 		return false
 	}
-	size, delay := c.getReplaySize(), max(c.link.sample, c.link.roundTrip)
-	isLarge, isCostly := len(c.offers)*size >= maxOutstandingSize, c.link.isCostly(delay)
-	if c.queuedCount == 0 {
-		return isLarge || isCostly
+	l, size := c.link, c.getReplaySize()
+	isLarge := len(c.offers)*size >= maxOutstandingSize
+	switch {
+	case len(c.offers)*l.uploadSize >= maxOutstandingUploadSize:
+		return true
+	case c.queuedCount == 0 || l.missCount > 0:
+		return isLarge || l.isCostly(max(l.sample, l.roundTrip))
 	}
-	// Others wait for a queued chain, so its offers overlap unless it is slower than they are, or may be.
-	return (isLarge && size > maxSizeGrowth*c.link.answeredSize) || (isCostly && delay > s.links.getSlowThreshold(now))
+	// Others wait for a queued chain, and its delay is usually the link's. So its offers overlap unless their cost is unknown.
+	return isLarge && size > maxSizeGrowth*l.answeredSize
 }
 
 func (s *scheduler) sendOffers(now time.Time) {
 	s.queue.active = slices.DeleteFunc(s.queue.active, func(c *chain) bool {
-		if c.needsOffer && ((len(c.offers) < s.config.MaxOfferCount && !s.isBusy(now, c)) || c.isLatestOfferIncomplete()) {
+		if c.needsOffer && ((len(c.offers) < s.config.MaxOfferCount && !c.isBusy()) || c.isLatestOfferIncomplete()) {
 			if sendTime := c.lastOfferTime.Add(s.config.OfferInterval); len(c.offers) > 0 && now.Before(sendTime) {
 				s.output.setDeadline(sendTime)
 			} else {

@@ -359,6 +359,7 @@ func (w *modelWriter) runDevice() {
 		w.inbox = w.inbox[1:]
 	}
 	effects := w.machine.Flush(w.clock)
+	require.NoError(m.t, effects.Err)
 	for _, message := range effects.Messages {
 		w.uploadMessage(message)
 	}
@@ -398,7 +399,11 @@ func (w *modelWriter) uploadMessage(message *wire.ClientMessage) {
 	if rate := w.group.uplinkBytesPerSecond; rate > 0 {
 		w.uplinkTime = w.uplinkTime.Add(time.Duration(message.SizeVT()) * time.Second / time.Duration(rate))
 	}
-	m.schedule(w.uplinkTime.Add(w.roundTrip/2), func() { m.sequencer.Receive(m.now, w.origin, w.clientID, w.roundTrip, message) })
+	m.schedule(w.uplinkTime.Add(w.roundTrip/2), func() {
+		if m.sequencer.Receive(m.now, w.origin, w.clientID, w.roundTrip, message); message.GetTopicsRequest() != nil {
+			w.outbox = append(w.outbox, newEmptyTopicLists(m.sequencer))
+		}
+	})
 }
 
 // sendRequest pushes the first event of an HTTP writer, which has just read the log.

@@ -31,15 +31,17 @@ func (g *writerGroup) estimateAnswerTime() time.Duration {
 // computeWaitBound is the bound of docs/contention.md for a writer of own.
 func (app modelApp) computeWaitBound(own *writerGroup) time.Duration {
 	var sum, slowest time.Duration
-	isSerial := app.isCounter
 	for index := range app.groups {
-		g := &app.groups[index]
-		answerTime := g.estimateAnswerTime()
-		if slowest = max(slowest, answerTime); isSerial || g.isFiltered || g.requestTimeout > 0 {
-			sum += time.Duration(g.count) * answerTime
+		g, answerCount := &app.groups[index], 0
+		switch {
+		case g.isFiltered && app.isCounter:
+			answerCount = cascadeReplacementCount // Each waits for a queue that is just short of a cascade.
+		case g.isFiltered || app.isCounter || g.requestTimeout > 0:
+			answerCount = 2
 		}
+		sum, slowest = sum+time.Duration(answerCount*g.count)*g.estimateAnswerTime(), max(slowest, g.estimateAnswerTime())
 	}
-	return 2*sum + 4*slowest + 8*own.estimateAnswerTime() + time.Second
+	return sum + 4*slowest + 8*own.estimateAnswerTime() + time.Second
 }
 
 func requireBoundedWaits(t *testing.T, app modelApp, seed uint64) []groupResult {
@@ -128,15 +130,18 @@ func TestExpensiveWritersHaveBoundedWaits(t *testing.T) {
 	topicDevices.isFiltered, office.count, office.rate, office.roundTrip = true, 5, 4, 20*time.Millisecond
 	slowReducer := writerGroup{count: 1, roundTrip: 80 * time.Millisecond, backlogCount: 1000, reducerCost: 3 * time.Millisecond, keyCount: 1, sharedKeyCount: 1}
 	thinUplink := writerGroup{count: 1, roundTrip: 200 * time.Millisecond, backlogCount: 3000, paddingSize: 200, uplinkBytesPerSecond: 125_000, keyCount: 1, sharedKeyCount: 1}
+	spreadTopicDevices, wholeStore := topicDevices, shared
+	spreadTopicDevices.sharedKeyCount, wholeStore.keyCount = 1000, 0
 	distant := writerGroup{count: 10, rate: 1.5, roundTrip: 1500 * time.Millisecond}
 	backend := writerGroup{count: 1, rate: 0.2, roundTrip: 2 * time.Millisecond, requestTimeout: time.Second}
 	for name, app := range map[string]modelApp{
-		"counter":            {groups: []writerGroup{shared}, isCounter: true},
-		"validating reducer": {groups: []writerGroup{shared}, isCounter: true, isValidating: true},
-		"topics":             {groups: []writerGroup{topicDevices}},
-		"slow reducer":       {groups: []writerGroup{office, slowReducer}},
-		"thin uplink":        {groups: []writerGroup{office, thinUplink}, isCounter: true},
-		"repeated request":   {groups: []writerGroup{distant, backend}},
+		"counter":                {groups: []writerGroup{shared}, isCounter: true},
+		"validating reducer":     {groups: []writerGroup{shared}, isCounter: true, isValidating: true},
+		"topics":                 {groups: []writerGroup{topicDevices}},
+		"topics and whole store": {groups: []writerGroup{spreadTopicDevices, wholeStore}},
+		"slow reducer":           {groups: []writerGroup{office, slowReducer}},
+		"thin uplink":            {groups: []writerGroup{office, thinUplink}, isCounter: true},
+		"repeated request":       {groups: []writerGroup{distant, backend}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -50,15 +50,19 @@ func (q *rebaseQueue) findConflictsBefore(position uint64, scope eventlog.Scope,
 	return q.findConflicts(scope, func(queued *item) bool { return queued.position < position && queued.isUnproposedOutside(own) })
 }
 
-// findConflicts is findQueueConflicts for the items that isMatch selects.
+// findConflicts is findQueueConflicts for the items that isMatch selects. It visits the latest ones first.
 func (q *rebaseQueue) findConflicts(scope eventlog.Scope, isMatch func(*item) bool) (isBlocked, isDependent bool) {
 	// The scope of an append can have 65,536 keys, so it is never compared with an item's.
-	if slices.ContainsFunc(scope, func(key string) bool { return slices.ContainsFunc(q.byScope.findItems(key), isMatch) }) {
-		return true, true
+	for _, key := range scope {
+		for _, queued := range slices.Backward(q.byScope.findItems(key)) {
+			if isMatch(queued) {
+				return true, true
+			}
+		}
 	}
 	if scope.IsWholeStore() || q.byScope.wholeStoreCount > 0 {
 		for _, queued := range slices.Backward(q.items) {
-			if isMatch(queued) && (scope.IsWholeStore() || queued.scope.IsWholeStore()) {
+			if (scope.IsWholeStore() || queued.scope.IsWholeStore()) && isMatch(queued) {
 				return true, !scope.IsEmpty()
 			}
 		}
@@ -80,6 +84,7 @@ func (q *rebaseQueue) enqueueItem(c *chain) *item {
 	if added.isDependent = false; !added.scope.IsEmpty() {
 		_, added.isDependent = q.findQueueConflicts(added.scope, c)
 	}
+	q.setFilteredBlocker(added)
 	added.isValid = q.index.isCurrentInLog(added) && !added.isDependent
 	if added.isLazy = q.canBeLazy(c); added.isLazy {
 		q.config.Counters.LazyEventCount++

@@ -66,7 +66,9 @@ func (t *chainTable) receiveReplay(now time.Time, from Origin, replay *wire.Repl
 		return
 	}
 	c.link.addSample(now, now.Sub(answered.sendTime))
-	c.link.answeredSize = c.getReplaySize()
+	if c.link.answeredSize, c.link.uploadSize = c.getReplaySize(), 0; len(replacements) > 0 {
+		c.link.uploadSize = max(replay.SizeVT(), minUploadSize)
+	}
 	if t.applyReplay(c, int(firstIndex-c.firstIndex), seen, replacements); seen.endOffset < c.queuedCount {
 		t.recordBlockedReplay(now, c, seen)
 	}

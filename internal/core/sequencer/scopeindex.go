@@ -11,8 +11,8 @@ type scopeIndex struct {
 	// A hash retains no push, and a collision costs only a needless replay.
 	byKeyHash       map[uint64]keyItems
 	wholeStoreCount int
-	// orderedCount counts the items with needsOrder.
-	orderedCount int
+	// orderedCount counts the items with needsOrder, and filteredCount those of filtered chains.
+	orderedCount, filteredCount int
 }
 
 // keyItems holds the items with one key, in the order of the queue.
@@ -36,13 +36,20 @@ func (x *scopeIndex) hasUnproposedPredecessor(queued *item) bool {
 	return false
 }
 
+func (x *scopeIndex) countItem(counted *item, increment int) {
+	if counted.scope.IsWholeStore() {
+		x.wholeStoreCount += increment
+	}
+	if counted.needsOrder() {
+		x.orderedCount += increment
+	}
+	if counted.chain != nil && counted.chain.isFiltered {
+		x.filteredCount += increment
+	}
+}
+
 func (x *scopeIndex) addItem(added *item) {
-	if added.scope.IsWholeStore() {
-		x.wholeStoreCount++
-	}
-	if added.needsOrder() {
-		x.orderedCount++
-	}
+	x.countItem(added, 1)
 	for _, key := range added.scope {
 		if x.byKeyHash == nil {
 			x.byKeyHash = map[uint64]keyItems{}
@@ -78,12 +85,7 @@ func (x *scopeIndex) removeItems(items []*item) {
 		if !removed.isRemoved {
 			continue
 		}
-		if removed.scope.IsWholeStore() {
-			x.wholeStoreCount--
-		}
-		if removed.needsOrder() {
-			x.orderedCount--
-		}
+		x.countItem(removed, -1)
 		for _, key := range removed.scope {
 			hashes = append(hashes, xxh3.HashString(key))
 		}

@@ -126,7 +126,7 @@ func (s *scheduler) deferChain(now time.Time, c *chain) {
 	if c.isDeferred = true; c.deferralTime.IsZero() {
 		c.deferralTime = now
 	}
-	if 2*len(c.offers) >= s.config.MaxOfferCount || s.isBusy(now, c) {
+	if 2*len(c.offers) >= s.config.MaxOfferCount || c.isBusy() {
 		return
 	}
 	interval := probeInterval
