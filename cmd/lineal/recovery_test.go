@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -152,4 +153,47 @@ func TestDeletedStoreRefusesCommitsUntilItIsRestored(t *testing.T) {
 	require.NoError(t, device.WaitUntilSynced(t.Context()))
 	f.commitEvents(device, 1)
 	f.waitForSeq(device, 2)
+}
+
+func TestRecoveryKeepsRemovedEventsUnresolved(t *testing.T) {
+	for name, isRestoredAgain := range map[string]bool{"revived": false, "restored from a later backup": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 1})
+			device := f.openStepDevice("phone", client.Options{})
+			f.commitEvents(device, 2)
+			f.waitForSeq(device, 2)
+			var page struct {
+				Events []struct {
+					CommittedAt time.Time `json:"committed_at"`
+				}
+			}
+			require.NoError(t, json.Unmarshal([]byte(f.requireCode("ok", "/v1/stores/crew/events?after_seq=1", "")), &page))
+			untilTime := page.Events[0].CommittedAt
+			time.Sleep(time.Until(untilTime.Add(time.Millisecond)))
+			f.commitEvents(device, 3)
+			f.waitForSeq(device, 5)
+			require.NoError(t, device.Close())
+			f.mustRun("", "backup", "complete")
+			f.reviveCrew("complete", "--until="+untilTime.Format(time.RFC3339Nano))
+			if isRestoredAgain {
+				f.mustRun("", "backup", "nightly")
+				f = f.restoreCluster()
+				f.Restart(0)
+			}
+
+			device = f.recoverDevice("phone", client.Options{})
+			require.NoError(t, device.WaitUntilSynced(t.Context()))
+			assert.EqualValues(t, 2, device.Status().Cursor.Seq)
+			require.Len(t, device.UnresolvedEvents(), 3)
+			assert.Equal(t, wire.RemovalRefusal, device.UnresolvedEvents()[0].Reason)
+
+			// The operator can change that decision.
+			f.mustRun("", "restore", "complete", "--store=crew")
+			f.waitForSeq(device, 5)
+			assert.Empty(t, device.UnresolvedEvents())
+			f.commitEvents(device, 1)
+			f.waitForSeq(device, 6)
+		})
+	}
 }

@@ -25,6 +25,25 @@ func (db *DB) findRefusals(keys *memoryIndex, queries []lookup.EventQuery) error
 	return nil
 }
 
+func (db *DB) hasRemovals(space space, storeID string) (bool, error) {
+	prefix := append(space.buildKey(tableOutcome, storeID), eventlog.RemovalPrefix...)
+	lastKey, _, err := db.engine.GetLast(prefix, prefixEnd(prefix))
+	return lastKey != nil, err
+}
+
+// findRemovals sets IsRemoved, and extends CounterLimit to the removed events.
+func (db *DB) findRemovals(group uint64, storeID string, queries []lookup.EventQuery) error {
+	removals := make([]lookup.EventQuery, len(queries))
+	for index := range queries {
+		removals[index].Key = eventlog.NewRemovalKey(queries[index].Key)
+	}
+	_, err := readStateOnce(db, group, func(stateReader) (logSearch, error) { return db.findOutcomes(group, storeID, removals) })
+	for index, removal := range removals {
+		queries[index].IsRemoved, queries[index].CounterLimit = removal.IsFound, max(queries[index].CounterLimit, removal.CounterLimit)
+	}
+	return err
+}
+
 // ListMarks returns the sequence numbers of the marked events of a store, in ascending order.
 func (db *DB) ListMarks(group uint64, storeID string) ([]uint64, error) {
 	return readState(db, group, func(reader stateReader) (seqs []uint64, err error) {

@@ -42,6 +42,8 @@ func (db *DB) RunLookupWithoutWait(group uint64, storeID string, batch *lookup.B
 type logSearch struct {
 	candidates []loggedQuery
 	evicted    []evictedQuery
+	// hasRemovals reports that the store has an annotation of eventlog.NewRemovalKey.
+	hasRemovals bool
 }
 
 func (db *DB) runLookup(group uint64, storeID string, batch *lookup.Batch, mayWait bool) (err error) {
@@ -61,6 +63,9 @@ func (db *DB) runLookup(group uint64, storeID string, batch *lookup.Batch, mayWa
 		}
 		if err == nil {
 			err = db.resolveAliases(group, storeID, batch.Events, mayWait)
+		}
+		if err == nil && search.hasRemovals {
+			err = db.findRemovals(group, storeID, batch.Events)
 		}
 	}
 	if err == nil && len(batch.Conflicts) > 0 {
@@ -104,7 +109,7 @@ func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQ
 			}
 		}
 	}
-	search := store.ids.startSearch(events, queries, &db.options)
+	search, hasTombstones := store.ids.startSearch(events, queries, &db.options), store.head.TombstoneCount > 0
 	store.mutex.Unlock()
 	// An outcome leaves the memory only once it is in the engine.
 	keys := memoryIndex{reader: stateReader{space: store.space}, storeID: storeID}
@@ -128,6 +133,11 @@ func (db *DB) findOutcomes(group uint64, storeID string, queries []lookup.EventQ
 	}
 	if err := db.findRefusals(&keys, queries); err != nil {
 		return rest, err
+	}
+	if hasTombstones {
+		if rest.hasRemovals, err = db.hasRemovals(store.space, storeID); err != nil {
+			return rest, err
+		}
 	}
 	rest.candidates, err = db.finishSearch(store, search)
 	return rest, err

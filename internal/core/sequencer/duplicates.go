@@ -32,6 +32,8 @@ func (t *chainTable) resolveDuplicates(c *chain, items []*item) (rest []*item) {
 		case err != nil:
 			t.restartChain(c, &wire.Restart{Code: wire.CodeUnavailable, Message: err.Error(), RetryAfterMs: 1000})
 			return nil
+		case !isFound && t.index.isRemoved(pushed):
+			drops.addTombstone(pushed.record.ID, wire.RemovalRefusal, false)
 		case !isFound:
 			continue
 		case outcome.IsDropped():

@@ -10,7 +10,7 @@ import (
 	"github.com/wistera/lineal/internal/storage/lookup"
 )
 
-// counterLimit is above every counter of a source that has a confirmed outcome. It
+// counterLimit is above every counter of a source that has a confirmed outcome or is removed. It
 // exists from the start of its lookup, so that it misses no confirmation.
 type counterLimit struct {
 	limit   uint64
@@ -56,11 +56,18 @@ func (x *logIndex) recordCounterLimits() {
 	}
 }
 
-// confirmOutcome moves the outcome of key from the proposed to the applied state. record is nil for an import.
-func (x *logIndex) confirmOutcome(key eventlog.EventKey, record []byte) {
+func (x *logIndex) raiseCounterLimit(key eventlog.EventKey) {
 	source, counter, hasCounter := lookup.ParseEventKey(key)
 	if known := x.history.sources[source]; hasCounter && known != nil {
 		known.limit = max(known.limit, counter+1)
+	}
+}
+
+// confirmOutcome moves the outcome of key from the proposed to the applied state. record is nil for an import.
+func (x *logIndex) confirmOutcome(key eventlog.EventKey, record []byte) {
+	x.raiseCounterLimit(key)
+	if removed, isRemoval := eventlog.ParseRemovalKey(key); isRemoval {
+		x.raiseCounterLimit(removed)
 	}
 	l := &x.lookups
 	if _, isQueried := l.queryIndexes[key]; isQueried && !planted.IsActive(planted.TrustStaleLookup) {
@@ -94,6 +101,16 @@ func (x *logIndex) findOutcome(key eventlog.EventKey) (_ eventlog.Outcome, isFou
 		return eventlog.Outcome{}, false, nil
 	}
 	return result.Outcome, result.IsFound, cmp.Or(x.lookups.err, result.Err)
+}
+
+// isRemoved reports whether a restore has left out the event of pushed, under either of its client IDs. It is valid where findOutcome is.
+func (x *logIndex) isRemoved(pushed *item) bool {
+	hasRemoval := func(key eventlog.EventKey) bool {
+		result := x.lookups.findResult(key)
+		return result != nil && result.IsRemoved
+	}
+	formerKey, hasFormerKey := pushed.getFormerKey()
+	return hasRemoval(pushed.record.Key()) || hasFormerKey && hasRemoval(formerKey)
 }
 
 // isExactDuplicate reports whether the log has the bytes of record. It is valid where findOutcome is.

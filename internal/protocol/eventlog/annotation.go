@@ -17,6 +17,8 @@ const (
 	aliasSuffix   = "\x01alias"
 	// MarkClientID is the client ID of the keys of NewMarkKey.
 	MarkClientID = "\x01mark"
+	// RemovalPrefix starts the client IDs of the keys of NewRemovalKey, so that one seek tells whether a store has any.
+	RemovalPrefix = "\x01removed/"
 )
 
 // MaxMarkCount bounds the marked events of a store.
@@ -46,6 +48,16 @@ func NewAliasKey(key EventKey) EventKey { return EventKey{key.ClientID + aliasSu
 func ParseAliasKey(annotation EventKey) (key EventKey, isAlias bool) {
 	clientID, isAlias := strings.CutSuffix(annotation.ClientID, aliasSuffix)
 	return EventKey{clientID, annotation.ID}, isAlias
+}
+
+// NewRemovalKey returns the annotation that a restore has left out the event key at an operator's request.
+// Unlike a tombstone, it refuses only a device's push, so another restore or an HTTP push can still commit the event.
+func NewRemovalKey(key EventKey) EventKey { return EventKey{RemovalPrefix + key.ClientID, key.ID} }
+
+// ParseRemovalKey is the inverse of NewRemovalKey.
+func ParseRemovalKey(annotation EventKey) (key EventKey, isRemoval bool) {
+	clientID, isRemoval := strings.CutPrefix(annotation.ClientID, RemovalPrefix)
+	return EventKey{clientID, annotation.ID}, isRemoval
 }
 
 // IsAnnotationClientID reports whether clientID is that of an annotation.
@@ -92,6 +104,7 @@ func ValidateTombstoneKey(key EventKey) error {
 	}
 	key, _ = ParseDropReasonKey(key)
 	key, _ = ParseAliasKey(key)
+	key, _ = ParseRemovalKey(key)
 	tombstone := Event{ClientID: key.ClientID, ID: key.ID}
 	return tombstone.ValidateIdentity()
 }

@@ -5,6 +5,9 @@ import "github.com/wistera/lineal/internal/protocol/eventlog"
 // EarlierRefusal is the reason for a stored refusal, which does not record its cause.
 const EarlierRefusal = "an earlier attempt lacked the right to write the event's type, or violated the store's schema"
 
+// RemovalRefusal is the reason for refusing an event that lineal restore --until has left out.
+const RemovalRefusal = "an operator has removed the event by restoring the store to an earlier time"
+
 // RefuseVersions turns each atomic group of a Push or Replay into tombstones if checkEvent
 // fails for one of its events. message must have passed ValidateMessage.
 func RefuseVersions(message *ClientMessage, checkEvent func(*eventlog.Event) error) {

@@ -66,7 +66,8 @@ func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreCh
 		for _, key := range keys {
 			if archivedKeys.hasKey(key) {
 				commonKeyCount++
-			} else {
+			} else if _, isRemoval := eventlog.ParseRemovalKey(key); !isRemoval {
+				// Removals start no timeline, so that the operator of a revival can choose again.
 				hasClusterMore = true
 			}
 		}

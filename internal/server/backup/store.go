@@ -17,6 +17,9 @@ import (
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 )
 
+// maxFragmentRemovalCount keeps a fragment far below the size of a request.
+const maxFragmentRemovalCount = 1024
+
 // StoreRequest selects one store of a Source.
 type StoreRequest struct {
 	StoreID string
@@ -26,6 +29,8 @@ type StoreRequest struct {
 	Until time.Time
 	// Timeline, if set, replaces the current one.
 	Timeline *uint64
+	// targetHeadSeq is set for a restore with Until into the same store. See storeConverter.addRemovals.
+	targetHeadSeq *uint64
 }
 
 // StoreSelection is what a StoreRequest selects.
@@ -55,6 +60,14 @@ func RestoreStore(ctx context.Context, client *apiclient.Client, source *Source,
 	if !isCopy {
 		if err := client.CallJSON(ctx, http.MethodPost, backupwire.RevivalPath, map[string]string{"store_id": request.StoreID}, &end.Revival); err != nil {
 			return job.report, err
+		}
+		if !request.Until.IsZero() && end.Generation != 0 {
+			request.targetHeadSeq = new(uint64(0))
+		} else if !request.Until.IsZero() {
+			head, err := client.ReadHead(ctx, request.StoreID)
+			if request.targetHeadSeq = &head.Seq; err != nil {
+				return job.report, err
+			}
 		}
 	}
 	err := job.restorePages(ctx, func(yield func(*backupwire.Page, error) bool) {
@@ -163,10 +176,32 @@ func (c *storeConverter) addFragment(input *backupwire.Fragment) error {
 			c.cursor = block.End
 		}
 	}
-	if err != nil || len(output.Blocks)+len(output.Tombstones) == 0 {
-		return err
+	if err == nil && len(output.Blocks)+len(output.Tombstones) > 0 {
+		err = c.pages.addFragment(output)
 	}
-	return c.pages.addFragment(output)
+	for index := 0; index < len(blocks) && err == nil; index++ {
+		err = c.addRemovals(blocks[index])
+	}
+	return err
+}
+
+// addRemovals keeps devices from pushing the events of block that Until has left out. It does nothing
+// to a store that has later events, because a restore rolls nothing back.
+func (c *storeConverter) addRemovals(block eventlog.Block) error {
+	if c.targetHeadSeq == nil || *c.targetHeadSeq > c.cursor.Seq || block.End.Seq <= c.cursor.Seq {
+		return nil
+	}
+	records, err := block.AppendRecords(nil, c.cursor.Seq)
+	for chunk := range slices.Chunk(records, maxFragmentRemovalCount) {
+		output := &backupwire.Fragment{StoreId: c.targetID, EndSeq: c.cursor.Seq, EndHash: c.cursor.Hash, HasMore: true}
+		for _, record := range chunk {
+			output.Tombstones = append(output.Tombstones, backupwire.EncodeEventKey(eventlog.NewRemovalKey(record.Key())))
+		}
+		if err == nil {
+			err = c.pages.addFragment(output)
+		}
+	}
+	return err
 }
 
 func (c *storeConverter) convertBlock(block eventlog.Block) (_ eventlog.Block, err error) {

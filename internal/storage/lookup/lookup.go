@@ -32,13 +32,15 @@ type EventQuery struct {
 	NeedsRecordHash bool
 
 	// The results. If the ID has a counter, CounterLimit is above every counter of
-	// its Source that has an outcome.
+	// its Source that has an outcome or is removed.
 	IsFound      bool
 	Outcome      eventlog.Outcome
 	RecordHash   xxh3.Uint128
 	CounterLimit uint64
 	// IsAlias reports a stored alias. During a restore its outcome may be missing, and IsFound is then false.
 	IsAlias bool
+	// IsRemoved reports the annotation of eventlog.NewRemovalKey, whether or not the event has an outcome.
+	IsRemoved bool
 	// Err means that the answer needs evicted events that could not be read. Only CounterLimit is valid then.
 	Err error
 }
