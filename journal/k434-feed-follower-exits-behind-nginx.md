@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestChangeFeedContinuesBehindABalancerWithAPausedNode`, which failed before the fix.
 
 **A second cause.** With 120 followers and one node paused for 105 s, 8 or 9 still exited. An answer that had waited 2 s for the failover raised the hedge interval to over 6 s, so a retry had only two copies before its first one timed out. A cap on the interval would send needless copies on a slow link. Instead, a hedged request now fails only once seven copies were sent, in however many attempts. `TestSlowResponseDoesNotReduceTheCopiesOfALaterRequest` failed before.
+
+**A third cause.** One or two of 120 followers still exited in 3 of 12 runs (`failover/feed-follower-exits-after-failover`), because seven copies in a row can all reach the paused node. No count rules that out, and only waiting for ever would. `stores`, `tail` and `export` now allow 28 copies while they follow, and a stream counts them from its latest progress. With independent choices among three nodes, that is a chance of 4e-14. In exchange, a follower of one silent address ends after about a minute, or later on a slow link. `TestFollowerEndsOnlyAfterALongSeriesOfSilentRequests` covers both sides of the limit.

@@ -26,6 +26,14 @@ func (f *clientFlags) newClient() (*apiclient.Client, error) {
 	return f.buildClient(apiclient.HedgeAfterSilence)
 }
 
+// newReadClient lets a follower try longer before it ends at a silent node behind a load balancer.
+func (f *clientFlags) newReadClient(isFollower bool) (*apiclient.Client, error) {
+	if isFollower {
+		return f.buildClient(apiclient.HedgeExtended)
+	}
+	return f.newClient()
+}
+
 // newHedgingClient is for the commands whose retry timeout ends with their first silent attempt.
 func (f *clientFlags) newHedgingClient() (*apiclient.Client, error) {
 	return f.buildClient(apiclient.HedgeAlways)

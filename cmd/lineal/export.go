@@ -24,7 +24,7 @@ type exportCommand struct {
 
 func (c *exportCommand) Run(ctx context.Context) (err error) {
 	relaxCollector(copyMemoryLimit)
-	client, err := c.Client.newClient()
+	client, err := c.Client.newReadClient(c.Follow)
 	if err != nil {
 		return err
 	}

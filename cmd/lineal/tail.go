@@ -33,7 +33,7 @@ func (c *tailCommand) Run(ctx context.Context) error {
 
 func (c *tailCommand) printEvents(ctx context.Context) error {
 	relaxCollector(copyMemoryLimit)
-	client, err := c.Client.newClient()
+	client, err := c.Client.newReadClient(c.Follow)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@ const (
 	hedgeDelayFactor = 4
 	minHedgeDelay    = 200 * time.Millisecond
 	maxHedgeCount    = 6
+	// With one silent node of three, 7 copies all reach it once in 2,187 times, which many followers soon meet. For 28, that is 4e-14.
+	extendedCopyCount = 28
 	// Concurrent copies of a larger body would starve each other on a slow link.
 	maxHedgedBodySize = 8 << 10
 )
@@ -31,10 +33,20 @@ const (
 	HedgeAlways
 	// HedgeNever sends as many copies, but each after the SilenceTimeout of the previous one.
 	HedgeNever
+	// HedgeExtended is HedgeAfterSilence that gives up only after extendedCopyCount silent copies.
+	HedgeExtended
 )
 
 func (p HedgePolicy) shouldHedge(silentCount int) bool {
-	return p == HedgeAlways || p == HedgeAfterSilence && silentCount > 0
+	return p == HedgeAlways || p != HedgeNever && silentCount > 0
+}
+
+// getMinCopyCount returns the number of consecutive silent copies before which an operation on one URL does not time out.
+func (p HedgePolicy) getMinCopyCount() int {
+	if p == HedgeExtended {
+		return extendedCopyCount
+	}
+	return maxHedgeCount + 1
 }
 
 // decayingMaximum is not an average, because a node answers at once from its own replicas, however slow its links are.

@@ -79,6 +79,9 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if current.hasProgressed {
+			silentCopyCount = 0
+		}
 		_, isSilent := errors.AsType[silenceError](err)
 		if isSilent {
 			// A request that is too large to hedge gets as many attempts, one after another.
@@ -126,7 +129,7 @@ func (c *Client) retry(ctx context.Context, operation func(*attempt) error) erro
 		}
 		// Silent nodes must not use up the time of a working one.
 		sendsCopies := c.config.HedgePolicy == HedgeNever || current.copyCount > 0
-		hasUnsentCopy := sendsCopies && len(c.config.URLs) == 1 && silentCopyCount <= maxHedgeCount
+		hasUnsentCopy := sendsCopies && len(c.config.URLs) == 1 && silentCopyCount < c.config.HedgePolicy.getMinCopyCount()
 		hasUntriedNode := isSilent && (failureCount < len(c.config.URLs) || hasUnsentCopy)
 		if timeout := c.config.RetryTimeout; timeout > 0 && !hasUntriedNode && time.Since(firstFailureTime)+delay > timeout {
 			return fmt.Errorf("no progress after %d attempts (retry timeout %s): %w", failureCount, timeout, err)
