@@ -142,3 +142,28 @@ func TestBatchReadOverHTTP(t *testing.T) {
 		assert.Regexp(t, expected, post(1, apiwire.BatchReadPath, body))
 	}
 }
+
+func TestBatchReadFillsItsPageBeyondTheShareOfANode(t *testing.T) {
+	t.Parallel()
+	nodes := testcluster.Start(t, testcluster.Options{NodeCount: 3, PartitionCount: 12, IsInMemory: true})
+	api, err := apiclient.New(apiclient.Config{URLs: nodes.URLs()[:1]})
+	require.NoError(t, err)
+	var ranges []apiwire.StoreRange
+	largeIDs := map[int]string{} // by leader
+	for index := range 30 {
+		storeID, size := fmt.Sprint("crew-", index), 1
+		if leaderIndex := nodes.FindLeader(storeID); largeIDs[leaderIndex] == "" {
+			largeIDs[leaderIndex], size = storeID, 900_000
+		}
+		importPadded(t, api, storeID, 1, size)
+		ranges = append(ranges, apiwire.StoreRange{StoreID: storeID})
+	}
+	// A slow round or a change of leaders may omit stores, but not from every response.
+	nodes.WaitUntil(func(ctx context.Context) error {
+		answers, err := api.ReadBatch(ctx, ranges)
+		if err == nil && len(answers) != len(ranges) {
+			err = fmt.Errorf("the response has %d stores, expected %d", len(answers), len(ranges))
+		}
+		return err
+	})
+}

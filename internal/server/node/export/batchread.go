@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
@@ -26,6 +27,8 @@ const (
 	maxBatchPageSize = 4 << 20
 	// batchMemoryFactor is the peak memory of a request or a page as a multiple of its text.
 	batchMemoryFactor = 3
+	// maxRefillDuration ends the rounds that ask nodes for what did not fit into their parts of a page.
+	maxRefillDuration = time.Second
 )
 
 var errBatchMemory = fmt.Errorf("concurrent batch reads and store lists leave no memory for a page: %w", memory.ErrExhausted)
@@ -91,7 +94,7 @@ func (r *batchReader) serveBatch(response http.ResponseWriter, request *http.Req
 	return nil
 }
 
-// partitionRanges holds the unanswered ranges of a partition, and the replicas that are yet to be asked.
+// partitionRanges holds the unanswered ranges of a partition, and the replicas that have not failed.
 type partitionRanges struct {
 	indexes []int
 	nodeIDs []uint64
@@ -118,28 +121,37 @@ func (r *batchReader) readPage(ctx context.Context, owner string, ranges []apiwi
 	}
 	const opening = `{"stores":[`
 	page, failure := []byte(opening), error(nil)
-	for len(pending) > 0 && len(page) < maxSize && ctx.Err() == nil {
-		indexesByNode := map[uint64][]int{}
+	for startTime := time.Now(); len(pending) > 0 && len(page) < maxSize && ctx.Err() == nil; {
+		indexesByNode, isEarly := map[uint64][]int{}, time.Since(startTime) < maxRefillDuration
 		for _, unanswered := range pending {
 			if len(unanswered.nodeIDs) > 0 {
 				nodeID := unanswered.nodeIDs[0]
-				indexesByNode[nodeID], unanswered.nodeIDs = append(indexesByNode[nodeID], unanswered.indexes...), unanswered.nodeIDs[1:]
+				indexesByNode[nodeID] = append(indexesByNode[nodeID], unanswered.indexes...)
 			}
 		}
-		isFailed := map[string]bool{}
-		for _, result := range r.callNodes(ctx, owner, ranges, indexesByNode, maxSize-len(page)) {
+		isFailed, isOmitted := map[string]bool{}, map[int]bool{}
+		nodeIDs, results := r.callNodes(ctx, owner, ranges, indexesByNode, maxSize-len(page))
+		for callIndex, result := range results {
 			if page = append(page, result.Text...); result.Failure != "" {
 				failure = errors.New(result.Failure)
 			}
 			for _, storeID := range result.FailedStoreIDs {
 				isFailed[storeID] = true
 			}
+			indexes := indexesByNode[nodeIDs[callIndex]]
+			for _, index := range indexes[max(len(indexes)-result.OmittedCount, 0):] {
+				isOmitted[index] = true
+			}
 		}
-		// The page already has the partition's other stores.
+		// A node that has used up its part is asked again while the others leave a quarter of the page free.
+		mayRefill := isEarly && len(page) < maxSize/4*3
+		hasFailed := func(index int) bool { return isFailed[ranges[index].StoreID] }
 		for partition, unanswered := range pending {
-			unanswered.indexes = slices.DeleteFunc(unanswered.indexes, func(index int) bool { return !isFailed[ranges[index].StoreID] })
+			unanswered.indexes = slices.DeleteFunc(unanswered.indexes, func(index int) bool { return !hasFailed(index) && (!mayRefill || !isOmitted[index]) })
 			if len(unanswered.indexes) == 0 {
 				delete(pending, partition)
+			} else if slices.ContainsFunc(unanswered.indexes, hasFailed) {
+				unanswered.nodeIDs = unanswered.nodeIDs[1:]
 			}
 		}
 	}
@@ -149,13 +161,14 @@ func (r *batchReader) readPage(ctx context.Context, owner string, ranges []apiwi
 	return append(bytes.TrimSuffix(page, []byte(",")), "]}\n"...), nil
 }
 
-// callNodes divides maxSize among the nodes. Only the one with the earliest range may exceed its part, so each page makes progress.
-func (r *batchReader) callNodes(ctx context.Context, owner string, ranges []apiwire.StoreRange, indexesByNode map[uint64][]int, maxSize int) []batchResult {
+// callNodes divides maxSize among the nodes. Only the one with the earliest range may exceed its part, so each round makes progress.
+// It sorts the indexes of each node. results[i] is the answer of nodeIDs[i].
+func (r *batchReader) callNodes(ctx context.Context, owner string, ranges []apiwire.StoreRange, indexesByNode map[uint64][]int, maxSize int) (nodeIDs []uint64, results []batchResult) {
 	for _, indexes := range indexesByNode {
 		slices.Sort(indexes)
 	}
-	nodeIDs := slices.SortedFunc(maps.Keys(indexesByNode), func(a, b uint64) int { return cmp.Compare(indexesByNode[a][0], indexesByNode[b][0]) })
-	results := make([]batchResult, len(nodeIDs))
+	nodeIDs = slices.SortedFunc(maps.Keys(indexesByNode), func(a, b uint64) int { return cmp.Compare(indexesByNode[a][0], indexesByNode[b][0]) })
+	results = make([]batchResult, len(nodeIDs))
 	var calls sync.WaitGroup
 	for callIndex, nodeID := range nodeIDs {
 		call := batchCall{Owner: []byte(owner), MaxSize: maxSize / len(nodeIDs), MayExceed: callIndex == 0}
@@ -176,5 +189,5 @@ func (r *batchReader) callNodes(ctx context.Context, owner string, ranges []apiw
 		})
 	}
 	calls.Wait()
-	return results
+	return nodeIDs, results
 }

@@ -45,6 +45,8 @@ type batchResult struct {
 	// FailedStoreIDs lists the stores that another replica should serve. Failure is the cause for one.
 	FailedStoreIDs []string `json:"failed_store_ids"`
 	Failure        string   `json:"failure"`
+	// OmittedCount is the number of ranges at the end of the call that MaxSize has left unread.
+	OmittedCount int `json:"omitted_count"`
 }
 
 // batchReplica answers from this node's replicas, after one read barrier for each partition, because a replica may
@@ -129,8 +131,14 @@ func (a *batchAnswer) addRanges(ctx context.Context, ranges []apiwire.StoreRange
 			} else if err != nil {
 				a.FailedStoreIDs, a.Failure = append(a.FailedStoreIDs, current.StoreID), err.Error()
 			}
+			// In a later pass, ranges lacks those that have their answer.
+			if a.isFull = a.isFull || len(a.Text) >= a.MaxSize; a.isFull && len(ranges) == len(a.Ranges) {
+				if a.OmittedCount = len(ranges) - index - 1; err == nil && len(a.Text) == startSize {
+					a.OmittedCount++
+				}
+			}
 			// Old cursors can make a small page expensive.
-			a.isFull = a.isFull || len(a.Text) >= a.MaxSize || len(a.Text) > 0 && a.readSize > 16*maxBatchPageSize
+			a.isFull = a.isFull || len(a.Text) > 0 && a.readSize > 16*maxBatchPageSize
 		}
 		return a.readSize + len(a.Text), nil
 	})
