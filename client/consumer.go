@@ -28,6 +28,8 @@ type consumer struct {
 	yield    func(Message, error) bool
 	// lastSignal is MessageCaughtUp, MessageStale or empty.
 	lastSignal MessageKind
+	// isTokenRejected describes the latest failure.
+	isTokenRejected bool
 }
 
 // newStream returns an iterator that calls run with a new consumer, whose
@@ -85,11 +87,16 @@ func (c *consumer) waitAfterFailure(endpoint *endpoint, err error) error {
 	if errors.Is(err, errConsumerStopped) || c.ctx.Err() != nil || hasSyncStopped || endpoint.isPermanent(err) {
 		return err
 	}
+	// The first failure after a token's expiry is only the end of the response.
+	wasTokenRejected := c.isTokenRejected
+	if c.isTokenRejected = isAuthenticationError(exposeServerError(err)); c.isTokenRejected && !wasTokenRejected {
+		c.lastSignal = ""
+	}
 	if err := c.signal(MessageStale, err.Error()); err != nil {
 		return err
 	}
 	select {
-	case <-time.After(getBackoff(4)):
+	case <-time.After(getBackoff(maxReadBackoffExponent)):
 		return nil
 	case <-c.ctx.Done():
 		return context.Cause(c.ctx)

@@ -27,6 +27,8 @@ const (
 	// fails or a stream reports that it is stale. It covers an election.
 	readRetryTimeout = 5 * time.Second
 	idleTimeout      = 30 * time.Second
+	// maxReadBackoffExponent bounds the argument of getBackoff between the attempts of a stream or a feed.
+	maxReadBackoffExponent = 4
 )
 
 var errTokenSource = errors.New("token source failed")

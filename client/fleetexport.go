@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/parallel"
@@ -57,7 +56,8 @@ func (e *ExportError) Error() string { return fmt.Sprintf("export store %q: %v",
 func (e *ExportError) Unwrap() error { return e.Err }
 
 // Export yields every event of the selected stores exactly once and in each store's order, and then new
-// ones as they commit. While the cluster is unreachable, it keeps trying. An error is the last item.
+// ones as they commit. While the cluster is unreachable, it keeps trying, but not while it rejects the tokens.
+// An error is the last item.
 func (c *Cluster) Export(ctx context.Context, options ExportOptions) iter.Seq2[ExportBatch, error] {
 	return func(yield func(ExportBatch, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -80,12 +80,13 @@ type export struct {
 	*Cluster
 	cursors map[string]eventlog.Cursor
 	// ranges holds what remains of the feed's current page, in the order in which it is read.
-	ranges []apiwire.StoreRange
+	ranges  []apiwire.StoreRange
+	retries retryState
 }
 
 func (c *Cluster) readBatches(ctx context.Context, options ExportOptions) iter.Seq2[ExportBatch, error] {
 	return func(yield func(ExportBatch, error) bool) {
-		e := &export{Cluster: c, cursors: make(map[string]eventlog.Cursor, len(options.StoreCursors))}
+		e := &export{Cluster: c, cursors: make(map[string]eventlog.Cursor, len(options.StoreCursors)), retries: retryState{endpoint: c.shared}}
 		for storeID, token := range options.StoreCursors {
 			cursor, err := eventlog.ParseCursor(token)
 			if e.cursors[storeID] = cursor; err != nil {
@@ -93,13 +94,11 @@ func (c *Cluster) readBatches(ctx context.Context, options ExportOptions) iter.S
 				return
 			}
 		}
-		// The feed does not name a store that a restore has lost. A restore begins with an outage.
-		var areCursorsVerified atomic.Bool
 		feedCursor := options.After
-		pages := c.readStorePages(ctx, apiwire.StoreChangesPath, options.StoreListOptions, apiwire.MaxBatchStoreCount, func(error) { areCursorsVerified.Store(false) })
+		pages := c.readStorePages(ctx, apiwire.StoreChangesPath, options.StoreListOptions, apiwire.MaxBatchStoreCount, nil)
 		for page, err := range readAheadItems(ctx, pages) {
-			if e.addPage(page); !areCursorsVerified.Swap(true) {
-				e.addVerifications(options.StoreListOptions)
+			if e.addPage(page); page.Relisted != nil {
+				e.addVerifications(options.StoreListOptions, page.Relisted)
 			}
 			for err == nil && len(e.ranges) > 0 {
 				var stores []StoreEvents
@@ -118,7 +117,7 @@ func (c *Cluster) readBatches(ctx context.Context, options ExportOptions) iter.S
 	}
 }
 
-// addPage skips the stores that the feed repeats without a change.
+// addPage adds a range for each store that has events or a cursor.
 func (e *export) addPage(page StorePage) {
 	isAdded := make(map[string]bool, len(page.Stores))
 	for _, head := range slices.Backward(page.Stores) {
@@ -135,21 +134,22 @@ func (e *export) addPage(page StorePage) {
 		case head.HeadSeq > cursor.Seq:
 			added.UntilSeq = &head.HeadSeq
 			e.ranges = append(e.ranges, added)
-		case head.HeadSeq < cursor.Seq:
-			// The store is deleted or restored, or the page is older than the cursor. The read tells which.
+		case hasCursor:
+			// The store is deleted or restored, or the page is a repetition or older than the cursor. The read tells which.
+			added.UntilSeq = &cursor.Seq
 			e.ranges = append(e.ranges, added)
 		}
 	}
 }
 
-// addVerifications adds an empty range for each other store with a cursor.
-func (e *export) addVerifications(selection StoreListOptions) {
+// addVerifications adds an empty range for each other store of partitions that has a cursor, because the feed names no lost store.
+func (e *export) addVerifications(selection StoreListOptions, partitions *apiwire.PartitionSet) {
 	isAdded := make(map[string]bool, len(e.ranges))
 	for _, added := range e.ranges {
 		isAdded[added.StoreID] = true
 	}
 	for storeID, cursor := range e.cursors {
-		if !isAdded[storeID] && strings.HasPrefix(storeID, selection.Prefix) && selection.Shard.Contains(storeID) {
+		if partitions.Contains(storeID) && !isAdded[storeID] && strings.HasPrefix(storeID, selection.Prefix) && selection.Shard.Contains(storeID) {
 			e.ranges = append(e.ranges, apiwire.StoreRange{StoreID: storeID, Cursor: &cursor, UntilSeq: &cursor.Seq})
 		}
 	}
@@ -158,8 +158,7 @@ func (e *export) addVerifications(selection StoreListOptions) {
 // readStores makes one request. The stores that it leaves incomplete go last, so that a long history delays no other.
 func (e *export) readStores(ctx context.Context) (stores []StoreEvents, failure error) {
 	answers, err := e.shared.getAPI().ReadBatch(ctx, e.ranges)
-	if err != nil && ctx.Err() == nil && !e.shared.isPermanent(err) {
-		time.Sleep(getBackoff(0))
+	if e.retries.waitForRetry(ctx, err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, exposeServerError(err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wistera/lineal/internal/device/snapshotsync"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (
@@ -69,6 +70,7 @@ type snapshotWorker struct {
 }
 
 type workerStore struct {
+	generation      eventlog.StoreGeneration
 	headSeq, dueSeq uint64
 	checkTime       time.Time
 	hasTask         bool
@@ -118,7 +120,7 @@ func (w *snapshotWorker) recordHead(ctx context.Context, head StoreHead) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	store := w.stores[head.StoreID]
-	if store != nil && head.HeadSeq < store.headSeq {
+	if store != nil && (head.HeadSeq < store.headSeq || head.Generation != store.generation) {
 		// The store was deleted or restored.
 		delete(w.stores, head.StoreID)
 		store = nil
@@ -127,7 +129,7 @@ func (w *snapshotWorker) recordHead(ctx context.Context, head StoreHead) {
 		return
 	}
 	if store == nil {
-		store = &workerStore{}
+		store = &workerStore{generation: head.Generation}
 		w.stores[head.StoreID] = store
 	}
 	store.headSeq = head.HeadSeq

@@ -23,3 +23,13 @@ func TestSnapshotWorkerReportsAFeedThatMakesNoProgress(t *testing.T) {
 	}})
 	assert.ErrorContains(t, receiveValue(t, failures), "414")
 }
+
+func TestSnapshotWorkerPublishesAgainForAnotherHistoryOfEqualLength(t *testing.T) {
+	t.Parallel()
+	server, replaceCluster := startReplacedCluster(t, newNotes(minTestBacklog), newNotes(minTestBacklog))
+	published := make(chan client.PublishedSnapshot, 2)
+	startWorker(t, server, client.SnapshotWorkerOptions{Reduce: reduce, OnPublished: func(snapshot client.PublishedSnapshot) { published <- snapshot }})
+	former := receiveValue(t, published)
+	replaceCluster()
+	assert.NotEqual(t, former.Cursor, receiveValue(t, published).Cursor)
+}

@@ -20,7 +20,7 @@ type storesCommand struct {
 }
 
 func (c *storesCommand) Run(ctx context.Context) error {
-	client, err := c.newClient()
+	client, err := c.newReadClient(c.Follow)
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,6 @@ func (c *storesCommand) Run(ctx context.Context) error {
 			break
 		}
 		for _, store := range page.Stores {
-			store.Generation = 0 // The lines of the list and of the feed have the same members.
 			err = errors.Join(err, encoder.Encode(store))
 		}
 		if err = errors.Join(err, output.Flush()); err == nil && c.CursorFile != "" {

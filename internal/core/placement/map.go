@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/wistera/lineal/internal/core/replication"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const (
@@ -208,7 +207,7 @@ func (m *Map) FindPartition(storeID string) uint64 { return FindPartition(storeI
 
 // FindPartition returns the partition of a store in a cluster with partitionCount partitions.
 func FindPartition(storeID string, partitionCount int) uint64 {
-	return xxh3.HashString(storeID) % uint64(partitionCount)
+	return eventlog.FindPartition(storeID, partitionCount)
 }
 
 // findGroupIndex returns the index of group in m.groups, or -1.

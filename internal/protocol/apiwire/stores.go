@@ -3,6 +3,7 @@ package apiwire
 import (
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -68,4 +69,20 @@ type StorePage struct {
 	Cursor string      `json:"cursor"`
 	// HasMore is false at the end of the list, and when the feed has reached the present.
 	HasMore bool `json:"has_more"`
+	// Relisted is nil unless the feed begins to list partitions from their start. It names no store that a
+	// partition has lost, so a reader must check its cursors of these partitions.
+	Relisted *PartitionSet `json:"relisted,omitempty"`
+}
+
+// PartitionSet selects some of the Count partitions of a cluster.
+type PartitionSet struct {
+	Count int `json:"partition_count"`
+	// Indexes is in ascending order.
+	Indexes []uint64 `json:"partitions"`
+}
+
+// Contains reports whether one of the partitions holds the store.
+func (s *PartitionSet) Contains(storeID string) bool {
+	_, isFound := slices.BinarySearch(s.Indexes, eventlog.FindPartition(storeID, max(s.Count, 1)))
+	return isFound
 }

@@ -1,10 +1,11 @@
 // The list of stores and the feed of changed stores (docs/stores.md).
 import type { Reader, Server } from "./api.js";
 import { sleep, throwIfAborted } from "./async.js";
-import { LinealError } from "./errors.js";
+import { hasCode, LinealError, ServerError } from "./errors.js";
+import { MAX_BACKOFF_EXPONENT } from "./store/consumer.js";
 import { ServerReader } from "./store/server-reader.js";
 import { Endpoint } from "./transport/endpoint.js";
-import { HttpClient, type Parameters } from "./transport/http.js";
+import { HttpClient, type Parameters, RETRY_TIMEOUT_MS } from "./transport/http.js";
 import { getBackoffMs } from "./transport/redial.js";
 import { RemoteLog } from "./transport/remote-log.js";
 import type { Untyped, WaitOptions } from "./types.js";
@@ -17,6 +18,8 @@ export interface StoreHead {
   readonly storeId: string;
   readonly headSeq: number;
   readonly isDeleted: boolean;
+  /** Is set in the feed, unless the store is deleted. While it stays the same, the store's log only grows. */
+  readonly generation?: string | undefined;
 }
 
 /** A part of the list of stores or of the feed of changed stores. It may be empty. */
@@ -25,6 +28,8 @@ export interface StorePage {
   readonly cursor: string;
   /** Is false at the end of the list, and once the feed has reached the present. */
   readonly hasMore: boolean;
+  /** The feed begins to list some partitions from their start. It names no store that they have lost. */
+  readonly isRelisting: boolean;
 }
 
 export interface StoreListOptions extends WaitOptions {
@@ -40,7 +45,8 @@ export interface Cluster {
   listStores(options?: StoreListOptions): AsyncGenerator<StorePage, void>;
   /**
    * Yields every store, and then each store whenever it has changed. It may repeat a store, as after
-   * a change of leaders, but misses none. While the cluster is unreachable, it keeps trying.
+   * a change of leaders, but misses none that exists. While the cluster is unreachable, it keeps trying,
+   * but it throws `unauthenticated` once the cluster has rejected the tokens for several seconds.
    */
   watchStores(options?: StoreListOptions): AsyncGenerator<StorePage, void>;
   createReader<Events = Untyped>(storeId: string): Reader<Events>;
@@ -63,7 +69,7 @@ export function createClusterEndpoint(server: Server): Endpoint {
   return new Endpoint("*", server);
 }
 
-/** Calls onRetry each time that the feed has failed for several seconds. */
+/** Calls onRetry for each failure of the feed. Without it, rejected tokens end the feed, as nobody would learn of them. */
 export async function* readStorePages(
   endpoint: Endpoint,
   isFeed: boolean,
@@ -72,6 +78,8 @@ export async function* readStorePages(
 ): AsyncGenerator<StorePage, void> {
   const client = new HttpClient(endpoint);
   const resource = isFeed ? "/v1/store-changes" : "/v1/stores";
+  let failureCount = 0;
+  let rejectionTime: number | undefined;
   for (let hasMore = true; hasMore || isFeed;) {
     const values = { prefix, cursor: after ?? "", wait_ms: hasMore ? 0 : FEED_WAIT_MS };
     const parameters: Parameters = Object.entries(values).filter(([, value]) => value);
@@ -79,24 +87,34 @@ export async function* readStorePages(
       .requestValue({ resource, parameters, signal }, parseStorePage)
       .catch(async (error) => {
         throwIfAborted(signal);
-        if (!isFeed || client.isPermanent(error)) throw error;
+        const now = performance.now();
+        rejectionTime =
+          error instanceof ServerError && hasCode(error, "unauthenticated") ? (rejectionTime ?? now) : undefined;
+        const isRejected = !onRetry && now - (rejectionTime ?? now) > RETRY_TIMEOUT_MS;
+        if (!isFeed || isRejected || client.isPermanent(error)) throw error;
         onRetry?.(error);
-        await sleep(getBackoffMs(0), signal);
+        await sleep(getBackoffMs(Math.min(failureCount++, MAX_BACKOFF_EXPONENT)), signal);
         return undefined;
       });
     if (!page) continue;
-    [after, hasMore] = [page.cursor, page.hasMore];
+    [after, hasMore, failureCount, rejectionTime] = [page.cursor, page.hasMore, 0, undefined];
     yield page;
   }
 }
 
 function parseStorePage(text: string): StorePage {
-  const { stores, cursor, has_more: hasMore } = JSON.parse(text);
+  const { stores, cursor, has_more: hasMore, relisted } = JSON.parse(text);
   if (typeof hasMore !== "boolean") throw new Error("has_more is missing");
-  const heads: { store_id: string; head_seq: number; is_deleted?: boolean }[] = stores ?? [];
+  const heads: { store_id: string; head_seq: number; is_deleted?: boolean; generation?: string }[] = stores ?? [];
   return {
-    stores: heads.map((head) => ({ storeId: head.store_id, headSeq: head.head_seq, isDeleted: !!head.is_deleted })),
+    stores: heads.map((head) => ({
+      storeId: head.store_id,
+      headSeq: head.head_seq,
+      isDeleted: !!head.is_deleted,
+      generation: head.generation,
+    })),
     cursor,
     hasMore,
+    isRelisting: !!relisted,
   };
 }

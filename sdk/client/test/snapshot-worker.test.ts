@@ -78,8 +78,54 @@ test("the list and the feed name the stores of a prefix, and the feed resumes ac
   const change = findChange();
   await node.restart();
   await node.seed("crew/2", 1);
-  expect(await change).toEqual({ storeId: "crew/2", headSeq: 3, isDeleted: false });
+  expect(await change).toEqual({ storeId: "crew/2", headSeq: 3, isDeleted: false, generation: expect.any(String) });
   expect((await cluster.createReader("crew/2").readPage()).messages).toHaveLength(3);
+});
+
+test("the feed marks a new listing, and the worker publishes again for another history of equal length", async () => {
+  const [former, current] = [await startOwnNode(), await startOwnNode()];
+  for (const node of [former, current]) await node.seed("a", 10);
+  let target = former;
+  const server = {
+    urls: [former.url],
+    fetch: (url: string, init: RequestInit) => fetch(url.replace(former.url, target.url), init),
+  };
+  const observed = startWorker(former.url, { server });
+  let after: string | undefined;
+  const readPage = async () => {
+    const { value } = await createCluster(server).watchStores({ after }).next();
+    after = value?.cursor;
+    return value;
+  };
+  await expect.poll(readPage).toMatchObject({ isRelisting: false, hasMore: false });
+  await expect.poll(() => observed.seqs.a).toBe(10);
+  [observed.seqs, target] = [{}, current];
+  await former.seed("other", 1);
+  expect(await readPage()).toMatchObject({ isRelisting: true });
+  await expect.poll(() => observed.seqs.a).toBe(10);
+});
+
+test("rejected tokens end the feed, and are the reason of a stale stream", async () => {
+  const storeId = createStoreId();
+  await getNode().seed(storeId, 1);
+  const createExpiringCluster = (respondFirst: typeof fetch) => {
+    let requestCount = 0;
+    const error = { code: "unauthenticated", message: "the token has expired" };
+    const reject = () => Response.json({ error }, { status: 401, headers: { "Lineal-Node": "1" } });
+    return createCluster({
+      urls: [getNode().url],
+      getToken: () => "fixed",
+      fetch: async (url, init) => (++requestCount === 1 ? respondFirst(url, init) : reject()),
+    });
+  };
+  await expect(collect(createExpiringCluster(fetch).watchStores())).rejects.toMatchObject({ code: "unauthenticated" });
+
+  const endAtHead: typeof fetch = (url, init) => fetch(String(url).replace("until=never", "until=head"), init);
+  const reasons: string[] = [];
+  const reader = createExpiringCluster(endAtHead).createReader(storeId);
+  for await (const message of reader.stream({ isLive: true, filter: { types: ["none"] } }))
+    if (message.kind === "stale" && reasons.push(message.reason) === 2) break;
+  expect(reasons).toEqual([expect.stringContaining("stream ended"), expect.stringContaining("token has expired")]);
 });
 
 test("the worker renews the snapshots that are due, each from the previous one", async () => {

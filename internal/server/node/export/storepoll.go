@@ -28,6 +28,8 @@ type storePoll struct {
 	*storeLister
 	cursor *storeCursor
 	stores []apiwire.StoreHead
+	// startedPartitions are those whose listing begins with this page.
+	startedPartitions []uint64
 	// hasProgressed means that the page is worth returning even without stores.
 	hasProgressed  bool
 	hasMoreChanges bool
@@ -50,7 +52,12 @@ func (p *storePoll) readPage(ctx context.Context, limit int) (apiwire.StorePage,
 	if unansweredCount > 0 && len(p.stores) == 0 && !p.hasProgressed {
 		return apiwire.StorePage{}, fmt.Errorf("%d partitions have no reachable leader: %w", unansweredCount, backend.ErrUnavailable)
 	}
-	return apiwire.StorePage{Stores: append([]apiwire.StoreHead{}, p.stores...), HasMore: unansweredCount > 0 || p.hasMoreChanges}, nil
+	page := apiwire.StorePage{Stores: append([]apiwire.StoreHead{}, p.stores...), HasMore: unansweredCount > 0 || p.hasMoreChanges}
+	if p.cursor.IsFeed && len(p.startedPartitions) > 0 {
+		slices.Sort(p.startedPartitions)
+		page.Relisted = &apiwire.PartitionSet{Count: len(p.cursor.Partitions), Indexes: slices.Compact(p.startedPartitions)}
+	}
+	return page, nil
 }
 
 // listPartitions finishes the partly listed partitions before it starts others. A call leaves at
@@ -152,6 +159,11 @@ func (p *storePoll) acceptResult(result storeResult, isPending map[uint64]bool) 
 	for _, store := range result.Stores {
 		if isPending[current.FindPartition(store.StoreID)] && strings.HasPrefix(store.StoreID, p.cursor.Prefix) && (p.cursor.IsFeed || !store.IsDeleted) {
 			p.stores = append(p.stores, store)
+		}
+	}
+	for _, partition := range result.StartedPartitions {
+		if isPending[partition] {
+			p.startedPartitions, p.hasProgressed = append(p.startedPartitions, partition), true
 		}
 	}
 	for partition, position := range result.Positions {

@@ -29,7 +29,7 @@ func newTestPoll(t *testing.T, isFeed bool, readStores rpc.Procedure[storeCall, 
 	return &storePoll{storeLister: &storeLister{env: env, readStores: readStores}, cursor: &storeCursor{IsFeed: isFeed, Partitions: make([]partitionPosition, 1)}}
 }
 
-var listedResult = storeResult{[]apiwire.StoreHead{{StoreID: "crew", HeadSeq: 1}}, map[uint64]partitionPosition{0: {IsListed: true}}}
+var listedResult = storeResult{Stores: []apiwire.StoreHead{{StoreID: "crew", HeadSeq: 1}}, Positions: map[uint64]partitionPosition{0: {IsListed: true}}}
 
 func TestListTakesOneAnswerForAPartitionWithTwoLeaders(t *testing.T) {
 	poll := newTestPoll(t, false, func(context.Context, uint64, storeCall) (storeResult, error) { return listedResult, nil })

@@ -38,6 +38,8 @@ type storeResult struct {
 	Stores []apiwire.StoreHead `json:"stores"`
 	// Positions covers the partitions that the node leads.
 	Positions map[uint64]partitionPosition `json:"positions"`
+	// StartedPartitions are those that it has listed from their start.
+	StartedPartitions []uint64 `json:"started_partitions,omitempty"`
 }
 
 // storeReader answers a storeCall.
@@ -62,6 +64,9 @@ func (r *storeReader) readOwnStores(ctx context.Context, call storeCall) (storeR
 		position := result.Positions[partition]
 		if position.IsListed || len(result.Stores) == call.MaxCount {
 			continue
+		}
+		if position.isUnstarted() {
+			result.StartedPartitions = append(result.StartedPartitions, partition)
 		}
 		if result.Stores, err = r.listPartition(result.Stores, partition, &position, call); err != nil {
 			break

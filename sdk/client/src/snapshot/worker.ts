@@ -61,6 +61,7 @@ export async function runSnapshotWorker<Events = Untyped, Values = Untyped>(
 interface StoreState {
   readonly storeId: string;
   headSeq: number;
+  generation?: string | undefined;
   /** The head at which the latest snapshot is checked again. */
   dueSeq: number;
   /** The time from which any change of the store causes that check. */
@@ -108,7 +109,7 @@ class SnapshotWorker {
     }
   }
 
-  #recordHead({ storeId, headSeq, isDeleted }: StoreHead): void {
+  #recordHead({ storeId, headSeq, isDeleted, generation }: StoreHead): void {
     const store = this.#stores.get(storeId) ?? {
       storeId,
       headSeq,
@@ -123,9 +124,10 @@ class SnapshotWorker {
       this.#stores.delete(storeId);
       return;
     }
-    // A restore has shortened the log.
-    if (headSeq < store.headSeq) store.dueSeq = 0;
+    // A restore has replaced the log. A running refresh overwrites dueSeq, but not recheckTime.
+    if (headSeq < store.headSeq || generation !== store.generation) store.recheckTime = 0;
     store.headSeq = headSeq;
+    store.generation = generation;
     this.#stores.set(storeId, store);
     if (!store.isScheduled) this.#scheduleIfDue(store);
   }

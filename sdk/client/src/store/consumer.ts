@@ -4,6 +4,7 @@ import { sleep, TIME_SLICE_MS, throwIfAborted, yieldToEventLoop } from "../async
 import { getMessage, LinealError } from "../errors.js";
 import { getFirstCursor, type Subscription } from "../eventlog/subscription.js";
 import { createPosition, formatPosition, type Position, parsePosition } from "../eventstream/token.js";
+import { isAuthenticationError } from "../transport/endpoint.js";
 import type { HttpClient } from "../transport/http.js";
 import { getBackoffMs } from "../transport/redial.js";
 import type { Message, PageOptions } from "../types.js";
@@ -11,7 +12,7 @@ import type { Message, PageOptions } from "../types.js";
 const DEFAULT_PAGE_LIMIT = 100;
 /** Bounds the memory of a page, whatever its limit. */
 const MAX_PAGE_LIMIT = 10_000;
-const MAX_BACKOFF_EXPONENT = 4;
+export const MAX_BACKOFF_EXPONENT = 4;
 
 /** Lets sync and the page run during a long series of messages, which would otherwise take one task. */
 export class TimeSlice {
@@ -31,6 +32,7 @@ export class TimeSlice {
 export class Consumer {
   lastSignal: "caught_up" | "stale" | undefined;
   #failureCount = 0;
+  #isTokenRejected = false;
 
   constructor(
     /** Is undefined for the cursor HEAD, until the head is known. */
@@ -53,6 +55,10 @@ export class Consumer {
   async *waitAfterFailure(client: HttpClient, error: unknown): AsyncGenerator<Message> {
     throwIfAborted(this.signal);
     if (client.isPermanent(error)) throw error;
+    // The first failure after a token's expiry is only the end of the response.
+    const isTokenRejected = isAuthenticationError(error);
+    if (isTokenRejected && !this.#isTokenRejected) this.lastSignal = undefined;
+    this.#isTokenRejected = isTokenRejected;
     yield* this.reportFreshness(getMessage(error));
     await sleep(getBackoffMs(Math.min(this.#failureCount++, MAX_BACKOFF_EXPONENT)), this.signal);
   }

@@ -7,7 +7,7 @@ import { type Fetch, fetchWithoutDowngrade } from "./fetch.js";
 import { getBackoffMs } from "./redial.js";
 
 /** How long a request tries the addresses. It covers an election. */
-const RETRY_TIMEOUT_MS = 5000;
+export const RETRY_TIMEOUT_MS = 5000;
 /** Is longer than a node's wait for a leader and than the keep-alive interval of an event stream, 5 s each. */
 export const SILENCE_TIMEOUT_MS = 12_000;
 
