@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -60,11 +61,11 @@ func New(env *nodeenv.Environment, calls *rpc.Calls, leaders *requests.Client, l
 func (m *Service) MarkEvent(ctx context.Context, mark Mark) error {
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
-	head, err := m.leaders.ReadHead(ctx, mark.StoreID)
+	history, err := m.leaders.ReadHistory(ctx, mark.StoreID)
 	if err != nil {
 		return err
 	}
-	if mark.Seq == 0 || mark.Seq > head.Seq {
+	if head := history.Head; mark.Seq == 0 || mark.Seq > head.Seq {
 		return apiwire.NewNotFoundError("store %q has no event with seq %d; its head is %d", mark.StoreID, mark.Seq, head.Seq)
 	}
 	seqs, err := m.ReadMarks(ctx, mark.StoreID, true)
@@ -74,8 +75,13 @@ func (m *Service) MarkEvent(ctx context.Context, mark Mark) error {
 	if len(seqs) >= eventlog.MaxMarkCount {
 		return fmt.Errorf("store %q has %d marked events, the maximum: %w", mark.StoreID, len(seqs), eventlog.ErrTooLarge)
 	}
-	result, err := m.leaders.StartAppend(ctx, mark.StoreID, sequencer.AppendRequest{Records: eventlog.AppendTombstone(nil, eventlog.NewMarkKey(mark.Seq))})()
-	if err != nil {
+	request := sequencer.AppendRequest{Records: eventlog.AppendTombstone(nil, eventlog.NewMarkKey(mark.Seq)), StoreGeneration: history.Generation}
+	result, err := m.leaders.StartAppend(ctx, mark.StoreID, request)()
+	if errors.Is(err, backend.ErrGenerationChanged) {
+		// An automatic retry could mark another event.
+		message := fmt.Sprintf("store %q was restored or has lost data during the request; check its event %d, and repeat the command", mark.StoreID, mark.Seq)
+		return &apiwire.Error{Status: http.StatusConflict, Code: apiwire.CodeStateChanged, Message: message}
+	} else if err != nil {
 		return err
 	}
 	if result.Status != sequencer.AppendCommitted && result.Status != sequencer.AppendDuplicate {
