@@ -8,7 +8,6 @@ import (
 
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // Receipt stands for one committed event until its outcome is known.
@@ -87,8 +86,8 @@ func (s *Store) enqueueCommits(events []Event, isAtomic bool) ([]*Receipt, *comm
 	if s.storageErr != nil {
 		return nil, nil, s.storageErr
 	}
-	if s.isStoreDeleted {
-		return nil, nil, &ServerError{Code: wire.CodeStoreDeleted, Message: "the store is deleted, so no event can be confirmed"}
+	if err := s.getDeletionError(); err != nil {
+		return nil, nil, err
 	}
 	for _, event := range events {
 		if err := syncstate.CheckCommitScope(event.ConflictKeys, s.machineStatus.Subscription, s.requested); err != nil {

@@ -179,6 +179,39 @@ func TestDeletedStoreStopsSync(t *testing.T) {
 	require.Equal(t, 1, store.Status().PendingCount)
 }
 
+func TestStoreResumesOnceItsDeletionIsUndone(t *testing.T) {
+	t.Parallel()
+	var answer atomic.Pointer[wire.ServerMessage]
+	urls := []string{startServer(t, newFakeNode(t, func(device socket, _ *wire.Hello) { device.send(answer.Load()) }))}
+	options := client.Options{Storage: client.SQLite(newPath(t))}
+	requireDeleted := func(store *client.Store) {
+		require.ErrorContains(t, store.Status().LastError, wire.CodeStoreDeleted)
+		_, err := store.Commit(newEvent("note", 1))
+		require.ErrorContains(t, err, wire.CodeStoreDeleted)
+	}
+	deletion := newError(&wire.Error{Code: wire.CodeStoreDeleted})
+	answer.Store(deletion)
+	store := openStore(t, urls, options)
+	waitForState(t, store, client.StateStopped)
+	requireDeleted(store)
+	answer.Store(newWelcome(60_000))
+	require.NoError(t, waitForState(t, store, client.StateCatchingUp).LastError)
+	commit(t, store, newEvent("note", 1))
+
+	answer.Store(deletion)
+	store.GoOffline()
+	store.GoOnline()
+	waitForState(t, store, client.StateStopped)
+	require.NoError(t, store.Close())
+	options.StartOffline = true
+	store = openStore(t, urls, options)
+	requireDeleted(store)
+	answer.Store(newError(&wire.Error{Code: wire.CodeHistoryMismatch}))
+	store.GoOnline()
+	require.ErrorContains(t, waitForState(t, store, client.StateStopped).LastError, wire.CodeHistoryMismatch)
+	commit(t, store, newEvent("note", 2))
+}
+
 // The reply timer of a push fires late, often by more than a round trip on loopback.
 // It is serial, because a heartbeat that other tests delay by 0.25 s causes a dial too.
 func TestAnsweredPushKeepsIdleConnection(t *testing.T) {

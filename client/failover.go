@@ -169,8 +169,8 @@ func (s *Store) recordFailure(failed *connection, err error) {
 	}
 	s.updatePlanner(func(now time.Time) {
 		code := getErrorCode(err)
-		if code == wire.CodeStoreDeleted {
-			s.setStoreDeleted(true)
+		if code == wire.CodeHistoryMismatch {
+			s.resumeAfterDeletion()
 		}
 		switch {
 		case s.recordReducerError(err), errors.Is(err, syncstate.ErrSubscriptionChanged), code == wire.CodeTopicForbidden && s.releaseForbiddenKeys(failed, err):
@@ -181,8 +181,8 @@ func (s *Store) recordFailure(failed *connection, err error) {
 			s.resumeAfterFailure()
 		case code == wire.CodeHistoryMismatch || errors.Is(err, ErrHistoryMismatch):
 			s.haltForRecovery(err)
-		case code == wire.CodeStoreDeleted:
-			s.stopSync(fmt.Errorf("sync store %q: %w", s.options.StoreID, err))
+		case code == wire.CodeStoreDeleted && !s.isHaltedForDeletion():
+			s.haltForDeletion(err)
 		case s.planner.RecordFailure(now, failed.attempt, err):
 			s.removeConnection(failed.attempt, err)
 		}

@@ -84,6 +84,7 @@ func (s *Store) handleMarkMessage(connection *connection, message *wire.ServerMe
 	switch body := message.GetBody().(type) {
 	case *wire.ServerMessage_Welcome:
 		s.connectionErr = nil
+		s.resumeAfterDeletion()
 	case *wire.ServerMessage_Heartbeat:
 		if id := body.Heartbeat.GetPingId(); id != 0 {
 			connection.send(&wire.ClientMessage{Body: &wire.ClientMessage_Pong{Pong: &wire.Pong{PingId: id}}})

@@ -69,10 +69,15 @@ func (s *Store) Recover(ctx context.Context) error {
 func (s *Store) haltForRecovery(err error) {
 	s.mismatchErr = fmt.Errorf("sync store %q: %w", s.options.StoreID, err)
 	s.reducerErr, s.failedSeq, s.markedSeqs = nil, 0, nil
+	s.haltWithCause(s.mismatchErr)
+}
+
+// haltWithCause disconnects, and replaces any earlier cause of StateStopped. The caller holds the mutex.
+func (s *Store) haltWithCause(cause error) {
 	if s.halted.Err() != nil {
 		s.halted, s.halt = context.WithCancelCause(s.ctx)
 	}
-	s.halt(s.mismatchErr)
+	s.halt(cause)
 	s.disconnect()
 }
 

@@ -32,9 +32,9 @@ const (
 	// StateStale means that the node has no contact with a majority of the replicas, or that its next
 	// message is overdue.
 	StateStale ConnectionState = "stale"
-	// StateStopped means that sync has ended. LastError is ErrClosed, ErrStorage or a deleted
-	// store's *ServerError, which are final. After ErrHistoryMismatch, Recover resumes sync.
-	// After a *ReducerError, it resumes if an operator marks that event.
+	// StateStopped means that sync has ended. If LastError is ErrClosed or ErrStorage, that is final.
+	// After ErrHistoryMismatch, Recover resumes sync. It resumes by itself if an operator
+	// restores a deleted store, or marks the event of a *ReducerError.
 	StateStopped ConnectionState = "stopped"
 )
 
@@ -113,7 +113,7 @@ func (s *Store) getStatus() Status {
 		PendingCount: len(s.pending) + core.RecoveringCount, UnresolvedCount: core.UnresolvedCount, RecoveryCount: core.RecoveryCount,
 		HasSynced: progress.HasSynced, IsViewOutdated: s.rebuildView != nil, UnrecoverableCount: core.UnrecoverableCount,
 		PassedEventCount: len(s.passedEvents), StaleDecisionCount: core.StaleDecisionCount,
-		LastError: cmp.Or(s.storageErr, context.Cause(s.ctx), s.mismatchErr, s.reducerErr, s.callbackErr, s.connectionErr, core.PushError, s.skippedEventsErr),
+		LastError: cmp.Or(s.storageErr, context.Cause(s.ctx), s.mismatchErr, s.getDeletionError(), s.reducerErr, s.callbackErr, s.connectionErr, core.PushError, s.skippedEventsErr),
 	}
 	if code := getErrorCode(cmp.Or(s.connectionErr, core.PushError)); status.PendingCount > 0 {
 		status.IsDeferred = code == wire.CodeOverloaded || code == wire.CodeRateLimited

@@ -258,7 +258,7 @@ func (s *Store) observeMessage(connection *connection, message *wire.ServerMessa
 	switch body := message.GetBody().(type) {
 	case *wire.ServerMessage_Welcome:
 		s.connectionErr, s.isTopicForbidden = nil, false
-		s.setStoreDeleted(false)
+		s.resumeAfterDeletion()
 		connection.rights.limits = parseTokenLimits(connection.hello.GetToken(), s.options.StoreID)
 		if savedNode := failover.EncodeSavedNode(s.endpoint.urls, connection.attempt.URL); savedNode != s.header.SavedNode {
 			s.header.SavedNode = savedNode

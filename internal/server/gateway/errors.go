@@ -13,6 +13,9 @@ import (
 	"github.com/wistera/lineal/internal/server/auth"
 )
 
+// deletedStoreRetryDelay paces the devices that wait for the revival of their store.
+const deletedStoreRetryDelay = 5 * time.Second
+
 // ErrConnectionLimit refuses a connection beyond Config.MaxConnectionCount.
 var ErrConnectionLimit = errors.New("the node is at its limit")
 
@@ -47,7 +50,7 @@ func encodeError(err error) *wire.Error {
 	case errors.Is(err, auth.ErrForbidden):
 		message.Code = wire.CodeForbidden
 	case errors.Is(err, backend.ErrStoreDeleted):
-		message.Code = wire.CodeStoreDeleted
+		message.Code, message.RetryAfterMs = wire.CodeStoreDeleted, uint32(deletedStoreRetryDelay.Milliseconds())
 	case errors.Is(err, backend.ErrUnavailable):
 		message.Code = wire.CodeUnavailable
 	case errors.Is(err, eventlog.ErrHistoryMismatch):

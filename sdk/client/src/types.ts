@@ -257,8 +257,8 @@ export type ConnectionState =
   /** The node has no contact with a majority of the replicas, or its next message is overdue. */
   | "stale"
   /**
-   * Sync has ended for good: `closed`, `storage`, `newer_version` or `store_deleted`.
-   * After `history_mismatch`, recover resumes it. After `reducer`, it resumes if an operator marks the event.
+   * Sync has ended for good: `closed`, `storage` or `newer_version`. After `history_mismatch`, recover resumes it.
+   * After `reducer` or `store_deleted`, it resumes if an operator marks the event or restores the store.
    */
   | "stopped";
 

@@ -338,6 +338,44 @@ test("a deleted store refuses commits, also offline, until a node has the store 
   expect(store.getStatus().seq).toBe(2);
 });
 
+test("a device resumes once its store is revived, and keeps the removed events as unresolved", async () => {
+  const [storeId, node, backup] = [createStoreId(), await startOwnNode(), createTemporaryPath("backup")];
+  const [storage, url] = [createStorage(), `--url=${node.url}`];
+  const observer = await openDevice(storeId, node.url);
+  let author = await openDevice(storeId, node.url, { storage });
+  await confirmEvents(author, createOrder(1));
+  await observer.waitUntilSynced();
+  await runLineal("backup", backup, url);
+  await runLineal("admin", "delete-store", storeId, "--yes", url);
+  await expect.poll(() => [observer, author].map((store) => store.getStatus().state)).toEqual(["stopped", "stopped"]);
+  await author.close();
+  author = await openDevice(storeId, node.url, { storage, startOffline: true });
+  expect(author.getStatus()).toMatchObject({ state: "offline", lastError: { code: "store_deleted" } });
+
+  await runLineal("restore", backup, `--store=${storeId}`, "--until=2000-01-01T00:00:00Z", url);
+  author.goOnline();
+  await expect.poll(() => author.getStatus().lastError?.code).toBe("history_mismatch");
+  await author.commit(createOrder(2));
+  await author.recover();
+  await author.waitUntilSynced();
+  expect(author.getStatus()).toMatchObject({ seq: 1, unresolvedCount: 1, lastError: undefined });
+  await expect.poll(() => observer.getStatus().lastError?.code, { timeout: 30_000 }).toBe("history_mismatch");
+});
+
+test("a running device becomes live again once its deleted store is restored", async () => {
+  const [storeId, node, backup] = [createStoreId(), await startOwnNode(), createTemporaryPath("backup")];
+  const store = await openDevice(storeId, node.url);
+  await confirmEvents(store, createOrder(1));
+  await runLineal("backup", backup, `--url=${node.url}`);
+  await runLineal("admin", "delete-store", storeId, "--yes", `--url=${node.url}`);
+  await expect.poll(() => store.getStatus()).toMatchObject({ state: "stopped", lastError: { code: "store_deleted" } });
+  await runLineal("restore", backup, `--store=${storeId}`, `--url=${node.url}`);
+  await expect
+    .poll(() => store.getStatus(), { timeout: 30_000 })
+    .toMatchObject({ state: "live", lastError: undefined });
+  await confirmEvents(store, createOrder(2));
+});
+
 describe("a new storage of the same client", () => {
   const getNode = shareNode();
 

@@ -431,7 +431,6 @@ export class Replica {
 
   /** Records the result of the owner's machine.flush. If hasOutcomeCallback, each outcome waits for completeOutcomes. */
   applyEffects({ confirmed, ownEvents, checkpoint }: Effects, hasOutcomeCallback = false): void {
-    if (this.machine.isWelcomed) this.setStoreDeleted(false);
     this.own.add(ownEvents);
     for (const { bytes, isFromOtherStorage } of ownEvents) {
       if (!isFromOtherStorage) continue;

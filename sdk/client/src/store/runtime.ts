@@ -9,7 +9,7 @@ import {
   throwIfAborted,
   yieldToEventLoop,
 } from "../async.js";
-import { LinealError } from "../errors.js";
+import { LinealError, ServerError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import { areValuesEqual } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
@@ -73,6 +73,7 @@ const INITIAL_LINK: LinkState = {
 export class DeviceRuntime {
   readonly notifier = new Notifier();
   readonly saver: Saver;
+  readonly deletionError = new ServerError({ code: "store_deleted", message: "the store is deleted" });
   readonly headReads = new HeadReads(
     () => this.#syncer,
     (message) => this.#tabs.send(message),
@@ -381,10 +382,7 @@ export class DeviceRuntime {
         backfill.startIfNeeded();
         this.headReads.resolveAnswered();
       },
-      onFatalError: (error: LinealError) => {
-        if (error.code === "store_deleted") this.replica.setStoreDeleted(true);
-        this.#stop(error);
-      },
+      onFatalError: (error: LinealError) => this.#stop(error),
     };
     const syncer = new Syncer(this.replica.machine, this.rebuilder, this.endpoint, host, signal, this.#isSyncDisabled);
     this.#syncer = syncer;
@@ -646,6 +644,7 @@ export class DeviceRuntime {
     const syncedTimes = [linkSyncedAt, (!this.#syncer && progress.syncedAt) || 0].filter((time) => time <= Date.now());
     const snapshotProgress = state === "catching_up" ? link.snapshotProgress : undefined;
     const lag = headSeq - cursor.seq;
+    const syncError = this.replica.isStoreDeleted && link.state !== "stopped" ? this.deletionError : link.error;
     return {
       state: state === "live" ? getStateAtHead(link.error?.code) : state,
       url: state === "stopped" || state === "offline" ? undefined : link.url,
@@ -672,7 +671,7 @@ export class DeviceRuntime {
       staleDecisionCount: link.staleDecisionCount,
       isOwner: this.#syncer !== undefined || !this.saver.state.database.tabs,
       isStoragePersistent: this.saver.state.database.isPersistent ?? true,
-      lastError: this.saver.error ?? this.stopSignal.reason ?? link.error ?? this.saver.quotaError,
+      lastError: this.saver.error ?? this.stopSignal.reason ?? syncError ?? this.saver.quotaError,
     };
   }
 

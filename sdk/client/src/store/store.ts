@@ -1,6 +1,6 @@
 import type { Receipt, Store } from "../api.js";
 import { raceSignal, throwIfAborted } from "../async.js";
-import { LinealError, ServerError } from "../errors.js";
+import { LinealError } from "../errors.js";
 import { formatCursor } from "../eventlog/cursor.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { parseTopics } from "../eventlog/subscription.js";
@@ -74,8 +74,7 @@ export class LocalStore implements Store {
     const { replica, saver, isClosed, options } = this.#runtime;
     if (isClosed) throw new LinealError("closed", `store "${this.storeId}" is closed`);
     if (saver.error) throw saver.error;
-    if (replica.isStoreDeleted)
-      throw new ServerError({ code: "store_deleted", message: `store "${this.storeId}" is deleted` });
+    if (replica.isStoreDeleted) throw this.#runtime.deletionError;
     const [ids, pendingCount] = [{ ...this.#ids }, replica.pending.length + this.#unsavedCount];
     const records = (isAtomic ? [events] : events.map((event) => [event])).flatMap((members, index) =>
       encodeCommit(ids, members, this.clientId, pendingCount + index),

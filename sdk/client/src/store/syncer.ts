@@ -72,6 +72,7 @@ export interface SyncerHost {
     readonly savedNode: string;
     setSignedHead(signedHead: string): void;
     setSavedNode(savedNode: string): void;
+    setStoreDeleted(isDeleted: boolean): void;
   };
   listPendingIds(): string[];
   /** Resolves once the machine has the commits that this tab has accepted so far. Returns undefined if it has them. */
@@ -105,6 +106,8 @@ export class Syncer {
   #isUnmarked = false;
   /** Keeps the device disconnected until a recovery. It is not stored, because its cause may be a wrong URL. */
   mismatchError: LinealError | undefined;
+  /** Counts as a stop, but the device keeps dialing, because an operator can restore the store. */
+  #deletionError: LinealError | undefined;
   /** What operators see. It stays after the error is overcome. */
   #reportedError = "";
   #reportedPassCount = 0;
@@ -158,7 +161,7 @@ export class Syncer {
     const { machine } = this;
     const snapshotProgress = this.host.snapshots.progress;
     let state: ConnectionState = this.#isStale ? "stale" : "catching_up";
-    if (this.mismatchError) state = "stopped";
+    if (this.mismatchError || this.#deletionError) state = "stopped";
     else if (this.#reducerError && (this.#isUnmarked || this.#isOffline)) state = "stopped";
     else if (this.#isOffline) state = "offline";
     else if (!machine.isWelcomed && !this.rebuilder.isReading && snapshotProgress === undefined)
@@ -177,6 +180,7 @@ export class Syncer {
       staleDecisionCount: machine.staleDecisionCount,
       error:
         this.mismatchError ??
+        this.#deletionError ??
         this.#reducerError ??
         this.host.callbacks.error ??
         this.#error ??
@@ -276,9 +280,18 @@ export class Syncer {
     };
   }
 
+  #setDeletionError(error: LinealError | undefined): void {
+    this.#deletionError = error && (this.#deletionError ?? error);
+    this.host.replica.setStoreDeleted(!!error);
+  }
+
   #handleFailure(error: LinealError): void {
+    if (error.code === "history_mismatch") this.#setDeletionError(undefined);
     if (error instanceof ReducerError) {
       this.#reducerError = error;
+      this.flush();
+    } else if (error.code === "store_deleted") {
+      this.#setDeletionError(error);
       this.flush();
     } else if (error.code === "history_mismatch" && this.#reducerError && this.machine.failedCursor) {
       // The next connection verifies the cursor itself.
@@ -430,6 +443,7 @@ export class Syncer {
 
   async #readPrimary(connection: Connection, hello: Hello): Promise<never> {
     throwIfAborted(connection.signal);
+    this.#setDeletionError(undefined);
     this.#detachConnection();
     if (this.#reducerError) await this.#waitForMark(connection, this.#reducerError.seq);
     this.#connection = connection;
