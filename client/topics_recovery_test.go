@@ -33,7 +33,9 @@ func TestRecoveryAfterAReinstallationKeepsTopics(t *testing.T) {
 	options := client.Options{ClientID: "dispatcher", Storage: client.SQLite(newPath(t))}
 	second := openCounterStore(t, oldURLs, options)
 	require.NoError(t, second.WaitUntilSynced(newContext(t)))
-	waitForSeq(t, second, confirm(t, first, newKeyedEvent("note", "job", "live")).Seq)
+	for _, topics := range [][]string{{"requested"}, {"announced", "too"}, nil} {
+		waitForSeq(t, second, confirm(t, first, newKeyedEvent("note", "job", topics...)).Seq)
+	}
 	require.NoError(t, second.Close())
 
 	options.Reduce, options.Rebase = reduceCounter, rebaseCounter

@@ -23,6 +23,7 @@ None but the last was built, so the costs are computed.
 ## Wrong guesses
 
 - The first version pushed and answered offers only in a flush without a request. In seed 9 of the simulator, a clone on a slow link committed so often that every flush had one, and 49 events got no outcome in 60 s. The device now also pushes between an answer and the frames that waited for it.
+- That was not enough. In seed 222, the waits made each replay of such a device too late for its offer. So no wait may recur on the live path: the first request for another storage's event now makes the node announce that client's topics before each frame. Announcing them to every device would cost a copy of each frame with an own event.
 - "The last sent version has the logged record" is not enough. An earlier chain, an earlier process or a copy of the storage can have pushed the same record with other topics. Each has a step in `topics_lookup.txt` or `topics_stream.txt`.
 
 ## Cost

@@ -165,6 +165,9 @@ func (s *scenario) runCommand(t *testing.T, c command) {
 	case "stream":
 		s.flushDevice()
 		s.advanceStream(t, c)
+	case "announce-topics":
+		lists := []*wire.TopicList{{Seq: c.getNumber("seq"), Topics: s.server.log[c.getNumber("seq")-1].Topics}}
+		s.receiveMessage(&wire.ServerMessage{Body: &wire.ServerMessage_TopicLists{TopicLists: &wire.TopicLists{Lists: lists}}})
 	case "delay-topics":
 		s.delaysTopics = true
 	case "topic-lists":
@@ -305,7 +308,7 @@ func (s *scenario) printMessage(message *wire.ClientMessage) {
 		s.printLine("send progress seq=%d", body.Progress.GetSeq())
 	case *wire.ClientMessage_TopicsRequest:
 		if s.delaysTopics {
-			s.printLine("send topics_request client=%s after=%d", body.TopicsRequest.GetClientId(), body.TopicsRequest.GetAfterSeq())
+			s.printLine("send topics_request client=%s after=%d continuous=%t", body.TopicsRequest.GetClientId(), body.TopicsRequest.GetAfterSeq(), body.TopicsRequest.GetIsContinuous())
 		}
 	case *wire.ClientMessage_Pong:
 		s.printLine("send pong ping=%d", body.Pong.GetPingId())

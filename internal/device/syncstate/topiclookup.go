@@ -20,7 +20,7 @@ var errNeedsTopics = errors.New("the topics of an own event are in doubt")
 
 // topicLookup holds the answers of one connection.
 type topicLookup struct {
-	// topicsBySeq has the events with topics of each client in endSeqByClient, up to that seq.
+	// topicsBySeq has the events with topics of each client in endSeqByClient, up to that seq, and the announced events.
 	topicsBySeq    map[uint64][]string
 	endSeqByClient map[string]uint64
 	// request is nil unless records, which lead from the cursor to end, and then messages wait for its answer.
@@ -52,7 +52,8 @@ func (m *Machine) findTopics(logged *eventlog.Record) (topics []string, isKnown 
 		return own.lastSent.Topics, true
 	}
 	l := &m.connection.lookup
-	return l.topicsBySeq[logged.Seq], logged.Seq <= l.endSeqByClient[logged.ClientID]
+	topics, isKnown = l.topicsBySeq[logged.Seq]
+	return topics, isKnown || logged.Seq <= l.endSeqByClient[logged.ClientID]
 }
 
 // restoreTopics returns logged, or a copy with the result of findTopics.
@@ -72,6 +73,8 @@ func (m *Machine) requestMissingTopics(records []eventlog.Record, end eventlog.C
 		if _, isKnown := m.findTopics(&records[index]); !isKnown {
 			l := &m.connection.lookup
 			l.request, l.records, l.end = &wire.TopicsRequest{ClientId: records[index].ClientID, AfterSeq: records[index].Seq - 1}, slices.Clone(records), end
+			// Another storage may keep committing, and a wait for each of its events would outdate every replay.
+			l.request.IsContinuous = m.connection.isInStep() && m.findPending(records[index].ClientID, records[index].ID) == nil
 			m.send(&wire.ClientMessage{Body: &wire.ClientMessage_TopicsRequest{TopicsRequest: l.request}})
 			return true
 		}
@@ -81,7 +84,8 @@ func (m *Machine) requestMissingTopics(records []eventlog.Record, end eventlog.C
 
 func (m *Machine) receiveTopicLists(now time.Time, answer *wire.TopicLists) error {
 	l := &m.connection.lookup
-	if l.request == nil || answer.GetEndSeq() <= l.request.GetAfterSeq() {
+	isAnnouncement := answer.GetEndSeq() == 0
+	if !isAnnouncement && (l.request == nil || answer.GetEndSeq() <= l.request.GetAfterSeq()) {
 		return fmt.Errorf("the topic lists up to seq %d answer no request: %w", answer.GetEndSeq(), eventlog.ErrCorrupt)
 	}
 	if l.topicsBySeq == nil {
@@ -94,6 +98,9 @@ func (m *Machine) receiveTopicLists(now time.Time, answer *wire.TopicLists) erro
 	}
 	for _, list := range answer.GetLists() {
 		l.topicsBySeq[list.GetSeq()] = list.GetTopics()
+	}
+	if isAnnouncement {
+		return nil
 	}
 	l.endSeqByClient[l.request.GetClientId()] = answer.GetEndSeq()
 	records, messages := l.records, l.messages

@@ -178,6 +178,9 @@ func (c *connection) handleMessage(message *wire.ClientMessage) {
 }
 
 func (c *connection) answerTopicsRequest(request *wire.TopicsRequest) {
+	if request.GetIsContinuous() {
+		c.feed.state.AnnounceTopics(c.id, request.GetClientId())
+	}
 	c.node.readBlocks(c.feed.store, request.GetAfterSeq(), eventlog.TargetBlockSize, c.world.now+readFailureTimeout, func(blocks []eventlog.Block) {
 		switch {
 		case c.isClosed:

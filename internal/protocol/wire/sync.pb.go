@@ -1322,9 +1322,11 @@ func (x *Excerpt) GetIsPartial() bool {
 // Asks for the topics of one client's events after after_seq, of which the connection has delivered the first.
 // Blocks and frames lack them. Only a connection without a subscription may send it, and may have one unanswered.
 type TopicsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	AfterSeq      uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ClientId string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	AfterSeq uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
+	// From now on, the node also announces the topics of this client's keyed events before the frames that confirm them.
+	IsContinuous  bool `protobuf:"varint,3,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1373,7 +1375,15 @@ func (x *TopicsRequest) GetAfterSeq() uint64 {
 	return 0
 }
 
+func (x *TopicsRequest) GetIsContinuous() bool {
+	if x != nil {
+		return x.IsContinuous
+	}
+	return false
+}
+
 // Answers a TopicsRequest for the events up to end_seq, which exceeds after_seq. It omits those without topics.
+// With end_seq 0, it is an announcement instead, and covers exactly the listed events.
 type TopicLists struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EndSeq        uint64                 `protobuf:"varint,1,opt,name=end_seq,json=endSeq,proto3" json:"end_seq,omitempty"`
@@ -3722,10 +3732,11 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\rdelivery_hash\x18\x04 \x01(\x06R\fdeliveryHash\x12\x1e\n" +
 	"\vis_catch_up\x18\x05 \x01(\bR\tisCatchUp\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"I\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"n\n" +
 	"\rTopicsRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x1b\n" +
-	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\"Q\n" +
+	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12#\n" +
+	"\ris_continuous\x18\x03 \x01(\bR\fisContinuous\"Q\n" +
 	"\n" +
 	"TopicLists\x12\x17\n" +
 	"\aend_seq\x18\x01 \x01(\x04R\x06endSeq\x12*\n" +

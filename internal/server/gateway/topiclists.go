@@ -39,6 +39,11 @@ func (c *connection) requestTopics(request *wire.TopicsRequest) error {
 	if reader.isBusy.Swap(true) {
 		return fmt.Errorf("received a second topics_request before the answer to the first: %w", eventlog.ErrInvalid)
 	}
+	if request.GetIsContinuous() {
+		c.feed.mutex.Lock()
+		c.feed.state.AnnounceTopics(c.id, request.GetClientId())
+		c.feed.mutex.Unlock()
+	}
 	go func() {
 		answer := delivery.NewTopicAnswer(request)
 		if err := reader.fillAnswer(answer); err == nil {

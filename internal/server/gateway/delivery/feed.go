@@ -94,6 +94,8 @@ type session struct {
 	contact *contact
 	// filter is nil unless the device has a subscription.
 	filter *filter
+	// announced holds the topics that precede the next frames; see AnnounceTopics.
+	announced []*wire.TopicList
 }
 
 // Feed is one node's copy of a store's live state, and the sessions that follow it.
@@ -111,10 +113,12 @@ type Feed struct {
 	// encoders serves the sessions without the structured encoding, and those with it.
 	encoders [2]frameEncoder
 
-	sessions      []*session
-	sessionsByID  map[uint64]*session
-	router        router
-	followerCount int
+	sessions     []*session
+	sessionsByID map[uint64]*session
+	router       router
+	// announcedClientIDs has the sessions of AnnounceTopics, which are rare.
+	announcedClientIDs map[*session]string
+	followerCount      int
 }
 
 // NewFeed returns a feed that waits for its first reset. streams may be nil, in
@@ -165,7 +169,7 @@ func (f *Feed) Close() []Sink {
 		sinks[index] = removed.sink
 		removed.encoder.releaseStream()
 	}
-	f.sessions, f.router = nil, router{}
+	f.sessions, f.router, f.announcedClientIDs = nil, router{}, nil
 	clear(f.sessionsByID)
 	return sinks
 }
@@ -210,6 +214,7 @@ func (f *Feed) Remove(connectionID uint64) {
 		return
 	}
 	delete(f.sessionsByID, connectionID)
+	delete(f.announcedClientIDs, removed)
 	lastIndex := len(f.sessions) - 1
 	f.sessions[removed.index] = f.sessions[lastIndex]
 	f.sessions[removed.index].index = removed.index
@@ -382,6 +387,9 @@ func (f *Feed) apply(now time.Time, update *wire.Update) error {
 	for index := 0; index < len(confirmed) && f.OnConfirmed != nil; index++ {
 		f.OnConfirmed(now, confirmed[index].Key())
 	}
+	if err == nil && len(f.announcedClientIDs) > 0 {
+		f.collectTopics(start.Seq, confirmed, update.GetMetadata())
+	}
 	switch {
 	case err != nil:
 		return err
@@ -468,7 +476,7 @@ func (s *session) send(now time.Time, notices []byte, head eventlog.Cursor) {
 		emptyBlock, _ := EncodeBlock(eventlog.Block{Start: s.head, End: s.head})
 		s.direct, s.hasQueue = append(emptyBlock, s.direct...), false
 	}
-	s.write(shared)
+	s.write(s.prependTopics(shared))
 }
 
 func (s *session) write(shared []byte) {

@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"slices"
+
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -50,4 +52,39 @@ func (a *TopicAnswer) AddBlock(block eventlog.Block) error {
 // GetMessage requires a successful call of AddBlock.
 func (a *TopicAnswer) GetMessage() *wire.ServerMessage {
 	return &wire.ServerMessage{Body: &wire.ServerMessage_TopicLists{TopicLists: a.lists}}
+}
+
+// AnnounceTopics sends a session the topics of the keyed events of clientID before each later frame that confirms some.
+func (f *Feed) AnnounceTopics(connectionID uint64, clientID string) {
+	if f.announcedClientIDs == nil {
+		f.announcedClientIDs = map[*session]string{}
+	}
+	if recipient := f.sessionsByID[connectionID]; recipient != nil {
+		f.announcedClientIDs[recipient] = clientID
+	}
+}
+
+// collectTopics takes the confirmed records after afterSeq. Without valid metadata, the device asks instead.
+func (f *Feed) collectTopics(afterSeq uint64, records []eventlog.Record, metadata eventlog.Metadata) {
+	if len(metadata) == 0 || metadata.Verify(len(records)) != nil {
+		return
+	}
+	for recipient, clientID := range f.announcedClientIDs {
+		lists := metadata.ReadTopics()
+		for index := 0; index < len(records) && recipient.isLive; index++ {
+			if topics := lists.Next(); records[index].ClientID == clientID && !records[index].ConflictKeys.IsWholeStore() {
+				recipient.announced = append(recipient.announced, &wire.TopicList{Seq: afterSeq + uint64(index) + 1, Topics: slices.Clone(topics)})
+			}
+		}
+	}
+}
+
+// prependTopics returns the announcement, if there is one, followed by envelope.
+func (s *session) prependTopics(envelope []byte) []byte {
+	if len(s.announced) == 0 {
+		return envelope
+	}
+	message := &wire.ServerMessage{Body: &wire.ServerMessage_TopicLists{TopicLists: &wire.TopicLists{Lists: s.announced}}}
+	s.announced = nil
+	return append(AppendMessage(nil, message), envelope...)
 }

@@ -382,7 +382,9 @@ export class Machine {
           this.#applyConfirmed(connection.queue.applyFrame(body.value, this.cursor));
         break;
       case "topicLists": {
-        const { batch, messages } = connection.lookup.endWait(body.value);
+        const wait = connection.lookup.addLists(body.value, this.cursor.seq);
+        if (!wait) break;
+        const { batch, messages } = wait;
         connection.waitStartTime = undefined;
         this.#applyConfirmed(batch);
         // Each flush may find the device waiting, as while another storage with its client ID commits.
@@ -477,7 +479,10 @@ export class Machine {
     this.#raiseHead(batch.end.seq);
     const missing = batch.records.find((record) => !this.#findTopics(record));
     if (missing) {
-      this.#send({ $case: "topicsRequest", value: this.#connection.lookup.startWait(missing, batch) });
+      const { queue, lookup } = this.#connection;
+      // Another storage may keep committing, and a wait for each of its events would outdate every replay.
+      const isContinuous = queue.isInStep && !this.#pending.findPending(missing.id, missing.clientId);
+      this.#send({ $case: "topicsRequest", value: lookup.startWait(missing, batch, isContinuous) });
       return;
     }
     if (SHOULD_GROUP_PAYLOADS && this.#config.reduce) decodePayloads(batch.records);

@@ -14,17 +14,17 @@ interface Wait {
 /** Holds the answers of one connection. */
 export class TopicLookup {
   wait: Wait | undefined;
-  /** The latest answer for each client ID. */
-  readonly #answers = new Map<string, [endSeq: number, topicsBySeq: Map<number, string[]>]>();
+  /** Has the events with topics of each client in #endSeqByClient, up to that seq, and the announced events. */
+  readonly #topicsBySeq = new Map<number, string[]>();
+  readonly #endSeqByClient = new Map<string, number>();
 
-  /** Returns undefined unless an answer covers the event. */
+  /** Returns undefined unless an answer or an announcement covers the event. */
   findTopics(clientId: string, seq: number): string[] | undefined {
-    const answer = this.#answers.get(clientId);
-    return answer && seq <= answer[0] ? (answer[1].get(seq) ?? []) : undefined;
+    return this.#topicsBySeq.get(seq) ?? (seq <= (this.#endSeqByClient.get(clientId) ?? 0) ? [] : undefined);
   }
 
-  startWait({ clientId, seq }: LogRecord, batch: RecordBatch): TopicsRequest {
-    this.wait = { request: { clientId, afterSeq: BigInt(seq - 1) }, batch, messages: [] };
+  startWait({ clientId, seq }: LogRecord, batch: RecordBatch, isContinuous: boolean): TopicsRequest {
+    this.wait = { request: { clientId, afterSeq: BigInt(seq - 1), isContinuous }, batch, messages: [] };
     return this.wait.request;
   }
 
@@ -35,17 +35,15 @@ export class TopicLookup {
     return true;
   }
 
-  endWait({ endSeq, lists }: TopicLists): Wait {
+  /** Returns the wait that has ended, or undefined for an announcement. */
+  addLists({ endSeq, lists }: TopicLists, cursorSeq: number): Wait | undefined {
+    for (const seq of this.#topicsBySeq.keys()) if (seq <= cursorSeq) this.#topicsBySeq.delete(seq);
+    for (const { seq, topics } of lists) this.#topicsBySeq.set(Number(seq), topics);
     const { wait } = this;
+    if (!endSeq) return undefined;
     if (!wait || endSeq <= wait.request.afterSeq)
       throw new LinealError("corrupt", `the topic lists up to seq ${endSeq} answer no request`);
-    const { clientId } = wait.request;
-    // An earlier answer may cover the start of the batch.
-    const topicsBySeq = new Map(
-      [...(this.#answers.get(clientId)?.[1] ?? [])].filter(([seq]) => seq > wait.batch.start.seq),
-    );
-    for (const { seq, topics } of lists) topicsBySeq.set(Number(seq), topics);
-    this.#answers.set(clientId, [Number(endSeq), topicsBySeq]);
+    this.#endSeqByClient.set(wait.request.clientId, Number(endSeq));
     this.wait = undefined;
     return wait;
   }

@@ -190,6 +190,12 @@ class Scenario {
       case "stream":
         this.#advanceStream(command);
         break;
+      case "announce-topics": {
+        const seq = command.getNumber("seq");
+        const lists = [{ seq: BigInt(seq), topics: [...(this.#server.log[seq - 1]?.topics ?? [])] }];
+        machine.receive(this.#now, { body: { $case: "topicLists", value: { endSeq: 0n, lists } } });
+        break;
+      }
       case "delay-topics":
         this.#delaysTopics = true;
         break;
@@ -398,7 +404,7 @@ function formatOutgoingMessage({ $case, value }: OutgoingMessage): [title: strin
     case "progress":
       return [`send progress seq=${value.seq}`];
     case "topicsRequest":
-      return [`send topics_request client=${value.clientId} after=${value.afterSeq}`];
+      return [`send topics_request client=${value.clientId} after=${value.afterSeq} continuous=${value.isContinuous}`];
     case "pong":
       return [`send pong ping=${value.pingId}`];
     case "push":

@@ -228,9 +228,14 @@ export interface Excerpt {
 export interface TopicsRequest {
   clientId: string;
   afterSeq: bigint;
+  /** From now on, the node also announces the topics of this client's keyed events before the frames that confirm them. */
+  isContinuous: boolean;
 }
 
-/** Answers a TopicsRequest for the events up to end_seq, which exceeds after_seq. It omits those without topics. */
+/**
+ * Answers a TopicsRequest for the events up to end_seq, which exceeds after_seq. It omits those without topics.
+ * With end_seq 0, it is an announcement instead, and covers exactly the listed events.
+ */
 export interface TopicLists {
   endSeq: bigint;
   lists: TopicList[];
@@ -889,6 +894,9 @@ export const TopicsRequest: MessageFns<TopicsRequest> = {
         throw new globalThis.Error("value provided for field message.afterSeq of type uint64 too large");
       }
       writer.uint32(16).uint64(message.afterSeq);
+    }
+    if (message.isContinuous !== false) {
+      writer.uint32(24).bool(message.isContinuous);
     }
     return writer;
   },

@@ -228,9 +228,14 @@ export interface Excerpt {
 export interface TopicsRequest {
   clientId: string;
   afterSeq: bigint;
+  /** From now on, the node also announces the topics of this client's keyed events before the frames that confirm them. */
+  isContinuous: boolean;
 }
 
-/** Answers a TopicsRequest for the events up to end_seq, which exceeds after_seq. It omits those without topics. */
+/**
+ * Answers a TopicsRequest for the events up to end_seq, which exceeds after_seq. It omits those without topics.
+ * With end_seq 0, it is an announcement instead, and covers exactly the listed events.
+ */
 export interface TopicLists {
   endSeq: bigint;
   lists: TopicList[];
@@ -1444,7 +1449,7 @@ export const Excerpt: MessageFns<Excerpt> = {
 };
 
 function createBaseTopicsRequest(): TopicsRequest {
-  return { clientId: "", afterSeq: 0n };
+  return { clientId: "", afterSeq: 0n, isContinuous: false };
 }
 
 export const TopicsRequest: MessageFns<TopicsRequest> = {
@@ -1475,6 +1480,14 @@ export const TopicsRequest: MessageFns<TopicsRequest> = {
             }
 
             message.afterSeq = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.isContinuous = reader.bool();
             continue;
           }
         }
