@@ -8,7 +8,7 @@ import type { StoreEvent } from "./encoding.js";
 import { getOriginalName, isFailedName, MARKED_PREFIX } from "./event-names.js";
 import type { LocalEvent, Update } from "./handshake.js";
 import { hasSameContent, isSameEvent, REMOTE_METADATA } from "./local-log.js";
-import { chooseRebasedNames } from "./session-rollback.js";
+import type { RebaseTrials } from "./session-rollback.js";
 
 type Page = SyncBackend.PullResItem;
 
@@ -148,7 +148,12 @@ export function prepareLeaderMerge(pending: readonly LocalEvent[], page: Page, c
 }
 
 /** Returns the update to merge. Until the app's `boot` has returned, only the merge exposes the pending events. */
-export function prepareSessionMerge(update: Update, schema: LiveStoreSchema, canBeOwn: OriginCheck): Update {
+export function prepareSessionMerge(
+  update: Update,
+  schema: LiveStoreSchema,
+  trials: RebaseTrials,
+  canBeOwn: OriginCheck,
+): Update {
   if (!preparationByPayload) {
     preparationByPayload = new WeakMap();
     SyncState.MergeContext.make = new Proxy(SyncState.MergeContext.make, {
@@ -168,7 +173,7 @@ export function prepareSessionMerge(update: Update, schema: LiveStoreSchema, can
     if (isAdvance && incoming.length === 0) return;
     const rebased = pending.slice(confirmedCount);
     const rollbackEvents = isAdvance ? [] : payload.rollbackEvents;
-    const names = chooseRebasedNames(schema, rollbackEvents, incoming, rebased, upstreamHead);
+    const names = trials.chooseNames(schema, rollbackEvents, incoming, rebased, upstreamHead);
     for (const [index, event] of rebased.entries()) {
       // The session pushes a rebased event before it has replaced this hash.
       event.meta.materializerHashSession = Option.none();

@@ -2,9 +2,11 @@
 import { type Adapter, type ClientSession, UnknownError } from "@livestore/common";
 import type { LiveStoreSchema } from "@livestore/common/schema";
 import { Cause, Effect, ExecutionStrategy, Exit, Fiber, Scope, Stream, Subscribable } from "@livestore/utils/effect";
+import { checkAppVersion } from "./app-version.js";
 import { readAnnotatedSuffix } from "./changesets.js";
 import { repeatStream, resumeEventStreams } from "./event-stream.js";
 import { createAdvance, decodeStatus, encodeRequest, type LocalEvent, type Update } from "./handshake.js";
+import { checkJsonArgs } from "./json-args.js";
 import { disableFastPath } from "./opfs.js";
 import { connectPushes } from "./push-channel.js";
 import { SessionGuard, startTask } from "./session-guard.js";
@@ -27,7 +29,7 @@ const CHANNEL_TIMEOUT_MS = 10_000;
 export function guardAdapter(adapter: Adapter): Adapter {
   return (options) =>
     Effect.gen(function* () {
-      yield* Effect.try({ try: checkLiveStoreVersion, catch: (cause) => new UnknownError({ cause }) });
+      yield* runCheck(checkLiveStoreVersion);
       if (hasSharedWorkers()) guardSharedWorker(options.storeId);
       const guard = new SessionGuard();
       const shutdown = new ShutdownGuard(options.storeId, guard, options.shutdown);
@@ -39,6 +41,7 @@ export function guardAdapter(adapter: Adapter): Adapter {
         guardTabLock(options.storeId, adapter({ ...options, shutdown: (exit) => shutdown.closeImmediately(exit) })),
       ).pipe(
         Effect.locally(leaderFailureHandler, closeWithFailure),
+        Effect.tap(({ sqliteDb }) => runCheck(() => checkAppVersion(sqliteDb, options.schema))),
         // The web adapter would keep a leader that has refused the opening. This fiber must first return the error.
         Effect.tapErrorCause((cause) => Effect.sync(() => setTimeout(closeWithFailure, 0, Cause.squash(cause)))),
       );
@@ -62,6 +65,10 @@ export function guardAdapter(adapter: Adapter): Adapter {
         shutdown: (exit) => shutdown.closeAfterDrain(exit),
       };
     });
+}
+
+function runCheck(check: () => void): Effect.Effect<void, UnknownError> {
+  return Effect.try({ try: check, catch: (cause) => new UnknownError({ cause }) });
 }
 
 function closeStreamsWithScope(leaderThread: LeaderThread, parentScope: Scope.Scope): LeaderThread {
@@ -175,6 +182,8 @@ function guardEvents(
     push: (batch) =>
       guard.push(batch, (unconfirmed) =>
         Effect.suspend(() => {
+          // guardCommits is not installed during the app's `boot`.
+          for (const event of unconfirmed) checkJsonArgs(schema, event);
           log.recordPush(unconfirmed as readonly LocalEvent[], sendPush !== direct.push);
           return sendPush(unconfirmed);
         }).pipe((send) => canPush.whenOpen(send)),

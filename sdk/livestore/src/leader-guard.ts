@@ -6,6 +6,7 @@ import { Cause, Effect, Exit, Stream } from "@livestore/utils/effect";
 import { assignNonce, prepareLeaderMerge, splitConfirmations, splitPageAt } from "./confirmations.js";
 import { isFailedName } from "./event-names.js";
 import { decodeRequest, type LocalEvent, type SeqNum } from "./handshake.js";
+import { checkJsonArgs } from "./json-args.js";
 import { findLeader, type Leader } from "./local-log.js";
 import type { LocalSession } from "./local-session.js";
 import type { Marks } from "./marks.js";
@@ -53,7 +54,7 @@ export class LeaderGuard {
     };
     // The app's migration hooks run before Transactions replaces the statements that they may use.
     const preparation = Effect.sync(() => prepareState(leader, reportError)).pipe(
-      Effect.ensuring(Effect.sync(() => lockSnapshots(dbState))),
+      Effect.ensuring(Effect.sync(() => lockSnapshots(leader))),
       Effect.runSyncExit,
     );
     this.rejectedSeqs = Exit.getOrElse(preparation, () => []);
@@ -125,9 +126,12 @@ export class LeaderGuard {
         return streamUpdates(source, cursor, request);
       }).pipe(Stream.unwrap);
     processor.push = (batch, options) =>
-      Effect.flatMap(findLeader, (isWorker) =>
-        isWorker ? pushAtHead(batch, options) : session.push(batch, (events) => pushAtHead(events, options)),
-      );
+      Effect.flatMap(findLeader, (isWorker) => {
+        if (isWorker) return pushAtHead(batch, options);
+        // guardCommits is not installed during the app's `boot`.
+        for (const event of batch) checkJsonArgs(schema, event);
+        return session.push(batch, (events) => pushAtHead(events, options));
+      });
   }
 
   /**

@@ -6,12 +6,13 @@ import { type MigrationHook, migrateDb, type SqliteDb } from "@livestore/common"
 import { Eventlog } from "@livestore/common/leader-thread";
 import { EventSequenceNumber, LiveStoreEvent, SystemTables, UNKNOWN_EVENT_SCHEMA_HASH } from "@livestore/common/schema";
 import { Effect, Schema } from "@livestore/utils/effect";
-import { DEFERRED_PREFIX, MARKED_PREFIX, removePrefix } from "./event-names.js";
+import { DEFERRED_PREFIX, FAILED_PREFIX, MARKED_PREFIX, removePrefix } from "./event-names.js";
 import type { SeqNum } from "./handshake.js";
+import { restoreNullArgs } from "./json-args.js";
 import type { Leader } from "./local-log.js";
 import { checkSchema } from "./schema-check.js";
 import { bindValues, quoteIdentifier } from "./sql.js";
-import { addFlag, hasFlag, removeFlag } from "./state-flags.js";
+import { addFlag, hasFlag, readValue, removeFlag, writeValue } from "./state-flags.js";
 import {
   applyEvent,
   checkArgs,
@@ -49,10 +50,21 @@ export function prepareState(leader: Leader, reportError: (error: unknown) => vo
     dbEventlog.execute(
       `CREATE INDEX IF NOT EXISTS lineal_unapplied ON ${EVENTLOG_META_TABLE} (name) WHERE ${IS_UNAPPLIED}`,
     );
-    const isComplete = !restoreKnownEvents(leader, isNew, rejectEvent) && (isNew || hasFlag(dbState, "complete"));
+    const tablesHash = String(schema.state.sqlite.hash);
+    const hasOtherTables = readValue(dbEventlog, "tables") !== tablesHash;
+    if (hasOtherTables) {
+      writeValue(dbEventlog, "tables", tablesHash);
+      restoreNullArgs(leader);
+    }
+    // The log records only which events the last leader's state lacks. The web adapter deletes the other state files.
+    const isOutdated = hasOtherTables && (dbState as SqliteDb).metadata._tag !== "opfs";
+    const lacksEvent = restoreKnownEvents(leader, isNew, rejectEvent);
+    const hasFailedEvent = hasOtherTables && failMalformedEvents(leader, reportError);
+    const isComplete = !lacksEvent && !hasFailedEvent && (isNew || (!isOutdated && hasFlag(dbState, "complete")));
     // A manual migration can provide rows that no event has.
-    if (isComplete || schema.state.sqlite.migrations.strategy !== "auto") return true;
-    return rebuildState(leader, rejectEvent, reportError);
+    const needsRebuild = !isComplete && schema.state.sqlite.migrations.strategy === "auto";
+    if (isNew || needsRebuild) recordUnknownEvents(leader);
+    return !needsRebuild || rebuildState(leader, rejectEvent, reportError);
   };
   if (!runInSavepoint(dbEventlog, prepare, () => true)) {
     dropTables(dbState);
@@ -124,6 +136,34 @@ function restoreKnownEvents(
     renameEvent(leader, event.seqNum, isRejected ? DEFERRED_PREFIX + event.name : event.name);
   }
   return lacksEvent;
+}
+
+/** Records that a state which is built now lacks the events of removed types. */
+function recordUnknownEvents({ dbEventlog, schema }: Leader): void {
+  dbEventlog.execute(
+    `UPDATE ${EVENTLOG_META_TABLE} SET schemaHash = ${UNKNOWN_EVENT_SCHEMA_HASH}
+     WHERE NOT ${IS_UNAPPLIED} AND name NOT IN (SELECT value FROM json_each(?))`,
+    bindValues(JSON.stringify([...schema.eventsDefsMap.keys()])),
+  );
+}
+
+/** Renames the pending events whose args JSON has made invalid, which would stop every device. Reports if there are any. */
+function failMalformedEvents(leader: Leader, reportError: (error: unknown) => void): boolean {
+  const { dbEventlog, schema } = leader;
+  const rows = dbEventlog.select<EventRow>(
+    `SELECT * FROM ${EVENTLOG_META_TABLE} WHERE seqNumGlobal > ${Eventlog.getBackendHeadFromDb(dbEventlog)}`,
+  );
+  let hasFailedEvent = false;
+  for (const row of rows) {
+    const [event, definition] = [decodeRow(row), schema.eventsDefsMap.get(row.name)];
+    const failure = checkArgs(schema, event);
+    // With another hash, the schema has changed and not the args.
+    if (!failure || !definition || row.schemaHash !== Schema.hash(definition.schema)) continue;
+    hasFailedEvent = true;
+    renameEvent(leader, event.seqNum, FAILED_PREFIX + event.name);
+    reportError(describeFailedEvent(FAILED_PREFIX + event.name, failure));
+  }
+  return hasFailedEvent;
 }
 
 /** Returns false at an asynchronous hook, because a leader's start cannot wait for the provider. */

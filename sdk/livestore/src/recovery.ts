@@ -30,8 +30,8 @@ export function recoverDatabases(
     transactions.commit();
     // The leader's push queue holds the same objects as syncState.
     const stored = readEventsAfter(leader, upstreamHead.global);
-    for (const [index, { name, seqNum, parentSeqNum, meta }] of stored.entries()) {
-      Object.assign(pending[index] as object, { name, seqNum, parentSeqNum, meta });
+    for (const [index, { name, args, seqNum, parentSeqNum, meta }] of stored.entries()) {
+      Object.assign(pending[index] as object, { name, args, seqNum, parentSeqNum, meta });
     }
     Object.assign(syncState, { localHead: Eventlog.getClientHeadFromDb(leader.dbEventlog) });
     if (gapStart) {

@@ -6,6 +6,7 @@ import { EventSequenceNumber, type LiveStoreSchema } from "@livestore/common/sch
 import { Duration, Effect, FiberRef, Stream } from "@livestore/utils/effect";
 import { type OriginCheck, prepareSessionMerge } from "./confirmations.js";
 import type { SeqNum, Update } from "./handshake.js";
+import { RebaseTrials } from "./session-rollback.js";
 
 export const startTask = Effect.promise(() => yieldToEventLoop());
 
@@ -21,6 +22,7 @@ const disableYields = Effect.clockWith((clock) => {
 /** Wraps the two calls that one session makes to its leader. Both must run in the session's own fibers. */
 export class SessionGuard {
   readonly #updates = new Notifier();
+  readonly #trials = new RebaseTrials();
   /** The last event of the leader that the session has applied. */
   #head: SeqNum = EventSequenceNumber.Client.ROOT;
   #pushedHead: SeqNum = EventSequenceNumber.Client.ROOT;
@@ -52,7 +54,7 @@ export class SessionGuard {
     );
     const prepared = Stream.map(delivered, (update) => {
       onUpdate?.(update);
-      return prepareSessionMerge(update, schema, canBeOwn);
+      return prepareSessionMerge(update, schema, this.#trials, canBeOwn);
     });
     return Stream.unwrapScoped(Effect.as(disableYields, prepared));
   }

@@ -42,32 +42,36 @@ export function installSessionRollback(): void {
   });
 }
 
-/**
- * Returns the type with which each event of pending applies after the session has replaced rollbackEvents with
- * newEvents. A materializer that failed in the rebase itself would end the session, which would lose pending.
- */
-export function chooseRebasedNames(
-  schema: LiveStoreSchema,
-  rollbackEvents: readonly LocalEvent[],
-  newEvents: readonly LocalEvent[],
-  pending: readonly LocalEvent[],
-  upstreamHead: SeqNum,
-): string[] {
-  const database = pending.map(({ meta }) => databaseByChangeset.get(meta.sessionChangeset)).find(Boolean);
-  if (!database) return [];
-  guardRollbacks(database);
-  return runTrial(database, () => {
-    revertChangesets(database, [...rollbackEvents, ...pending]);
-    for (const event of newEvents) runMaterializer(database, schema, event);
-    let head = newEvents.at(-1)?.seqNum ?? upstreamHead;
-    return pending.map((event) => {
-      const numbers = EventSequenceNumber.Client.nextPair({ seqNum: head, isClient: event.seqNum.client > 0 });
-      head = numbers.seqNum;
-      const { name } = choosePendingName(database, schema, { ...event, ...numbers });
-      runMaterializer(database, schema, { ...event, ...numbers, name });
-      return name;
+/** Tries the rebases of one session. A materializer that failed in the rebase itself would end the session. */
+export class RebaseTrials {
+  /** It is kept because a failed event has no changeset that leads to it. */
+  #database: SqliteDb | undefined;
+
+  /** Returns the type with which each event of pending applies after newEvents have replaced rollbackEvents. */
+  chooseNames(
+    schema: LiveStoreSchema,
+    rollbackEvents: readonly LocalEvent[],
+    newEvents: readonly LocalEvent[],
+    pending: readonly LocalEvent[],
+    upstreamHead: SeqNum,
+  ): string[] {
+    this.#database ??= pending.map(({ meta }) => databaseByChangeset.get(meta.sessionChangeset)).find(Boolean);
+    const database = this.#database;
+    if (!database || pending.length === 0) return [];
+    guardRollbacks(database);
+    return runTrial(database, () => {
+      revertChangesets(database, [...rollbackEvents, ...pending]);
+      for (const event of newEvents) runMaterializer(database, schema, event);
+      let head = newEvents.at(-1)?.seqNum ?? upstreamHead;
+      return pending.map((event) => {
+        const numbers = EventSequenceNumber.Client.nextPair({ seqNum: head, isClient: event.seqNum.client > 0 });
+        head = numbers.seqNum;
+        const { name } = choosePendingName(database, schema, { ...event, ...numbers });
+        runMaterializer(database, schema, { ...event, ...numbers, name });
+        return name;
+      });
     });
-  });
+  }
 }
 
 /** Adds the tables of each rollback to the refresh that ends its rebase, so that no subscription sees a part of it. */

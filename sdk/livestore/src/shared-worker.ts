@@ -1,5 +1,6 @@
 // Corrects a tab's side of the protocol between Effect's worker pool and LiveStore's shared worker.
 // See journal/k241-livestore-shutdown-kills-shared-worker.md and journal/k242-livestore-starting-tab-blocks-leader.md.
+import { LinealError } from "@lineal/client";
 import { sleep } from "@lineal/client/protocol";
 import { Fiber, FiberRef, Option } from "@livestore/utils/effect";
 import { adaptPortUpdate, createProbe, type PortUpdate } from "./leader-port.js";
@@ -30,9 +31,16 @@ const STREAM_TAG_PATTERN = /Stream|CreateConnection/;
 
 const MAX_POLL_DELAY_MS = 10_000;
 
+const LOCK_CHECK_INTERVAL_MS = 1000;
+const PING_INTERVAL_MS = 500;
+const MAX_UNANSWERED_PING_COUNT = 4;
+/** The pool's IDs start at 0, and it ignores a response with an unknown one. */
+const PING_REQUEST: Request = [-1, START, { _tag: "GetLeaderHead" }, undefined];
+const TERMINATION_LOCK_PREFIX = "livestore-shared-worker-termination-lock-";
+
 const storeIdByWorkerName = new Map<string | undefined, string>();
 
-/** Is called if the leader of the fiber's adapter fails to start. The shared worker would only wait for another. */
+/** Is called if the leader of the fiber's adapter fails to start, or its shared worker ends. LiveStore would only wait. */
 export const leaderFailureHandler = FiberRef.unsafeMake<((cause: unknown) => void) | undefined>(undefined);
 
 export function hasSharedWorkers(): boolean {
@@ -59,9 +67,38 @@ async function isTerminationAwaited(storeId: string): Promise<boolean> {
   for (let delayMs = 10; delayMs < MAX_POLL_DELAY_MS; delayMs *= 2) {
     await sleep(delayMs);
     const { pending = [] } = await navigator.locks.query();
-    if (pending.some(({ name }) => name === `livestore-shared-worker-termination-lock-${storeId}`)) return true;
+    if (pending.some(({ name }) => name === TERMINATION_LOCK_PREFIX + storeId)) return true;
   }
   return false;
+}
+
+/**
+ * Returns true once the running shared worker of port has ended, or false once isClosing returns true. A port has no
+ * event for that. The worker also loses its lock to the worker of another build, so it must miss pings as well.
+ */
+async function waitForWorkerEnd(
+  port: MessagePort,
+  storeId: string,
+  sendPing: () => void,
+  isClosing: () => boolean,
+): Promise<boolean> {
+  let workerId: string | undefined;
+  let unansweredCount = 0;
+  port.addEventListener("message", () => {
+    unansweredCount = 0;
+  });
+  for (;;) {
+    const { held = [] } = await navigator.locks.query().catch((): LockManagerSnapshot => ({}));
+    if (isClosing()) return false;
+    const holder = held.find(({ name }) => name === TERMINATION_LOCK_PREFIX + storeId);
+    workerId ??= holder?.clientId;
+    const hasLock = holder !== undefined && holder.clientId === workerId;
+    if (!hasLock) {
+      if (unansweredCount++ === MAX_UNANSWERED_PING_COUNT) return true;
+      sendPing();
+    }
+    await sleep(hasLock ? LOCK_CHECK_INTERVAL_MS : PING_INTERVAL_MS);
+  }
 }
 
 function guardPort(port: MessagePort, storeId: string): void {
@@ -111,6 +148,19 @@ function guardPort(port: MessagePort, storeId: string): void {
     void isTerminationAwaited(storeId).then((isAwaited) => (isAwaited ? post([CLOSE]) : port.close()));
   };
 
+  // Without a leader, the shared worker answers only the cancellation of the previous ping.
+  const sendPing = (): void => {
+    for (const attempt of activeAttempts.values()) if (attempt.request === PING_REQUEST) cancelRequest(attempt);
+    sendRequest(PING_REQUEST, undefined, REQUEST_TIMEOUT_MS);
+  };
+  const watchWorker = async (): Promise<void> => {
+    if (!(await waitForWorkerEnd(port, storeId, sendPing, () => isClosing))) return;
+    const message = "the shared worker has ended, as when its tab crashes; commits may be lost; open the store again";
+    onLeaderFailure?.(new LinealError("storage", message));
+  };
+
+  // The first message shows that the worker has started.
+  port.addEventListener("message", watchWorker, { once: true });
   port.postMessage = ([, request]: TabMessage, transfer?: unknown): void => {
     if (request?.[1] === START) {
       if (request[2]._tag === "UpdateMessagePort") sendPortUpdate(request);

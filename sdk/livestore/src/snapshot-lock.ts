@@ -2,6 +2,8 @@
 // whose leader runs in a worker. See journal/k180-livestore-commit-during-rebase.md.
 import type { SqliteDb } from "@livestore/common";
 import { Fiber, Option } from "@livestore/utils/effect";
+import { recordAppVersion } from "./app-version.js";
+import type { Leader } from "./local-log.js";
 import { addFlag } from "./state-flags.js";
 import { runTrial } from "./trials.js";
 
@@ -11,8 +13,8 @@ const TABLE_NAME = "tables_used";
 const LOCK_ROWS = `FROM sqlite_master WHERE name = '${TABLE_NAME}' AND rootpage = 0`;
 
 /** Locks the snapshots for other threads, and a browser's state file, which the web adapter's fast path reads itself. */
-export function lockSnapshots(dbState: SqliteDb): void {
-  if (dbState.metadata._tag === "opfs") setSnapshotLock(dbState, true);
+export function lockSnapshots({ dbState, schema }: Leader): void {
+  if ((dbState as SqliteDb).metadata._tag === "opfs") setSnapshotLock(dbState, true);
   const exportState = dbState.export;
   dbState.export = () => {
     const span = Option.getOrUndefined(Fiber.getCurrentFiber())?.currentSpan;
@@ -20,6 +22,7 @@ export function lockSnapshots(dbState: SqliteDb): void {
     try {
       return runTrial(dbState, () => {
         addFlag(dbState, "channel");
+        recordAppVersion(dbState, schema);
         setSnapshotLock(dbState, true);
         return exportState();
       });

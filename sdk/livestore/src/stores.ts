@@ -3,6 +3,7 @@
 import type { ClientSession } from "@livestore/common";
 import type { Scope } from "@livestore/utils/effect";
 import { omitSkippedEvents } from "./event-stream.js";
+import { guardCommits } from "./json-args.js";
 import { type QueryInternals, refreshAfterRollbacks } from "./session-rollback.js";
 
 export interface StoreInternals extends QueryInternals {
@@ -30,6 +31,7 @@ export function observeStore(syncState: SyncState, callback: (store: StoreIntern
           refreshAfterRollbacks(store);
           const { events, syncState } = store.clientSession.leaderThread;
           events.stream = omitSkippedEvents(events.stream, value.schema);
+          if (callbacks?.has(syncState)) guardCommits(value);
           callbacks?.get(syncState)?.(store);
           callbacks?.delete(syncState);
         }

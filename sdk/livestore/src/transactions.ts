@@ -7,6 +7,7 @@ import { EventSequenceNumber } from "@livestore/common/schema";
 import { Cause, Effect, FiberRef } from "@livestore/utils/effect";
 import { annotateChangesets } from "./changesets.js";
 import type { LocalEvent } from "./handshake.js";
+import { storeNullArgs } from "./json-args.js";
 import type { Leader } from "./local-log.js";
 import { checkSchema } from "./schema-check.js";
 
@@ -47,6 +48,7 @@ export class Transactions {
           prepareEvent(event);
           return materializeEvent(event, options);
         }),
+        Effect.tap(() => Effect.sync(() => options?.skipEventlog || storeNullArgs(leader.dbEventlog, event))),
         // Only recoverDatabases skips the event log, and it handles its own failure.
         Effect.tapErrorCause((cause) =>
           Effect.sync(() => options?.skipEventlog || this.recordFailure(Cause.squash(cause))),

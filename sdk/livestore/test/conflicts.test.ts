@@ -45,6 +45,15 @@ async function commitOffline(storeId: string, options: RouteDeviceOptions, ...ev
   await device.close();
 }
 
+/** Makes the session's pull wait for latch. */
+function delayPull(adapter: Adapter, latch: Effect.Latch): Adapter {
+  return (options) =>
+    Effect.tap(adapter(options), ({ leaderThread: { events } }) => {
+      const { pull } = events;
+      events.pull = (options) => Stream.unwrap(Effect.as(latch.await, pull(options)));
+    });
+}
+
 async function readTags(store: Store, lastTag: string): Promise<string[]> {
   const tags: string[] = [];
   for await (const { args } of store.events()) if (tags[tags.push((args as Args).tag) - 1] === lastTag) break;
@@ -219,13 +228,7 @@ test("a commit that fails in the session's rebase blocks no other, also during b
   const [storeId, { url }] = [createStoreId(), node];
   const pull = Effect.unsafeMakeLatch();
   // The leader applies the page before the commits, and the session after them.
-  const wrapAdapter =
-    (adapter: Adapter): Adapter =>
-    (options) =>
-      Effect.tap(adapter(options), ({ leaderThread: { events } }) => {
-        const { pull: pullUpdates } = events;
-        events.pull = (options) => Stream.unwrap(Effect.as(pull.await, pullUpdates(options)));
-      });
+  const wrapAdapter = (adapter: Adapter) => delayPull(adapter, pull);
   const boot = async (store: Store) => {
     await pushRemoteEvent(storeId, "stopAdded", createArgs("remote", "p", 1));
     await expect.poll(async () => (await store._dev.syncStates()).leader.upstreamHead.global).toBe(1);
@@ -252,6 +255,22 @@ test("a commit that fails in the session's rebase blocks no other, also during b
   ];
   expect(await describeLog(storeId, url)).toEqual(expectedLog);
   expect([device.readRows("stops"), device.errors]).toMatchObject([["p:1", "q:3"], [{ code: "reducer" }]]);
+});
+
+test("a session's only commit applies again after it has failed in an earlier rebase", async () => {
+  const [storeId, { url }] = [createStoreId(), node];
+  const pull = Effect.unsafeMakeLatch();
+  // The leader applies both pages before the commit, and the session after it.
+  const device = await openRouteDevice(storeId, { url, wrapAdapter: (adapter) => delayPull(adapter, pull) });
+  for (const [index, name] of (["stopAdded", "stopRemoved"] as const).entries()) {
+    await pushRemoteEvent(storeId, name, createArgs("remote", "p"));
+    await expect.poll(async () => (await device.store._dev.syncStates()).leader.upstreamHead.global).toBe(index + 1);
+  }
+  device.commit("stopAdded", createArgs("local", "p"));
+  pull.unsafeOpen();
+  await device.waitForHead(3);
+  expect((await describeLog(storeId, url)).at(-1)).toBe("stopAdded local");
+  expect(device.readRows("stops")).toEqual(["p:1"]);
 });
 
 test.each([
@@ -353,6 +372,24 @@ test("a later version's rebuild can depend on an event that was unknown", async 
   await old.close();
   const upgraded = await openRouteDevice(storeId, { directory, url, extraTables });
   expect([upgraded.readRows("history"), upgraded.errors]).toEqual([["1:stop", "2:visit"], []]);
+});
+
+test.each<{ name: string; versions: RouteDeviceOptions[] }>([
+  { name: "returns to earlier tables", versions: [{ omittedType: "stopAdded" }, { extraTables }, {}] },
+  {
+    name: "restores a type that the state was built without",
+    versions: [{}, { extraTables, omittedType: "stopAdded" }, { extraTables }],
+  },
+])("a version that $name has every event", async ({ versions }) => {
+  const [storeId, directory, { url }] = [createStoreId(), createDirectory(), node];
+  await pushRemoteEvent(storeId, "stopAdded", createArgs("p"));
+  for (const tag of ["first", "second"]) await pushRemoteEvent(storeId, "visitsCleared", createArgs(tag));
+  for (const options of versions) {
+    const device = await openRouteDevice(storeId, { ...options, directory, url });
+    await device.waitForHead(3);
+    expect(device.readRows("stops")).toEqual(options.omittedType ? [] : ["p:1"]);
+    await device.close();
+  }
 });
 
 test("a store keeps syncing after a restore, when a node refuses sequence numbers", async () => {

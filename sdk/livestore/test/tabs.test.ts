@@ -27,6 +27,10 @@ interface TabOptions {
   readonly sessionId?: string;
   /** Aborts the store's signal this long after the tab has created its worker. */
   readonly abortDelayMs?: number;
+  /** An event type that the tab's version adds. Its leader needs the sessionId "upgraded". */
+  readonly addedType?: string;
+  /** Gives the shared worker another URL, like a later build of the app. */
+  readonly sharedWorkerQuery?: string;
 }
 
 declare const tab: {
@@ -385,6 +389,73 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a", "b"]);
     await node.seed(storeId, 1, () => "{}", "valueSet");
     expect(await reading).toEqual(["a", "b"]);
+  });
+
+  test("the other tabs shut down after the shared worker's process crashes, and open again", async () => {
+    const storeId = createStoreId();
+    const openTab = await launchBrowser(storeId);
+    const [firstPage, ...pages] = [await openTab(), await openTab(), await openTab()];
+    await firstPage.evaluate(() => tab.commitNotes(["a"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a"]);
+    // Chromium runs the shared worker in the process of the first tab.
+    const session = await firstPage.context().newCDPSession(firstPage);
+    session.send("Page.crash").catch(() => {});
+    const expected = ["a"];
+    for (const page of pages) {
+      await expect.poll(() => page.evaluate(() => tab.listNotes()).catch(String)).toContain("has been shut down");
+      await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, {}] as const);
+      expected.push(`note${expected.length}`);
+      await page.evaluate((texts) => tab.commitNotes(texts), expected.slice(-1));
+      await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(expected);
+    }
+  });
+
+  test("a tab stays open after the shared worker of another build has taken the termination lock", async () => {
+    const storeId = createStoreId();
+    const page = await (await launchBrowser(storeId))();
+    const readHolderId = () =>
+      page.evaluate(async () => {
+        const { held = [] } = await navigator.locks.query();
+        return held.find(({ name }) => name?.includes("termination-lock"))?.clientId;
+      });
+    const holderId = await readHolderId();
+    const otherPage = await page.context().newPage();
+    await otherPage.goto(origin);
+    const parameters = [storeId, node.url, { sharedWorkerQuery: "build=2" }] as const;
+    await otherPage.evaluate((values) => void tab.openStore(...values), parameters);
+    await expect.poll(readHolderId).not.toBe(holderId);
+    await otherPage.close();
+    await expect.poll(readHolderId).toBeUndefined();
+    // The tab shuts down after 5 checks without a response.
+    await page.evaluate(async () => {
+      const query = navigator.locks.query.bind(navigator.locks);
+      let queryCount = 0;
+      await new Promise<void>((resolve) => {
+        navigator.locks.query = () => query().finally(() => ++queryCount > 6 && resolve());
+      });
+    });
+    await page.evaluate(() => tab.commitNotes(["a"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a"]);
+  });
+
+  test("a tab opens only beside a leader with the same event types", async () => {
+    const storeId = createStoreId();
+    const openOldTab = await launchBrowser(storeId);
+    const oldPage = await openOldTab();
+    await node.seed(storeId, 1, () => '{"text":"copy"}', "noteCopied");
+    await expect.poll(() => oldPage.evaluate(() => tab.getHead())).toBe("e1");
+    const newPage = await oldPage.context().newPage();
+    await newPage.goto(origin);
+    const parameters = [storeId, node.url, { addedType: "noteCopied", sessionId: "upgraded" }] as const;
+    const openNewStore = () => newPage.evaluate((values) => tab.openStore(...values), parameters);
+    await expect(openNewStore()).rejects.toThrow(/another version of the app.*event "noteCopied"/);
+    await oldPage.evaluate(() => tab.commitNotes(["old"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["copy", "old"]);
+
+    await oldPage.evaluate(() => tab.shutDownAfter([]));
+    await openNewStore();
+    expect(await newPage.evaluate(() => tab.listNotes())).toEqual(["copy", "old"]);
+    await expect(openOldTab().then(() => "opened")).rejects.toThrow("another version of the app");
   });
 
   test("the next leader uses its own syncPayload", async () => {

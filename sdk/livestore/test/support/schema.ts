@@ -34,3 +34,9 @@ export const schema = makeSchema({
   events,
   state: State.SQLite.makeState({ tables: { notes, positions }, materializers }),
 });
+
+/** Turns schema into that of a later version, in which the type name also adds a note. */
+export function addNoteType(name: string): void {
+  schema.eventsDefsMap.set(name, Events.synced({ name, schema: events.noteAdded.schema }));
+  schema.state.materializers.set(name, materializers.noteAdded as State.SQLite.Materializer);
+}

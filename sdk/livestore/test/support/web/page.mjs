@@ -1,10 +1,11 @@
 // The functions that tabs.test.ts calls in a tab.
 import { makePersistedAdapter } from "@livestore/adapter-web";
 import sharedWorker from "@livestore/adapter-web/shared-worker?sharedworker";
+import sharedWorkerUrl from "@livestore/adapter-web/shared-worker?sharedworker&url";
 import { createStorePromise } from "@livestore/livestore";
 import { Effect } from "@livestore/utils/effect";
 import { guardAdapter } from "../../../src/index.ts";
-import { events, positions, schema } from "../schema.ts";
+import { addNoteType, events, positions, schema } from "../schema.ts";
 import worker from "./worker.mjs?worker";
 
 let store;
@@ -22,8 +23,11 @@ globalThis.tab = {
       isGuarded = true,
       sessionId,
       abortDelayMs,
+      addedType,
+      sharedWorkerQuery,
     },
   ) {
+    if (addedType) addNoteType(addedType);
     const experimental = { disableFastPath, awaitSharedWorkerTermination };
     const controller = new AbortController();
     controller.signal.onabort = () => tab.onAbort?.();
@@ -35,7 +39,9 @@ globalThis.tab = {
     const persisted = makePersistedAdapter({
       storage: { type: "opfs" },
       worker: createWorker,
-      sharedWorker,
+      sharedWorker: sharedWorkerQuery
+        ? (options) => new SharedWorker(`${sharedWorkerUrl}?${sharedWorkerQuery}`, { ...options, type: "module" })
+        : sharedWorker,
       sessionId,
       experimental,
     });

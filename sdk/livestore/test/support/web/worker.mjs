@@ -1,7 +1,7 @@
 // The leader thread, which runs in a worker of the oldest tab.
 import { makeWorker } from "@livestore/adapter-web/worker";
 import { makeLinealSync } from "../../../src/index.ts";
-import { schema } from "../schema.ts";
+import { addNoteType, schema } from "../schema.ts";
 
 function createBackend(store) {
   const { url, rejectsPushes } = store.payload;
@@ -51,6 +51,8 @@ function deferResponses() {
     void released.then(() => postMessage.call(this, message, transfer));
   };
 }
+
+if (self.name.endsWith("-upgraded")) addNoteType("noteCopied");
 
 if (self.name.endsWith("-failing")) {
   const init = () => {

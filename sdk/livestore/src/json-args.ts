@@ -1,0 +1,77 @@
+// The local log and the server store args as JSON, but the author's materializer gets the original.
+// See journal/k486-livestore-nan-stops-all-devices.md.
+import { LinealError } from "@lineal/client";
+import { replaceSessionIdSymbol, type SqliteDb } from "@livestore/common";
+import { type LiveStoreSchema, SystemTables } from "@livestore/common/schema";
+import { Either, Schema } from "@livestore/utils/effect";
+import type { LocalEvent } from "./handshake.js";
+import type { Leader } from "./local-log.js";
+import { bindValues } from "./sql.js";
+import { checkArgs } from "./trials.js";
+
+type Commit = Pick<LocalEvent, "name" | "args">;
+
+/** The members of a Store that guardCommits uses. */
+export interface CommitInternals {
+  readonly schema: LiveStoreSchema;
+  readonly sessionId: string;
+  getCommitArgs(...parameters: unknown[]): { readonly events: readonly Commit[] };
+}
+
+const SET_NULL_ARGS = `UPDATE ${SystemTables.EVENTLOG_META_TABLE} SET argsJson = 'null'`;
+
+/** Makes `store.commit` throw as checkJsonArgs does, before it has any effect. A later failure shuts the store down. */
+export function guardCommits(store: CommitInternals): void {
+  const { getCommitArgs, schema } = store;
+  store.getCommitArgs = (...parameters) => {
+    const result = getCommitArgs(...parameters);
+    for (const { name, args } of result.events) {
+      replaceSessionIdSymbol(args, store.sessionId);
+      const definition = schema.eventsDefsMap.get(name);
+      const encoded = definition && Schema.encodeUnknownEither(definition.schema)(args);
+      if (encoded && Either.isRight(encoded)) checkJsonArgs(schema, { name, args: encoded.right });
+    }
+    return result;
+  };
+}
+
+/** Throws if JSON changes the encoded args, other than by omitting a property that is undefined. */
+export function checkJsonArgs(schema: LiveStoreSchema, { name, args }: Commit): void {
+  const refuse = (problem: string): never => {
+    throw new LinealError("invalid", `@lineal/livestore cannot store the args of event "${name}" as JSON: ${problem}`);
+  };
+  const definition = schema.eventsDefsMap.get(name);
+  // The local log stores undefined as {}.
+  if (args === undefined && definition && Schema.encodedSchema(definition.schema).ast._tag !== "VoidKeyword") {
+    refuse("they are undefined; use Schema.Void or null");
+  }
+  JSON.stringify(args, function (this: Record<string, unknown>, key: string, converted: unknown) {
+    const value = this[key];
+    const isOmitted = value === undefined && !Array.isArray(this);
+    if (isOmitted || (value === converted && isJsonType(value))) return converted;
+    const description = typeof value === "number" ? value : Object.prototype.toString.call(value);
+    return refuse(`they have ${description} at key "${key}"; use a value or a schema that encodes to JSON`);
+  });
+}
+
+/** Call it after the leader has stored event. LiveStore stores null as {}. */
+export function storeNullArgs(dbEventlog: SqliteDb, { args, seqNum: { global, client } }: LocalEvent): void {
+  if (args === null) dbEventlog.execute(`${SET_NULL_ARGS} WHERE seqNumGlobal = ${global} AND seqNumClient = ${client}`);
+}
+
+/** Corrects a log that was written without storeNullArgs. A schema that has accepted an event tells {} from null. */
+export function restoreNullArgs({ dbEventlog, schema }: Leader): void {
+  for (const [name, definition] of schema.eventsDefsMap) {
+    if (checkArgs(schema, { name, args: null }) || !checkArgs(schema, { name, args: {} })) continue;
+    dbEventlog.execute(
+      `${SET_NULL_ARGS} WHERE name = ? AND schemaHash = ? AND argsJson = '{}'`,
+      bindValues(name, Schema.hash(definition.schema)),
+    );
+  }
+}
+
+function isJsonType(value: unknown): boolean {
+  if (typeof value !== "object")
+    return typeof value === "string" || typeof value === "boolean" || Number.isFinite(value);
+  return value === null || Array.isArray(value) || Object.prototype.toString.call(value) === "[object Object]";
+}

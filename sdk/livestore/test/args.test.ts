@@ -1,0 +1,129 @@
+// Each device gets the args that the author's materializer got.
+import { readdirSync, rmSync } from "node:fs";
+import { join } from "node:path";
+// @ts-expect-error The types are those of Node.js 20, but this package runs its tests on Node.js 24.
+import { DatabaseSync } from "node:sqlite";
+import { Events, makeSchema, Schema, SessionIdSymbol, State, type Store } from "@livestore/livestore";
+import { afterAll, beforeAll, expect, test } from "vitest";
+import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
+import { createStoreId } from "./support/device.js";
+import { OFFLINE_URL, openRouteDevice, type RouteDeviceOptions, readLog } from "./support/route-device.js";
+
+const { clientDocument, table, text } = State.SQLite;
+const rows = table({ name: "rows", columns: { json: text({ primaryKey: true }) } });
+const filter = clientDocument({
+  name: "filter",
+  schema: Schema.Struct({ text: Schema.String }),
+  default: { id: SessionIdSymbol, value: { text: "" } },
+});
+const events = [
+  Events.synced({ name: "assigned", schema: Schema.NullOr(Schema.String) }),
+  Events.synced({ name: "measured", schema: Schema.Struct({ value: Schema.Number }) }),
+  Events.synced({ name: "dated", schema: Schema.Struct({ date: Schema.Date, note: Schema.optional(Schema.String) }) }),
+  Events.synced({ name: "valueSet", schema: Schema.Any }),
+];
+
+function createSchema(extraTables: State.SQLite.TableDef.Any[] = []) {
+  const insertRow = (args: unknown) => rows.insert({ json: String(JSON.stringify(args)) });
+  const materializers = Object.fromEntries(events.map(({ name }) => [name, insertRow]));
+  const state = State.SQLite.makeState({ tables: [rows, filter, ...extraTables], materializers });
+  return makeSchema({ events, state });
+}
+
+let node: TestNode;
+let directory: string;
+beforeAll(async () => {
+  directory = createTemporaryDirectory();
+  node = await TestNode.start();
+});
+afterAll(async () => {
+  await node?.destroy();
+  rmSync(directory, { recursive: true, force: true });
+});
+
+function openDevice(storeId: string, options: RouteDeviceOptions = {}) {
+  return openRouteDevice(storeId, { schema: createSchema(), directory, url: node.url, ...options });
+}
+
+function readRows(store: Store): readonly string[] {
+  return store.query(rows.select("json"));
+}
+
+async function readLoggedEvents(storeId: string): Promise<unknown[]> {
+  return (await readLog(storeId, node.url)).map(({ name, args }) => [name, args]);
+}
+
+test("commit throws for args that JSON would change, and the store continues", async () => {
+  const storeId = createStoreId();
+  const { store, waitForHead } = await openDevice(storeId);
+  const valid = { name: "dated", args: { date: new Date(0), note: undefined } };
+  const values = [NaN, -Infinity, [undefined], new Date(0), new Uint8Array(1), new Map(), 1n, () => {}];
+  for (const value of values) {
+    expect(() => store.commit(valid, { name: "valueSet", args: { nested: { value } } })).toThrow(
+      /event "valueSet".*at key "(value|0)"/,
+    );
+  }
+  expect(() => store.commit({ name: "valueSet", args: undefined })).toThrow("Schema.Void");
+  expect(() => store.commit({ name: "measured", args: { value: NaN } })).toThrow('NaN at key "value"');
+  store.commit(valid, filter.set({ text: "a" }));
+  await waitForHead(1);
+  const args = { date: new Date(0).toISOString() };
+  expect([await readLoggedEvents(storeId), readRows(store)]).toEqual([[["dated", args]], [JSON.stringify(args)]]);
+});
+
+test("a commit of NaN during boot shuts the store down, and is not stored", async () => {
+  const storeId = createStoreId();
+  const boot = async (store: Store) => store.commit({ name: "measured", args: { value: NaN } });
+  const first = await openDevice(storeId, { boot }).catch(() => undefined);
+  if (first)
+    await expect
+      .poll(() =>
+        Promise.resolve()
+          .then(() => first.store.query(rows))
+          .catch(String),
+      )
+      .toContain("shut down");
+  const second = await openDevice(storeId);
+  second.store.commit({ name: "assigned", args: "ann" });
+  await second.waitForHead(1);
+  expect(await readLoggedEvents(storeId)).toEqual([["assigned", "ann"]]);
+});
+
+test("null args survive a restart and a change of tables", async () => {
+  const storeId = createStoreId();
+  const first = await openDevice(storeId, { url: OFFLINE_URL });
+  first.store.commit({ name: "valueSet", args: null });
+  await first.close();
+  const second = await openDevice(storeId);
+  await second.waitForHead(1);
+  await second.close();
+  expect(await readLoggedEvents(storeId)).toEqual([["valueSet", null]]);
+
+  const tags = table({ name: "tags", columns: { name: text({ primaryKey: true }) } });
+  for (const schema of [createSchema(), createSchema([tags])]) {
+    const reader = await openDevice(storeId, { clientId: "b", directory: join(directory, "reader"), schema });
+    await reader.waitForHead(1);
+    expect(readRows(reader.store)).toEqual(["null"]);
+    await reader.close();
+  }
+});
+
+test("pending args that 0.4.0 has changed are restored or pushed as failed", async () => {
+  const storeId = createStoreId();
+  const first = await openDevice(storeId, { url: OFFLINE_URL });
+  first.store.commit({ name: "assigned", args: null }, { name: "measured", args: { value: 1 } });
+  await first.close();
+  const fileName = readdirSync(join(directory, storeId)).find((name) => /^eventlog.*\.db$/.test(name));
+  const database = new DatabaseSync(join(directory, storeId, fileName as string));
+  database.exec(`UPDATE eventlog SET argsJson = iif(name = 'assigned', '{}', '{"value":null}');
+    DROP TABLE IF EXISTS __lineal_flags`);
+  database.close();
+
+  const second = await openDevice(storeId);
+  await second.waitForHead(2);
+  expect(await readLoggedEvents(storeId)).toEqual([
+    ["assigned", null],
+    ["lineal/failed/measured", { value: null }],
+  ]);
+  expect([readRows(second.store), second.errors]).toMatchObject([["null"], [{ code: "reducer" }]]);
+});
