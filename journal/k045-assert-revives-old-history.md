@@ -37,7 +37,7 @@ The assertion cannot write to node 2, and node 1's disk has forgotten it. So nod
 
 While a node is one of two voters beside a learner, it syncs a higher tick every 0.2 s, and the other voter records it. A copy from before that voter's failure has a lower tick than was heard. A later copy has a much higher one, so the node has run alone and may have taken an assertion. In both cases it awaits the learner. At first the ticks followed the clock alone, so a disk that was slow before a power loss of both voters looked old; they now wait for the confirmation of a voter that is in contact. `WITH_DISK_TICKS` in `spec/recovery.pml` shows that this suffices; the model assumes the detection.
 
-**What remains.** A copy from the moment of node 2's failure is, byte for byte, the disk after a power loss of both, and node 2's disk is the same in both runs. The partition must continue after that power loss, so it continues here. The time that a tick needs to reach the other disk widens the moment to about 0.6 s before and 1.2 s after. A cold copy, taken after both nodes have stopped together, is in it. `TestKnownBugCopyFromTheFailureOfTheOtherVoterRevivesItsHistory` shows it.
+**What remains.** A copy from the moment of node 2's failure is, byte for byte, the disk after a power loss of both, and node 2's disk is the same in both runs. The partition must continue after that power loss, so it continues here. The time that a tick needs to reach the other disk widens the moment; the tests recognize copies from 0.8 s before it and 1.4 s after it. A cold copy, taken after both nodes have stopped together, is in it. `TestKnownBugCopyFromTheFailureOfTheOtherVoterRevivesItsHistory` shows it.
 
 **Tests.** `TestVoterOnAnOldDiskAwaitsTheLearnerThatItMayHavePromoted` has copies from before and after the failure, and a killed or cut-off node 2. Two earlier tests required the group to continue with an old disk and no watermarks beside the excluded node, which is this bug's state. `TestLostVoterOfTwoWaitsForTheExcludedNode` now requires the wait, and `TestReplicasRestartWhileOneIsDown` keeps its old disks for five replicas. One of the audit's outage scripts has an assertion there for the same reason, and a new one has this bug's steps. Continuing if the old disk returns within a few seconds was rejected, because that would rest on the other voter's clock, which stops with a paused machine.
 

@@ -16,6 +16,8 @@ Status: fixed
 
 The skip is up to 2^19 at first, so two histories share a term about once in 500,000 such accidents. It shrinks with the terms that an epoch has left, to 2^10 after about 25,000 restarts of a whole group. My first version skipped in every restarted replica's first campaign; an answer now says that its sender has had a leader.
 
+If the returning node had been the leader, a follower's probe could reach it first, and that follower stopped too, so the partition lost its majority in 1 of 12 runs. A running replica now ignores a conflicting answer from one that has just started.
+
 **Limit.** With equal terms, as in histories from releases up to 0.4.0, the first push to a store that differs can still be acknowledged by the stray leader before it stops.
 
 **Tests.** `TestHistoryOfEqualLengthStopsTheReplicaAtItsStart` and `TestHistoryWithEqualTermsStopsTheReplicaAtItsFirstSkippedCommit` fail without the fix. `TestMembershipChangeOfAnotherHistoryStopsTheReplica` needs equal terms, so it repeats its nodes' seeds, and now also checks the reason for the stop.

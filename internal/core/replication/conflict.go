@@ -60,6 +60,13 @@ func (r *replica) stopIfContradicted(entry storage.EntryID) bool {
 	return true
 }
 
+// isFromConflictingStart reports whether reply comes from a replica that has just started on another history.
+// That one stops itself, and must not stop the running replicas too, which may be a majority.
+func (h *Host) isFromConflictingStart(reply *replicationpb.ProbeReply) bool {
+	r := h.replicas.get(reply.Group)
+	return r != nil && r.election.hasFreshTerm && !reply.HasFreshTerm && r.contradicts(decodeMembership(reply.Membership).entry)
+}
+
 // stopIfAppendConflicts checks the last entry of an append that r has committed. Raft would not notice a difference there.
 func (r *replica) stopIfAppendConflicts(m *replicationpb.RaftMessage) bool {
 	entry := storage.EntryID{Index: m.Index, Term: m.LogTerm}

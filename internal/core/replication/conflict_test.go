@@ -20,8 +20,8 @@ func startWithSeed(c *replicationtest.Cluster, n *replicationtest.Node, seed uin
 	c.Random = random
 }
 
-// startTwoHistories runs a cluster twice from one copy of its disks. A follower then starts on its disk of the first run.
-func startTwoHistories(t *testing.T, firstSeed, secondSeed uint64) (*replicationtest.Cluster, *replicationtest.Node) {
+// startTwoHistories runs a cluster twice from one copy of its disks. A follower or the leader then starts on its disk of the first run.
+func startTwoHistories(t *testing.T, firstSeed, secondSeed uint64, wasLeader bool) (*replicationtest.Cluster, *replicationtest.Node) {
 	c := startCluster(t, 3, 3, 1, replicationtest.Options{Seed: 1})
 	c.IgnoresHistory, c.PayloadSize = true, 8
 	waitForConvergence(t, c, 0)
@@ -49,21 +49,33 @@ func startTwoHistories(t *testing.T, firstSeed, secondSeed uint64) (*replication
 	firstDisks := copyDisks()
 	runHistory(secondSeed)
 	returning, _ := findFollowers(c, c.FindLeader(0))
+	if wasLeader {
+		returning = c.FindLeader(0)
+	}
 	restartWithDisk(returning, firstDisks[returning.ID-1])
-	c.Run(time.Second)
+	// A candidate probes its peers while the election lasts.
+	for _, n := range c.Nodes {
+		n.SyncDelay = 200 * time.Millisecond
+	}
+	c.Run(5 * time.Second)
 	return c, returning
 }
 
 func TestHistoryOfEqualLengthStopsTheReplicaAtItsStart(t *testing.T) {
-	_, returning := startTwoHistories(t, 1, 2)
-	require.True(t, returning.Host.IsDiverged(0))
+	for seed := range uint64(16) {
+		c, returning := startTwoHistories(t, 100, seed, seed%4 > 0)
+		for _, n := range c.Nodes {
+			require.Equal(t, n == returning, n.Host.IsDiverged(0), "seed %d, node %d", seed, n.ID)
+		}
+		require.NotNil(t, c.FindLeader(0), "seed %d", seed)
+	}
 }
 
 func TestHistoryWithEqualTermsStopsTheReplicaAtItsFirstSkippedCommit(t *testing.T) {
-	c, returning := startTwoHistories(t, 1, 1)
+	c, returning := startTwoHistories(t, 1, 1, false)
 	require.False(t, returning.Host.IsDiverged(0), "the terms must be equal")
 	c.Write(0)
-	c.Run(time.Second)
+	c.Run(2 * time.Second)
 	require.True(t, returning.Host.IsDiverged(0))
 }
 

@@ -209,7 +209,9 @@ func (h *Host) Receive(now time.Time, from uint64, data []byte) error {
 		h.receiveProbe(p, probe)
 	}
 	for _, reply := range envelope.ProbeReplies {
-		h.receiveProbeReply(p, reply)
+		if !h.isFromConflictingStart(reply) {
+			h.receiveProbeReply(p, reply)
+		}
 	}
 	for _, message := range envelope.RaftMessages {
 		h.receiveRaftMessage(p, message)

@@ -2,6 +2,9 @@ package node_test
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -248,7 +251,17 @@ func restoreDisksFromBeforeAJoin(t *testing.T) *testcluster.Cluster {
 	for index := range 4 {
 		c.Restart(index)
 	}
-	waitForPeerFiles(c, 0, 1, 2)
+	for index := range 3 {
+		// The files exist from the first start, and show the copies to be old only once they name the fourth node.
+		c.WaitUntil(func(context.Context) error {
+			var record startup.PeerRecord
+			data, readErr := os.ReadFile(c.DataDirectory(index) + membership.PeerFileExtension)
+			if err := errors.Join(readErr, json.Unmarshal(data, &record)); err != nil || len(record.Peers) == 3 {
+				return err
+			}
+			return fmt.Errorf("the peer file has the peers %v, expected three", record.Peers)
+		})
+	}
 	c.Stop(3)
 	for index, copyPath := range copyPaths {
 		restoreDisk(t, c, index, copyPath)
