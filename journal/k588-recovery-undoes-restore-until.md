@@ -16,7 +16,7 @@ Status: fixed
 
 **Fix.** `restore --store --until` writes `eventlog.NewRemovalKey` for each event that it leaves out, unless it copies the store or the store has later events. Like every annotation, that is replicated, archived and backed up. The sequencer refuses a device's push of such an event, with `wire.RemovalRefusal` and without a tombstone. Both SDKs, also those of 0.4.0, keep a refused event of a lost history as unresolved. An event that was still pending gets the outcome `refused`.
 
-**Cost.** The restore writes one key for each removed event, 128 at a time, and they count like dropped IDs. A lookup of IDs in a store with tombstones takes one more seek, and in a store with removals a second search. Neither was measured.
+**Cost.** The restore writes one key for each removed event, 128 at a time, and they count like dropped IDs. Removing 200,000 events took 5.3 s in one run, with three nodes on four cores of a busy machine. A lookup of IDs in a store with tombstones takes one more seek, and in a store with removals a second search. Neither was measured.
 
 **Limits.** The restore knows only the events of its source, so those after a backup, or lost by `--without-copy`, still return. The annotations alone start no new timeline, so that the operator can choose a later time without `--timeline`. They therefore reach the archive only with the store's next event, and a loss of the cluster before that loses them.
 
