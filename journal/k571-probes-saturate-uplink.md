@@ -10,4 +10,4 @@ Status: fixed
 
 **Test.** `TestExpensiveWritersHaveBoundedWaits/thin_uplink`.
 
-**Cost.** A replacement is still uploaded for each probe and offer, one after the other: about 3.5 MB for 1 MB of events in the script.
+**Cost.** A replacement is still uploaded for each probe and offer, one after the other: 3.5 to 4.5 MB crossed the link in the script, against 1.1 MB in its control.

@@ -41,7 +41,7 @@ func (s *scheduler) admitWaitingChains(now time.Time) {
 		s.chains.proposeUnblockedItems(c)
 		switch {
 		case c.queuedCount == len(c.items) || (c.queuedCount == 0 && !s.log.canPropose()):
-		case s.index.awaitLogCheck(c) || s.sendLogOffer(now, c) || s.rejectChain(c):
+		case s.index.awaitLogCheck(c) || s.sendLogOffer(now, c) || s.rejectChain(c) || s.shortenChain(c):
 		case c.isEvicted || (!c.isAppend && !c.isLagging && s.links.isOnProbation(now, c.link)) ||
 			(!c.isAppend && !s.isWithinDelayLimit(now, c) && !s.isUncontended(now, c, wasQueueEmpty)):
 			s.deferChain(now, c)

@@ -46,7 +46,8 @@
 //   - Chains wait in the order of their tickets. A chain keeps its ticket until its entry commits, through evictions,
 //     demotions, cascades and reconnects (waiting.go). A request for a turn keeps its age and position too (turnage.go).
 //   - A slow chain's timeout grows with its wait until it covers its answer, and its demotions are bounded (slow.go).
-//     The leader measures that answer without delaying it: costly offers do not overlap (offer.go).
+//     The leader measures that answer without delaying it: costly offers do not overlap (offer.go). A chain that is too
+//     long for any timeout is restarted, and the next one is short.
 //   - A replay that fails on an outdated item ahead is a partial answer, and no timeout (replay.go).
 //
 // progress_test.go checks the resulting bound on a writer's wait with random apps.

@@ -151,6 +151,21 @@ func TestExpensiveWritersHaveBoundedWaits(t *testing.T) {
 	}
 }
 
+// Neither device could answer for a full chain within MaxTimeout, but the size of its chain is the protocol's choice.
+func TestChainThatExceedsEveryTimeoutIsShortened(t *testing.T) {
+	office := writerGroup{count: 3, rate: 2, roundTrip: 20 * time.Millisecond}
+	for name, returning := range map[string]writerGroup{
+		"slow reducer": {count: 1, roundTrip: 80 * time.Millisecond, backlogCount: 1000, reducerCost: 10 * time.Millisecond},
+		"thin uplink":  {count: 1, roundTrip: 200 * time.Millisecond, backlogCount: 1000, paddingSize: 200, uplinkBytesPerSecond: 6000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			results, _ := runApp(t, modelApp{groups: []writerGroup{office, returning}, duration: 3 * time.Minute, isCounter: true}, 1)
+			require.Less(t, results[1].longestGap, time.Minute)
+		})
+	}
+}
+
 func TestSerialKeyDoesNotDelayOtherKeys(t *testing.T) {
 	for name, isCounter := range map[string]bool{"counter": true, "topics": false} {
 		t.Run(name, func(t *testing.T) {

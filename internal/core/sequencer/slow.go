@@ -1,11 +1,13 @@
 package sequencer
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/base/planted"
+	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
 // Nothing behind an unanswered offer can commit. So a slow chain waits outside the queue
@@ -139,6 +141,20 @@ func (s *scheduler) deferChain(now time.Time, c *chain) {
 		probeTime = now.Add(interval)
 	}
 	s.output.setDeadline(probeTime)
+}
+
+// shortenChain restarts c if its answers exceed every timeout and a shorter chain may not. The device
+// has had no outcome, so it pushes about 4 KiB in the next one. Its events keep their age.
+func (s *scheduler) shortenChain(c *chain) bool {
+	const minSize = 8 << 10
+	l := c.link
+	if l.answerCost < s.config.MaxTimeout || c.isAppend || c.queuedCount > 0 || c.size < minSize ||
+		!slices.ContainsFunc(c.items[:len(c.items)-1], func(waiting *item) bool { return !waiting.hasSuccessor }) {
+		return false
+	}
+	l.answerCost = 0
+	s.chains.restartChain(c, &wire.Restart{Code: wire.CodeUnavailable, Message: fmt.Sprintf("a replay of %d events took %v, maximum %v", len(c.items), l.sample, s.config.MaxTimeout)})
+	return true
 }
 
 // demoteSlowChains follows an eviction, and returns the items of slow chains that it invalidated to
