@@ -1,0 +1,11 @@
+# K598: a revival evicts nothing until it ends
+
+Status: open
+
+**Found** by an independent tester of deletions and revivals.
+
+**Symptom.** With `--local-history-size 4MiB`, fill a store with 40 MB, delete it, and run `restore --store`. A proxy delays the last request by 12 s, which stands for the rest of a large store. Expected: the node stays near 4 MiB. Actual: it holds all 40 MB until the command ends. So a store that is larger than the disks cannot be revived, and the attempt fills them. 4 of 4 runs. 0.4.0 holds 4 MB.
+
+**Cause** (commit b2886774). Since bcf36358, the archive keeps the deletion during a revival (`internal/server/archive/upload.go:129`), and `evictor.go:174` evicts nothing of a deleted store.
+
+**Script.** [`repro/deletions/revival-evicts-nothing`](../repro/deletions/revival-evicts-nothing/README.md)
