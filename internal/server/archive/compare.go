@@ -77,7 +77,7 @@ func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreCh
 	case !hasArchiveMore:
 		return clusterHasAll, archivedKeys, err
 	case !hasClusterMore:
-		return archiveHasMore, nil, err
+		return archiveHasMore, archivedKeys, err
 	}
 	return storesDiverge, nil, err
 }

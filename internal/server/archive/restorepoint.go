@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -85,6 +86,22 @@ func (u *upload) orderStore(head *backupwire.StoreHead, change storage.StoreChan
 		head.RestorePoint = nil
 	}
 	return order, archivedKeys, nil
+}
+
+// addRemovals adds the only tombstones that a store can have beyond a timeline that has more. Without
+// them, devices would push the left-out events again after a restore of the point.
+func (u *upload) addRemovals(head *backupwire.StoreHead, change storage.StoreChange, archivedKeys keySet) error {
+	if head.GetRestorePoint() == nil || isNewTimelinePending(head) {
+		return nil
+	}
+	u.builder.selectTimeline(change.ID, head.GetTimeline())
+	return u.tracker.ScanTombstones(change, 0, func(keys []eventlog.EventKey) error {
+		keys = slices.DeleteFunc(keys, archivedKeys.hasKey)
+		u.builder.addTombstones(keys)
+		head.TombstoneCount += uint64(len(keys))
+		head.RestorePoint.TombstoneCount = head.GetTombstoneCount()
+		return u.builder.err
+	})
 }
 
 // findSharedCursor returns the end of the common prefix of an archived timeline and the local log. A damaged object ends it.

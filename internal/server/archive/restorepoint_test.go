@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
 	"github.com/wistera/lineal/internal/server/objectstore"
+	"github.com/wistera/lineal/internal/storage"
 )
 
 // countRestored returns what a restore of the cluster gets of a store, and its failure.
@@ -126,12 +128,16 @@ func TestRestoreOmitsTheEventsThatARevivalHasLeftOut(t *testing.T) {
 		w.archiveLargeStore()
 		removedCommit := w.log[6]
 		w.reviveWithoutLastCommit()
+		head := w.readHead("crew").Cursor
+		removal := eventlog.Commit{Block: eventlog.Block{Start: head, End: head}, Tombstones: []eventlog.EventKey{eventlog.NewRemovalKey(eventlog.EventKey{ClientID: "device", ID: "removed"})}}
+		w.commitCommand(storage.Command{Commits: []storage.StoreCommit{{StoreID: "crew", Commit: removal}}})
 		listCounts := w.observeRestores()
 		time.Sleep(time.Minute)
 		for range 2 {
 			w.leader.Load().crash()
 			w.startFromSummaries()
 			require.EqualValues(t, 2000, w.readHead("crew").Seq)
+			require.EqualValues(t, 6, w.readHead("crew").TombstoneCount)
 			time.Sleep(time.Minute)
 		}
 		assert.Equal(t, []uint64{2000}, listCounts())

@@ -146,7 +146,8 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 	}
 	switch order {
 	case archiveHasMore:
-		return true, nil
+		err = u.addRemovals(head, change, archivedKeys)
+		return err == nil, err
 	case storesDiverge:
 		startTimeline(head, head.GetTimeline()+1)
 		archivedKeys = nil
