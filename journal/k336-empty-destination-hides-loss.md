@@ -12,6 +12,8 @@ Status: fixed
 
 **Limit.** The partition still needs `accept-data-loss`, which continues from the intact voter. As in K317, a destination that restarts before it has a copy cannot be told from a wiped one. With node 3's watermark file, the partition resumes by itself.
 
+Since [K597](k597-new-learner-counts-as-lost.md), `assert-disk-current` resumes it if the destination has kept its directory.
+
 **Test.** `TestLossIncludesTheEmptyDestinationOfAMove` fails without the fix. The steps above held on real processes in 2 of 2 runs, and no sequence number was reused.
 
 **Cost.** None.

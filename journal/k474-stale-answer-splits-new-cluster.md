@@ -16,4 +16,4 @@ Status: fixed
 
 ## A missing step of the simulated operator
 
-In seed 326671 at a28f5ab1, a partition's third node was removed, and one of the other two lost its disk while the successor was still empty. The partition correctly stopped: two of its three replicas were lost, and a new learner cannot be told from a wiped one. The operator now runs `accept-data-loss` in that case only, and the checker verifies that the remaining voter had every event.
+In seed 326671 at a28f5ab1, a partition's third node was removed, and one of the other two lost its disk while the successor was still empty. The partition correctly stopped: two of its three replicas were lost, and a new learner cannot be told from a wiped one. The operator now runs `accept-data-loss` in that case only, and the checker verifies that the remaining voter had every event. [K597](k597-new-learner-counts-as-lost.md) has since fixed the stop and deleted that step.

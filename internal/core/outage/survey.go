@@ -70,6 +70,14 @@ func (s *Survey) describeGroup(groupID uint64) group {
 		}
 	}
 	g.voters, g.learners, g.members = newest.Voters, newest.Learners, mergeIDs(newest.Voters, newest.Learners, assigned)
+	for _, replica := range g.replicas {
+		if replica.MembershipIndex == newest.MembershipIndex {
+			// They have lost nothing, and cannot have stood in for a voter.
+			g.learners = filterIDs(g.learners, func(nodeID uint64) bool {
+				return !slices.Contains(replica.UnfilledLearners, nodeID) || isIntact(g.replicas[nodeID])
+			})
+		}
+	}
 	// A leader takes a moment to notice that a majority has stopped following it.
 	stopped := filterIDs(g.voters, func(nodeID uint64) bool {
 		return g.replicas[nodeID].Leader == 0 && g.replicas[nodeID].HasLostData

@@ -24,6 +24,7 @@ type testCluster struct {
 	startMaps     map[uint64]*placement.Map
 	minMapVersion uint64
 	hasSeeds      bool
+	diskEpochs    map[uint64]uint64
 	rebuildDelay  time.Duration
 	domainCount   int
 	groups        []uint64
@@ -98,7 +99,7 @@ func startClusterWithReplicaCount(t *testing.T, seed uint64, size clusterSize, r
 		Seed: seed, ListInitialGroups: initial.ListGroups,
 		CreateExtension: func(n *replicationtest.Node) replicationtest.Extension {
 			config := placement.Config{Map: c.startMaps[n.ID], Self: c.describeNode(n.ID), RebuildDelay: c.rebuildDelay, MinMapVersion: c.minMapVersion}
-			config.HasUnknownSeeds = c.hasSeeds
+			config.HasUnknownSeeds, config.Self.DiskEpoch = c.hasSeeds, c.diskEpochs[n.ID]
 			data, err := n.DB.ReadNodeValue("map")
 			require.NoError(t, err)
 			if data != nil {

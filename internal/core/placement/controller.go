@@ -403,4 +403,7 @@ func (m *Map) updateNode(node Node) {
 func (m *Map) updateGroup(groupIndex int, replicas, target []uint64) {
 	previous := m.groups[groupIndex]
 	m.groups[groupIndex] = assignment{Index: groupIndex, Replicas: replicas, Target: target, SetID: previous.SetID, EpochStart: previous.EpochStart, Version: m.Version}
+	if slices.Equal(replicas, previous.Replicas) {
+		m.groups[groupIndex].DestinationEpochs = m.addDestinationEpochs(previous.DestinationEpochs, subtractNodes(target, replicas))
+	}
 }

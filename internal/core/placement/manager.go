@@ -135,6 +135,7 @@ func NewManager(now time.Time, host *replication.Host, config Config) *Manager {
 	host.SetPendingSuccessorLookup(func(group, nodeID uint64, voters []uint64) bool {
 		return m.current.hasPendingSuccessor(group, nodeID, voters)
 	})
+	host.SetDestinationLookup(m.isOriginalDestination)
 	host.SetHolderLookup(m.findPossibleHolders)
 	m.forgetSeedsAfterGrowth()
 	m.ReportMapStored(config.Map)

@@ -102,6 +102,8 @@ type assignment struct {
 	// Replicas holds the group. Target, if not nil, is where it is moving to. Both are sorted.
 	Replicas []uint64 `json:"r"`
 	Target   []uint64 `json:"t,omitempty"`
+	// DestinationEpochs holds, by node, the DiskEpoch with which a move has first chosen it since Replicas last changed.
+	DestinationEpochs map[uint64]uint64 `json:"d,omitempty"`
 	// SetID names the replica set in which the group belongs, or is 0.
 	SetID uint64 `json:"s,omitempty"`
 	// UnassignedLeader is the group's leader if a cancelled move has left it outside Replicas and Target, or 0.

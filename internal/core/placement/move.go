@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/wistera/lineal/internal/core/replication"
@@ -35,6 +36,30 @@ func (m *Map) findPredecessor(group, nodeID uint64, voters []uint64) uint64 {
 func (m *Map) hasPendingSuccessor(group, nodeID uint64, voters []uint64) bool {
 	groupIndex := m.findGroupIndex(group)
 	return groupIndex >= 0 && slices.Contains(m.groups[groupIndex].Replicas, nodeID) && len(m.groups[groupIndex].listPendingDestinations(voters)) > 0
+}
+
+// addDestinationEpochs returns a copy of epochs that has nodeIDs. An earlier entry stays, because a cancelled move may have left a member.
+func (m *Map) addDestinationEpochs(epochs map[uint64]uint64, nodeIDs []uint64) map[uint64]uint64 {
+	if len(nodeIDs) == 0 {
+		return epochs
+	}
+	added := map[uint64]uint64{}
+	for _, nodeID := range nodeIDs {
+		node, _ := m.FindNode(nodeID)
+		added[nodeID] = node.DiskEpoch
+	}
+	maps.Copy(added, epochs)
+	return added
+}
+
+// isOriginalDestination reports whether a move that has not finished chose this node for group while it had its present data directory.
+func (m *Manager) isOriginalDestination(group uint64) bool {
+	groupIndex := m.current.findGroupIndex(group)
+	if groupIndex < 0 {
+		return false
+	}
+	diskEpoch, isChosen := m.current.groups[groupIndex].DestinationEpochs[m.host.NodeID()]
+	return isChosen && diskEpoch == m.config.Self.DiskEpoch && !m.HasOutdatedMap()
 }
 
 // listPendingDestinations returns the nodes that the move adds and that are not in voters.

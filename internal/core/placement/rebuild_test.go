@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/base/knownbug"
+	"github.com/wistera/lineal/internal/core/outage"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/replication"
 	"github.com/wistera/lineal/internal/storage"
@@ -273,6 +274,46 @@ func TestRemovedNodeLeavesBeforeItsSuccessorHasACopy(t *testing.T) {
 	require.NoError(t, c.submit(placement.ActionRemove, 2).Err)
 	c.Run(2 * time.Second)
 	require.Equal(t, []uint64{4}, c.FindLeader(0).Host.ListLeaderReports()[0].Learners)
+}
+
+// A successor with another data directory may have been promoted, and have committed with the lost voter.
+func TestLastVoterResumesBesideASuccessorThatNeverHadACopy(t *testing.T) {
+	t.Parallel()
+	for _, isSuccessorWiped := range []bool{false, true} {
+		c := startSlowRebuild(t, 1)
+		c.Run(400 * time.Millisecond)
+		require.NoError(t, c.submit(placement.ActionRemove, 2).Err)
+		c.Run(2 * time.Second)
+		intact, wiped, successor := c.GetNode(1), c.GetNode(3), c.GetNode(4)
+		wiped.Crash(true)
+		successor.Crash(true)
+		wiped.Engine, c.diskEpochs = kv.NewMemory(), map[uint64]uint64{3: 1}
+		if isSuccessorWiped {
+			successor.Engine, c.diskEpochs[4] = kv.NewMemory(), 1
+		}
+		wiped.Start()
+		successor.Start()
+		c.Run(time.Minute)
+		require.Nil(t, c.FindLeader(0), "the other voter may be an old copy")
+
+		checkLosses := func() *outage.Survey {
+			survey := outage.NewSurvey(getManager(intact).Map())
+			for _, n := range c.listRunningNodes() {
+				survey.AddReport(n.ID, n.Host.Status().Groups)
+			}
+			losses, _ := survey.FindLosses(nil)
+			require.Equal(t, isSuccessorWiped, len(losses) > 0)
+			return survey
+		}
+		require.Equal(t, isSuccessorWiped, checkLosses().PlanResumption().GroupCount == 0)
+		for _, n := range c.listRunningNodes() {
+			getManager(n).AssertDiskIsCurrent(true)
+			n.Wake()
+		}
+		checkLosses()
+		c.Run(time.Minute)
+		require.Equal(t, isSuccessorWiped, c.CheckConvergence(0) != nil)
+	}
 }
 
 // Each loss of acknowledged entries restarts the leader's term, which cancels the successor's snapshot.

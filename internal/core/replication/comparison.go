@@ -15,6 +15,8 @@ type comparison struct {
 	intactNodes, lostNodes []uint64
 	// silentLearners have had the time to answer.
 	silentLearners []uint64
+	// unfilledLearners are among lostNodes, but have never had data unless their disks are old copies.
+	unfilledLearners []uint64
 	// listHolders returns the nodes that would know if the group had moved or grown.
 	listHolders func() []uint64
 }
@@ -51,7 +53,7 @@ func (c *comparison) hasLostVoter() bool {
 }
 
 // hasEvidence reports whether the intact replicas would know what a lost voter has forgotten.
-// A new learner cannot be told from a wiped one, so two intact replicas suffice once all have answered.
+// A new learner may look like a wiped one, so two intact replicas suffice once all have answered.
 func (c *comparison) hasEvidence() bool {
 	members := listNodes(c.members.listReplicas())
 	intactCount := countCommonNodes(members, c.intactNodes)
@@ -86,9 +88,19 @@ func (c *comparison) listAwaitedNodes() []uint64 {
 	return slices.DeleteFunc(slices.Compact(nodeIDs), c.hasAnswered)
 }
 
+// listPromotableLearners omits the learners that cannot have taken part in a Promotion.
+func (c *comparison) listPromotableLearners() []uint64 {
+	return slices.DeleteFunc(listNodes(c.members.learners), func(nodeID uint64) bool { return slices.Contains(c.unfilledLearners, nodeID) })
+}
+
+// isLastOfTwo reports whether one of two voters is intact, and no learner may have been promoted without it. That voter has every commit.
+func (c *comparison) isLastOfTwo() bool {
+	return len(c.members.voters)+len(c.listPromotableLearners()) == 2 && countCommonNodes(listNodes(c.members.voters), c.intactNodes) == 1 && c.listStoppingNodes() == nil
+}
+
 // listStoppingNodes returns the members that have lost their data if that stops the group, or nil.
 func (c *comparison) listStoppingNodes() []uint64 {
-	if !IsLossBeyondRepair(listNodes(c.members.voters), listNodes(c.members.learners), c.lostNodes) {
+	if !IsLossBeyondRepair(listNodes(c.members.voters), c.listPromotableLearners(), c.lostNodes) {
 		return nil
 	}
 	return slices.DeleteFunc(listNodes(c.members.listReplicas()), func(nodeID uint64) bool { return !slices.Contains(c.lostNodes, nodeID) })
@@ -96,9 +108,8 @@ func (c *comparison) listStoppingNodes() []uint64 {
 
 // allowsAssertion reports whether nodeID may skip the awaited nodes if every intact disk is current.
 func (c *comparison) allowsAssertion(nodeID uint64) bool {
-	// One of only two replicas has every commit, and has no learner that may have been promoted without it.
-	isLastOfTwo := len(c.members.listReplicas()) == 2 && countCommonNodes(listNodes(c.members.voters), c.intactNodes) == 1 && c.listStoppingNodes() == nil
 	// A lost replica may have voted for any of the required nodes.
 	hasRequiredAnswers := !slices.ContainsFunc(c.listRequiredNodes(), func(requiredID uint64) bool { return !c.hasAnswered(requiredID) })
-	return (c.hasEvidence() || isLastOfTwo) && (slices.Contains(c.intactNodes, nodeID) || hasRequiredAnswers)
+	// An unfilled learner waits for a leader. With a partial copy, it would look like a lost one.
+	return (c.hasEvidence() || (c.isLastOfTwo() && !slices.Contains(c.unfilledLearners, nodeID))) && (slices.Contains(c.intactNodes, nodeID) || hasRequiredAnswers)
 }

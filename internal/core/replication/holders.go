@@ -21,6 +21,18 @@ func (h *Host) SetSuccessorLookup(findSuccessors func(group uint64) []uint64) {
 	h.findSuccessors = findSuccessors
 }
 
+// SetDestinationLookup sets the function that reports whether this node has had its data directory since a move chose it for a group.
+func (h *Host) SetDestinationLookup(isOriginalDestination func(group uint64) bool) {
+	h.isOriginalDestination = isOriginalDestination
+}
+
+// isUnfilled tells a new learner with id from a wiped or damaged one, which may have been promoted.
+func (h *Host) isUnfilled(group uint64, id replicaID) bool {
+	r, known, mark := h.replicas.get(group), h.remnants[group], h.watermarks.Groups[group]
+	return (r == nil || r.log.last.Index == 0) && (known == nil || known.damage == nil) && mark.Index < id.creationIndex() && mark.PromotionTerm <= mark.Term &&
+		h.isOriginalDestination != nil && h.isOriginalDestination(group)
+}
+
 func (c *recovery) listPossibleHolders() []uint64 {
 	r := c.replica
 	if r.isAwaitingFirstCommit() {

@@ -96,8 +96,10 @@ type Host struct {
 	// findPredecessor and hasPendingSuccessor may be nil.
 	findPredecessor     PredecessorLookup
 	hasPendingSuccessor PendingSuccessorLookup
-	findPossibleHolders HolderLookup
-	prepareHandover     HandoverPreparer // may be nil
+	// isOriginalDestination may be nil.
+	isOriginalDestination func(group uint64) bool
+	findPossibleHolders   HolderLookup
+	prepareHandover       HandoverPreparer // may be nil
 	// remnants holds what is known of groups whose replica was removed or damaged.
 	remnants    map[uint64]*remnant
 	peers       peerTable

@@ -68,6 +68,11 @@ func (c *recovery) describeComparison() *comparison {
 		}
 	}
 	addAnswer(h.nodeID, r.dataState)
+	for _, id := range state.members.learners {
+		if nodeID := replicaID(id).nodeID(); c.answers[nodeID].GetIsUnfilled() || (replicaID(id) == r.id && h.isUnfilled(r.group, r.id)) {
+			state.unfilledLearners = append(state.unfilledLearners, nodeID)
+		}
+	}
 	// A change takes effect on each replica at a different time.
 	var pendingMembers []uint64
 	if r.log.last.Index > state.members.entry.Index {
@@ -192,6 +197,7 @@ func (h *Host) buildProbeReply(probe *replicationpb.Probe) *replicationpb.ProbeR
 	reply := h.describeGroup(probe.Group)
 	mark := h.watermarks.Groups[probe.Group]
 	reply.Nonce, reply.WatermarkIndex, reply.WatermarkTerm = probe.Nonce, mark.Index, mark.Term
+	reply.IsUnfilled = h.isUnfilled(probe.Group, replicaID(probe.ReceiverId))
 	reply.HeardDiskTick = h.record.PeerDiskTicks[replicaID(probe.ReplicaId).nodeID()]
 	if reply.DataState != dataComplete && h.findSuccessors != nil {
 		reply.SuccessorNodes = h.findSuccessors(probe.Group)

@@ -107,6 +107,8 @@ type GroupStatus struct {
 	AwaitedNodes []uint64 `json:"awaited_nodes,omitempty"`
 	WaitSeconds  float64  `json:"wait_seconds,omitempty"`
 	CanAssert    bool     `json:"can_assert,omitempty"`
+	// UnfilledLearners lists the learners that have never had data, if the group has lost one of its two voters.
+	UnfilledLearners []uint64 `json:"unfilled_learners,omitempty"`
 	// AwaitsMap: the node has been told of peers that its map lacks, so AwaitedNodes may be incomplete.
 	AwaitsMap bool `json:"awaits_map,omitempty"`
 	// Damage explains StateDamaged. In another state, the group's only voter has some unreadable stores.
@@ -214,6 +216,9 @@ func (r *replica) describe() GroupStatus {
 		state := r.recovery.describeComparison()
 		status.State, status.AwaitedNodes, status.AwaitsMap = StateComparing, state.listAwaitedNodes(), r.recovery.hasUnknownHolders(state)
 		status.WaitSeconds = (r.host.now - r.recovery.startTime).Seconds()
+		if state.hasLostVoter() && state.isLastOfTwo() {
+			status.UnfilledLearners = state.unfilledLearners
+		}
 	case status.Damage != "":
 		status.State = StateDamaged
 	case status.LostNodes != nil:

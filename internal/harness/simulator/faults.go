@@ -107,7 +107,6 @@ func (w *world) endFaults() {
 	}
 	for delay := interventionDelay; delay < 4*interventionDelay; delay += interventionDelay / 2 {
 		w.schedule(nil, delay, w.assertLastOfTwoDisks)
-		w.schedule(nil, delay, w.acceptLossBesideNewReplica)
 	}
 }
 

@@ -36,30 +36,14 @@ func (w *world) assertDisksAreCurrent(destroyed *node) {
 	}
 }
 
-// assertLastOfTwoDisks makes the assertion that a group needs if it has only two replicas, and one is lost.
+// assertLastOfTwoDisks makes the assertion that a group needs if only two of its replicas have had data, and one is lost.
 func (w *world) assertLastOfTwoDisks() {
 	for _, lost := range w.nodes {
 		if w.isCalm && !lost.isStopped && slices.ContainsFunc(lost.state.Host.Status().Groups, func(group replication.GroupStatus) bool {
-			return group.HasLostData && group.CanAssert && len(group.Voters) == 2 && len(group.Learners) == 0
+			return group.HasLostData && group.CanAssert && len(group.Voters) == 2 && len(group.Learners) == len(group.UnfilledLearners)
 		}) && w.mayLoseData(lost) {
 			w.cover("operator: last of two disks asserted to be current")
 			w.runAssertion(lost)
-		}
-	}
-}
-
-// acceptLossBesideNewReplica follows "A majority has lost its data" for a group whose third node was removed, and that
-// lost one of its two disks before the successor had a copy. The other voter has every event, which the checker verifies.
-func (w *world) acceptLossBesideNewReplica() {
-	for _, lost := range w.nodes {
-		if w.isCalm && !lost.isStopped && slices.ContainsFunc(lost.state.Host.Status().Groups, func(group replication.GroupStatus) bool {
-			return group.State == replication.StateStopped && len(group.Voters) == 2 && len(group.Learners) == 1 &&
-				len(group.LostNodes) == 2 && slices.Contains(group.LostNodes, group.Learners[0]) &&
-				len(w.newestMap.Replicas(group.Group)) == 3 && !w.newestMap.IsSettledOn(group.Group, group.Learners[0])
-		}) {
-			w.cover("operator: loss accepted beside a new replica")
-			w.runLossAcceptance(lost)
-			return
 		}
 	}
 }

@@ -812,7 +812,9 @@ type ProbeReply struct {
 	// The highest disk_tick that the sender has received from the probing node.
 	HeardDiskTick uint64 `protobuf:"varint,73,opt,name=heard_disk_tick,json=heardDiskTick,proto3" json:"heard_disk_tick,omitempty"`
 	// The sender has had a leader or skipped terms since its start, so no other history has used the terms after its own.
-	HasFreshTerm  bool `protobuf:"varint,74,opt,name=has_fresh_term,json=hasFreshTerm,proto3" json:"has_fresh_term,omitempty"`
+	HasFreshTerm bool `protobuf:"varint,74,opt,name=has_fresh_term,json=hasFreshTerm,proto3" json:"has_fresh_term,omitempty"`
+	// Unless the sender's disk is an old copy, its replica is the destination of a move and has never had data.
+	IsUnfilled    bool `protobuf:"varint,75,opt,name=is_unfilled,json=isUnfilled,proto3" json:"is_unfilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -948,6 +950,13 @@ func (x *ProbeReply) GetHeardDiskTick() uint64 {
 func (x *ProbeReply) GetHasFreshTerm() bool {
 	if x != nil {
 		return x.HasFreshTerm
+	}
+	return false
+}
+
+func (x *ProbeReply) GetIsUnfilled() bool {
+	if x != nil {
+		return x.IsUnfilled
 	}
 	return false
 }
@@ -1625,7 +1634,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
 	"\fis_comparing\x18\x04 \x01(\bR\visComparing\x12\x1f\n" +
 	"\vreceiver_id\x18F \x01(\x04R\n" +
-	"receiverId\"\xd5\x04\n" +
+	"receiverId\"\xf6\x04\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
@@ -1647,7 +1656,9 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\x0fwatermark_index\x18F \x01(\x04R\x0ewatermarkIndex\x12%\n" +
 	"\x0ewatermark_term\x18G \x01(\x04R\rwatermarkTerm\x12&\n" +
 	"\x0fheard_disk_tick\x18I \x01(\x04R\rheardDiskTick\x12$\n" +
-	"\x0ehas_fresh_term\x18J \x01(\bR\fhasFreshTermJ\x04\b\f\x10\x0fJ\x04\bH\x10I\"\xaa\x01\n" +
+	"\x0ehas_fresh_term\x18J \x01(\bR\fhasFreshTerm\x12\x1f\n" +
+	"\vis_unfilled\x18K \x01(\bR\n" +
+	"isUnfilledJ\x04\b\f\x10\x0fJ\x04\bH\x10I\"\xaa\x01\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1d\n" +
 	"\n" +

@@ -738,6 +738,18 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnfilled {
+		i--
+		if m.IsUnfilled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.HasFreshTerm {
 		i--
 		if m.HasFreshTerm {
@@ -1730,6 +1742,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardDiskTick))
 	}
 	if m.HasFreshTerm {
+		n += 3
+	}
+	if m.IsUnfilled {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4156,6 +4171,26 @@ func (m *ProbeReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasFreshTerm = bool(v != 0)
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnfilled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnfilled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
