@@ -16,7 +16,7 @@ import (
 //     they are in contact, the ticks wait for both disks, so that a slow one does not fall behind.
 //  2. An answer to a probe has that tick. If the disk's is lower, the disk is an old copy. If it is higher
 //     by more than maxUnheardTickCount, the node has run without the other voter, and may have done so for longer.
-//  3. A node sends no later tick to a voter with which it is comparing, so the evidence outlasts further restarts.
+//  3. A node sends no tick to a voter with which it is comparing, so the evidence outlasts further restarts.
 //
 // A copy from the moment at which the other voter failed equals the disk after a power loss of both, and passes.
 
@@ -54,14 +54,10 @@ func (r *replica) mayPromoteAlone() bool {
 // runTimers applies rules 1 and 3.
 func (t *diskTicks) runTimers() {
 	h := t.host
-	isTicking := func(r *replica) bool { return !r.recovery.isComparing && r.mayPromoteAlone() }
-	if t.isTicking = slices.ContainsFunc(h.replicas.values, isTicking); !t.isTicking {
-		return
-	}
 	isCompared, isOtherVoter := map[uint64]bool{}, map[uint64]bool{}
 	for _, r := range h.replicas.values {
-		if members := r.getNewestMembership(); members.hasVoter(r.id) && (r.recovery.isComparing || isTicking(r)) {
-			for _, id := range members.voters {
+		if (r.recovery.isComparing && r.getNewestMembership().hasVoter(r.id)) || r.mayPromoteAlone() {
+			for _, id := range r.getNewestMembership().voters {
 				if nodeID := replicaID(id).nodeID(); r.recovery.isComparing {
 					isCompared[nodeID] = true
 				} else {
@@ -70,9 +66,10 @@ func (t *diskTicks) runTimers() {
 			}
 		}
 	}
+	t.isTicking = len(isOtherVoter) > 0
 	nextTick := t.stored + 1
 	for _, p := range h.peers.values {
-		if !isCompared[p.nodeID] {
+		if p.receivesDiskTicks = !isCompared[p.nodeID]; p.receivesDiskTicks {
 			p.sentDiskTick = t.stored
 		}
 		isInContact := p.isLive && h.now-p.receiveTime < 2*h.tuning.PingInterval
@@ -81,13 +78,14 @@ func (t *diskTicks) runTimers() {
 		}
 	}
 	// The record is written without a higher tick too, for those of the peers.
-	if h.isDue(t.tickTime) {
+	if t.isTicking && h.isDue(t.tickTime) {
 		h.record.DiskTick, h.isRecordChanged, t.tickTime = max(h.record.DiskTick, nextTick), true, h.peers.alignWithPings(h.now)
 	}
 }
 
+// fillHeader also serves a peer that has lost or never heard the tick, before an exclusion makes it the other voter.
 func (t *diskTicks) fillHeader(p *peer, envelope *replicationpb.Envelope) {
-	if t.isTicking {
+	if p.receivesDiskTicks && (t.isTicking || len(envelope.RaftMessages) > 0) {
 		envelope.DiskTick, envelope.StoredDiskTick = p.sentDiskTick, t.storedByNodeID[p.nodeID]
 	}
 }
@@ -95,14 +93,15 @@ func (t *diskTicks) fillHeader(p *peer, envelope *replicationpb.Envelope) {
 func (t *diskTicks) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	if heard := t.host.record.PeerDiskTicks; envelope.DiskTick > heard[p.nodeID] {
 		heard[p.nodeID] = envelope.DiskTick
+		t.host.isRecordChanged = t.host.isRecordChanged || envelope.DiskTick > t.storedByNodeID[p.nodeID]+maxUnconfirmedTickCount
 	}
 	p.confirmedDiskTick = max(p.confirmedDiskTick, envelope.StoredDiskTick)
 }
 
 // receiveAnswer moves the tick of an old disk beyond those that pass rule 2.
 func (t *diskTicks) receiveAnswer(p *peer, answer *replicationpb.ProbeReply) {
-	if answer.HeardDiskTick > p.sentDiskTick {
-		t.host.record.DiskTick = max(t.host.record.DiskTick, answer.HeardDiskTick+maxUnheardTickCount+1)
+	if tick := answer.HeardDiskTick + maxUnheardTickCount + 1; answer.HeardDiskTick > p.sentDiskTick && tick > t.host.record.DiskTick {
+		t.host.record.DiskTick, t.host.isRecordChanged = tick, true
 	}
 }
 

@@ -75,6 +75,24 @@ func TestTwoVotersResumeWithoutTheLearnerAfterAPowerLoss(t *testing.T) {
 	}
 }
 
+// Node 2 forgets the tick that node 1 has reached in an earlier exclusion.
+func TestVoterRestartsRightAfterAnExclusionBesideARefilledVoter(t *testing.T) {
+	c := excludeThirdNode(t, 1)
+	c.Run(3 * time.Second)
+	c.GetNode(3).Start()
+	c.Run(3 * time.Second)
+	restartWithDisk(c.GetNode(2), kv.NewMemory())
+	c.Run(3 * time.Second)
+	c.GetNode(3).Crash(true)
+	c.Run(2900 * time.Millisecond)
+	stepUntil(t, c, func() bool {
+		return len(getGroupStatus(c.GetNode(1), 0).Voters) == 2 && len(getGroupStatus(c.GetNode(2), 0).Voters) == 2
+	})
+	restartNode(c.GetNode(1))
+	c.Run(3 * time.Second)
+	commitEvents(t, c)
+}
+
 func TestAssertionResumesTwoVotersThatStoppedAtDifferentTimes(t *testing.T) {
 	c := excludeThirdNode(t, 1)
 	c.GetNode(2).Crash(true)

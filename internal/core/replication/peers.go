@@ -40,6 +40,7 @@ type peer struct {
 	diskSpace        DiskSpace
 	// sentDiskTick is the last tick that envelopes to the peer may carry, and confirmedDiskTick the last that it has stored.
 	sentDiskTick, confirmedDiskTick uint64
+	receivesDiskTicks               bool
 
 	// sharedGroupCount counts the local replicas whose membership includes the peer.
 	sharedGroupCount int
