@@ -10,6 +10,14 @@ Status: fixed
 
 **Fix.** An upload is live work, like replication, and never waits for admission. It takes its processor time from the pushes, whose window shrinks accordingly. Repacks and evictions still wait. The script's archive then lacked 4 s, with 1.79 million acknowledged events again (one run on a busy machine).
 
-**Cost.** A first upload and the catch-up after an outage compete with live work too. That was not measured.
+That did not cover a store that outruns the bucket. With 200 ms for each request, one partition uploads about 24 MB/s. After 50 s of 50 MB/s to one store, the archive lacked the last 26 s, and the gap grew with the load's duration. With three more rules it lacked 7 s, the store took 27 MB/s, and no push failed (one run each, on a busy machine):
 
-**Test.** `TestUploadDoesNotWaitForAdmission`.
+- A partition uploads as soon as 32 MiB have been pushed, not only after its interval.
+- A full upload gives the stores that it leaves in the backlog a shared budget: half of what it has uploaded, plus what fits into a backlog of 5 s. Beyond it, the leader refuses pushes above 32 KiB in flight, and a node repeats an HTTP push for 5 s. The budget ends after 4 s, so an outage limits nothing. A budget for the whole node was rejected: when latency and not size bounds the uploads, it would halve the pushes in every round.
+- The complete time advances to the start of an earlier upload once that one's heads are archived. Before, a backlog that never ended froze it, and a restore refused a partition whose first upload had begun under such a load.
+
+**Not covered.** Imports, which have their source; a bucket that needs much more than 4 s for 32 MiB; and many stores that together exceed its bandwidth, until each partition's upload is full.
+
+**Cost.** Such a store gets the rate of its upload, and half of that while it catches up. A first upload and the catch-up after an outage compete with live work too. That was not measured.
+
+**Test.** `TestUploadDoesNotWaitForAdmission`, `TestPushesCannotOutrunAWorkingArchive` and `TestStoreThatOutrunsTheArchiveKeepsASmallWindow`.

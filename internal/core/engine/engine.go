@@ -50,8 +50,9 @@ type Config struct {
 	Tuning          replication.Tuning
 	Watermarks      replication.Watermarks
 	Logger          *slog.Logger
-	// Memory, ObserveCommit, ShardCount and RunTasks are optional; see leader.Config.
+	// Memory, ChargeUpload, ObserveCommit, ShardCount and RunTasks are optional; see leader.Config.
 	Memory        *memory.Account
+	ChargeUpload  func(partition uint64, storeID string, size int, mayRefuse bool) (isAdmitted bool)
 	ObserveCommit func(latency time.Duration)
 	ShardCount    int
 	RunTasks      func(taskCount int, run func(index int))
@@ -141,7 +142,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 		NodeID: config.NodeID, Cluster: collaborator{e}, Sequencer: config.Sequencer, Random: random, Logger: config.Logger,
 		KeySeed: sha256.Sum256(fmt.Append(nil, config.Secret, config.Seed, config.NodeID)),
 		Memory:  cmp.Or(config.Memory, memory.NewAccount(defaultMemorySize)), ObserveCommit: config.ObserveCommit,
-		ShardCount: config.ShardCount, RunTasks: config.RunTasks,
+		ShardCount: config.ShardCount, RunTasks: config.RunTasks, ChargeUpload: config.ChargeUpload,
 	})
 	e.Host.SetHandoverPreparer(e.prepareHandover)
 	e.Relay = relay.New(collaborator{e}, random.Uint64())

@@ -13,7 +13,7 @@ const (
 	eventCopyCount = 2
 	// queuedEventOverhead is the memory of a queued event apart from its record, in bytes.
 	queuedEventOverhead = 512
-	// maxCongestedSize is the memory that a store may hold while its partition is congested.
+	// maxCongestedSize is the memory that a store may hold while its partition is congested, or it outruns the archive.
 	// A store with so little is not the cause.
 	maxCongestedSize = 32 << 10
 	// maxExemptTurnSize is the size up to which an append with a turn needs no free memory.
@@ -28,7 +28,17 @@ func (s *shard) admitPush(target *store, push *wire.Push) bool {
 	versions := push.GetVersions()
 	groupEnd := slices.IndexFunc(versions, func(version *wire.Version) bool { return !version.HasSuccessor() })
 	isMinimal := len(versions) > 0 && groupEnd == len(versions)-1 && versions[0].GetChainIndex() == 0
-	return s.reserveMemory(target, push.SizeVT(), isMinimal)
+	size := push.SizeVT()
+	return s.chargeUpload(target, size, true) && s.reserveMemory(target, size, isMinimal)
+}
+
+// chargeUpload makes a push pay for its upload to the archive, or counts a refusal.
+func (s *shard) chargeUpload(target *store, size int, mayRefuse bool) (isAdmitted bool) {
+	mayRefuse = mayRefuse && target.reservation.Size()+eventCopyCount*size > maxCongestedSize
+	if isAdmitted = s.config.ChargeUpload == nil || s.config.ChargeUpload(target.partition.id, target.id, size, mayRefuse); !isAdmitted {
+		s.counters.RefusalCount++
+	}
+	return isAdmitted
 }
 
 // reserveMemory admits size bytes to target. If isMinimal, their writer cannot send less, and has

@@ -39,6 +39,15 @@ func TestOverloadRefusesOnlyTheLargeStore(t *testing.T) {
 	}
 }
 
+func TestStoreThatOutrunsTheArchiveKeepsASmallWindow(t *testing.T) {
+	f := newFixture(t, 1)
+	f.config.ChargeUpload = func(_ uint64, _ string, _ int, mayRefuse bool) bool { return !mayRefuse }
+	for f.SumCounters().RefusalCount == 0 {
+		f.pushEvent(0, 1000)
+	}
+	require.InEpsilon(t, maxCongestedSize, f.partitions[0].stores["store"].reservation.Size(), 0.1)
+}
+
 func TestFullStoreAdmitsOnlyMinimalPushes(t *testing.T) {
 	f := newFixture(t, 1)
 	for f.SumCounters().RefusalCount == 0 {

@@ -11,6 +11,9 @@ import (
 
 const overloadMessage = "the leader has too many unconfirmed events for this store"
 
+// UploadBacklogMessage answers an append that Config.ChargeUpload has refused. It was not processed, and may be repeated.
+const UploadBacklogMessage = "the store grows faster than the archive takes its events"
+
 // request is an append, a read of the head or a deletion that awaits its answer.
 type request struct {
 	id         uint64
@@ -59,6 +62,12 @@ func (s *shard) executeRequest(now time.Time, attached *attachment, id uint64, m
 
 func (s *shard) executeAppend(now time.Time, added *request, message *peerwire.Append) {
 	target := s.getStore(added.attachment.partition, added.storeID)
+	// The requester repeats this append. The blocks of an import must stay in order, and others wait for a turn.
+	if !s.chargeUpload(target, message.SizeVT(), message.GetImport() == nil && message.GetTurn() == "") {
+		result := sequencer.AppendResult{Status: sequencer.AppendUnavailable, Message: UploadBacklogMessage}
+		s.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})
+		return
+	}
 	if !s.admitAppend(now, target, message) {
 		result := sequencer.AppendResult{Status: sequencer.AppendUnavailable, Message: overloadMessage}
 		s.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})

@@ -98,6 +98,9 @@ type Archiver struct {
 	uploadSlots, repackSlots         chan struct{}
 	warnings                         rate.Sometimes
 
+	// tasksByPartition has the entries of partitions, for ChargePush, which must take no lock.
+	tasksByPartition sync.Map
+
 	// claimLock guards claimErr and claimTime. A change of archiveID needs both locks.
 	claimLock chan struct{}
 	claimErr  error
@@ -159,6 +162,7 @@ func (a *Archiver) updateTasks(ctx context.Context, terms map[uint64]uint64, tas
 		select {
 		case <-task.done:
 			delete(a.partitions, partition)
+			a.tasksByPartition.Delete(partition)
 		default:
 		}
 	}
@@ -166,6 +170,7 @@ func (a *Archiver) updateTasks(ctx context.Context, terms map[uint64]uint64, tas
 		if a.partitions[partition] == nil {
 			task := a.newTask(ctx, partition, term)
 			a.partitions[partition] = task
+			a.tasksByPartition.Store(partition, task)
 			a.recordLag(partition, lagStart{time: time.Now()})
 			tasks.Go(task.run)
 		}

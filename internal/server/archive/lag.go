@@ -1,6 +1,9 @@
 package archive
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 // startupQuietPeriod lets a node make its first uploads before the time for which it was down counts as a problem.
 const startupQuietPeriod = 30 * time.Second
@@ -63,3 +66,28 @@ func (a *Archiver) LoadLags(lags map[uint64]Lag, listTime time.Time) {
 }
 
 func (a *Archiver) getMaxLag() time.Duration { return 2 * max(a.config.Interval, DefaultInterval) }
+
+// checkpoint holds the heads of the stores that the archive lacked at time. It dates the archive under a load that never lets the backlog end.
+type checkpoint struct {
+	time     time.Time
+	headSeqs map[string]uint64
+}
+
+// advanceCheckpoint returns the time up to which the recorded heads are complete, or zero if that has not changed.
+func (u *upload) advanceCheckpoint() (completeTime time.Time) {
+	if len(u.backlog) == 0 {
+		u.checkpoint = checkpoint{}
+		return u.startTime
+	}
+	maps.DeleteFunc(u.checkpoint.headSeqs, func(storeID string, headSeq uint64) bool {
+		_, isInBacklog := u.backlog[storeID]
+		return !isInBacklog || u.storeErrs[storeID] == nil && u.heads[storeID].GetSeq() >= headSeq && u.heads[storeID].GetRestorePoint() == nil
+	})
+	if len(u.checkpoint.headSeqs) == 0 {
+		completeTime, u.checkpoint = u.checkpoint.time, checkpoint{u.startTime, map[string]uint64{}}
+		for storeID, change := range u.backlog {
+			u.checkpoint.headSeqs[storeID] = change.Head.Seq
+		}
+	}
+	return completeTime
+}

@@ -52,6 +52,7 @@ type partitionTask struct {
 	ctx             context.Context
 	cancel          context.CancelFunc
 	done, isDue     chan struct{}
+	pushes          pushMeter
 
 	// Archiver.mutex guards the following fields. attemptEnded is closed and replaced after each upload.
 	completeTime, attemptTime time.Time
@@ -156,8 +157,13 @@ func (t *partitionTask) attemptUpload() time.Duration {
 		return 0
 	}
 	startTime := time.Now()
+	t.pushes.pendingSize.Store(0)
 	storeErr, err := t.uploadAndVerify(startTime)
-	release()
+	if release(); err == nil {
+		t.pushes.limit.Store(t.writer.computePushLimit(time.Since(startTime)))
+	} else {
+		t.pushes.limit.Store(nil)
+	}
 	isComplete := err == nil && storeErr == nil && len(t.writer.backlog) == 0
 	if isComplete {
 		t.writer.markComplete()
@@ -176,7 +182,9 @@ func (t *partitionTask) attemptUpload() time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.uploads.recordResult(err); t.writer != nil {
-		t.keepReason = t.writer.describeKeptStores()
+		if t.keepReason = t.writer.describeKeptStores(); !t.writer.completeTime.IsZero() {
+			t.recordLag(t.partition, lagStart{t.writer.completeTime, true})
+		}
 	}
 	close(t.attemptEnded)
 	t.attemptTime, t.attemptEnded = startTime, make(chan struct{})

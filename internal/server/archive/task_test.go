@@ -112,3 +112,48 @@ func TestNewLeaderInheritsTheLag(t *testing.T) {
 		})
 	}
 }
+
+// offerLoad pushes about 80 KB a second for duration, and returns the time of each admitted push by the head after it.
+func (w *world) offerLoad(archiver *Archiver, duration time.Duration) (commitTimes map[uint64]time.Time, refusalCount int) {
+	const eventCount, eventSize = 40, 100
+	commitTimes = map[uint64]time.Time{}
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(50 * time.Millisecond) {
+		if archiver.ChargePush(0, "crew", eventCount*eventSize, true) {
+			w.commitEvents("crew", eventCount, 0)
+			commitTimes[w.readHead("crew").Seq] = time.Now()
+		} else {
+			refusalCount++
+		}
+	}
+	return commitTimes, refusalCount
+}
+
+func TestPushesCannotOutrunAWorkingArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.objects.observeChange = nil
+		var isDown atomic.Bool
+		w.chooseFate = func(*replica, string) (requestFate, time.Duration, time.Duration) {
+			if isDown.Load() {
+				return fateLostRequest, time.Minute, 0
+			}
+			return fateSuccess, 400 * time.Millisecond, 0
+		}
+		archiver, _ := w.startDeposableLeader()
+		commitTimes, refusalCount := w.offerLoad(archiver, time.Minute)
+		require.Positive(t, refusalCount)
+		archivedSeq := w.readArchivedHead("crew").GetSeq()
+		completeTime, _ := w.openReader().GetCompleteTime()
+		for seq, commitTime := range commitTimes {
+			require.True(t, seq <= archivedSeq || time.Since(commitTime) < 30*time.Second, "event %d is %v old", seq, time.Since(commitTime))
+			require.True(t, seq <= archivedSeq || !commitTime.Before(completeTime), "event %d precedes the complete time", seq)
+		}
+		assert.Less(t, time.Since(completeTime), time.Minute)
+		assert.True(t, archiver.ChargePush(0, "other", 1<<20, true))
+
+		isDown.Store(true)
+		time.Sleep(pushLimitDuration + time.Second)
+		_, refusalCount = w.offerLoad(archiver, 5*time.Second)
+		assert.Zero(t, refusalCount)
+	})
+}

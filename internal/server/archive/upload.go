@@ -24,8 +24,8 @@ type upload struct {
 	builder   *runBuilder
 	runs      []*backupwire.Run
 	// stored is nil until a comparison needs the extents.
-	stored             *catalog
-	hasPurge, isBehind bool
+	stored                          *catalog
+	hasPurge, isBehind, isRestoring bool
 	// keepsCompleteness leaves the manifest's statement, which a restore reports about the former cluster, and which only a leader can make.
 	keepsCompleteness bool
 	// takeoverEpoch, historyEpoch, confirmedIDs and hold are those of the next manifest. mayPurge means that queuePurges has checked the conditions.
@@ -61,7 +61,7 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time, deletin
 	w.advanceAge()
 	isAgeDue := w.isAgeDue(manifest)
 	storeErr = job.queuePurges(isAgeDue)
-	w.storeErrs = map[string]error{}
+	w.storeErrs, w.uploadedSize = map[string]error{}, 0
 	for _, storeID := range slices.Sorted(maps.Keys(w.backlog)) {
 		isComplete, err := job.addStore(w.backlog[storeID])
 		if errors.Is(err, ErrOldCopy) || builder.err != nil {
@@ -75,7 +75,7 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time, deletin
 	}
 	// A map keeps its largest size, which here is that of all stores.
 	w.backlog = maps.Collect(maps.All(w.backlog))
-	job.isBehind, job.keepsCompleteness = len(w.backlog) > 0 || isRestoring, isRestoreSource || w.mayBeStale
+	job.isRestoring, job.isBehind, job.keepsCompleteness = isRestoring, len(w.backlog) > 0 || isRestoring, isRestoreSource || w.mayBeStale
 	hasChange := len(builder.heads.Stores) > 0 || isAgeDue || job.hold != manifest.GetHold() || !slices.Equal(job.confirmedIDs, manifest.GetConfirmedDeletions())
 	if !hasChange && (job.keepsCompleteness || manifest.GetIsBehind() == job.isBehind && (job.isBehind || manifest.GetCompleteTimeMs() != 0)) {
 		return storeErr, nil
@@ -95,14 +95,18 @@ func (u *upload) commitRun() (err error) {
 		u.recordHead(head)
 	}
 	u.confirmDeletions(u.confirmedIDs)
+	var completeTime time.Time
+	if !u.isRestoring && !u.keepsCompleteness {
+		completeTime = u.advanceCheckpoint()
+	}
 	return u.changeManifest(u.ctx, func(next *backupwire.Manifest) {
 		if run != nil {
 			next.Runs, u.packs[run.GetIndexPack()] = append(next.Runs, run), u.builder.heads.Packs
 		}
 		if next.AgeMs, next.Hold, next.ConfirmedDeletions = u.age.Milliseconds(), u.hold, u.confirmedIDs; u.keepsCompleteness {
 			return
-		} else if next.IsBehind = u.isBehind; !next.IsBehind {
-			next.CompleteTimeMs = u.startTime.UnixMilli()
+		} else if next.IsBehind = u.isBehind; !completeTime.IsZero() {
+			next.CompleteTimeMs, u.completeTime = completeTime.UnixMilli(), completeTime
 		}
 	})
 }
@@ -190,6 +194,7 @@ func (u *upload) addEvents(head *backupwire.StoreHead, change storage.StoreChang
 				return u.explainMismatch(head, change)
 			}
 			u.builder.addBlock(block)
+			u.uploadedSize += block.GetSize()
 			head.Seq, head.Hash, remainingSize = block.End.Seq, block.End.Hash, remainingSize-block.GetStoredSize()
 		}
 	}

@@ -38,6 +38,10 @@ type writer struct {
 	epochKey eventlog.EpochKey
 	heads    map[string]*backupwire.StoreHead
 	backlog  map[string]storage.StoreChange
+	// uploadedSize counts the bytes of the latest upload's records. completeTime is the latest Manifest.CompleteTimeMs that this writer has stored.
+	uploadedSize int
+	completeTime time.Time
+	checkpoint   checkpoint
 	// mayBeStale means that the term has ended, so the replica may lack acknowledged events.
 	mayBeStale bool
 	// retainedIDs is the set of the deleted stores that await their purge.

@@ -170,7 +170,7 @@ func (n *Node) openEngine(member startup.Member) (err error) {
 		MinOutlierDelay: config.MinOutlierDelay, MinTimeoutExtension: config.MinTimeoutExtension, CountDevices: n.clients.gateway.CountDevices,
 		TakeSegmentCounts: func(nodeID uint64) (uint32, uint32) { return n.transport.TakeSegmentCounts(nodeID) },
 		ShardCount:        chooseShardCount(runtime.GOMAXPROCS(0), config.MemoryBudget), RunTasks: n.loop.runTasks,
-		TakeReadDelay: n.readProbe.TakeDelay,
+		TakeReadDelay: n.readProbe.TakeDelay, ChargeUpload: n.archive.ChargePush,
 		ObserveCommit: func(latency time.Duration) { n.loop.metrics.CommitLatency.Observe(latency.Seconds()) },
 	})
 	if err != nil {

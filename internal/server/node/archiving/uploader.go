@@ -89,6 +89,12 @@ func (u *Uploader) confirmLeadership(ctx context.Context, partition, term uint64
 	return cmp.Or(err, requests.CheckBarrier(u.env.NodeID, partition, applied, barrier))
 }
 
+// ChargePush is leader.Config.ChargeUpload.
+func (u *Uploader) ChargePush(partition uint64, storeID string, size int, mayRefuse bool) (isAdmitted bool) {
+	archiver := u.archiver.Load()
+	return archiver == nil || archiver.ChargePush(partition, storeID, size, mayRefuse)
+}
+
 // BeginShutdown must precede the handover of the node's leaderships.
 func (u *Uploader) BeginShutdown() {
 	if archiver := u.archiver.Load(); archiver != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/core/engine"
+	"github.com/wistera/lineal/internal/core/leader"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -33,6 +34,9 @@ const requestTimeout = 15 * time.Second
 
 const MinArchivePollDelay, maxArchivePollDelay, maxArchiveWait = 20 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second
 
+// maxUploadWait exceeds the time for which one upload limits a store's pushes.
+const maxUploadWait = 5 * time.Second
+
 // StartAppend implements backend.Backend.
 func (c *Client) StartAppend(ctx context.Context, storeID string, request sequencer.AppendRequest) (wait func() (sequencer.AppendResult, error)) {
 	waitForResponse := c.startRequestWithReceipt(ctx, peerwire.NewAppendRequest(storeID, request), request.OnReceipt)
@@ -45,7 +49,8 @@ func (c *Client) StartAppend(ctx context.Context, storeID string, request sequen
 			// A leader does not wait for evicted events, because the store's other pushes would wait too. The blocks of an import must stay in order.
 			result := response.GetAppendResult().Decode()
 			result.StoreGeneration = eventlog.StoreGeneration(response.GetStoreGeneration())
-			if !strings.HasSuffix(result.Message, lookup.ErrAwaitsArchive.Error()) || request.Import != nil || time.Since(start) >= maxArchiveWait {
+			awaitsEvents := strings.HasSuffix(result.Message, lookup.ErrAwaitsArchive.Error()) && request.Import == nil && time.Since(start) < maxArchiveWait
+			if awaitsUpload := result.Message == leader.UploadBacklogMessage && time.Since(start) < maxUploadWait; !awaitsEvents && !awaitsUpload {
 				return result, nil
 			}
 			if _, err := nodeenv.ReceiveResult(ctx, c.env, time.After(delay)); err != nil {
