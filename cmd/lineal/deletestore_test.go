@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,8 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/harness/testbucket"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/node"
 	"github.com/wistera/lineal/internal/server/objectstore"
@@ -38,6 +41,32 @@ func TestDeletionWithoutACopyNeedsConsent(t *testing.T) {
 	f.mustRun("", "restore", testArchiveURL, "--store=crew", "--retry-timeout=1m")
 	f.requireStored("crew", formatLines(1, 10))
 	f.waitForOutput("has none of its events", "restore", testArchiveURL, "--store=obsolete")
+}
+
+func TestCancellationEndsTheDeletionOnEveryNode(t *testing.T) {
+	t.Parallel()
+	server := testbucket.StartServer(t)
+	f := startArchivingCluster(t, 1, archive.Config{Bucket: server.OpenBucket(t, "production")})
+	outage, endOutage := context.WithCancel(t.Context())
+	defer endOutage()
+	server.InjectFaults(func(*http.Request) testbucket.Fault {
+		<-outage.Done()
+		return testbucket.Fault{}
+	})
+	f.mustRun(formatLines(1, 5), "import", "crew")
+	results := make(chan error, 1)
+	go func() {
+		_, err := f.run("", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m")
+		results <- err
+	}()
+	f.waitForOutput("until its deletion ends", "status")
+	// This is the step of another node whose upload has failed.
+	_, err := f.Node(0).Backend.RunDeletionStep(t.Context(), eventlog.LogID{StoreID: "crew"}, &peerwire.Deletion{Step: peerwire.Deletion_STEP_CANCEL})
+	require.NoError(t, err)
+	endOutage()
+	require.ErrorContains(t, <-results, "is not deleted")
+	f.mustRun(formatLines(1, 10), "import", "crew")
+	f.requireStored("crew", formatLines(1, 10))
 }
 
 func TestLateDeletionLeavesARevivedStore(t *testing.T) {

@@ -27,6 +27,8 @@ type StoreChange struct {
 	// Generation and Phase are as in StoreState.
 	Generation eventlog.StoreGeneration
 	Phase      StorePhase
+	// RestoreID is the store's entry of History.RestoreIDs, or 0.
+	RestoreID uint64
 	// CutSeq is nil unless the store is cut before its head.
 	CutSeq *uint64
 	// Tombstones holds the latest writes up to Head.TombstoneCount, possibly not all that are new.
@@ -144,7 +146,7 @@ func (t *ChangeTracker) TakeChanges() (Changes, error) {
 			change.CutSeq = &cutSeq
 		}
 		state := t.history.DescribeStore(change.ID, change.Head)
-		change.Generation, change.Phase = state.Generation, state.Phase
+		change.Generation, change.Phase, change.RestoreID = state.Generation, state.Phase, t.history.RestoreIDs[change.ID]
 		result.Stores = append(result.Stores, *change)
 	}
 	return result, nil

@@ -10,9 +10,10 @@ import (
 
 // The values of a partition.
 const (
-	epochValueKey    = "epoch"
-	cutValuePrefix   = "cut/"   // store
-	phaseValuePrefix = "phase/" // store
+	epochValueKey      = "epoch"
+	cutValuePrefix     = "cut/"     // store
+	phaseValuePrefix   = "phase/"   // store
+	restoreValuePrefix = "restore/" // store
 )
 
 // StorePhase is the progress of an operator's command that takes several steps.
@@ -59,10 +60,12 @@ type History struct {
 	Epoch
 	CutSeqs map[string]uint64
 	Phases  map[string]StorePhase
+	// RestoreIDs has a random ID for the latest restore that an operator has completed of a single store. It outlasts a deletion.
+	RestoreIDs map[string]uint64
 }
 
 func newHistory() History {
-	return History{CutSeqs: map[string]uint64{}, Phases: map[string]StorePhase{}}
+	return History{CutSeqs: map[string]uint64{}, Phases: map[string]StorePhase{}, RestoreIDs: map[string]uint64{}}
 }
 
 // NewPhaseValue returns the entry of Command.Values that stores the phase of a store.
@@ -71,6 +74,11 @@ func NewPhaseValue(storeID string, phase StorePhase) Value {
 		return Value{Key: phaseValuePrefix + storeID}
 	}
 	return Value{phaseValuePrefix + storeID, appendUints(nil, uint64(phase))}
+}
+
+// NewRestoreValue returns the entry of Command.Values that stores an entry of History.RestoreIDs.
+func NewRestoreValue(storeID string, restoreID uint64) Value {
+	return Value{restoreValuePrefix + storeID, appendUints(nil, restoreID)}
 }
 
 // FindCut returns the last sequence number of a store that has never named another event.
@@ -101,6 +109,8 @@ func (h *History) addValue(value Value) error {
 		h.CutSeqs[storeID] = decoder.readUint()
 	} else if storeID, isPhase := strings.CutPrefix(value.Key, phaseValuePrefix); isPhase {
 		h.Phases[storeID] = StorePhase(decoder.readUint())
+	} else if storeID, isRestore := strings.CutPrefix(value.Key, restoreValuePrefix); isRestore {
+		h.RestoreIDs[storeID] = decoder.readUint()
 	} else {
 		copy(h.Key[:], decoder.readBytes())
 		h.LostStoreID = string(decoder.readBytes())

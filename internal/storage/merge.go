@@ -141,7 +141,8 @@ func (m *merger) stageGroup(ctx context.Context) error {
 	return (&verifier{db: db}).verifyChecksums(ctx, m.installer.space.buildPrefix(0), skipPause)
 }
 
-// copyPhases stages the only values that a merge keeps. Without its phase, a half-restored store would open.
+// copyPhases stages the only values that a merge keeps. Without its phase, a half-restored store would open,
+// and without its restore ID, a restored one could stay deleted in the archive.
 func (m *merger) copyPhases() error {
 	var values []Value
 	_, err := m.sources[0].scanPairs(PartRequest{Kind: partKeys, Ranges: []keyRange{buildRange(tableValue)}}, func(key, data []byte) error {
@@ -152,7 +153,10 @@ func (m *merger) copyPhases() error {
 }
 
 func (m *merger) stagePhases(values []Value) (err error) {
-	if values = slices.DeleteFunc(values, func(value Value) bool { return !strings.HasPrefix(value.Key, phaseValuePrefix) }); len(values) > 0 {
+	values = slices.DeleteFunc(values, func(value Value) bool {
+		return !strings.HasPrefix(value.Key, phaseValuePrefix) && !strings.HasPrefix(value.Key, restoreValuePrefix)
+	})
+	if len(values) > 0 {
 		_, err = m.applyCommand(Command{Values: values})
 	}
 	return err

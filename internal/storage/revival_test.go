@@ -75,11 +75,12 @@ func TestMergeKeepsAnUnfinishedRevivalClosed(t *testing.T) {
 		history.addCommand(Command{DeletedStores: []string{storeID}, RevivedStores: []string{storeID}, Values: []Value{NewPhaseValue(storeID, PhaseRestoring)}})
 	}
 	appliedIndex := history.getLastIndex() - 1
-	history.addCommand(Command{Values: []Value{NewPhaseValue("ended", PhaseOpen)}})
+	history.addCommand(Command{Values: []Value{NewRestoreValue("ended", 7), NewPhaseValue("ended", PhaseOpen)}})
 	source, donor := history.buildReplica(t, appliedIndex), history.buildReplica(t, appliedIndex)
 	damageKeys(t, source, firstSpace.buildKey(tableHead, "damaged"))
 	installMerge(t, source, buildMergeRequest(t, source, donor))
 	merged, err := source.ReadHistory(testGroup)
 	require.NoError(t, err)
 	require.Equal(t, map[string]StorePhase{"applied": PhaseRestoring, "unapplied": PhaseRestoring}, merged.Phases)
+	require.Equal(t, map[string]uint64{"ended": 7}, merged.RestoreIDs)
 }

@@ -34,14 +34,20 @@ func (s *shard) executeDeletion(now time.Time, added *request, deletion *peerwir
 
 func (s *shard) runDeletionStep(now time.Time, added *request, deletion *peerwire.Deletion) {
 	owner, storeID, ticket := added.attachment.partition, added.storeID, deletion.GetTicket()
-	switch step, phase := deletion.GetStep(), owner.getPhase(storeID); {
-	case ticket != nil && (phase != storage.PhaseDeleting || ticket.GetTerm() != owner.term || ticket.GetCancellationCount() != owner.cancellationCount):
-		s.answerRequest(added, &peerwire.Response{IsOtherGeneration: true})
-	case step == peerwire.Deletion_STEP_CANCEL && phase != storage.PhaseDeleting:
+	step, phase, isSameTerm := deletion.GetStep(), owner.getPhase(storeID), ticket.GetTerm() == owner.term
+	isCancelled := phase != storage.PhaseDeleting || isSameTerm && ticket.GetCancellationCount() != owner.cancellationCounts[storeID]
+	switch {
+	case step == peerwire.Deletion_STEP_RESUME && isCancelled, step == peerwire.Deletion_STEP_CANCEL && phase != storage.PhaseDeleting:
+		// The answer follows the entry that has ended the phase, which may be a deletion.
 		open := s.storeEpoch(now, owner)
 		open.requests = append(open.requests, added)
+	case step == peerwire.Deletion_STEP_RESUME && isSameTerm:
+		s.answerRequest(added, &peerwire.Response{DeletionTicket: ticket})
+	case step == peerwire.Deletion_STEP_DELETE && ticket != nil && (isCancelled || !isSameTerm),
+		step == peerwire.Deletion_STEP_ABORT_REVIVAL && phase != storage.PhaseRestoring:
+		s.answerRequest(added, &peerwire.Response{IsOtherGeneration: true})
 	case step == peerwire.Deletion_STEP_CANCEL:
-		owner.cancellationCount++
+		owner.cancellationCounts[storeID]++
 		open := s.setPhase(now, owner, storeID, storage.PhaseOpen)
 		open.requests = append(open.requests, added)
 		if target := owner.stores[storeID]; target != nil {
@@ -49,8 +55,8 @@ func (s *shard) runDeletionStep(now time.Time, added *request, deletion *peerwir
 			target.heldCommits = nil
 		}
 	// An unfinished revival has no events of clients to upload.
-	case step == peerwire.Deletion_STEP_BEGIN && phase != storage.PhaseRestoring:
-		added.heldResponse = &peerwire.Response{DeletionTicket: &peerwire.DeletionTicket{Term: owner.term, CancellationCount: owner.cancellationCount}}
+	case step == peerwire.Deletion_STEP_BEGIN && phase != storage.PhaseRestoring, step == peerwire.Deletion_STEP_RESUME:
+		added.heldResponse = &peerwire.Response{DeletionTicket: &peerwire.DeletionTicket{Term: owner.term, CancellationCount: owner.cancellationCounts[storeID]}}
 		open := s.setPhase(now, owner, storeID, storage.PhaseDeleting)
 		open.requests = append(open.requests, added)
 	default:

@@ -144,13 +144,16 @@ func (s *shard) storeEpoch(now time.Time, owner *partition) *entry {
 	return s.queueValue(now, owner, storage.NewEpochValue(owner.history.Epoch))
 }
 
-// discardCuts replaces all values of a partition with its epoch and its phases.
+// discardCuts replaces all values of a partition with its epoch, its phases and its restore IDs.
 func (s *shard) discardCuts(now time.Time, owner *partition) *entry {
 	open := s.queueValue(now, owner, storage.NewEpochValue(owner.history.Epoch))
 	command := &open.command
 	owner.history.CutSeqs, command.ClearsValues, command.Values = map[string]uint64{}, true, command.Values[len(command.Values)-1:]
 	for _, storeID := range slices.Sorted(maps.Keys(owner.history.Phases)) {
 		command.Values = append(command.Values, storage.NewPhaseValue(storeID, owner.history.Phases[storeID]))
+	}
+	for _, storeID := range slices.Sorted(maps.Keys(owner.history.RestoreIDs)) {
+		command.Values = append(command.Values, storage.NewRestoreValue(storeID, owner.history.RestoreIDs[storeID]))
 	}
 	return open
 }

@@ -50,8 +50,8 @@ type partition struct {
 	historyRetryTime time.Time
 	// abandonedRevivals keeps half-restored stores closed from the proposal of their deletion, which ends their phase, until it is applied.
 	abandonedRevivals map[string]bool
-	// cancellationCount counts the cancelled deletions, each of which invalidates the earlier tickets.
-	cancellationCount uint64
+	// cancellationCounts counts the cancelled deletions of each store, each of which invalidates its earlier tickets.
+	cancellationCounts map[string]uint64
 
 	stores      map[string]*store
 	attachments []*attachment
@@ -97,7 +97,10 @@ func (l *Leader) StartTerm(now time.Time, partitionID, term uint64) {
 		l.Flush(now)
 	}
 	l.endTerm(partitionID)
-	started := &partition{id: partitionID, term: term, shard: l.getShard(partitionID), isServing: true, stores: map[string]*store{}, appends: map[uint64]*request{}, abandonedRevivals: map[string]bool{}}
+	started := &partition{
+		id: partitionID, term: term, shard: l.getShard(partitionID), isServing: true,
+		stores: map[string]*store{}, appends: map[uint64]*request{}, abandonedRevivals: map[string]bool{}, cancellationCounts: map[string]uint64{},
+	}
 	l.partitions[partitionID] = started
 	started.shard.readHistory(started)
 }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/peerwire"
@@ -35,8 +36,7 @@ func (s *shard) endRevival(now time.Time, added *request, end *peerwire.RevivalE
 			s.answerRequest(added, &peerwire.Response{IsStoreDeleted: true})
 			return
 		case phase == storage.PhaseOpen:
-			// The entry of an earlier copy of the request may not be applied yet.
-			open = s.storeEpoch(now, owner)
+			open = s.recordRestore(now, owner, target.id)
 		case end.GetStoreGeneration() != uint64(target.getGeneration()):
 			s.answerRequest(added, &peerwire.Response{IsOtherGeneration: true})
 			return
@@ -45,11 +45,21 @@ func (s *shard) endRevival(now time.Time, added *request, end *peerwire.RevivalE
 			return
 		default:
 			s.lowerCut(now, owner, target.id, findSharedSeq(owner.history, target, end))
+			// The ID precedes the phase, so that no upload sees the open store without it.
+			s.recordRestore(now, owner, target.id)
 			open = s.setPhase(now, owner, target.id, storage.PhaseOpen)
 			open.openedStores = append(open.openedStores, StoreChange{StoreID: target.id, HeadSeq: head.Seq, Generation: target.getGeneration()})
 		}
 		open.requests = append(open.requests, added)
 	})
+}
+
+// recordRestore draws the entry of storage.History.RestoreIDs, which tells the archive that an operator expects the store to exist.
+func (s *shard) recordRestore(now time.Time, owner *partition, storeID string) *entry {
+	key := s.drawKey()
+	restoreID := max(binary.BigEndian.Uint64(key[:]), 1)
+	owner.history.RestoreIDs[storeID] = restoreID
+	return s.queueValue(now, owner, storage.NewRestoreValue(storeID, restoreID))
 }
 
 // findSharedSeq returns the last restored event that the deleted log is known to have had, apart from the recorded cuts.

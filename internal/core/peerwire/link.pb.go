@@ -37,6 +37,10 @@ const (
 	Deletion_STEP_BEGIN Deletion_Step = 1
 	// Ends that phase, and opens the store again.
 	Deletion_STEP_CANCEL Deletion_Step = 2
+	// Is answered with a ticket of the current term, or with none if the deletion of the request's ticket was cancelled.
+	Deletion_STEP_RESUME Deletion_Step = 3
+	// Deletes the store only if its revival has not ended.
+	Deletion_STEP_ABORT_REVIVAL Deletion_Step = 4
 )
 
 // Enum value maps for Deletion_Step.
@@ -45,11 +49,15 @@ var (
 		0: "STEP_DELETE",
 		1: "STEP_BEGIN",
 		2: "STEP_CANCEL",
+		3: "STEP_RESUME",
+		4: "STEP_ABORT_REVIVAL",
 	}
 	Deletion_Step_value = map[string]int32{
-		"STEP_DELETE": 0,
-		"STEP_BEGIN":  1,
-		"STEP_CANCEL": 2,
+		"STEP_DELETE":        0,
+		"STEP_BEGIN":         1,
+		"STEP_CANCEL":        2,
+		"STEP_RESUME":        3,
+		"STEP_ABORT_REVIVAL": 4,
 	}
 )
 
@@ -1396,7 +1404,7 @@ func (x *Deletion) GetTicket() *DeletionTicket {
 type DeletionTicket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	// The number of times that the partition has executed STEP_CANCEL in that term.
+	// The number of times that STEP_CANCEL has opened the store in that term.
 	CancellationCount uint64 `protobuf:"varint,2,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -2115,17 +2123,19 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\rpasses_damage\x18\x97\x01 \x01(\bR\fpassesDamageB\x06\n" +
 	"\x04bodyB\f\n" +
 	"\n" +
-	"_partition\"\x87\x02\n" +
+	"_partition\"\xb0\x02\n" +
 	"\bDeletion\x121\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1d.lineal.peer.v1.Deletion.StepR\x04step\x12)\n" +
 	"\x10store_generation\x18\x02 \x01(\x06R\x0fstoreGeneration\x12\x1e\n" +
 	"\bhead_seq\x18\x03 \x01(\x04H\x00R\aheadSeq\x88\x01\x01\x126\n" +
-	"\x06ticket\x18\x04 \x01(\v2\x1e.lineal.peer.v1.DeletionTicketR\x06ticket\"8\n" +
+	"\x06ticket\x18\x04 \x01(\v2\x1e.lineal.peer.v1.DeletionTicketR\x06ticket\"a\n" +
 	"\x04Step\x12\x0f\n" +
 	"\vSTEP_DELETE\x10\x00\x12\x0e\n" +
 	"\n" +
 	"STEP_BEGIN\x10\x01\x12\x0f\n" +
-	"\vSTEP_CANCEL\x10\x02B\v\n" +
+	"\vSTEP_CANCEL\x10\x02\x12\x0f\n" +
+	"\vSTEP_RESUME\x10\x03\x12\x16\n" +
+	"\x12STEP_ABORT_REVIVAL\x10\x04B\v\n" +
 	"\t_head_seq\"S\n" +
 	"\x0eDeletionTicket\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12-\n" +

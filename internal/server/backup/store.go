@@ -55,9 +55,8 @@ func VerifyStore(ctx context.Context, source *Source, request StoreRequest, opti
 // RestoreStore is Restore for one store, which should have passed VerifyStore. Unlike that, it revives a deleted store of the same ID.
 func RestoreStore(ctx context.Context, client *apiclient.Client, source *Source, request StoreRequest, options Options) (Report, error) {
 	job := newRestoration(client, options)
-	end := backupwire.RevivalEnd{Revival: backupwire.Revival{StoreID: request.StoreID}, SourceClusterID: source.ClusterID, IsFromArchive: source.StartTime.IsZero()}
-	isCopy := cmp.Or(request.TargetID, request.StoreID) != request.StoreID
-	if !isCopy {
+	end := backupwire.RevivalEnd{Revival: backupwire.Revival{StoreID: cmp.Or(request.TargetID, request.StoreID)}, SourceClusterID: source.ClusterID, IsFromArchive: source.StartTime.IsZero()}
+	if isCopy := end.StoreID != request.StoreID; !isCopy {
 		if err := client.CallJSON(ctx, http.MethodPost, backupwire.RevivalPath, map[string]string{"store_id": request.StoreID}, &end.Revival); err != nil {
 			return job.report, err
 		}
@@ -80,7 +79,8 @@ func RestoreStore(ctx context.Context, client *apiclient.Client, source *Source,
 			}
 		}
 	})
-	if err == nil && !isCopy && job.report.ConflictCount+job.report.SkippedStoreCount == 0 {
+	// A store that was not deleted in the cluster may be so in the archive, which this request also ends.
+	if err == nil && job.report.ConflictCount+job.report.SkippedStoreCount == 0 {
 		err = client.CallJSON(ctx, http.MethodPost, backupwire.RevivalEndPath, end, nil)
 	}
 	return job.report, err

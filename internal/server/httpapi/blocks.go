@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/wistera/lineal/internal/base/memory"
-	"github.com/wistera/lineal/internal/core/backend"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
@@ -165,12 +164,17 @@ func (s *Server) serveNextBlock(ctx context.Context, current *exchange) error {
 	if !block.IsSealed || read.IsLocal {
 		return current.writeBlock(block)
 	}
-	// A relative reference keeps a proxy's path prefix.
-	query := selectAddressingQuery(current.request)
-	query.Set(generationParameter, read.Generation.String())
-	current.response.Header().Set("Location", "blocks/"+block.End.String()+"?"+query.Encode())
-	current.response.WriteHeader(http.StatusTemporaryRedirect)
+	current.redirectToBlock("blocks/", block.End, read.Generation)
 	return nil
+}
+
+// redirectToBlock takes the relative path of the blocks, because a relative reference keeps a proxy's path prefix.
+func (e *exchange) redirectToBlock(blocksPath string, end eventlog.Cursor, generation eventlog.StoreGeneration) {
+	query := selectAddressingQuery(e.request)
+	query.Set(generationParameter, generation.String())
+	e.response.Header().Set("Cache-Control", "no-store")
+	e.response.Header().Set("Location", blocksPath+end.String()+"?"+query.Encode())
+	e.response.WriteHeader(http.StatusTemporaryRedirect)
 }
 
 // serveSealedBlock sends the sealed block that ends at the cursor in the path. The
@@ -184,12 +188,12 @@ func (s *Server) serveSealedBlock(ctx context.Context, current *exchange) error 
 	if err != nil {
 		return err
 	}
-	err = s.clusterLog.Verify(ctx, log, end, history.Head)
-	if requested := current.request.URL.Query().Get(generationParameter); err == nil && requested != "" && requested != log.Generation.String() {
-		err = fmt.Errorf("store %q: %w", log.StoreID, backend.ErrGenerationChanged)
-	}
-	if err != nil {
+	if err := s.clusterLog.Verify(ctx, log, end, history.Head); err != nil {
 		return err
+	}
+	if requested := current.request.URL.Query().Get(generationParameter); requested != "" && requested != log.Generation.String() {
+		current.redirectToBlock("./", end, log.Generation)
+		return nil
 	}
 	var body []byte
 	err = current.prepareBody(ctx, func() error {

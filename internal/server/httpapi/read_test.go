@@ -255,6 +255,11 @@ func TestSealedBlocksAreCacheable(t *testing.T) {
 	assert.Equal(t, http.StatusPartialContent, part.status)
 	assert.Equal(t, whole.body[100:], part.body)
 
+	outdated := f.send(http.MethodGet, "/v1/stores/crew/blocks/"+block.End.String()+"?generation=1", "")
+	require.Equal(t, http.StatusTemporaryRedirect, outdated.status)
+	assert.Equal(t, "no-store", outdated.header.Get("Cache-Control"))
+	assert.Equal(t, path, strings.Replace(outdated.header.Get("Location"), "./", "/v1/stores/crew/blocks/", 1))
+
 	tail := f.send(http.MethodGet, "/v1/stores/crew/next-block?after_seq=1199", "")
 	assert.Equal(t, http.StatusOK, tail.status)
 	assert.Equal(t, "no-store", tail.header.Get("Cache-Control"))

@@ -513,7 +513,7 @@ type StoreHead struct {
 	RevivalIndex uint64 `protobuf:"varint,12,opt,name=revival_index,json=revivalIndex,proto3" json:"revival_index,omitempty"`
 	// The seq at the deletion, which outlasts the purge.
 	DeletedSeq uint64 `protobuf:"varint,13,opt,name=deleted_seq,json=deletedSeq,proto3" json:"deleted_seq,omitempty"`
-	// The cluster serves the store although nobody has revived it, as after an accepted loss. It is not purged meanwhile.
+	// The cluster serves the store although nobody has restored it, as after an accepted loss. It is not purged meanwhile.
 	IsDeletionLost bool `protobuf:"varint,14,opt,name=is_deletion_lost,json=isDeletionLost,proto3" json:"is_deletion_lost,omitempty"`
 	// If greater than epoch: the last Manifest.epoch in which the store was open in the cluster, with a part of the timeline.
 	OpenEpoch uint64 `protobuf:"varint,15,opt,name=open_epoch,json=openEpoch,proto3" json:"open_epoch,omitempty"`
@@ -524,9 +524,14 @@ type StoreHead struct {
 	// For a store that is cut or was revived: the eventlog.StoreGeneration in which the cluster had all of the current timeline.
 	StoreGeneration uint64 `protobuf:"fixed64,18,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
 	// If set, a restore returns this instead of the end of the newest timeline.
-	RestorePoint  *RestorePoint `protobuf:"bytes,19,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestorePoint *RestorePoint `protobuf:"bytes,19,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
+	// The latest values of storage.StoreChange.RestoreID that uploads have seen. Any other one follows the deletion.
+	RestoreIds []uint64 `protobuf:"fixed64,20,rep,packed,name=restore_ids,json=restoreIds,proto3" json:"restore_ids,omitempty"`
+	// The generation and the head of the cluster's store while its revival has not ended.
+	RevivalGeneration uint64 `protobuf:"fixed64,21,opt,name=revival_generation,json=revivalGeneration,proto3" json:"revival_generation,omitempty"`
+	RevivalSeq        uint64 `protobuf:"varint,22,opt,name=revival_seq,json=revivalSeq,proto3" json:"revival_seq,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreHead) Reset() {
@@ -690,6 +695,27 @@ func (x *StoreHead) GetRestorePoint() *RestorePoint {
 		return x.RestorePoint
 	}
 	return nil
+}
+
+func (x *StoreHead) GetRestoreIds() []uint64 {
+	if x != nil {
+		return x.RestoreIds
+	}
+	return nil
+}
+
+func (x *StoreHead) GetRevivalGeneration() uint64 {
+	if x != nil {
+		return x.RevivalGeneration
+	}
+	return 0
+}
+
+func (x *StoreHead) GetRevivalSeq() uint64 {
+	if x != nil {
+		return x.RevivalSeq
+	}
+	return 0
 }
 
 // A position in a timeline. Its first fields are as in StoreHead.
@@ -969,7 +995,7 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x04Pack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x19\n" +
-	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\xa9\x05\n" +
+	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\x9a\x06\n" +
 	"\tStoreHead\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -993,7 +1019,12 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x0ecommit_time_ms\x18\x10 \x01(\x03R\fcommitTimeMs\x12\x1b\n" +
 	"\twas_empty\x18\x11 \x01(\bR\bwasEmpty\x12)\n" +
 	"\x10store_generation\x18\x12 \x01(\x06R\x0fstoreGeneration\x12C\n" +
-	"\rrestore_point\x18\x13 \x01(\v2\x1e.lineal.backup.v1.RestorePointR\frestorePointB\n" +
+	"\rrestore_point\x18\x13 \x01(\v2\x1e.lineal.backup.v1.RestorePointR\frestorePoint\x12\x1f\n" +
+	"\vrestore_ids\x18\x14 \x03(\x06R\n" +
+	"restoreIds\x12-\n" +
+	"\x12revival_generation\x18\x15 \x01(\x06R\x11revivalGeneration\x12\x1f\n" +
+	"\vrevival_seq\x18\x16 \x01(\x04R\n" +
+	"revivalSeqB\n" +
 	"\n" +
 	"\b_cut_seq\"\xc1\x01\n" +
 	"\fRestorePoint\x12\x1a\n" +

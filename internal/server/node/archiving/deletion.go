@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,10 @@ type UploadError struct{ Reason string }
 
 func (e *UploadError) Error() string { return e.Reason }
 
-var errTermChanged = errors.New("the partition has a new leader")
+var (
+	errTermChanged       = errors.New("the partition has a new leader")
+	errCancelled   error = &UploadError{"its upload has failed during a request to another node; see lineal status"}
+)
 
 type storeQuery struct {
 	StoreID string
@@ -84,12 +88,12 @@ func (u *Uploader) askUploader(ctx context.Context, query storeQuery) storeAnswe
 	return storeAnswer{}
 }
 
-// waitForStore returns nil once the archive has all that the store had before the call, as the leader of term confirms.
-func (u *Uploader) waitForStore(ctx context.Context, storeID string, term uint64) error {
-	partition := u.env.Placement.Load().FindPartition(storeID)
+// waitForStore returns nil once the archive has all that the store had before the call, as the leader of the ticket's term confirms.
+func (u *Uploader) waitForStore(ctx context.Context, log eventlog.LogID, ticket *peerwire.DeletionTicket) error {
+	partition := u.env.Placement.Load().FindPartition(log.StoreID)
 	readBarrier := func() (storage.EntryID, error) {
 		barrier, err := u.leaders.ReadBarrier(ctx, partition)
-		if err == nil && barrier.Term != term {
+		if err == nil && barrier.Term != ticket.GetTerm() {
 			err = errTermChanged
 		}
 		return barrier, err
@@ -98,7 +102,7 @@ func (u *Uploader) waitForStore(ctx context.Context, storeID string, term uint64
 	var requestCount uint64
 	answerTime, successTime, progressTime := time.Now(), time.Now(), time.Now()
 	for delay := minUploadPollDelay; err == nil; delay = min(delay*3/2, maxUploadPollDelay) {
-		answer := u.askUploader(ctx, storeQuery{storeID, barrier})
+		answer := u.askUploader(ctx, storeQuery{log.StoreID, barrier})
 		if answer.IsUploader {
 			if answerTime = time.Now(); answer.Failure == "" {
 				successTime = answerTime
@@ -119,53 +123,83 @@ func (u *Uploader) waitForStore(ctx context.Context, storeID string, term uint64
 		case time.Since(progressTime) >= uploadStallTimeout:
 			return &UploadError{fmt.Sprintf("the upload of partition %d has made no progress for %v", partition, uploadStallTimeout)}
 		}
-		_, err = nodeenv.ReceiveResult(ctx, u.env, time.After(delay))
+		if _, err = nodeenv.ReceiveResult(ctx, u.env, time.After(delay)); err == nil {
+			// A cancelled deletion must not go on until its own timeout, and then cancel a later one.
+			_, err = u.resumeDeletion(ctx, log, ticket)
+		}
 	}
 	return err
 }
 
 // DeleteStore closes a store, uploads it and deletes it. If the upload fails, it opens the store again and returns an
 // *UploadError, unless allowsLoss or the store has no event. uploadErr says why the archive may lack events of the deleted store.
+//
+// A command that repeats its request makes several nodes run this. Each closes the store only once, so one's failure ends them all.
 func (u *Uploader) DeleteStore(ctx context.Context, log eventlog.LogID, allowsLoss bool) (uploadErr, err error) {
-	for isRepeated := true; isRepeated; {
-		uploadErr, isRepeated, err = u.attemptDeletion(ctx, log, allowsLoss)
-	}
-	if errors.Is(err, backend.ErrStoreDeleted) {
-		// The archive otherwise gets the deletion only after an interval.
-		if barrier, err := u.leaders.ReadBarrier(ctx, u.env.Placement.Load().FindPartition(log.StoreID)); err == nil {
-			u.askUploader(ctx, storeQuery{log.StoreID, barrier})
-		}
-		return uploadErr, nil
-	}
-	// A cancellation needs no condition, because it only makes another deletion repeat its upload.
-	if _, cancelErr := u.leaders.RunDeletionStep(ctx, eventlog.LogID{StoreID: log.StoreID}, &peerwire.Deletion{Step: peerwire.Deletion_STEP_CANCEL}); cancelErr != nil {
-		return nil, backend.UnavailableError(fmt.Sprintf("open store %q after its deletion has failed (%v): %v", log.StoreID, err, cancelErr))
-	}
-	return nil, err
-}
-
-// attemptDeletion ends with backend.ErrStoreDeleted if it succeeds.
-func (u *Uploader) attemptDeletion(ctx context.Context, log eventlog.LogID, allowsLoss bool) (uploadErr error, shouldRepeat bool, _ error) {
 	if allowsLoss {
 		uploadErr = &UploadError{"this request has uploaded nothing"}
 	}
 	ticket, err := u.leaders.RunDeletionStep(ctx, log, &peerwire.Deletion{Step: peerwire.Deletion_STEP_BEGIN})
-	if err != nil {
-		return uploadErr, false, err
+	for err == nil {
+		if uploadErr, err = u.attemptDeletion(ctx, log, ticket, allowsLoss); errors.Is(err, errTermChanged) || errors.Is(err, backend.ErrGenerationChanged) {
+			// This tells an outdated ticket from another generation.
+			ticket, err = u.resumeDeletion(ctx, log, ticket)
+		}
 	}
-	err = u.waitForStore(ctx, log.StoreID, ticket.GetTerm())
-	if _, hasFailed := errors.AsType[*UploadError](err); err != nil && !hasFailed {
-		return nil, errors.Is(err, errTermChanged), err
+	if !errors.Is(err, backend.ErrStoreDeleted) {
+		err = u.cancelDeletion(ctx, log.StoreID, err)
+	}
+	if !errors.Is(err, backend.ErrStoreDeleted) {
+		return nil, err
+	}
+	// The archive otherwise gets the deletion only after an interval.
+	if barrier, err := u.leaders.ReadBarrier(ctx, u.env.Placement.Load().FindPartition(log.StoreID)); err == nil {
+		u.askUploader(ctx, storeQuery{log.StoreID, barrier})
+	}
+	return uploadErr, nil
+}
+
+// resumeDeletion returns a ticket of the current term, or errCancelled.
+func (u *Uploader) resumeDeletion(ctx context.Context, log eventlog.LogID, ticket *peerwire.DeletionTicket) (*peerwire.DeletionTicket, error) {
+	ticket, err := u.leaders.RunDeletionStep(ctx, log, &peerwire.Deletion{Step: peerwire.Deletion_STEP_RESUME, Ticket: ticket})
+	if err == nil && ticket == nil {
+		err = errCancelled
+	}
+	return ticket, err
+}
+
+// cancelDeletion opens the store and returns cause, or backend.ErrStoreDeleted if another node has completed the deletion.
+func (u *Uploader) cancelDeletion(ctx context.Context, storeID string, cause error) (err error) {
+	// After errCancelled, the store may be closed by a later command.
+	if !errors.Is(cause, errCancelled) {
+		_, err = u.leaders.RunDeletionStep(ctx, eventlog.LogID{StoreID: storeID}, &peerwire.Deletion{Step: peerwire.Deletion_STEP_CANCEL})
+	}
+	if err == nil {
+		_, err = u.leaders.ReadDeletionTarget(ctx, storeID)
+	}
+	if err != nil && !errors.Is(err, backend.ErrStoreDeleted) {
+		return backend.UnavailableError(fmt.Sprintf("open store %q after its deletion has failed (%v): %v", storeID, cause, err))
+	}
+	return cmp.Or(err, cause)
+}
+
+// attemptDeletion ends with backend.ErrStoreDeleted if it succeeds.
+func (u *Uploader) attemptDeletion(ctx context.Context, log eventlog.LogID, ticket *peerwire.DeletionTicket, allowsLoss bool) (uploadErr, _ error) {
+	err := u.waitForStore(ctx, log, ticket)
+	if _, hasFailed := errors.AsType[*UploadError](err); err != nil && (!hasFailed || errors.Is(err, errCancelled)) {
+		if allowsLoss {
+			uploadErr = &UploadError{"this request has not completed its upload"}
+		}
+		return uploadErr, err
 	}
 	if uploadErr = err; uploadErr != nil && !allowsLoss {
 		if head, err := u.leaders.ReadHead(ctx, log.StoreID); errors.Is(err, backend.ErrStoreDeleted) {
-			return nil, false, err
+			return nil, err
 		} else if err != nil || head.Seq > 0 {
-			return nil, false, uploadErr
+			return nil, uploadErr
 		}
 		uploadErr = nil
 	}
-	// The next attempt tells an outdated ticket from another generation.
 	_, err = u.leaders.RunDeletionStep(ctx, log, &peerwire.Deletion{Ticket: ticket})
-	return uploadErr, errors.Is(err, backend.ErrGenerationChanged), err
+	return uploadErr, err
 }
