@@ -6,7 +6,9 @@ Status: fixed
 
 **Cause.** Each node gets a share of the page, and only the node of the first range may exceed it. The unused shares went to nobody.
 
-**Fix.** A node reports how many ranges it has left unread. While a quarter of the page is free, and for up to 1 s, they are requested again with the free space. The first of them may exceed its share, so each round makes progress.
+**Fix.** A node reports how many ranges it has left unread. While a quarter of the page is free, and for up to eight rounds, they are requested again with the free space. The first of them may exceed its share, so each round makes progress.
+
+A limit of 1 s instead of the rounds brought the bug back on slow nodes: on a saturated machine under the race detector, every response for a minute had 12 of 30 stores.
 
 **Cost.** Each further round passes the read barriers again. It was not measured.
 

@@ -141,6 +141,9 @@ func (t *partitionTask) run() {
 		delay := t.attemptUpload()
 		if t.isFinished() {
 			return
+		} else if delay <= 0 {
+			// Concurrent timers that have already expired crash the race detector in a synctest bubble (golang/go#78156).
+			continue
 		}
 		select {
 		case <-time.After(delay):

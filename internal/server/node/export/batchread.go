@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
@@ -27,8 +26,8 @@ const (
 	maxBatchPageSize = 4 << 20
 	// batchMemoryFactor is the peak memory of a request or a page as a multiple of its text.
 	batchMemoryFactor = 3
-	// maxRefillDuration ends the rounds that ask nodes for what did not fit into their parts of a page.
-	maxRefillDuration = time.Second
+	// maxRefillCount bounds the rounds that ask nodes for what did not fit into their parts of a page.
+	maxRefillCount = 8
 )
 
 var errBatchMemory = fmt.Errorf("concurrent batch reads and store lists leave no memory for a page: %w", memory.ErrExhausted)
@@ -121,8 +120,8 @@ func (r *batchReader) readPage(ctx context.Context, owner string, ranges []apiwi
 	}
 	const opening = `{"stores":[`
 	page, failure := []byte(opening), error(nil)
-	for startTime := time.Now(); len(pending) > 0 && len(page) < maxSize && ctx.Err() == nil; {
-		indexesByNode, isEarly := map[uint64][]int{}, time.Since(startTime) < maxRefillDuration
+	for roundIndex := 0; len(pending) > 0 && len(page) < maxSize && ctx.Err() == nil; roundIndex++ {
+		indexesByNode := map[uint64][]int{}
 		for _, unanswered := range pending {
 			if len(unanswered.nodeIDs) > 0 {
 				nodeID := unanswered.nodeIDs[0]
@@ -144,7 +143,7 @@ func (r *batchReader) readPage(ctx context.Context, owner string, ranges []apiwi
 			}
 		}
 		// A node that has used up its part is asked again while the others leave a quarter of the page free.
-		mayRefill := isEarly && len(page) < maxSize/4*3
+		mayRefill := roundIndex < maxRefillCount && len(page) < maxSize/4*3
 		hasFailed := func(index int) bool { return isFailed[ranges[index].StoreID] }
 		for partition, unanswered := range pending {
 			unanswered.indexes = slices.DeleteFunc(unanswered.indexes, func(index int) bool { return !hasFailed(index) && (!mayRefill || !isOmitted[index]) })
