@@ -28,7 +28,7 @@ test("a tab whose term begins during a read ends it if the read has a successor'
   const results: object[] = [];
   const saver = new Saver(resumed.state, resumed.replica, {
     isOwner: () => isOwner,
-    isHistoryLost: () => false,
+    isHistoryConfirmed: () => true,
     onSaved: (rows, _, isReload) => results.push({ isOwner, isReload, viewRowCount: rows.view.length }),
     onOwnershipLost() {
       isOwner = false;

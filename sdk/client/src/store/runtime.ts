@@ -93,8 +93,6 @@ export class DeviceRuntime {
   /** Resolves once the current term has ended and the storage is reloaded. */
   #termEnd: Promise<void> | undefined;
   #isOwnerSilent = false;
-  /** Is set from a history mismatch until a node accepts the cursor. Unlike the error, it outlasts the term. */
-  #isHistoryLost = false;
   /** Whether this tab has chosen to end its latest term, because it cannot sync. */
   #hasYielded = false;
   /** Resolves when sync has stopped and the ownership is given up. */
@@ -128,7 +126,7 @@ export class DeviceRuntime {
     const isOwner = () => this.#syncer !== undefined;
     this.saver = new Saver(state, replica, {
       isOwner,
-      isHistoryLost: () => this.#isHistoryLost,
+      isHistoryConfirmed: () => this.#syncer !== undefined && replica.machine.isLive,
       onSaved: (rows, hasWritten, isReload) => this.#handleSaved(rows, hasWritten, isReload),
       onOwnershipLost: () => this.#term?.abort(),
       onFailure: (error) => this.#stop(error),
@@ -615,8 +613,6 @@ export class DeviceRuntime {
     const status = this.#computeStatus();
     if (areValuesEqual(status, this.#status)) return false;
     this.#status = status;
-    if (status.lastError?.code === "history_mismatch") this.#isHistoryLost = true;
-    else if (status.state === "catching_up" || isAtHead(status.state)) this.#isHistoryLost = false;
     if (status.state === "stopped") this.#haltController.abort(status.lastError);
     else if (this.haltSignal.aborted) this.#haltController = createController();
     return true;

@@ -23,8 +23,8 @@ const QUOTA_PROBE_SIZE = 60 << 10;
 
 export interface SaverHost {
   isOwner(): boolean;
-  /** Whether the server has lost the replica's history. The own events may then be the only copy, so none is discarded. */
-  isHistoryLost(): boolean;
+  /** Whether a connected node has the replica's history. Otherwise the own events may be the only copy, so none is discarded. */
+  isHistoryConfirmed(): boolean;
   /** Receives the result of each transaction. With isReload, that is all rows. */
   onSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void;
   /** Must end the ownership at once. */
@@ -192,7 +192,7 @@ export class Saver {
   }
 
   #takeCheckpoint(): SavedCheckpoint | undefined {
-    if (this.host.isHistoryLost()) this.#maxOwnSize = Infinity;
+    if (!this.host.isHistoryConfirmed()) this.#maxOwnSize = Infinity;
     const [deferred, ownSize] = [this.#deferredCheckpoint, this.#maxOwnSize];
     if (deferred || ownSize < Infinity) this.replica.markUnsaved();
     let checkpoint = this.replica.takeCheckpoint();
@@ -328,7 +328,7 @@ export class Saver {
     this.#maxOwnSize = maxSize;
     await this.saveCheckpoint(true);
     await this.runExclusively(async () => {
-      if (!this.#deferredCheckpoint || this.#isReloadDue || this.host.isHistoryLost()) return;
+      if (!this.#deferredCheckpoint || this.#isReloadDue || !this.host.isHistoryConfirmed()) return;
       const { own } = this.replica;
       own.discardThrough(await this.state.deleteOwnRows(own.createTrimmedCopy(maxSize).discarded.lastSeq));
     });

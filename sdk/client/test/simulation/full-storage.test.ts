@@ -1,7 +1,6 @@
 // A recovery at a full quota, in virtual time.
-import { expect } from "vitest";
+import { expect, test } from "vitest";
 import type { Store } from "../../src/index.js";
-import { expectFailure } from "../support/known-bug.js";
 import { compileSdk, SimulatedBrowser } from "./browser.js";
 import { Scheduler } from "./scheduler.js";
 import { SimulatedServer, STORE_ID } from "./server.js";
@@ -12,7 +11,7 @@ const STEP_DURATION_MS = 30_000;
 /** Exceeds the SDK's reserve. */
 const QUOTA_DEFICIT = 2 << 20;
 
-expectFailure("K481", "an offline reload at a full quota discards no event that a restore has lost", async () => {
+test("an offline reload at a full quota discards no event that a restore has lost", async () => {
   const scheduler = new Scheduler(1);
   const browser = new SimulatedBrowser(scheduler, await compileSdk());
   const server = new SimulatedServer(scheduler);
