@@ -44,8 +44,9 @@ type snapshotState struct {
 
 type snapshotSelection struct {
 	localParts snapshotsync.LocalParts
-	// loggedEvents holds the pending events that the snapshot includes, once isDownloaded.
+	// loggedEvents holds the pending events that the snapshot includes and those of own, once isDownloaded.
 	loggedEvents []LogEvent
+	own          skippedOwnEvents
 	isDownloaded bool
 }
 
@@ -214,6 +215,9 @@ func (s *Store) installSnapshot(cursor Cursor, selection *snapshotSelection) err
 	} else if s.options.OnConfirmed != nil && !s.isCallbackBehind() {
 		s.header.CallbackCursor = previous
 		s.startSkippedEvents()
+	}
+	if selection.own.size > s.options.RecoverySize {
+		s.own.DiscardAll(*selection.own.earlier)
 	}
 	s.own.Add(checkpoint.OwnEvents, s.options.RecoverySize)
 	s.addCheckpoint(checkpoint)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -71,11 +72,11 @@ func (s *Store) runDownload(ctx context.Context, selection *snapshotSelection) e
 	return err
 }
 
-// downloadSnapshot completes downloadView and downloadTail, and returns the pending events that the view includes.
+// downloadSnapshot completes downloadView and downloadTail, and returns the own events that the view includes.
 func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Manifest, parts []viewsnapshot.PartInfo, selection *snapshotSelection) (logged []LogEvent, err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() (err error) {
-		if logged, err = s.findIncludedEvents(ctx, manifest.Cursor); err != nil || manifest.Cursor.Seq <= s.Status().Cursor.Seq {
+		if logged, err = s.findIncludedEvents(ctx, manifest.Cursor, &selection.own); err != nil || manifest.Cursor.Seq <= s.Status().Cursor.Seq {
 			return err
 		}
 		return s.readTail(ctx, manifest)
@@ -93,7 +94,7 @@ func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Man
 	return logged, err
 }
 
-func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor) ([]LogEvent, error) {
+func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor, own *skippedOwnEvents) ([]LogEvent, error) {
 	// The cluster may have been restored since the device's or the snapshot's last event.
 	for _, cursor := range []Cursor{s.Status().Cursor, snapshotCursor} {
 		if err := s.endpoint.verifyCursor(ctx, cursor); err != nil {
@@ -104,7 +105,13 @@ func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor) (
 	ids := s.machine.ListUnsettledIDs()
 	s.mutex.Unlock()
 	clientIDs := slices.DeleteFunc([]string{s.options.ClientID, s.origin.FormerClientID}, func(id string) bool { return id == "" })
-	return s.endpoint.readLoggedEvents(ctx, snapshotCursor, clientIDs, ids)
+	if err := s.readOwnEvents(ctx, own, snapshotCursor, clientIDs); err != nil {
+		return nil, err
+	}
+	logged, err := s.endpoint.readLoggedEvents(ctx, snapshotCursor, clientIDs, ids)
+	logged = append(logged, own.events...)
+	slices.SortFunc(logged, func(a, b LogEvent) int { return cmp.Compare(a.Seq, b.Seq) })
+	return slices.CompactFunc(logged, func(a, b LogEvent) bool { return a.Seq == b.Seq }), err
 }
 
 func (s *Store) addPart(entries []keyvalue.Entry) {

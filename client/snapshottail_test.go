@@ -44,7 +44,45 @@ func TestEventsBeforeASnapshotAreReadableOffline(t *testing.T) {
 			require.Equal(t, eventCount, len(page.Messages))
 			require.Equal(t, readLog(t, f.server)[650-eventCount], page.Messages[eventCount-1].Event)
 			if usesSnapshot {
-				require.Equal(t, 50, len(device.ListOwnEvents()))
+				require.Equal(t, 650, len(device.ListOwnEvents()))
+			}
+		})
+	}
+}
+
+func TestRecoveryAfterASnapshotPushesOrCountsTheEventsOfAnEarlierStorage(t *testing.T) {
+	// An event has about 1,050 bytes.
+	for recoverySize, expectedCount := range map[int]int{0: 3000, 600_000: 600} {
+		t.Run(fmt.Sprint(recoverySize), func(t *testing.T) {
+			f := newSnapshotFixture(t)
+			for range 300 {
+				_, err := f.writer.CommitAtomic(newRandomEvents(10, 1000))
+				require.NoError(t, err)
+			}
+			require.NoError(t, f.writer.WaitUntilSynced(newContext(t)))
+			confirm(t, openStore(t, f.server.URLs, client.Options{}), newNotes(5)...)
+			f.publishSnapshot(1)
+			f.withholdsLog.Store(true)
+			options := client.Options{ClientID: f.writer.ClientID(), RecoverySize: recoverySize}
+			device := f.openDevice(options)
+			require.NoError(t, device.WaitUntilSynced(newContext(t)))
+			require.NoError(t, device.Close())
+			pageCount := len(f.takeRequests("/events"))
+
+			urls := startNode(t)
+			options.Storage, options.Reduce = client.SQLite(f.path), reduceSlots
+			device = recoverStore(t, urls, options)
+			require.NoError(t, device.WaitUntilSynced(newContext(t)))
+			log := readLog(t, client.Server{URLs: urls})
+			require.Equal(t, 3000, len(log)+device.Status().UnrecoverableCount)
+			require.NotEmpty(t, log)
+			require.Equal(t, readLog(t, f.server)[2999].ID, log[len(log)-1].ID)
+			require.Zero(t, len(log)%10, "a commit is split")
+			if recoverySize == 0 {
+				require.Len(t, log, expectedCount)
+			} else {
+				require.LessOrEqual(t, len(log), expectedCount)
+				require.Equal(t, 1, pageCount, "the events beyond RecoverySize are downloaded")
 			}
 		})
 	}

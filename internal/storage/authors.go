@@ -71,6 +71,44 @@ func addStoredAuthors(isAuthor map[string]bool, reader stateReader, storeID stri
 	}
 }
 
+// CountClientEvents counts the events of a client up to maxSeq whose IDs have the form PREFIX.COUNTER. It reads only
+// that client's pages. A run of evicted events that passes maxSeq can raise the count by up to 255.
+func (db *DB) CountClientEvents(group uint64, storeID, clientID string, maxSeq uint64) (eventlog.EventRange, error) {
+	return readState(db, group, func(reader stateReader) (events eventlog.EventRange, _ error) {
+		addRun := func(firstSeq, lastSeq uint64, eventCount int) {
+			if lastSeq = min(lastSeq, maxSeq); firstSeq <= lastSeq {
+				events = events.Merge(eventlog.EventRange{FirstSeq: firstSeq, LastSeq: lastSeq, EventCount: min(eventCount, int(lastSeq-firstSeq)+1)})
+			}
+		}
+		store, err := db.lockLoadedStore(group, storeID, nil)
+		if err != nil {
+			return events, err
+		}
+		// An outcome leaves the memory only once it is in the engine, so it may be in both.
+		isInMemory := map[uint64]bool{}
+		for _, source := range store.index.pendingSources {
+			if source.key.ClientID == clientID {
+				for _, entry := range source.pending {
+					isInMemory[entry.seq] = true
+					addRun(entry.seq, entry.seq, 1)
+				}
+			}
+		}
+		store.mutex.Unlock()
+
+		prefix := reader.space.buildKey(tablePage, storeID, clientID)
+		err = scanValues(reader, prefix, prefixEnd(prefix), func(_, page []byte) (bool, error) {
+			return true, visitPage(page, func(run pageRun) bool {
+				if !isInMemory[run.lastSeq] {
+					addRun(run.firstSeq, run.lastSeq, run.lastByte-run.firstByte+1)
+				}
+				return true
+			})
+		})
+		return events, err
+	})
+}
+
 // resolveAliases gives each query that has found an alias the outcome of the event under another client ID.
 func (db *DB) resolveAliases(group uint64, storeID string, queries []lookup.EventQuery, mayWait bool) error {
 	authorsByPrefix := map[string][]string{}

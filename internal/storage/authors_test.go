@@ -31,6 +31,29 @@ func TestListAuthorsReadsMemoryAndDisk(t *testing.T) {
 	require.NotEmpty(t, listKeys(t, db.engine, db.getSpace(testGroup).buildKey(tableWatermark, "crew")))
 }
 
+func TestCountClientEventsReadsMemoryDiskAndEvictedRuns(t *testing.T) {
+	db, head := openDB(t, kv.NewMemory(), smallOptions), eventlog.StartCursor("store")
+	for counter := range 300 {
+		id := fmt.Sprint("p.", counter)
+		block := buildBlock(head, eventlog.EventKey{ClientID: "ab", ID: id}, eventlog.EventKey{ClientID: "a", ID: id})
+		tombstones := []eventlog.EventKey{{ClientID: "a", ID: fmt.Sprint("q.", counter)}}
+		applyCommand(t, db, Command{Term: testTerm, Commits: []StoreCommit{{"store", eventlog.Commit{Block: block, Tombstones: tombstones}}}})
+		head = block.End
+	}
+	requireRange := func(clientID string, maxSeq uint64, expected eventlog.EventRange) {
+		events, err := db.CountClientEvents(testGroup, "store", clientID, maxSeq)
+		require.NoError(t, err)
+		require.Equal(t, expected, events)
+	}
+	for range 2 {
+		requireRange("a", 201, eventlog.EventRange{FirstSeq: 2, LastSeq: 200, EventCount: 100})
+		requireRange("b", 600, eventlog.EventRange{})
+		releaseStores(t, db)
+	}
+	blockArchive{}.evictAll(t, db)
+	requireRange("a", 600, eventlog.EventRange{FirstSeq: 2, LastSeq: 600, EventCount: 300})
+}
+
 func TestAliasHasTheOutcomeUnderTheOtherClientID(t *testing.T) {
 	db := openDB(t, kv.NewMemory(), smallOptions)
 	newAlias := func(id string) eventlog.EventKey {

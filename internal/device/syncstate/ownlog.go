@@ -27,30 +27,12 @@ func FindOwnTopics(events []OwnEvent, seq uint64) (topics []string, isFound bool
 	return record.Topics, true
 }
 
-// EventRange counts a client's events from FirstSeq to LastSeq.
-type EventRange struct {
-	FirstSeq   uint64 `json:"first_seq"`
-	LastSeq    uint64 `json:"last_seq"`
-	EventCount int    `json:"event_count"`
-}
-
-// Merge returns a range with the events of both.
-func (r EventRange) Merge(other EventRange) EventRange {
-	switch {
-	case r.EventCount == 0:
-		return other
-	case other.EventCount == 0:
-		return r
-	}
-	return EventRange{min(r.FirstSeq, other.FirstSeq), max(r.LastSeq, other.LastSeq), r.EventCount + other.EventCount}
-}
-
 // OwnLog holds the client's latest confirmed events, in log order, for a recovery.
 // The events of other clients never displace them.
 type OwnLog struct {
 	Events []OwnEvent
 	// Discarded counts the events before them.
-	Discarded EventRange
+	Discarded eventlog.EventRange
 	size      int
 }
 
@@ -60,6 +42,13 @@ func (l *OwnLog) GetLastSeq() uint64 {
 		return l.Discarded.LastSeq
 	}
 	return l.Events[len(l.Events)-1].Seq
+}
+
+// DiscardAll replaces the content of l with discarded, if that counts later events.
+func (l *OwnLog) DiscardAll(discarded eventlog.EventRange) {
+	if discarded.EventCount > 0 && discarded.LastSeq > l.GetLastSeq() {
+		*l = OwnLog{Discarded: discarded}
+	}
 }
 
 // Add appends the events that are new to l. It discards the oldest beyond maxSize
@@ -75,7 +64,7 @@ func (l *OwnLog) Add(events []OwnEvent, maxSize int) {
 	}
 	for groupID := ""; len(l.Events) > 0 && (l.size > maxSize || (groupID != "" && l.Events[0].GroupID == groupID)); {
 		first := l.Events[0]
-		l.Discarded = l.Discarded.Merge(EventRange{FirstSeq: first.Seq, LastSeq: first.Seq, EventCount: 1})
+		l.Discarded = l.Discarded.Merge(eventlog.EventRange{FirstSeq: first.Seq, LastSeq: first.Seq, EventCount: 1})
 		l.Events[0], l.Events = OwnEvent{}, l.Events[1:]
 		l.size, groupID = l.size-len(first.Record), first.GroupID
 	}

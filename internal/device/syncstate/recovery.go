@@ -36,7 +36,7 @@ type Recovery struct {
 	// Count is the number of calls of Recover. It is 0 in a storage of format version 3 that began with a recovery.
 	Count int `json:"count"`
 	// Discarded counts the own events that the device has not retained and the new history has not shown yet.
-	Discarded EventRange `json:"discarded"`
+	Discarded eventlog.EventRange `json:"discarded"`
 	// HasReachedHead reports that the device has read the new history to its end.
 	HasReachedHead bool `json:"has_reached_head,omitempty"`
 }

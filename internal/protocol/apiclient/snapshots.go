@@ -85,6 +85,19 @@ func (c *Client) FindOutcomes(ctx context.Context, storeID string, cursor eventl
 	return result.Outcomes, err
 }
 
+// CountClientEvents counts the events of clientIDs at or before cursor whose IDs have the form PREFIX.COUNTER.
+func (c *Client) CountClientEvents(ctx context.Context, storeID string, cursor eventlog.Cursor, clientIDs []string) (eventlog.EventRange, error) {
+	var result apiwire.EventCount
+	query := apiwire.Query{Cursor: &cursor, Filter: apiwire.Filter{ClientIDs: clientIDs}}
+	if err := c.fetchJSON(ctx, call{
+		method: http.MethodGet, path: FormatStorePath(storeID, "event-count"), parameters: query.Encode(),
+		checkResult: requireMember(func() bool { return result.Events != nil }),
+	}, &result); err != nil {
+		return eventlog.EventRange{}, err
+	}
+	return *result.Events, nil
+}
+
 // FindDrops returns those of the events that have a tombstone. An empty ClientID stands for every client.
 func (c *Client) FindDrops(ctx context.Context, storeID string, events apiwire.OutcomeRequest) ([]apiwire.Drop, error) {
 	var result apiwire.DropResponse

@@ -1,6 +1,9 @@
 package apiwire
 
-import "github.com/wistera/lineal/internal/protocol/viewsnapshot"
+import (
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
+)
 
 // PartContentType is the media type of a snapshot's part.
 const PartContentType = "application/gzip"
@@ -30,6 +33,11 @@ type OutcomeRequest struct {
 // OutcomeResponse answers an OutcomeRequest, in its order. Outcomes is never nil.
 type OutcomeResponse struct {
 	Outcomes []LoggedEvent `json:"outcomes"`
+}
+
+// EventCount describes the events of some clients. Events is never nil.
+type EventCount struct {
+	Events *eventlog.EventRange `json:"events"`
 }
 
 // LoggedEvent is the position of a confirmed event.

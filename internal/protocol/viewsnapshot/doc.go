@@ -38,6 +38,9 @@
 //		The data, or 404. It is immutable, supports Range, and counts as catch-up.
 //	POST outcomes?cursor=… with {"client_id": "c", "ids": ["a1"]}
 //		{"outcomes": [{"id": "a1", "seq": 7}]}: those that are in the log at or before the cursor.
+//	GET event-count?cursor=…&client_id=c
+//		{"events": {"first_seq": 3, "last_seq": 7, "event_count": 2}}: the events of these clients at or
+//		before the cursor, with IDs of the form PREFIX.N. All three numbers are 0 if there is none.
 //	POST drops with {"client_id": "c", "ids": ["a.1"]}
 //		{"drops": [{"id": "a.1", "refused": false}]}: those that are dropped or refused.
 //		Without client_id, it searches every client for IDs of the form PREFIX.N.

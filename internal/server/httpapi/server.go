@@ -159,11 +159,12 @@ func New(config Config) *Server {
 			http.MethodGet: {"snapshot_part", auth.Read, nil, s.servePart, true},
 			http.MethodPut: {"snapshot_upload", auth.Read, nil, s.servePartUpload, false},
 		},
-		"authors/": {http.MethodGet: {"authors", auth.Read, nil, s.serveAuthors, false}},
-		"drops":    {http.MethodPost: {"drops", auth.Topics, nil, s.serveDrops, false}},
-		"marks":    {http.MethodGet: {"marks", auth.Topics, nil, s.serveMarks, false}},
-		"schema":   {http.MethodGet: {"schema", auth.Write, nil, s.serveSchema, false}},
-		"outcomes": {http.MethodPost: {"outcomes", auth.Read, []string{"cursor"}, s.serveOutcomes, false}},
+		"event-count": {http.MethodGet: {"event_count", auth.Read, []string{"cursor", "client_id"}, s.serveEventCount, false}},
+		"authors/":    {http.MethodGet: {"authors", auth.Read, nil, s.serveAuthors, false}},
+		"drops":       {http.MethodPost: {"drops", auth.Topics, nil, s.serveDrops, false}},
+		"marks":       {http.MethodGet: {"marks", auth.Topics, nil, s.serveMarks, false}},
+		"schema":      {http.MethodGet: {"schema", auth.Write, nil, s.serveSchema, false}},
+		"outcomes":    {http.MethodPost: {"outcomes", auth.Read, []string{"cursor"}, s.serveOutcomes, false}},
 	}
 	return s
 }

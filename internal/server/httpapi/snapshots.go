@@ -41,6 +41,8 @@ type Snapshots interface {
 	Publish(ctx context.Context, log eventlog.LogID, manifest *viewsnapshot.Manifest) ([]viewsnapshot.PartID, error)
 	// FindOutcomes returns those of the events that are in the log up to cursor, which is in the store's history.
 	FindOutcomes(ctx context.Context, log eventlog.LogID, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error)
+	// CountClientEvents counts the events of clientIDs up to cursor whose IDs have the form PREFIX.COUNTER.
+	CountClientEvents(ctx context.Context, log eventlog.LogID, cursor eventlog.Cursor, clientIDs []string) (eventlog.EventRange, error)
 	// ListAuthors returns the clients that have used one of idPrefixes, from a replica that has the confirmed event minSeq.
 	ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefixes []string) ([]string, error)
 	// FindDrops returns those of the events that have a tombstone. An empty ClientID stands for every client.
@@ -263,6 +265,22 @@ func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
 	outcomes, err := s.config.Snapshots.FindOutcomes(ctx, read.LogID, read.start, events)
 	if err == nil {
 		WriteJSONUntil(current.response, apiwire.OutcomeResponse{Outcomes: append([]apiwire.LoggedEvent{}, outcomes...)}, current.expiresAt)
+	}
+	return err
+}
+
+// serveEventCount tells a device where a snapshot skips events of its own client.
+func (s *Server) serveEventCount(ctx context.Context, current *exchange) error {
+	if current.query.Cursor == nil || len(current.query.Filter.ClientIDs) == 0 {
+		return fmt.Errorf("the parameter cursor or client_id is missing: %w", eventlog.ErrInvalid)
+	}
+	read, err := s.startRead(ctx, current)
+	if err != nil {
+		return err
+	}
+	events, err := s.config.Snapshots.CountClientEvents(ctx, read.LogID, read.start, read.Filter.ClientIDs)
+	if err == nil {
+		WriteJSONUntil(current.response, apiwire.EventCount{Events: &events}, current.expiresAt)
 	}
 	return err
 }

@@ -401,6 +401,32 @@ describe("a device", () => {
     expect(onConfirmed).not.toHaveBeenCalled();
   });
 
+  test.each([
+    [undefined, 30],
+    [250_000, 2],
+  ])("with recoverySize %s recovers or counts the skipped events of its client", async (recoverySize, keptCount) => {
+    const { storeId, link, open, publish, seed, countParts } = await createFixture();
+    const earlier = await openDevice(storeId, getNode().url, { ...createApp(1), clientId: "phone" });
+    await earlier.waitUntilSynced();
+    await earlier.commitAll(Array(30).fill({ type: "note", data: { index: 0, text: "x".repeat(100_000) } }));
+    await earlier.waitUntilSynced();
+    await seed(5).then(() => publish());
+    const options = { clientId: "phone", ...(recoverySize && { recoverySize }) };
+    const reinstalled = await open(options);
+    await reinstalled.waitUntilSynced();
+    await reinstalled.close();
+    expect(countParts()).toBeGreaterThan(0);
+
+    const restored = await startOwnNode();
+    const store = await open({ ...options, server: { urls: [restored.url] } });
+    await expect.poll(() => store.getStatus().lastError?.code).toBe("history_mismatch");
+    await store.recover();
+    await store.waitUntilSynced();
+    const log = await readServerLog(storeId, restored.url);
+    expect([log.length, store.getStatus().unrecoverableCount]).toEqual([keptCount, 30 - keptCount]);
+    expect(link.resources.filter((resource) => resource === "events").length).toBe(recoverySize ? 1 : 3);
+  });
+
   test("resumes a download after its own restart and that of the node", async () => {
     const node = await startOwnNode();
     const { link, open, publish, countParts, readManifest, expectReplayedView } = await createFixture(node);

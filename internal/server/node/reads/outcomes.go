@@ -95,3 +95,20 @@ func (r *LocalReader) FindOutcomes(log eventlog.LogID, maxSeq uint64, events api
 	// A replica that was removed during the lookup has found nothing.
 	return outcomes, r.CheckHead(log.StoreID, maxSeq)
 }
+
+func (r *LocalReader) CountClientEvents(log eventlog.LogID, maxSeq uint64, clientIDs []string) (events eventlog.EventRange, _ error) {
+	if err := r.CheckHead(log.StoreID, maxSeq); err != nil {
+		return events, err
+	}
+	for _, clientID := range slices.Compact(slices.Sorted(slices.Values(clientIDs))) {
+		found, err := readLog(r, log, func(partition uint64) (eventlog.EventRange, error) {
+			return r.disk.DB.CountClientEvents(partition, log.StoreID, clientID, maxSeq)
+		})
+		if err != nil {
+			return events, err
+		}
+		events = events.Merge(found)
+	}
+	// A replica that was removed during the lookup has found nothing.
+	return events, r.CheckHead(log.StoreID, maxSeq)
+}

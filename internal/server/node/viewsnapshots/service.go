@@ -42,6 +42,7 @@ type Service struct {
 	writePart    rpc.Procedure[snapshotCall, struct{}]
 	publish      rpc.Procedure[snapshotCall, []viewsnapshot.PartID]
 	findOutcomes rpc.Procedure[snapshotCall, []apiwire.LoggedEvent]
+	countEvents  rpc.Procedure[snapshotCall, eventlog.EventRange]
 	listAuthors  rpc.Procedure[snapshotCall, []string]
 	findDrops    rpc.Procedure[snapshotCall, []apiwire.Drop]
 }
@@ -58,6 +59,7 @@ type snapshotCall struct {
 	// Cursor is the one at MaxSeq.
 	Cursor     eventlog.Cursor        `json:"cursor,omitzero"`
 	Events     apiwire.OutcomeRequest `json:"events,omitzero"`
+	ClientIDs  []string               `json:"client_ids,omitzero"`
 	IDPrefixes []string               `json:"id_prefixes,omitzero"`
 	Barrier    storage.EntryID        `json:"barrier,omitzero"`
 }
@@ -107,6 +109,12 @@ func New(
 		findOutcomes: rpc.Register(calls, "find_outcomes", func(_ context.Context, call snapshotCall) ([]apiwire.LoggedEvent, error) {
 			return findOutcomesInHistory(replicas, call)
 		}),
+		countEvents: rpc.Register(calls, "count_client_events", func(_ context.Context, call snapshotCall) (eventlog.EventRange, error) {
+			if err := checkHistory(replicas, call); err != nil {
+				return eventlog.EventRange{}, err
+			}
+			return replicas.CountClientEvents(call.getLogID(), call.MaxSeq, call.ClientIDs)
+		}),
 	}
 }
 
@@ -121,23 +129,28 @@ func checkAcceptsParts(nodeID uint64, directory datadir.Directory, replicas *rea
 	return nil
 }
 
-// findOutcomesInHistory refuses a replica that does not yet know of an accepted loss. A device would take
-// its pending event for a part of the snapshot if only the lost history has it.
 func findOutcomesInHistory(replicas *reads.LocalReader, call snapshotCall) ([]apiwire.LoggedEvent, error) {
-	if call.Cursor.Seq > 0 {
-		blocks, err := replicas.ReadBlocks(call.getLogID(), call.Cursor.Seq-1, 1)
-		var prefix eventlog.Block
-		if len(blocks) > 0 {
-			prefix, err = blocks[0].SliceUntil(call.Cursor.Seq)
-		}
-		if err == nil && prefix.End != call.Cursor {
-			err = fmt.Errorf("the replica is before seq %d, or has another history", call.Cursor.Seq)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if err := checkHistory(replicas, call); err != nil {
+		return nil, err
 	}
 	return replicas.FindOutcomes(call.getLogID(), call.MaxSeq, call.Events)
+}
+
+// checkHistory refuses a replica that does not yet know of an accepted loss. A device would take
+// its pending event for a part of the snapshot if only the lost history has it.
+func checkHistory(replicas *reads.LocalReader, call snapshotCall) error {
+	if call.Cursor.Seq == 0 {
+		return nil
+	}
+	blocks, err := replicas.ReadBlocks(call.getLogID(), call.Cursor.Seq-1, 1)
+	var prefix eventlog.Block
+	if len(blocks) > 0 {
+		prefix, err = blocks[0].SliceUntil(call.Cursor.Seq)
+	}
+	if err == nil && prefix.End != call.Cursor {
+		err = fmt.Errorf("the replica is before seq %d, or has another history", call.Cursor.Seq)
+	}
+	return err
 }
 
 // callReplicas returns the results of the replicas that answer, and fails if none does. It
@@ -201,6 +214,10 @@ func (v *Service) ReadPart(ctx context.Context, storeID string, id viewsnapshot.
 
 func (v *Service) FindOutcomes(ctx context.Context, log eventlog.LogID, cursor eventlog.Cursor, events apiwire.OutcomeRequest) ([]apiwire.LoggedEvent, error) {
 	return rpc.CallFirstReplica(ctx, v.calls, log.StoreID, v.findOutcomes, snapshotCall{StoreID: log.StoreID, Generation: log.Generation, MaxSeq: cursor.Seq, Cursor: cursor, Events: events})
+}
+
+func (v *Service) CountClientEvents(ctx context.Context, log eventlog.LogID, cursor eventlog.Cursor, clientIDs []string) (eventlog.EventRange, error) {
+	return rpc.CallFirstReplica(ctx, v.calls, log.StoreID, v.countEvents, snapshotCall{StoreID: log.StoreID, Generation: log.Generation, MaxSeq: cursor.Seq, Cursor: cursor, ClientIDs: clientIDs})
 }
 
 func (v *Service) ListAuthors(ctx context.Context, storeID string, minSeq uint64, idPrefixes []string) ([]string, error) {

@@ -5,9 +5,10 @@ import { type Cursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { splitElements, splitMembers } from "../eventlog/json.js";
 import type { LogRecord } from "../eventlog/record.js";
 import { MAX_PUSH_EVENT_COUNT } from "../eventlog/validate.js";
+import type { EventRange } from "../syncstate/recovery.js";
 import { StoredView } from "../syncstate/stored-view.js";
 import type { Parameters } from "../transport/http.js";
-import { decodeJsonRecord, encodeVerifiedSeq, RemoteLog } from "../transport/remote-log.js";
+import { decodeJsonRecord, encodeStart, encodeVerifiedSeq, RemoteLog } from "../transport/remote-log.js";
 import type { Entry } from "./part.js";
 
 export const SNAPSHOT_FORMAT_VERSION = 1;
@@ -85,19 +86,35 @@ export class RemoteSnapshots extends RemoteLog {
     return records;
   }
 
+  /** Counts the events of clientIds at or before cursor that have the IDs of an SDK. */
+  countClientEvents(clientIds: readonly string[], cursor: Cursor, signal: AbortSignal): Promise<EventRange> {
+    const parameters = encodeStart(cursor, { clientIds });
+    return this.requestValue({ resource: "event-count", parameters, signal }, (text) => {
+      const { first_seq, last_seq, event_count } = JSON.parse(text).events;
+      return { firstSeq: first_seq, lastSeq: last_seq, eventCount: event_count };
+    });
+  }
+
+  /** Reads from startSeq toward untilSeq, in either direction. */
+  readClientPage(clientIds: readonly string[], startSeq: number, untilSeq: number, signal: AbortSignal) {
+    const parameters: Parameters = [
+      ...encodeVerifiedSeq(startSeq),
+      ["until_seq", untilSeq],
+      ["direction", untilSeq < startSeq ? "backward" : "forward"],
+      ...clientIds.map((clientId) => ["client_id", clientId] as const),
+    ];
+    return this.requestValue({ resource: "events", parameters, signal }, (text): [LogRecord[], endSeq: number] => [
+      splitElements(splitMembers(text).get("events") ?? "").map((json) => decodeJsonRecord(splitMembers(json))),
+      parseCursor(JSON.parse(text).cursor).seq,
+    ]);
+  }
+
   /** Each page starts at a missing event, so the node does not scan the long gaps between them. */
   async #readEvents(clientId: string, missingSeqs: Set<number>, signal: AbortSignal): Promise<LogRecord[]> {
     const records: LogRecord[] = [];
     while (missingSeqs.size > 0) {
       const firstSeq = Math.min(...missingSeqs);
-      const parameters: Parameters = [
-        ...encodeVerifiedSeq(firstSeq - 1),
-        ["until_seq", Math.max(...missingSeqs)],
-        ["client_id", clientId],
-      ];
-      const page = await this.requestValue({ resource: "events", parameters, signal }, (text) =>
-        splitElements(splitMembers(text).get("events") ?? "").map((json) => decodeJsonRecord(splitMembers(json))),
-      );
+      const [page] = await this.readClientPage([clientId], firstSeq - 1, Math.max(...missingSeqs), signal);
       records.push(...page.filter(({ seq }) => missingSeqs.delete(seq)));
       if (missingSeqs.has(firstSeq))
         throw new LinealError("corrupt", `a page lacks event seq ${firstSeq} of client "${clientId}"`);

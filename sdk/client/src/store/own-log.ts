@@ -43,6 +43,11 @@ export class OwnLog implements OwnEvents {
     this.#discardBeyond(this.events.reduce((size, event) => size + (event.seq > seq ? measureEvent(event) : 0), 0));
   }
 
+  /** Replaces the content with discarded, if that counts later events. */
+  discardAll(discarded = EMPTY_RANGE): void {
+    if (discarded.eventCount > 0 && discarded.lastSeq > getLastSeq(this)) this.#discardRange(discarded);
+  }
+
   /** Returns a copy with the latest events that fit into maxSize bytes. */
   createTrimmedCopy(maxSize: number): OwnLog {
     const copy = new OwnLog(maxSize, this.recoveryCount);
@@ -57,7 +62,7 @@ export class OwnLog implements OwnEvents {
     this.#discardRange(rows.at(-1)?.discarded ?? EMPTY_RANGE);
     for (const { events, preceding, followsGap } of rows) {
       if (followsGap) this.#discardThroughGap(events);
-      if (preceding && preceding.lastSeq > getLastSeq(this)) this.#discardRange(preceding);
+      this.discardAll(preceding);
       this.#append(events);
     }
   }

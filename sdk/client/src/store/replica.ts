@@ -6,6 +6,7 @@ import { getFirstCursor, parseTopics, type Subscription } from "../eventlog/subs
 import type { Device } from "../eventstream/advance.js";
 import { type Drop, MAX_DROP_COUNT } from "../eventstream/drops.js";
 import { IdList } from "../eventstream/id-list.js";
+import type { SnapshotTail } from "../snapshot/tail.js";
 import { applyHeldRows } from "../storage/held-rows.js";
 import type { PendingCommit } from "../storage/pending-rows.js";
 import { RecoveredRows } from "../storage/recovered-rows.js";
@@ -366,10 +367,11 @@ export class Replica {
   }
 
   /** Is like replaceView for a later cursor. The machine must be flushed in the same task. */
-  installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[], tail: readonly RecordBatch[]): void {
+  installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[], tail: SnapshotTail): void {
     this.callbackCursor ??= this.machine.cursor;
     this.retained.clear();
-    for (const batch of tail) this.retained.add(batch, this.retainedSize);
+    for (const batch of tail.batches) this.retained.add(batch, this.retainedSize);
+    if (tail.own.size > this.own.maxSize) this.own.discardAll(tail.own.earlier);
     // tail may overlap the stored events, so the checkpoint stores all of it.
     this.#savedSeq = 0;
     this.#snapshotSeq = cursor.seq;

@@ -41,7 +41,7 @@ export class SnapshotLoader {
   #nextCheckTime = 0;
   /** The choice or the download that runs beside a connection. */
   #task: Promise<unknown> | undefined;
-  /** A complete download. records are the commits that only its view includes. */
+  /** A complete download. records are the own events that only its view includes. */
   #downloaded: { cursor: Cursor; view: StoredView; records: LogRecord[]; tail: SnapshotTail } | undefined;
 
   constructor(
@@ -172,7 +172,7 @@ export class SnapshotLoader {
     this.#nextCheckTime = performance.now() + CHECK_INTERVAL_MS;
     // This frees the quota for the checkpoint.
     this.#discardDownload();
-    if (cursor.seq > replica.machine.cursor.seq) replica.installSnapshot(cursor, view, records, tail.batches);
+    if (cursor.seq > replica.machine.cursor.seq) replica.installSnapshot(cursor, view, records, tail);
     else if (replica.isViewOutdated) replica.startRebuild(cursor, view);
     onProgress(false);
   }
@@ -235,7 +235,7 @@ export class SnapshotLoader {
       this.#tail = new SnapshotTail(manifest, this.#storedDataById, (id, data) => this.#saveRow(id, data));
     const tail = this.#tail;
     const readEvents = async (readSignal: AbortSignal) => {
-      const logged = await this.#readLoggedCommits(cursor, readSignal);
+      const logged = await this.#readLoggedCommits(cursor, tail, readSignal);
       const { machine, retainedSize } = this.replica;
       if (cursor.seq > machine.cursor.seq) await tail.readBatches(this.remote, retainedSize, readSignal);
       return logged;
@@ -267,17 +267,22 @@ export class SnapshotLoader {
     return this.rows.savePart(id, data);
   }
 
-  /** Returns the commits that only the view at cursor includes, in log order. A later commit cannot be among them. */
-  async #readLoggedCommits(cursor: Cursor, signal: AbortSignal): Promise<LogRecord[]> {
+  /** Returns the own events that only the view at cursor includes, in log order. A later commit cannot be among them. */
+  async #readLoggedCommits(cursor: Cursor, { own }: SnapshotTail, signal: AbortSignal): Promise<LogRecord[]> {
     const { config, machine } = this.replica;
     // The history may have changed since the manifest or the last connection.
     await Promise.all([machine.cursor, cursor].map((position) => this.remote.verifyCursor(position, signal)));
     if (cursor.seq <= machine.cursor.seq) return [];
     const ids = this.replica.listUnsettledIds();
-    let records: LogRecord[] = [];
-    for (const clientId of [config.clientId, config.formerClientId])
-      if (clientId) records = records.concat(await this.remote.readLoggedEvents(clientId, ids, cursor, signal));
-    const last = records.sort((first, second) => first.seq - second.seq).at(-1);
+    const clientIds = [config.clientId, config.formerClientId ?? []].flat();
+    await own.readRecords(this.remote, clientIds, cursor, machine.cursor.seq, this.replica.own.maxSize, signal);
+    let records = own.records;
+    for (const clientId of clientIds)
+      records = records.concat(await this.remote.readLoggedEvents(clientId, ids, cursor, signal));
+    records = records
+      .sort((first, second) => first.seq - second.seq)
+      .filter(({ seq }, index, sorted) => seq !== sorted[index - 1]?.seq);
+    const last = records.at(-1);
     if (last?.seq === cursor.seq && machine.hasSuccessor(last))
       throw new LinealError("invalid", `the snapshot at seq ${cursor.seq} has only a part of an atomic commit`);
     return records;

@@ -226,7 +226,9 @@ export class Machine {
 
   /** Is like replaceView for the view at a later cursor. records are the logged versions of the own events in it, in order. */
   installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[]): void {
-    for (const record of records) this.#confirmListedEvent(record);
+    for (const record of records)
+      if (!this.#confirmListedEvent(record) && record.seq > this.cursor.seq)
+        this.#effects.ownEvents.push({ ...createOwnEvent(record), isFromOtherStorage: true });
     this.cursor = cursor;
     this.#raiseHead(cursor.seq);
     this.replaceView(view);

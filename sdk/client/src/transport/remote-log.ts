@@ -184,7 +184,7 @@ function encodeSubscription(subscription: Subscription | undefined): Parameters 
   );
 }
 
-function encodeStart(
+export function encodeStart(
   cursor: Cursor,
   { types = [], clientIds = [], conflictKeys = [], subscription }: RemoteFilter = {},
 ): Parameters {

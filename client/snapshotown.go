@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
+)
+
+// skippedOwnEvents holds the latest events of this client that a snapshot includes. After a restore they may be the only copy.
+type skippedOwnEvents struct {
+	// events is in reverse log order, and has size bytes.
+	events []LogEvent
+	size   int
+	// earlier counts the client's events before those, from the start of the log. It is nil until a node has answered.
+	earlier *eventlog.EventRange
+}
+
+// readOwnEvents extends own backward to the device's cursor, or beyond RecoverySize. After an error, another call continues.
+func (s *Store) readOwnEvents(ctx context.Context, own *skippedOwnEvents, snapshotCursor Cursor, clientIDs []string) error {
+	if own.earlier == nil {
+		all, err := s.endpoint.getAPI().CountClientEvents(ctx, s.options.StoreID, snapshotCursor, clientIDs)
+		if err != nil {
+			return err
+		}
+		own.earlier = &all
+	}
+	for earlier := own.earlier; earlier.EventCount > 0 && own.size <= s.options.RecoverySize; {
+		untilSeq := max(s.Status().Cursor.Seq, earlier.FirstSeq-1)
+		if earlier.LastSeq <= untilSeq {
+			break
+		}
+		page, err := s.endpoint.getAPI().ReadPage(ctx, s.options.StoreID, apiwire.Query{
+			AfterSeq: new(earlier.LastSeq), UntilSeq: &untilSeq, TrustsSeq: true, IsBackward: true, Filter: apiwire.Filter{ClientIDs: clientIDs},
+		})
+		if err != nil {
+			return err
+		}
+		if page.Cursor.Seq >= earlier.LastSeq {
+			return fmt.Errorf("the page before seq %d ends at seq %d: %w", earlier.LastSeq, page.Cursor.Seq, ErrInvalid)
+		}
+		for _, found := range page.Events {
+			record := eventlog.NewRecord(&found.Event)
+			own.events, own.size = append(own.events, found.Event), own.size+record.GetSize()
+		}
+		earlier.LastSeq, earlier.EventCount = page.Cursor.Seq, earlier.EventCount-len(page.Events)
+		s.mutex.Lock()
+		s.snapshotFailureCount = 0
+		s.mutex.Unlock()
+	}
+	return nil
+}
