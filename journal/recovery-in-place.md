@@ -30,7 +30,7 @@ An event of a lost history is pushed only as it is. If its replay would drop, re
 ## Cost
 
 - Apps need a screen for the list. An event that never has an effect, or that the rebase function always replaces, stays there until the app commits it again or discards it.
-- Recovered events may be reordered, and a new commit that needs an unresolved event is dropped.
+- Recovered events may be reordered ([K607](k607-recovered-events-are-reordered.md)), and a new commit that needs an unresolved event is dropped.
 - A retry replays all unresolved events. Two are 100 ms apart, plus 1 ms for each 8 events.
 
 ## Independent test

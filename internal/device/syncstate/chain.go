@@ -252,7 +252,8 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 	mustWait := func(pending *pendingEvent) bool {
 		// A copy's version of the event need not conflict with it, so nothing else would make the device read that first.
 		needsHead := pending.original.ConflictKeys.IsWholeStore() || pending.isCopyable
-		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep()) || m.isPushDelayed(&pending.original)
+		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep()) || m.isPushDelayed(&pending.original) ||
+			(pending.isFromLostHistory && m.isRetryDue())
 	}
 	for unsent := m.pending.events[m.findUnsentIndex():]; len(unsent) > 0; {
 		if unsent[0].outcome != nil {

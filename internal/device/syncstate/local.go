@@ -184,7 +184,8 @@ func (v *localView) update(pending *pendingList, replayGroup func(*layer, group)
 		}
 		step.isStale, step.mustReplay = false, false
 	}
-	for added := pending.events[max(0, len(pending.events)-(pending.nextPosition-v.nextPosition)):]; len(added) > 0; {
+	startIndex, _ := slices.BinarySearchFunc(pending.events, v.nextPosition, func(p *pendingEvent, position int) int { return cmp.Compare(p.position, position) })
+	for added := pending.events[startIndex:]; len(added) > 0; {
 		step := &localStep{position: added[0].position, members: slices.Clone(readGroup(added))}
 		for _, member := range step.members {
 			member.localStep = step

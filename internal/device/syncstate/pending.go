@@ -12,7 +12,7 @@ import (
 type pendingEvent struct {
 	original eventlog.Record
 	metadata Metadata
-	// position counts the events committed before this one, since New.
+	// position grows along the list. It has gaps after insertRecovered.
 	position int
 	// isCopyable is the result of Config.IsCopyable.
 	isCopyable bool

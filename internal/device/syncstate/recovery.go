@@ -19,10 +19,11 @@ import (
 // An entry without a Reason is also in the pending list, and is pushed like a commit, but has no Outcome. No replay
 // changes or withdraws an event of a lost history, because what it depends on may still return from another device.
 // One that does not apply as it is becomes unresolved: it leaves the pending list, and returns once it applies.
+// It then goes before the later events that are not sent yet, and no lost event is sent while a retry is due.
 // journal/recovery-in-place.md gives the reasons.
 
 const (
-	// Two retries of the unresolved events are minRetryInterval apart, plus 1 ms for each repeatsPerMillisecond events.
+	// Two retries of the unresolved events are minRetryInterval apart, plus 1 ms for each repeatsPerMillisecond events to replay.
 	minRetryInterval = 100 * time.Millisecond
 	reasonReplaced   = "the rebase function would replace the event"
 	reasonIgnored    = "the reducer would ignore the event"
@@ -298,7 +299,7 @@ func (m *Machine) retryUnresolved(now time.Time) {
 	if c.retriedCursor = m.cursor; r.unresolvedCount == 0 {
 		return
 	}
-	r.retryTime = now.Add(minRetryInterval + time.Duration(len(r.entryByID)/repeatsPerMillisecond)*time.Millisecond)
+	replayCount, returnedIDs := r.unresolvedCount, map[string]bool{}
 	events := slices.DeleteFunc(m.ListRecovered(), func(event RecoveredEvent) bool {
 		return event.Reason == "" || event.IsRefused || r.entryByID[event.Event.ID].hasTombstone || m.pending.byID[event.Event.ID] != nil
 	})
@@ -316,11 +317,53 @@ func (m *Machine) retryUnresolved(now time.Time) {
 			for _, event := range events[:len(members)] {
 				event.Reason = ""
 				r.setEntry(event)
-				m.addRecovered(event)
+				returnedIDs[event.Event.ID] = true
 			}
 		}
 		events = events[len(members):]
 	}
+	if len(returnedIDs) > 0 {
+		replayCount += m.insertRecovered(returnedIDs)
+	}
+	r.retryTime = now.Add(minRetryInterval + time.Duration(replayCount/repeatsPerMillisecond)*time.Millisecond)
+}
+
+// insertRecovered puts the entries with ids among the unsent events, in commit order. It returns the number of those.
+func (m *Machine) insertRecovered(ids map[string]bool) int {
+	list := &m.pending
+	// Outcomes are reported in the order of the list, so no event passes one that waits for its report.
+	startIndex := len(list.events)
+	for startIndex > 0 && list.events[startIndex-1].sent == nil && list.events[startIndex-1].outcome == nil {
+		startIndex--
+	}
+	unsent := slices.Clone(list.events[startIndex:])
+	list.events = list.events[:startIndex]
+	moveEvent := func(pending *pendingEvent) {
+		moved := *pending
+		moved.position, moved.localStep, moved.localRecord = list.nextPosition, nil, nil
+		list.events, list.byID[moved.original.ID], list.nextPosition = append(list.events, &moved), &moved, list.nextPosition+1
+		// The local view forgets an event once it has an outcome.
+		pending.outcome = &Outcome{}
+		m.local.invalidateEvent(pending)
+	}
+	for _, event := range m.ListRecovered() {
+		if pending := list.byID[event.Event.ID]; ids[event.Event.ID] {
+			m.addRecovered(event)
+		} else if pending != nil && pending.isRecovered && len(unsent) > 0 && pending.position >= unsent[0].position {
+			moveEvent(pending)
+		}
+	}
+	for _, pending := range unsent {
+		if pending.outcome == nil {
+			moveEvent(pending)
+		}
+	}
+	return len(unsent)
+}
+
+// isRetryDue reports whether the log has changed since the last replay of the unresolved events.
+func (m *Machine) isRetryDue() bool {
+	return m.recovery.unresolvedCount > 0 && m.connection.retriedCursor != m.cursor
 }
 
 // takeRecoveryChanges returns the changes since the last call.

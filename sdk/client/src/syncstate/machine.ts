@@ -58,7 +58,7 @@ const CATCH_UP_DELIVERY_TIMEOUT_MS = 120_000;
 // cut off reports so much sooner. Counting intervals keeps a suspension of the device from using up that time.
 const BASE_CHECK_INTERVAL_MS = 10_000;
 const MAX_BASE_MISS_COUNT = 6;
-/** Separates two retries of the unresolved events, plus 1 ms for each REPEATS_PER_MS events. */
+/** Separates two retries of the unresolved events, plus 1 ms for each REPEATS_PER_MS events to replay. */
 const MIN_RETRY_INTERVAL_MS = 100;
 
 export interface MachineConfig extends AppFunctions {
@@ -253,7 +253,14 @@ export class Machine {
         if (this.pushError?.message !== error.message) this.pushError = error;
       },
       canPush: (record) => record.isTombstone || this.canPush(record),
-      hasReachedBase: (pending) => this.#hasReachedBase(pending),
+      // An earlier unresolved event may apply now, and would then have to precede this one.
+      hasReachedBase: (pending) =>
+        this.#hasReachedBase(pending) &&
+        !(
+          pending.isFromLostHistory &&
+          this.recovery?.unresolvedCount &&
+          this.#connection.retriedSeq !== this.cursor.seq
+        ),
       markUnresolved: (pending, reason) =>
         this.#resolve(pending, { kind: "unresolved", record: pending.original, isReplaced: false, reason }, 0),
       failConnection: (error) => {
@@ -715,7 +722,8 @@ export class Machine {
     }
     connection.retriedSeq = this.cursor.seq;
     if (recovery.unresolvedCount === 0) return;
-    this.#retryTime = now + MIN_RETRY_INTERVAL_MS + Math.floor(recovery.events.size / REPEATS_PER_MS);
+    let replayCount = recovery.unresolvedCount;
+    const returnedIds = new Set<string>();
     const groups: RecoveredEvent[][] = [];
     for (const event of recovery.listUnresolved()) {
       if (event.hasTombstone || event.isRefused || list.findPending(event.record.id)) continue;
@@ -730,9 +738,15 @@ export class Machine {
       seq += group.length;
       for (const { record, groupId } of group) {
         recovery.setEvent(record.id, { record, groupId, reason: "" });
-        list.add(record, { groupId }, undefined, true);
+        returnedIds.add(record.id);
       }
     }
+    if (returnedIds.size > 0) {
+      const removed = list.insertRecovered(recovery.events.values(), returnedIds);
+      for (const pending of removed) this.#local.invalidateEvent(pending);
+      replayCount += removed.length;
+    }
+    this.#retryTime = now + MIN_RETRY_INTERVAL_MS + Math.floor(replayCount / REPEATS_PER_MS);
   }
 
   /** Returns the Recovery for a new Machine at the start of the log. own has this one's events, and discarded counts the earlier ones. */

@@ -53,7 +53,7 @@ export interface Version {
 export interface PendingEvent {
   readonly original: LogRecord;
   readonly metadata: Metadata;
-  /** Counts the events that were added before it. */
+  /** Grows along the list. It has gaps after insertRecovered. */
   readonly position: number;
   /** See MachineConfig. */
   readonly isCopyable: boolean;
@@ -117,6 +117,29 @@ export class PendingList {
     if (resolution) return;
     this.#byId.set(original.id, pending);
     if (pending.isCopyable) this.#copyableCount++;
+  }
+
+  /** Puts those of recovered with ids among the unsent events, in commit order. Returns the elements that it has replaced. */
+  insertRecovered(
+    recovered: Iterable<{ record: LogRecord; groupId?: string | undefined }>,
+    ids: ReadonlySet<string>,
+  ): PendingEvent[] {
+    // Outcomes are reported in the order of the list, so no event passes one that waits for its report.
+    const unsent = this.events.splice(this.events.findLastIndex(({ sent, resolution }) => sent || resolution) + 1);
+    const moveEvent = (pending: PendingEvent) => {
+      const moved = { ...pending, position: this.#nextPosition++ };
+      this.events.push(moved);
+      this.#byId.set(moved.original.id, moved);
+      // The local view and the topic planner forget an event once it has an outcome.
+      pending.resolution = { kind: "unresolved", record: pending.original, isReplaced: false, reason: "" };
+    };
+    for (const { record, groupId } of recovered) {
+      const pending = this.#byId.get(record.id);
+      if (ids.has(record.id)) this.add(record, { groupId }, undefined, true);
+      else if (pending?.isRecovered && pending.position >= (unsent[0]?.position ?? Infinity)) moveEvent(pending);
+    }
+    for (const pending of unsent) if (!pending.resolution) moveEvent(pending);
+    return unsent;
   }
 
   /** Returns the element that add would append. */

@@ -1,0 +1,110 @@
+package client_test
+
+import (
+	"database/sql"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wistera/lineal/client"
+	"github.com/wistera/lineal/internal/base/knownbug"
+)
+
+func TestKnownBugReleasedStorageCountsOwnEventsBeforeItsRetainedLog(t *testing.T) {
+	knownbug.ExpectFailure(t, "K606")
+	path := copyDatabase(t, "testdata/4a471a4/device.db")
+	// Later events of other clients would have displaced these.
+	database, err := sql.Open("sqlite", path)
+	require.NoError(t, err)
+	_, err = database.Exec(`DELETE FROM confirmed`)
+	require.NoError(t, errors.Join(err, database.Close()))
+	var state observedState
+	stateJSON, err := os.ReadFile("testdata/4a471a4/state.json")
+	require.NoError(t, errors.Join(err, json.Unmarshal(stateJSON, &state)))
+	urls, options := startNode(t), client.Options{Storage: client.SQLite(path)}
+	importer, err := newAPIClient(t, urls).NewImporter(newContext(t), storeID, 0)
+	require.NoError(t, err)
+	for _, event := range state.Retained {
+		require.NoError(t, importer.Add(&event))
+	}
+	_, err = importer.Close()
+	require.NoError(t, err)
+	store := openStore(t, urls, options)
+	require.NoError(t, errors.Join(store.WaitUntilSynced(newContext(t)), store.Close()))
+	ownCount := 0
+	for _, event := range readLog(t, client.Server{URLs: urls}) {
+		if event.ClientID == store.ClientID() {
+			ownCount++
+		}
+	}
+
+	urls = startNode(t)
+	store = recoverStore(t, urls, options)
+	require.NoError(t, store.WaitUntilSynced(newContext(t)))
+	status := store.Status()
+	require.Equal(t, ownCount, int(status.Cursor.Seq)+status.UnresolvedCount+status.UnrecoverableCount)
+}
+
+func TestKnownBugUnresolvedEventDoesNotFollowALaterOne(t *testing.T) {
+	knownbug.ExpectFailure(t, "K607")
+	urls, options := startNode(t), client.Options{Storage: client.SQLite(newPath(t))}
+	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Alice"))
+	store := openStore(t, urls, options)
+	require.NoError(t, store.WaitUntilSynced(newContext(t)))
+	later := confirm(t, store, newRelease(1), newEvent("note", "later"))
+	require.NoError(t, store.Close())
+
+	urls = startNode(t)
+	store = recoverStore(t, urls, options)
+	require.NoError(t, store.WaitUntilSynced(newContext(t)))
+	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Alice"))
+	waitForSeq(t, store, 3)
+	require.Equal(t, later.ID, readLog(t, client.Server{URLs: urls})[2].ID)
+}
+
+func TestKnownBugCloneDoesNotCommitADroppedEventAfterARestore(t *testing.T) {
+	knownbug.ExpectFailure(t, "K608")
+	urls, path := startNode(t), newPath(t)
+	store := openStore(t, nil, client.Options{Storage: client.SQLite(path)})
+	commit(t, store, newClaim(1, "Alice"))
+	require.NoError(t, store.Close())
+	clonePath := copyDatabase(t, path)
+	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Bob"))
+	require.NoError(t, openStore(t, urls, client.Options{Storage: client.SQLite(path)}).WaitUntilSynced(newContext(t)))
+	require.Len(t, readLog(t, client.Server{URLs: urls}), 1)
+
+	urls = startNode(t)
+	require.NoError(t, openStore(t, urls, client.Options{Storage: client.SQLite(clonePath)}).WaitUntilSynced(newContext(t)))
+	require.Empty(t, readLog(t, client.Server{URLs: urls}))
+}
+
+func TestKnownBugCloneDoesNotCommitADiscardedEvent(t *testing.T) {
+	knownbug.ExpectFailure(t, "K608")
+	urls, path := startNode(t), newPath(t)
+	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Alice"))
+	store := openStore(t, urls, client.Options{Storage: client.SQLite(path)})
+	require.NoError(t, store.WaitUntilSynced(newContext(t)))
+	release := confirm(t, store, newRelease(1))
+	require.NoError(t, store.Close())
+	clonePath := copyDatabase(t, path)
+
+	urls = startNode(t)
+	store = recoverStore(t, urls, client.Options{Storage: client.SQLite(path)})
+	require.NoError(t, store.WaitUntilSynced(newContext(t)))
+	store.GoOffline()
+	require.NoError(t, store.DiscardUnresolved(release.ID))
+	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Alice"))
+	require.NoError(t, recoverStore(t, urls, client.Options{Storage: client.SQLite(clonePath)}).WaitUntilSynced(newContext(t)))
+	require.Len(t, readLog(t, client.Server{URLs: urls}), 1)
+}
+
+// copyDatabase returns the path of a copy of a closed storage.
+func copyDatabase(t *testing.T, path string) string {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(path))))
+	return filepath.Join(directory, filepath.Base(path))
+}
