@@ -8,10 +8,12 @@ Status: fixed
 
 **Cause.** A recovery copies the own events before it deletes them, so it needs space. To make room for a commit, the owner discarded own events unless it knew of a history mismatch. That knowledge was only in memory, and a tab that is offline after a reload has no node to repeat it. Storing it would need an addition, which the browser refuses.
 
-**Fix.** The owner discards own events only while its connection is live, so a node has just shown the same history. The remembered mismatch is deleted. A flag that starts as "unconfirmed" at each open would also need no write, but a tab that was suspended during another tab's mismatch would keep an outdated confirmation.
+**Fix.** The owner discards own events only if it has been live in its current term, and has seen no mismatch since. That needs no write. It is bound to the term because a tab can be suspended while another one sees the mismatch.
+
+The first attempt discarded only while live, which needs no state at all. But a device that has just gone offline must still make room for a commit, as "the events that are kept for a recovery give way to commits" in `indexeddb.test.ts` requires.
 
 The Go SDK discards only beyond `RecoverySize`, and never to free space. That was checked by reading.
 
-**Cost.** An offline device at a full quota refuses commits that a discard would have made room for. It already did so while it had a pending event.
+**Cost.** A device that opens offline at a full quota refuses commits until it has been live. One that goes offline before a restore can still discard events, and counts them.
 
 **Test.** `sdk/client/test/simulation/full-storage.test.ts` runs these steps with simulated tabs, and expects all events in the log. It was the expected failure.

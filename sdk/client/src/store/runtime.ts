@@ -93,6 +93,8 @@ export class DeviceRuntime {
   /** Resolves once the current term has ended and the storage is reloaded. */
   #termEnd: Promise<void> | undefined;
   #isOwnerSilent = false;
+  /** That of the term in which the store was last live, unless a history mismatch has followed. */
+  #confirmedSyncer: Syncer | undefined;
   /** Whether this tab has chosen to end its latest term, because it cannot sync. */
   #hasYielded = false;
   /** Resolves when sync has stopped and the ownership is given up. */
@@ -126,7 +128,7 @@ export class DeviceRuntime {
     const isOwner = () => this.#syncer !== undefined;
     this.saver = new Saver(state, replica, {
       isOwner,
-      isHistoryConfirmed: () => this.#syncer !== undefined && replica.machine.isLive,
+      isHistoryConfirmed: () => isOwner() && this.#syncer === this.#confirmedSyncer,
       onSaved: (rows, hasWritten, isReload) => this.#handleSaved(rows, hasWritten, isReload),
       onOwnershipLost: () => this.#term?.abort(),
       onFailure: (error) => this.#stop(error),
@@ -613,6 +615,8 @@ export class DeviceRuntime {
     const status = this.#computeStatus();
     if (areValuesEqual(status, this.#status)) return false;
     this.#status = status;
+    if (status.lastError?.code === "history_mismatch") this.#confirmedSyncer = undefined;
+    else if (status.state === "live") this.#confirmedSyncer = this.#syncer;
     if (status.state === "stopped") this.#haltController.abort(status.lastError);
     else if (this.haltSignal.aborted) this.#haltController = createController();
     return true;

@@ -23,7 +23,7 @@ const QUOTA_PROBE_SIZE = 60 << 10;
 
 export interface SaverHost {
   isOwner(): boolean;
-  /** Whether a connected node has the replica's history. Otherwise the own events may be the only copy, so none is discarded. */
+  /** Whether a node has confirmed the history in this term. Otherwise the own events may be the only copy, so none is discarded. */
   isHistoryConfirmed(): boolean;
   /** Receives the result of each transaction. With isReload, that is all rows. */
   onSaved(rows: LoadedRows, hasWritten: boolean, isReload: boolean): void;
