@@ -32,7 +32,7 @@ type link struct {
 	sample      time.Duration // the latest round trip, measured at sampleTime
 	// answerCost is the shorter of the last two round trips that did not overlap. One stall cannot raise it.
 	answerCost time.Duration
-	// answeredSize is the replay size of the chain at its latest answer, and uploadSize that of its replacements.
+	// answeredSize is the replay size of the chain at its latest answer, and uploadSize the size of that answer.
 	answeredSize, uploadSize int
 	sampleTime               time.Time
 	// missCount counts the timeouts since the client's last commit.

@@ -13,7 +13,7 @@ const (
 	// maxOutstandingSize bounds the bytes that they ask to replay. An event counts as at least minReplaySize.
 	maxOutstandingSize, minReplaySize = 64 << 10, 256
 	// maxOutstandingUploadSize bounds the bytes of replacements that they may cause, judging by the latest answer.
-	// One with replacements counts as at least minUploadSize, because a push in flight may have added many events.
+	// One that replaces the whole chain counts as at least minUploadSize, because a push in flight may have added many events.
 	maxOutstandingUploadSize, minUploadSize = 16 << 10, 4 << 10
 	// An answer predicts the cost of a chain with up to maxSizeGrowth times its size.
 	maxSizeGrowth = 8

@@ -66,8 +66,8 @@ func (t *chainTable) receiveReplay(now time.Time, from Origin, replay *wire.Repl
 		return
 	}
 	c.link.addSample(now, now.Sub(answered.sendTime))
-	if c.link.answeredSize, c.link.uploadSize = c.getReplaySize(), 0; len(replacements) > 0 {
-		c.link.uploadSize = max(replay.SizeVT(), minUploadSize)
+	if c.link.answeredSize, c.link.uploadSize = c.getReplaySize(), replay.SizeVT(); len(replacements) == len(c.items) {
+		c.link.uploadSize = max(c.link.uploadSize, minUploadSize)
 	}
 	if t.applyReplay(c, int(firstIndex-c.firstIndex), seen, replacements); seen.endOffset < c.queuedCount {
 		t.recordBlockedReplay(now, c, seen)
