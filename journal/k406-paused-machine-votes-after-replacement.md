@@ -38,7 +38,7 @@ The two processes never run at once there. If they do, `/v1/admin/cluster` lists
 
 The replacement can do nothing without a peer's synced vote or entry, which stores its generation. If a peer forgets it instead, that peer has restarted. Its new generation reaches the replacement before any message that could count, and the replacement compares again. Envelopes say whether the generation is stored, so a peer that has synced since restarts without that effect.
 
-**Model.** The old assertion, that no peer counts a lower generation after a comparison, is false by design now. `spec/generation.pml` asserts what recovery needs instead: no process acts on an answer that the other has outdated. It holds for stalled disks, any number of restarts and one lost disk at a time (2.8 million states), and fails without any of its rules; discarding answers matters only for a disk that is lost during the comparison. A first version counted restarts, and did not finish in ten minutes with three. Two counterexamples of later versions lost a second disk before the other peer had synced what it knew, which the fault model excludes; `WITH_CONCURRENT_LOSSES` keeps them.
+**Model.** The old assertion, that no peer counts a lower generation after a comparison, is false by design now. `spec/generation.pml` asserts what recovery needs instead: no process acts on an answer that the other has outdated. It holds for stalled disks, any number of restarts and one lost disk at a time (2.8 million states with generations up to 4; the test uses 8), and fails without any of its rules; discarding answers matters only for a disk that is lost during the comparison. A first version counted restarts, and did not finish in ten minutes with three. Two counterexamples of later versions lost a second disk before the other peer had synced what it knew, which the fault model excludes; `WITH_CONCURRENT_LOSSES` keeps them.
 
 **Test.** `TestAnswersFromStalledDisksEndWithTheirProcesses` fails without the fix.
 

@@ -10,7 +10,7 @@
  * With WITH_ONE_RESTART, the peers restart only once, which is safe without the condition.
  * Each IGNORE_ macro removes one rule, and the check must then fail.
  */
-#define MAX_GENERATION 4
+#define MAX_GENERATION 8
 #define BOTH 3
 #define max(a, b) (a > b -> a : b)
 

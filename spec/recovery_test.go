@@ -6,6 +6,7 @@ import (
 )
 
 func TestRecoveryModel(t *testing.T) {
+	t.Parallel()
 	const model = "recovery.pml"
 	fiveNodes := []string{"N=5", "MAX_TERM=1", "ENTRIES_PER_TERM=1"}
 	removal := []string{"WITH_REMOVAL", "ENTRIES_PER_TERM=4"}
@@ -66,6 +67,7 @@ func TestRecoveryModel(t *testing.T) {
 }
 
 func TestGenerationModel(t *testing.T) {
+	t.Parallel()
 	const model = "generation.pml"
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, model) })
 	t.Run("concurrent losses", func(t *testing.T) { requireModelFails(t, model, "WITH_CONCURRENT_LOSSES") })

@@ -13,6 +13,7 @@ import (
 )
 
 func TestQueueModel(t *testing.T) {
+	t.Parallel()
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "queue.pml", "CHANGE_LIMIT=2") })
 	t.Run("with probes", func(t *testing.T) { requireModelHolds(t, "queue.pml", "PROBES=1") })
 	t.Run("with a reconnect", func(t *testing.T) { requireModelHolds(t, "queue.pml", "RECONNECT=1") })
@@ -23,6 +24,7 @@ func TestQueueModel(t *testing.T) {
 }
 
 func TestChainModel(t *testing.T) {
+	t.Parallel()
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "chain.pml", "CHANGE_LIMIT=2") })
 	for _, rule := range []string{"CONTENT", "HIDDEN_WRITES", "REPLAY_BASE"} {
 		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "chain.pml", "IGNORE_"+rule) })
@@ -30,6 +32,7 @@ func TestChainModel(t *testing.T) {
 }
 
 func TestLazyPublicationModel(t *testing.T) {
+	t.Parallel()
 	const threeChains, longChain = "CHAIN_STARTS=13", "CHAIN_STARTS=9"
 	t.Run("three chains", func(t *testing.T) { requireModelHolds(t, "lazy.pml", threeChains) })
 	t.Run("long chain", func(t *testing.T) { requireModelHolds(t, "lazy.pml", longChain) })
@@ -39,6 +42,7 @@ func TestLazyPublicationModel(t *testing.T) {
 }
 
 func TestTopicsModel(t *testing.T) {
+	t.Parallel()
 	t.Run("all rules", func(t *testing.T) { requireModelHolds(t, "topics.pml") })
 	for _, rule := range []string{"BACKFILL", "POSITION", "QUEUED_DEPENDENCIES", "REPLAY_BASE", "SCOPE"} {
 		t.Run("without "+rule, func(t *testing.T) { requireModelFails(t, "topics.pml", "IGNORE_"+rule) })

@@ -75,7 +75,7 @@ func TestHistoryWithEqualTermsStopsTheReplicaAtItsFirstSkippedCommit(t *testing.
 	c, returning := startTwoHistories(t, 1, 1, false)
 	require.False(t, returning.Host.IsDiverged(0), "the terms must be equal")
 	c.Write(0)
-	c.Run(2 * time.Second)
+	c.Run(time.Second)
 	require.True(t, returning.Host.IsDiverged(0))
 }
 
