@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"reflect"
 	"slices"
 	"time"
 
@@ -17,39 +18,63 @@ const (
 	maxTrustedQueryDuration = 500 * time.Millisecond
 )
 
-// Watch yields the result of query at once, and again whenever its content differs. The caller may modify a result.
-// query runs again only if something that it has read from the view has changed. It ends like Store.Changes.
+// Watch yields the result of query at once, and again whenever it differs (by reflect.DeepEqual).
+// query runs again only if something that it has read from the view has changed. The caller may modify a result,
+// so query runs twice for a new one that has pointers, slices or maps. Watch ends like Store.Changes.
 func Watch[T any](ctx context.Context, store *Store, query func(view View) T) iter.Seq[T] {
+	isModifiable := hasReferences(reflect.TypeFor[T]())
 	return func(yield func(T) bool) {
-		var previousHash *uint64
+		// previous shares nothing with the yielded result, except what query takes from elsewhere.
+		var previous *T
 		var reads recordingView
 		maxDuration := maxTrustedQueryDuration
 		for range store.Changes(ctx) {
 			var result *T
-			var duration time.Duration
+			var pause time.Duration
 			store.queryShared(func(view View) {
 				start := time.Now()
-				if previousHash == nil || reads.hasChanged(view) {
+				hasChanged := previous == nil || reads.hasChanged(view)
+				if hasChanged {
 					reads = recordingView{view: view}
-					result = new(query(copyingView{&reads}))
+					if next := new(query(copyingView{&reads})); previous == nil || !reflect.DeepEqual(*previous, *next) {
+						if previous, result = next, next; isModifiable {
+							result = new(query(copyingView{view}))
+						}
+					}
 				}
-				duration = time.Since(start)
+				duration := time.Since(start)
+				if pause = watchPauseFactor * min(duration, maxDuration); hasChanged {
+					maxDuration = max(min(duration, 2*maxDuration), maxTrustedQueryDuration)
+				}
 			})
-			pause := time.After(watchPauseFactor * min(duration, maxDuration))
-			if result != nil {
-				hash := hashResult(result)
-				if (previousHash == nil || *previousHash != hash) && !yield(*result) {
-					return
-				}
-				previousHash, maxDuration = &hash, max(min(duration, 2*maxDuration), maxTrustedQueryDuration)
+			pauseEnd := time.After(pause)
+			if result != nil && !yield(*result) {
+				return
 			}
 			select {
-			case <-pause:
+			case <-pauseEnd:
 			case <-ctx.Done():
 				return
 			}
 		}
 	}
+}
+
+// hasReferences reports whether two copies of a value can share memory that may be modified.
+func hasReferences(valueType reflect.Type) bool {
+	switch valueType.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface:
+		return true
+	case reflect.Array:
+		return hasReferences(valueType.Elem())
+	case reflect.Struct:
+		for field := range valueType.Fields() {
+			if hasReferences(field.Type) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // queryShared is Query without copies of the values, which never change in place.

@@ -121,3 +121,19 @@ func TestSuspensionDuringAQueryDelaysItsWatchOnlyBriefly(t *testing.T) {
 		require.LessOrEqual(t, time.Since(start), time.Second)
 	})
 }
+
+func TestWatchDoesNotReadAnObjectThatItsResultsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, setKey := openKeyStore(t)
+		shared, yieldCount := new(int), 0
+		go client.Watch(t.Context(), store, func(view client.View) []*int {
+			view.Get("title")
+			return []*int{shared}
+		})(func([]*int) bool { yieldCount++; return true })
+		synctest.Wait()
+		*shared = 1
+		setKey("title")
+		synctest.Wait()
+		require.Equal(t, 1, yieldCount)
+	})
+}

@@ -6,10 +6,10 @@ Status: fixed
 
 **Cause.** The next result was compared with the object that the app had. React's hooks and Go's `Watch` did the same.
 
-**Fix.** TypeScript compares with a private copy of the unfrozen arrays and objects. Go compares a hash, because reflection can read unexported fields but not copy them.
+**Fix.** TypeScript compares with a private copy of the unfrozen arrays and objects. Go runs the query a second time for the app, because reflection cannot copy unexported fields. Its first fix, a hash, caused K616.
 
 **Rejected.** Freezing results would break apps that sort them in place.
 
-**Cost.** A copy of each changed result.
+**Cost.** A copy of each changed result, or in Go a second run if its type has references.
 
 **Test.** `queries.test.ts` and `TestWatchYieldsAChangeThatTheCallerHasAnticipated`.
