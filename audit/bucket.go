@@ -39,6 +39,8 @@ type bucket struct {
 	objects *s3mem.Backend
 	handler http.Handler
 	state   atomic.Value
+	// faultTimeMs is the time of the last request in another state than bucketUp.
+	faultTimeMs atomic.Int64
 	// mutex excludes requests during a copy.
 	mutex sync.RWMutex
 }
@@ -66,6 +68,9 @@ func (b *bucket) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	request.Body = io.NopCloser(bytes.NewReader(body))
 	const faultError, faultLostResponse, faultDelay, drawCount = 0, 1, 2, 10
 	state, fault := b.state.Load(), -1
+	if state != bucketUp {
+		b.faultTimeMs.Store(time.Now().UnixMilli())
+	}
 	if state == bucketFlaky {
 		fault = rand.IntN(drawCount)
 	}
@@ -92,6 +97,10 @@ func (b *bucket) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	}
 	response.WriteHeader(recorder.Code)
 	_, _ = recorder.Body.WriteTo(response) // the client may have left
+}
+
+func (b *bucket) hasRecentFault() bool {
+	return time.Since(time.UnixMilli(b.faultTimeMs.Load())) < maxArchiveLag
 }
 
 func damageResponse(original *httptest.ResponseRecorder) *httptest.ResponseRecorder {

@@ -150,7 +150,7 @@ func (r *run) startClusterReaders(ctx context.Context) {
 		reader.followWithTypeScript(r.followContext, ctx, r.buildDeviceConfig(h, reader.Name, profileDefault))
 	})
 	deleter := r.newActor(h, &observer{Name: "deleter"})
-	r.readers.Go(func() { deleter.deleteStore(r.followContext, r.duration/2) })
+	r.readers.Go(func() { deleter.deleteStore(r.followContext, r.duration/2, r.archive) })
 	if r.isSecure {
 		writer := r.newActor(h, &observer{Name: unauthorizedName})
 		r.readers.Go(func() { writer.pushWithoutRights(r.loadContext) })

@@ -85,16 +85,26 @@ func (w *httpWriter) importWithKills(ctx, finalContext context.Context, c *clust
 }
 
 // deleteStore deletes a store with one event after delay. No later read may succeed, on any node.
-// It repeats a deletion that is refused because its upload has failed.
-func (a *actor) deleteStore(ctx context.Context, delay time.Duration) {
-	storeID := a.storeID + " deleted"
+// It repeats a deletion that is refused because its upload has failed, if a fault can explain that. archive is nil without one.
+func (a *actor) deleteStore(ctx context.Context, delay time.Duration, archive *archiveState) {
+	// The fault of a node can stop an upload too, but not that of each attempt.
+	const maxUnexplainedRefusalCount = 2
+	storeID, unexplainedRefusalCount := a.storeID+" deleted", 0
+	allowRefusal := func(response []byte) bool {
+		if archive == nil || !strings.Contains(string(response), `"upload_failed"`) {
+			return false
+		} else if !archive.bucket.hasRecentFault() {
+			unexplainedRefusalCount++
+		}
+		return unexplainedRefusalCount <= maxUnexplainedRefusalCount
+	}
 	sendUntilAnswered := func(method, path, body string, expectedStatus int) {
 		for a.isActive(ctx) {
 			status, response, _ := sendRequest(ctx, method, pickOne(a.random, a.urls)+"/v1/"+path, strings.NewReader(body))
 			if sleep(ctx, 100*time.Millisecond); status == expectedStatus {
 				a.addRecord(record{Kind: kindDeletion, Result: fmt.Sprint(status)})
 				return
-			} else if isRefused := strings.Contains(string(response), `"upload_failed"`); !isRetryableStatus(status) && !isRefused {
+			} else if !isRetryableStatus(status) && !allowRefusal(response) {
 				a.addFailure("%s %s: expected status=%d, got %d: %.200s", method, path, expectedStatus, status, response)
 			}
 		}

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It treats a store in that phase as deleted, and compares it once it opens.
 
-**Cost.** A revived store's events are uploaded, and can be evicted, only after its restore has ended.
+**Cost.** It first kept a revival from evicting ([K598](k598-revival-evicts-nothing.md)). The cluster now deletes a revival that makes no progress for a grace period.
 
 **Test.** `TestUnfinishedRevivalStaysDeleted`

@@ -1,6 +1,6 @@
 # K598: a revival evicts nothing until it ends
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of deletions and revivals.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause** (commit b2886774). Since bcf36358, the archive keeps the deletion during a revival (`internal/server/archive/upload.go:129`), and `evictor.go:174` evicts nothing of a deleted store.
 
-**Script.** [`repro/deletions/revival-evicts-nothing`](../repro/deletions/revival-evicts-nothing/README.md)
+**Script.** `deletions/revival-evicts-nothing`, which the test has replaced.
+
+**Fix.** Nothing is purged while the cluster has a log of the store, so nodes evict whether or not the archive has it as deleted. An evicting cluster uploads what an unfinished revival has beyond the archive. See [the archive's deletions](archived-deletion.md).
+
+**Cost.** With eviction, a revival from a backup that has more than the archive, or after the purge, can start a timeline that `verify` lists.
+
+**Test.** `TestRevivalEvictsAndOutlastsTheGracePeriod`

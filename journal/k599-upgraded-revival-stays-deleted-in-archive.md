@@ -1,6 +1,6 @@
 # K599: a revival across the upgrade stays deleted in the archive
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of deletions and revivals.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause** (commit b2886774). A revival that 0.4.0 began has `RevivalIndex` 0 (`internal/storage/apply.go:245`), so `internal/server/archive/deletion.go:151` takes the open store for a lost deletion. That rule is from bcf36358.
 
-**Script.** [`repro/deletions/upgraded-revival-stays-deleted-in-archive`](../repro/deletions/upgraded-revival-stays-deleted-in-archive/README.md)
+**Script.** `deletions/upgraded-revival-stays-deleted-in-archive`, which the test has replaced.
+
+**Fix.** The end of a revival records a restore ID, whoever has begun it. If 0.4.0 has also ended it, the first upload after the upgrade ends the deletion, as that version's would have. See [the archive's deletions](archived-deletion.md).
+
+**Cost.** One more write of each manifest at the upgrade.
+
+**Test.** `TestRevivalEndsEitherWithARestoreIDOrAborted` and `TestRevivalBeforeAnUpgradeEndsADeletion`

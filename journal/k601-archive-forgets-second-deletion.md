@@ -1,6 +1,6 @@
 # K601: the archive forgets the deletion of a store that was revived before
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of deletions and revivals.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause** (commit b2886774). `internal/server/archive/deletion.go:151` takes any other `RevivalIndex` for a revival, also the 0 of a restored store. So the fix of K529 misses this case.
 
-**Script.** [`repro/deletions/archive-forgets-second-deletion`](../repro/deletions/archive-forgets-second-deletion/README.md)
+**Script.** `deletions/archive-forgets-second-deletion`, which the test has replaced.
+
+**Fix.** Only a restore ID that no upload has seen ends a deletion. See [the archive's deletions](archived-deletion.md).
+
+**Cost.** Up to 16 IDs in the archived head of a restored store.
+
+**Test.** `TestOnlyALaterRestoreEndsADeletion`

@@ -1,6 +1,6 @@
 # K602: a store that `restore --store` has brought back stays deleted in the archive
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of deletions and revivals.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause** (commit b2886774). The second cluster's store is empty and not deleted, so the command starts no revival. `internal/server/archive/deletion.go:151` counts restored events as no new ones, and keeps the deletion. That rule is from bcf36358.
 
-**Script.** [`repro/deletions/restored-store-stays-deleted-in-archive`](../repro/deletions/restored-store-stays-deleted-in-archive/README.md)
+**Script.** `deletions/restored-store-stays-deleted-in-archive`, which the test has replaced.
+
+**Fix.** Every `restore --store` records a restore ID, also for a store that was not deleted and with `--as`. The status names a store that is open in the cluster and deleted in the archive. See [the archive's deletions](archived-deletion.md).
+
+**Cost.** One replicated value for each store that was ever restored in that way.
+
+**Test.** `TestOnlyALaterRestoreEndsADeletion`

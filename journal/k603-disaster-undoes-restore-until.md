@@ -1,6 +1,6 @@
 # K603: after a disaster, a device undoes `restore --until`
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of deletions and revivals.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause** (commit b2886774). `internal/server/archive/compare.go:69` ignores removals, so `upload.go:148` returns before it uploads them. So the fix in 0a0c45d2 misses this case.
 
-**Script.** [`repro/deletions/disaster-undoes-restore-until`](../repro/deletions/disaster-undoes-restore-until/README.md)
+**Script.** `deletions/disaster-undoes-restore-until`, which the test has replaced.
+
+**Fix.** Since ae311481, the uploader adds the removal keys to the timeline of the [restore point](restore-point.md).
+
+**Cost.** None.
+
+**Test.** `TestRestoreOmitsTheEventsThatARevivalHasLeftOut`

@@ -1,6 +1,6 @@
 # K604: a block's permanent URL gets 503 for ever after the restore of another store
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of deletions and revivals.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause** (commit b2886774). The restore changes the generation of all stores in the partition. Since 9189a0c8, `internal/server/httpapi/blocks.go:189` answers an earlier one with `ErrGenerationChanged`, which is a temporary error.
 
-**Script.** [`repro/deletions/block-url-stays-unavailable`](../repro/deletions/block-url-stays-unavailable/README.md)
+**Script.** `deletions/block-url-stays-unavailable`, which the test has replaced.
+
+**Fix.** A URL with another generation gets an uncached 307 to the current one, if the store still has its cursor.
+
+**Cost.** One more round trip for such a URL.
+
+**Test.** `TestSealedBlocksAreCacheable`

@@ -1,6 +1,6 @@
 # K605: a revival from an unrelated cluster trusts old sequence numbers
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of deletions and revivals.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause** (commit b2886774). `internal/core/leader/revival.go:59` takes any cut for proof that the source is related. By reading, every store has one after a restore in its partition. So the fix in c08b131b misses this case.
 
-**Script.** [`repro/deletions/unrelated-revival-trusts-numbers`](../repro/deletions/unrelated-revival-trusts-numbers/README.md)
+**Script.** `deletions/unrelated-revival-trusts-numbers`, which the test has replaced.
+
+**Fix.** Only the cluster's own backup or archive counts as related. Nothing records which cluster another one was restored from.
+
+**Cost.** After a disaster, a store that is revived from a backup of the former cluster refuses every number but 0. An archive that was taken over is the cluster's own.
+
+**Test.** `TestRevivalFromAnotherClusterTrustsNoNumber`

@@ -23,6 +23,8 @@ The first version took the sum at the start of an upload, which can precede the 
 
 ## The archive and the cluster disagree about a deletion
 
+[Later rules](archived-deletion.md) decide what counts as revived, and abort a revival before its purge.
+
 | The archive | The cluster | Result |
 |---|---|---|
 | Deleted | Restoring | Deleted ([K530](k530-interrupted-revival-is-never-purged.md)) |

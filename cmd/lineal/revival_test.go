@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -137,6 +139,18 @@ func TestRevivalFromABackupTrustsNoNumberAfterCutsWereLifted(t *testing.T) {
 	f.requireCut("crew", 1)
 	f.mustRun("", "admin", "trust-sequence-numbers")
 	f.reviveCrew("first")
+	f.requireCut("crew", 0)
+}
+
+func TestRevivalFromAnotherClusterTrustsNoNumber(t *testing.T) {
+	f, otherDirectory := startClientFixture(t, nil), filepath.Join(t.TempDir(), "other")
+	other := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 1, PartitionCount: 1, IsInMemory: true})
+	other.pushEventIDs("crew", "other-1", "other-2")
+	other.mustRun("", "backup", otherDirectory)
+	f.pushEventIDs("crew", "own-1", "own-2")
+	f.mustRun("", "backup", "own")
+	f.reviveCrew("own")
+	f.reviveCrew(otherDirectory)
 	f.requireCut("crew", 0)
 }
 

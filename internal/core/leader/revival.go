@@ -64,10 +64,9 @@ func (s *shard) recordRestore(now time.Time, owner *partition, storeID string) *
 
 // findSharedSeq returns the last restored event that the deleted log is known to have had, apart from the recorded cuts.
 // The deletion has erased that log. So the cuts must list every divergence from the source, or the source must know them.
+// Nothing records how another cluster's log relates to the deleted one.
 func findSharedSeq(history *storage.History, target *store, end *peerwire.RevivalEnd) uint64 {
-	_, isCut := history.FindCut(target.id, target.head.Seq)
-	isRelated := end.GetIsFromOwnCluster() || isCut
-	if end.GetIsFromOwnCluster() && end.GetIsFromArchive() || isRelated && !history.HasLiftedCuts {
+	if end.GetIsFromOwnCluster() && (end.GetIsFromArchive() || !history.HasLiftedCuts) {
 		return target.head.Seq
 	}
 	return 0

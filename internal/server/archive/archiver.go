@@ -56,6 +56,10 @@ type Config struct {
 	ConfirmDeletions func(ctx context.Context, partition uint64, storeIDs []string) error
 	// DeleteStore deletes a store unless it has left the generation of log, or has another head than headSeq.
 	DeleteStore func(ctx context.Context, log eventlog.LogID, headSeq uint64) error
+	// AbortRevival is like DeleteStore, but leaves a store whose revival has ended. A failed condition is no error.
+	AbortRevival func(ctx context.Context, log eventlog.LogID, headSeq uint64) (isAborted bool, _ error)
+	// EvictsHistory makes an unfinished revival upload the events that the archive lacks, so that the nodes can evict them.
+	EvictsHistory bool
 	// GetRestoreSource, if set, returns the ID of the backup or archive whose restore has not ended, or "". Until then no upload is complete.
 	GetRestoreSource func() string
 	// ObserveError, if set, gets each failure, which may be damage to DB.

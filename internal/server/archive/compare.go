@@ -32,8 +32,8 @@ func (s keySet) hasKey(key eventlog.EventKey) bool {
 	return isFound
 }
 
-// compareStore is for a head of an earlier epoch, whose counts say nothing. It also returns the archived tombstones.
-func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreChange) (_ storeOrder, archivedKeys keySet, err error) {
+// compareCursors reports whether the records of either log are a prefix of the other's.
+func (u *upload) compareCursors(head *backupwire.StoreHead, change storage.StoreChange) (isShared bool, err error) {
 	local, archived := change.Head.Cursor, getCursor(head)
 	commonSeq := min(local.Seq, archived.Seq)
 	switch {
@@ -48,10 +48,15 @@ func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreCh
 	case archived.Seq > commonSeq:
 		archived, err = u.readArchivedCursor(head, commonSeq)
 	}
-	if err != nil || local != archived {
+	return local == archived, err
+}
+
+// compareStore is for a head of an earlier epoch, whose counts say nothing. It also returns the archived tombstones.
+func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreChange) (_ storeOrder, archivedKeys keySet, err error) {
+	if isShared, err := u.compareCursors(head, change); err != nil || !isShared {
 		return storesDiverge, nil, err
 	}
-	if err := u.compareMetadata(head, change, commonSeq); errors.Is(err, eventlog.ErrHistoryMismatch) {
+	if err := u.compareMetadata(head, change, min(change.Head.Seq, head.GetSeq())); errors.Is(err, eventlog.ErrHistoryMismatch) {
 		return storesDiverge, nil, nil
 	} else if err != nil {
 		return storesDiverge, nil, err

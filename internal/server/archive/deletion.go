@@ -11,6 +11,11 @@ import (
 	"github.com/wistera/lineal/internal/storage"
 )
 
+// The archive's deletion of a store follows two rules:
+//
+//  1. It ends when the cluster's store has a storage.StoreChange.RestoreID that no upload has seen, or events that the deleted one lacked.
+//  2. It leads to a purge only while the cluster has no log of the store, open or in a revival. So nodes may evict from any such log.
+//
 // A grace period is measured in Manifest.AgeMs, the time for which writers have served the partition. It is a sum of
 // short steps of monotonic clocks, so neither a wrong wall clock nor a jump of any clock ends the period.
 
@@ -19,6 +24,8 @@ const (
 	maxPurgePeriod = time.Hour
 	// maxUnstoredAge bounds the age that a change of the writer loses, while a store awaits its purge.
 	maxUnstoredAge = 10 * time.Minute
+	// maxRestoreIDCount bounds StoreHead.RestoreIds. A loss of data that goes back further ends a deletion.
+	maxRestoreIDCount = 16
 )
 
 // advanceAge must follow TakeChanges, so that a grace period does not begin before its deletion.
@@ -75,8 +82,12 @@ func (u *upload) queuePurges(isAgeDue bool) error {
 		}
 	}
 	var dueIDs []string
-	u.purgeErr = nil
+	u.purgeErr = u.abortRevivals()
 	for storeID := range u.retainedIDs {
+		change, isChanged := u.backlog[storeID]
+		if _, isReviving := u.revivingIDs[storeID]; isChanged && !change.Head.IsDeleted || !isChanged && isReviving {
+			continue
+		}
 		head := u.heads[storeID]
 		isRenewed := decodeAge(u.hold.GetStartAgeMs()-head.GetDeletionAgeMs()) > u.config.GracePeriod/2
 		if u.isPurgeDue(head) {
@@ -86,11 +97,6 @@ func (u *upload) queuePurges(isAgeDue bool) error {
 		}
 	}
 	if len(dueIDs) > 0 && u.config.ConfirmDeletions != nil {
-		// A store with an unprocessed change may have been revived, and then would postpone the others.
-		dueIDs = slices.DeleteFunc(dueIDs, func(storeID string) bool {
-			change, isChanged := u.backlog[storeID]
-			return isChanged && !change.GetState().IsHidden()
-		})
 		if err := u.config.ConfirmDeletions(u.ctx, u.partition, dueIDs); err != nil {
 			u.purgeErr = err
 			return nil
@@ -127,34 +133,41 @@ func (u *upload) confirmDeletions(storeIDs []string) {
 	u.confirmedIDs = slices.Compact(storeIDs)
 }
 
+func hasNewRestore(head *backupwire.StoreHead, change storage.StoreChange) bool {
+	return change.RestoreID != 0 && !slices.Contains(head.GetRestoreIds(), change.RestoreID)
+}
+
+// recordRestore reports whether an operator has restored the store since its last upload.
+func recordRestore(head *backupwire.StoreHead, change storage.StoreChange) (isRestored bool) {
+	if isRestored = hasNewRestore(head, change); isRestored {
+		head.RestoreIds = append(head.RestoreIds[max(len(head.RestoreIds)+1-maxRestoreIDCount, 0):], change.RestoreID)
+	}
+	return isRestored
+}
+
 // applyDeletion also gets a store whose revival has not ended.
 func (u *upload) applyDeletion(head *backupwire.StoreHead, change storage.StoreChange) {
+	isRestored := recordRestore(head, change)
 	if _, isConfirmed := slices.BinarySearch(u.confirmedIDs, change.ID); !isConfirmed && u.needsConfirmation(head) {
 		u.withheldIDs[change.ID] = struct{}{}
-	} else if !isDeleted(head) || head.GetIsDeletionLost() {
+	} else if !isDeleted(head) || head.GetIsDeletionLost() || isRestored {
 		head.DeletionTimeMs, head.DeletionAgeMs, head.DeletedSeq = time.Now().UnixMilli(), u.age.Milliseconds(), head.GetSeq()
 		head.WasEmpty = u.heads[change.ID] != nil && !hasContent(head) && head.GetMinTimeline() == 0
 		head.Epoch, head.IsDeletionLost = u.epoch, false
-	} else if u.mayPurge && u.isPurgeDue(head) {
+	} else if u.mayPurge && change.Head.IsDeleted && u.isPurgeDue(head) {
 		startTimeline(head, head.GetTimeline()+1)
 		head.MinTimeline, head.RestorePoint, u.hasPurge = head.GetTimeline(), nil, true
 	}
-	if change.Phase == storage.PhaseRestoring && head.GetEpoch() == u.epoch {
-		// The store opens without a new epoch, and must be compared then.
-		head.Epoch = 0
-	}
 }
 
-// reviewDeletion gets a store that is open in the cluster. Only a revival or a new event removes its deletion from the archive.
-func (u *upload) reviewDeletion(head *backupwire.StoreHead, local storage.Head, order storeOrder) {
+// reviewDeletion applies rule 1 to a store that is open in the cluster.
+func (u *upload) reviewDeletion(head *backupwire.StoreHead, change storage.StoreChange, order storeOrder) {
+	local, isRestored := change.Head, recordRestore(head, change) || u.followsUpgrade
 	hasNoNewEvent := local.Seq <= head.GetSeq() || local.Seq <= head.GetDeletedSeq() && local.CommitTimeMs <= head.GetCommitTimeMs()
-	isLost := isDeleted(head) && order != storesDiverge && local.RevivalIndex == head.GetRevivalIndex() && hasNoNewEvent
-	if !isLost {
+	head.IsDeletionLost = isDeleted(head) && !isRestored && order != storesDiverge && hasNoNewEvent
+	if head.RevivalIndex, head.OpenEpoch = local.RevivalIndex, u.epoch; !head.GetIsDeletionLost() {
 		head.DeletionTimeMs, head.DeletionAgeMs, head.DeletedSeq, head.WasEmpty = 0, 0, 0, false
-	} else if !head.GetIsDeletionLost() {
-		u.config.Logger.Warn("a store is deleted in the archive, but open in the cluster; repeat lineal admin delete-store, or keep it by pushing an event", "store", head.GetStoreId())
 	}
-	head.RevivalIndex, head.OpenEpoch, head.IsDeletionLost = local.RevivalIndex, u.epoch, isLost
 }
 
 // repeatLostDeletion deletes a store whose deletion this cluster has lost after the purge of its evicted events,
@@ -177,6 +190,9 @@ func (w *writer) describeKeptStores() string {
 	case len(w.withheldIDs) > 0:
 		return fmt.Sprintf("store %q is deleted in the cluster, but the archive has events that may follow that deletion; "+
 			"bring it back with lineal restore --store, and delete it again if it should leave the archive", slices.Min(slices.Collect(maps.Keys(w.withheldIDs))))
+	case len(w.lostIDs) > 0:
+		return fmt.Sprintf("store %q is open in the cluster, but a restore of the archive would leave it deleted; "+
+			"repeat lineal admin delete-store, or keep it with lineal restore --store", slices.Min(slices.Collect(maps.Keys(w.lostIDs))))
 	case w.purgeErr != nil:
 		return w.purgeErr.Error()
 	}

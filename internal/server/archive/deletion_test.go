@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -146,30 +147,6 @@ func TestStoreIsCompleteOnlyAfterTheBarrierAndInTheBucket(t *testing.T) {
 	})
 }
 
-func TestUnfinishedRevivalStaysDeleted(t *testing.T) {
-	for _, pause := range []time.Duration{0, time.Minute, 2 * testGracePeriod} {
-		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t, 1)
-			setPhase := func(phase storage.StorePhase) {
-				w.commitCommand(storage.Command{Values: []storage.Value{storage.NewPhaseValue("crew", phase)}})
-			}
-			w.electLeader()
-			w.commitEvents("crew", 3, 0)
-			time.Sleep(time.Minute + time.Second)
-			w.deleteStore("crew")
-			setPhase(storage.PhaseRestoring)
-			w.reviveStore("crew")
-			w.commitCommand(w.log[1])
-			time.Sleep(pause)
-			require.Equal(t, pause > 0, isDeleted(w.readArchivedHead("crew")))
-			require.Equal(t, pause < testGracePeriod, hasContent(w.readArchivedHead("crew")))
-			setPhase(storage.PhaseOpen)
-			time.Sleep(time.Minute)
-			w.requireComplete(false)
-		})
-	}
-}
-
 // loseDeletion deletes the store "crew", and after pause continues from a disk that has only its first 100 events.
 func (w *world) loseDeletion(pause time.Duration) {
 	w.electLeader()
@@ -200,6 +177,45 @@ func TestAcceptedLossKeepsADeletionUntilANewEvent(t *testing.T) {
 			time.Sleep(time.Minute)
 			w.requireComplete(false)
 		})
+	}
+}
+
+func TestOnlyALaterRestoreEndsADeletion(t *testing.T) {
+	// The store is missing, or in its state before the first deletion, after one revival, or after two.
+	for _, entryCount := range []int{1, 2, 5, 8} {
+		for _, pause := range []time.Duration{time.Minute, 2 * testGracePeriod} {
+			t.Run(fmt.Sprint(entryCount, "/", pause), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					w := newWorld(t, 1)
+					w.electLeader()
+					w.commitEvents("crew", 3, 0)
+					events := w.log[1]
+					for range 2 {
+						time.Sleep(time.Minute)
+						w.deleteStore("crew")
+						w.reviveStore("crew")
+						w.commitCommand(events)
+					}
+					time.Sleep(time.Minute)
+					w.deleteStore("crew")
+					time.Sleep(pause)
+					w.leader.Load().crash()
+					w.truncateLog(entryCount)
+					w.takeOver()
+					if w.electLeader(); entryCount == 1 {
+						w.commitCommand(events)
+					}
+					time.Sleep(time.Minute)
+					require.True(t, isDeleted(w.readArchivedHead("crew")))
+					require.Contains(t, w.leader.Load().archiver.GetStatus().KeepReason, `"crew" is open`)
+
+					w.endRevival()
+					time.Sleep(time.Minute)
+					w.requireComplete(false)
+					require.Empty(t, w.leader.Load().archiver.GetStatus().KeepReason)
+				})
+			})
+		}
 	}
 }
 

@@ -27,8 +27,8 @@ const (
 	evictedPartitionCount, readBackCount = 8, 8
 )
 
-// Evictor bounds the local history of one node. It evicts a block once it has read that from the current timeline of
-// a store that is not deleted, through a manifest of its own cluster and of its replica's epoch. That manifest has fenced the
+// Evictor bounds the local history of one node. It evicts a block once it has read that from the newest timeline of
+// its store, through a manifest of its own cluster and of its replica's epoch. That manifest has fenced the
 // writers of earlier epochs, and later ones remove the events only after a deletion that the replica will apply too.
 type Evictor struct {
 	DB        *storage.DB
@@ -171,7 +171,7 @@ func (e *Evictor) evictStore(ctx context.Context, archiveID string, index *parti
 func (p *partitionIndex) readBack(ctx context.Context, storeID string, eviction *storage.Eviction) ([]eventlog.Block, error) {
 	head, epochIDs := p.findHead(storeID), p.manifest.GetEpochIds()
 	blocks := eviction.Blocks[:sort.Search(len(eviction.Blocks), func(index int) bool { return eviction.Blocks[index].End.Seq > head.GetSeq() })]
-	if len(blocks) == 0 || isDeleted(head) || len(epochIDs) == 0 || epochIDs[len(epochIDs)-1] != computeEpochID(eviction.EpochKey) {
+	if len(blocks) == 0 || len(epochIDs) == 0 || epochIDs[len(epochIDs)-1] != computeEpochID(eviction.EpochKey) {
 		return nil, nil
 	}
 	required, _, err := p.selectEvents(storeID, head.GetTimeline(), blocks[0].Start.Seq, blocks[len(blocks)-1].End.Seq)

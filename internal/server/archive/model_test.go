@@ -50,6 +50,13 @@ type world struct {
 	leader    atomic.Pointer[replica]
 	idCount   int
 
+	// lostDeletions has, for each store whose deletion a loss has removed from log, the length of log after that loss.
+	lostDeletions map[string]int
+	// expectedDeletions is the set of the stores that were open during a complete upload since takeoverTime, and were then deleted.
+	expectedDeletions map[string]bool
+	takeoverTime      time.Time
+	revivalTimes      map[string]time.Time
+
 	// mutex guards the following fields. commitTimes has the position of every event that was ever committed.
 	mutex                            sync.Mutex
 	commitTimes                      map[eventlog.Cursor]int64
@@ -74,6 +81,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), clusterID: "first", limits: testLimits,
 		commitTimes: map[eventlog.Cursor]int64{}, deletionTimes: map[string]time.Time{}, lastDeletionTimes: map[string]time.Time{}, archived: map[timelineKey]timelineContent{},
+		lostDeletions: map[string]int{}, expectedDeletions: map[string]bool{}, revivalTimes: map[string]time.Time{},
 		chooseFate: func(*replica, string) (requestFate, time.Duration, time.Duration) {
 			return fateSuccess, 15 * time.Millisecond, 0
 		},
@@ -224,6 +232,12 @@ func (w *world) commitEvents(storeID string, eventCount, tombstoneCount int) {
 }
 
 func (w *world) deleteStore(storeID string) {
+	if head := w.readHead(storeID); head.Seq > 0 && w.readManifest() != nil {
+		completeTime := time.UnixMilli(w.openReader().manifest.GetCompleteTimeMs())
+		if completeTime.UnixMilli() > head.CommitTimeMs && completeTime.After(w.takeoverTime) && completeTime.After(w.revivalTimes[storeID]) {
+			w.expectedDeletions[storeID] = true
+		}
+	}
 	w.mutex.Lock()
 	if _, wasDeleted := w.deletionTimes[storeID]; !wasDeleted {
 		w.deletionTimes[storeID] = time.Now()
@@ -239,10 +253,31 @@ func (w *world) wasDeletedAfter(storeID string, timeMs int64) bool {
 	return w.lastDeletionTimes[storeID].UnixMilli() >= timeMs
 }
 
+// reviveStore begins and ends a revival in one entry.
 func (w *world) reviveStore(storeID string) {
 	command := w.newEpochCommand()
-	command.RevivedStores = []string{storeID}
+	command.RevivedStores, command.Values = []string{storeID}, append(command.Values, storage.NewRestoreValue(storeID, uint64(w.idCount)))
+	w.revivalTimes[storeID] = time.Now()
 	w.commitCommand(command)
+}
+
+// truncateLog continues in a new epoch after the first entryCount entries.
+func (w *world) truncateLog(entryCount int) {
+	for storeID, length := range w.lostDeletions {
+		w.lostDeletions[storeID] = min(length, entryCount)
+	}
+	for _, command := range w.log[entryCount:] {
+		for _, storeID := range command.DeletedStores {
+			w.lostDeletions[storeID], w.revivalTimes[storeID] = entryCount, time.Now()
+		}
+	}
+	w.log = append(slices.Clone(w.log[:entryCount]), w.newEpochCommand())
+}
+
+// hasLostDeletion reports whether a loss has removed a deletion of the store, which no operator has restored since.
+func (w *world) hasLostDeletion(storeID string) bool {
+	length, isLost := w.lostDeletions[storeID]
+	return isLost && !slices.ContainsFunc(w.log[length:], func(command storage.Command) bool { return slices.Contains(command.RevivedStores, storeID) })
 }
 
 type timelineKey struct {
@@ -395,7 +430,9 @@ func (w *world) requireComplete(mayHaveMore bool) {
 		// After a loss or a takeover, the archive keeps a deletion that the cluster has lost, and reports one that it withholds.
 		if isWithheld := store.Head.IsDeleted && !isDeleted(head); isWithheld || head.GetIsDeletionLost() {
 			require.True(w.t, mayHaveMore, store.ID)
-			require.True(w.t, !isWithheld || w.leader.Load().archiver.GetStatus().KeepReason != "", store.ID)
+			require.NotEmpty(w.t, w.leader.Load().archiver.GetStatus().KeepReason, store.ID)
+			require.True(w.t, !isWithheld || !w.takeoverTime.IsZero() && !w.expectedDeletions[store.ID], store.ID)
+			require.True(w.t, isWithheld || w.hasLostDeletion(store.ID), store.ID)
 			require.True(w.t, isWithheld || !store.Head.IsDeleted && w.wasDeletedAfter(store.ID, store.Head.CommitTimeMs), store.ID)
 		} else {
 			require.Equal(w.t, store.Head.IsDeleted, isDeleted(head), store.ID)

@@ -178,6 +178,11 @@ func (r *Reader) ReadTimeline(ctx context.Context, storeID string, timeline uint
 	return r.readPrefix(ctx, &timelineRead{storeID: storeID, timeline: timeline, untilSeq: math.MaxUint64}, visit)
 }
 
+// ScanTimeline is ReadTimeline without Fragment.CutSeq, which for an earlier timeline takes a comparison with all others.
+func (r *Reader) ScanTimeline(ctx context.Context, storeID string, timeline uint64, visit func(*backupwire.Fragment) error) error {
+	return r.readPrefix(ctx, &timelineRead{storeID: storeID, timeline: timeline, untilSeq: math.MaxUint64, omitsCut: true}, visit)
+}
+
 // ReadCurrent is ReadTimeline for what a restore returns.
 func (r *Reader) ReadCurrent(ctx context.Context, storeID string, visit func(*backupwire.Fragment) error) error {
 	head := r.stored.heads[storeID]
@@ -193,6 +198,7 @@ type timelineRead struct {
 	timeline, untilSeq uint64
 	cursor             eventlog.Cursor
 	cutSeq             *uint64
+	omitsCut           bool
 	// unread holds the extents that the latest attempt has not begun.
 	unread []extent
 	// yield returns false to end the read.
@@ -235,11 +241,14 @@ func (r *Reader) readRest(ctx context.Context, read *timelineRead) (err error) {
 		return fmt.Errorf("store %q has no timeline %d in %s: %w", read.storeID, read.timeline, r.bucket.Locate(""), ErrPurged)
 	}
 	expectedSeq := min(head.GetSeq(), read.untilSeq)
-	if read.cutSeq = head.CutSeq; read.timeline != head.GetTimeline() {
+	if read.timeline != head.GetTimeline() {
+		if expectedSeq = read.untilSeq; expectedSeq == math.MaxUint64 {
+			expectedSeq = 0
+		}
+	}
+	if !read.omitsCut {
 		if read.cutSeq, err = r.findTimelineCut(ctx, head, read.timeline); err != nil {
 			return err
-		} else if expectedSeq = read.untilSeq; expectedSeq == math.MaxUint64 {
-			expectedSeq = 0
 		}
 	}
 	for read.unread = r.stored.selectExtents(read.storeID, read.timeline); len(read.unread) > 0 && err == nil; {

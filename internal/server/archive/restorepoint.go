@@ -35,14 +35,17 @@ func isNewTimelinePending(head *backupwire.StoreHead) bool {
 }
 
 // isRevived reports whether an operator has chosen the store's events since its last upload. The RevivalIndex of another history says nothing.
-func (u *upload) isRevived(head *backupwire.StoreHead, local storage.Head) bool {
-	return local.RevivalIndex != 0 && local.RevivalIndex != head.GetRevivalIndex() && !u.needsConfirmation(head)
+func (u *upload) isRevived(head *backupwire.StoreHead, change storage.StoreChange) bool {
+	if isDeleted(head) {
+		return hasNewRestore(head, change)
+	}
+	return change.Head.RevivalIndex != 0 && change.Head.RevivalIndex != head.GetRevivalIndex() && !u.needsConfirmation(head)
 }
 
 // orderStore compares a store with a head of an earlier epoch, and moves the restore point accordingly.
 // It also returns the tombstones of the newest timeline.
 func (u *upload) orderStore(head *backupwire.StoreHead, change storage.StoreChange) (storeOrder, keySet, error) {
-	local, current, isRevived := change.Head, getCurrentHead(head), u.isRevived(head, change.Head)
+	local, current, isRevived := change.Head, getCurrentHead(head), u.isRevived(head, change)
 	if isNewTimelinePending(head) {
 		// A cluster that is being restored from the point must not replace it with the part that it has.
 		if order, _, err := u.compareStore(current, change); err != nil && !u.isLastingDamage(err) {

@@ -82,7 +82,7 @@ func simulateFaults(t *testing.T, seed uint64) *world {
 		case choice < 14 && losesData:
 			w.reviveStore(storeID)
 		case choice < 17 && losesData:
-			w.log = append(slices.Clone(w.log[:max(len(w.log)-w.random.IntN(30), 1)]), w.newEpochCommand())
+			w.truncateLog(max(len(w.log)-w.random.IntN(30), 1))
 			if choice == 16 {
 				w.takeOver()
 			}
@@ -167,6 +167,7 @@ func (w *world) takeOver() {
 		w.clusterID += "+"
 		for TakeOver(context.Background(), w.newBucket(nil), backupwire.Source{ClusterID: w.clusterID, PartitionCount: 1}) != nil {
 		}
+		w.takeoverTime, w.expectedDeletions = time.Now(), map[string]bool{}
 	}
 }
 

@@ -13,7 +13,9 @@ import (
 // findTimelineCut returns the last event that an earlier timeline is known to share with all others of its
 // store, or nil if none contradicts it. Its clients may hold the sequence numbers of any of them.
 func (r *Reader) findTimelineCut(ctx context.Context, head *backupwire.StoreHead, timeline uint64) (*uint64, error) {
-	if head.GetMinTimeline() > 0 {
+	if timeline == head.GetTimeline() {
+		return head.CutSeq, nil
+	} else if head.GetMinTimeline() > 0 {
 		return new(uint64(0)), nil
 	}
 	cutSeq, own := uint64(math.MaxUint64), r.listEventExtents(head.GetStoreId(), timeline)

@@ -33,6 +33,8 @@ type upload struct {
 	confirmedIDs                []string
 	hold                        *backupwire.ObservedHold
 	mayPurge                    bool
+	// followsUpgrade means that the last upload was this cluster's, by version 0.4.0, whose revivals have no restore ID.
+	followsUpgrade bool
 }
 
 // uploadChanges writes at most one run. If the result is nil and the backlog is empty, the archive has
@@ -55,6 +57,7 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time, deletin
 	job := &upload{
 		writer: w, ctx: ctx, startTime: startTime, builder: builder, runs: manifest.GetRuns(),
 		takeoverEpoch: manifest.GetTakeoverEpoch(), historyEpoch: manifest.GetHistoryEpoch(), hold: manifest.GetHold(),
+		followsUpgrade: manifest.GetAgeMs() == 0 && manifest.GetTakeoverEpoch() == 0 && len(manifest.GetRuns()) > 0,
 	}
 	job.confirmDeletions(slices.Concat(manifest.GetConfirmedDeletions(), deletingIDs))
 	job.queueEmptyStores(deletingIDs)
@@ -76,7 +79,7 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time, deletin
 	// A map keeps its largest size, which here is that of all stores.
 	w.backlog = maps.Collect(maps.All(w.backlog))
 	job.isRestoring, job.isBehind, job.keepsCompleteness = isRestoring, len(w.backlog) > 0 || isRestoring, isRestoreSource || w.mayBeStale
-	hasChange := len(builder.heads.Stores) > 0 || isAgeDue || job.hold != manifest.GetHold() || !slices.Equal(job.confirmedIDs, manifest.GetConfirmedDeletions())
+	hasChange := len(builder.heads.Stores) > 0 || isAgeDue || job.followsUpgrade || job.hold != manifest.GetHold() || !slices.Equal(job.confirmedIDs, manifest.GetConfirmedDeletions())
 	if !hasChange && (job.keepsCompleteness || manifest.GetIsBehind() == job.isBehind && (job.isBehind || manifest.GetCompleteTimeMs() != 0)) {
 		return storeErr, nil
 	}
@@ -103,7 +106,7 @@ func (u *upload) commitRun() (err error) {
 		if run != nil {
 			next.Runs, u.packs[run.GetIndexPack()] = append(next.Runs, run), u.builder.heads.Packs
 		}
-		if next.AgeMs, next.Hold, next.ConfirmedDeletions = u.age.Milliseconds(), u.hold, u.confirmedIDs; u.keepsCompleteness {
+		if next.AgeMs, next.Hold, next.ConfirmedDeletions = max(u.age.Milliseconds(), 1), u.hold, u.confirmedIDs; u.keepsCompleteness {
 			return
 		} else if next.IsBehind = u.isBehind; !completeTime.IsZero() {
 			next.CompleteTimeMs, u.completeTime = completeTime.UnixMilli(), completeTime
@@ -130,9 +133,12 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 			u.builder.endStore(head)
 		}
 	}()
+	delete(u.revivingIDs, change.ID)
 	if delete(u.withheldIDs, change.ID); change.GetState().IsHidden() {
-		u.applyDeletion(head, change)
-		return true, nil
+		if u.applyDeletion(head, change); change.Head.IsDeleted {
+			return true, nil
+		}
+		return u.addRevival(head, change)
 	}
 	if err := u.checkNotBehind(head, change.Head); err != nil {
 		return false, err
@@ -144,7 +150,7 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 			return false, err
 		}
 	}
-	u.reviewDeletion(head, change.Head, order)
+	u.reviewDeletion(head, change, order)
 	if isRepeated, err := u.repeatLostDeletion(head, change); isRepeated || err != nil {
 		return err == nil, err
 	}

@@ -48,6 +48,8 @@ type writer struct {
 	retainedIDs map[string]struct{}
 	// withheldIDs is the set of the stores that are deleted in the cluster, but stay open in the archive.
 	withheldIDs map[string]struct{}
+	// lostIDs and revivingIDs are the sets of the stores that are deleted in the archive, but open or in a revival in the cluster.
+	lostIDs, revivingIDs map[string]struct{}
 	// storeErrs has the failures of the latest upload. purgeErr is what postpones a purge, if anything does.
 	storeErrs map[string]error
 	purgeErr  error
@@ -75,6 +77,7 @@ func (a *Archiver) openWriter(ctx context.Context, partition, term uint64) (_ *w
 	w := &writer{
 		partitionObjects: partitionObjects{a.config.Bucket, partition}, Archiver: a, lock: make(chan struct{}, 1),
 		backlog: map[string]storage.StoreChange{}, retainedIDs: map[string]struct{}{}, withheldIDs: map[string]struct{}{}, activeBuilds: map[string]struct{}{},
+		lostIDs: map[string]struct{}{}, revivingIDs: map[string]struct{}{},
 	}
 	a.mutex.Lock()
 	archiveID := a.archiveID
@@ -168,6 +171,9 @@ func (w *writer) recordHead(head *backupwire.StoreHead) {
 		w.retainedIDs[head.GetStoreId()] = struct{}{}
 	} else {
 		delete(w.retainedIDs, head.GetStoreId())
+	}
+	if delete(w.lostIDs, head.GetStoreId()); head.GetIsDeletionLost() {
+		w.lostIDs[head.GetStoreId()] = struct{}{}
 	}
 }
 

@@ -203,7 +203,7 @@ func readStore(ctx context.Context, reader *archive.Reader, store archive.StoreI
 	isDeleted := !store.DeletionTime.IsZero()
 	isNewestRestored := !isDeleted && store.CurrentTimeline == store.Timeline && store.CurrentHead == store.Head
 	for timeline := store.MinTimeline; mode.inventory != nil && (timeline < store.Timeline || !isNewestRestored && timeline == store.Timeline); timeline++ {
-		err := reader.ReadTimeline(ctx, store.ID, timeline, func(fragment *backupwire.Fragment) error {
+		err := reader.ScanTimeline(ctx, store.ID, timeline, func(fragment *backupwire.Fragment) error {
 			if _, err := checkFragment(fragment); err != nil {
 				return fmt.Errorf("timeline %d of store %q: %w", timeline, store.ID, err)
 			}

@@ -119,9 +119,13 @@ func (s *Source) readArchivedStore(ctx context.Context, request StoreRequest, st
 		return err
 	}
 	var isFound bool
-	if *store, isFound = reader.FindStore(request.StoreID); !isFound || store.IsPurged && !reader.WasEmpty(request.StoreID) {
+	*store, isFound = reader.FindStore(request.StoreID)
+	// An unfinished revival may have uploaded events after the purge.
+	isPending := request.Timeline == nil && store.CurrentTimeline < store.Timeline
+	isPurged := store.IsPurged || isPending && !store.DeletionTime.IsZero() && store.CurrentHead.Seq == 0
+	if !isFound || isPurged && !reader.WasEmpty(request.StoreID) {
 		return s.newMissingStoreError(request.StoreID, isFound)
-	} else if request.Timeline == nil && store.CurrentTimeline < store.Timeline {
+	} else if isPending {
 		return reader.ReadCurrent(ctx, store.ID, visit)
 	}
 	// This includes the events that a revival has left out, so that its operator can choose again.

@@ -115,7 +115,9 @@ func (u *Uploader) waitForStore(ctx context.Context, log eventlog.LogID, ticket 
 		}
 		switch {
 		case answer.IsComplete:
-			return nil
+			// The upload of a store that another node has deleted meanwhile is complete without its events.
+			_, err := u.resumeDeletion(ctx, log, ticket)
+			return err
 		case answer.Failure != "" && time.Since(successTime) >= uploadFailureTimeout:
 			return &UploadError{answer.Failure}
 		case time.Since(answerTime) >= uploaderTimeout:
@@ -202,4 +204,13 @@ func (u *Uploader) attemptDeletion(ctx context.Context, log eventlog.LogID, tick
 	}
 	_, err = u.leaders.RunDeletionStep(ctx, log, &peerwire.Deletion{Ticket: ticket})
 	return uploadErr, err
+}
+
+// abortRevival implements archive.Config.AbortRevival.
+func (u *Uploader) abortRevival(ctx context.Context, log eventlog.LogID, headSeq uint64) (isAborted bool, _ error) {
+	_, err := u.leaders.RunDeletionStep(ctx, log, &peerwire.Deletion{Step: peerwire.Deletion_STEP_ABORT_REVIVAL, HeadSeq: &headSeq})
+	if isAborted = errors.Is(err, backend.ErrStoreDeleted); isAborted || errors.Is(err, backend.ErrGenerationChanged) {
+		return isAborted, nil
+	}
+	return false, err
 }

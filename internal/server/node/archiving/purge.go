@@ -34,7 +34,7 @@ func (u *Uploader) checkLocalDeletions(_ context.Context, storeIDs []string) (no
 		state, err := u.disk.DB.ReadStore(u.env.Placement.Load().FindPartition(storeID), storeID)
 		if err != nil {
 			return none, err
-		} else if !state.IsHidden() && state.Seq > 0 {
+		} else if !state.IsDeleted && state.Seq > 0 {
 			return none, fmt.Errorf("store %q is not deleted on node %d", storeID, u.env.NodeID)
 		}
 	}

@@ -51,7 +51,8 @@ func (u *Uploader) runArchiver(config archive.Config) {
 	config.MemorySize = u.config.UploadMemorySize
 	config.ListTerms, config.ConfirmLeadership = u.listTerms, u.confirmLeadership
 	config.GetRestoreSource, config.CheckID = u.getRestoreSource, u.identity.checkID
-	if config.DeleteStore = u.leaders.DeleteUnchangedStore; u.config.LocalHistorySize > 0 {
+	config.DeleteStore, config.AbortRevival = u.leaders.DeleteUnchangedStore, u.abortRevival
+	if config.EvictsHistory = u.config.LocalHistorySize > 0; config.EvictsHistory {
 		config.ConfirmDeletions = u.confirmDeletions
 	}
 	config.Pace = func(ctx context.Context, size int) {
