@@ -13,7 +13,7 @@ Status: fixed
 - Take any request to join as proof. A new node beside an old copy would start a second history while the real members are down.
 - Match the joining node's address with `--join`. The same node may be spelled in two ways.
 
-**Limits.** One new seed was too little evidence: [K491](k491-unjoined-seed-revives-old-disk.md) requires a quorum. An old copy beside a wiped seed, with every other member silent, looks like the start of the growth; only the [peer file](k010-second-history-after-empty-start.md) tells them apart. [K148](k148-old-disk-after-data-loss.md) extends the fix to groups that `accept-data-loss` has reset.
+**Limits.** An old copy beside a new or wiped seed, with every other member silent, looks like the start of the growth. Since [K491](k491-unjoined-seed-revives-old-disk.md), such a seed no longer ends the wait, and [growth needs an assertion](growth-needs-an-assertion.md). [K148](k148-old-disk-after-data-loss.md) extends the fix to groups that `accept-data-loss` has reset.
 
 **Tests.** `TestDiskFromBeforeTheGrowthWaitsForItsSeeds` and `TestOldDiskOfASoleVoterWaitsForTheNodesInItsMap` fail without the fix. `TestAssertionReleasesASingleNodeWhoseSeedsNeverStart` covers the way out. The script holds with and without its control, and also without a peer file.
 

@@ -1,11 +1,15 @@
-# K609: a seed address that also leads to the node itself revives a disk from before the growth
+# K609: a seed address that leads to the node itself revives a disk from before the growth
 
-Status: open
+Status: fixed
 
-**Found** by an independent tester of replication, from reading the changes since 0.4.0.
+**Found** by an independent tester of the first fix of [K491](k491-unjoined-seed-revives-old-disk.md).
 
-**How it showed.** A single node grows to three. Its `--join` is one address that leads to any running node, as a load balancer or a service name does. The manual neither suggests nor forbids that. All nodes are killed, and node 1 starts first, on a snapshot of its volume from before the growth. Node 1 serves the old log at once, and acknowledges sequence number 2 again. One of the two events is lost.
+**How it showed.** A single node grew with `--join` set to a load balancer in front of all nodes. It then started on a snapshot from before the growth, while the others were down. Node 1 acknowledged a sequence number again.
 
 **Script.** `old-disks/shared-seed-address-revives-old-disk`.
 
-**Cause.** `evaluateSeeds` deletes a seed that answers as this node (`internal/core/startup/search.go:53`), and `hasQuorum` accepts an empty list (line 46). Commit 9eed94f4, the fix of K491, introduced both. Release 0.4.0 waits.
+**Cause.** The search dropped a seed that answered as this node, and took the empty list for a quorum. This was a regression of 9eed94f4; release 0.4.0 waits.
+
+**Fix and cost.** See [growth needs an assertion](growth-needs-an-assertion.md).
+
+**Test.** `TestNoSeedButAMemberRevivesADiskFromBeforeTheGrowth`, with its own address and an alias of it.

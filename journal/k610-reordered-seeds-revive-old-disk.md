@@ -1,11 +1,15 @@
 # K610: the same seeds in another order revive a disk from before the growth
 
-Status: open
+Status: fixed
 
-**Found** by an independent tester of replication, from reading the changes since 0.4.0.
+**Found** by an independent tester of the first fix of [K491](k491-unjoined-seed-revives-old-disk.md).
 
-**How it showed.** A single node with `--join B,C` grows with B and another node, while C is only planned. Its list becomes `C,B`. All nodes are killed. Node 1 starts on a snapshot of its volume from before the growth, and C starts for the first time. Node 1 acknowledges sequence number 2 again.
+**How it showed.** A single node with `--join B,C` grew without C. With `--join C,B`, it started on a snapshot from before the growth, beside the new node C, while the others were down. Node 1 acknowledged a sequence number again.
 
 **Script.** `old-disks/reordered-seeds-revive-old-disk`.
 
-**Cause.** Half of the seeds are a quorum if they include the first (`internal/core/startup/search.go:41`), so the quorums of two orders need not share a seed. The fix of K491 assumes that they do while the list names the same nodes. Release 0.4.0 has the bug with either order.
+**Cause.** Half of the seeds were a quorum if they included the first, so the quorums of two orders shared no seed.
+
+**Fix and cost.** See [growth needs an assertion](growth-needs-an-assertion.md).
+
+**Test.** `TestNoSeedButAMemberRevivesADiskFromBeforeTheGrowth`, with a new node first of two seeds.

@@ -21,43 +21,35 @@ func (m *Manager) findPossibleHolders(group uint64) (nodeIDs []uint64, isKnown b
 }
 
 // AwaitsSeeds reports whether the map may lack nodes that hold the groups: it is known to be outdated, or may be from before the growth of a single node.
-func (m *Manager) AwaitsSeeds() bool {
-	return m.HasOutdatedMap() || (!m.hasSeedAnswers && m.AwaitsSeedJoins())
-}
-
-// AwaitsSeedJoins reports whether the groups stay on this node, because its seeds could not yet tell a copy of its disk that they have spread.
-func (m *Manager) AwaitsSeedJoins() bool { return m.config.HasUnknownSeeds }
+//
+// Such a copy equals the disk at the start of the growth, and a new node at a seed's address knows nothing of earlier ones.
+// So only a map with another holder or the operator's assertion ends the wait: journal/growth-needs-an-assertion.md.
+func (m *Manager) AwaitsSeeds() bool { return m.HasOutdatedMap() || m.config.HasUnknownSeeds }
 
 // forgetSeedsAfterGrowth must follow each change of the map.
 func (m *Manager) forgetSeedsAfterGrowth() {
 	m.config.HasUnknownSeeds = m.config.HasUnknownSeeds && m.current.IsOnlyHolder(m.host.NodeID())
 }
 
-// IsOnlyHolder reports whether no other node than nodeID, apart from removed ones, holds or receives a group.
+// IsOnlyHolder reports whether no other node than nodeID, apart from removed ones, holds a group.
+// The target of a move does not count, because the group may have spread without it.
 func (m *Map) IsOnlyHolder(nodeID uint64) bool {
 	isOther := func(holderID uint64) bool {
 		holder, _ := m.FindNode(holderID)
 		return holderID != nodeID && holder.State != NodeRemoved
 	}
-	return !slices.ContainsFunc(m.groups, func(group assignment) bool {
-		return slices.ContainsFunc(group.Replicas, isOther) || slices.ContainsFunc(group.Target, isOther)
-	})
+	return !slices.ContainsFunc(m.groups, func(group assignment) bool { return slices.ContainsFunc(group.Replicas, isOther) })
 }
 
 // HasOutdatedMap reports whether the map is older than Config.MinMapVersion.
 func (m *Manager) HasOutdatedMap() bool { return m.current.Version < m.config.MinMapVersion }
 
-// AssertDiskIsCurrent is Host.AssertDiskIsCurrent. If that releases a replica, Config.MinMapVersion no longer applies.
+// AssertDiskIsCurrent is Host.AssertDiskIsCurrent. If that releases a replica, the node no longer awaits its seeds.
 func (m *Manager) AssertDiskIsCurrent(coversPeers bool) (releasedCount int) {
 	if releasedCount = m.host.AssertDiskIsCurrent(coversPeers); releasedCount > 0 {
-		m.config.MinMapVersion = 0
+		m.config.MinMapVersion, m.config.HasUnknownSeeds = 0, false
 	}
 	return releasedCount
-}
-
-// ConfirmSeeds reports that a quorum of the seeds knows no newer map and, if haveJoined, that a quorum belongs to the cluster.
-func (m *Manager) ConfirmSeeds(haveJoined bool) {
-	m.hasSeedAnswers, m.config.HasUnknownSeeds = true, m.config.HasUnknownSeeds && !haveJoined
 }
 
 // ExchangeMaps makes this node and nodeID adopt the newer of their maps. The messages may be lost.

@@ -179,19 +179,36 @@ func TestNodeThatCountsAsDrainedCanBeRemoved(t *testing.T) {
 	}
 }
 
-// Otherwise the seeds that have not joined could be a quorum for a copy of the disk from before the growth.
-func TestSingleNodeKeepsItsGroupsUntilItsSeedsHaveJoined(t *testing.T) {
+// The target of the first move may fail, and then cannot tell a copy from that time that the groups have spread to later nodes.
+func TestSingleNodeAwaitsItsSeedsUntilAnotherHoldsAGroup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, clusterSize{nodeCount: 1, partitionCount: 2})
 	first := c.GetNode(1)
-	first.Crash(true)
 	c.hasSeeds = true
-	first.Start()
-	getManager(first).ConfirmSeeds(false)
+	restartAndAwaitSeeds := func() bool {
+		first.Crash(false)
+		first.Start()
+		c.Run(time.Minute)
+		return getManager(first).AwaitsSeeds()
+	}
+	require.True(t, restartAndAwaitSeeds())
+	require.Positive(t, getManager(first).AssertDiskIsCurrent(true))
+	require.False(t, getManager(first).AwaitsSeeds())
+
 	c.joinNodes(2)
+	for !slices.ContainsFunc(c.listAllGroups(), func(group uint64) bool { return getManager(first).Map().IsMovingTo(group, 2) }) {
+		require.Less(t, c.Elapsed(), time.Hour)
+		c.Run(100 * time.Microsecond)
+	}
+	c.GetNode(2).Crash(true)
+	c.GetNode(3).Crash(true)
+	c.Run(time.Second)
+	require.True(t, restartAndAwaitSeeds())
+	c.GetNode(2).Start()
+	c.GetNode(3).Start()
 	c.Run(time.Minute)
-	require.True(t, getManager(first).Map().IsOnlyHolder(1))
-	getManager(first).ConfirmSeeds(true)
+	require.Positive(t, getManager(first).AssertDiskIsCurrent(true))
 	c.waitUntilSettled()
 	require.Equal(t, []uint64{1, 2, 3}, getManager(first).Map().Replicas(0))
+	require.False(t, restartAndAwaitSeeds())
 }

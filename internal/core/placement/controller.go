@@ -20,9 +20,6 @@ const (
 // its node leads the metadata group, and has at most one proposal outstanding.
 // All its own state is soft: a successor rebuilds it from one round of reports.
 type controller struct {
-	// isPlacementPaused: no move starts; see Manager.AwaitsSeedJoins.
-	isPlacementPaused bool
-
 	nodeID uint64
 	config Config
 	nonce  uint64
@@ -352,9 +349,7 @@ func (c *controller) contactSilentNodes(now time.Duration) {
 }
 
 func (c *controller) planPlacement(now time.Duration, next *Map) {
-	if c.settleMoves(now, next); c.isPlacementPaused {
-		return
-	}
+	c.settleMoves(now, next)
 	p := c.newPlanner(now, next)
 	p.updateSets()
 	p.repairGroups()

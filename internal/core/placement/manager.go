@@ -51,7 +51,7 @@ type Config struct {
 	Self Node
 	// RebuildDelay is the silence after which a node's replicas are rebuilt elsewhere. 0 selects DefaultRebuildDelay.
 	RebuildDelay time.Duration
-	// HasUnknownSeeds: the node was told of peers that may know a newer Map. See Manager.ConfirmSeeds.
+	// HasUnknownSeeds: the node was told of peers that may know a newer Map. See Manager.AwaitsSeeds.
 	HasUnknownSeeds bool
 	// MinMapVersion, if not 0, is a version that the node is known to have had. An older Map is from an old copy of its disk.
 	MinMapVersion uint64
@@ -112,8 +112,6 @@ type Manager struct {
 	transferBatches [][]transfer
 	// uncheckedNodes lists the nodes whose maps the start still awaits.
 	uncheckedNodes []uint64
-	// hasSeedAnswers: ConfirmSeeds has been called.
-	hasSeedAnswers bool
 }
 
 type pendingRequest struct {
@@ -279,7 +277,6 @@ func (m *Manager) startController() *controller {
 }
 
 func (m *Manager) driveController() {
-	m.controller.isPlacementPaused = m.AwaitsSeedJoins()
 	next, messages := m.controller.flush(m.now, m.current)
 	if next != nil {
 		// A failure ends the leadership, and with it this controller.

@@ -234,7 +234,7 @@ func (s *Starter) TryStart() (Member, error) {
 	}
 	member := Member{Self: s.Self, Placement: stored.Placement, PeerRecord: record}
 	member.Self.ID, member.Self.DiskEpoch = stored.Identity.NodeID, stored.directory.DiskEpoch
-	member.HasUnknownSeeds = len(s.listPresentSeeds(stored.Placement)) > 0
+	member.HasUnknownSeeds = len(s.SeedAddresses) > 0
 	if record != nil && record.MapVersion > stored.Placement.Version {
 		member.MinMapVersion = record.MapVersion
 	}

@@ -51,6 +51,14 @@ func waitForPeerFiles(c *testcluster.Cluster, indexes ...int) {
 	}
 }
 
+// startGrowth restarts the first node, which is alone and now has seeds, and asserts its disk.
+func startGrowth(t *testing.T, c *testcluster.Cluster) {
+	c.Restart(0)
+	waitForProblem(c, 0, "lineal admin assert-disk-current")
+	_, err := assertDisks(t.Context(), c.Node(0))
+	require.NoError(t, err)
+}
+
 // growSingleNode returns a cluster that has grown from one node to three, and a copy of that node's
 // disk from before. The founder runs with seeds while *hasSeeds is true.
 func growSingleNode(t *testing.T, configure func(*node.Config)) (c *testcluster.Cluster, copyPath string, hasSeeds *bool) {
@@ -64,9 +72,9 @@ func growSingleNode(t *testing.T, configure func(*node.Config)) (c *testcluster.
 	c.Stop(0)
 	copyPath, *hasSeeds = t.TempDir(), true
 	require.NoError(t, os.CopyFS(copyPath, os.DirFS(c.DataDirectory(0))))
-	for index := range 3 {
-		c.Restart(index)
-	}
+	startGrowth(t, c)
+	c.Restart(1)
+	c.Restart(2)
 	waitUntilHeldBy(c, 0, 1, 2)
 	appendEvent(c, 1, "grown")
 	return c, copyPath, hasSeeds
@@ -92,23 +100,38 @@ func TestDiskFromBeforeTheGrowthWaitsForItsSeeds(t *testing.T) {
 	require.Equal(t, []string{"single", "grown"}, eventIDs[:2])
 }
 
-// The first of two seeds suffices for a start, but not the first of three.
-func TestUnjoinedSeedDoesNotReviveADiskFromBeforeTheGrowth(t *testing.T) {
+// Nodes 2 and 3 are the members, and node 4 has yet to join.
+func TestNoSeedButAMemberRevivesADiskFromBeforeTheGrowth(t *testing.T) {
 	t.Parallel()
-	var seedIDs []uint64
+	for name, listSeeds := range map[string]func(addresses map[uint64]string) []string{
+		"a planned node among three": func(addresses map[uint64]string) []string { return []string{addresses[4], addresses[2], addresses[3]} },
+		"a new node first of two":    func(addresses map[uint64]string) []string { return []string{addresses[4], addresses[2]} },
+		"only a new node":            func(addresses map[uint64]string) []string { return []string{addresses[4]} },
+		"its own address":            func(addresses map[uint64]string) []string { return []string{addresses[1]} },
+		"an alias of its address": func(addresses map[uint64]string) []string {
+			return []string{strings.Replace(addresses[1], "127.0.0.1", "localhost", 1)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkDiskFromBeforeTheGrowth(t, listSeeds)
+		})
+	}
+}
+
+func checkDiskFromBeforeTheGrowth(t *testing.T, listSeeds func(addresses map[uint64]string) []string) {
+	hasSeeds := false
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, SpareNodeCount: 3, Configure: func(config *node.Config) {
-		for _, seedID := range seedIDs {
-			if config.NodeID == 1 {
-				config.InitialNodes, config.SeedAddresses = nil, append(config.SeedAddresses, config.DialAddresses[seedID])
-			}
+		if config.NodeID == 1 && hasSeeds {
+			config.InitialNodes, config.SeedAddresses = nil, listSeeds(config.DialAddresses)
 		}
 	}})
 	appendEvent(c, 0, "single")
 	c.Stop(0)
 	copyPath := t.TempDir()
 	require.NoError(t, os.CopyFS(copyPath, os.DirFS(c.DataDirectory(0))))
-	seedIDs = []uint64{2, 3}
-	c.Restart(0)
+	hasSeeds = true
+	startGrowth(t, c)
 	c.Restart(1)
 	appendEvent(c, 0, "pair")
 	c.Restart(2)
@@ -118,7 +141,6 @@ func TestUnjoinedSeedDoesNotReviveADiskFromBeforeTheGrowth(t *testing.T) {
 	c.Stop(1)
 	c.Stop(2)
 	restoreDisk(t, c, 0, copyPath)
-	seedIDs = []uint64{4, 2, 3}
 	c.Restart(0)
 	requireWaiting(t, c, 3, "")
 	requireNoAcknowledgement(t, c.Node(0))
@@ -137,10 +159,7 @@ func TestAssertionReleasesASingleNodeWhoseSeedsNeverStart(t *testing.T) {
 		}
 	}})
 	hasSeeds = true
-	c.Restart(0)
-	waitForProblem(c, 0, "lineal admin assert-disk-current")
-	_, err := assertDisks(t.Context(), c.Node(0))
-	require.NoError(t, err)
+	startGrowth(t, c)
 	appendEvent(c, 0, "asserted")
 }
 

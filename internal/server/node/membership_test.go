@@ -134,9 +134,9 @@ func TestSingleNodeGrowsAndNodesKeepTheirIDsWithoutTheirDisks(t *testing.T) {
 	}})
 	require.ErrorContains(t, c.TryRestart(1), "restart node 1 first")
 	hasFounderSeeds = true
-	for index := range 3 {
-		c.Restart(index)
-	}
+	startGrowth(t, c)
+	c.Restart(1)
+	c.Restart(2)
 	waitUntilHeldBy(c, 0, 1, 2)
 	hasFounderSeeds = false
 	require.ErrorContains(t, c.TryRestart(0), "must run with --join")

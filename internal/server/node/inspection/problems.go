@@ -233,7 +233,7 @@ func (m MemberStatus) listProblems(members []MemberStatus) (problems []string) {
 		report("runs on an old copy of its disk, as its peer file shows, and waits for a node with a newer disk. The file may name nodes that this status lacks.")
 	} else if m.awaitsMap() {
 		report("has restarted, and %d of its replicas wait for the nodes in --join, because its disk may be a copy from before they joined. "+
-			"Start most of those nodes, or half of them with the first. One that has yet to join must not have the peer file of an earlier cluster.", count)
+			"If they have ever joined, start them. A node that has yet to join cannot end this wait.", count)
 	} else if count > 0 && len(awaited) == 0 && slices.ContainsFunc(m.TroubledReplicas, isLostVoterOfTwo) {
 		report("has lost its data, and %d of its replicas wait because their only other replica could be an older copy too.", count)
 	} else if count > 0 && len(awaited) == 0 {

@@ -26,8 +26,6 @@ const (
 	// placementStoreInterval bounds the writes while many replicas move. A node with an old map catches up.
 	placementStoreInterval = time.Second
 	searchInterval         = 500 * time.Millisecond
-	// searchesPerWarning limits the warnings about seeds that do not join to one a minute.
-	searchesPerWarning = int(time.Minute / searchInterval)
 )
 
 // Config holds the settings that node.Config describes. Settings.Self comes from the environment.
@@ -127,9 +125,8 @@ func (m *Manager) SearchCluster(self startup.Member, recordAddress func(nodeID u
 		}
 		m.loop.Enqueue(func(_ time.Time, core *engine.Engine) {
 			if result.ApplyTo(core.Manager); attemptCount == 0 && core.Manager.AwaitsSeeds() {
-				m.env.Logger.Warn("waiting for the nodes in --join or in the peer file, because the cluster may have changed since the data directory was written")
-			} else if (attemptCount+1)%searchesPerWarning == 0 && core.Manager.AwaitsSeedJoins() {
-				m.env.Logger.Warn("no replica is copied to another node until most of the nodes in --join, or half of them with the first, have joined", "join", m.config.SeedAddresses)
+				m.env.Logger.Warn("waiting for a member in --join or in the peer file, because the cluster may have changed since the data directory was written. " +
+					"If the directory is no restored copy, as when a single node starts to grow, run lineal admin assert-disk-current")
 			}
 		})
 	}
