@@ -35,7 +35,7 @@ The assertion cannot write to node 2, and node 1's disk has forgotten it. So nod
 | Append an empty entry several times a second | Every partition's log grows for as long as the node is down. |
 | A counter on each disk, which the other voter records | Chosen (`replication/disktick.go`). |
 
-While a node is one of two voters beside a learner, it syncs a higher tick every 0.2 s, and the other voter records it. A copy from before that voter's failure has a lower tick than was heard. A later copy has a much higher one, so the node has run alone and may have taken an assertion. In both cases it awaits the learner. At first the ticks followed the clock alone, so a disk that was slow before a power loss of both voters looked old; they now wait for the confirmation of a voter that is in contact. Seed 2700 of the simulator then found a needless wait beside a refilled voter that had never heard the tick, so Raft messages always carry it. `WITH_DISK_TICKS` in `spec/recovery.pml` shows that this suffices; the model assumes the detection.
+While a node is one of two voters beside a learner, it syncs a higher tick every 0.2 s, and the other voter records it. A copy from before that voter's failure has a lower tick than was heard. A later copy has a much higher one, so the node has run alone and may have taken an assertion. In both cases it awaits the learner. A disk that was stalled before a power loss of both voters looks old too. Ticks that waited for it caused [K612](k612-stalled-voter-hides-old-disk.md). Seed 2700 of the simulator then found a needless wait beside a refilled voter that had never heard the tick, so Raft messages always carry it. `WITH_DISK_TICKS` in `spec/recovery.pml` shows that this suffices; the model assumes the detection.
 
 **What remains.** A copy from the moment of node 2's failure is, byte for byte, the disk after a power loss of both, and node 2's disk is the same in both runs. The partition must continue after that power loss, so it continues here. The time that a tick needs to reach the other disk widens the moment; the tests recognize copies from 0.8 s before it and 1.4 s after it. A cold copy, taken after both nodes have stopped together, is in it. `TestKnownBugCopyFromTheFailureOfTheOtherVoterRevivesItsHistory` shows it.
 

@@ -12,8 +12,8 @@ import (
 // disk ends where the other voter last heard from it:
 //
 //  1. While it is one of two voters beside a learner, a node stores a higher tick in every Tuning.PingInterval.
-//     Envelopes carry the stored tick, and their receiver stores the highest one with its own. While
-//     they are in contact, the ticks wait for both disks, so that a slow one does not fall behind.
+//     Envelopes carry the stored tick, and their receiver stores the highest one with its own.
+//     The ticks never wait for the other disk: all copies from its stall would have the same one.
 //  2. An answer to a probe has that tick. If the disk's is lower, the disk is an old copy. If it is higher
 //     by more than maxUnheardTickCount, the node has run without the other voter, and may have done so for longer.
 //  3. A node sends no tick to a voter with which it is comparing, so the evidence outlasts further restarts.
@@ -21,10 +21,10 @@ import (
 // A copy from the moment at which the other voter failed equals the disk after a power loss of both, and passes.
 
 const (
-	// maxUnconfirmedTickCount covers the time that a tick needs to reach the other voter's disk, and its confirmation to return.
-	maxUnconfirmedTickCount = 3
-	// maxUnheardTickCount adds the tick that is being written, and one for the time between two stops.
-	maxUnheardTickCount = maxUnconfirmedTickCount + 2
+	// maxUnheardTickCount covers the time that a tick needs to reach the other voter's disk.
+	maxUnheardTickCount = 5
+	// maxUnstoredTickCount is how far a peer's tick may be ahead of the stored one before it causes a write of its own.
+	maxUnstoredTickCount = 3
 )
 
 type diskTicks struct {
@@ -54,48 +54,39 @@ func (r *replica) mayPromoteAlone() bool {
 // runTimers applies rules 1 and 3.
 func (t *diskTicks) runTimers() {
 	h := t.host
-	isCompared, isOtherVoter := map[uint64]bool{}, map[uint64]bool{}
+	t.isTicking = false
+	isCompared := map[uint64]bool{}
 	for _, r := range h.replicas.values {
-		if (r.recovery.isComparing && r.getNewestMembership().hasVoter(r.id)) || r.mayPromoteAlone() {
-			for _, id := range r.getNewestMembership().voters {
-				if nodeID := replicaID(id).nodeID(); r.recovery.isComparing {
-					isCompared[nodeID] = true
-				} else {
-					isOtherVoter[nodeID] = true
-				}
+		if !r.recovery.isComparing {
+			t.isTicking = t.isTicking || r.mayPromoteAlone()
+		} else if members := r.getNewestMembership(); members.hasVoter(r.id) {
+			for _, id := range members.voters {
+				isCompared[replicaID(id).nodeID()] = true
 			}
 		}
 	}
-	t.isTicking = len(isOtherVoter) > 0
-	nextTick := t.stored + 1
 	for _, p := range h.peers.values {
 		if p.receivesDiskTicks = !isCompared[p.nodeID]; p.receivesDiskTicks {
 			p.sentDiskTick = t.stored
 		}
-		isInContact := p.isLive && h.now-p.receiveTime < 2*h.tuning.PingInterval
-		if isOtherVoter[p.nodeID] && isInContact && p.sentDiskTick > p.confirmedDiskTick+maxUnconfirmedTickCount {
-			nextTick = t.stored
-		}
 	}
-	// The record is written without a higher tick too, for those of the peers.
 	if t.isTicking && h.isDue(t.tickTime) {
-		h.record.DiskTick, h.isRecordChanged, t.tickTime = max(h.record.DiskTick, nextTick), true, h.peers.alignWithPings(h.now)
+		h.record.DiskTick, h.isRecordChanged, t.tickTime = h.record.DiskTick+1, true, h.peers.alignWithPings(h.now)
 	}
 }
 
 // fillHeader also serves a peer that has lost or never heard the tick, before an exclusion makes it the other voter.
 func (t *diskTicks) fillHeader(p *peer, envelope *replicationpb.Envelope) {
 	if p.receivesDiskTicks && (t.isTicking || len(envelope.RaftMessages) > 0) {
-		envelope.DiskTick, envelope.StoredDiskTick = p.sentDiskTick, t.storedByNodeID[p.nodeID]
+		envelope.DiskTick = p.sentDiskTick
 	}
 }
 
 func (t *diskTicks) receiveHeader(p *peer, envelope *replicationpb.Envelope) {
 	if heard := t.host.record.PeerDiskTicks; envelope.DiskTick > heard[p.nodeID] {
 		heard[p.nodeID] = envelope.DiskTick
-		t.host.isRecordChanged = t.host.isRecordChanged || envelope.DiskTick > t.storedByNodeID[p.nodeID]+maxUnconfirmedTickCount
+		t.host.isRecordChanged = t.host.isRecordChanged || envelope.DiskTick > t.storedByNodeID[p.nodeID]+maxUnstoredTickCount
 	}
-	p.confirmedDiskTick = max(p.confirmedDiskTick, envelope.StoredDiskTick)
 }
 
 // receiveAnswer moves the tick of an old disk beyond those that pass rule 2.

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,10 +13,16 @@ import (
 )
 
 // checkOldDiskAfterPromotion copies the disk of node 1 at copyOffset from the failure of node 2, and promotes node 3.
-// Nodes 1 and 2 then meet again, the first on that copy and without watermarks.
-func checkOldDiskAfterPromotion(t *testing.T, copyOffset time.Duration, isKilled bool) {
-	const failureDelay = 2 * time.Second
+// Nodes 1 and 2 then meet again, the first on that copy and without watermarks. The disks of stalledIDs sync nothing before the failure.
+func checkOldDiskAfterPromotion(t *testing.T, copyOffset time.Duration, isKilled bool, stalledIDs ...uint64) {
+	failureDelay := 2 * time.Second
 	c := excludeThirdNode(t, 1)
+	for _, nodeID := range stalledIDs {
+		failureDelay = 10 * time.Second
+		stalled, syncDelay := c.GetNode(nodeID), c.GetNode(nodeID).SyncDelay
+		stalled.SyncDelay = failureDelay
+		c.Schedule(failureDelay, func() { stalled.SyncDelay = syncDelay })
+	}
 	restored, missing, promoted := c.GetNode(1), c.GetNode(2), c.GetNode(3)
 	var backup *kv.Memory
 	c.Schedule(failureDelay+copyOffset, func() { backup = restored.Engine.Clone() })
@@ -38,7 +45,12 @@ func checkOldDiskAfterPromotion(t *testing.T, copyOffset time.Duration, isKilled
 	}
 	for range 2 {
 		requireNoCommits(t, c, 5*time.Second)
-		require.Equal(t, []uint64{promoted.ID}, getGroupStatus(restored, 0).AwaitedNodes)
+		// A disk that was stalled itself has the tick that was heard, so the other voter waits instead.
+		waiting := restored
+		if slices.Contains(stalledIDs, restored.ID) {
+			waiting = missing
+		}
+		require.Equal(t, []uint64{promoted.ID}, getGroupStatus(waiting, 0).AwaitedNodes)
 		restartNode(restored)
 	}
 	promoted.Start()
@@ -54,6 +66,12 @@ func TestVoterOnAnOldDiskAwaitsTheLearnerThatItMayHavePromoted(t *testing.T) {
 	}
 }
 
+func TestStalledDiskDoesNotHideAnOldCopy(t *testing.T) {
+	for _, stalledID := range []uint64{1, 2} {
+		t.Run(fmt.Sprint("stalled=", stalledID), func(t *testing.T) { checkOldDiskAfterPromotion(t, -5*time.Second, true, stalledID) })
+	}
+}
+
 func TestKnownBugCopyFromTheFailureOfTheOtherVoterRevivesItsHistory(t *testing.T) {
 	knownbug.ExpectFailure(t, "K45")
 	checkOldDiskAfterPromotion(t, 0, true)
@@ -62,15 +80,18 @@ func TestKnownBugCopyFromTheFailureOfTheOtherVoterRevivesItsHistory(t *testing.T
 func TestTwoVotersResumeWithoutTheLearnerAfterAPowerLoss(t *testing.T) {
 	c := excludeThirdNode(t, 1)
 	syncDelay := c.GetNode(1).SyncDelay
-	for round := range 30 {
-		// In two of three rounds, one disk is stalled when the power fails.
+	for round := range 60 {
+		// In two of three rounds, one disk is stalled when the power fails. That looks like a copy from the stall, and may need an assertion.
 		stalled := c.Nodes[round%3]
 		stalled.SyncDelay = 2 * time.Second
 		c.Run(c.DrawDuration(4 * time.Second))
 		stalled.SyncDelay = syncDelay
 		restartNode(c.GetNode(1))
 		restartNode(c.GetNode(2))
-		c.Run(3 * time.Second)
+		if c.Run(3 * time.Second); stalled.ID != 3 {
+			assertDisks(t, c)
+			c.Run(time.Second)
+		}
 		commitEvents(t, c)
 	}
 }

@@ -38,8 +38,8 @@ type peer struct {
 	avoidsLeadership bool
 	diskDelay        time.Duration
 	diskSpace        DiskSpace
-	// sentDiskTick is the last tick that envelopes to the peer may carry, and confirmedDiskTick the last that it has stored.
-	sentDiskTick, confirmedDiskTick uint64
+	// sentDiskTick is the last tick that envelopes to the peer may carry.
+	sentDiskTick uint64
 	receivesDiskTicks               bool
 
 	// sharedGroupCount counts the local replicas whose membership includes the peer.

@@ -94,8 +94,6 @@ type Envelope struct {
 	DiskSpace uint32 `protobuf:"varint,60,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
 	// A counter that the sender has synced, or 0; see disktick.go.
 	DiskTick uint64 `protobuf:"varint,61,opt,name=disk_tick,json=diskTick,proto3" json:"disk_tick,omitempty"`
-	// With disk_tick: the highest one of the receiver that the sender has synced.
-	StoredDiskTick uint64 `protobuf:"varint,62,opt,name=stored_disk_tick,json=storedDiskTick,proto3" json:"stored_disk_tick,omitempty"`
 	// The nodes that share a group with the sender and have been out of contact for long enough to be excluded.
 	SilentNodes []uint64 `protobuf:"varint,23,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	// The highest sequence that the sender has received from the receiver, or 0, and the time since its arrival.
@@ -216,13 +214,6 @@ func (x *Envelope) GetDiskSpace() uint32 {
 func (x *Envelope) GetDiskTick() uint64 {
 	if x != nil {
 		return x.DiskTick
-	}
-	return 0
-}
-
-func (x *Envelope) GetStoredDiskTick() uint64 {
-	if x != nil {
-		return x.StoredDiskTick
 	}
 	return 0
 }
@@ -1558,7 +1549,7 @@ var File_lineal_replication_v1_replication_proto protoreflect.FileDescriptor
 
 const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xe9\n" +
+	"'lineal/replication/v1/replication.proto\x12\x15lineal.replication.v1\"\xbf\n" +
 	"\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
@@ -1571,8 +1562,7 @@ const file_lineal_replication_v1_replication_proto_rawDesc = "" +
 	"\rdisk_delay_ms\x18\a \x01(\rR\vdiskDelayMs\x12\x1d\n" +
 	"\n" +
 	"disk_space\x18< \x01(\rR\tdiskSpace\x12\x1b\n" +
-	"\tdisk_tick\x18= \x01(\x04R\bdiskTick\x12(\n" +
-	"\x10stored_disk_tick\x18> \x01(\x04R\x0estoredDiskTick\x12!\n" +
+	"\tdisk_tick\x18= \x01(\x04R\bdiskTick\x12!\n" +
 	"\fsilent_nodes\x18\x17 \x03(\x04R\vsilentNodes\x12+\n" +
 	"\x11received_sequence\x18( \x01(\x04R\x10receivedSequence\x128\n" +
 	"\x18acknowledgement_delay_ms\x18) \x01(\rR\x16acknowledgementDelayMs\x12#\n" +

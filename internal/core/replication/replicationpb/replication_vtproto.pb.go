@@ -78,13 +78,6 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
-	if m.StoredDiskTick != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredDiskTick))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.DiskTick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskTick))
 		i--
@@ -1512,9 +1505,6 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.DiskTick != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskTick))
 	}
-	if m.StoredDiskTick != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredDiskTick))
-	}
 	if len(m.CopyRequests) > 0 {
 		for _, e := range m.CopyRequests {
 			l = e.SizeVT()
@@ -2607,25 +2597,6 @@ func (m *Envelope) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskTick |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoredDiskTick", wireType)
-			}
-			m.StoredDiskTick = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StoredDiskTick |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
