@@ -15,8 +15,8 @@ The wrong guess was that an address stands for one node for ever. A node that ha
 
 **Rule** (`Manager.AwaitsSeeds`). A node that starts with `--join`, and whose map shows no group on another node, serves nothing until it gets a map that does, or until the assertion. The content of `--join` no longer matters for safety; it only helps to find the members. The target of a move does not count as a holder, because it may fail before it has a copy. The quorum, the pause of the placement and the exception in the fault model are gone.
 
-**Cost.** A growth has one more step. Each restart or crash of the first node needs it again until another node holds a replica. A cluster that has shrunk to one node needs it after each restart unless that node drops `--join`. In return, the node serves before any new node has started, and those start in any order.
+**Cost.** A growth has one more step. Each restart or crash of the first node needs it again until another node holds a replica. So does the sole survivor of an accepted loss, if it runs with `--join`. In return, the node serves before any new node has started, and those start in any order.
 
-**Not covered.** A node with `--peers` whose cluster has shrunk to that node does not wait, although it admits new nodes. This was not tested.
+**Not covered.** The sole survivor of `accept-data-loss --gone` does not wait if it runs with `--peers`. That is the case that [K148](k148-old-disk-after-data-loss.md) describes, and `--join` rules it out.
 
 **Tests.** `TestNoSeedButAMemberRevivesADiskFromBeforeTheGrowth` and `TestSingleNodeAwaitsItsSeedsUntilAnotherHoldsAGroup`. They replace the two tests of the quorum. The tests and scripts that grow a node now take the new step. With it, the scripts of K609, K610 and K611 hold, with and without their controls.

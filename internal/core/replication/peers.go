@@ -39,8 +39,8 @@ type peer struct {
 	diskDelay        time.Duration
 	diskSpace        DiskSpace
 	// sentDiskTick is the last tick that envelopes to the peer may carry.
-	sentDiskTick uint64
-	receivesDiskTicks               bool
+	sentDiskTick      uint64
+	receivesDiskTicks bool
 
 	// sharedGroupCount counts the local replicas whose membership includes the peer.
 	sharedGroupCount int

@@ -120,17 +120,17 @@ func TestNoSeedButAMemberRevivesADiskFromBeforeTheGrowth(t *testing.T) {
 }
 
 func checkDiskFromBeforeTheGrowth(t *testing.T, listSeeds func(addresses map[uint64]string) []string) {
-	hasSeeds := false
+	var listCurrentSeeds func(addresses map[uint64]string) []string
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, SpareNodeCount: 3, Configure: func(config *node.Config) {
-		if config.NodeID == 1 && hasSeeds {
-			config.InitialNodes, config.SeedAddresses = nil, listSeeds(config.DialAddresses)
+		if config.NodeID == 1 && listCurrentSeeds != nil {
+			config.InitialNodes, config.SeedAddresses = nil, listCurrentSeeds(config.DialAddresses)
 		}
 	}})
 	appendEvent(c, 0, "single")
 	c.Stop(0)
 	copyPath := t.TempDir()
 	require.NoError(t, os.CopyFS(copyPath, os.DirFS(c.DataDirectory(0))))
-	hasSeeds = true
+	listCurrentSeeds = func(addresses map[uint64]string) []string { return []string{addresses[2], addresses[3]} }
 	startGrowth(t, c)
 	c.Restart(1)
 	appendEvent(c, 0, "pair")
@@ -141,6 +141,7 @@ func checkDiskFromBeforeTheGrowth(t *testing.T, listSeeds func(addresses map[uin
 	c.Stop(1)
 	c.Stop(2)
 	restoreDisk(t, c, 0, copyPath)
+	listCurrentSeeds = listSeeds
 	c.Restart(0)
 	requireWaiting(t, c, 3, "")
 	requireNoAcknowledgement(t, c.Node(0))
