@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/client"
@@ -77,13 +78,16 @@ func TestPromisesHoldWithTLSUnderNetworkFaultsAnOutageAndOverload(t *testing.T) 
 
 // Nodes 1 and 2 are a majority in contact, but node 1 may have forgotten commits that only node 0 holds.
 func TestKnownBugProbesFailAfterACutDuringARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, "K20")
+	knownbug.ExpectFailure(t, "K20", "although a majority was in contact")
 	histories, err := runAudit(t.Context(), options{
 		seed: 1, storeCount: 1, nodeCount: 3, binary: linealBinary, directory: t.TempDir(),
 		scripts: []string{"kill:1 cut:0-rc start:1 probe:r reconnect heal"}, probeTimeout: 30 * time.Second,
 	})
 	require.NoError(t, err)
-	require.Empty(t, checkHistories(histories))
+	// Each violation is a failure of its own, so that the symptom hides no other.
+	for _, found := range checkHistories(histories) {
+		assert.Fail(t, found.String())
+	}
 }
 
 func TestProbesFailWithoutAMajority(t *testing.T) {

@@ -58,7 +58,7 @@ func TestStreamLeavesTheLinkToPendingEventsBetweenDownloads(t *testing.T) {
 
 // On a link with less than twice the store's rate, such a stream never reaches the head.
 func TestKnownBugStreamBeyondItsBacklogDownloadsNoEventTwice(t *testing.T) {
-	knownbug.ExpectFailure(t, "K28")
+	knownbug.ExpectFailure(t, "K28", "the events that the stream delivers offline")
 	store := openStore(t, startCluster(t).URLs(), client.Options{Storage: client.SQLite(newPath(t))})
 	var view timeline
 	readUntil := pullStream(t, &view, store.Stream(newContext(t), client.StreamOptions{IsLive: true}))
@@ -69,5 +69,5 @@ func TestKnownBugStreamBeyondItsBacklogDownloadsNoEventTwice(t *testing.T) {
 	}
 	store.GoOffline()
 	readUntil(client.MessageStale)
-	require.Equal(t, eventCount, len(view.confirmed)) //nolint:testifylint // Len would print 40 MB.
+	require.Equal(t, eventCount, len(view.confirmed), "the events that the stream delivers offline") //nolint:testifylint // Len would print 40 MB.
 }

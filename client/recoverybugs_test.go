@@ -15,7 +15,7 @@ import (
 )
 
 func TestKnownBugReleasedStorageCountsOwnEventsBeforeItsRetainedLog(t *testing.T) {
-	knownbug.ExpectFailure(t, "K606")
+	knownbug.ExpectFailure(t, "K606", "the own events that are accounted for")
 	path := copyDatabase(t, "testdata/4a471a4/device.db")
 	// Later events of other clients would have displaced these.
 	database, err := sql.Open("sqlite", path)
@@ -46,11 +46,11 @@ func TestKnownBugReleasedStorageCountsOwnEventsBeforeItsRetainedLog(t *testing.T
 	store = recoverStore(t, urls, options)
 	require.NoError(t, store.WaitUntilSynced(newContext(t)))
 	status := store.Status()
-	require.Equal(t, ownCount, int(status.Cursor.Seq)+status.UnresolvedCount+status.UnrecoverableCount)
+	require.Equal(t, ownCount, int(status.Cursor.Seq)+status.UnresolvedCount+status.UnrecoverableCount, "the own events that are accounted for")
 }
 
 func TestKnownBugUnresolvedEventDoesNotFollowALaterOne(t *testing.T) {
-	knownbug.ExpectFailure(t, "K607")
+	knownbug.ExpectFailure(t, "K607", "the ID of the last event")
 	urls, options := startNode(t), client.Options{Storage: client.SQLite(newPath(t))}
 	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Alice"))
 	store := openStore(t, urls, options)
@@ -63,11 +63,11 @@ func TestKnownBugUnresolvedEventDoesNotFollowALaterOne(t *testing.T) {
 	require.NoError(t, store.WaitUntilSynced(newContext(t)))
 	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Alice"))
 	waitForSeq(t, store, 3)
-	require.Equal(t, later.ID, readLog(t, client.Server{URLs: urls})[2].ID)
+	require.Equal(t, later.ID, readLog(t, client.Server{URLs: urls})[2].ID, "the ID of the last event")
 }
 
 func TestKnownBugCloneDoesNotCommitADroppedEventAfterARestore(t *testing.T) {
-	knownbug.ExpectFailure(t, "K608")
+	knownbug.ExpectFailure(t, "K608", "the clone has committed the dropped event")
 	urls, path := startNode(t), newPath(t)
 	store := openStore(t, nil, client.Options{Storage: client.SQLite(path)})
 	commit(t, store, newClaim(1, "Alice"))
@@ -79,11 +79,11 @@ func TestKnownBugCloneDoesNotCommitADroppedEventAfterARestore(t *testing.T) {
 
 	urls = startNode(t)
 	require.NoError(t, openStore(t, urls, client.Options{Storage: client.SQLite(clonePath)}).WaitUntilSynced(newContext(t)))
-	require.Empty(t, readLog(t, client.Server{URLs: urls}))
+	require.Empty(t, readLog(t, client.Server{URLs: urls}), "the clone has committed the dropped event")
 }
 
 func TestKnownBugCloneDoesNotCommitADiscardedEvent(t *testing.T) {
-	knownbug.ExpectFailure(t, "K608")
+	knownbug.ExpectFailure(t, "K608", "the clone has committed the discarded event")
 	urls, path := startNode(t), newPath(t)
 	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Alice"))
 	store := openStore(t, urls, client.Options{Storage: client.SQLite(path)})
@@ -99,7 +99,7 @@ func TestKnownBugCloneDoesNotCommitADiscardedEvent(t *testing.T) {
 	require.NoError(t, store.DiscardUnresolved(release.ID))
 	confirm(t, openStore(t, urls, client.Options{}), newClaim(1, "Alice"))
 	require.NoError(t, recoverStore(t, urls, client.Options{Storage: client.SQLite(clonePath)}).WaitUntilSynced(newContext(t)))
-	require.Len(t, readLog(t, client.Server{URLs: urls}), 1)
+	require.Len(t, readLog(t, client.Server{URLs: urls}), 1, "the clone has committed the discarded event")
 }
 
 // copyDatabase returns the path of a copy of a closed storage.

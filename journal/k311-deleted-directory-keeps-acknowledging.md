@@ -1,6 +1,6 @@
 # K311: a node keeps acknowledging after its data directory was deleted
 
-Status: fixed
+Status: partly fixed
 
 **Found** by a tester of the core, by reading the handling of storage errors. The data directory of one of three nodes was deleted while the node ran. After 30 s it logged "storage background operation failed" without a file name. It stayed ready, and the status listed no problem. With a second node stopped, 16 of 16 pushes were acknowledged and stored on one disk only (B3, R7, R9). A single node also acknowledged every push for the 53 s of a run, so its next start would have none of them. 0.2.0 does the same.
 
@@ -17,3 +17,5 @@ Status: fixed
 **Test.** `TestSyncFailsIfARestartWouldNotFindTheLog`, `TestIdleEngineFailsWithoutItsDirectory` and `TestFlushIsRetriedOnlyAfterATransientError`. No test mounts a file system. The script held with and without its control, and is deleted.
 
 **Cost.** One `stat` for each sync.
+
+**Expected failure.** `TestKnownBugRunningEngineMissesADamagedSealedSegment`.

@@ -1,6 +1,6 @@
 # K513: an old disk never caught up after a revival
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the archive.
 
@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It may also have revived the store after the replica's applied index, which the head now records. A revival that 0.4.0 has applied has no index, so a disk from before one still stops.
 
 **Test.** `TestReplicaFromBeforeARevivalTakesTheWholeNewLog` in `internal/storage`.
+
+**Expected failure.** `TestKnownBugReplicaFromBeforeARevivalOfVersion2Stops`.

@@ -1,6 +1,6 @@
 # K539: after one LiveStore tab crashes, the others silently store and sync nothing
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the clients and connectors, in 0.4.0.
 
@@ -20,3 +20,5 @@ Rejected designs:
 **Cost.** One lock query per tab and second. The commits of the 3 s before the shutdown were never stored, and are lost; the error says so.
 
 **Test.** "the other tabs shut down after the shared worker's process crashes, and open again" in `sdk/livestore/test/tabs.test.ts` failed without the fix. "a tab stays open after the shared worker of another build has taken the termination lock" covers the pings.
+
+**Expected failure.** "a commit after the shared worker's crash is refused or stored" in the same file shows the lost commit.

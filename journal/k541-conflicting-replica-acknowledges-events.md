@@ -1,6 +1,6 @@
 # K541: a replica of another history acknowledges events that no other replica stores
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of durability, with `durability/conflicting-replica-acknowledges-events`. All nodes return to old copies and take pushes, and one then starts on its newer disk. It answers with other events, leads, and acknowledges events that the others skip. The manual admitted that for five minutes.
 
@@ -23,3 +23,5 @@ If the returning node had been the leader, a follower's probe could reach it fir
 **Tests.** `TestHistoryOfEqualLengthStopsTheReplicaAtItsStart` and `TestHistoryWithEqualTermsStopsTheReplicaAtItsFirstSkippedCommit` fail without the fix. `TestMembershipChangeOfAnotherHistoryStopsTheReplica` needs equal terms, so it repeats its nodes' seeds, and now also checks the reason for the stop.
 
 **Cost.** Terms are larger numbers, which take two more bytes in each message.
+
+**Expected failure.** `TestKnownBugLeaderOfAnotherHistoryWithEqualTermsAcknowledgesAPush`.

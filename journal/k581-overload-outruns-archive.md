@@ -1,6 +1,6 @@
 # K581: under CPU overload, a working archive fell behind without bound
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the archive. Three nodes on one CPU acknowledged 1.79 million events in 70 s, and the archive lacked the last 49 s.
 
@@ -21,3 +21,5 @@ That did not cover a store that outruns the bucket. With 200 ms for each request
 **Cost.** Such a store gets the rate of its upload, and half of that while it catches up. A first upload and the catch-up after an outage compete with live work too. That was not measured.
 
 **Test.** `TestUploadDoesNotWaitForAdmission`, `TestPushesCannotOutrunAWorkingArchive` and `TestStoreThatOutrunsTheArchiveKeepsASmallWindow`.
+
+**Expected failure.** `TestKnownBugImportOutrunsTheArchive` and `TestKnownBugPushesCannotOutrunASlowArchive` ([K619](k619-pushes-outrun-slow-bucket.md)).

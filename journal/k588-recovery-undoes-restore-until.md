@@ -1,6 +1,6 @@
 # K588: A device's recovery commits the events that `restore --until` has removed
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the documented workflows. A device cancelled three jobs by mistake, and an operator revived the store with an earlier `--until`. After `recover()`, all three were cancelled again. Script: `adoption/recovery-undoes-restore-until`.
 
@@ -18,6 +18,8 @@ Status: fixed
 
 **Cost.** The restore writes one key for each removed event, 128 at a time, and they count like dropped IDs. Removing 200,000 events took 5.3 s in one run, with three nodes on four cores of a busy machine. A lookup of IDs in a store with tombstones takes one more seek, and in a store with removals a second search. Neither was measured.
 
-**Limits.** The restore knows only the events of its source, so those after a backup, or lost by `--without-copy`, still return. The annotations alone start no new timeline, so that the operator can choose a later time without `--timeline`. They therefore reach the archive only with the store's next event, and a loss of the cluster before that loses them.
+**Limits.** The restore knows only the events of its source, so those after a backup, or lost by `--without-copy`, still return. The annotations alone start no new timeline, so that the operator can choose a later time without `--timeline`. The archive [adds them to the old timeline](restore-point.md).
 
 **Test.** `TestRecoveryKeepsRemovedEventsUnresolved`.
+
+**Expected failure.** `TestKnownBugRecoveryCommitsRemovedEventsThatTheBackupLacks` shows the events after a backup.

@@ -1,6 +1,6 @@
 # K589: An export keeps the events of a lost store without an error
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the read paths. `accept-data-loss` emptied 16 exported stores while another partition had writes, and the export kept running. Script: `serving/export-misses-lost-store`.
 
@@ -21,3 +21,5 @@ Status: fixed
 **Limit.** `lineal stores --follow` prints only stores, and so has no line for a lost one.
 
 **Test.** `TestRunningExportNamesAStoreWithAnotherHistory`, and for TypeScript "the feed marks a new listing".
+
+**Expected failure.** `TestKnownBugExportMissesEqualRecordsWithOtherMetadata` shows the limit of [K590](k590-export-misses-restore-at-equal-head.md), which also applies to a lost store that returns.

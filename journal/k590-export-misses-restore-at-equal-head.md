@@ -1,6 +1,6 @@
 # K590: An export skips a restored store that has the same head again
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester who followed users' reports. While the sink was blocked, a store's last event was replaced by another. The sink kept the old one, without an error. Script: `reports/export-misses-store-restore`.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Limit.** A cursor covers neither commit times nor topics. If the same records return in the same order, the export continues, and its sink keeps the former times and topics.
 
 **Tests.** `TestRunningExportNamesAStoreWithAnotherHistory`, `TestSnapshotWorkerPublishesAgainForAnotherHistoryOfEqualLength`, and for TypeScript "the feed marks a new listing".
+
+**Expected failure.** `TestKnownBugExportMissesEqualRecordsWithOtherMetadata`.

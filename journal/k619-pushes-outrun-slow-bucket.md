@@ -8,4 +8,4 @@ Status: open
 
 **Tried.** K581's limit on pushes. It expires after 4 s, because a node cannot tell a slow upload from the start of an outage, which must delay no commit. Renewing it with the bytes that a request has sent would cover the first case.
 
-**Test.** `TestKnownBugPushesCannotOutrunASlowArchive`.
+**Test.** `TestKnownBugPushesCannotOutrunASlowArchive` and `TestKnownBugImportOutrunsTheArchive`.

@@ -16,7 +16,7 @@ func TestKnownBugOverloadedDepotAnswersEveryDeviceWithin15Seconds(t *testing.T) 
 		FlushInterval: 20 * time.Millisecond, CompressionRatio: 5.2, EventCost: 5 * time.Microsecond,
 	}, 9)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "K18")
+	knownbug.ExpectFailure(t, "K18", `is not less than "15s"`)
 	m.run()
 	require.Less(t, m.latencies.maxConnectedGap, 15*time.Second)
 }

@@ -40,6 +40,6 @@ func TestGrowingQueuesCauseAHandoverWhilePeersHaveADelayOf80ms(t *testing.T) {
 }
 
 func TestKnownBugGrowingQueuesCauseAHandoverWhilePeersHaveADelayOf120ms(t *testing.T) {
-	knownbug.ExpectFailure(t, "K482")
+	knownbug.ExpectFailure(t, "K482", "no handover, with the verdict")
 	requireHandoverBehindGrowingQueues(t, 60*ms)
 }

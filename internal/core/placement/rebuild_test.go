@@ -509,7 +509,7 @@ func TestStallOfAllDisksMovesNoReplica(t *testing.T) {
 }
 
 func TestKnownBugPausesOfAllNodesInTurnMoveReplicas(t *testing.T) {
-	knownbug.ExpectFailure(t, "K380")
+	knownbug.ExpectFailure(t, "K380", "the pauses have changed the map")
 	c := startCluster(t, 1, clusterSize{nodeCount: 5, partitionCount: 2})
 	// A tenth of it exceeds the 9.5 s between two pauses of a node.
 	c.rebuildDelay = 2 * time.Minute
@@ -525,7 +525,7 @@ func TestKnownBugPausesOfAllNodesInTurnMoveReplicas(t *testing.T) {
 			node.Pause(4500 * time.Millisecond)
 			c.Run(2800 * time.Millisecond)
 		}
-		require.Equal(t, initialVersion, getManager(c.GetNode(1)).Map().Version)
+		require.Equal(t, initialVersion, getManager(c.GetNode(1)).Map().Version, "the pauses have changed the map")
 	}
 }
 

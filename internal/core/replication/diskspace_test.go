@@ -55,7 +55,7 @@ func TestCatchUpTakesOnlyItsShareOfTheReserve(t *testing.T) {
 }
 
 func TestKnownBugDeletionReachesALaggingReplicaWithAFullDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, "K480")
+	knownbug.ExpectFailure(t, "K480", "lacked the deletion while its disk was full")
 	c := startLargeGroup(t)
 	leader := c.FindLeader(0)
 	follower, _ := findFollowers(c, leader)

@@ -73,7 +73,7 @@ func TestStalledDiskDoesNotHideAnOldCopy(t *testing.T) {
 }
 
 func TestKnownBugCopyFromTheFailureOfTheOtherVoterRevivesItsHistory(t *testing.T) {
-	knownbug.ExpectFailure(t, "K45")
+	knownbug.ExpectFailure(t, "K45", "which differs from the history")
 	checkOldDiskAfterPromotion(t, 0, true)
 }
 

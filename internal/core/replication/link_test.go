@@ -58,7 +58,7 @@ func TestLargeEntryCrossesASlowLinkOnceWithoutAnElection(t *testing.T) {
 
 // The network goes on delivering the entry, as a proxy does from its buffer, and its bytes count as contact.
 func TestKnownBugLeaderPausedDuringASlowTransferIsReplacedLate(t *testing.T) {
-	knownbug.ExpectFailure(t, "K170")
+	knownbug.ExpectFailure(t, "K170", `is not less than "1\.5s"`)
 	const entrySize, rate = 2 << 20, 5_000_000 / 8
 	c, groups := startIdleCluster(t, 1, 1)
 	paused := c.FindLeader(0)

@@ -162,7 +162,7 @@ func TestOldDisksOnAMajorityStopTheGroupIfTheirWatermarksAreCurrent(t *testing.T
 }
 
 func TestKnownBugOldDisksOnAMajorityWithoutWatermarksStartASecondHistory(t *testing.T) {
-	knownbug.ExpectFailure(t, "K11")
+	knownbug.ExpectFailure(t, "K11", "a replica without the acknowledged events leads")
 	checkOldDisksOnAMajority(t, false)
 }
 

@@ -13,7 +13,6 @@ import (
 
 // In each case a majority of the replicas runs. journal/k020-running-majority-waits.md says why it waits.
 func TestKnownBugRunningMajorityWaits(t *testing.T) {
-	knownbug.ExpectFailure(t, "K20")
 	type cluster = replicationtest.Cluster
 	startThree := func(t *testing.T) *cluster {
 		c, _ := startIdleCluster(t, 1, 1)
@@ -56,6 +55,7 @@ func TestKnownBugRunningMajorityWaits(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "K20", "the running majority has no leader")
 			c := start(t)
 			c.Run(time.Minute)
 			require.NotNil(t, c.FindLeader(0), "the running majority has no leader")

@@ -98,13 +98,13 @@ func TestUnusedTurnsShortenNoPause(t *testing.T) {
 
 // TestNearAndDistantWritersKeepTheOrderOfArrival requires the order that causes this.
 func TestKnownBugSixSlowClientIDsHoldAStoreAgainstFastTurns(t *testing.T) {
-	knownbug.ExpectFailure(t, "K211")
+	knownbug.ExpectFailure(t, "K211", `is not less than "0\.5"`)
 	writers := slices.Repeat([]turnWriter{{replayDuration: 900 * time.Millisecond}}, 6)
 	require.Less(t, measureTurns(t, "fast turns", writers).totalShare, 0.5)
 }
 
 func TestKnownBugSevenWritersOnADelayedNodeWaitOver30Seconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "K22")
+	knownbug.ExpectFailure(t, "K22", `is not less than "30s"`)
 	require.Less(t, measureTurns(t, "device", slices.Repeat([]turnWriter{delayedWriter}, 7)).maxLatency, 30*time.Second)
 }
 

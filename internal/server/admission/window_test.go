@@ -181,7 +181,7 @@ func TestDelayFallsAfterAGradualOverload(t *testing.T) {
 }
 
 func TestKnownBugGradualOverloadDoesNotDelayBystanders(t *testing.T) {
-	knownbug.ExpectFailure(t, "K478")
+	knownbug.ExpectFailure(t, "K478", `is not less than "500ms"`)
 	runSimulation(t, 0, 2*time.Minute, func(t *testing.T, s *simulation) {
 		require.Less(t, runGradualOverload(s).getDelay(0.99), sparseDelay)
 	})

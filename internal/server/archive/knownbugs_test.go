@@ -15,7 +15,7 @@ func (w *world) setRequestDelay(delay time.Duration) {
 }
 
 func TestKnownBugNewTimelineOfALargeStoreKeepsTheLossBound(t *testing.T) {
-	knownbug.ExpectFailure(t, "K618")
+	knownbug.ExpectFailure(t, "K618", "the archive lacks an old event")
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1)
 		w.objects.observeChange = nil
@@ -34,7 +34,7 @@ func TestKnownBugNewTimelineOfALargeStoreKeepsTheLossBound(t *testing.T) {
 }
 
 func TestKnownBugPushesCannotOutrunASlowArchive(t *testing.T) {
-	knownbug.ExpectFailure(t, "K619")
+	knownbug.ExpectFailure(t, "K619", "the archive lacks an old event")
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1)
 		w.objects.observeChange = nil

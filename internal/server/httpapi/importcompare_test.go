@@ -48,7 +48,7 @@ func TestRepeatedImportComparesTimes(t *testing.T) {
 }
 
 func TestKnownBugTopicCursorOutlastsAnImportWithOtherTopics(t *testing.T) {
-	knownbug.ExpectFailure(t, "K579")
+	knownbug.ExpectFailure(t, "K579", `"history mismatch" in chain but got nil`)
 	query := apiwire.Query{Subscription: newSubscription(t, []string{"ann"}, nil)}
 	readAfterImport := func(f *fixture, topic string) (apiwire.Page, error) {
 		events := generateEvents(1)

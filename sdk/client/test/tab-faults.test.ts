@@ -398,30 +398,37 @@ describeBrowsers(({ browserName, loadPage }) => {
 
   // Firefox runs other tasks during a synchronous request.
   if (browserName === "chromium")
-    expectFailure("K25", "a tab that is stopped inside a transaction blocks no other tab's commit", async () => {
-      const [storeId, server] = [createStoreId(), createServer()];
-      const [stopped, other] = [await openTab(storeId), await openTab(storeId)];
-      onTestFinished(() => server.close().closeAllConnections());
-      const blocking = stopped.evaluate(
-        (url) => {
-          const { commit } = IDBTransaction.prototype;
-          IDBTransaction.prototype.commit = function () {
-            // Under load, a transaction on "terms" alone can precede the commit, and blocks no other tab's.
-            if (this.mode === "readwrite" && this.objectStoreNames.contains("pending")) {
-              IDBTransaction.prototype.commit = commit;
-              const request = new XMLHttpRequest();
-              request.open("GET", url, false);
-              request.send();
-            }
-            commit.call(this);
-          };
-          return tab.commitRandomNotes(1, 0);
-        },
-        await listenOnLoopback(server),
-      );
-      blocking.catch(() => {});
-      await once(server, "request");
-      other.evaluate(() => tab.commitRandomNotes(1, 0)).catch(() => {});
-      await expect.poll(() => getState(other), { timeout: 15_000 }).toMatchObject({ pendingCount: 1 });
-    });
+    expectFailure(
+      "K25",
+      "a tab that is stopped inside a transaction blocks no other tab's commit",
+      /the other tab's state/,
+      async () => {
+        const [storeId, server] = [createStoreId(), createServer()];
+        const [stopped, other] = [await openTab(storeId), await openTab(storeId)];
+        onTestFinished(() => server.close().closeAllConnections());
+        const blocking = stopped.evaluate(
+          (url) => {
+            const { commit } = IDBTransaction.prototype;
+            IDBTransaction.prototype.commit = function () {
+              // Under load, a transaction on "terms" alone can precede the commit, and blocks no other tab's.
+              if (this.mode === "readwrite" && this.objectStoreNames.contains("pending")) {
+                IDBTransaction.prototype.commit = commit;
+                const request = new XMLHttpRequest();
+                request.open("GET", url, false);
+                request.send();
+              }
+              commit.call(this);
+            };
+            return tab.commitRandomNotes(1, 0);
+          },
+          await listenOnLoopback(server),
+        );
+        blocking.catch(() => {});
+        await once(server, "request");
+        other.evaluate(() => tab.commitRandomNotes(1, 0)).catch(() => {});
+        await expect
+          .poll(() => getState(other), { timeout: 15_000, message: "the other tab's state" })
+          .toMatchObject({ pendingCount: 1 });
+      },
+    );
 });

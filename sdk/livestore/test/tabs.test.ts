@@ -7,6 +7,7 @@ import { build, type InlineConfig, type PreviewServer, preview } from "vite";
 import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { launchChromium, shouldSkipBrowserTests } from "../../client/test/support/browser.js";
 import { launchFirefox } from "../../client/test/support/firefox.js";
+import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { createStoreId, createTexts, events, openDevice, readServerNotes } from "./support/device.js";
 
@@ -408,6 +409,24 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
       await page.evaluate((texts) => tab.commitNotes(texts), expected.slice(-1));
       await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(expected);
     }
+  });
+
+  expectFailure("K539", "a commit after the shared worker's crash is refused or stored", /commit is lost/, async () => {
+    const storeId = createStoreId();
+    const openTab = await launchBrowser(storeId);
+    const [firstPage, page] = [await openTab(), await openTab()];
+    const listNotes = () => page.evaluate(() => tab.listNotes()).catch(String);
+    const crash = firstPage.waitForEvent("crash");
+    (await firstPage.context().newCDPSession(firstPage)).send("Page.crash").catch(() => {});
+    await crash;
+    await page.evaluate(() => tab.commitImmediately(["a"])).catch(() => {});
+    const notes = await listNotes();
+    if (!Array.isArray(notes) || !notes.includes("a")) return;
+    await expect.poll(listNotes).toContain("has been shut down");
+    await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, {}] as const);
+    await page.evaluate(() => tab.commitNotes(["b"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toContain("b");
+    expect(await readServerNotes(storeId, [node.url]), "the commit is lost").toContain("a");
   });
 
   test("a tab stays open after the shared worker of another build has taken the termination lock", async () => {

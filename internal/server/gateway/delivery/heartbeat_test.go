@@ -61,7 +61,7 @@ func TestQuietStoreGetsHeartbeatsOnlyAfterSilence(t *testing.T) {
 
 // A device's state is live until the ExpiryTime of its tracker. maxLiveDuration is that of a store with recent events.
 func TestKnownBugIdleStoreDetectsADeadConnectionLikeAnActiveOne(t *testing.T) {
-	knownbug.ExpectFailure(t, "K479")
+	knownbug.ExpectFailure(t, "K479", "the longest time in the state live")
 	const maxLiveDuration = activeHeartbeatInterval + 2*time.Second
 	now, schedule := startTime, newHeartbeatSchedule(startTime)
 	schedule.headAge = 4 * time.Second

@@ -1,14 +1,25 @@
 import { test } from "vitest";
 
-/** Declares a test that asserts the behavior that the open bug `bugId` breaks. Only `make test-known-bugs` runs it. */
-export function expectFailure(bugId: string, name: string, run: () => Promise<void> | void, timeoutMs?: number): void {
+/**
+ * Declares a test that asserts the behavior that the open bug `bugId` breaks. Only `make test-known-bugs` runs it.
+ * It fails if `run` throws an error that does not match `symptom`.
+ */
+export function expectFailure(
+  bugId: string,
+  name: string,
+  symptom: RegExp,
+  run: () => Promise<void> | void,
+  timeoutMs?: number,
+): void {
   test.runIf(process.env.LINEAL_KNOWN_BUGS)(`known bug ${bugId}: ${name}`, { timeout: timeoutMs }, async (context) => {
-    context.onTestFinished(({ task }) => {
-      const result = task.result?.errors?.length
-        ? "failed as expected"
-        : "PASSED; if the bug is fixed, remove the mark";
-      console.log(`known bug ${bugId}: "${name}" ${result}`);
-    });
-    await run();
+    const printResult = (result: string) => console.log(`known bug ${bugId}: "${name}" ${result}`);
+    context.onTestFailed(() => printResult(`FAILED FOR ANOTHER REASON than ${symptom}`));
+    try {
+      await run();
+      printResult("PASSED; if the bug is fixed, remove the mark");
+    } catch (error) {
+      if (!symptom.test(String(error))) throw error;
+      printResult("failed as expected");
+    }
   });
 }
