@@ -1,6 +1,6 @@
 # K620: replacing the peer authority fails pushes
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the archive's uploads and of credentials.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause** (commit 97bde3cf). A replaced certificate does not renew the open connections, so all of them still have the old one. Since 91069adc, the removal of its authority closes them all at once, with their requests (`internal/server/peer/trust.go:18`).
 
-**Script.** [`repro/services/authority-rotation-fails-requests`](../repro/services/authority-rotation-fails-requests/README.md)
+**Script.** `services/authority-rotation-fails-requests`
+
+**Fix.** The end that has lost its trust asks for a renewal. The sender writes what it has, half-closes, waits for the receiver's close and reconnects, so nothing in flight is lost. A connection that has not ended after 1 s is closed.
+
+**Test.** `TestChangeOfTheAuthorityLosesNoMessage`.

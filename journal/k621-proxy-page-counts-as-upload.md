@@ -1,6 +1,6 @@
 # K621: a proxy's page counts as an uploaded pack, and the archive stays damaged
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the archive's uploads and of credentials.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause** (commit 97bde3cf). `Put` accepts any status 200, whereas `Replace` requires an ETag (`internal/server/objectstore/s3.go:148`). The check for a proxy's page covers only GET (`s3response.go:36`). The manifest then names a pack that was never stored.
 
-**Script.** [`repro/services/proxy-page-counts-as-upload`](../repro/services/proxy-page-counts-as-upload/README.md)
+**Script.** `services/proxy-page-counts-as-upload`
+
+**Fix.** Every write needs an ETag in its response, and no successful response for an object may be an HTML page.
+
+**Test.** `TestSuccessOfAProxyIsNoUpload`.

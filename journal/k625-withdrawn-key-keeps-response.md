@@ -1,6 +1,6 @@
 # K625: a response continues after its token's key is withdrawn
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the archive's uploads and of credentials.
 
@@ -8,4 +8,8 @@ Status: open
 
 **Cause** (commit 97bde3cf). `pacedWriter` knows only the token's expiry, and not its key or the request's context (`internal/server/httpapi/transfer.go:137`). So it finishes the buffer that it has begun. 0.4.0 ended no request at a withdrawal.
 
-**Script.** [`repro/services/withdrawn-key-keeps-response`](../repro/services/withdrawn-key-keeps-response/README.md)
+**Script.** `services/withdrawn-key-keeps-response`
+
+**Fix.** The writer of a response knows its token's key. It checks that before each chunk, and every 3 s while a chunk is blocked.
+
+**Test.** `TestWithdrawnKeyEndsOpenStreamsAndConnections`.

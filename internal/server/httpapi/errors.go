@@ -8,7 +8,6 @@ import (
 	"math"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
@@ -81,12 +80,12 @@ func getRetryAfterS(failure *apiwire.Error) int {
 
 // WriteJSON responds with value and the status 200.
 func WriteJSON(response http.ResponseWriter, value any) {
-	WriteJSONUntil(response, value, time.Time{})
+	writeJSONStatus(pacedWriter{ResponseWriter: response}, http.StatusOK, value)
 }
 
-// WriteJSONUntil is WriteJSON for a large value, whose transfer ends when its token expires.
-func WriteJSONUntil(response http.ResponseWriter, value any, expiresAt time.Time) {
-	writeJSONStatus(pacedWriter{ResponseWriter: response, expiresAt: expiresAt}, http.StatusOK, value)
+// WriteJSONUntil is WriteJSON for a large value, whose transfer ends with grant.
+func WriteJSONUntil(response http.ResponseWriter, value any, grant *auth.Grant) {
+	writeJSONStatus(pacedWriter{ResponseWriter: response, expiresAt: grant.ExpiresAt, key: grant.Key}, http.StatusOK, value)
 }
 
 func writeJSONStatus(response pacedWriter, status int, value any) {

@@ -60,7 +60,7 @@ func (s *Server) serveSchema(_ context.Context, current *exchange) error {
 		result.Schema = schema.Document
 	}
 	if err == nil {
-		WriteJSONUntil(current.response, result, current.expiresAt)
+		WriteJSONUntil(current.response, result, current.grant)
 	}
 	return err
 }

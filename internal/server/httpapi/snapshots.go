@@ -121,7 +121,7 @@ func (s *Server) serveManifest(ctx context.Context, current *exchange) error {
 	if latest.Snapshot != nil {
 		latest.HeadSeq = max(head.Seq, latest.Snapshot.Cursor.Seq)
 	}
-	WriteJSONUntil(current.response, latest, current.expiresAt)
+	WriteJSONUntil(current.response, latest, current.grant)
 	return nil
 }
 
@@ -245,7 +245,7 @@ func (s *Server) serveDrops(ctx context.Context, current *exchange) error {
 	}
 	drops, err := s.config.Snapshots.FindDrops(ctx, current.storeID, events)
 	if err == nil {
-		WriteJSONUntil(current.response, apiwire.DropResponse{Drops: append([]apiwire.Drop{}, drops...)}, current.expiresAt)
+		WriteJSONUntil(current.response, apiwire.DropResponse{Drops: append([]apiwire.Drop{}, drops...)}, current.grant)
 	}
 	return err
 }
@@ -264,7 +264,7 @@ func (s *Server) serveOutcomes(ctx context.Context, current *exchange) error {
 	}
 	outcomes, err := s.config.Snapshots.FindOutcomes(ctx, read.LogID, read.start, events)
 	if err == nil {
-		WriteJSONUntil(current.response, apiwire.OutcomeResponse{Outcomes: append([]apiwire.LoggedEvent{}, outcomes...)}, current.expiresAt)
+		WriteJSONUntil(current.response, apiwire.OutcomeResponse{Outcomes: append([]apiwire.LoggedEvent{}, outcomes...)}, current.grant)
 	}
 	return err
 }
@@ -280,7 +280,7 @@ func (s *Server) serveEventCount(ctx context.Context, current *exchange) error {
 	}
 	events, err := s.config.Snapshots.CountClientEvents(ctx, read.LogID, read.start, read.Filter.ClientIDs)
 	if err == nil {
-		WriteJSONUntil(current.response, apiwire.EventCount{Events: &events}, current.expiresAt)
+		WriteJSONUntil(current.response, apiwire.EventCount{Events: &events}, current.grant)
 	}
 	return err
 }
@@ -292,7 +292,7 @@ func (s *Server) serveMarks(ctx context.Context, current *exchange) error {
 	}
 	seqs, err := s.config.Snapshots.ListMarks(ctx, current.storeID)
 	if err == nil {
-		WriteJSONUntil(current.response, apiwire.Marks{Seqs: append([]uint64{}, seqs...)}, current.expiresAt)
+		WriteJSONUntil(current.response, apiwire.Marks{Seqs: append([]uint64{}, seqs...)}, current.grant)
 	}
 	return err
 }

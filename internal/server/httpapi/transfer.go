@@ -16,6 +16,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
+	"github.com/wistera/lineal/internal/server/auth"
 )
 
 const (
@@ -81,11 +82,11 @@ func ReadBody(request *http.Request, maxSize int, reservation *memory.Reservatio
 	return readBody(request, maxSize, reservation)
 }
 
-// WriteJSONText responds with body and the status 200. The transfer ends at expiresAt, unless that is zero.
-func WriteJSONText(response http.ResponseWriter, body []byte, expiresAt time.Time) {
+// WriteJSONText responds with body and the status 200. The transfer ends with grant.
+func WriteJSONText(response http.ResponseWriter, body []byte, grant *auth.Grant) {
 	setContentHeaders(response, jsonContentType)
 	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	_, _ = pacedWriter{ResponseWriter: response, expiresAt: expiresAt}.Write(body) // It fails only if the client is gone.
+	_, _ = pacedWriter{ResponseWriter: response, expiresAt: grant.ExpiresAt, key: grant.Key}.Write(body) // It fails only if the client is gone.
 }
 
 // readBody reserves memory as bytes arrive, so that a mere Content-Length costs nothing.
@@ -119,8 +120,9 @@ type pacedWriter struct {
 	http.ResponseWriter
 	// isContended, unless it is nil, reports whether others wait for the response's memory.
 	isContended func() bool
-	// expiresAt, unless it is zero, ends the transfer.
+	// expiresAt, unless it is zero, ends the transfer, and so does the withdrawal of key.
 	expiresAt time.Time
+	key       *auth.KeyStatus
 }
 
 func (w pacedWriter) Write(data []byte) (writtenSize int, err error) {
@@ -134,8 +136,8 @@ func (w pacedWriter) Write(data []byte) (writtenSize int, err error) {
 }
 
 func (w pacedWriter) writeChunk(chunk []byte) (int, error) {
-	if err := CheckTokenExpiry(w.expiresAt); err != nil {
-		return 0, err
+	if CheckTokenExpiry(w.expiresAt) != nil || w.key.IsWithdrawn() {
+		return 0, errTokenExpired
 	}
 	controller, writeDeadline := http.NewResponseController(w.ResponseWriter), time.Now().Add(stallTimeout)
 	if len(chunk) > unreservedSize {
@@ -143,9 +145,9 @@ func (w pacedWriter) writeChunk(chunk []byte) (int, error) {
 		writeDeadline = deadline.Earliest(writeDeadline, w.expiresAt)
 	}
 	_ = controller.SetWriteDeadline(writeDeadline) // If the connection is closed, the write fails too.
-	if w.isContended != nil {
+	if w.isContended != nil || w.key != nil && len(chunk) > unreservedSize {
 		stop := callPeriodically(contendedStallTimeout, func() {
-			if w.isContended() {
+			if w.key.IsWithdrawn() || w.isContended != nil && w.isContended() {
 				_ = controller.SetWriteDeadline(time.Now())
 			}
 		})
@@ -179,6 +181,9 @@ func callPeriodically(interval time.Duration, action func()) (stop func()) {
 // newBodyWriter returns a writer for a buffer of size bytes.
 func (e *exchange) newBodyWriter(size int) pacedWriter {
 	writer := pacedWriter{ResponseWriter: e.response, expiresAt: e.expiresAt}
+	if e.grant != nil && !e.expiresAt.IsZero() {
+		writer.key = e.grant.Key
+	}
 	if size > unreservedSize {
 		writer.isContended = e.responseMemory.IsContended
 	}

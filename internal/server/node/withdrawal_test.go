@@ -6,8 +6,10 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +20,9 @@ import (
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/auth"
 	"github.com/wistera/lineal/internal/server/node"
 )
@@ -42,16 +47,25 @@ func TestWithdrawnKeyEndsOpenStreamsAndConnections(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
-	openStream := func(token string) *http.Response {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, cluster.URL(0)+"/v1/stores/crew/stream", nil)
+	// With a fixed receive buffer, the node cannot send a large response before it is read.
+	transport := &http.Transport{DisableCompression: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return connection, connection.(*net.TCPConn).SetReadBuffer(64 << 10)
+	}}
+	defer transport.CloseIdleConnections()
+	openResponse := func(path, token string) *http.Response {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, cluster.URL(0)+"/v1/stores/"+path, nil)
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+token)
-		response, err := http.DefaultClient.Do(request)
+		response, err := transport.RoundTrip(request)
 		require.NoError(t, err)
 		return response
 	}
 	token := signToken("leaked")
-	stream := openStream(token)
+	stream := openResponse("crew/stream", token)
 	defer stream.Body.Close()
 	require.Equal(t, http.StatusOK, stream.StatusCode)
 	device, err := client.Open(client.Options{
@@ -62,11 +76,22 @@ func TestWithdrawnKeyEndsOpenStreamsAndConnections(t *testing.T) {
 	defer device.Close()
 	require.NoError(t, device.WaitUntilSynced(ctx))
 
+	api, err := apiclient.New(apiclient.Config{URLs: cluster.URLs(), GetToken: func(context.Context) (string, error) { return token, nil }})
+	require.NoError(t, err)
+	photo := eventlog.Event{ID: "a", Type: "t", Data: []byte(`"` + strings.Repeat("x", 1_000_000) + `"`)}
+	_, err = api.Push(ctx, "photos", apiwire.Push{ClientID: "c", Events: []eventlog.Event{photo}})
+	require.NoError(t, err)
+	page := openResponse("photos/events", token)
+	defer page.Body.Close()
+	require.Equal(t, http.StatusOK, page.StatusCode)
+
 	keys.Store("")
 	// An unknown key makes the node fetch the set.
-	require.NoError(t, openStream(signToken("unknown")).Body.Close())
+	require.NoError(t, openResponse("crew/stream", signToken("unknown")).Body.Close())
 	text, err := io.ReadAll(stream.Body)
 	require.NoError(t, err)
 	assert.Contains(t, string(text), "unauthenticated")
+	_, err = io.Copy(io.Discard, page.Body)
+	assert.Error(t, err, "the whole page arrived")
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Error(t, device.Status().LastError) }, testcluster.Timeout, 10*time.Millisecond)
 }

@@ -139,7 +139,9 @@ func (b *s3Bucket) writeObject(ctx context.Context, key string, data []byte, opt
 	options.DisableContentSha256 = true
 	err = b.runRequest(ctx, len(data), func(ctx context.Context) error {
 		info, err := b.client.PutObject(ctx, b.name, b.prefix+key, bytes.NewReader(data), int64(len(data)), base64.StdEncoding.EncodeToString(hash[:]), "", options)
-		version = info.ETag
+		if version = info.ETag; err == nil && version == "" {
+			return errors.New("the response has no ETag, so it may be a proxy's")
+		}
 		return err
 	})
 	return version, err
@@ -168,8 +170,6 @@ func (b *s3Bucket) Replace(ctx context.Context, key string, data []byte, version
 		default:
 			err = ErrConflict
 		}
-	} else if err == nil && newVersion == "" {
-		err = errors.New("the response has no ETag")
 	}
 	return newVersion, wrapError(b, "replace", key, err)
 }

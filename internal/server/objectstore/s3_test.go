@@ -150,6 +150,12 @@ func TestResponseOfAProxyIsNoDamage(t *testing.T) {
 	}
 }
 
+func TestSuccessOfAProxyIsNoUpload(t *testing.T) {
+	t.Parallel()
+	bucket := startProxy(t, func(http.ResponseWriter, *http.Request) {}).OpenBucket(t, "")
+	require.ErrorContains(t, bucket.Put(t.Context(), "key", []byte("content")), "proxy")
+}
+
 func TestRefusalOfTheCurrentETagIsNoConflict(t *testing.T) {
 	server := testbucket.StartServer(t)
 	bucket := server.OpenBucket(t, "")

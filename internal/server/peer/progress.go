@@ -13,6 +13,8 @@ const (
 	replyProgress
 	// replyPartialFrame is replyProgress without a complete frame since the previous report.
 	replyPartialFrame
+	// replyRenewal asks the sender to finish the connection and open another.
+	replyRenewal
 )
 
 // A report needs minProgressSize new bytes, and follows the previous one by at least progressInterval.

@@ -60,7 +60,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 				if t.recordContact(hello); hello.Class == ClassBulk {
 					source.size = t.getBulkCounter(hello.From)
 				}
-				defer t.watchCertificate(connection, hello.From)()
+				defer t.watchCertificate(connection, hello.From, func() { _, _ = connection.Write([]byte{replyRenewal}) })()
 				err = t.receiveMessages(hello, connection, reader, source)
 				t.config.Logger.Debug("connection from peer ended", "peer", hello.From, "lane", hello.Class, "error", err)
 			}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -220,7 +221,7 @@ func (s *sender) reportFailure(err error) {
 	s.transport.config.Handler.OnUnreachable(s.nodeID, s.class)
 }
 
-// writeFrames sends the queue until connection fails or, with a nil result, is idle.
+// writeFrames sends the queue until connection fails or, with a nil result, is idle or must be renewed.
 func (s *sender) writeFrames(connection net.Conn) error {
 	counters := &s.transport.Counters
 	counters.OpenConnections.Add(1)
@@ -229,9 +230,10 @@ func (s *sender) writeFrames(connection net.Conn) error {
 	ctx, cancel := context.WithCancelCause(s.transport.ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { connection.Close() })
-	defer s.transport.watchCertificate(connection, s.nodeID)()
+	needsRenewal := make(chan struct{}, 1)
+	defer s.transport.watchCertificate(connection, s.nodeID, func() { signal(needsRenewal) })()
 	var outstandingPing atomic.Pointer[ping]
-	s.transport.goroutines.Go(func() { cancel(s.readPongs(connection, &outstandingPing)) })
+	s.transport.goroutines.Go(func() { cancel(s.readPongs(connection, &outstandingPing, needsRenewal)) })
 
 	idleTicker := time.NewTicker(idleTimeout)
 	defer idleTicker.Stop()
@@ -254,6 +256,10 @@ func (s *sender) writeFrames(connection net.Conn) error {
 				return nil
 			}
 			continue
+		case <-needsRenewal:
+			if secured, isSecured := connection.(*tls.Conn); isSecured {
+				return s.finishConnection(ctx, secured)
+			}
 		case <-s.queued:
 		}
 		// Read after takeQueue, the flag could cover a message that is still queued.
@@ -297,7 +303,7 @@ func (s *sender) renewDeadlines(connection net.Conn, hasOutstandingPing bool) er
 }
 
 // readPongs returns when the peer closes connection, or neither answers a ping nor reports progress in time.
-func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[ping]) error {
+func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[ping], needsRenewal chan struct{}) error {
 	minRoundTrip := s.transport.pingTimeouts[s.class]
 	var pong [1]byte
 	// ignoredEviction is the eviction under which the latest reply, a report of progress, renewed no deadline, or 0.
@@ -308,6 +314,10 @@ func (s *sender) readPongs(connection net.Conn, outstandingPing *atomic.Pointer[
 				s.discardedEviction.Store(ignoredEviction)
 			}
 			return fmt.Errorf("wait for the answer to a ping: %w", err)
+		}
+		if pong[0] == replyRenewal {
+			signal(needsRenewal)
+			continue
 		}
 		if ignoredEviction = 0; pong[0] != replyPong {
 			if eviction := s.transport.EvictionNumber.Load(); s.class == ClassLive && eviction > s.discardedEviction.Load() {

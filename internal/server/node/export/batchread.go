@@ -89,7 +89,7 @@ func (r *batchReader) serveBatch(response http.ResponseWriter, request *http.Req
 		return err
 	}
 	reservation.Resize(cap(page))
-	httpapi.WriteJSONText(response, page, grant.ExpiresAt)
+	httpapi.WriteJSONText(response, page, grant)
 	return nil
 }
 

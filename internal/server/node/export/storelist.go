@@ -95,7 +95,7 @@ func (s *storeLister) servePage(response http.ResponseWriter, request *http.Requ
 		if len(page.Stores) > 0 || page.HasMore || page.Relisted != nil || !cursor.IsFeed || time.Until(endTime) < storePollInterval {
 			page.Cursor = cursor.String()
 			reservation.Resize(2*len(page.Cursor) + pollStoreSize*len(page.Stores))
-			httpapi.WriteJSONUntil(response, page, grant.ExpiresAt)
+			httpapi.WriteJSONUntil(response, page, grant)
 			return nil
 		}
 		reservation.Release()
