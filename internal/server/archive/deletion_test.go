@@ -147,6 +147,26 @@ func TestStoreIsCompleteOnlyAfterTheBarrierAndInTheBucket(t *testing.T) {
 	})
 }
 
+func TestChecksOfSeveralStoresDoNotStarveEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, storeIDs := newWorld(t, 1), []string{"first", "second"}
+		w.electLeader()
+		for _, storeID := range storeIDs {
+			w.commitEvents(storeID, 3, 0)
+		}
+		time.Sleep(time.Minute)
+		for _, isExpected := range []bool{false, true} {
+			for _, storeID := range storeIDs {
+				progress, err := w.leader.Load().archiver.CheckStore(0, storeID, storage.EntryID{Index: 3, Term: 1})
+				require.NoError(t, err)
+				require.Equal(t, isExpected, progress.IsComplete, storeID)
+				// The requested upload ends before the other store's check.
+				time.Sleep(time.Second)
+			}
+		}
+	})
+}
+
 // loseDeletion deletes the store "crew", and after pause continues from a disk that has only its first 100 events.
 func (w *world) loseDeletion(pause time.Duration) {
 	w.electLeader()

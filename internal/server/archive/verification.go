@@ -1,23 +1,30 @@
 package archive
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/wistera/lineal/internal/storage"
 )
 
-// verification is the result of the latest upload that CheckStore has requested.
+// storeResultLifetime exceeds the time between two calls of CheckStore for one deletion.
+const storeResultLifetime = time.Minute
+
+// verification holds the uploads that CheckStore has requested.
 type verification struct {
 	// requestedIDs lists the stores for which the next one is requested.
 	requestedIDs []string
+	// results outlasts the uploads for other stores, which would otherwise starve a deletion.
+	results map[string]storeResult
+}
+
+// storeResult is that of the latest upload that was requested for a store.
+type storeResult struct {
+	endTime time.Time
 	// appliedIndex is an entry that the replica had applied before the upload.
 	appliedIndex uint64
-	storeIDs     []string
-	// err is the failure of the whole upload. Without one, the archive has all of storeIDs but those of backlog.
-	err     error
-	backlog map[string]error
+	isComplete   bool
+	err          error
 }
 
 // StoreProgress answers CheckStore.
@@ -37,12 +44,11 @@ func (a *Archiver) CheckStore(partition uint64, storeID string, barrier storage.
 		return progress, ErrNotLeader
 	}
 	var err error
-	if latest := &task.verification; latest.appliedIndex >= barrier.Index && slices.Contains(latest.storeIDs, storeID) {
-		storeErr, isInBacklog := latest.backlog[storeID]
-		if progress.IsComplete = latest.err == nil && !isInBacklog; progress.IsComplete {
+	if latest, isFound := task.verification.results[storeID]; isFound && latest.appliedIndex >= barrier.Index {
+		if progress.IsComplete = latest.isComplete; progress.IsComplete {
 			return progress, nil
 		} else if task.uploads.getLastingError() != nil {
-			err = cmp.Or(latest.err, storeErr)
+			err = latest.err
 		}
 	}
 	if !slices.Contains(task.verification.requestedIDs, storeID) {
@@ -65,15 +71,25 @@ func (t *partitionTask) uploadAndVerify(startTime time.Time) (storeErr, err erro
 	if err != nil {
 		return nil, err
 	}
-	backlog := map[string]error{}
 	if storeErr, err = t.uploadOnce(startTime, storeIDs...); err == nil {
 		err = t.writer.checkManifest(t.ctx)
-		for storeID := range t.writer.backlog {
-			backlog[storeID] = t.writer.storeErrs[storeID]
+	}
+	results := map[string]storeResult{}
+	for _, storeID := range storeIDs {
+		result := storeResult{endTime: time.Now(), appliedIndex: applied.Index, err: err}
+		if err == nil {
+			_, isInBacklog := t.writer.backlog[storeID]
+			result.isComplete, result.err = !isInBacklog, t.writer.storeErrs[storeID]
 		}
+		results[storeID] = result
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.verification = verification{t.verification.requestedIDs, applied.Index, storeIDs, err, backlog}
+	for storeID, earlier := range t.verification.results {
+		if _, isReplaced := results[storeID]; !isReplaced && time.Since(earlier.endTime) < storeResultLifetime {
+			results[storeID] = earlier
+		}
+	}
+	t.verification.results = results
 	return storeErr, err
 }
