@@ -10,6 +10,6 @@ Status: fixed
 
 **Script.** `services/proxy-page-counts-as-upload`
 
-**Fix.** Every write needs an ETag in its response, and no successful response for an object may be an HTML page.
+**Fix.** Every write needs an ETag in its response. Its content type is not checked, because a service may give any to an empty body.
 
 **Test.** `TestSuccessOfAProxyIsNoUpload`.

@@ -33,8 +33,9 @@ func checkResponse(response *http.Response) error {
 		}{bytes.NewReader(body), response.Body}
 	case status == http.StatusPartialContent && response.Header.Get("Content-Range") == "":
 		return errors.New("the response has status 206 but no Content-Range")
-	case status < http.StatusMultipleChoices && response.Request.URL.RawQuery == "" && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html"):
-		return errors.New("the response is an HTML page, so it may be a proxy's")
+	case status < http.StatusMultipleChoices && response.Request.Method == http.MethodGet && response.Request.URL.RawQuery == "" &&
+		strings.HasPrefix(response.Header.Get("Content-Type"), "text/html"):
+		return errors.New("the response is an HTML page instead of the object, so it may be a proxy's")
 	}
 	return nil
 }
