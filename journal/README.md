@@ -24,6 +24,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [The boundaries of atomic commits in event IDs](event-id-boundaries.md)
 - [The deduplication index](deduplication.md)
 - [Conflicts for any base](conflict-index.md)
+- [Progress in the rebase queue](queue-progress.md)
 
 ### Replication and failures
 
@@ -40,6 +41,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [Replica sets](replica-sets.md)
 - [Degraded nodes](degraded-nodes.md)
 - [The devices of a lost node](lost-node.md)
+- [Growth of a single node needs an assertion](growth-needs-an-assertion.md)
 
 ### Storage and backups
 
@@ -53,6 +55,11 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [The archive](archive.md)
 - [Eviction](eviction.md)
 - [A takeover that does not copy the history](takeover-from-summaries.md)
+- [The generation of a store](store-generation.md)
+- [Conditional deletions](conditional-deletion.md)
+- [What a purge depends on](purge-conditions.md)
+- [When the archive's deletion ends](archived-deletion.md)
+- [What a restore returns while a store's timeline changes](restore-point.md)
 
 ### A node's cost and latency
 
@@ -114,6 +121,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [Can a view snapshot outlive its history?](view-snapshot-history.md)
 - [Topics](topics.md)
 - [Topics in the TypeScript SDK, and the server's remainder](topics-typescript.md)
+- [The topics of a device's own events](own-topics.md)
 
 ### Devices
 
@@ -185,7 +193,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K8](k008-upgraded-storage-reports-has-synced.md) | fixed | A storage of release 0.1.0 reported `hasSynced` during its first sync |
 | [K9](k009-view-older-than-pending-commit.md) | fixed | After a reload, the view could be older than the one on which a pending commit was made |
 | [K10](k010-second-history-after-empty-start.md) | fixed | Initial nodes that started empty acknowledged a second history |
-| [K11](k011-old-disks-on-a-majority.md) | detected | Old disk copies on a majority, or empty disks on all nodes, went unnoticed |
+| [K11](k011-old-disks-on-a-majority.md) | impossible to prevent | Old disk copies on a majority, or empty disks on all nodes, went unnoticed |
 | [K12](k012-old-disk-beside-wiped-voter.md) | fixed | An old disk beside a wiped former voter revived a stale history |
 | [K13](k013-recovered-event-dropped-after-timeout.md) | fixed | An acknowledged event is dropped if its dependency returns after 1 to 24 hours |
 | [K14](k014-refusal-repeated-as-drop.md) | fixed | After a crash, a refusal is reported again as a drop |
@@ -219,7 +227,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K42](k042-checkpoint-past-callback.md) | fixed | A Go device permanently lacks events after a kill during a snapshot download |
 | [K43](k043-backup-splits-refusal.md) | fixed | After a restore, every backup failed, the scan stopped the partition, and `accept-data-loss` erased it |
 | [K44](k044-assert-leaves-one-copy.md) | fixed | A true `assert-disk-current` and one lost disk emptied most stores |
-| [K45](k045-assert-revives-old-history.md) | fixed | After `assert-disk-current`, the missing node revived the earlier history |
+| [K45](k045-assert-revives-old-history.md) | **partly fixed** | After `assert-disk-current`, the missing node revived the earlier history |
 | [K46](k046-grown-node-old-disk.md) | fixed | A disk copy from before a single node grew overwrote the cluster's history |
 | [K47](k047-join-with-foreign-directory.md) | fixed | `--join` served the data directory of another cluster |
 | [K48](k048-second-data-loss-stale-relay.md) | fixed | After a second `accept-data-loss`, a node served the lost history |
@@ -484,7 +492,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K308](k308-livestore-tab-with-another-token.md) | fixed | A LiveStore tab with another token shuts down when the leader's tab closes |
 | [K309](k309-livestore-snapshot-lock-remains.md) | fixed | A kill after a guarded open leaves a LiveStore database locked |
 | [K310](k310-livestore-ignores-marks.md) | fixed | A LiveStore device does not pass a marked event |
-| [K311](k311-deleted-directory-keeps-acknowledging.md) | fixed | A node keeps acknowledging after its data directory was deleted |
+| [K311](k311-deleted-directory-keeps-acknowledging.md) | **partly fixed** | A node keeps acknowledging after its data directory was deleted |
 | [K312](k312-sealed-block-missing-after-kill.md) | fixed | A sealed block's URL gets 404 after a crash |
 | [K313](k313-feed-head-decreases-during-upgrade.md) | fixed | During an upgrade, a store's head in the change feed decreases |
 | [K314](k314-stopped-device-loses-connection.md) | fixed | A stopped device loses its connection while no replica answers |
@@ -654,5 +662,177 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K478](k478-gradual-overload-delays-all-stores.md) | **open** | A gradual overload delays all stores |
 | [K479](k479-live-outlasts-dead-connection.md) | **open** | In an idle store, the state `live` outlasts a dead connection by 22 s |
 | [K480](k480-full-disk-misses-deletions.md) | **open** | Deletions do not reach a lagging node with a full disk |
-| [K481](k481-offline-reload-discards-lost-events.md) | **open** | At a full quota, an offline reload discards events that a restore has lost |
+| [K481](k481-offline-reload-discards-lost-events.md) | fixed | At a full quota, an offline reload discards events that a restore has lost |
 | [K482](k482-busy-peers-hide-limited-links.md) | **open** | Busy peers hide a node's limited links |
+| [K483](k483-damaged-peer-file.md) | fixed | One flipped bit in the peer file keeps a node from ever voting again |
+| [K484](k484-livestore-new-tab-joins-old-leader.md) | fixed | A LiveStore tab of a new app version silently lacks events beside an old tab |
+| [K485](k485-livestore-null-args-become-object.md) | fixed | A restart turns a pending LiveStore event's null args into {}, which stops every device |
+| [K486](k486-livestore-nan-stops-all-devices.md) | fixed | A LiveStore commit with NaN is pushed as null, which stops every device |
+| [K487](k487-snapshot-hides-lost-own-events.md) | fixed | After a first sync from a snapshot, a recovery neither pushes nor counts the client's earlier events |
+| [K488](k488-takeover-purges-revived-store.md) | fixed | A takeover purges a revived store because of an old deletion marker |
+| [K489](k489-purge-during-revival-opens-empty-store.md) | fixed | A purge during `restore --store` reopens the store empty |
+| [K490](k490-resumed-revival-ignores-until.md) | fixed | After an interrupted revival, `--until` opens the store with later events |
+| [K491](k491-unjoined-seed-revives-old-disk.md) | fixed | A node that has yet to join lets one old disk start a second history |
+| [K492](k492-livestore-valid-commit-stays-failed.md) | fixed | A LiveStore commit that applies again is pushed as failed, and never takes effect |
+| [K493](k493-livestore-reverted-tables-lack-event.md) | fixed | A LiveStore state lacks an event for good after an app version returns to earlier tables |
+| [K494](k494-recovery-drops-topics.md) | fixed | A recovery after a reinstallation commits an event without its topics |
+| [K495](k495-recovery-reverts-replaced-topics.md) | fixed | A recovery commits a replaced event with its original topics |
+| [K496](k496-recovery-omits-removed-topics.md) | fixed | A recovery does not push the events of a topic that the device has left |
+| [K497](k497-revoked-event-is-not-kept.md) | fixed | An event of a revoked topic is deleted if the app ends before its checkpoint |
+| [K498](k498-go-refuses-widened-replacement.md) | fixed | Go refuses a widened replacement that TypeScript confirms |
+| [K499](k499-replaced-topics-cause-no-rollback.md) | fixed | A replacement of topics causes no rollback and no isReplaced |
+| [K500](k500-import-skips-other-topics.md) | fixed | An import accepts a store whose events have other topics or times |
+| [K501](k501-archive-keeps-earlier-topics.md) | fixed | The archive keeps the topics and times of removed events that are committed again |
+| [K502](k502-topic-stream-continues-after-renumbering.md) | fixed | A topic device's stream repeats sequence numbers after a recovery |
+| [K503](k503-go-topic-stream-resets-after-crash.md) | fixed | A Go topic device's stream repeats all events after a crash |
+| [K504](k504-commit-during-topic-change-is-invisible.md) | fixed | A commit during a change of topics is missing from the view |
+| [K505](k505-topic-cursor-gets-history-mismatch.md) | fixed | A storage that has never had topics answers a topic cursor with history_mismatch |
+| [K506](k506-empty-replica-blocks-exclusion.md) | fixed | An emptied node keeps a dead one from being excluded or removed |
+| [K507](k507-stale-cache-after-revival.md) | fixed | A slow read cached the events that a revival had removed |
+| [K508](k508-old-disk-serves-former-generation.md) | fixed | An old disk served a revived store's former events |
+| [K509](k509-cached-block-keeps-lost-topics.md) | fixed | A cached block kept lost topics and commit times |
+| [K510](k510-replica-reports-deletion-of-live-store.md) | fixed | A node that crashed during a revival called the live store deleted |
+| [K511](k511-backup-during-revival.md) | fixed | A backup during a revival held the store truncated and open |
+| [K512](k512-batch-read-during-revival.md) | fixed | `store-events` and the feed served a store whose revival had not ended |
+| [K513](k513-old-disk-stops-after-revival.md) | **partly fixed** | An old disk never caught up after a revival |
+| [K514](k514-accepted-loss-trusts-reused-numbers.md) | fixed | After an accepted loss, a reused sequence number was trusted |
+| [K515](k515-earlier-timeline-accepts-reused-numbers.md) | fixed | The revival of an earlier timeline accepted reused sequence numbers |
+| [K516](k516-incremental-snapshot-keeps-former-blocks.md) | fixed | An incremental snapshot kept the blocks of a former generation |
+| [K517](k517-merge-opens-half-restored-store.md) | fixed | A merge of damaged replicas opened a half-restored store |
+| [K518](k518-deletion-of-half-restored-store-opens-it.md) | fixed | The deletion of a half-restored store opened it for a moment |
+| [K519](k519-restore-deletes-first-push.md) | fixed | A restore deleted stores whose first push was just acknowledged |
+| [K520](k520-deletion-loses-unarchived-events.md) | fixed | `delete-store` destroyed events that the archive lacked (N5) |
+| [K521](k521-repeated-deletion-omits-warning.md) | fixed | A repeated `delete-store` omitted the warning about its failed upload |
+| [K522](k522-former-leader-confirms-upload.md) | fixed | A former leader reported a deletion's upload as complete |
+| [K523](k523-late-deletion-after-revival.md) | fixed | A delayed copy of `delete-store` deleted the revived store |
+| [K524](k524-upgraded-clusters-share-archive.md) | fixed | Two upgraded clusters counted as one owner of an archive |
+| [K525](k525-eviction-trusts-unsynced-manifest.md) | fixed | Nodes evicted events under a manifest that a power loss undid |
+| [K526](k526-clock-jump-purges-deleted-store.md) | fixed | One node's clock ended a grace period |
+| [K527](k527-accepted-loss-revives-purged-store.md) | fixed | An accepted loss revived a store whose evicted events were purged (N3) |
+| [K528](k528-successor-purges-evicted-events.md) | fixed | A successor purged the events that the former cluster had evicted (N3) |
+| [K529](k529-accepted-loss-erases-archived-deletion.md) | fixed | An accepted loss erased a deletion from the archive |
+| [K530](k530-interrupted-revival-is-never-purged.md) | fixed | An interrupted revival removed the deletion from the archive |
+| [K531](k531-deleted-empty-store-cannot-return.md) | fixed | Deleting a mistyped store ID blocked it for ever |
+| [K532](k532-early-revival-skips-erasure.md) | fixed | A revival just after a deletion cancelled the erasure |
+| [K533](k533-quota-blocks-revival.md) | fixed | A store that has reached its quota cannot be revived |
+| [K534](k534-concatenated-list-restores-deleted-store.md) | fixed | A concatenated `--deleted-stores` file brings a deleted store back |
+| [K537](k537-interrupted-loss-keeps-reused-numbers.md) | fixed | An interrupted `accept-data-loss` leaves reused numbers trusted |
+| [K538](k538-reset-after-conflict-trusts-reused-numbers.md) | fixed | A reset beside a conflicting history trusts reused numbers |
+| [K539](k539-livestore-tab-stalls-after-renderer-crash.md) | **partly fixed** | After one LiveStore tab crashes, the others silently store and sync nothing |
+| [K540](k540-interrupted-join-stops-first-node.md) | fixed | A crash during a join stops a growing cluster until an operator intervenes |
+| [K541](k541-conflicting-replica-acknowledges-events.md) | **partly fixed** | A replica of another history acknowledges events that no other replica stores |
+| [K542](k542-failed-sync-leaves-gap-in-log.md) | fixed | After a failed sync, a restart builds on a record that is not on the disk |
+| [K543](k543-upgrade-refuses-remounted-disks.md) | fixed | After an unmounted start during the upgrade, intact disks are refused for good |
+| [K544](k544-flipped-watermark-stops-partition.md) | fixed | One flipped bit in a watermark file stops a partition |
+| [K545](k545-failed-sync-corrupts-device-file.md) | fixed | A failed sync, a reopen and a power loss corrupt a device's file |
+| [K546](k546-silent-connection-stops-archive.md) | fixed | One silent connection stops the archive |
+| [K547](k547-blocked-credential-refresh-stops-archive.md) | fixed | A blocked refresh of credentials stops the archive and the shutdown |
+| [K548](k548-throttling-aborts-restore.md) | fixed | One second of throttling ends a restore |
+| [K549](k549-proxy-response-counts-as-damage.md) | fixed | A proxy's response counts as damage to the archive |
+| [K550](k550-refused-etag-blames-another-writer.md) | fixed | A service that refuses every If-Match is reported as another writer |
+| [K551](k551-double-slash-keeps-deleted-store.md) | fixed | A prefix with // keeps deleted stores in the bucket |
+| [K552](k552-empty-jwks-keeps-removed-key.md) | fixed | An empty JWKS keeps a withdrawn key valid |
+| [K553](k553-removed-authority-stays-trusted.md) | fixed | A node of a removed authority keeps replicating |
+| [K554](k554-batch-read-outlives-token.md) | fixed | A response outlives its token |
+| [K555](k555-refused-admin-request-is-not-logged.md) | fixed | Refused admin requests leave no record |
+| [K556](k556-url-token-lasts-six-minutes.md) | fixed | A token in a URL may last six minutes |
+| [K557](k557-future-since-returns-earlier-events.md) | fixed | A future `since` returns earlier events |
+| [K558](k558-outcomes-accepts-unknown-field.md) | fixed | A misspelled field gets the answer that no event is in the log |
+| [K559](k559-export-deletes-appended-lines.md) | fixed | `export -o` deletes lines that were appended to a finished export |
+| [K560](k560-push-commits-part-of-refused-file.md) | fixed | `push` commits part of a file that violates the schema |
+| [K561](k561-import-rewrites-commit-times.md) | fixed | `import` silently replaces valid commit times |
+| [K562](k562-size-with-decimal-comma.md) | fixed | `1,5GiB` is read as 15 GiB |
+| [K563](k563-synced-misses-commit-of-other-tab.md) | fixed | `waitUntilSynced` returns while another tab's commit is pending |
+| [K564](k564-pause-stalls-subscriptions.md) | fixed | A dialog or a suspension stalls subscriptions for twice as long |
+| [K565](k565-watch-skips-change-after-mutation.md) | fixed | `watch` skips a change after the app has modified its result |
+| [K566](k566-collection-stops-after-subscriber-error.md) | fixed | One exception stops a TanStack DB collection, which stays `ready` |
+| [K567](k567-board-shows-confirmed-change-as-rolled-back.md) | fixed | The board shows a confirmed change as rolled back |
+| [K568](k568-two-key-events-livelock.md) | fixed | Events with two conflict keys livelock a store |
+| [K569](k569-topic-writers-starve-store.md) | fixed | Topic devices on one key starve the whole store |
+| [K570](k570-returning-device-starves.md) | fixed | A returning device with a slow reducer never commits |
+| [K571](k571-probes-saturate-uplink.md) | fixed | Probes fill a mobile uplink, and the device starves |
+| [K572](k572-counter-starves-writers.md) | fixed | Writers of a counter wait 109 s |
+| [K573](k573-validating-reducer-starves-writers.md) | fixed | A validating reducer gets its device evicted |
+| [K574](k574-concurrent-pushes-lose-turn-position.md) | fixed | Two waiting pushes of one client reset each other's position |
+| [K575](k575-repeated-push-starves-behind-devices.md) | fixed | A repeated push loses its position behind devices |
+| [K576](k576-slow-http-client-holds-store.md) | fixed | One slow HTTP client holds a store 90% of the time |
+| [K577](k577-handover-cancels-turn.md) | fixed | A leader's handover cancels a granted turn |
+| [K578](k578-device-keeps-selection-after-import.md) | fixed | A device keeps its selection after an import with other topics |
+| [K579](k579-reader-keeps-selection-after-import.md) | **open** | An HTTP reader's topic cursor stays valid after an import with other topics |
+| [K580](k580-new-timeline-truncates-archived-store.md) | **partly fixed** | A new timeline truncated the archived store until it was uploaded again |
+| [K581](k581-overload-outruns-archive.md) | **partly fixed** | Under CPU overload, a working archive fell behind without bound |
+| [K582](k582-restore-omits-unarchived-events.md) | fixed | `restore --store` succeeded although the archive lacked selected events |
+| [K583](k583-shutdown-skips-uploads.md) | fixed | A shutdown skipped uploads |
+| [K584](k584-partial-restore-skips-partition.md) | fixed | One missing pack made a partial restore skip its partition (N2) |
+| [K585](k585-leader-change-resets-archive-lag.md) | fixed | A leader change reset the archive's reported lag |
+| [K586](k586-restore-returns-removed-events.md) | fixed | A restore of the cluster brought back the events that a revival had left out (N10) |
+| [K587](k587-backup-waits-beyond-archive-timeout.md) | fixed | A backup's request waited 14 s for a hanging archive |
+| [K588](k588-recovery-undoes-restore-until.md) | **partly fixed** | A device's recovery commits the events that `restore --until` has removed |
+| [K589](k589-export-misses-lost-store.md) | **partly fixed** | An export keeps the events of a lost store without an error |
+| [K590](k590-export-misses-restore-at-equal-head.md) | **partly fixed** | An export skips a restored store that has the same head again |
+| [K591](k591-revived-store-refuses-commits.md) | fixed | After a revival, devices stay stopped, or refuse commits while their status has no error |
+| [K592](k592-feed-hides-expired-token.md) | fixed | The feed and the export stall without an error after their token expires |
+| [K593](k593-batch-read-omits-large-event.md) | fixed | A batch read omits a large event from every response |
+| [K594](k594-delayed-mark-crosses-generation.md) | fixed | A delayed mark can name an event of the next generation |
+| [K595](k595-add-changes-failure-domain.md) | fixed | `admin add` with a member's address moves that member to another failure domain |
+| [K596](k596-five-replicas-wait-after-removal.md) | fixed | With two of five replicas down, removing a node does not end the waits |
+| [K597](k597-new-learner-counts-as-lost.md) | fixed | A removal and one lost disk stop a partition that has every event |
+| [K598](k598-revival-evicts-nothing.md) | fixed | A revival evicts nothing until it ends |
+| [K599](k599-upgraded-revival-stays-deleted-in-archive.md) | fixed | A revival across the upgrade stays deleted in the archive |
+| [K600](k600-refused-deletion-takes-effect.md) | fixed | A refused deletion takes effect later |
+| [K601](k601-archive-forgets-second-deletion.md) | fixed | The archive forgets the deletion of a store that was revived before |
+| [K602](k602-restored-store-stays-deleted-in-archive.md) | fixed | A store that `restore --store` has brought back stays deleted in the archive |
+| [K603](k603-disaster-undoes-restore-until.md) | fixed | After a disaster, a device undoes `restore --until` |
+| [K604](k604-block-url-stays-unavailable.md) | fixed | A block's permanent URL gets 503 for ever after the restore of another store |
+| [K605](k605-unrelated-revival-trusts-numbers.md) | fixed | A revival from an unrelated cluster trusts old sequence numbers |
+| [K606](k606-released-storage-lacks-own-events.md) | **open** | A recovery neither pushes nor counts own events that an earlier release did not keep |
+| [K607](k607-recovered-events-are-reordered.md) | **open** | Recovered events return in another order, so an older write can win |
+| [K608](k608-clone-commits-dropped-event-after-restore.md) | **open** | After a restore, a dropped or discarded event can still commit |
+| [K609](k609-shared-seed-address-revives-old-disk.md) | fixed | A seed address that leads to the node itself revives a disk from before the growth |
+| [K610](k610-reordered-seeds-revive-old-disk.md) | fixed | The same seeds in another order revive a disk from before the growth |
+| [K611](k611-reused-seed-address-revives-old-disk.md) | fixed | A new node at a retired seed's address revives a disk from before the growth |
+| [K612](k612-stalled-voter-hides-old-disk.md) | fixed | A voter's stalled disk lets any snapshot of the other voter pass as current |
+| [K613](k613-race-detector-crashes-in-archive-tests.md) | fixed | The race detector crashes in the archive's tests |
+| [K614](k614-other-keys-wait-for-counter.md) | **open** | Writers of other keys wait for a counter after one whole-store event |
+| [K615](k615-restore-hides-changed-topics.md) | **open** | A restore hides an import with other topics from a device |
+| [K616](k616-watch-crashes-on-shared-pointer.md) | fixed | Go's `Watch` crashes the app if a result points to a shared object |
+| [K617](k617-verify-compares-all-timelines.md) | fixed | `verify` compared each timeline of a store with all others |
+| [K618](k618-new-timeline-exceeds-loss-bound.md) | **open** | The first events of a large store's new timeline reach the archive late |
+| [K619](k619-pushes-outrun-slow-bucket.md) | **open** | Pushes can outrun a slow bucket |
+| [K620](k620-authority-rotation-fails-requests.md) | fixed | Replacing the peer authority fails pushes |
+| [K621](k621-proxy-page-counts-as-upload.md) | fixed | A proxy's page counts as an uploaded pack, and the archive stays damaged |
+| [K622](k622-shutdown-abandons-slow-upload.md) | **open** | A shutdown abandons an upload that makes progress |
+| [K623](k623-shutdown-gives-up-after-throttling.md) | **open** | One failed request ends a shutdown's uploads |
+| [K624](k624-paused-leader-resets-lag.md) | **open** | A former leader resets the archive's lag after a pause |
+| [K625](k625-withdrawn-key-keeps-response.md) | fixed | A response continues after its token's key is withdrawn |
+| [K626](k626-import-catch-up-exhausts-memory.md) | **open** | A node that missed an import exhausts its memory at every start |
+| [K627](k627-regex-format-exceeds-memory-budget.md) | **open** | 32 pushes of 21 KB take a node past 3 GiB |
+| [K628](k628-schema-check-stalls-other-stores.md) | **open** | One valid event blocks another tenant for 8 to 16 s |
+| [K629](k629-turn-queue-stalls-other-stores.md) | **open** | Writers that wait for a turn in one store stall all other stores |
+| [K630](k630-many-key-pushes-delay-other-stores.md) | **open** | Pushes with many conflict keys delay and fail other stores' pushes |
+| [K631](k631-cursor-checks-delay-other-stores.md) | **open** | Cursor checks share one FIFO semaphore |
+| [K632](k632-cold-batch-reads-fail-warm-reads.md) | **open** | Batch reads that wait for the archive make local ones fail |
+| [K633](k633-marked-event-deadlocks-topic-switch.md) | **open** | A marked event and a revoked topic stop a device permanently |
+| [K634](k634-upgrade-to-topic-token-stops-sync.md) | **open** | An app upgrade to topic tokens stops a device that has a pending whole-store event |
+| [K635](k635-many-pending-keys-block-topic-switch.md) | **open** | Over 1,024 pending keys under a revoked prefix stop a device permanently |
+| [K636](k636-count-in-rebase-exhausts-memory.md) | **open** | A count in `rebase` exhausts the memory, and no pending event uploads |
+| [K637](k637-topic-device-stays-stopped-after-restore.md) | **open** | A topic device stays stopped at an event that a restore has removed |
+| [K638](k638-marked-event-blocks-offline-topic-removal.md) | **open** | Removing a topic offline stops a device that has passed a marked event |
+| [K639](k639-added-topic-stops-sync-in-archive-outage.md) | **open** | Adding a topic during an archive outage stops a device's sync |
+| [K640](k640-background-sync-restarts-topic-download.md) | **open** | Background tasks never finish an added topic, and upload nothing |
+| [K641](k641-topics-option-fails-open-on-full-disk.md) | **open** | The option `topics` makes the open fail on a full disk |
+| [K642](k642-schema-integer-stops-go-devices.md) | **open** | `7.0` passes the schema and stops the example's Go reducer |
+| [K643](k643-quota-blocks-mark.md) | **open** | At a quota, the event that stops all devices cannot be marked |
+| [K644](k644-failing-callback-blocks-other-tabs.md) | **open** | An unfinished `onOutcome` blocks receipts and `waitUntilSynced` in the other tabs |
+| [K645](k645-livestore-pushes-to-silent-node.md) | **open** | LiveStore pushes to a hung node for 130 s while others write |
+| [K646](k646-go-topic-rebuild-blocks-commits.md) | **open** | In Go, the rebuild of a topic device blocks all commits and queries |
+| [K647](k647-no-offline-reads-after-leaving-topics.md) | **open** | A device that returns to the whole store retains no event for offline reads |
+| [K648](k648-stalled-response-is-cut-within-slack.md) | **open** | A response is cut within its 30 s of slack |
+| [K649](k649-single-node-exits-on-damaged-table.md) | **open** | One flipped bit in a table file stops a single node |
+| [K650](k650-bit-flip-stops-single-node.md) | **open** | One flipped bit keeps a single node from starting |
+| [K651](k651-damaged-options-file-is-never-repaired.md) | **open** | A node with a damaged OPTIONS file exits at every start |
+| [K652](k652-stalled-disks-raise-no-alert.md) | **open** | A total outage from stalled disks raises no alert |
+| [K653](k653-shared-failure-domain-is-unreported.md) | **open** | Two replicas share a failure domain, and nothing says so |
+| [K654](k654-disk-damage-raises-no-alert.md) | **open** | A disk that returns damaged data raises no alert in a replicated cluster |
+| [K655](k655-restore-omits-note-after-deletion.md) | **open** | Restore --store takes a store that was deleted without a copy for complete |
+| [K656](k656-concurrent-deletions-starve.md) | fixed | Concurrent deletions in one partition could wait for ever |

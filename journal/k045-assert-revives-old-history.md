@@ -1,5 +1,5 @@
 # K45: after `assert-disk-current`, the missing node revived the earlier history
-Status: open for a copy from within about a second of the other voter's failure, which no rule can recognize
+Status: partly fixed; open for a copy from within about a second of the other voter's failure, which no rule can recognize
 
 **Found by** an independent tester of replication. Nodes 1 and 3 had continued without node 2. Then node 3 paused, node 1 lost its disk and node 2 returned. Nodes 1 and 2 acknowledged 20 pushes at used sequence numbers.
 
