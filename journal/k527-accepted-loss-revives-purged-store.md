@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** A node that is down postpones those purges until it returns or is removed, and the status says so. After a loss to such an old copy, a push that precedes the partition's first upload keeps the store open with unreadable old events.
 
-**Test.** `TestPurgeWaitsForEveryReplica` and `TestLostDeletionOfPurgedEventsIsRepeated`
+**Test.** `TestPurgeWaitsForEveryReplica` and `TestLostDeletionOfPurgedEventsIsRepeated`. `TestKnownBugStoreWithPurgedEventsIsDeletedDespiteAnEarlyPush` shows the early push, and is expected to fail.

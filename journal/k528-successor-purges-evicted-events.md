@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** Those stores stay in the archive until a grace period after the former cluster has stopped. One that is stopped for longer, or runs 0.4.0, has no protection. A node with evicted events reads one more object in each interval.
 
-**Test.** `TestFormerOwnerKeepsItsEvictedEventsWhileItRuns`
+**Test.** `TestFormerOwnerKeepsItsEvictedEventsWhileItRuns`. `TestKnownBugStoppedFormerOwnerKeepsItsEvictedEvents` shows the stopped cluster, and is expected to fail.
