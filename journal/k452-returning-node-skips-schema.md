@@ -12,6 +12,6 @@ Status: fixed
 
 No node can do better. To a cut-off set, a schema change looks exactly like the failure of the metadata group, during which stores must keep working. So either its stores stop after a lease, or the change cannot be complete while it is away. The command now fails in that case, names the nodes, and says that the schema is not in force. An exit status of 0 means that every node has the schema on its disk. The cost is that the command fails while any node is down, although the others apply the change.
 
-The tester's script requires the exit status 0 during the cut, so it ends with status 2. `repro/schemas/cut-off-set-ignores-schema` repeats the command after a repair of the links, and still fails at 2bc2600b.
+The tester's script requires the exit status 0 during the cut, so it ends with status 2. `repro/serving/cut-off-set-ignores-schema` repeats the command after a repair of the links, and still fails at 2bc2600b.
 
 **Test.** `TestNodeThatMissedASchemaCommitsNoViolation` in `cmd/lineal`.
