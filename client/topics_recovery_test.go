@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
+	"github.com/wistera/lineal/internal/server/backup"
+	"github.com/wistera/lineal/internal/server/objectstore"
 )
 
 func listTopicsByID(log []client.LogEvent) map[string][]string {
@@ -65,6 +68,33 @@ func TestRecoveryPushesTheEventsOfMoreRemovedKeysThanASubscriptionHolds(t *testi
 
 func TestDeviceNoticesAnImportWithOtherTopics(t *testing.T) {
 	t.Parallel()
+	checkImportWithOtherTopics(t, func(_ *testing.T, urls []string) []string { return urls })
+}
+
+func TestDeviceNoticesAnImportWithOtherTopicsAfterARestore(t *testing.T) {
+	t.Parallel()
+	checkImportWithOtherTopics(t, restoreIntoNewNode)
+}
+
+// restoreIntoNewNode returns the URLs of a node that has restored a backup of the one at urls.
+func restoreIntoNewNode(t *testing.T, urls []string) []string {
+	directory, restoredURLs := t.TempDir(), startNode(t)
+	options := backup.Options{Parallelism: 1, EventCounter: new(atomic.Uint64)}
+	api, err := apiclient.New(apiclient.Config{URLs: urls})
+	require.NoError(t, err)
+	_, err = backup.Create(newContext(t), api, directory, false, options)
+	require.NoError(t, err)
+	source, err := backup.OpenSource(newContext(t), objectstore.OpenDirectory(directory))
+	require.NoError(t, err)
+	api, err = apiclient.New(apiclient.Config{URLs: restoredURLs})
+	require.NoError(t, err)
+	_, err = backup.Restore(newContext(t), api, source, false, options)
+	require.NoError(t, err)
+	return restoredURLs
+}
+
+// checkImportWithOtherTopics connects its device to the URLs that moveStore returns after each import.
+func checkImportWithOtherTopics(t *testing.T, moveStore func(t *testing.T, urls []string) []string) {
 	startWithImport := func(secondTopic string) []string {
 		urls := startNode(t)
 		api, err := apiclient.New(apiclient.Config{URLs: urls})
@@ -78,7 +108,7 @@ func TestDeviceNoticesAnImportWithOtherTopics(t *testing.T) {
 		}
 		_, err = importer.Close()
 		require.NoError(t, err)
-		return urls
+		return moveStore(t, urls)
 	}
 	options := client.Options{Storage: client.SQLite(newPath(t)), Topics: newTopics("ann")}
 	var receipt []byte

@@ -20,7 +20,7 @@ Status: fixed
 
 Only the last was built.
 
-**Fix.** `Hello` has the hash of the held events, and a receipt for the generation in which that was last checked. In another generation, the node computes the hash from the log, unless the cursor is within the store's cut. A difference gives `history_mismatch`, and a recovery reads the new selection.
+**Fix.** `Hello` has the hash of the held events, and a receipt for the generation in which that was last checked. In another generation, the node computes the hash from the log (until [K615](k615-restore-hides-changed-topics.md), not within the store's cut). A difference gives `history_mismatch`, and a recovery reads the new selection.
 
 **Cost.** One scan like that of a first sync for each such device, without the download. The device keeps its earlier selection until that ends. A storage of 0.4.0 is trusted at its first connection, and an SDK of 0.4.0 is never checked. HTTP readers remain: [K579](k579-reader-keeps-selection-after-import.md).
 

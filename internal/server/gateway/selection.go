@@ -49,13 +49,10 @@ func (c *connection) checkSelection(hello *wire.Hello, cursor eventlog.Cursor) {
 
 var errOtherSelection = fmt.Errorf("the subscription now selects other events or topics: %w", eventlog.ErrHistoryMismatch)
 
-// verifySelection compares the selected events up to end with heldHash.
+// verifySelection compares the selected events up to end with heldHash. The store's cut cannot replace the scan:
+// it describes only the latest change of generation, and the device's receipt may be of any earlier one.
 func (r *topicReader) verifySelection(end eventlog.Cursor, heldHash uint64) error {
 	c, storeID := r.connection, r.connection.feed.storeID
-	history, err := c.gateway.backend.ReadHistory(r.ctx, storeID)
-	if err != nil || (history.CutSeq != nil && end.Seq <= *history.CutSeq) {
-		return err
-	}
 	cursor := eventlog.StartCursor(storeID)
 	local := eventlog.NewLocalCursor(0, c.subscription.MaskCursor(cursor).Hash)
 	for cursor.Seq < end.Seq {
