@@ -1,6 +1,6 @@
 # K623: one failed request ends a shutdown's uploads
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the archive's uploads and of credentials.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause** (commit 97bde3cf). A node repeats a throttled request for only about a second. The failure closes the writer (`internal/server/archive/task.go:172`), and a deposed task ends at its first failure (`task.go:104`). Its successor has no majority to open another writer.
 
-**Script.** [`repro/services/shutdown-gives-up-after-throttling`](../repro/services/shutdown-gives-up-after-throttling/README.md)
+**Script.** `services/shutdown-gives-up-after-throttling`
+
+**Fix.** A stopping node repeats a request after every transient failure, so its writer stays open. A transient refusal does not count as silence.
+
+**Cost.** A bucket that keeps answering 5xx or 429 delays a shutdown by up to 55 s, and one that refuses connections by 5 s.
+
+**Test.** `TestShutdownWithoutAMajorityOutlastsThrottling`.

@@ -1,6 +1,6 @@
 # K624: a former leader resets the archive's lag after a pause
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the archive's uploads and of credentials.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause** (commit 97bde3cf). The resumed node's timer fires before it learns of its deposal. It sees no change, sends no request, and records the partition as complete (`internal/server/archive/task.go:198`). The exchange of lags then gives that time to the leader.
 
-**Script.** [`repro/services/paused-leader-resets-lag`](../repro/services/paused-leader-resets-lag/README.md)
+**Script.** `services/paused-leader-resets-lag`
+
+**Fix.** An attempt that starts over 500 ms late resets the lag only after a read barrier has confirmed its term. A barrier for every attempt would add a round of messages for each idle partition and interval.
+
+**Cost.** One barrier for each late attempt.
+
+**Test.** `TestLateAttemptResetsTheLagOnlyInAConfirmedTerm`.

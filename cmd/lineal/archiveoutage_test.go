@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
+	"github.com/wistera/lineal/internal/server/node"
 	"github.com/wistera/lineal/internal/storage"
 )
 
@@ -63,4 +65,28 @@ func TestBackupDoesNotWaitForEachReplicaOfAHangingArchive(t *testing.T) {
 	_, err = f.Node(0).Backend.ReadBackupPage(t.Context(), &backupwire.PageRequest{ClusterId: source.ClusterID, Partition: placement.FindPartition("crew", source.PartitionCount)})
 	require.ErrorIs(t, err, storage.ErrArchiveUnavailable)
 	assert.NotContains(t, err.Error(), "\n", "the error has the timeouts of the other replicas")
+}
+
+func TestShutdownWithoutAMajorityOutlastsThrottling(t *testing.T) {
+	t.Parallel()
+	server := testbucket.StartServer(t)
+	f := newClusterFixture(t, t.TempDir(), testcluster.Options{NodeCount: 3, PartitionCount: 1, Configure: func(config *node.Config) {
+		config.Archive = archive.Config{Bucket: server.OpenBucket(t, "production"), Interval: time.Hour}
+	}})
+	f.variables = server.ListVariables()
+	f.waitForOutput("is intact", "verify", testArchiveURL)
+	f.mustRun("", "push", "crew", "--type=a", "--data=1")
+	leaderIndex := f.FindLeader("crew")
+	f.Stop((leaderIndex + 1) % 3)
+	f.Stop((leaderIndex + 2) % 3)
+	// The S3 library makes 4 attempts.
+	var requestCount atomic.Int64
+	server.InjectFaults(func(request *http.Request) testbucket.Fault {
+		if request.Method == http.MethodPut && requestCount.Add(1) <= 4 {
+			return testbucket.Fault{Status: http.StatusServiceUnavailable}
+		}
+		return testbucket.Fault{}
+	})
+	f.ShutDown(leaderIndex)
+	assert.Contains(t, f.mustRun("", "verify", testArchiveURL), "is intact: 1 event")
 }

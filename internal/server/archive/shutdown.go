@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// flushStallTimeout ends a Flush during which no request has succeeded for so long.
+// flushStallTimeout ends a Flush during which the bucket has answered no request for so long, beyond the time for the running uploads.
 const flushStallTimeout = 5 * time.Second
 
 // BeginShutdown starts all uploads, and keeps their writers beyond their terms. If all nodes stop, no successor continues them.
@@ -18,6 +18,8 @@ func (a *Archiver) BeginShutdown() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.isStopping = true
+	// A failure closes its writer, and no other opens without a majority.
+	a.meter.RetriesForever.Store(true)
 	for _, task := range a.partitions {
 		task.requestUpload()
 	}
@@ -45,15 +47,17 @@ func (a *Archiver) Flush(ctx context.Context) (firstErr error) {
 }
 
 func (a *Archiver) watchProgress(ctx context.Context, cancel context.CancelCauseFunc) {
-	for successCount, progressTime := uint64(0), time.Now(); time.Since(progressTime) < flushStallTimeout; {
+	timeout := flushStallTimeout
+	for answerCount, progressTime := uint64(0), time.Now(); time.Since(progressTime) < timeout; {
 		select {
 		case <-time.After(flushStallTimeout / 16):
 		case <-ctx.Done():
 			return
 		}
-		if count := a.meter.SuccessCount.Load(); count != successCount {
-			successCount, progressTime = count, time.Now()
+		timeout = flushStallTimeout + a.meter.ComputeUploadTimeout()
+		if count := a.meter.AnswerCount.Load(); count != answerCount {
+			answerCount, progressTime = count, time.Now()
 		}
 	}
-	cancel(fmt.Errorf("no request to %s has succeeded for %v", a.config.Bucket.Locate(""), flushStallTimeout))
+	cancel(fmt.Errorf("no request to %s has succeeded for %v", a.config.Bucket.Locate(""), timeout))
 }

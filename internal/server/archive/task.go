@@ -19,6 +19,9 @@ const (
 	// garbageInterval bounds the life of a pack whose upload has ended after its writer.
 	garbageInterval = 6 * time.Hour
 	maxRepackDelay  = 10 * time.Minute
+	// An attempt that starts over maxStartDelay after its due time may follow a pause in which the term has ended.
+	maxStartDelay       = 500 * time.Millisecond
+	confirmationTimeout = time.Second
 )
 
 // failures counts the attempts since the last success.
@@ -67,6 +70,8 @@ type partitionTask struct {
 	checkTime   time.Time
 	stopRepacks func()
 	isRepackDue chan struct{}
+	// isTermUnconfirmed holds from a late attempt until ConfirmLeadership succeeds.
+	isTermUnconfirmed bool
 }
 
 func (a *Archiver) newTask(ctx context.Context, partition, term uint64) *partitionTask {
@@ -137,8 +142,9 @@ func (t *partitionTask) run() {
 	defer close(t.done)
 	defer t.closeWriter()
 	defer t.cancel()
-	for t.ctx.Err() == nil && !t.isFinished() {
-		delay := t.attemptUpload()
+	for dueTime := time.Now(); t.ctx.Err() == nil && !t.isFinished(); {
+		delay := t.attemptUpload(dueTime)
+		dueTime = time.Now().Add(delay)
 		if t.isFinished() {
 			return
 		} else if delay <= 0 {
@@ -154,7 +160,7 @@ func (t *partitionTask) run() {
 }
 
 // attemptUpload returns the time until the next attempt.
-func (t *partitionTask) attemptUpload() time.Duration {
+func (t *partitionTask) attemptUpload(dueTime time.Time) time.Duration {
 	release, err := acquireSlot(t.ctx, t.uploadSlots)
 	if err != nil {
 		return 0
@@ -168,8 +174,10 @@ func (t *partitionTask) attemptUpload() time.Duration {
 		t.pushes.limit.Store(nil)
 	}
 	isComplete := err == nil && storeErr == nil && len(t.writer.backlog) == 0
+	t.isTermUnconfirmed = t.isTermUnconfirmed || startTime.Sub(dueTime) > maxStartDelay
 	if isComplete {
 		t.writer.markComplete()
+		t.confirmTerm()
 	}
 	if err != nil {
 		t.closeWriter()
@@ -198,12 +206,24 @@ func (t *partitionTask) attemptUpload() time.Duration {
 		return 0
 	}
 	if t.completeTime = startTime; !t.isDeposed() {
+		if t.isTermUnconfirmed {
+			return t.getMinRetryDelay()
+		}
 		t.recordLag(t.partition, lagStart{startTime, true})
 	}
 	// The golden ratio spreads the partitions evenly over the interval.
 	_, fraction := math.Modf(float64(t.partition) * math.Phi)
 	interval, phase := t.config.Interval, time.Duration(fraction*float64(t.config.Interval))
 	return min(startTime.Add(-phase).Truncate(interval).Add(phase+interval).Sub(startTime), interval) - time.Since(startTime)
+}
+
+// confirmTerm is needed because an upload without changes sends no request that a successor would fence.
+func (t *partitionTask) confirmTerm() {
+	if t.isTermUnconfirmed && !t.checkDeposed() {
+		ctx, cancel := context.WithTimeout(t.ctx, confirmationTimeout)
+		defer cancel()
+		t.isTermUnconfirmed = t.config.ConfirmLeadership(ctx, t.partition, t.term) != nil
+	}
 }
 
 func (t *partitionTask) uploadOnce(startTime time.Time, deletingIDs ...string) (storeErr, err error) {

@@ -157,3 +157,59 @@ func TestPushesCannotOutrunAWorkingArchive(t *testing.T) {
 		assert.Zero(t, refusalCount)
 	})
 }
+
+func TestShutdownWaitsForALargeUploadOnASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.limits, w.objects.observeChange = defaultLimits, nil
+		var isSlow atomic.Bool
+		w.chooseFate = func(*replica, string) (requestFate, time.Duration, time.Duration) {
+			if isSlow.Swap(false) {
+				// The request takes twice this delay.
+				return fateSuccess, 3 * time.Second, 0
+			}
+			return fateSuccess, 0, 0
+		}
+		archiver, _ := w.startDeposableLeader()
+		for range 10 {
+			w.commitEvents("crew", 4000, 0)
+		}
+		isSlow.Store(true)
+		archiver.BeginShutdown()
+		require.NoError(t, archiver.Flush(t.Context()))
+		require.EqualValues(t, 40_000, w.readArchivedHead("crew").GetSeq())
+	})
+}
+
+func TestLateAttemptResetsTheLagOnlyInAConfirmedTerm(t *testing.T) {
+	for _, hasSuccessor := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			var isDeposed atomic.Bool
+			w.configure = func(config *Config) {
+				config.ConfirmLeadership = func(context.Context, uint64, uint64) error {
+					if isDeposed.Load() {
+						return ErrNotLeader
+					}
+					return nil
+				}
+			}
+			w.electLeader()
+			time.Sleep(time.Minute + time.Second)
+			// Occupied slots delay the attempts as a pause does.
+			archiver := w.leader.Load().archiver
+			for range cap(archiver.uploadSlots) {
+				archiver.uploadSlots <- struct{}{}
+			}
+			isDeposed.Store(hasSuccessor)
+			time.Sleep(time.Minute)
+			for range cap(archiver.uploadSlots) {
+				<-archiver.uploadSlots
+			}
+			time.Sleep(2 * DefaultInterval)
+			age := archiver.ListLags([]uint64{0})[0].Age
+			assert.Equal(t, hasSuccessor, age > DefaultInterval, "the lag is %v", age)
+			assert.Equal(t, hasSuccessor, age > time.Minute+2*DefaultInterval, "the lag is %v", age)
+		})
+	}
+}

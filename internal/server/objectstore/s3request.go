@@ -55,14 +55,19 @@ func newRequestRunner(options S3Options) *requestRunner {
 // runRequest calls send, which uploads size bytes. The library retries only for about a second, and never after a stall or a truncated body.
 func (r *requestRunner) runRequest(ctx context.Context, size int, send func(context.Context) error) error {
 	startTime, stallTimeout := time.Now(), r.stallTimeout
+	meter, hasMeter := ctx.Value(meterKey{}).(*Meter)
 	for attemptCount := 1; ; attemptCount++ {
 		err := r.runAttempt(ctx, stallTimeout, send)
 		response, isResponse := errors.AsType[minio.ErrorResponse](err)
 		if err == nil || ctx.Err() != nil || isResponse && !isTransient(response) {
 			return err
 		}
+		if isResponse && hasMeter {
+			meter.AnswerCount.Add(1)
+		}
 		if isResponse || attemptCount >= minAttemptCount {
-			if r.retryTimeout >= 0 && time.Since(startTime) >= r.retryTimeout {
+			retriesForever := r.retryTimeout < 0 || hasMeter && meter.RetriesForever.Load()
+			if !retriesForever && time.Since(startTime) >= r.retryTimeout {
 				return err
 			}
 			select {
@@ -71,8 +76,12 @@ func (r *requestRunner) runRequest(ctx context.Context, size int, send func(cont
 				return err
 			}
 		}
-		stallTimeout = r.stallTimeout + time.Duration(size/minTransferRate)*time.Second
+		stallTimeout = r.stallTimeout + computeTransferTimeout(size)
 	}
+}
+
+func computeTransferTimeout(size int) time.Duration {
+	return time.Duration(size/minTransferRate) * time.Second
 }
 
 func isTransient(response minio.ErrorResponse) bool {
