@@ -19,6 +19,7 @@ import (
 
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 )
 
 func startAdminFixture(t *testing.T, nodeCount int) *clientFixture {
@@ -46,6 +47,8 @@ func (f *clientFixture) recordAdminRequest(isForwarded bool, arguments ...string
 			}
 			recorded.Store(&recordedRequest{request.URL.Path, body})
 			if request.Body = io.NopCloser(bytes.NewReader(body)); !isForwarded {
+				// Without the header, the command would retry until its timeout.
+				response.Header().Set(apiwire.NodeHeader, "1")
 				http.Error(response, `{"error":{"code":"internal","message":"withheld"}}`, http.StatusBadRequest)
 				return
 			}
