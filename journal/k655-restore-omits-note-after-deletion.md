@@ -1,6 +1,6 @@
 # K655: restore --store takes a store that was deleted without a copy for complete
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the archive's uploads and of credentials.
 
@@ -8,4 +8,10 @@ Status: open
 
 **Cause** (commit b27cbaf9). For a deleted store, the cluster answers with an empty head (`internal/server/node/archiving/request.go:21`). Every archive has that cursor, so the store counts as whole (`internal/server/backup/coverage.go:88`).
 
-**Script.** [`repro/services/restore-omits-note-after-deletion`](../repro/services/restore-omits-note-after-deletion/README.md)
+**Script.** `services/restore-omits-note-after-deletion`, which the test has replaced.
+
+**Fix.** The archived head says whether its last upload found the store closed by a deletion, and was complete. Otherwise the command says that changes since the last known event may be missing.
+
+**Cost.** One more write of a head for each deletion. There is no note for a store that 0.4.0 has deleted, or if every upload has failed since a cancelled deletion's complete one. After an upload that was only partly done, the note's time can be too late.
+
+**Test.** `TestRestoreReportsADeletionWithoutACopy`

@@ -43,6 +43,31 @@ func TestDeletionWithoutACopyNeedsConsent(t *testing.T) {
 	f.waitForOutput("has none of its events", "restore", testArchiveURL, "--store=obsolete")
 }
 
+func TestRestoreReportsADeletionWithoutACopy(t *testing.T) {
+	t.Parallel()
+	server := testbucket.StartServer(t)
+	f := startArchivingCluster(t, 1, archive.Config{Bucket: server.OpenBucket(t, "production")})
+	f.variables = server.ListVariables()
+	for _, storeID := range []string{"crew", "whole"} {
+		f.mustRun(formatLines(1, 1), "import", storeID)
+	}
+	f.mustRun("", "admin", "delete-store", "whole", "--yes", "--retry-timeout=1m")
+	f.waitForOutput("has 1 events", "restore", testArchiveURL, "--store=crew", "--dry-run")
+	server.InjectFaults(func(request *http.Request) (fault testbucket.Fault) {
+		if request.Method == http.MethodPut {
+			fault.Status = http.StatusForbidden
+		}
+		return fault
+	})
+	f.mustRun(formatLines(1, 5), "import", "crew")
+	f.mustRun("", "admin", "delete-store", "crew", "--yes", "--without-copy", "--retry-timeout=1m")
+	assert.Contains(t, f.mustRun("", "restore", testArchiveURL, "--store=crew", "--as=early"), "may lack changes")
+	server.InjectFaults(nil)
+	f.waitForOutput("2 deletion markers", "verify", testArchiveURL)
+	assert.Contains(t, f.mustRun("", "restore", testArchiveURL, "--store=crew"), "may lack changes")
+	assert.NotContains(t, f.mustRun("", "restore", testArchiveURL, "--store=whole"), "may lack changes")
+}
+
 func TestCancellationEndsTheDeletionOnEveryNode(t *testing.T) {
 	t.Parallel()
 	server := testbucket.StartServer(t)

@@ -29,6 +29,8 @@ type StoreInfo struct {
 	// DeletionTime is zero unless the store is deleted. IsPurged means that it is, and has no content.
 	DeletionTime time.Time
 	IsPurged     bool
+	// OpenTime is the time of the last known event, unless a deletion has completed the store's upload or 0.4.0 has written it.
+	OpenTime time.Time
 	// IsInherited is false for a store that only the archive's present owner has uploaded.
 	IsInherited bool
 }
@@ -146,11 +148,16 @@ func (r *Reader) ListStores() (stores []StoreInfo) {
 func (r *Reader) FindStore(storeID string) (_ StoreInfo, isFound bool) {
 	head := r.stored.heads[storeID]
 	current := getCurrentHead(head)
+	var openTime time.Time
+	if !head.GetIsClosed() && (head.GetCommitTimeMs() > 0 || head.GetSeq() > 0 && head.GetFirstEpoch() > 0) {
+		// Events may lack a commit time.
+		openTime = time.UnixMilli(head.GetCommitTimeMs()).UTC()
+	}
 	return StoreInfo{
 		ID: storeID, Timeline: head.GetTimeline(), MinTimeline: head.GetMinTimeline(), Head: getCursor(head),
 		CurrentTimeline: current.GetTimeline(), CurrentHead: getCursor(current),
 		DeletionTime: decodeTime(head.GetDeletionTimeMs()), IsPurged: isDeleted(head) && !hasContent(head),
-		IsInherited: head.GetFirstEpoch() <= r.manifest.GetTakeoverEpoch(),
+		IsInherited: head.GetFirstEpoch() <= r.manifest.GetTakeoverEpoch(), OpenTime: openTime,
 	}, head != nil
 }
 

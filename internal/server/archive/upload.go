@@ -129,6 +129,9 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 	}
 	extentCount := len(u.builder.extents.Extents)
 	defer func() {
+		if !change.GetState().IsHidden() {
+			head.IsClosed = change.Phase == storage.PhaseDeleting && isComplete && err == nil
+		}
 		if u.builder.endExtent(); !proto.Equal(head, archived) || len(u.builder.extents.Extents) > extentCount {
 			u.builder.endStore(head)
 		}

@@ -82,11 +82,15 @@ func (s *Source) readCoverage(ctx context.Context, storeID string, upload backup
 		return coverage, err
 	}
 	coverage.store, _ = reader.FindStore(storeID)
-	if coverage.CompleteTime, coverage.isBehind = reader.GetCompleteTime(); !upload.IsOwnArchive {
-		// A deletion follows the upload of its store.
-		coverage.isWhole = !coverage.store.DeletionTime.IsZero()
-	} else if coverage.isWhole, err = reader.HasCursor(ctx, storeID, upload.Head); !coverage.isWhole {
-		coverage.clusterSeq = upload.Head.Seq
+	if upload.IsDeleted || !coverage.store.DeletionTime.IsZero() && upload.Head.Seq == 0 {
+		// A deletion follows the upload of its store, except with --without-copy. No later upload adds an event.
+		coverage.isWhole, coverage.CompleteTime = coverage.store.OpenTime.IsZero(), coverage.store.OpenTime
+		return coverage, nil
+	}
+	if coverage.CompleteTime, coverage.isBehind = reader.GetCompleteTime(); upload.IsOwnArchive {
+		if coverage.isWhole, err = reader.HasCursor(ctx, storeID, upload.Head); !coverage.isWhole {
+			coverage.clusterSeq = upload.Head.Seq
+		}
 	}
 	return coverage, err
 }

@@ -530,8 +530,10 @@ type StoreHead struct {
 	// The generation and the head of the cluster's store while its revival has not ended.
 	RevivalGeneration uint64 `protobuf:"fixed64,21,opt,name=revival_generation,json=revivalGeneration,proto3" json:"revival_generation,omitempty"`
 	RevivalSeq        uint64 `protobuf:"varint,22,opt,name=revival_seq,json=revivalSeq,proto3" json:"revival_seq,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last upload before the deletion found the store closed to pushes, and was complete.
+	IsClosed      bool `protobuf:"varint,23,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHead) Reset() {
@@ -716,6 +718,13 @@ func (x *StoreHead) GetRevivalSeq() uint64 {
 		return x.RevivalSeq
 	}
 	return 0
+}
+
+func (x *StoreHead) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
 }
 
 // A position in a timeline. Its first fields are as in StoreHead.
@@ -995,7 +1004,7 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x04Pack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x19\n" +
-	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\x9a\x06\n" +
+	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\xb7\x06\n" +
 	"\tStoreHead\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -1024,7 +1033,8 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"restoreIds\x12-\n" +
 	"\x12revival_generation\x18\x15 \x01(\x06R\x11revivalGeneration\x12\x1f\n" +
 	"\vrevival_seq\x18\x16 \x01(\x04R\n" +
-	"revivalSeqB\n" +
+	"revivalSeq\x12\x1b\n" +
+	"\tis_closed\x18\x17 \x01(\bR\bisClosedB\n" +
 	"\n" +
 	"\b_cut_seq\"\xc1\x01\n" +
 	"\fRestorePoint\x12\x1a\n" +

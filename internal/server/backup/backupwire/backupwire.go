@@ -55,6 +55,7 @@ type Upload struct {
 // UploadResult has the store's head if the cluster writes that archive. Its Seq is 0 for a deleted store.
 type UploadResult struct {
 	IsOwnArchive bool            `json:"is_own_archive"`
+	IsDeleted    bool            `json:"is_deleted,omitzero"`
 	Head         eventlog.Cursor `json:"head"`
 }
 

@@ -19,7 +19,7 @@ func (u *Uploader) RequestUpload(ctx context.Context, request backupwire.Upload)
 		return result, err
 	}
 	if result.Head, err = u.leaders.ReadHead(ctx, request.StoreID); errors.Is(err, backend.ErrStoreDeleted) {
-		return backupwire.UploadResult{IsOwnArchive: true}, nil
+		return backupwire.UploadResult{IsOwnArchive: true, IsDeleted: true}, nil
 	}
 	current := u.env.Placement.Load()
 	partition := current.FindPartition(request.StoreID)
