@@ -162,12 +162,9 @@ func TestPartialReaderReturnsAllThatIsIntact(t *testing.T) {
 		}
 		intact := w.openReader()
 		for lostIndex, run := range intact.manifest.GetRuns() {
-			bucket := fakeBucket{objectMap: &objectMap{objects: maps.Clone(intact.bucket.(fakeBucket).objects)}}
-			delete(bucket.objects, intact.buildPackKey(run.GetIndexPack()))
-			_, err := OpenReader(t.Context(), bucket, 0, readAll)
+			reader := openWithoutIndex(t, intact, run)
+			_, err := OpenReader(t.Context(), reader.bucket, 0, readAll)
 			require.ErrorIs(t, err, objectstore.ErrNotFound)
-			reader, err := OpenPartialReader(t.Context(), bucket, 0, readAll)
-			require.NoError(t, err)
 			require.Len(t, reader.ListProblems(), 1)
 			require.Len(t, reader.ListStores(), 3)
 			for _, store := range reader.ListStores() {
@@ -181,6 +178,44 @@ func TestPartialReaderReturnsAllThatIsIntact(t *testing.T) {
 					assert.ErrorContains(t, err, run.GetIndexPack())
 				}
 			}
+		}
+	})
+}
+
+// openWithoutIndex returns a partial reader of a copy of the archive that lacks the index pack of run.
+func openWithoutIndex(t *testing.T, intact *Reader, run *backupwire.Run) *Reader {
+	bucket := fakeBucket{objectMap: &objectMap{objects: maps.Clone(intact.bucket.(fakeBucket).objects)}}
+	delete(bucket.objects, intact.buildPackKey(run.GetIndexPack()))
+	reader, err := OpenPartialReader(t.Context(), bucket, 0, readAll)
+	require.NoError(t, err)
+	return reader
+}
+
+func TestPartialReaderKeepsTheCutOfATimelineWithAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.limits = defaultLimits
+		w.electLeader()
+		time.Sleep(time.Minute + time.Second)
+		for range 4 {
+			w.commitEvents("crew", 2, 0)
+			time.Sleep(time.Minute)
+		}
+		w.log = append(w.log[:4], w.newEpochCommand())
+		w.electLeader()
+		w.commitEvents("crew", 1, 0)
+		time.Sleep(time.Minute)
+		intact := w.openReader()
+		require.EqualValues(t, 1, intact.stored.heads["crew"].GetTimeline())
+		for lostIndex, run := range intact.manifest.GetRuns()[:4] {
+			var eventCount uint64
+			err := openWithoutIndex(t, intact, run).ReadTimeline(t.Context(), "crew", 0, func(fragment *backupwire.Fragment) error {
+				eventCount = fragment.GetEndSeq()
+				assert.True(t, fragment.CutSeq != nil && fragment.GetCutSeq() <= 6, "lost run %d: expected a cut at seq 6 or earlier", lostIndex)
+				return nil
+			})
+			assert.True(t, err == nil || IsDamage(err), "lost run %d: %v", lostIndex, err)
+			assert.EqualValues(t, 2*lostIndex, eventCount, "lost run %d", lostIndex)
 		}
 	})
 }

@@ -15,7 +15,8 @@ import (
 func (r *Reader) findTimelineCut(ctx context.Context, head *backupwire.StoreHead, timeline uint64) (*uint64, error) {
 	if timeline == head.GetTimeline() {
 		return head.CutSeq, nil
-	} else if head.GetMinTimeline() > 0 {
+	} else if head.GetMinTimeline() > 0 || len(r.stored.problems) > 0 {
+		// A purged timeline or a lost index may have had the first difference.
 		return new(uint64(0)), nil
 	}
 	cutSeq, own := uint64(math.MaxUint64), r.listEventExtents(head.GetStoreId(), timeline)
