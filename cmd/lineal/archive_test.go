@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/testbucket"
@@ -401,4 +403,35 @@ func TestInterruptedDeletionShowsInTheStatusAndFailsARestore(t *testing.T) {
 	f.mustRun("", "restore", storeID, "--store", storeID)
 	f.requireStored(storeID, formatLines(1, 5))
 	f.mustRun("", "push", storeID, "--type=t", "--data=1")
+}
+
+// startWithoutDeletionPack returns an empty cluster, and an archive that has lost the pack with the deletion of "secret".
+func startWithoutDeletionPack(t *testing.T) (target *clientFixture, directory string) {
+	f, directory := startDirectoryArchive(t, 1, archive.Config{})
+	f.mustRun("", "push", "secret", "--type=a", "--data=1")
+	f.waitForOutput("is intact: 1 events", "verify", directory)
+	f.mustRun("", "admin", "delete-store", "secret", "--yes", "--retry-timeout=1m")
+	f.waitForOutput("1 deleted stores can still be restored", "verify", directory)
+	f.Stop(0)
+	paths, err := filepath.Glob(filepath.Join(directory, "partitions", "*", "packs", "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(slices.Max(paths)))
+	return newClusterFixture(t, f.directory, testcluster.Options{NodeCount: 1}), directory
+}
+
+func TestPartialRestoreWarnsOfLostDeletions(t *testing.T) {
+	const warning = "may have held deletions"
+	target, directory := startWithoutDeletionPack(t)
+	target.requireFailure(warning, "", "restore", directory)
+	listPath := filepath.Join(t.TempDir(), "deleted")
+	require.NoError(t, os.WriteFile(listPath, []byte("secret\n"), 0o600))
+	assert.Contains(t, target.mustRun("", "restore", directory, "--allow-partial", "--deleted-stores", listPath), warning)
+	target.requireFailure("store_deleted", "", "export", "secret")
+}
+
+func TestKnownBugPartialRestoreKeepsADeletionWhosePackIsLost(t *testing.T) {
+	knownbug.ExpectFailure(t, "K660", "the deleted store is open")
+	target, directory := startWithoutDeletionPack(t)
+	target.mustRun("", "restore", directory, "--allow-partial")
+	assert.Empty(t, target.mustRun("", "stores"), "the deleted store is open")
 }

@@ -25,6 +25,9 @@ const (
 	byteOrderMark            = "\uFEFF"
 	// sourceRetryTimeout is for the commands that read a bucket and have no --retry-timeout.
 	sourceRetryTimeout = 30 * time.Second
+
+	lostDeletionsWarning = "A lost index or manifest may have held deletions. A partial restore opens such a store again, possibly with its events. " +
+		"List the deleted stores in --deleted-stores, or delete them again afterwards."
 )
 
 type restoreCommand struct {
@@ -160,6 +163,9 @@ func (j *restoreJob) matchDeletedStores(visitStores func(backup.Options) error) 
 
 func (j *restoreJob) checkInventory() error {
 	if err := j.inventory.Check(); err != nil && !j.allowsPartial {
+		if j.inventory.MayLackDeletions {
+			err = fmt.Errorf("%w\n%s", err, lostDeletionsWarning)
+		}
 		return fmt.Errorf("nothing was restored, and --allow-partial would restore what is readable; %w", err)
 	}
 	return nil
@@ -200,6 +206,9 @@ func (j *restoreJob) restoreSource(ctx context.Context, client *apiclient.Client
 // printReport takes nil for a dry run.
 func (j *restoreJob) printReport(report *backup.Report) error {
 	text := j.describeSource()
+	if j.inventory.MayLackDeletions {
+		text += lostDeletionsWarning + "\n"
+	}
 	if count := len(j.unmatchedStoreIDs); count > 0 {
 		text += fmt.Sprintf("The backup lacks %d of the %d stores in --deleted-stores, such as %q. Unless they were created after it, those lines are wrong and exclude no store.\n",
 			count, len(j.deletedStoreIDs), j.unmatchedStoreIDs[:min(count, maxUnmatchedExampleCount)])

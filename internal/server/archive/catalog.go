@@ -117,7 +117,12 @@ type catalog struct {
 	prefetched map[string][]byte
 	// problems holds the damage that readIntactCatalog has skipped.
 	problems []error
+	// lacksHeads means that the heads of a run are lost, so a store may have an outdated one.
+	lacksHeads bool
 }
+
+// MayLackDeletions reports whether OpenPartialReader has skipped the heads of a run.
+func (r *Reader) MayLackDeletions() bool { return r.stored.lacksHeads }
 
 func (c *catalog) listStoreIDs() []string { return slices.Sorted(maps.Keys(c.heads)) }
 
@@ -130,6 +135,7 @@ type runIndex struct {
 	extents    backupwire.RunExtents
 	prefetched []byte
 	damageErr  error
+	lacksHeads bool
 }
 
 func (p partitionObjects) readIndex(ctx context.Context, run *backupwire.Run, needsExtents bool, index *runIndex) error {
@@ -182,7 +188,7 @@ func (p partitionObjects) readIntactCatalog(ctx context.Context, runs []*backupw
 				return err
 			}
 		}
-		*index = runIndex{damageErr: damageErr}
+		*index = runIndex{damageErr: damageErr, lacksHeads: true}
 		return nil
 	})
 }
@@ -201,7 +207,7 @@ func mergeIndexes(ctx context.Context, runs []*backupwire.Run, readIndex func(co
 	for runNumber, run := range runs {
 		index := &indexes[runNumber]
 		if index.damageErr != nil {
-			result.problems = append(result.problems, index.damageErr)
+			result.problems, result.lacksHeads = append(result.problems, index.damageErr), result.lacksHeads || index.lacksHeads
 		}
 		result.packs[run.GetIndexPack()], result.prefetched[run.GetIndexPack()] = index.heads.GetPacks(), index.prefetched
 		for _, head := range index.heads.GetStores() {

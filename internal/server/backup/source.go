@@ -161,6 +161,9 @@ func (s *Source) openReader(ctx context.Context, partition uint64, mode readMode
 		return archive.OpenReader(ctx, s.Bucket, partition, isPlanned)
 	}
 	reader, err := archive.OpenPartialReader(ctx, s.Bucket, partition, isPlanned)
+	if err != nil || reader.MayLackDeletions() {
+		mode.inventory.update(func() { mode.inventory.MayLackDeletions = true })
+	}
 	if err != nil {
 		return nil, err
 	}

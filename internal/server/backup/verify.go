@@ -69,6 +69,8 @@ type Inventory struct {
 	// Problems names the first of the ProblemCount objects that are missing or damaged, and partitions that were never complete.
 	ProblemCount int      `json:"problem_count"`
 	Problems     []string `json:"problems"`
+	// MayLackDeletions means that a manifest or an index is among those objects, so a partial restore may open a deleted store.
+	MayLackDeletions bool `json:"may_lack_deletions,omitempty"`
 
 	mutex *sync.Mutex
 }
