@@ -405,33 +405,38 @@ func TestInterruptedDeletionShowsInTheStatusAndFailsARestore(t *testing.T) {
 	f.mustRun("", "push", storeID, "--type=t", "--data=1")
 }
 
-// startWithoutDeletionPack returns an empty cluster, and an archive that has lost the pack with the deletion of "secret".
-func startWithoutDeletionPack(t *testing.T) (target *clientFixture, directory string) {
+// startAfterObjectLoss archives the deletion of "secret", removes the last object that matches pattern in its partition, and starts an empty cluster.
+func startAfterObjectLoss(t *testing.T, pattern string) (target *clientFixture, directory string) {
 	f, directory := startDirectoryArchive(t, 1, archive.Config{})
 	f.mustRun("", "push", "secret", "--type=a", "--data=1")
 	f.waitForOutput("is intact: 1 events", "verify", directory)
 	f.mustRun("", "admin", "delete-store", "secret", "--yes", "--retry-timeout=1m")
 	f.waitForOutput("1 deleted stores can still be restored", "verify", directory)
 	f.Stop(0)
-	paths, err := filepath.Glob(filepath.Join(directory, "partitions", "*", "packs", "*"))
+	paths, err := filepath.Glob(filepath.Join(directory, "partitions", fmt.Sprintf("%05d", placement.FindPartition("secret", 4)), pattern))
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(slices.Max(paths)))
 	return newClusterFixture(t, f.directory, testcluster.Options{NodeCount: 1}), directory
 }
 
-func TestPartialRestoreWarnsOfLostDeletions(t *testing.T) {
-	const warning = "may have held deletions"
-	target, directory := startWithoutDeletionPack(t)
-	target.requireFailure(warning, "", "restore", directory)
-	listPath := filepath.Join(t.TempDir(), "deleted")
-	require.NoError(t, os.WriteFile(listPath, []byte("secret\n"), 0o600))
-	assert.Contains(t, target.mustRun("", "restore", directory, "--allow-partial", "--deleted-stores", listPath), warning)
+func TestPartialRestoreKeepsADeletionWhosePackIsLost(t *testing.T) {
+	target, directory := startAfterObjectLoss(t, "packs/*")
+	assert.Contains(t, target.mustRun("", "restore", directory, "--allow-partial"), lostDeletionsWarning)
 	target.requireFailure("store_deleted", "", "export", "secret")
 }
 
-func TestKnownBugPartialRestoreKeepsADeletionWhosePackIsLost(t *testing.T) {
-	knownbug.ExpectFailure(t, "K660", "the deleted store is open")
-	target, directory := startWithoutDeletionPack(t)
+func TestPartialRestoreWarnsOfLostDeletions(t *testing.T) {
+	target, directory := startAfterObjectLoss(t, "manifest")
+	target.requireFailure(lostDeletionsWarning, "", "restore", directory)
+	listPath := filepath.Join(t.TempDir(), "deleted")
+	require.NoError(t, os.WriteFile(listPath, []byte("secret\n"), 0o600))
+	assert.Contains(t, target.mustRun("", "restore", directory, "--allow-partial", "--deleted-stores", listPath), lostDeletionsWarning)
+	target.requireFailure("store_deleted", "", "export", "secret")
+}
+
+func TestKnownBugPartialRestoreKeepsADeletionWhoseManifestIsLost(t *testing.T) {
+	knownbug.ExpectFailure(t, "K666", "An error is expected but got nil")
+	target, directory := startAfterObjectLoss(t, "manifest")
 	target.mustRun("", "restore", directory, "--allow-partial")
-	assert.Empty(t, target.mustRun("", "stores"), "the deleted store is open")
+	target.requireFailure("store_deleted", "", "push", "secret", "--type=a", "--data=2")
 }

@@ -189,6 +189,7 @@ func (p partitionObjects) readIntactCatalog(ctx context.Context, runs []*backupw
 			}
 		}
 		*index = runIndex{damageErr: damageErr, lacksHeads: true}
+		index.heads.Stores = run.GetDeletions()
 		return nil
 	})
 }

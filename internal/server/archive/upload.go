@@ -95,6 +95,9 @@ func (u *upload) commitRun() (err error) {
 		run.HasPurge = u.hasPurge
 	}
 	for _, head := range u.builder.heads.Stores {
+		if previous := u.heads[head.GetStoreId()]; previous != nil && !isDeleted(previous) && isDeleted(head) {
+			run.Deletions = append(run.Deletions, head)
+		}
 		u.recordHead(head)
 	}
 	u.confirmDeletions(u.confirmedIDs)

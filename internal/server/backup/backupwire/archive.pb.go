@@ -276,7 +276,9 @@ type Run struct {
 	// A head of the run has raised min_timeline, so earlier runs have extents to drop.
 	HasPurge bool `protobuf:"varint,8,opt,name=has_purge,json=hasPurge,proto3" json:"has_purge,omitempty"`
 	// A repack also writes the current timelines with summaries instead of blocks. The outer run lists those packs too.
-	Condensed     *Run `protobuf:"bytes,9,opt,name=condensed,proto3" json:"condensed,omitempty"`
+	Condensed *Run `protobuf:"bytes,9,opt,name=condensed,proto3" json:"condensed,omitempty"`
+	// An upload's heads that delete an open store. This copy outlasts the loss of the index, as condensed does for a repack.
+	Deletions     []*StoreHead `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *Run) GetHasPurge() bool {
 func (x *Run) GetCondensed() *Run {
 	if x != nil {
 		return x.Condensed
+	}
+	return nil
+}
+
+func (x *Run) GetDeletions() []*StoreHead {
+	if x != nil {
+		return x.Deletions
 	}
 	return nil
 }
@@ -985,7 +994,7 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\fstart_age_ms\x18\x03 \x01(\x03R\n" +
 	"startAgeMs\x12\x1c\n" +
 	"\n" +
-	"end_age_ms\x18\x04 \x01(\x03R\bendAgeMs\"\xd0\x02\n" +
+	"end_age_ms\x18\x04 \x01(\x03R\bendAgeMs\"\x8b\x03\n" +
 	"\x03Run\x12\x1d\n" +
 	"\n" +
 	"index_pack\x18\x01 \x01(\tR\tindexPack\x12!\n" +
@@ -997,7 +1006,9 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x10extents_checksum\x18\x06 \x01(\aR\x0fextentsChecksum\x12!\n" +
 	"\frewrite_size\x18\a \x01(\x04R\vrewriteSize\x12\x1b\n" +
 	"\thas_purge\x18\b \x01(\bR\bhasPurge\x123\n" +
-	"\tcondensed\x18\t \x01(\v2\x15.lineal.backup.v1.RunR\tcondensed\"m\n" +
+	"\tcondensed\x18\t \x01(\v2\x15.lineal.backup.v1.RunR\tcondensed\x129\n" +
+	"\tdeletions\x18\n" +
+	" \x03(\v2\x1b.lineal.backup.v1.StoreHeadR\tdeletions\"m\n" +
 	"\bRunHeads\x12,\n" +
 	"\x05packs\x18\x01 \x03(\v2\x16.lineal.backup.v1.PackR\x05packs\x123\n" +
 	"\x06stores\x18\x02 \x03(\v2\x1b.lineal.backup.v1.StoreHeadR\x06stores\"I\n" +
@@ -1086,15 +1097,16 @@ var file_lineal_backup_v1_archive_proto_depIdxs = []int32{
 	2, // 0: lineal.backup.v1.Manifest.runs:type_name -> lineal.backup.v1.Run
 	1, // 1: lineal.backup.v1.Manifest.hold:type_name -> lineal.backup.v1.ObservedHold
 	2, // 2: lineal.backup.v1.Run.condensed:type_name -> lineal.backup.v1.Run
-	4, // 3: lineal.backup.v1.RunHeads.packs:type_name -> lineal.backup.v1.Pack
-	5, // 4: lineal.backup.v1.RunHeads.stores:type_name -> lineal.backup.v1.StoreHead
-	6, // 5: lineal.backup.v1.StoreHead.restore_point:type_name -> lineal.backup.v1.RestorePoint
-	8, // 6: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 3: lineal.backup.v1.Run.deletions:type_name -> lineal.backup.v1.StoreHead
+	4, // 4: lineal.backup.v1.RunHeads.packs:type_name -> lineal.backup.v1.Pack
+	5, // 5: lineal.backup.v1.RunHeads.stores:type_name -> lineal.backup.v1.StoreHead
+	6, // 6: lineal.backup.v1.StoreHead.restore_point:type_name -> lineal.backup.v1.RestorePoint
+	8, // 7: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_lineal_backup_v1_archive_proto_init() }
