@@ -98,7 +98,8 @@ func TestOpenMakesRecoveredRecordsDurable(t *testing.T) {
 	memory := vfs.NewCrashableMem()
 	var isFailing atomic.Bool
 	log, _ := openLog(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSyncData && isFailing.Swap(false) {
+		// The preparation of the next segment syncs too, and must not use up the fault.
+		if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, "000000000001-") && isFailing.Swap(false) {
 			return syscall.EIO
 		}
 		return nil
