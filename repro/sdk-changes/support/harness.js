@@ -10,7 +10,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 
 export { sleep };
-const [MIN_PORT, MAX_PORT] = [27000, 27999];
 const RUN_TIMEOUT_MS = 110_000;
 
 if (!/^[^-]/.test(process.argv[2] ?? "") || process.argv.slice(3).some((argument) => argument !== "--control")) {
@@ -93,12 +92,8 @@ export function runLineal(...commandArguments) {
 
 /** Binds server to a free loopback port and returns the port. */
 export async function listenOnFreePort(server) {
-  for (let attemptCount = 0; attemptCount < 100; attemptCount++) {
-    const port = MIN_PORT + Math.floor(Math.random() * (MAX_PORT - MIN_PORT + 1));
-    server.listen(port, "127.0.0.1");
-    if (await once(server, "listening").then(() => true, () => false)) return port;
-  }
-  throw new Error(`no free port from ${MIN_PORT} to ${MAX_PORT}`);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return server.address().port;
 }
 
 export async function findFreePort() {
@@ -126,11 +121,12 @@ export async function startNode(...flags) {
 /** Starts a TCP proxy to targetPort. Its delayMs (each way), bytesPerSecond (downstream) and isRefusing may be set later. */
 export async function startProxy(targetPort, { delayMs = 0, bytesPerSecond = Infinity } = {}) {
   const sockets = new Set();
-  const proxy = { delayMs, bytesPerSecond, connectionCount: 0, closeConnections: () => sockets.forEach((socket) => socket.destroy()) };
+  const proxy = { delayMs, bytesPerSecond, connectionCount: 0, downloadedSize: 0, closeConnections: () => sockets.forEach((socket) => socket.destroy()) };
   const forwardData = async (source, destination, isDownstream) => {
     sockets.add(source.setNoDelay().on("error", () => {}));
     try {
       for await (const chunk of source) {
+        if (isDownstream) proxy.downloadedSize += chunk.length;
         if (isDownstream && proxy.bytesPerSecond < Infinity) await sleep((chunk.length * 1000) / proxy.bytesPerSecond);
         setTimeout(() => destination.write(chunk), proxy.delayMs);
       }
