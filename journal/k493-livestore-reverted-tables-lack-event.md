@@ -14,6 +14,6 @@ Status: fixed
 
 The same mistake was in a state that is built while a type is removed: the log kept the hashes of its events, so a version that restored the type trusted the state. Building a state now records those events as unknown.
 
-**Cost.** A return to earlier tables replays the log. So does the first start after 0.4.0, which recorded no hash, except in browsers, whose adapter deletes old state files. With asynchronous migration hooks, that takes a second attempt to open the store.
+**Cost.** A return to earlier tables replays the log. So does the first start after 0.4.0, which recorded no hash, except in browsers, whose adapter deletes old state files, and on a log whose `{}` may stand for `null` ([K658](k658-livestore-upgrade-corrupts-null-args.md)). With asynchronous migration hooks, that takes a second attempt to open the store.
 
 **Test.** Both cases of "a version that … has every event" in `sdk/livestore/test/conflicts.test.ts` failed without the fix.

@@ -2,8 +2,9 @@
 // See journal/k486-livestore-nan-stops-all-devices.md.
 import { LinealError } from "@lineal/client";
 import { replaceSessionIdSymbol, type SqliteDb } from "@livestore/common";
+import { Eventlog } from "@livestore/common/leader-thread";
 import { type LiveStoreSchema, SystemTables } from "@livestore/common/schema";
-import { Either, Schema } from "@livestore/utils/effect";
+import { Effect, Either, Schema } from "@livestore/utils/effect";
 import type { LocalEvent } from "./handshake.js";
 import type { Leader } from "./local-log.js";
 import { bindValues } from "./sql.js";
@@ -16,6 +17,11 @@ export interface CommitInternals {
   readonly schema: LiveStoreSchema;
   readonly sessionId: string;
   getCommitArgs(...parameters: unknown[]): { readonly events: readonly Commit[] };
+}
+
+/** The member of a Store's sync processor that normalizeCommits uses. */
+export interface EventEncoder {
+  encodeEvents(events: readonly Commit[]): Effect.Effect<readonly Commit[]>;
 }
 
 const SET_NULL_ARGS = `UPDATE ${SystemTables.EVENTLOG_META_TABLE} SET argsJson = 'null'`;
@@ -33,6 +39,15 @@ export function guardCommits(store: CommitInternals): void {
     }
     return result;
   };
+}
+
+/** Makes the session materialize the args that other devices get, which have no undefined properties. */
+export function normalizeCommits(encoder: EventEncoder): void {
+  const { encodeEvents } = encoder;
+  const normalizeArgs = (events: readonly { args: unknown }[]) => {
+    for (const event of events) if (event.args !== undefined) event.args = JSON.parse(JSON.stringify(event.args));
+  };
+  encoder.encodeEvents = (events) => Effect.tap(encodeEvents(events), normalizeArgs);
 }
 
 /** Throws if JSON changes the encoded args, other than by omitting a property that is undefined. */
@@ -68,6 +83,17 @@ export function restoreNullArgs({ dbEventlog, schema }: Leader): void {
       bindValues(name, Schema.hash(definition.schema)),
     );
   }
+}
+
+/** Reports whether a confirmed event has {} that may stand for null, so that a replay could give a wrong state. */
+export function hasAmbiguousArgs({ dbEventlog, schema }: Leader): boolean {
+  const nullableNames = [...schema.eventsDefsMap.keys()].filter((name) => !checkArgs(schema, { name, args: null }));
+  const rows = dbEventlog.select(
+    `SELECT 1 FROM ${SystemTables.EVENTLOG_META_TABLE} WHERE seqNumGlobal <= ${Eventlog.getBackendHeadFromDb(dbEventlog)}
+     AND argsJson = '{}' AND name IN (SELECT value FROM json_each(?)) LIMIT 1`,
+    bindValues(JSON.stringify(nullableNames)),
+  );
+  return rows.length > 0;
 }
 
 function isJsonType(value: unknown): boolean {

@@ -8,7 +8,7 @@ import { EventSequenceNumber, LiveStoreEvent, SystemTables, UNKNOWN_EVENT_SCHEMA
 import { Effect, Schema } from "@livestore/utils/effect";
 import { DEFERRED_PREFIX, FAILED_PREFIX, MARKED_PREFIX, removePrefix } from "./event-names.js";
 import type { SeqNum } from "./handshake.js";
-import { restoreNullArgs } from "./json-args.js";
+import { hasAmbiguousArgs, restoreNullArgs } from "./json-args.js";
 import type { Leader } from "./local-log.js";
 import { checkSchema } from "./schema-check.js";
 import { bindValues, quoteIdentifier } from "./sql.js";
@@ -51,13 +51,18 @@ export function prepareState(leader: Leader, reportError: (error: unknown) => vo
       `CREATE INDEX IF NOT EXISTS lineal_unapplied ON ${EVENTLOG_META_TABLE} (name) WHERE ${IS_UNAPPLIED}`,
     );
     const tablesHash = String(schema.state.sqlite.hash);
-    const hasOtherTables = readValue(dbEventlog, "tables") !== tablesHash;
+    const lastTablesHash = readValue(dbEventlog, "tables");
+    const hasOtherTables = lastTablesHash !== tablesHash;
     if (hasOtherTables) {
       writeValue(dbEventlog, "tables", tablesHash);
       restoreNullArgs(leader);
     }
     // The log records only which events the last leader's state lacks. The web adapter deletes the other state files.
-    const isOutdated = hasOtherTables && (dbState as SqliteDb).metadata._tag !== "opfs";
+    // 0.4.0 recorded no hash, and stored null args as {}. See journal/k658-livestore-upgrade-corrupts-null-args.md.
+    const isOutdated =
+      hasOtherTables &&
+      (dbState as SqliteDb).metadata._tag !== "opfs" &&
+      (lastTablesHash !== undefined || !hasAmbiguousArgs(leader));
     const lacksEvent = restoreKnownEvents(leader, isNew, rejectEvent);
     const hasFailedEvent = hasOtherTables && failMalformedEvents(leader, reportError);
     const isComplete = !lacksEvent && !hasFailedEvent && (isNew || (!isOutdated && hasFlag(dbState, "complete")));

@@ -3,12 +3,13 @@
 import type { ClientSession } from "@livestore/common";
 import type { Scope } from "@livestore/utils/effect";
 import { omitSkippedEvents } from "./event-stream.js";
-import { guardCommits } from "./json-args.js";
+import { type EventEncoder, guardCommits, normalizeCommits } from "./json-args.js";
 import { type QueryInternals, refreshAfterRollbacks } from "./session-rollback.js";
 
 export interface StoreInternals extends QueryInternals {
   readonly clientSession: ClientSession;
   readonly effectContext: { readonly lifetimeScope: Scope.Scope };
+  readonly syncProcessor: EventEncoder;
   /** Makes the store's methods throw. */
   isShutdown: boolean;
 }
@@ -31,7 +32,10 @@ export function observeStore(syncState: SyncState, callback: (store: StoreIntern
           refreshAfterRollbacks(store);
           const { events, syncState } = store.clientSession.leaderThread;
           events.stream = omitSkippedEvents(events.stream, value.schema);
-          if (callbacks?.has(syncState)) guardCommits(value);
+          if (callbacks?.has(syncState)) {
+            guardCommits(value);
+            normalizeCommits(store.syncProcessor);
+          }
           callbacks?.get(syncState)?.(store);
           callbacks?.delete(syncState);
         }

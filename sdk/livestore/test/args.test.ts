@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { DatabaseSync } from "node:sqlite";
 import { Events, makeSchema, Schema, SessionIdSymbol, State, type Store } from "@livestore/livestore";
 import { afterAll, beforeAll, expect, test } from "vitest";
+import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { createStoreId } from "./support/device.js";
 import { OFFLINE_URL, openRouteDevice, type RouteDeviceOptions, readLog } from "./support/route-device.js";
@@ -21,11 +22,15 @@ const events = [
   Events.synced({ name: "measured", schema: Schema.Struct({ value: Schema.Number }) }),
   Events.synced({ name: "dated", schema: Schema.Struct({ date: Schema.Date, note: Schema.optional(Schema.String) }) }),
   Events.synced({ name: "valueSet", schema: Schema.Any }),
+  Events.synced({ name: "patched", schema: Schema.Struct({ note: Schema.optional(Schema.String) }) }),
 ];
 
 function createSchema(extraTables: State.SQLite.TableDef.Any[] = []) {
   const insertRow = (args: unknown) => rows.insert({ json: String(JSON.stringify(args)) });
-  const materializers = Object.fromEntries(events.map(({ name }) => [name, insertRow]));
+  const materializers = {
+    ...Object.fromEntries(events.map(({ name }) => [name, insertRow])),
+    patched: (patch: object) => insertRow({ note: "old", ...patch }),
+  };
   const state = State.SQLite.makeState({ tables: [rows, filter, ...extraTables], materializers });
   return makeSchema({ events, state });
 }
@@ -51,6 +56,18 @@ function readRows(store: Store): readonly string[] {
 
 async function readLoggedEvents(storeId: string): Promise<unknown[]> {
   return (await readLog(storeId, node.url)).map(({ name, args }) => [name, args]);
+}
+
+function executeSql(storeId: string, fileNamePattern: RegExp, sql: string): void {
+  const fileName = readdirSync(join(directory, storeId)).find((name) => fileNamePattern.test(name));
+  const database = new DatabaseSync(join(directory, storeId, fileName as string));
+  database.exec(sql);
+  database.close();
+}
+
+/** Changes the local log of a closed store to one that 0.4.0 has written. assignments is a SET clause. */
+function downgradeLog(storeId: string, assignments: string): void {
+  executeSql(storeId, /^eventlog.*\.db$/, `UPDATE eventlog SET ${assignments}; DROP TABLE IF EXISTS __lineal_flags`);
 }
 
 test("commit throws for args that JSON would change, and the store continues", async () => {
@@ -113,11 +130,7 @@ test("pending args that 0.4.0 has changed are restored or pushed as failed", asy
   const first = await openDevice(storeId, { url: OFFLINE_URL });
   first.store.commit({ name: "assigned", args: null }, { name: "measured", args: { value: 1 } });
   await first.close();
-  const fileName = readdirSync(join(directory, storeId)).find((name) => /^eventlog.*\.db$/.test(name));
-  const database = new DatabaseSync(join(directory, storeId, fileName as string));
-  database.exec(`UPDATE eventlog SET argsJson = iif(name = 'assigned', '{}', '{"value":null}');
-    DROP TABLE IF EXISTS __lineal_flags`);
-  database.close();
+  downgradeLog(storeId, `argsJson = iif(name = 'assigned', '{}', '{"value":null}')`);
 
   const second = await openDevice(storeId);
   await second.waitForHead(2);
@@ -126,4 +139,53 @@ test("pending args that 0.4.0 has changed are restored or pushed as failed", asy
     ["lineal/failed/measured", { value: null }],
   ]);
   expect([readRows(second.store), second.errors]).toMatchObject([["null"], [{ code: "reducer" }]]);
+});
+
+test.each([
+  { name: "accepts null and {}", eventName: "valueSet", assignments: "argsJson = '{}'" },
+  { name: "has changed", eventName: "assigned", assignments: "argsJson = '{}', schemaHash = 1" },
+])("the upgrade from 0.4.0 keeps the state of null args whose schema $name", async ({ eventName, assignments }) => {
+  const storeId = createStoreId();
+  const first = await openDevice(storeId);
+  first.store.commit({ name: eventName, args: null });
+  await first.waitForHead(1);
+  await first.close();
+  downgradeLog(storeId, assignments);
+  for (let startCount = 0; startCount < 2; startCount++) {
+    const device = await openDevice(storeId);
+    expect([readRows(device.store), device.errors]).toEqual([["null"], []]);
+    await device.close();
+  }
+});
+
+test("the upgrade from 0.4.0 rebuilds a state that lacks an event if the local log has exact args", async () => {
+  const storeId = createStoreId();
+  const first = await openDevice(storeId);
+  first.store.commit({ name: "assigned", args: null }, { name: "patched", args: {} });
+  await first.waitForHead(2);
+  await first.close();
+  downgradeLog(storeId, "argsJson = '{}'");
+  executeSql(storeId, /^state.*\.db$/, "DELETE FROM rows");
+  expect([...readRows((await openDevice(storeId)).store)].sort()).toEqual(["null", '{"note":"old"}']);
+});
+
+test("the author's materializer does not get a property that is undefined", async () => {
+  const storeId = createStoreId();
+  const expectedRows = ['{"note":"old"}'];
+  const author = await openDevice(storeId);
+  author.store.commit({ name: "patched", args: Object.freeze({ note: undefined }) });
+  expect(readRows(author.store)).toEqual(expectedRows);
+  await author.waitForHead(1);
+  await author.close();
+  for (const options of [{}, { clientId: "b", directory: join(directory, "reader") }]) {
+    const device = await openDevice(storeId, options);
+    await device.waitForHead(1);
+    expect(readRows(device.store)).toEqual(expectedRows);
+  }
+});
+
+expectFailure("K659", "a commit during boot omits a property that is undefined", /\[ '\{\}' \]/, async () => {
+  const boot = async (store: Store) => store.commit({ name: "patched", args: { note: undefined } });
+  const { store } = await openDevice(createStoreId(), { boot });
+  expect(readRows(store)).toEqual(['{"note":"old"}']);
 });
