@@ -40,7 +40,7 @@ func (w *writer) getAgeStoragePeriod() time.Duration {
 
 // isAgeDue reports whether manifest should be replaced even without a change of a store.
 func (w *writer) isAgeDue(manifest *backupwire.Manifest) bool {
-	return len(w.retainedIDs) > 0 && w.age-decodeAge(manifest.GetAgeMs()) >= w.getAgeStoragePeriod()
+	return len(w.retainedIDs)+len(w.revivingIDs) > 0 && w.age-decodeAge(manifest.GetAgeMs()) >= w.getAgeStoragePeriod()
 }
 
 func decodeAge(milliseconds int64) time.Duration {

@@ -26,6 +26,8 @@ type StoreInfo struct {
 	// A restore returns CurrentTimeline up to CurrentHead.
 	CurrentTimeline uint64
 	CurrentHead     eventlog.Cursor
+	// HasLeftOutEvents means that ReadRevivable continues after CurrentHead.
+	HasLeftOutEvents bool
 	// DeletionTime is zero unless the store is deleted. IsPurged means that it is, and has no content.
 	DeletionTime time.Time
 	IsPurged     bool
@@ -153,20 +155,26 @@ func (r *Reader) FindStore(storeID string) (_ StoreInfo, isFound bool) {
 		// Events may lack a commit time.
 		openTime = time.UnixMilli(head.GetCommitTimeMs()).UTC()
 	}
+	endSeq := current.GetSeq()
+	if !isNewTimelinePending(head) {
+		endSeq = head.GetSeq()
+	} else if isNewTimelineProvisional(head) {
+		endSeq = findTimelineEnds(r.stored.extents[storeID])[current.GetTimeline()]
+	}
 	return StoreInfo{
 		ID: storeID, Timeline: head.GetTimeline(), MinTimeline: head.GetMinTimeline(), Head: getCursor(head),
-		CurrentTimeline: current.GetTimeline(), CurrentHead: getCursor(current),
+		CurrentTimeline: current.GetTimeline(), CurrentHead: getCursor(current), HasLeftOutEvents: endSeq > current.GetSeq(),
 		DeletionTime: decodeTime(head.GetDeletionTimeMs()), IsPurged: isDeleted(head) && !hasContent(head),
 		IsInherited: head.GetFirstEpoch() <= r.manifest.GetTakeoverEpoch(), OpenTime: openTime,
 	}, head != nil
 }
 
-// HasCursor reports whether the newest timeline of a store is its current one, and has the events up to cursor.
+// HasCursor reports whether the current timeline of a store has the events up to cursor, and no newer one is about to replace it.
 func (r *Reader) HasCursor(ctx context.Context, storeID string, cursor eventlog.Cursor) (bool, error) {
 	for cursor.Seq > 0 {
 		head := r.stored.heads[storeID]
-		extents := r.listEventExtents(storeID, head.GetTimeline())
-		if isNewTimelinePending(head) || len(extents) == 0 || extents[len(extents)-1].GetEndSeq() < cursor.Seq {
+		extents := r.listEventExtents(storeID, getCurrentHead(head).GetTimeline())
+		if isReplacementDue(head) || len(extents) == 0 || extents[len(extents)-1].GetEndSeq() < cursor.Seq {
 			return false, nil
 		}
 		archived, err := r.extents.readCursor(ctx, extents, cursor.Seq)
@@ -197,6 +205,15 @@ func (r *Reader) ReadCurrent(ctx context.Context, storeID string, visit func(*ba
 		return r.readPrefix(ctx, &timelineRead{storeID: storeID, timeline: point.GetTimeline(), untilSeq: point.GetSeq()}, visit)
 	}
 	return r.ReadTimeline(ctx, storeID, head.GetTimeline(), visit)
+}
+
+// ReadRevivable is ReadCurrent with the events that a revival has left out, so that its operator can choose again.
+func (r *Reader) ReadRevivable(ctx context.Context, storeID string, visit func(*backupwire.Fragment) error) error {
+	head := r.stored.heads[storeID]
+	if isReplacementDue(head) {
+		return r.ReadCurrent(ctx, storeID, visit)
+	}
+	return r.ReadTimeline(ctx, storeID, getCurrentHead(head).GetTimeline(), visit)
 }
 
 // timelineRead is the state of a read, which continues after a repack.
@@ -251,6 +268,9 @@ func (r *Reader) readRest(ctx context.Context, read *timelineRead) (err error) {
 	if read.timeline != head.GetTimeline() {
 		if expectedSeq = read.untilSeq; expectedSeq == math.MaxUint64 {
 			expectedSeq = 0
+			if point := head.GetRestorePoint(); point.GetTimeline() == read.timeline {
+				expectedSeq = point.GetSeq()
+			}
 		}
 	}
 	if !read.omitsCut {

@@ -42,7 +42,8 @@ func (u *upload) addRevival(head *backupwire.StoreHead, change storage.StoreChan
 // abortRevivals deletes the stores whose revival has made no progress for a grace period. Their purge follows that deletion.
 func (u *upload) abortRevivals() (err error) {
 	for storeID := range u.revivingIDs {
-		if head := u.heads[storeID]; u.isPurgeDue(head) {
+		// The archive may have none of the revival's events, which must leave the nodes all the same.
+		if head := u.heads[storeID]; u.isPurgeDue(head) || isDeleted(head) && !hasContent(head) && u.isExpired(head) {
 			log := eventlog.LogID{StoreID: storeID, Generation: eventlog.StoreGeneration(head.GetRevivalGeneration())}
 			if isAborted, abortErr := u.config.AbortRevival(u.ctx, log, head.GetRevivalSeq()); abortErr != nil {
 				err = errors.Join(err, fmt.Errorf("delete the unfinished revival of store %q: %w", storeID, abortErr))

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -147,5 +148,80 @@ func TestScanReadsNoOtherTimeline(t *testing.T) {
 		reader.bucket, reader.stored.prefetched = bucket, nil
 		require.NoError(t, reader.ScanTimeline(t.Context(), "crew", 0, func(*backupwire.Fragment) error { return nil }))
 		require.LessOrEqual(t, readCount, 1)
+	})
+}
+
+func TestAbortedRevivalDoesNotHideLeftOutEvents(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.configure = func(config *Config) { config.EvictsHistory = true }
+			w.archiveLargeStore()
+			w.deleteStore("crew")
+			w.beginRevival()
+			w.commitEvents("crew", 10, 0)
+			time.Sleep(time.Minute)
+			require.True(t, isNewTimelinePending(w.readArchivedHead("crew")))
+			w.deleteStore("crew")
+			w.beginRevival()
+			for _, command := range w.log[1:6] {
+				w.commitCommand(command)
+			}
+			head := w.readHead("crew").Cursor
+			removal := eventlog.Commit{Block: eventlog.Block{Start: head, End: head}, Tombstones: []eventlog.EventKey{eventlog.NewRemovalKey(eventlog.EventKey{ClientID: "device", ID: "removed"})}}
+			w.commitCommand(storage.Command{Commits: []storage.StoreCommit{{StoreID: "crew", Commit: removal}}})
+			time.Sleep(pause)
+			w.endRevival()
+			listCounts := w.observeRestores()
+			for range 2 {
+				time.Sleep(time.Minute)
+				reader := w.openReader()
+				hasCursor, err := reader.HasCursor(t.Context(), "crew", head)
+				require.NoError(t, err)
+				require.True(t, hasCursor, "restore --store would refuse the archive as behind")
+				require.True(t, reader.ListStores()[0].HasLeftOutEvents)
+				var revivableCount uint64
+				require.NoError(t, reader.ReadRevivable(t.Context(), "crew", func(fragment *backupwire.Fragment) error {
+					revivableCount = fragment.GetEndSeq()
+					return nil
+				}))
+				require.EqualValues(t, 2010, revivableCount)
+				w.leader.Load().crash()
+				w.startFromSummaries()
+				require.EqualValues(t, 6, w.readHead("crew").TombstoneCount)
+			}
+			w.commitEvents("crew", 1, 0)
+			time.Sleep(time.Minute)
+			w.requireComplete(false)
+			require.Equal(t, []uint64{2000, 2001}, listCounts())
+		})
+	}
+}
+
+func TestRevivalOfPurgedStoreIsAborted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, isAborted := newWorld(t, 1), atomic.Bool{}
+		w.configure = func(config *Config) {
+			config.AbortRevival = func(context.Context, eventlog.LogID, uint64) (bool, error) {
+				isAborted.Store(true)
+				return false, nil
+			}
+		}
+		w.electLeader()
+		w.commitEvents("crew", 3, 0)
+		time.Sleep(time.Minute)
+		w.deleteStore("crew")
+		time.Sleep(2 * testGracePeriod)
+		require.False(t, hasContent(w.readArchivedHead("crew")))
+		w.beginRevival()
+		w.commitCommand(w.log[1])
+		time.Sleep(testGracePeriod / 2)
+		require.False(t, isAborted.Load())
+		// No leader serves for a whole grace period.
+		for range 3 {
+			w.electLeader()
+			time.Sleep(testGracePeriod / 2)
+		}
+		require.True(t, isAborted.Load())
 	})
 }

@@ -118,7 +118,7 @@ func (c Coverage) Check(request StoreRequest, eventCount uint64) (isCertain bool
 
 // CountRemovedEvents returns how many of eventCount events a revival of the store had left out.
 func (c Coverage) CountRemovedEvents(eventCount uint64) uint64 {
-	if c.store.CurrentTimeline != c.store.Timeline || c.store.CurrentHead == c.store.Head {
+	if !c.store.HasLeftOutEvents {
 		return 0
 	}
 	return eventCount - min(eventCount, c.store.CurrentHead.Seq)

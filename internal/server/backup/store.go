@@ -122,14 +122,13 @@ func (s *Source) readArchivedStore(ctx context.Context, request StoreRequest, st
 	*store, isFound = reader.FindStore(request.StoreID)
 	// An unfinished revival may have uploaded events after the purge.
 	isPending := request.Timeline == nil && store.CurrentTimeline < store.Timeline
-	isPurged := store.IsPurged || isPending && !store.DeletionTime.IsZero() && store.CurrentHead.Seq == 0
+	isPurged := store.IsPurged || isPending && !store.DeletionTime.IsZero() && store.CurrentHead.Seq == 0 && !store.HasLeftOutEvents
 	if !isFound || isPurged && !reader.WasEmpty(request.StoreID) {
 		return s.newMissingStoreError(request.StoreID, isFound)
-	} else if isPending {
-		return reader.ReadCurrent(ctx, store.ID, visit)
+	} else if request.Timeline == nil {
+		return reader.ReadRevivable(ctx, store.ID, visit)
 	}
-	// This includes the events that a revival has left out, so that its operator can choose again.
-	return reader.ReadTimeline(ctx, store.ID, *cmp.Or(request.Timeline, &store.Timeline), visit)
+	return reader.ReadTimeline(ctx, store.ID, *request.Timeline, visit)
 }
 
 func (s *Source) readVersion1Store(_ context.Context, request StoreRequest, _ *archive.StoreInfo, visit func(*backupwire.Fragment) error) error {
