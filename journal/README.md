@@ -176,6 +176,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [What the redesigns of 0.4.0 cost the depot](cost-of-stated-facts.md)
 - [What slowed the Go SDK in 0.3.0, and the generator since](sdk-and-generator-cost.md)
 - [0.4.0 beside 0.3.0](release-0.4.0-benchmark.md)
+- [What the fixes after 0.4.0 cost in speed](cost-of-fixes-after-0.4.0.md)
 
 ## Bugs
 
@@ -794,16 +795,16 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K612](k612-stalled-voter-hides-old-disk.md) | fixed | A voter's stalled disk lets any snapshot of the other voter pass as current |
 | [K613](k613-race-detector-crashes-in-archive-tests.md) | fixed | The race detector crashes in the archive's tests |
 | [K614](k614-other-keys-wait-for-counter.md) | **open** | Writers of other keys wait for a counter after one whole-store event |
-| [K615](k615-restore-hides-changed-topics.md) | **open** | A restore hides an import with other topics from a device |
+| [K615](k615-restore-hides-changed-topics.md) | fixed | A restore hides an import with other topics from a device |
 | [K616](k616-watch-crashes-on-shared-pointer.md) | fixed | Go's `Watch` crashes the app if a result points to a shared object |
 | [K617](k617-verify-compares-all-timelines.md) | fixed | `verify` compared each timeline of a store with all others |
 | [K618](k618-new-timeline-exceeds-loss-bound.md) | **open** | The first events of a large store's new timeline reach the archive late |
 | [K619](k619-pushes-outrun-slow-bucket.md) | **open** | Pushes can outrun a slow bucket |
 | [K620](k620-authority-rotation-fails-requests.md) | fixed | Replacing the peer authority fails pushes |
 | [K621](k621-proxy-page-counts-as-upload.md) | fixed | A proxy's page counts as an uploaded pack, and the archive stays damaged |
-| [K622](k622-shutdown-abandons-slow-upload.md) | **open** | A shutdown abandons an upload that makes progress |
-| [K623](k623-shutdown-gives-up-after-throttling.md) | **open** | One failed request ends a shutdown's uploads |
-| [K624](k624-paused-leader-resets-lag.md) | **open** | A former leader resets the archive's lag after a pause |
+| [K622](k622-shutdown-abandons-slow-upload.md) | fixed | A shutdown abandons an upload that makes progress |
+| [K623](k623-shutdown-gives-up-after-throttling.md) | fixed | One failed request ends a shutdown's uploads |
+| [K624](k624-paused-leader-resets-lag.md) | fixed | A former leader resets the archive's lag after a pause |
 | [K625](k625-withdrawn-key-keeps-response.md) | fixed | A response continues after its token's key is withdrawn |
 | [K626](k626-import-catch-up-exhausts-memory.md) | **open** | A node that missed an import exhausts its memory at every start |
 | [K627](k627-regex-format-exceeds-memory-budget.md) | **open** | 32 pushes of 21 KB take a node past 3 GiB |
@@ -834,5 +835,18 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K652](k652-stalled-disks-raise-no-alert.md) | **open** | A total outage from stalled disks raises no alert |
 | [K653](k653-shared-failure-domain-is-unreported.md) | **open** | Two replicas share a failure domain, and nothing says so |
 | [K654](k654-disk-damage-raises-no-alert.md) | **open** | A disk that returns damaged data raises no alert in a replicated cluster |
-| [K655](k655-restore-omits-note-after-deletion.md) | **open** | Restore --store takes a store that was deleted without a copy for complete |
+| [K655](k655-restore-omits-note-after-deletion.md) | fixed | Restore --store takes a store that was deleted without a copy for complete |
 | [K656](k656-concurrent-deletions-starve.md) | fixed | Concurrent deletions in one partition could wait for ever |
+| [K657](k657-unresolved-events-delay-commits.md) | **open** | Unresolved events delay a recovery and every new commit |
+| [K658](k658-livestore-upgrade-corrupts-null-args.md) | fixed | The upgrade from 0.4.0 turns a correct LiveStore state into a wrong one |
+| [K659](k659-livestore-undefined-property-diverges.md) | **open** | A LiveStore commit with an undefined property gives its author another state |
+| [K660](k660-partial-restore-opens-deleted-store.md) | fixed | A partial restore opened a store whose deletion was in a lost pack |
+| [K661](k661-lost-index-hides-cut.md) | fixed | A partial restore of an earlier timeline lost its cut |
+| [K662](k662-snapshot-waits-for-archive.md) | **open** | During an archive outage, a reinstalled device cannot load a snapshot |
+| [K663](k663-interrupted-revival-undoes-until.md) | fixed | After an interrupted revival, the archive records `restore --until` only in part |
+| [K664](k664-moved-single-node-waits.md) | **open** | A single node that has replaced another needs an assertion after every restart |
+| [K665](k665-purged-revival-is-never-aborted.md) | fixed | An interrupted revival of a purged store is never aborted |
+| [K666](k666-lost-manifest-loses-deletions.md) | **open** | A partial restore opens a deleted store if every record of its deletion is lost |
+| [K667](k667-snapshot-is-larger-than-log.md) | **open** | A reinstalled device's snapshot downloads 30 times as much as the whole log |
+| [K668](k668-rotation-fails-on-distant-links.md) | **open** | Replacing the peer authority fails pushes between distant nodes |
+| [K669](k669-spare-segment-takes-injected-fault.md) | fixed | A test of the write-ahead log fails now and then |
