@@ -17,6 +17,8 @@ The wrong guess was that an address stands for one node for ever. A node that ha
 
 **Cost.** A growth has one more step. Each restart or crash of the first node needs it again until another node holds a replica. So does the sole survivor of an accepted loss, if it runs with `--join`. In return, the node serves before any new node has started, and those start in any order.
 
+**Exception.** A single node with one replica whose seeds are all removed does not wait, and admits no node instead ([K664](k664-moved-single-node-waits.md)).
+
 **Not covered.** The sole survivor of `accept-data-loss --gone` does not wait if it runs with `--peers`. That is the case that [K148](k148-old-disk-after-data-loss.md) describes, and `--join` rules it out.
 
 **Tests.** `TestNoSeedButAMemberRevivesADiskFromBeforeTheGrowth` and `TestSingleNodeAwaitsItsSeedsUntilAnotherHoldsAGroup`. They replace the two tests of the quorum. The tests and scripts that grow a node now take the new step. With it, the scripts of K609, K610 and K611 hold, with and without their controls.

@@ -63,6 +63,20 @@ type Settings struct {
 // IsAlone reports whether the settings name no other node.
 func (s Settings) IsAlone() bool { return len(s.SeedAddresses) == 0 && len(s.InitialNodes) <= 1 }
 
+// HasOnlyRemovedSeeds reports whether current has one node and one replica, and each seed is the address of a removed node,
+// as after the move of a single node. That node does not await its seeds, so it must admit no other: a copy of its disk would not wait either.
+func (s Settings) HasOnlyRemovedSeeds(current *placement.Map) bool {
+	if len(s.SeedAddresses) == 0 || current.ReplicaCount > 1 || len(current.Nodes()) > 1 {
+		return false
+	}
+	var removedAddresses []string
+	for _, nodeID := range current.ListRemovedNodes() {
+		removed, _ := current.FindNode(nodeID)
+		removedAddresses = append(removedAddresses, removed.PeerAddress)
+	}
+	return !slices.ContainsFunc(s.SeedAddresses, func(address string) bool { return !slices.Contains(removedAddresses, address) })
+}
+
 func (s Settings) getDialAddress(node placement.Node) string {
 	return cmp.Or(s.DialAddresses[node.ID], node.PeerAddress)
 }
@@ -234,7 +248,7 @@ func (s *Starter) TryStart() (Member, error) {
 	}
 	member := Member{Self: s.Self, Placement: stored.Placement, PeerRecord: record}
 	member.Self.ID, member.Self.DiskEpoch = stored.Identity.NodeID, stored.directory.DiskEpoch
-	member.HasUnknownSeeds = len(s.SeedAddresses) > 0
+	member.HasUnknownSeeds = len(s.SeedAddresses) > 0 && !s.HasOnlyRemovedSeeds(stored.Placement)
 	if record != nil && record.MapVersion > stored.Placement.Version {
 		member.MinMapVersion = record.MapVersion
 	}

@@ -409,3 +409,58 @@ func TestSingleNodeWithSeedsOfAnotherClusterServesNothing(t *testing.T) {
 	staging.Restart(0)
 	requireNoAcknowledgement(t, staging.Node(0))
 }
+
+// moveSingleNode returns a cluster with one replica, in which node 2 has replaced node 1. Node 2 runs with *seeds, at first the address of node 1.
+func moveSingleNode(t *testing.T) (c *testcluster.Cluster, seeds *[]string) {
+	seeds = new([]string)
+	hasFounderSeeds := false
+	c = testcluster.Start(t, testcluster.Options{NodeCount: 1, SpareNodeCount: 2, PartitionCount: 2, Configure: func(config *node.Config) {
+		config.ReplicaCount = 1
+		if config.NodeID == 1 && hasFounderSeeds {
+			config.InitialNodes, config.SeedAddresses = nil, []string{config.DialAddresses[2]}
+		} else if config.NodeID == 2 {
+			usePeerFile(config)
+			config.SeedAddresses = *seeds
+		}
+	}})
+	appendEvent(c, 0, "single")
+	c.Stop(0)
+	hasFounderSeeds = true
+	startGrowth(t, c)
+	*seeds = []string{c.Node(0).Cluster.DescribeCluster(t.Context()).Nodes[0].PeerAddress}
+	c.Restart(1)
+	changeNode(c, 1, placement.ActionDrain, 0)
+	waitUntilHeldBy(c, 1)
+	changeNode(c, 1, placement.ActionRemove, 0)
+	c.Stop(0)
+	// The peer file is written after the map.
+	c.WaitUntil(func(context.Context) error {
+		content, err := os.ReadFile(c.DataDirectory(1) + membership.PeerFileExtension)
+		if strings.Contains(string(content), (*seeds)[0]) {
+			return fmt.Errorf("the peer file of node 2 still names node 1: %s", content)
+		}
+		return err
+	})
+	return c, seeds
+}
+
+func TestMovedSingleNodeRestartsWithoutAnAssertionAndGrowsOnlyWithOne(t *testing.T) {
+	t.Parallel()
+	c, seeds := moveSingleNode(t)
+	require.ErrorContains(t, c.TryRestart(2), "restart node 2 first")
+	c.Stop(1)
+	c.Restart(1)
+	appendEvent(c, 1, "moved")
+	require.ErrorContains(t, c.TryRestart(2), "restart node 2 first")
+
+	// A new node may take the address of node 1, so any further address in --join starts a growth.
+	*seeds = append(*seeds, c.Node(1).Cluster.DescribeCluster(t.Context()).Nodes[0].PeerAddress)
+	c.Stop(1)
+	c.Restart(1)
+	requireNoAcknowledgement(t, c.Node(1))
+	_, err := assertDisks(t.Context(), c.Node(1))
+	require.NoError(t, err)
+	c.Restart(2)
+	seq, _ := appendEvent(c, 2, "grown")
+	require.EqualValues(t, 3, seq)
+}

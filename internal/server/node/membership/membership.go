@@ -196,6 +196,10 @@ func (m *Manager) SubmitRequest(ctx context.Context, request placement.Request) 
 	if request.Action == placement.ActionJoin && len(m.config.SeedAddresses) == 0 && len(m.config.InitialNodes) <= 1 {
 		return placement.Result{}, fmt.Errorf("restart node %d first: %w", m.env.NodeID, startup.ErrJoinAddressesRequired)
 	}
+	if request.Action == placement.ActionJoin && m.config.HasOnlyRemovedSeeds(m.env.Placement.Load()) {
+		return placement.Result{}, fmt.Errorf("restart node %d first, because it is the only node and its --join %v names only removed nodes; "+
+			"add the peer address of a future node, or its own if the future node reuses one: %w", m.env.NodeID, m.config.SeedAddresses, placement.ErrInvalid)
+	}
 	results, requestID := make(chan placement.Result, 1), m.env.AllocateID()
 	m.loop.Enqueue(func(_ time.Time, core *engine.Engine) {
 		m.waiters[requestID] = results
