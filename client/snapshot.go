@@ -216,7 +216,7 @@ func (s *Store) installSnapshot(cursor Cursor, selection *snapshotSelection) err
 		s.header.CallbackCursor = previous
 		s.startSkippedEvents()
 	}
-	if selection.own.size > s.options.RecoverySize {
+	if selection.own.isAbandoned || selection.own.size > s.options.RecoverySize {
 		s.own.DiscardAll(*selection.own.earlier)
 	}
 	s.own.Add(checkpoint.OwnEvents, s.options.RecoverySize)

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -15,6 +18,23 @@ type skippedOwnEvents struct {
 	size   int
 	// earlier counts the client's events before those, from the start of the log. It is nil until a node has answered.
 	earlier *eventlog.EventRange
+	// isAbandoned reports that the nodes could not read the earlier events, as during an outage of the archive.
+	isAbandoned bool
+}
+
+// abandon ends the read. The last page may have split an atomic commit, so a run of IDs at its end is only counted.
+func (o *skippedOwnEvents) abandon() {
+	o.isAbandoned = true
+	for expectedID := ""; len(o.events) > 0; o.events = o.events[:len(o.events)-1] {
+		first := &o.events[len(o.events)-1]
+		prefix, counter := eventlog.ParseGeneratedID(first.ID)
+		isAlone := counter <= eventlog.MinRunCounter && !eventlog.IsLegacyID(first.ID)
+		if isAlone || first.Seq != o.earlier.LastSeq+1 || first.ID != cmp.Or(expectedID, first.ID) {
+			return
+		}
+		o.earlier.LastSeq, o.earlier.EventCount = first.Seq, o.earlier.EventCount+1
+		expectedID = eventlog.FormatGeneratedID(prefix, counter+1)
+	}
 }
 
 // readOwnEvents extends own backward to the device's cursor, or beyond RecoverySize. After an error, another call continues.
@@ -26,7 +46,7 @@ func (s *Store) readOwnEvents(ctx context.Context, own *skippedOwnEvents, snapsh
 		}
 		own.earlier = &all
 	}
-	for earlier := own.earlier; earlier.EventCount > 0 && own.size <= s.options.RecoverySize; {
+	for earlier := own.earlier; !own.isAbandoned && earlier.EventCount > 0 && own.size <= s.options.RecoverySize; {
 		untilSeq := max(s.Status().Cursor.Seq, earlier.FirstSeq-1)
 		if earlier.LastSeq <= untilSeq {
 			break
@@ -35,7 +55,13 @@ func (s *Store) readOwnEvents(ctx context.Context, own *skippedOwnEvents, snapsh
 			AfterSeq: new(earlier.LastSeq), UntilSeq: &untilSeq, TrustsSeq: true, IsBackward: true, Filter: apiwire.Filter{ClientIDs: clientIDs},
 		})
 		if err != nil {
-			return err
+			// A rate limit passes, and a failure of the network affects any request.
+			if refusal, isRefusal := errors.AsType[*apiwire.Error](err); (isRefusal && refusal.Status == http.StatusTooManyRequests) ||
+				s.endpoint.verifyCursor(ctx, snapshotCursor) != nil {
+				return err
+			}
+			own.abandon()
+			break
 		}
 		if page.Cursor.Seq >= earlier.LastSeq {
 			return fmt.Errorf("the page before seq %d ends at seq %d: %w", earlier.LastSeq, page.Cursor.Seq, ErrInvalid)

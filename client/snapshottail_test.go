@@ -88,6 +88,42 @@ func TestRecoveryAfterASnapshotPushesOrCountsTheEventsOfAnEarlierStorage(t *test
 	}
 }
 
+func TestSnapshotCountsTheOwnEventsThatCannotBeRead(t *testing.T) {
+	// A page has 1,000 events, so the first ends inside a commit.
+	for pageCount, keptCount := range []int{0, 900} {
+		t.Run(fmt.Sprint(pageCount), func(t *testing.T) {
+			f := newSnapshotFixture(t)
+			for range 10 {
+				_, err := f.writer.CommitAtomic(newRandomEvents(150, 100))
+				require.NoError(t, err)
+			}
+			require.NoError(t, f.writer.WaitUntilSynced(newContext(t)))
+			confirm(t, openStore(t, f.server.URLs, client.Options{}), newRandomEvents(500, 1000)...)
+			f.publishSnapshot(1)
+			f.withholdsLog.Store(true)
+			var requestCount atomic.Int64
+			f.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+				isFailing := strings.HasSuffix(request.URL.Path, "/events") && requestCount.Add(1) > int64(pageCount)
+				if isFailing {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				}
+				return isFailing
+			})
+			options := client.Options{ClientID: f.writer.ClientID()}
+			device := f.openDevice(options)
+			require.NoError(t, device.WaitUntilSynced(newContext(t)))
+			require.NoError(t, device.Close())
+
+			urls := startNode(t)
+			options.Storage, options.Reduce = client.SQLite(f.path), reduceSlots
+			device = recoverStore(t, urls, options)
+			require.NoError(t, device.WaitUntilSynced(newContext(t)))
+			require.Equal(t, keptCount, len(readLog(t, client.Server{URLs: urls})))
+			require.Equal(t, 1500-keptCount, device.Status().UnrecoverableCount)
+		})
+	}
+}
+
 // newRandomEvents returns events of size bytes that compress only to half.
 func newRandomEvents(eventCount, size int) (events []client.Event) {
 	data := make([]byte, size/2)

@@ -253,7 +253,7 @@ func (m *Machine) selectUnsentEvents(now time.Time) (selected []*pendingEvent) {
 		// A copy's version of the event need not conflict with it, so nothing else would make the device read that first.
 		needsHead := pending.original.ConflictKeys.IsWholeStore() || pending.isCopyable
 		return !m.hasReachedBase(pending) || (needsHead && !m.connection.isInStep()) || m.isPushDelayed(&pending.original) ||
-			(pending.isFromLostHistory && m.isRetryDue())
+			(pending.isFromLostHistory && m.requestRetry())
 	}
 	for unsent := m.pending.events[m.findUnsentIndex():]; len(unsent) > 0; {
 		if unsent[0].outcome != nil {

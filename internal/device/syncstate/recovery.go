@@ -23,7 +23,8 @@ import (
 // journal/recovery-in-place.md gives the reasons.
 
 const (
-	// Two retries of the unresolved events are minRetryInterval apart, plus 1 ms for each repeatsPerMillisecond events to replay.
+	// Two retries of the unresolved events are minRetryInterval apart, plus 1 ms for each repeatsPerMillisecond events to replay
+	// unless a push waits for the second.
 	minRetryInterval = 100 * time.Millisecond
 	reasonReplaced   = "the rebase function would replace the event"
 	reasonIgnored    = "the reducer would ignore the event"
@@ -76,7 +77,7 @@ type recoveryProgress struct {
 	Recovery
 	entryByID                  map[string]*recoveredEntry
 	nextIndex, unresolvedCount int
-	retryTime                  time.Time
+	retryTime, minRetryTime    time.Time
 	// reported and changes belong to the next checkpoint.
 	reported Recovery
 	changes  []RecoveredChange
@@ -325,7 +326,8 @@ func (m *Machine) retryUnresolved(now time.Time) {
 	if len(returnedIDs) > 0 {
 		replayCount += m.insertRecovered(returnedIDs)
 	}
-	r.retryTime = now.Add(minRetryInterval + time.Duration(replayCount/repeatsPerMillisecond)*time.Millisecond)
+	r.minRetryTime = now.Add(minRetryInterval)
+	r.retryTime = r.minRetryTime.Add(time.Duration(replayCount/repeatsPerMillisecond) * time.Millisecond)
 }
 
 // insertRecovered puts the entries with ids among the unsent events, in commit order. It returns the number of those.
@@ -361,9 +363,16 @@ func (m *Machine) insertRecovered(ids map[string]bool) int {
 	return len(unsent)
 }
 
-// isRetryDue reports whether the log has changed since the last replay of the unresolved events.
-func (m *Machine) isRetryDue() bool {
-	return m.recovery.unresolvedCount > 0 && m.connection.retriedCursor != m.cursor
+// requestRetry reports whether the log has changed since the last replay of the unresolved events.
+// A push then waits for the next one, so that gets its earliest time.
+func (m *Machine) requestRetry() (isDue bool) {
+	r := m.recovery
+	isDue = r.unresolvedCount > 0 && m.connection.retriedCursor != m.cursor
+	if isDue && r.retryTime.After(r.minRetryTime) {
+		r.retryTime = r.minRetryTime
+		m.setDeadline(r.retryTime)
+	}
+	return isDue
 }
 
 // takeRecoveryChanges returns the changes since the last call.

@@ -6,7 +6,7 @@ import { build } from "esbuild";
 import { expect, test } from "vitest";
 import { createTemporaryPath, startOwnNode } from "./support/fixture.js";
 
-test("the built SDK with its hooks and dependencies is at most 93 KB gzipped in a browser", async ({ annotate }) => {
+test("the built SDK with its hooks and dependencies is at most 94 KB gzipped in a browser", async ({ annotate }) => {
   const { outputFiles } = await build({
     stdin: {
       contents: 'export * from "@lineal/client"; export * from "@lineal/client/react";',
@@ -21,7 +21,7 @@ test("the built SDK with its hooks and dependencies is at most 93 KB gzipped in 
   });
   const { length: size } = gzipSync(outputFiles.map((file) => file.text).join(""));
   await annotate(`${size} bytes`);
-  expect(size).toBeLessThanOrEqual(93_000);
+  expect(size).toBeLessThanOrEqual(94_000);
 });
 
 test("a server bundle commits although its bundler has replaced bufferutil with an empty module, as webpack does", async () => {

@@ -427,6 +427,36 @@ describe("a device", () => {
     expect(link.resources.filter((resource) => resource === "events").length).toBe(recoverySize ? 1 : 3);
   });
 
+  test.each([
+    [0, 0],
+    [1, 900],
+  ])("counts the skipped events of its client that it cannot read after %s pages", async (pageCount, keptCount) => {
+    const { storeId, link, open, publish, seed } = await createFixture();
+    const earlier = await openDevice(storeId, getNode().url, { ...createApp(1), clientId: "phone" });
+    await earlier.waitUntilSynced();
+    // A page has 1,000 events, so the first ends inside a commit.
+    for (let index = 0; index < 10; index++)
+      await earlier.commitAtomic(Array(150).fill({ type: "note", data: { index: 0, text: "x" } }));
+    await earlier.waitUntilSynced();
+    await seed(5).then(() => publish());
+    let requestCount = 0;
+    link.intercept = (resource) =>
+      resource === "events" && ++requestCount > pageCount
+        ? new Response(null, { status: 503, headers: { "Lineal-Node": "1", "Retry-After": "60" } })
+        : undefined;
+    const reinstalled = await open({ clientId: "phone" });
+    await reinstalled.waitUntilSynced();
+    await reinstalled.close();
+
+    const restored = await startOwnNode();
+    const store = await open({ clientId: "phone", server: { urls: [restored.url] } });
+    await expect.poll(() => store.getStatus().lastError?.code).toBe("history_mismatch");
+    await store.recover();
+    await store.waitUntilSynced();
+    const log = await readServerLog(storeId, restored.url);
+    expect([log.length, store.getStatus().unrecoverableCount]).toEqual([keptCount, 1500 - keptCount]);
+  });
+
   test("resumes a download after its own restart and that of the node", async () => {
     const node = await startOwnNode();
     const { link, open, publish, countParts, readManifest, expectReplayedView } = await createFixture(node);

@@ -371,7 +371,7 @@ export class Replica {
     this.callbackCursor ??= this.machine.cursor;
     this.retained.clear();
     for (const batch of tail.batches) this.retained.add(batch, this.retainedSize);
-    if (tail.own.size > this.own.maxSize) this.own.discardAll(tail.own.earlier);
+    if (tail.own.isAbandoned || tail.own.size > this.own.maxSize) this.own.discardAll(tail.own.earlier);
     // tail may overlap the stored events, so the checkpoint stores all of it.
     this.#savedSeq = 0;
     this.#snapshotSeq = cursor.seq;

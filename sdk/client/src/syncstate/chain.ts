@@ -296,8 +296,8 @@ export class Chain {
     const needsHead = ({ original, isCopyable }: PendingEvent) => original.conflictKeys === null || isCopyable;
     const canPush = (pending: PendingEvent) =>
       (queue.isInStep || !needsHead(pending)) &&
-      this.#context.hasReachedBase(pending) &&
-      this.#context.canPush(pending.original);
+      this.#context.canPush(pending.original) &&
+      this.#context.hasReachedBase(pending);
     let [size, eventCount] = [this.#size, this.#inFlightCount];
     for (let index = list.findUnsentIndex(); index < list.events.length; index++) {
       if (list.events[index]?.resolution) continue;

@@ -58,7 +58,7 @@ const CATCH_UP_DELIVERY_TIMEOUT_MS = 120_000;
 // cut off reports so much sooner. Counting intervals keeps a suspension of the device from using up that time.
 const BASE_CHECK_INTERVAL_MS = 10_000;
 const MAX_BASE_MISS_COUNT = 6;
-/** Separates two retries of the unresolved events, plus 1 ms for each REPEATS_PER_MS events to replay. */
+/** Separates two retries of the unresolved events, plus 1 ms for each REPEATS_PER_MS events to replay unless a push waits. */
 const MIN_RETRY_INTERVAL_MS = 100;
 
 export interface MachineConfig extends AppFunctions {
@@ -167,6 +167,7 @@ export class Machine {
   #hasHadTopics = false;
   #recoveryRevision: number | undefined;
   #retryTime = -Infinity;
+  #minRetryTime = -Infinity;
 
   constructor(config: MachineConfig, state: MachineState) {
     this.#config = config;
@@ -255,12 +256,7 @@ export class Machine {
       canPush: (record) => record.isTombstone || this.canPush(record),
       // An earlier unresolved event may apply now, and would then have to precede this one.
       hasReachedBase: (pending) =>
-        this.#hasReachedBase(pending) &&
-        !(
-          pending.isFromLostHistory &&
-          this.recovery?.unresolvedCount &&
-          this.#connection.retriedSeq !== this.cursor.seq
-        ),
+        this.#hasReachedBase(pending) && !(pending.isFromLostHistory && this.#requestRetry()),
       markUnresolved: (pending, reason) =>
         this.#resolve(pending, { kind: "unresolved", record: pending.original, isReplaced: false, reason }, 0),
       failConnection: (error) => {
@@ -746,7 +742,18 @@ export class Machine {
       for (const pending of removed) this.#local.invalidateEvent(pending);
       replayCount += removed.length;
     }
-    this.#retryTime = now + MIN_RETRY_INTERVAL_MS + Math.floor(replayCount / REPEATS_PER_MS);
+    this.#minRetryTime = now + MIN_RETRY_INTERVAL_MS;
+    this.#retryTime = this.#minRetryTime + Math.floor(replayCount / REPEATS_PER_MS);
+  }
+
+  /** Reports whether a retry is due. A push then waits for it, so it gets its earliest time. */
+  #requestRetry(): boolean {
+    if (!this.recovery?.unresolvedCount || this.#connection.retriedSeq === this.cursor.seq) return false;
+    if (this.#retryTime > this.#minRetryTime) {
+      this.#retryTime = this.#minRetryTime;
+      this.deadline = Math.min(this.deadline, this.#retryTime);
+    }
+    return true;
   }
 
   /** Returns the Recovery for a new Machine at the start of the log. own has this one's events, and discarded counts the earlier ones. */
