@@ -110,8 +110,15 @@ func (s *Store) searchSnapshot(ctx context.Context) {
 	if s.downloadView != nil {
 		views = append(views, slices.Clone(s.downloadView.Entries()))
 	}
+	viewSeq := s.getViewSeq()
 	s.mutex.Unlock()
 	local := snapshotsync.IndexParts(views...)
+	candidates = slices.DeleteFunc(candidates, func(manifest *viewsnapshot.Manifest) bool {
+		isCheaper := func(extraSize int) bool {
+			return snapshotsync.SelectManifest([]*viewsnapshot.Manifest{manifest}, viewSeq+uint64(extraSize/manifest.EventSize), local) != nil
+		}
+		return !isCheaper(0) || !isCheaper(s.estimateOwnSize(ctx, manifest.Cursor))
+	})
 	s.mutex.Lock()
 	if manifest := snapshotsync.SelectManifest(candidates, s.getViewSeq(), local); manifest != nil {
 		if s.selection, s.snapshotFailureCount = (&snapshotSelection{localParts: local}), 0; manifest != s.header.manifest {

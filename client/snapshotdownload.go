@@ -104,7 +104,7 @@ func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor, o
 	s.mutex.Lock()
 	ids := s.machine.ListUnsettledIDs()
 	s.mutex.Unlock()
-	clientIDs := slices.DeleteFunc([]string{s.options.ClientID, s.origin.FormerClientID}, func(id string) bool { return id == "" })
+	clientIDs := s.listClientIDs()
 	if err := s.readOwnEvents(ctx, own, snapshotCursor, clientIDs); err != nil {
 		return nil, err
 	}

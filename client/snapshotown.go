@@ -6,10 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
+
+// pageOverheadSize is about the size of an event in a JSON page, without its data.
+const pageOverheadSize = 128
 
 // skippedOwnEvents holds the latest events of this client that a snapshot includes. After a restore they may be the only copy.
 type skippedOwnEvents struct {
@@ -35,6 +39,22 @@ func (o *skippedOwnEvents) abandon() {
 		o.earlier.LastSeq, o.earlier.EventCount = first.Seq, o.earlier.EventCount+1
 		expectedID = eventlog.FormatGeneratedID(prefix, counter+1)
 	}
+}
+
+func (s *Store) listClientIDs() []string {
+	return slices.DeleteFunc([]string{s.options.ClientID, s.origin.FormerClientID}, func(id string) bool { return id == "" })
+}
+
+// estimateOwnSize returns the least that readOwnEvents would download. It leaves errors to that call.
+func (s *Store) estimateOwnSize(ctx context.Context, snapshotCursor Cursor) int {
+	all, err := s.endpoint.getAPI().CountClientEvents(ctx, s.options.StoreID, snapshotCursor, s.listClientIDs())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil || all.LastSeq <= s.machineStatus.Cursor.Seq {
+		return 0
+	}
+	skippedCount := all.EventCount - len(s.own.Events) - s.own.Discarded.EventCount
+	return max(0, min(skippedCount*pageOverheadSize, s.options.RecoverySize))
 }
 
 // readOwnEvents extends own backward to the device's cursor, or beyond RecoverySize. After an error, another call continues.

@@ -124,6 +124,17 @@ func TestSnapshotCountsTheOwnEventsThatCannotBeRead(t *testing.T) {
 	}
 }
 
+func TestSnapshotIsDeclinedIfOwnEventsMakeItLargerThanTheLog(t *testing.T) {
+	f := newSnapshotFixture(t)
+	confirm(t, f.writer, newRandomEvents(5000, 80)...)
+	f.publishSnapshot(1)
+	f.withholdsLog.Store(true)
+	device := f.openDevice(client.Options{ClientID: f.writer.ClientID()})
+	require.Eventually(t, device.HasDeclinedSnapshot, time.Minute, 10*time.Millisecond)
+	// The request shows that the parts alone were the smaller download.
+	require.Len(t, f.takeRequests("/event-count"), 1)
+}
+
 // newRandomEvents returns events of size bytes that compress only to half.
 func newRandomEvents(eventCount, size int) (events []client.Event) {
 	data := make([]byte, size/2)

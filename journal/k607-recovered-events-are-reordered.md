@@ -10,7 +10,7 @@ A device has lost two edits of a job, and the job's creation returns from anothe
 
 **Fix.** In both SDKs, an event that applies again goes before the later unsent events. While events are unresolved, no event of a lost history is pushed until they have been retried at the current position.
 
-**Cost.** While an event is unresolved, the upload sends at most one window for each retry, and those are at least 100 ms apart. The interval now grows with the unresolved and the moved events instead of all recovered ones, which would have been 6 s for each window of 50,000 events. In Go, 50,000 events of 200 bytes returned in 4.6, 4.6 and 4.8 s with one unresolved event, and in 2.7, 2.6 and 2.6 s with none (alternating runs on three cores of a busy machine).
+**Cost.** While an event is unresolved, the upload sends at most one window for each retry, and those are at least 100 ms apart. The interval now grows with the unresolved and the moved events instead of all recovered ones, which would have been 6 s for each window of 50,000 events. In Go, 50,000 events of 200 bytes returned in 4.6, 4.6 and 4.8 s with one unresolved event, and in 2.7, 2.6 and 2.6 s with none (alternating runs on three cores of a busy machine). Many unresolved events made that far slower, until the fix of [K657](k657-unresolved-events-delay-commits.md).
 
 **Test.** `spec/scenarios/recovery_order.txt`, for both SDKs. Without the fix, Go pushed a.3, a.4 and then a.1. The differential test found that Go's local view had relied on consecutive positions in the pending list.
 

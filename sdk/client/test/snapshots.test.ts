@@ -438,12 +438,10 @@ describe("a device", () => {
     for (let index = 0; index < 10; index++)
       await earlier.commitAtomic(Array(150).fill({ type: "note", data: { index: 0, text: "x" } }));
     await earlier.waitUntilSynced();
-    await seed(5).then(() => publish());
+    await seed(EVENT_COUNT).then(() => publish());
     let requestCount = 0;
     link.intercept = (resource) =>
-      resource === "events" && ++requestCount > pageCount
-        ? new Response(null, { status: 503, headers: { "Lineal-Node": "1", "Retry-After": "60" } })
-        : undefined;
+      resource === "events" && ++requestCount > pageCount ? new Response(null, { status: 503 }) : undefined;
     const reinstalled = await open({ clientId: "phone" });
     await reinstalled.waitUntilSynced();
     await reinstalled.close();
@@ -455,6 +453,18 @@ describe("a device", () => {
     await store.waitUntilSynced();
     const log = await readServerLog(storeId, restored.url);
     expect([log.length, store.getStatus().unrecoverableCount]).toEqual([keptCount, 1500 - keptCount]);
+  });
+
+  test("reads the log if the events of its client would make a snapshot the larger download", async () => {
+    const { link, open, publish, countParts, allowBlocks, expectReplayedView } = await createFixture();
+    await publish();
+    const events = { first_seq: 1, last_seq: EVENT_COUNT, event_count: 100_000 };
+    link.intercept = (resource) => (resource === "event-count" ? Response.json({ events }) : undefined);
+    const store = await open();
+    await expect.poll(() => link.resources).toContain("event-count");
+    allowBlocks();
+    await expectReplayedView(store);
+    expect(countParts()).toBe(0);
   });
 
   test("resumes a download after its own restart and that of the node", async () => {

@@ -19,6 +19,8 @@ const FAILURE_INTERVAL_MS = 3_600_000;
 const SWITCH_COST = 64 << 10;
 /** Hashing and storing a view whose snapshot exceeds the permitted download by this factor takes longer than reading the backlog. */
 const MAX_SIZE_RATIO = 16;
+/** About the size of an event in a JSON page, without its data. */
+const PAGE_OVERHEAD_SIZE = 128;
 
 /**
  * Replaces a long backlog with a snapshot of the view, if that is cheaper; see docs/snapshots.md. It belongs to
@@ -118,9 +120,25 @@ export class SnapshotLoader {
     if (seq > machine.cursor.seq && plainSize + DEFAULT_RETAINED_SIZE <= retainedSize) return false;
     const getMaxSize = () => (seq - this.#reducedSeq) * event_size - SWITCH_COST;
     const isMissing = ({ id }: PartInfo) => !this.#entriesById.has(id) && !this.#storedDataById?.has(id);
-    const isCheaper = () => sumPartSizes(parts.filter(isMissing)) < getMaxSize();
+    const isCheaper = (extraSize = 0) => sumPartSizes(parts.filter(isMissing)) + extraSize < getMaxSize();
     if (!isCheaper() && sumPartSizes(parts) < MAX_SIZE_RATIO * getMaxSize()) await this.#hashView(signal);
-    return isCheaper();
+    return isCheaper() && isCheaper(await this.#estimateOwnSize(parseCursor(cursor), signal));
+  }
+
+  get #clientIds(): string[] {
+    const { clientId, formerClientId } = this.replica.config;
+    return [clientId, formerClientId ?? []].flat();
+  }
+
+  /** Returns the least that the skipped events of this client add to a download. It leaves errors to that download. */
+  async #estimateOwnSize(cursor: Cursor, signal: AbortSignal): Promise<number> {
+    const all = await this.remote
+      .countClientEvents(this.#clientIds, cursor, signal)
+      .catch(() => throwIfAborted(signal));
+    const { machine, own } = this.replica;
+    if (!all || all.lastSeq <= machine.cursor.seq) return 0;
+    const skippedCount = all.eventCount - own.events.length - own.discarded.eventCount;
+    return Math.min(skippedCount * PAGE_OVERHEAD_SIZE, own.maxSize);
   }
 
   async #hashView(signal: AbortSignal): Promise<void> {
@@ -269,12 +287,12 @@ export class SnapshotLoader {
 
   /** Returns the own events that only the view at cursor includes, in log order. A later commit cannot be among them. */
   async #readLoggedCommits(cursor: Cursor, { own }: SnapshotTail, signal: AbortSignal): Promise<LogRecord[]> {
-    const { config, machine } = this.replica;
+    const { machine } = this.replica;
     // The history may have changed since the manifest or the last connection.
     await Promise.all([machine.cursor, cursor].map((position) => this.remote.verifyCursor(position, signal)));
     if (cursor.seq <= machine.cursor.seq) return [];
     const ids = this.replica.listUnsettledIds();
-    const clientIds = [config.clientId, config.formerClientId ?? []].flat();
+    const clientIds = this.#clientIds;
     await own.readRecords(this.remote, clientIds, cursor, machine.cursor.seq, this.replica.own.maxSize, signal);
     let records = own.records;
     for (const clientId of clientIds)
