@@ -10,7 +10,7 @@ Status: fixed
 
 **Cause** (commit 61d5e5f9, the fix of K487). Before the installation, the device reads up to `recoverySize` of its skipped events, as sequential JSON pages (`sdk/client/src/snapshot/own-events.ts:27`; in Go, by reading, `client/snapshotown.go:29`). Those are far larger than the log's compressed blocks, and the choice between the snapshot and the log omits them (`sdk/client/src/store/snapshot-loader.ts:112`). A restart repeats that download, so by reading, a device that runs only briefly never finishes.
 
-**Fix.** In both SDKs, the choice asks for the client's event count, and adds 128 bytes for each skipped one, up to `recoverySize`, to the snapshot's size. The script's device now reads the log, which also gives it its own events: 0.57 MB in 2.4 s (one run, on a busy machine). Counting the events without reading them was rejected, because a restore could then lose their only copy ([K487](k487-snapshot-hides-lost-own-events.md)).
+**Fix.** In both SDKs, the choice asks for the client's event count, and adds 128 bytes for each skipped one, up to `recoverySize`, to the snapshot's size. The script's device now reads the log, which also gives it its own events: 0.57 MB in 2.4 s (one run, on a busy machine). Counting the events without reading them was rejected, because a restore could then lose their only copy ([K487](k487-snapshot-hides-lost-own-events.md)). The own log also has only one discarded range, before its events, so a device that shares its client ID with another storage would discard its own retained events at each snapshot. Reading them after the installation needs gaps in that log, and was not built.
 
 **Cost.** One more request before a snapshot's download.
 
