@@ -837,16 +837,16 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K654](k654-disk-damage-raises-no-alert.md) | **open** | A disk that returns damaged data raises no alert in a replicated cluster |
 | [K655](k655-restore-omits-note-after-deletion.md) | fixed | Restore --store takes a store that was deleted without a copy for complete |
 | [K656](k656-concurrent-deletions-starve.md) | fixed | Concurrent deletions in one partition could wait for ever |
-| [K657](k657-unresolved-events-delay-commits.md) | **open** | Unresolved events delay a recovery and every new commit |
+| [K657](k657-unresolved-events-delay-commits.md) | fixed | Unresolved events delay a recovery and every new commit |
 | [K658](k658-livestore-upgrade-corrupts-null-args.md) | fixed | The upgrade from 0.4.0 turns a correct LiveStore state into a wrong one |
 | [K659](k659-livestore-undefined-property-diverges.md) | **open** | A LiveStore commit with an undefined property gives its author another state |
 | [K660](k660-partial-restore-opens-deleted-store.md) | fixed | A partial restore opened a store whose deletion was in a lost pack |
 | [K661](k661-lost-index-hides-cut.md) | fixed | A partial restore of an earlier timeline lost its cut |
-| [K662](k662-snapshot-waits-for-archive.md) | **open** | During an archive outage, a reinstalled device cannot load a snapshot |
+| [K662](k662-snapshot-waits-for-archive.md) | **partly fixed** | During an archive outage, a reinstalled device cannot load a snapshot |
 | [K663](k663-interrupted-revival-undoes-until.md) | fixed | After an interrupted revival, the archive records `restore --until` only in part |
-| [K664](k664-moved-single-node-waits.md) | **open** | A single node that has replaced another needs an assertion after every restart |
+| [K664](k664-moved-single-node-waits.md) | fixed | A single node that has replaced another needs an assertion after every restart |
 | [K665](k665-purged-revival-is-never-aborted.md) | fixed | An interrupted revival of a purged store is never aborted |
 | [K666](k666-lost-manifest-loses-deletions.md) | **open** | A partial restore opens a deleted store if every record of its deletion is lost |
-| [K667](k667-snapshot-is-larger-than-log.md) | **open** | A reinstalled device's snapshot downloads 30 times as much as the whole log |
+| [K667](k667-snapshot-is-larger-than-log.md) | **partly fixed** | A reinstalled device's snapshot downloads 30 times as much as the whole log |
 | [K668](k668-rotation-fails-on-distant-links.md) | **open** | Replacing the peer authority fails pushes between distant nodes |
 | [K669](k669-spare-segment-takes-injected-fault.md) | fixed | A test of the write-ahead log fails now and then |

@@ -1,6 +1,6 @@
 # K662: during an archive outage, a reinstalled device cannot load a snapshot
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the changes to recoveries, snapshots and the LiveStore provider.
 

@@ -1,6 +1,6 @@
 # K667: a reinstalled device's snapshot downloads 30 times as much as the whole log
 
-Status: fixed
+Status: partly fixed
 
 **Found** by an independent tester of the changes to recoveries, snapshots and the LiveStore provider.
 
