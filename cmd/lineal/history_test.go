@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -82,7 +83,10 @@ func (f *clientFixture) requireCut(storeID string, cutSeq int) {
 
 func startRollbackFixture(t *testing.T) *clientFixture {
 	t.Parallel()
-	return &clientFixture{Cluster: testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 4}), t: t, directory: t.TempDir()}
+	f := &clientFixture{Cluster: testcluster.Start(t, testcluster.Options{NodeCount: 1, PartitionCount: 4}), t: t, directory: t.TempDir()}
+	// An empty change waits until each partition has stored its first key. A disk without it verifies no signature.
+	require.NoError(t, f.Node(0).Backend.ChangeHistories(t.Context(), peerwire.HistoryChange_KIND_UNSPECIFIED, nil))
+	return f
 }
 
 // copyDisk returns a function that restarts the only node on its current files.
