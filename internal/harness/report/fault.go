@@ -24,6 +24,14 @@ type Fault struct {
 	// disturbance follows its recovery, and SettledWindow those of them from settlingS after the start.
 	WorstWindow   WorstWindow `json:"worst_window"`
 	SettledWindow WorstWindow `json:"settled_window"`
+	// Groups covers the same windows as WorstWindow, by group. It is empty for an external fault.
+	Groups map[string]FaultExcess `json:"groups,omitempty"`
+}
+
+// FaultExcess holds the highest p99 of Window.ExcessMs and of Window.OtherNodesExcessMs.
+type FaultExcess struct {
+	AllMs        float64 `json:"all_ms"`
+	OtherNodesMs float64 `json:"other_nodes_ms"`
 }
 
 func (f *Fault) getDisturbance() Period { return Period{f.AtS - leadS, f.AtS + f.ForS + recoveryS} }
@@ -32,6 +40,28 @@ func (f *Fault) getDisturbance() Period { return Period{f.AtS - leadS, f.AtS + f
 func (f *Fault) summarizeWaits(group *Group, disturbances []Period) {
 	f.LongestAckGapMs = group.findLongestAckGap(f.AtS, f.AtS+f.ForS)
 	f.WorstWindow, f.SettledWindow = WorstWindow{}, WorstWindow{}
+	for _, window := range f.listWindows(group, disturbances) {
+		// A fault starts slightly after its time, which must not exclude one more window.
+		if f.WorstWindow.addWindow(window); window.StartS >= f.AtS+settlingS-leadS {
+			f.SettledWindow.addWindow(window)
+		}
+	}
+}
+
+func (f *Fault) summarizeGroups(groups map[string]*Group, disturbances []Period) {
+	f.Groups = map[string]FaultExcess{}
+	for name, group := range groups {
+		var worst FaultExcess
+		for _, window := range f.listWindows(group, disturbances) {
+			worst.AllMs = max(worst.AllMs, roundFigure(window.ExcessMs.Quantile(0.99)))
+			worst.OtherNodesMs = max(worst.OtherNodesMs, roundFigure(window.OtherNodesExcessMs.Quantile(0.99)))
+		}
+		f.Groups[name] = worst
+	}
+}
+
+// listWindows returns those from the fault's start until another disturbance follows its recovery.
+func (f *Fault) listWindows(group *Group, disturbances []Period) (windows []*Window) {
 	own := f.getDisturbance()
 	for _, window := range group.Windows {
 		if !window.overlaps(own) && window.StartS < own.StartS {
@@ -40,11 +70,9 @@ func (f *Fault) summarizeWaits(group *Group, disturbances []Period) {
 		if !window.overlaps(own) && slices.ContainsFunc(disturbances, window.overlaps) {
 			break
 		}
-		// A fault starts slightly after its time, which must not exclude one more window.
-		if f.WorstWindow.addWindow(window); window.StartS >= f.AtS+settlingS-leadS {
-			f.SettledWindow.addWindow(window)
-		}
+		windows = append(windows, window)
 	}
+	return windows
 }
 
 // SetFaultPeriods replaces the faults with external ones. If r lists as many, only their times change.

@@ -39,6 +39,9 @@ type Window struct {
 	StartS float64 `json:"start_s"`
 	Counts
 	Latencies
+	// OtherNodesExcessMs omits the writers and receivers that had no other node than a target when the latest
+	// fault started. It is empty in a workload without faults.
+	OtherNodesExcessMs Distribution `json:"other_nodes_excess_ms,omitzero"`
 	// AcknowledgedCount counts the outcomes that arrived in the window, whenever
 	// their events were scheduled.
 	AcknowledgedCount int64 `json:"acknowledged_count"`
@@ -50,6 +53,7 @@ type Window struct {
 func (w *Window) Merge(other *Window) {
 	w.Counts.Merge(other.Counts)
 	w.Latencies.Merge(&other.Latencies)
+	w.OtherNodesExcessMs.Merge(&other.OtherNodesExcessMs)
 	w.AcknowledgedCount += other.AcknowledgedCount
 	w.MaxLagMs = max(w.MaxLagMs, other.MaxLagMs)
 }

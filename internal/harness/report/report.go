@@ -145,6 +145,9 @@ func (r *Report) Finish() {
 		if group := r.Groups[fault.Group]; group != nil {
 			r.Faults[index].summarizeWaits(group, disturbances)
 		}
+		if !fault.IsExternal {
+			r.Faults[index].summarizeGroups(r.Groups, disturbances)
+		}
 	}
 }
 

@@ -29,3 +29,16 @@ func TestFaultReportsTheWindowsUntilTheNextOne(t *testing.T) {
 	result.Finish()
 	require.Equal(t, []float64{1024, 128}, []float64{result.Faults[0].WorstWindow.ExcessP99Ms, result.Faults[0].SettledWindow.ExcessP99Ms})
 }
+
+func TestFaultReportsTheDevicesOfOtherNodesForEachGroup(t *testing.T) {
+	result := Report{Faults: []Fault{{Group: "first", AtS: 5.01, ForS: 5}}}
+	for name, excessMs := range map[string]float64{"first": 1024, "second": 2048} {
+		window := result.GetGroup(name).GetWindow(WindowDuration)
+		window.ExcessMs.Add(excessMs)
+		window.OtherNodesExcessMs.Add(excessMs / 8)
+	}
+	var merged Report
+	merged.Merge(&result)
+	merged.Finish()
+	require.Equal(t, map[string]FaultExcess{"first": {1024, 128}, "second": {2048, 256}}, merged.Faults[0].Groups)
+}

@@ -65,6 +65,9 @@ func (r *Report) writeMeasurements(text *strings.Builder) {
 			fault.AtS, fault.ForS, fault.Action, fault.Targets, nodes, fault.LongestAckGapMs)
 		fmt.Fprintf(text, "  excess p99 of the worst window: %.0f ms (latency %.0f ms); from %d s after the start: %.0f ms\n",
 			fault.WorstWindow.ExcessP99Ms, fault.WorstWindow.LatencyP99Ms, settlingS, fault.SettledWindow.ExcessP99Ms)
+		for _, name := range slices.Sorted(maps.Keys(fault.Groups)) {
+			fmt.Fprintf(text, "  group %s: %.0f ms; %.0f ms between the devices of other nodes\n", name, fault.Groups[name].AllMs, fault.Groups[name].OtherNodesMs)
+		}
 	}
 	fmt.Fprintf(text, "Servers: %.2f cores, %d MiB peak memory (largest node %d MiB), %d MiB on disk\n",
 		r.Server.CPUCores, r.Server.PeakRSSBytes/mebibyte, r.Server.MaxNodeRSSBytes/mebibyte, r.Server.DiskBytes/mebibyte)

@@ -23,7 +23,8 @@ import (
 // ChildCommandName is the subcommand of this program that must call RunChild.
 //
 // The parent writes a childInput to the child's input, true once the child has preloaded, and the start
-// time once it has connected. The child runs and checks its share, writes childMessages meanwhile, and exits.
+// time once it has connected, and then the node indexes of each fault.
+// The child runs and checks its share, writes childMessages meanwhile, and exits.
 const ChildCommandName = "generator"
 
 const (
@@ -60,7 +61,9 @@ type childMessage struct {
 
 type child struct {
 	*exec.Cmd
-	input *json.Encoder
+	// inputMutex guards input during the load.
+	inputMutex sync.Mutex
+	input      *json.Encoder
 	// results passes the messages without progress, and is closed at the end of the output.
 	results chan *report.Report
 	report  *report.Report
@@ -81,6 +84,12 @@ func (g *childGroup) preload(ctx context.Context) error {
 
 func (g *childGroup) connect(ctx context.Context) error {
 	return g.waitForChildren(ctx, func(c *child) error { return errors.Join(c.input.Encode(true), c.waitForResult()) })
+}
+
+func (c *child) writeInput(value any) error {
+	c.inputMutex.Lock()
+	defer c.inputMutex.Unlock()
+	return c.input.Encode(value)
 }
 
 func (c *child) waitForResult() error {
@@ -167,11 +176,17 @@ func (g *childGroup) waitForChildren(ctx context.Context, wait func(*child) erro
 
 func (g *childGroup) run(ctx context.Context, startTime time.Time) error {
 	return g.waitForChildren(ctx, func(c *child) error {
-		if err := errors.Join(c.input.Encode(startTime), c.waitForResult()); err != nil {
+		if err := errors.Join(c.writeInput(startTime), c.waitForResult()); err != nil {
 			return err
 		}
 		return c.Wait()
 	})
+}
+
+func (g *childGroup) markFaultyNodes(indexes []int) {
+	for _, c := range g.children {
+		_ = c.writeInput(indexes) // run reports a child that has exited.
+	}
 }
 
 func (g *childGroup) finish(server *report.Report) (*report.Report, error) {
@@ -250,6 +265,11 @@ func (g *generator) runForParent(ctx context.Context, input *json.Decoder, outpu
 	if err := input.Decode(&startTime); err != nil {
 		return nil, fmt.Errorf("read start time: %w", err)
 	}
+	go func() {
+		for indexes := []int{}; input.Decode(&indexes) == nil; {
+			g.markFaultyNodes(indexes)
+		}
+	}()
 	if err := g.run(ctx, startTime); err != nil {
 		return nil, context.Cause(ctx)
 	}

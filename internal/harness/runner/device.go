@@ -301,6 +301,7 @@ func (d *device) addLatencies(now time.Duration, records []client.Record, timed 
 	defer d.store.statistics.unlockShard(shard)
 	pairs, firstSeq, events := shard.pairs[d.Network.Index], timed.firstSeq, timed.events
 	entryTime := d.link.GetEntryTime()
+	isOnOtherNode := len(d.store.Workload.Faults) > 0 && !d.store.usesFaultyNode[d.Index].Load()
 	if offset := max(records[0].Seq, firstSeq) - firstSeq; offset < uint64(len(events)) {
 		d.updateLag(events[offset].confirmedTime, entryTime, now)
 	}
@@ -313,7 +314,8 @@ func (d *device) addLatencies(now time.Duration, records []client.Record, timed 
 			continue
 		}
 		if event := &events[offset]; event.isSampled && int(event.writer) != d.Index && d.isReceiving(event.scheduledTime) {
-			shard.addLatency(&pairs[event.network], event.scheduledTime, now-event.scheduledTime, now-d.floors.GetFloor(event.serverTime))
+			isOnOtherNodes := isOnOtherNode && !d.store.usesFaultyNode[event.writer].Load()
+			shard.addLatency(&pairs[event.network], event.scheduledTime, now-event.scheduledTime, now-d.floors.GetFloor(event.serverTime), isOnOtherNodes)
 			if d.filtered != nil && event.scheduledTime >= shard.warmup {
 				shard.Filtered.LatencyMs.Add(toMilliseconds(now - event.scheduledTime))
 				shard.Filtered.ExcessMs.Add(toMilliseconds(now - d.floors.GetFloor(event.serverTime)))

@@ -37,10 +37,10 @@ func (r *run) listExternalFaults() (results []report.Fault) {
 }
 
 // injectFaults runs the workload's faults and returns when the last has ended.
-func (r *run) injectFaults(ctx context.Context, clock *link.Clock) []report.Fault {
+func (r *run) injectFaults(ctx context.Context, clock *link.Clock, load load) []report.Fault {
 	faults := r.listFaults()
 	results := make([]report.Fault, len(faults))
-	injector := &faultInjector{run: r, clock: clock, lastStatuses: map[string]storeStatus{}}
+	injector := &faultInjector{run: r, clock: clock, load: load, lastStatuses: map[string]storeStatus{}}
 	var group sync.WaitGroup
 	for index, fault := range faults {
 		injector.readStoreStatus(ctx, injector.getStoreID(&fault))
@@ -58,6 +58,7 @@ func (r *run) injectFaults(ctx context.Context, clock *link.Clock) []report.Faul
 type faultInjector struct {
 	*run
 	clock *link.Clock
+	load  load
 
 	mutex sync.Mutex
 	// lastStatuses holds, by store ID, the latest status that named a leader.
@@ -88,6 +89,7 @@ func (f *faultInjector) runFault(ctx context.Context, fault *workload.Fault) (re
 		return result, ctx.Err()
 	}
 	result.AtS = f.clock.Now().Seconds()
+	f.load.markFaultyNodes(result.Nodes)
 	f.logger.Info("starting a fault", "time_s", int(result.AtS), "action", fault.Action, "targets", fault.Targets, "node_indexes", result.Nodes)
 	endFault, err := f.startFault(fault, result.Nodes, diskCopies)
 	if err != nil {

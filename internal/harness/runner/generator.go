@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -58,6 +59,9 @@ type generator struct {
 	stopWorker func()
 	// schedulers end with the load, and tasks after the drain.
 	schedulers, tasks sync.WaitGroup
+
+	// devicesMutex keeps markFaultyNodes apart from releaseDevices.
+	devicesMutex sync.Mutex
 
 	reportMutex sync.Mutex
 	report      *report.Report
@@ -180,8 +184,22 @@ func (g *generator) run(ctx context.Context, startTime time.Time) error {
 	return ctx.Err()
 }
 
+// markFaultyNodes also marks the devices without a connection, which may return to a faulty node.
+func (g *generator) markFaultyNodes(indexes []int) {
+	g.devicesMutex.Lock()
+	defer g.devicesMutex.Unlock()
+	for _, s := range g.stores {
+		for index, d := range s.devices {
+			url := d.client.getURL()
+			s.usesFaultyNode[index].Store(url == "" || slices.Contains(indexes, slices.Index(g.endpoint.URLs, url)))
+		}
+	}
+}
+
 // releaseDevices frees what the stopped devices hold, before the logs and the checker need memory.
 func (g *generator) releaseDevices() {
+	g.devicesMutex.Lock()
+	defer g.devicesMutex.Unlock()
 	for _, s := range g.stores {
 		s.devices, s.readers, s.decodeCache = nil, nil, nil
 	}

@@ -36,6 +36,8 @@ type load interface {
 	connect(ctx context.Context) error
 	// run returns when the load has ended and the final logs are recorded.
 	run(ctx context.Context, startTime time.Time) error
+	// markFaultyNodes takes the indexes of the nodes whose fault starts now. It may be called during run.
+	markFaultyNodes(indexes []int)
 	// finish returns the checked report, which includes server.
 	finish(server *report.Report) (*report.Report, error)
 	// readProgress may be called at any time.
@@ -185,7 +187,7 @@ func (r *run) runLoad(ctx context.Context, load load) (*report.Report, error) {
 	var usageErr error
 	supervisors.Go(func() { server.Server, usageErr = r.measureServers(ctx, clock) })
 	if r.cluster != nil {
-		supervisors.Go(func() { server.Faults = r.injectFaults(ctx, clock) })
+		supervisors.Go(func() { server.Faults = r.injectFaults(ctx, clock, load) })
 	} else {
 		server.Faults = r.listExternalFaults()
 	}

@@ -75,7 +75,7 @@ func (g *groupStatistics) unlockShard(shard *statisticsShard) {
 func toMilliseconds(duration time.Duration) float64 { return float64(duration) * 1e-6 }
 
 // addLatency requires the lock.
-func (s *statisticsShard) addLatency(pair *networkPair, scheduledTime, latency, excess time.Duration) {
+func (s *statisticsShard) addLatency(pair *networkPair, scheduledTime, latency, excess time.Duration, isOnOtherNodes bool) {
 	latencyMs, excessMs := report.NewSample(toMilliseconds(latency)), report.NewSample(toMilliseconds(excess))
 	if scheduledTime >= s.warmup {
 		pair.LatencyMs.AddSample(latencyMs)
@@ -85,6 +85,9 @@ func (s *statisticsShard) addLatency(pair *networkPair, scheduledTime, latency, 
 		window := s.GetWindow(scheduledTime)
 		window.LatencyMs.AddSample(latencyMs)
 		window.ExcessMs.AddSample(excessMs)
+		if isOnOtherNodes {
+			window.OtherNodesExcessMs.AddSample(excessMs)
+		}
 	}
 }
 

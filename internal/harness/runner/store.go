@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/device/decoding"
@@ -50,6 +51,8 @@ type storeRun struct {
 	timeline       timeline
 	firstLoopIndex int
 	devices        []*device
+	// usesFaultyNode is indexed like devices, and describes the start of the latest fault.
+	usesFaultyNode []atomic.Bool
 	readers        []*reader
 }
 
@@ -102,6 +105,7 @@ func (g *generator) preloadStore(ctx context.Context, source *workload.Store) (*
 		}
 		s.decodeCache = decoding.NewCache(maxCachedBlocksSize, int(min(framesSize, maxCachedFramesSize)))
 	}
+	s.usesFaultyNode = make([]atomic.Bool, source.Group.DeviceCount)
 	for index := range source.Group.DeviceCount {
 		if s.devices = append(s.devices, newDevice(s, index, s.selectLoop(index))); !s.devices[index].StartsOffline {
 			s.onlineCount++

@@ -18,6 +18,8 @@ type syncClient interface {
 	isBusy() bool
 	goOnline()
 	getProgress() (isLive bool, pendingCount int)
+	// getURL returns "" without a connection.
+	getURL() string
 	describeStatus() string
 	close()
 }
@@ -62,6 +64,8 @@ func (c sdkClient) commit(event client.LogEvent) (string, error) {
 	return receipt.ID, nil
 }
 
+func (c sdkClient) getURL() string { return c.Status().URL }
+
 func (c sdkClient) isBusy() bool { return true }
 
 func (c sdkClient) goOnline() {
@@ -97,6 +101,7 @@ func (c leanClient) query(query func(syncstate.View))             { c.Query(quer
 func (c leanClient) commit(event client.LogEvent) (string, error) { return c.Commit(event), nil }
 func (c leanClient) isBusy() bool                                 { return c.IsBusy() }
 func (c leanClient) goOnline()                                    { c.GoOnline() }
+func (c leanClient) getURL() string                               { return c.Status().URL }
 func (c leanClient) close()                                       { c.Close() }
 
 func (c leanClient) getProgress() (isLive bool, pendingCount int) {
