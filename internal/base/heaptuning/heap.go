@@ -57,7 +57,7 @@ func runCollectorPacer(ctx context.Context, maxGarbageSize float64, pages hugePa
 	defer ticker.Stop()
 	var allocationRate, markSeconds, garbageLimit float64
 	previous := readHeapState()
-	collectedSize := previous.allocatedSize
+	collected := previous
 	for percent := defaultGCPercent; ctx.Err() == nil; {
 		<-ticker.C
 		heap := readHeapState()
@@ -65,7 +65,7 @@ func runCollectorPacer(ctx context.Context, maxGarbageSize float64, pages hugePa
 		allocationRate += (heap.allocatedSize - previous.allocatedSize - allocationRate*elapsed) / max(elapsed, minCollectionInterval.Seconds())
 		if heap.cycleCount > previous.cycleCount {
 			markSeconds = (heap.collectorSeconds - previous.collectorSeconds) / (heap.cycleCount - previous.cycleCount)
-			collectedSize = heap.allocatedSize
+			collected = heap
 		}
 		previous = heap
 		target := chooseGCPercent(allocationRate, markSeconds, heap.liveSize+heap.stackSize, garbageLimit)
@@ -82,7 +82,7 @@ func runCollectorPacer(ctx context.Context, maxGarbageSize float64, pages hugePa
 			percent = target
 			debug.SetGCPercent(percent)
 		case percent < defaultGCPercent:
-		case heap.allocatedSize-collectedSize >= earlyCollectionShare*(heap.goalSize-heap.liveSize):
+		case heap.needsEarlyCollection(collected):
 			// The runtime would start so late that the goroutines that allocate must assist, which delays events.
 			runtime.GC()
 		default:
@@ -94,10 +94,16 @@ func runCollectorPacer(ctx context.Context, maxGarbageSize float64, pages hugePa
 // heapState holds the runtime's metrics. Sizes are in bytes.
 type heapState struct {
 	time time.Time
-	// These three count from the start of the process.
-	allocatedSize, cycleCount, collectorSeconds float64
+	// These count from the start of the process. A collection begins and ends with a pause.
+	allocatedSize, cycleCount, pauseCount, collectorSeconds float64
 	// otherSize is the part of the heap's pages in use that holds no object.
 	liveSize, stackSize, objectSize, otherSize, goalSize float64
+}
+
+// needsEarlyCollection takes the first state after the latest collection. If the runtime has
+// started one since, runtime.GC would wait for that and add a second.
+func (h heapState) needsEarlyCollection(collected heapState) bool {
+	return h.pauseCount == collected.pauseCount && h.allocatedSize-collected.allocatedSize >= earlyCollectionShare*(h.goalSize-h.liveSize)
 }
 
 func readHeapState() heapState {
@@ -105,12 +111,17 @@ func readHeapState() heapState {
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/cpu/classes/gc/pause:cpu-seconds"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/sched/pauses/total/gc:seconds"},
 	}
 	runtimemetrics.Read(samples)
+	pauseCount := 0.0
+	for _, count := range samples[10].Value.Float64Histogram().Counts {
+		pauseCount += float64(count)
+	}
 	getCount := func(index int) float64 { return float64(samples[index].Value.Uint64()) }
 	return heapState{
 		time: time.Now(), allocatedSize: getCount(0), cycleCount: getCount(1), collectorSeconds: samples[2].Value.Float64() - samples[3].Value.Float64(),
-		liveSize: getCount(4), stackSize: getCount(5), objectSize: getCount(6), otherSize: getCount(7) + getCount(8), goalSize: getCount(9),
+		liveSize: getCount(4), stackSize: getCount(5), objectSize: getCount(6), otherSize: getCount(7) + getCount(8), goalSize: getCount(9), pauseCount: pauseCount,
 	}
 }
 
