@@ -18,19 +18,30 @@ const (
 	// The processor time of a TLS handshake, and of an upgrade with its Hello.
 	tlsHandshakeCost, helloCost = 550 * time.Microsecond, 400 * time.Microsecond
 	// handshakeAdmissionTimeout is below the time after which a device abandons an attempt.
-	handshakeAdmissionTimeout = 2 * time.Second
+	handshakeAdmissionTimeout = 3 * time.Second
 	// Refused devices return after a delay in these bounds.
 	minRetryAfter, maxRetryAfter = 250 * time.Millisecond, 30 * time.Second
 )
 
 var errTooManyHandshakes = &refusal{code: wire.CodeOverloaded, reason: "too many devices are connecting"}
 
+// getHandshakeSlotCount leaves half of the processors to live work and to the rest of the openings.
+func getHandshakeSlotCount() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+
 // AdmitTLS returns a copy of config whose handshakes wait for admission, before their first signature or key exchange.
 func (g *Gateway) AdmitTLS(config *tls.Config) *tls.Config {
 	config = config.Clone()
+	queue := g.admission.NewHandshakeQueue(getHandshakeSlotCount())
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
-		grant, err := g.admitHandshake(hello.Context(), admission.Work{Tenant: host, Cost: tlsHandshakeCost})
+		ctx, cancel := context.WithTimeoutCause(hello.Context(), handshakeAdmissionTimeout, errTooManyHandshakes)
+		defer cancel()
+		if err := queue.Acquire(ctx, host); err != nil {
+			return nil, err
+		}
+		// The first reply ends the key exchange. The rest of the handshake waits for the client.
+		defer rawsocket.CallBeforeReply(hello.Conn, queue.Release)
+		grant, err := g.admitHandshake(ctx, admission.Work{Tenant: host, Cost: tlsHandshakeCost})
 		if err != nil {
 			return nil, err
 		}
@@ -39,6 +50,7 @@ func (g *Gateway) AdmitTLS(config *tls.Config) *tls.Config {
 			grant.Finish(0)
 			return nil, fmt.Errorf("wait for admission: %w", net.ErrClosed)
 		}
+		g.metrics.handshakes.Inc()
 		grant.Finish(tlsHandshakeCost)
 		return nil, nil //nolint:nilnil // It selects the listener's configuration.
 	}

@@ -16,6 +16,7 @@ type metrics struct {
 	sentEnvelopes    prometheus.Counter
 	lags             prometheus.Counter
 	steeredDevices   prometheus.Counter
+	handshakes       prometheus.Counter
 	catchUps         prometheus.Gauge
 	catchUpBytes     prometheus.Counter
 	encodedEvents    prometheus.Counter
@@ -57,6 +58,7 @@ func newMetrics(g *Gateway) *metrics {
 		sentEnvelopes:    newCounter("sent_envelopes_total", "WebSocket messages sent to devices."),
 		lags:             newCounter("lags_total", "Times that a live connection fell back to its cursor."),
 		steeredDevices:   newCounter("steered_devices_total", "Requests to live devices to move to their store's leader or to a replica."),
+		handshakes:       newCounter("tls_handshakes_total", "TLS handshakes with clients that passed admission."),
 		catchUps:         factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "catch_ups", Help: "Connections that are catching up."}),
 		catchUpBytes:     newCounter("catch_up_bytes_total", "Blocks sent to devices."),
 		encodedEvents:    newCounter("catch_up_encoded_events_total", "Events that this node has encoded into catch-up streams."),

@@ -33,8 +33,10 @@ type tlsTransport struct {
 	// capture receives the records during TryWrite, also those that a read provokes.
 	capture *scratch
 	// isWriting means that a write is running that may block. isIdle signals its end.
-	isWriting bool
-	isIdle    sync.Cond
+	isWriting, isClosed bool
+	isIdle              sync.Cond
+	// beforeReply is nil unless CallBeforeReply waits.
+	beforeReply func()
 }
 
 // WrapForTLS returns the connection to pass to tls.Client or tls.Server, so that a
@@ -78,8 +80,40 @@ func Unwrap(conn net.Conn) net.Conn {
 
 func (t *tlsTransport) Read(buffer []byte) (int, error) { return t.reader.Read(buffer) }
 
+// CallBeforeReply calls callback once, before the next write to conn or its closing. If conn is
+// not from WrapForTLS, it calls it at once. callback must not use conn.
+func CallBeforeReply(conn net.Conn, callback func()) {
+	t, isWrapped := conn.(*tlsTransport)
+	if !isWrapped {
+		callback()
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.beforeReply = callback; t.isClosed {
+		t.runBeforeReply()
+	}
+}
+
+// runBeforeReply requires the mutex.
+func (t *tlsTransport) runBeforeReply() {
+	if t.beforeReply != nil {
+		t.beforeReply()
+		t.beforeReply = nil
+	}
+}
+
+func (t *tlsTransport) Close() error {
+	t.mutex.Lock()
+	t.isClosed = true
+	t.runBeforeReply()
+	t.mutex.Unlock()
+	return t.Conn.Close()
+}
+
 func (t *tlsTransport) Write(data []byte) (int, error) {
 	t.mutex.Lock()
+	t.runBeforeReply()
 	for t.isWriting {
 		t.isIdle.Wait()
 	}
