@@ -5,14 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-func TestKnownBugImportOutrunsTheArchive(t *testing.T) {
-	knownbug.ExpectFailure(t, "K619", "the leader has proposed a block beyond the archive's budget")
+func TestImportCannotOutrunTheArchive(t *testing.T) {
 	f := newFixture(t, 1)
 	f.config.ChargeUpload = func(_ uint64, _ string, _ int, mayRefuse bool) bool { return !mayRefuse }
 	record := eventlog.AppendRecord(nil, &eventlog.Event{ClientID: "backend", ID: "event", Type: "noted", Data: make([]byte, 2*maxCongestedSize)})

@@ -13,7 +13,7 @@ const (
 	eventCopyCount = 2
 	// queuedEventOverhead is the memory of a queued event apart from its record, in bytes.
 	queuedEventOverhead = 512
-	// maxCongestedSize is the memory that a store may hold while its partition is congested, or it outruns the archive.
+	// maxCongestedSize is the memory that a store may hold while its partition is congested.
 	// A store with so little is not the cause.
 	maxCongestedSize = 32 << 10
 	// maxExemptTurnSize is the size up to which an append with a turn needs no free memory.
@@ -34,7 +34,6 @@ func (s *shard) admitPush(target *store, push *wire.Push) bool {
 
 // chargeUpload makes a push pay for its upload to the archive, or counts a refusal.
 func (s *shard) chargeUpload(target *store, size int, mayRefuse bool) (isAdmitted bool) {
-	mayRefuse = mayRefuse && target.reservation.Size()+eventCopyCount*size > maxCongestedSize
 	if isAdmitted = s.config.ChargeUpload == nil || s.config.ChargeUpload(target.partition.id, target.id, size, mayRefuse); !isAdmitted {
 		s.counters.RefusalCount++
 	}
@@ -57,9 +56,13 @@ func (s *shard) reserveMemory(target *store, size int, isMinimal bool) (isAdmitt
 	return isAdmitted
 }
 
+func measureAppend(message *peerwire.Append) int {
+	return max(message.SizeVT(), int(message.GetImport().GetPlainSize()))
+}
+
 // admitAppend is admitPush for an append, which may hold a turn.
 func (s *shard) admitAppend(now time.Time, target *store, message *peerwire.Append) bool {
-	size, isMinimal := max(message.SizeVT(), int(message.GetImport().GetPlainSize())), message.GetImport() == nil
+	size, isMinimal := measureAppend(message), message.GetImport() == nil
 	if message.GetTurn() == "" || target.sequencer == nil {
 		return s.reserveMemory(target, size, isMinimal)
 	}

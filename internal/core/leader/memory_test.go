@@ -39,13 +39,11 @@ func TestOverloadRefusesOnlyTheLargeStore(t *testing.T) {
 	}
 }
 
-func TestStoreThatOutrunsTheArchiveKeepsASmallWindow(t *testing.T) {
+func TestSmallPushesCannotOutrunTheArchive(t *testing.T) {
 	f := newFixture(t, 1)
 	f.config.ChargeUpload = func(_ uint64, _ string, _ int, mayRefuse bool) bool { return !mayRefuse }
-	for f.SumCounters().RefusalCount == 0 {
-		f.pushEvent(0, 1000)
-	}
-	require.InEpsilon(t, maxCongestedSize, f.partitions[0].stores["store"].reservation.Size(), 0.1)
+	f.pushEvent(0, 1000)
+	require.EqualValues(t, 1, f.SumCounters().RefusalCount)
 }
 
 func TestFullStoreAdmitsOnlyMinimalPushes(t *testing.T) {

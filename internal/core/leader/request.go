@@ -62,8 +62,8 @@ func (s *shard) executeRequest(now time.Time, attached *attachment, id uint64, m
 
 func (s *shard) executeAppend(now time.Time, added *request, message *peerwire.Append) {
 	target := s.getStore(added.attachment.partition, added.storeID)
-	// The requester repeats this append. The blocks of an import must stay in order, and others wait for a turn.
-	if !s.chargeUpload(target, message.SizeVT(), message.GetImport() == nil && message.GetTurn() == "") {
+	// The requester repeats this append, unless it has a turn, for which others wait.
+	if !s.chargeUpload(target, measureAppend(message), message.GetTurn() == "") {
 		result := sequencer.AppendResult{Status: sequencer.AppendUnavailable, Message: UploadBacklogMessage}
 		s.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})
 		return

@@ -101,6 +101,7 @@ type Archiver struct {
 	uploadResources, repackResources resources
 	uploadSlots, repackSlots         chan struct{}
 	warnings                         rate.Sometimes
+	nodePacer                        *pushPacer
 
 	// tasksByPartition has the entries of partitions, for ChargePush, which must take no lock.
 	tasksByPartition sync.Map
@@ -128,7 +129,7 @@ func NewArchiver(config Config) *Archiver {
 	uploadCount := min(max(config.MemorySize/2/smallJobSize, minUploadCount), maxUploadCount)
 	largeCount := min(max(config.MemorySize/2/largeJobSize, 1), maxLargeUploadCount)
 	return &Archiver{
-		config: config, meter: meter,
+		config: config, meter: meter, nodePacer: newPushPacer(config.limits, config.getMaxLag()),
 		uploadResources: resources{config.limits, make(chan struct{}, largeCount), nil},
 		repackResources: resources{config.limits, make(chan struct{}, (largeCount+3)/4), config.Pace},
 		uploadSlots:     make(chan struct{}, uploadCount), repackSlots: make(chan struct{}, uploadCount/4),
@@ -259,7 +260,7 @@ func (a *Archiver) GetStatus() Status {
 			status.FailingPartitionCount, status.Error = status.FailingPartitionCount+1, cmp.Or(status.Error, err.Error())
 		}
 	}
-	status.LagSeconds, status.IsLagging = lag.Seconds(), lag > a.getMaxLag() && time.Now().After(a.quietEndTime)
+	status.LagSeconds, status.IsLagging = lag.Seconds(), lag > a.config.getMaxLag() && time.Now().After(a.quietEndTime)
 	status.ReadCount, status.WriteCount, status.WrittenBytes = a.meter.ReadCount.Load(), a.meter.WriteCount.Load(), a.meter.WrittenSize.Load()
 	return status
 }

@@ -1,68 +1,266 @@
 package archive
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
+// Pushes may extend the backlog of a partition, and that of the node, until its upload takes a few seconds at the rate
+// that the bucket has demonstrated. Further pushes get that rate. Their budget grows with the time and not with the
+// bucket's answers, so an outage makes no push slower than it was, and a failed or overdue request ends the limit.
+
 const (
-	// Pushes may extend a backlog until its upload takes maxBacklogDuration. Beyond that they get half of the upload's rate.
-	maxBacklogDuration = 5 * time.Second
-	// A limit ends after pushLimitDuration unless another upload has succeeded, so an archive that is down limits nothing.
-	pushLimitDuration = 4 * time.Second
+	// The backlogs are shares of the maximum lag. An event may wait for the running upload, and then for its own.
+	// The node's backlog also has half an interval of ordinary pushes.
+	partitionBacklogShare, nodeBacklogShare = 0.25, 0.33
+	partitionSampleCount, nodeSampleCount   = 16, 256
+	// A request is overdue after overdueMargin and twice its expected duration, or after maxOverdueTimeout.
+	overdueMargin, maxOverdueTimeout = 2 * time.Second, 15 * time.Second
+	// An overdue request that was outageFactor times as slow as the previous one has waited for the end of an outage.
+	outageFactor = 8
+	// packDuration is the time for which the write of a pack should last at most, unless the bucket's latency is high.
+	packDuration = 1500 * time.Millisecond
+	// A pack, and the pushes that start an upload early, are at most probeFactor times as large as earlier ones, so that a slow bucket shows soon.
+	probeFactor = 4
 )
 
-// pushMeter relates the pushes of a partition to its uploads. It is safe for concurrent use.
-type pushMeter struct {
-	// pendingSize counts the bytes that were admitted since the latest upload began.
-	pendingSize atomic.Int64
-	limit       atomic.Pointer[pushLimit]
+// pushPacer relates the pushes of a node to its uploads. It is safe for concurrent use.
+type pushPacer struct {
+	limits sizeLimits
+	maxLag time.Duration
+	mutex  sync.Mutex
+	budget pushBudget
+	// While uploadCount is positive, the bucket is overdue after overdueTime.
+	uploadCount int
+	overdueTime time.Time
+	// writeCount counts the packs in transit, and writeTime is its integral up to writeChangeTime.
+	writeCount      int
+	writeTime       time.Duration
+	writeChangeTime time.Time
+	refusalTime     time.Time
+	// lastSample is the latest that began after outageEndTime, or has set it.
+	lastSample    writeSample
+	outageEndTime time.Time
 }
 
-// pushLimit applies to the stores that a full upload has left in the backlog.
-type pushLimit struct {
-	storeIDs      map[string]struct{}
-	endTime       time.Time
-	remainingSize atomic.Int64
+func newPushPacer(limits sizeLimits, maxLag time.Duration) *pushPacer {
+	p := &pushPacer{limits: limits, maxLag: maxLag}
+	p.initializeBudget(&p.budget, nodeBacklogShare, nodeSampleCount)
+	return p
+}
+
+func (p *pushPacer) initializeBudget(budget *pushBudget, backlogShare float64, sampleCount int) {
+	budget.rateEstimator = rateEstimator{maxSampleCount: sampleCount, minSize: p.limits.pack / 8}
+	budget.backlogDuration = time.Duration(backlogShare * float64(p.maxLag))
+	budget.update(time.Now())
+}
+
+// partitionPacer is the part of a pushPacer for one partition's uploads. pushPacer.mutex guards the fields that are not atomic.
+type partitionPacer struct {
+	node   *pushPacer
+	budget pushBudget
+	// isExempt holds from a failed upload until the next progress. The node's backlog then omits the partition.
+	isExempt atomic.Bool
+	// triggerSize is the pendingSize that starts an upload before the interval has passed.
+	triggerSize   atomic.Int64
+	maxUploadSize int64
+	maxSampleSize int
+	// latencies holds the durations of the last two requests for the manifest.
+	latencies [2]time.Duration
+}
+
+func (p *pushPacer) addPartition() *partitionPacer {
+	added := &partitionPacer{node: p}
+	p.initializeBudget(&added.budget, partitionBacklogShare, partitionSampleCount)
+	added.triggerSize.Store(int64(added.budget.minSize))
+	return added
 }
 
 // ChargePush counts size bytes for a store that this node leads. It returns false instead if mayRefuse,
-// and the store outruns an upload that works at its full rate. It never waits.
+// and the store outruns the bucket. It never waits for an upload.
 func (a *Archiver) ChargePush(partition uint64, storeID string, size int, mayRefuse bool) (isAdmitted bool) {
 	value, isFound := a.tasksByPartition.Load(partition)
 	if !isFound {
 		return true
 	}
 	task := value.(*partitionTask)
-	if limit := task.pushes.limit.Load(); limit != nil && time.Now().Before(limit.endTime) {
-		if _, isLimited := limit.storeIDs[storeID]; isLimited && mayRefuse && limit.remainingSize.Load() <= 0 {
-			return false
-		} else if isLimited {
-			limit.remainingSize.Add(-int64(size))
-		}
-	}
-	// The pushes of a whole interval could take much longer to upload.
-	fullSize := int64(a.config.limits.upload / 2)
-	if pendingSize := task.pushes.pendingSize.Add(int64(size)); pendingSize >= fullSize && pendingSize-int64(size) < fullSize {
+	isAdmitted, isUploadDue := task.pacer.chargePush(storeID, size, mayRefuse)
+	if isUploadDue {
 		task.requestUpload()
 	}
-	return true
+	return isAdmitted
 }
 
-// computePushLimit follows an upload that has succeeded in duration. It returns nil unless that was full.
-func (w *writer) computePushLimit(duration time.Duration) *pushLimit {
-	if len(w.backlog) == 0 || w.uploadedSize < w.config.limits.upload/2 {
-		return nil
+// chargePush takes no lock while the uploads keep up.
+func (p *partitionPacer) chargePush(storeID string, size int, mayRefuse bool) (isAdmitted, isUploadDue bool) {
+	if p.isExempt.Load() {
+		return true, false
 	}
-	limit := &pushLimit{storeIDs: map[string]struct{}{}, endTime: time.Now().Add(pushLimitDuration)}
-	var backlogSize float64
-	for storeID, change := range w.backlog {
-		if archivedSeq := w.heads[storeID].GetSeq(); w.storeErrs[storeID] == nil && archivedSeq < change.Head.Seq {
-			limit.storeIDs[storeID] = struct{}{}
-			backlogSize += float64(change.Head.LogSize) * (1 - float64(archivedSeq)/float64(change.Head.Seq))
+	budgets, chargedSize := [...]*pushBudget{&p.budget, &p.node.budget}, int64(size)
+	if min(budgets[0].remainingSize.Load(), budgets[1].remainingSize.Load()) < int64(size) {
+		p.node.mutex.Lock()
+		defer p.node.mutex.Unlock()
+		now := time.Now()
+		isPartitionFree, isNodeFree := budgets[0].mayAdmit(now, storeID, size), budgets[1].mayAdmit(now, storeID, size)
+		switch {
+		case isPartitionFree && isNodeFree:
+		case p.node.uploadCount > 0 && now.After(p.node.overdueTime):
+			// A debt would stop the store after the outage.
+			chargedSize = 0
+		case mayRefuse:
+			p.node.refusalTime = now
+			// The link must not be idle meanwhile, and the estimate may be outdated.
+			return false, p.budget.pendingSize.Load() > 0
 		}
+		budgets[0].storeSizes[storeID] += size
+		budgets[1].storeSizes[storeID] += size
 	}
-	maxBacklogSize := float64(w.uploadedSize) * maxBacklogDuration.Seconds() / max(duration, time.Millisecond).Seconds()
-	limit.remainingSize.Store(int64(w.uploadedSize/2) + int64(max(maxBacklogSize-backlogSize, 0)))
-	return limit
+	for _, budget := range budgets {
+		budget.remainingSize.Add(-chargedSize)
+		budget.pendingSize.Add(int64(size))
+	}
+	return true, p.budget.pendingSize.Load() >= p.triggerSize.Load()
+}
+
+func (p *partitionPacer) getLatency() time.Duration { return min(p.latencies[0], p.latencies[1]) }
+
+// setUploadSize requires the mutex.
+func (p *partitionPacer) setUploadSize(size int64) {
+	size, now, limits := max(size, 0), time.Now(), p.node.limits
+	p.node.budget.uploadSize, p.budget.uploadSize = p.node.budget.uploadSize+size-p.budget.uploadSize, size
+	p.budget.update(now)
+	p.node.budget.update(now)
+	p.triggerSize.Store(max(min(p.budget.getMaxBacklogSize()/2, probeFactor*p.maxUploadSize, int64(limits.upload/2)), int64(p.budget.minSize)))
+}
+
+// takePendingSize requires the mutex.
+func (p *partitionPacer) takePendingSize() int64 {
+	size := p.budget.pendingSize.Swap(0)
+	p.node.budget.pendingSize.Add(-size)
+	return size
+}
+
+// computePackSize requires the mutex. It returns the bytes of records after which a pack ends early, so that a slow bucket shows its progress.
+func (p *partitionPacer) computePackSize() int64 {
+	const latencyFactor = 8
+	share := max(packDuration, latencyFactor*p.getLatency()).Seconds() / p.budget.backlogDuration.Seconds()
+	size := min(int64(min(share, 1)*float64(p.budget.getMaxBacklogSize())), probeFactor*int64(p.maxSampleSize))
+	return max(size, int64(p.budget.minSize))
+}
+
+// expectProgress requires the mutex. It sets the time by which the bucket must have answered again.
+func (p *partitionPacer) expectProgress() {
+	node, expected := p.node, p.getLatency().Seconds()
+	if node.budget.rate > 0 {
+		packSize := min(p.computePackSize(), int64(max(node.limits.pack, node.lastSample.size)))
+		expected = max(expected, float64(min(node.budget.uploadSize, int64(max(node.uploadCount, 1))*packSize))/node.budget.rate)
+	}
+	node.overdueTime = time.Now().Add(time.Duration(min(overdueMargin.Seconds()+2*expected, maxOverdueTimeout.Seconds()) * float64(time.Second)))
+}
+
+// beginUpload moves the pending pushes into an upload. endUpload must follow.
+func (p *partitionPacer) beginUpload() {
+	p.node.mutex.Lock()
+	defer p.node.mutex.Unlock()
+	size := p.takePendingSize()
+	p.maxUploadSize = max(p.maxUploadSize, size)
+	p.setUploadSize(p.budget.uploadSize + size)
+	if p.node.uploadCount++; p.node.uploadCount == 1 {
+		p.expectProgress()
+	}
+}
+
+// endUpload gets the bytes that the upload has left in the backlog, or its failure.
+func (p *partitionPacer) endUpload(backlogSize int64, err error) {
+	p.node.mutex.Lock()
+	defer p.node.mutex.Unlock()
+	p.node.uploadCount--
+	if p.isExempt.Store(err != nil); err != nil {
+		p.takePendingSize()
+	}
+	p.setUploadSize(backlogSize)
+}
+
+// close removes the partition from the node's backlog.
+func (p *partitionPacer) close() {
+	p.node.mutex.Lock()
+	defer p.node.mutex.Unlock()
+	p.isExempt.Store(true)
+	p.takePendingSize()
+	p.setUploadSize(0)
+}
+
+// recordLatency follows a small request that began at startTime and has succeeded.
+func (p *partitionPacer) recordLatency(startTime time.Time) {
+	p.node.mutex.Lock()
+	defer p.node.mutex.Unlock()
+	p.latencies = [2]time.Duration{p.latencies[1], time.Since(startTime)}
+	if latency := p.getLatency(); len(p.budget.samples) == 0 && latency > 0 {
+		// A partition writes one pack at a time.
+		p.budget.rate = computeRate(p.node.limits.pack, latency)
+	}
+	p.expectProgress()
+}
+
+// addWriteCount requires the mutex. It returns writeTime.
+func (p *pushPacer) addWriteCount(change int) time.Duration {
+	p.writeTime += time.Duration(p.writeCount) * time.Since(p.writeChangeTime)
+	p.writeCount, p.writeChangeTime = p.writeCount+change, time.Now()
+	return p.writeTime
+}
+
+// measureWrite calls write for a pack of packSize bytes, with size bytes of records, whose building began at startTime.
+// It returns the next result of computePackSize.
+func (p *partitionPacer) measureWrite(size, packSize int, startTime time.Time, write func() error) (maxRecordSize int64, _ error) {
+	node := p.node
+	node.mutex.Lock()
+	earlierWriteTime := node.addWriteCount(1)
+	node.mutex.Unlock()
+	err := write()
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	writeTime := node.addWriteCount(-1) - earlierWriteTime
+	if err != nil {
+		return 0, err
+	}
+	sample := newWriteSample(max(size, packSize), float64(packSize)/float64(node.limits.pack), startTime, p.getLatency())
+	if !startTime.Before(node.outageEndTime) {
+		if sample.endTime.After(node.overdueTime) && outageFactor*sample.getRate() < node.lastSample.getRate() {
+			// If the bucket has become so slow, the next sample says so too.
+			node.outageEndTime = sample.endTime
+		} else {
+			p.budget.addSample(sample, 1)
+			node.budget.addSample(sample, float64(writeTime)/float64(max(sample.endTime.Sub(startTime), 1)))
+		}
+		node.lastSample = sample
+	}
+	p.maxSampleSize = max(p.maxSampleSize, size)
+	p.isExempt.Store(false)
+	p.setUploadSize(p.budget.uploadSize - int64(size))
+	p.expectProgress()
+	return p.computePackSize(), nil
+}
+
+// isLimiting reports whether the uploads need all of the bucket's bandwidth.
+func (p *pushPacer) isLimiting() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.refusalTime) < p.maxLag
+}
+
+// uploadPlan bounds an upload, so that no store's events wait for another's backlog.
+type uploadPlan struct {
+	// Each store contributes backlogShare of its backlog. maxSize and maxPackSize count bytes of records.
+	backlogShare         float64
+	maxSize, maxPackSize int64
+}
+
+func (p *partitionPacer) planUpload() uploadPlan {
+	p.node.mutex.Lock()
+	defer p.node.mutex.Unlock()
+	maxSize := p.budget.getMaxBacklogSize()
+	share := float64(min(maxSize, int64(p.node.limits.upload))) / float64(p.budget.uploadSize+1)
+	// The backlog is an estimate, and unknown after a failure.
+	return uploadPlan{min(share, 1), 2 * maxSize, p.computePackSize()}
 }

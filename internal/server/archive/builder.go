@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -62,6 +63,11 @@ type runBuilder struct {
 	writtenPackCount  int
 	hasLargeBuffer    bool
 	size, chargedSize int
+	// An upload has a pacer. Its open pack ends early if recordSize, the bytes of its records, reaches maxRecordSize.
+	pacer         *partitionPacer
+	maxRecordSize int64
+	packStartTime time.Time
+	recordSize    int
 
 	storeID  string
 	timeline uint64
@@ -127,6 +133,7 @@ func (b *runBuilder) joinSmallBlocks() {
 	if b.fragment.GetBlockCost()+block.GetSize() > eventlog.MaxPlainSize {
 		b.writeFragment()
 	}
+	b.recordSize += block.GetSize()
 	if b.fragment.AppendBlock(block); b.fragment.GetBlockCost() >= b.limits.extent {
 		b.writeFragment()
 	}
@@ -202,7 +209,7 @@ func (b *runBuilder) writeFragment() {
 	if offset == 0 || b.lastPackedStoreID != b.storeID {
 		b.packStoreCount, b.lastPackedStoreID = b.packStoreCount+1, b.storeID
 	}
-	if len(b.buffer) >= b.limits.pack {
+	if len(b.buffer) >= b.limits.pack || b.pacer != nil && int64(b.recordSize) >= b.maxRecordSize {
 		pack := b.getOpenPack()
 		pack.Size, pack.IsFinal = uint64(len(b.buffer)), b.packStoreCount*b.limits.extent <= len(b.buffer)
 		b.writePack(pack.Name)
@@ -236,9 +243,13 @@ func (b *runBuilder) chargeWork() {
 }
 
 func (b *runBuilder) writePack(name string) {
-	if b.err == nil {
-		b.err = b.bucket.Put(b.ctx, b.buildPackKey(name), b.buffer)
+	write := func() error { return b.bucket.Put(b.ctx, b.buildPackKey(name), b.buffer) }
+	if b.err == nil && b.pacer != nil {
+		b.maxRecordSize, b.err = b.pacer.measureWrite(b.recordSize, len(b.buffer), b.packStartTime, write)
+	} else if b.err == nil {
+		b.err = write()
 	}
+	b.recordSize, b.packStartTime = 0, time.Now()
 	// A request that has failed may still read the buffer.
 	if b.buffer = b.buffer[:0]; b.err != nil {
 		b.buffer = nil

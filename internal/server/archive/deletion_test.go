@@ -34,7 +34,7 @@ func TestClockJumpEndsNoGracePeriod(t *testing.T) {
 		leader := w.leader.Load()
 		leader.crash()
 		synctest.Wait()
-		opened, err := leader.archiver.openWriter(t.Context(), 0, 1)
+		opened, err := leader.archiver.openWriter(t.Context(), 0, 1, leader.archiver.nodePacer.addPartition())
 		require.NoError(t, err)
 		for range 2 {
 			opened.ageTime = opened.ageTime.Add(-100 * testGracePeriod)

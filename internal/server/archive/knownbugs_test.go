@@ -36,21 +36,6 @@ func TestKnownBugNewTimelineOfALargeStoreKeepsTheLossBound(t *testing.T) {
 	})
 }
 
-func TestKnownBugPushesCannotOutrunASlowArchive(t *testing.T) {
-	knownbug.ExpectFailure(t, "K619", "the archive lacks an old event")
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 1)
-		w.objects.observeChange = nil
-		w.setRequestDelay(2 * time.Second)
-		archiver, _ := w.startDeposableLeader()
-		commitTimes, _ := w.offerLoad(archiver, time.Minute)
-		archivedSeq := w.readArchivedHead("crew").GetSeq()
-		for seq, commitTime := range commitTimes {
-			require.True(t, seq <= archivedSeq || time.Since(commitTime) < 30*time.Second, "the archive lacks an old event")
-		}
-	})
-}
-
 func TestKnownBugStoreWithPurgedEventsIsDeletedDespiteAnEarlyPush(t *testing.T) {
 	knownbug.ExpectFailure(t, "K527", "an open store has unreadable events")
 	synctest.Test(t, func(t *testing.T) {

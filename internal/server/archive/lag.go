@@ -59,13 +59,13 @@ func (a *Archiver) LoadLags(lags map[uint64]Lag, listTime time.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, lag := range lags {
-		if lag.Age > a.getMaxLag() {
+		if lag.Age > a.config.getMaxLag() {
 			a.quietEndTime = time.Time{}
 		}
 	}
 }
 
-func (a *Archiver) getMaxLag() time.Duration { return 2 * max(a.config.Interval, DefaultInterval) }
+func (c *Config) getMaxLag() time.Duration { return 2 * max(c.Interval, DefaultInterval) }
 
 // checkpoint holds the heads of the stores that the archive lacked at time. It dates the archive under a load that never lets the backlog end.
 type checkpoint struct {

@@ -330,7 +330,7 @@ func TestRepackKeepsItsSourcesIfItsResultIsDamaged(t *testing.T) {
 		time.Sleep(time.Second)
 		leader.crash()
 		synctest.Wait()
-		opened, err := leader.archiver.openWriter(t.Context(), 0, 1)
+		opened, err := leader.archiver.openWriter(t.Context(), 0, 1, leader.archiver.nodePacer.addPartition())
 		require.NoError(t, err)
 		for range minRepackedRunCount {
 			w.commitEvents("crew", 1, 0)
@@ -479,7 +479,7 @@ func TestWriterDeletesNothingAfterAnUnknownOutcome(t *testing.T) {
 		time.Sleep(time.Second)
 		leader.crash()
 		synctest.Wait()
-		opened, err := leader.archiver.openWriter(t.Context(), 0, 1)
+		opened, err := leader.archiver.openWriter(t.Context(), 0, 1, leader.archiver.nodePacer.addPartition())
 		require.NoError(t, err)
 		w.chooseFate = func(_ *replica, description string) (requestFate, time.Duration, time.Duration) {
 			if strings.HasPrefix(description, "replace") {

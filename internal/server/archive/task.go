@@ -19,6 +19,8 @@ const (
 	// garbageInterval bounds the life of a pack whose upload has ended after its writer.
 	garbageInterval = 6 * time.Hour
 	maxRepackDelay  = 10 * time.Minute
+	// While pushes wait for the bucket's bandwidth, a repack waits too, until the partition has maxPostponedRunCount runs.
+	maxPostponedRunCount = 4 * minRepackedRunCount
 	// An attempt that starts over maxStartDelay after its due time may follow a pause in which the term has ended.
 	maxStartDelay       = 500 * time.Millisecond
 	confirmationTimeout = time.Second
@@ -55,7 +57,7 @@ type partitionTask struct {
 	ctx             context.Context
 	cancel          context.CancelFunc
 	done, isDue     chan struct{}
-	pushes          pushMeter
+	pacer           *partitionPacer
 
 	// Archiver.mutex guards the following fields. attemptEnded is closed and replaced after each upload.
 	completeTime, attemptTime time.Time
@@ -76,7 +78,7 @@ type partitionTask struct {
 
 func (a *Archiver) newTask(ctx context.Context, partition, term uint64) *partitionTask {
 	task := &partitionTask{
-		Archiver: a, partition: partition, term: term,
+		Archiver: a, partition: partition, term: term, pacer: a.nodePacer.addPartition(),
 		done: make(chan struct{}), isDue: make(chan struct{}, 1), attemptEnded: make(chan struct{}), isRepackDue: make(chan struct{}, 1),
 	}
 	task.ctx, task.cancel = context.WithCancel(ctx)
@@ -140,6 +142,7 @@ func (t *partitionTask) waitForUpload(ctx context.Context, callTime time.Time) e
 
 func (t *partitionTask) run() {
 	defer close(t.done)
+	defer t.pacer.close()
 	defer t.closeWriter()
 	defer t.cancel()
 	for dueTime := time.Now(); t.ctx.Err() == nil && !t.isFinished(); {
@@ -166,13 +169,13 @@ func (t *partitionTask) attemptUpload(dueTime time.Time) time.Duration {
 		return 0
 	}
 	startTime := time.Now()
-	t.pushes.pendingSize.Store(0)
+	t.pacer.beginUpload()
 	storeErr, err := t.uploadAndVerify(startTime)
+	var backlogSize int64
 	if release(); err == nil {
-		t.pushes.limit.Store(t.writer.computePushLimit(time.Since(startTime)))
-	} else {
-		t.pushes.limit.Store(nil)
+		backlogSize = t.writer.backlogSize
 	}
+	t.pacer.endUpload(backlogSize, err)
 	isComplete := err == nil && storeErr == nil && len(t.writer.backlog) == 0
 	t.isTermUnconfirmed = t.isTermUnconfirmed || startTime.Sub(dueTime) > maxStartDelay
 	if isComplete {
@@ -242,7 +245,7 @@ func (t *partitionTask) uploadOnce(startTime time.Time, deletingIDs ...string) (
 		if err := t.claim(t.ctx); err != nil {
 			return nil, err
 		}
-		if t.writer, err = t.openWriter(t.ctx, t.partition, t.term); err != nil {
+		if t.writer, err = t.openWriter(t.ctx, t.partition, t.term, t.pacer); err != nil {
 			return nil, err
 		}
 		ctx, cancel := context.WithCancel(t.ctx)
@@ -287,7 +290,8 @@ func (t *partitionTask) runRepacks(ctx context.Context, target *writer) {
 		}
 		manifest, _ := target.getManifest()
 		isGarbageDue := time.Since(garbageTime) >= garbageInterval && target.mayDeleteUnknownPacks()
-		if time.Now().Before(retryTime) || t.isRestoreSource() || !isGarbageDue && selectRepack(manifest.GetRuns(), t.config.limits) < 0 {
+		isPostponed := t.nodePacer.isLimiting() && len(manifest.GetRuns()) < maxPostponedRunCount
+		if isPostponed || time.Now().Before(retryTime) || t.isRestoreSource() || !isGarbageDue && selectRepack(manifest.GetRuns(), t.config.limits) < 0 {
 			continue
 		}
 		release, err := acquireSlot(ctx, t.repackSlots)

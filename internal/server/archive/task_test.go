@@ -152,9 +152,23 @@ func TestPushesCannotOutrunAWorkingArchive(t *testing.T) {
 		assert.True(t, archiver.ChargePush(0, "other", 1<<20, true))
 
 		isDown.Store(true)
-		time.Sleep(pushLimitDuration + time.Second)
+		time.Sleep(5 * time.Second)
 		_, refusalCount = w.offerLoad(archiver, 5*time.Second)
 		assert.Zero(t, refusalCount)
+	})
+}
+
+func TestPushesCannotOutrunASlowArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.objects.observeChange = nil
+		w.setRequestDelay(2 * time.Second)
+		archiver, _ := w.startDeposableLeader()
+		commitTimes, _ := w.offerLoad(archiver, time.Minute)
+		archivedSeq := w.readArchivedHead("crew").GetSeq()
+		for seq, commitTime := range commitTimes {
+			require.True(t, seq <= archivedSeq || time.Since(commitTime) < 30*time.Second, "the archive lacks an old event")
+		}
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ type upload struct {
 	startTime time.Time
 	builder   *runBuilder
 	runs      []*backupwire.Run
+	plan      uploadPlan
+	// size counts the bytes of the added records.
+	size int64
 	// stored is nil until a comparison needs the extents.
 	stored                          *catalog
 	hasPurge, isBehind, isRestoring bool
@@ -64,7 +68,9 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time, deletin
 	w.advanceAge()
 	isAgeDue := w.isAgeDue(manifest)
 	storeErr = job.queuePurges(isAgeDue)
-	w.storeErrs, w.uploadedSize = map[string]error{}, 0
+	w.storeErrs, w.backlogSize = map[string]error{}, 0
+	job.plan = w.pacer.planUpload()
+	builder.pacer, builder.maxRecordSize, builder.packStartTime = w.pacer, job.plan.maxPackSize, time.Now()
 	for _, storeID := range slices.Sorted(maps.Keys(w.backlog)) {
 		isComplete, err := job.addStore(w.backlog[storeID])
 		if errors.Is(err, ErrOldCopy) || builder.err != nil {
@@ -188,14 +194,20 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 func (u *upload) addEvents(head *backupwire.StoreHead, change storage.StoreChange) error {
 	const minShareDivisor = 256
 	limits := u.builder.limits
-	remainingSize := max(min(limits.upload/2, limits.upload-u.builder.size), limits.upload/minShareDivisor)
+	minShare := limits.upload / minShareDivisor
+	remainingSize := max(min(limits.upload/2, limits.upload-u.builder.size), minShare)
+	startSeq, startSize := head.GetSeq(), u.size
+	plannedSeq := startSeq + uint64(math.Ceil(u.plan.backlogShare*float64(change.Head.Seq-startSeq)))
+	isPlanned := func() bool {
+		return u.size-startSize < int64(minShare) || head.GetSeq() < plannedSeq && u.size < u.plan.maxSize
+	}
 	head.CutSeq, head.CommitTimeMs = change.CutSeq, change.Head.CommitTimeMs
-	for head.GetSeq() < change.Head.Seq && remainingSize > 0 && u.builder.err == nil {
+	for head.GetSeq() < change.Head.Seq && remainingSize > 0 && isPlanned() && u.builder.err == nil {
 		blocks, err := u.readLocalBlocks(change.ID, head.GetSeq(), min(remainingSize, limits.extent))
 		if err != nil {
 			return err
 		}
-		for index := 0; index < len(blocks) && head.GetSeq() < change.Head.Seq; index++ {
+		for index := 0; index < len(blocks) && head.GetSeq() < change.Head.Seq && isPlanned(); index++ {
 			block, err := sliceBlock(blocks[index], head.GetSeq(), change.Head.Seq)
 			switch {
 			case err != nil:
@@ -206,9 +218,12 @@ func (u *upload) addEvents(head *backupwire.StoreHead, change storage.StoreChang
 				return u.explainMismatch(head, change)
 			}
 			u.builder.addBlock(block)
-			u.uploadedSize += block.GetSize()
+			u.size += int64(block.GetSize())
 			head.Seq, head.Hash, remainingSize = block.End.Seq, block.End.Hash, remainingSize-block.GetStoredSize()
 		}
+	}
+	if eventCount := head.GetSeq() - startSeq; eventCount > 0 {
+		u.backlogSize += int64(change.Head.Seq-head.GetSeq()) * (u.size - startSize) / int64(eventCount)
 	}
 	return nil
 }

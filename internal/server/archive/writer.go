@@ -32,14 +32,15 @@ type writer struct {
 	partitionObjects
 	*Archiver
 	generation, epoch uint64
+	pacer             *partitionPacer
 
 	// The following fields belong to uploads. backlog holds the changes that the archive lacks.
 	tracker  *storage.ChangeTracker
 	epochKey eventlog.EpochKey
 	heads    map[string]*backupwire.StoreHead
 	backlog  map[string]storage.StoreChange
-	// uploadedSize counts the bytes of the latest upload's records. completeTime is the latest Manifest.CompleteTimeMs that this writer has stored.
-	uploadedSize int
+	// backlogSize estimates the bytes of records that the latest upload has left. completeTime is the latest Manifest.CompleteTimeMs that this writer has stored.
+	backlogSize  int64
 	completeTime time.Time
 	checkpoint   checkpoint
 	// mayBeStale means that the term has ended, so the replica may lack acknowledged events.
@@ -73,9 +74,9 @@ type writer struct {
 }
 
 // openWriter applies rule 1, unless the archive shows that this cluster must not write it.
-func (a *Archiver) openWriter(ctx context.Context, partition, term uint64) (_ *writer, err error) {
+func (a *Archiver) openWriter(ctx context.Context, partition, term uint64, pacer *partitionPacer) (_ *writer, err error) {
 	w := &writer{
-		partitionObjects: partitionObjects{a.config.Bucket, partition}, Archiver: a, lock: make(chan struct{}, 1),
+		partitionObjects: partitionObjects{a.config.Bucket, partition}, Archiver: a, pacer: pacer, lock: make(chan struct{}, 1),
 		backlog: map[string]storage.StoreChange{}, retainedIDs: map[string]struct{}{}, withheldIDs: map[string]struct{}{}, activeBuilds: map[string]struct{}{},
 		lostIDs: map[string]struct{}{}, revivingIDs: map[string]struct{}{},
 	}
@@ -87,9 +88,10 @@ func (a *Archiver) openWriter(ctx context.Context, partition, term uint64) (_ *w
 	} else if storeID != "" {
 		return nil, storage.NewOtherArchiveError(storeID, expectedID, archiveID)
 	}
+	readTime := time.Now()
 	if w.manifest, w.version, err = w.readOrStartManifest(ctx, a.config.Cluster.ClusterID); err != nil {
 		return nil, err
-	} else if !a.config.isOwnID(w.manifest.GetClusterId()) {
+	} else if pacer.recordLatency(readTime); !a.config.isOwnID(w.manifest.GetClusterId()) {
 		return nil, newOwnerError(w.bucket, w.manifest.GetClusterId())
 	}
 	stored, err := w.readCatalog(ctx, w.manifest.GetRuns(), false)
@@ -215,8 +217,10 @@ func (w *writer) changeManifest(ctx context.Context, change func(next *backupwir
 	}
 	next := proto.CloneOf(w.manifest)
 	change(next)
+	startTime := time.Now()
 	version, err := w.replaceManifest(ctx, next, w.version)
 	if w.hasEnded = err != nil; err == nil {
+		w.pacer.recordLatency(startTime)
 		w.manifest, w.version = next, version
 	}
 	return err

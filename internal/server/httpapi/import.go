@@ -58,7 +58,9 @@ type blockImport struct {
 	// head is the latest confirmed position that the import knows.
 	head                   eventlog.Cursor
 	validating, submitting []*importedBlock
-	comparer               eventlog.MetadataComparer
+	// isWindowRejected means that the blocks of submitting have reached the leader before an earlier one.
+	isWindowRejected bool
+	comparer         eventlog.MetadataComparer
 }
 
 func (s *Server) serveImport(ctx context.Context, current *exchange) error {
@@ -142,13 +144,14 @@ func (i *blockImport) reserveNextBlock(ctx context.Context, body *bufio.Reader) 
 func (i *blockImport) drainWindows(ctx context.Context, maxCount int) error {
 	for len(i.validating) > maxCount || len(i.submitting) > maxCount {
 		var err error
-		if len(i.validating) > maxCount && len(i.submitting) <= importWindowCount {
+		if len(i.validating) > maxCount && len(i.submitting) <= importWindowCount && !i.isWindowRejected {
 			err = i.submitBlock(ctx, i.validating[0])
 			// Unlike a subslice, Delete clears the reference to a block that is no longer reserved.
 			i.validating = slices.Delete(i.validating, 0, 1)
 		} else {
 			err = i.confirmBlock(ctx, i.submitting[0])
 			i.submitting = slices.Delete(i.submitting, 0, 1)
+			i.isWindowRejected = i.isWindowRejected && len(i.submitting) > 0
 		}
 		if err != nil {
 			return err
@@ -226,6 +229,14 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 		// A wait for each block of the window would hide the refusal of its first from the client for too long.
 		i.config.Gateway.WaitForStorage(ctx, block.GetStoredSize())
 	}
+	if err := i.startBlockAppend(ctx, block); err != nil {
+		return err
+	}
+	i.submitting = append(i.submitting, block)
+	return nil
+}
+
+func (i *blockImport) startBlockAppend(ctx context.Context, block *importedBlock) error {
 	work := i.config.Gateway.DescribePush("", i.StoreID, "", block.EventCount(), max(block.GetStoredSize(), block.PlainSize/plainSizeDivisor))
 	grant, err := i.admitAppend(ctx, work, importAdmissionTimeout)
 	if err != nil {
@@ -239,12 +250,18 @@ func (i *blockImport) submitBlock(ctx context.Context, block *importedBlock) err
 		defer time.AfterFunc(backend.ExtendTimeout(i.config.BackendTimeout, block.GetStoredSize()), cancel).Stop()
 		return wait()
 	}
-	i.submitting = append(i.submitting, block)
 	return nil
 }
 
 func (i *blockImport) confirmBlock(ctx context.Context, block *importedBlock) error {
 	result, err := block.waitForAppend()
+	if err == nil && result.Status == sequencer.AppendBaseUnknown && block.Start == i.head {
+		// The previous block was repeated, because the store has outrun the archive.
+		if i.isWindowRejected, err = true, i.startBlockAppend(ctx, block); err != nil {
+			return err
+		}
+		result, err = block.waitForAppend()
+	}
 	if err != nil {
 		return fmt.Errorf("import events %d to %d into store %q: %w", block.Start.Seq+1, block.End.Seq, i.StoreID, err)
 	}

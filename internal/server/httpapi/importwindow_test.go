@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,6 +88,41 @@ func importSmallBlocks(ctx context.Context, use *memory.Use, onAppend func(endSe
 	defer reservation.Release()
 	pipeline := &blockImport{Server: server, LogID: eventlog.LogID{StoreID: "store"}, head: eventlog.StartCursor("store"), maxBlockSize: apiwire.MaxImportBlockSize, reservation: &reservation}
 	return pipeline.importBlocks(ctx, encodeImportBody(smallBlockCount, smallBlockSize))
+}
+
+// repeatingBackend executes the append of one block in repetitionPeriod only when its caller waits, as after a refusal.
+type repeatingBackend struct {
+	callbackBackend
+	headSeq     uint64
+	appendCount int
+}
+
+func (b *repeatingBackend) StartAppend(_ context.Context, _ string, request sequencer.AppendRequest) func() (sequencer.AppendResult, error) {
+	b.appendCount++
+	request.OnReceipt(sequencer.ReceiptCommitted)
+	execute := sync.OnceValues(func() (sequencer.AppendResult, error) {
+		if request.Import.Start.Seq != b.headSeq {
+			return sequencer.AppendResult{Status: sequencer.AppendBaseUnknown}, nil
+		}
+		b.headSeq = request.Import.End.Seq
+		return sequencer.AppendResult{Status: sequencer.AppendCommitted}, nil
+	})
+	if request.Import.End.Seq%repetitionPeriod != 0 {
+		_, _ = execute()
+	}
+	return execute
+}
+
+const repetitionPeriod = 30
+
+func TestImportContinuesAfterARepeatedBlock(t *testing.T) {
+	target := &repeatingBackend{}
+	server := New(Config{Backend: target, BackendTimeout: time.Minute, Gateway: gateway.New(target, gateway.Config{})})
+	defer server.config.Gateway.Close()
+	pipeline := &blockImport{Server: server, LogID: eventlog.LogID{StoreID: "store"}, head: eventlog.StartCursor("store"), maxBlockSize: apiwire.MaxImportBlockSize}
+	require.NoError(t, pipeline.importBlocks(t.Context(), encodeImportBody(smallBlockCount, 10)))
+	require.EqualValues(t, smallBlockCount, target.headSeq)
+	require.LessOrEqual(t, target.appendCount, smallBlockCount+smallBlockCount/repetitionPeriod*(importWindowCount+1), "the window must be in order again")
 }
 
 func TestImportShrinksToItsCurrentShare(t *testing.T) {

@@ -34,7 +34,7 @@ const requestTimeout = 15 * time.Second
 
 const MinArchivePollDelay, maxArchivePollDelay, maxArchiveWait = 20 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second
 
-// maxUploadWait exceeds the time for which one upload limits a store's pushes.
+// maxUploadWait bounds the repetitions of an append whose store outruns the archive.
 const maxUploadWait = 5 * time.Second
 
 // StartAppend implements backend.Backend.
