@@ -1,6 +1,6 @@
 # K581: under CPU overload, a working archive fell behind without bound
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the archive. Three nodes on one CPU acknowledged 1.79 million events in 70 s, and the archive lacked the last 49 s.
 
@@ -16,10 +16,8 @@ That did not cover a store that outruns the bucket. With 200 ms for each request
 - A full upload gives the stores that it leaves in the backlog a shared budget: half of what it has uploaded, plus what fits into a backlog of 5 s. Beyond it, the leader refuses pushes above 32 KiB in flight, and a node repeats an HTTP push for 5 s. The budget ends after 4 s, so an outage limits nothing. A budget for the whole node was rejected: when latency and not size bounds the uploads, it would halve the pushes in every round.
 - The complete time advances to the start of an earlier upload once that one's heads are archived. Before, a backlog that never ended froze it, and a restore refused a partition whose first upload had begun under such a load.
 
-**Not covered.** Imports, which have their source; a bucket that needs much more than 4 s for 32 MiB; and many stores that together exceed its bandwidth, until each partition's upload is full.
+That budget could stop a store for 4 s when an outage began, and missed imports, slow buckets and many stores ([K619](k619-pushes-outrun-slow-bucket.md)). [Pacing](push-pacing.md) has replaced it.
 
 **Cost.** Such a store gets the rate of its upload, and half of that while it catches up. A first upload and the catch-up after an outage compete with live work too. That was not measured.
 
-**Test.** `TestUploadDoesNotWaitForAdmission`, `TestPushesCannotOutrunAWorkingArchive` and `TestStoreThatOutrunsTheArchiveKeepsASmallWindow`.
-
-**Expected failure.** `TestKnownBugImportOutrunsTheArchive` and `TestKnownBugPushesCannotOutrunASlowArchive` ([K619](k619-pushes-outrun-slow-bucket.md)).
+**Test.** `TestUploadDoesNotWaitForAdmission` and `TestPushesCannotOutrunAWorkingArchive`.

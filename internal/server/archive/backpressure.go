@@ -53,7 +53,7 @@ func newPushPacer(limits sizeLimits, maxLag time.Duration) *pushPacer {
 func (p *pushPacer) initializeBudget(budget *pushBudget, backlogShare float64, sampleCount int) {
 	budget.rateEstimator = rateEstimator{maxSampleCount: sampleCount, minSize: p.limits.pack / 8}
 	budget.backlogDuration = time.Duration(backlogShare * float64(p.maxLag))
-	budget.update(time.Now())
+	budget.update(time.Now(), false)
 }
 
 // partitionPacer is the part of a pushPacer for one partition's uploads. pushPacer.mutex guards the fields that are not atomic.
@@ -126,11 +126,11 @@ func (p *partitionPacer) chargePush(storeID string, size int, mayRefuse bool) (i
 func (p *partitionPacer) getLatency() time.Duration { return min(p.latencies[0], p.latencies[1]) }
 
 // setUploadSize requires the mutex.
-func (p *partitionPacer) setUploadSize(size int64) {
+func (p *partitionPacer) setUploadSize(size int64, hasProgress bool) {
 	size, now, limits := max(size, 0), time.Now(), p.node.limits
 	p.node.budget.uploadSize, p.budget.uploadSize = p.node.budget.uploadSize+size-p.budget.uploadSize, size
-	p.budget.update(now)
-	p.node.budget.update(now)
+	p.budget.update(now, hasProgress)
+	p.node.budget.update(now, hasProgress)
 	p.triggerSize.Store(max(min(p.budget.getMaxBacklogSize()/2, probeFactor*p.maxUploadSize, int64(limits.upload/2)), int64(p.budget.minSize)))
 }
 
@@ -165,7 +165,7 @@ func (p *partitionPacer) beginUpload() {
 	defer p.node.mutex.Unlock()
 	size := p.takePendingSize()
 	p.maxUploadSize = max(p.maxUploadSize, size)
-	p.setUploadSize(p.budget.uploadSize + size)
+	p.setUploadSize(p.budget.uploadSize+size, false)
 	if p.node.uploadCount++; p.node.uploadCount == 1 {
 		p.expectProgress()
 	}
@@ -179,7 +179,7 @@ func (p *partitionPacer) endUpload(backlogSize int64, err error) {
 	if p.isExempt.Store(err != nil); err != nil {
 		p.takePendingSize()
 	}
-	p.setUploadSize(backlogSize)
+	p.setUploadSize(backlogSize, false)
 }
 
 // close removes the partition from the node's backlog.
@@ -188,7 +188,7 @@ func (p *partitionPacer) close() {
 	defer p.node.mutex.Unlock()
 	p.isExempt.Store(true)
 	p.takePendingSize()
-	p.setUploadSize(0)
+	p.setUploadSize(0, false)
 }
 
 // recordLatency follows a small request that began at startTime and has succeeded.
@@ -199,6 +199,7 @@ func (p *partitionPacer) recordLatency(startTime time.Time) {
 	if latency := p.getLatency(); len(p.budget.samples) == 0 && latency > 0 {
 		// A partition writes one pack at a time.
 		p.budget.rate = computeRate(p.node.limits.pack, latency)
+		p.budget.update(time.Now(), true)
 	}
 	p.expectProgress()
 }
@@ -237,7 +238,7 @@ func (p *partitionPacer) measureWrite(size, packSize int, startTime time.Time, w
 	}
 	p.maxSampleSize = max(p.maxSampleSize, size)
 	p.isExempt.Store(false)
-	p.setUploadSize(p.budget.uploadSize - int64(size))
+	p.setUploadSize(p.budget.uploadSize-int64(size), true)
 	p.expectProgress()
 	return p.computePackSize(), nil
 }

@@ -162,7 +162,7 @@ func (n *pacedNode) offerLoad(byteRate int, duration time.Duration) (result load
 }
 
 func runWithEachLayout(t *testing.T, run func(*testing.T, *pacedNode)) {
-	for _, layout := range []struct{ partitionCount, storeCount int }{{1, 1}, {1, 16}, {4, 4}, {16, 16}} {
+	for _, layout := range []struct{ partitionCount, storeCount int }{{1, 1}, {1, 16}, {8, 3}, {16, 16}} {
 		t.Run(fmt.Sprintf("%+v", layout), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { run(t, startPacedNode(t, layout.partitionCount, layout.storeCount)) })
@@ -196,11 +196,37 @@ func TestOutageOfTheBucketRefusesNoPush(t *testing.T) {
 	})
 }
 
+func TestOutageOfTheBucketRefusesNoPushNearItsBandwidth(t *testing.T) {
+	runWithEachLayout(t, func(t *testing.T, n *pacedNode) {
+		n.offerLoad(linkRate*3/4, time.Minute)
+		n.link.isDown.Store(true)
+		assert.Zero(t, n.offerLoad(linkRate*3/4, time.Minute).refusalCount)
+	})
+}
+
 func TestOutageOfTheBucketDoesNotStopPacedStores(t *testing.T) {
 	runWithEachLayout(t, func(t *testing.T, n *pacedNode) {
 		require.Positive(t, n.offerLoad(3*linkRate, 30*time.Second).refusalCount)
 		n.link.isDown.Store(true)
 		assert.Less(t, n.offerLoad(3*linkRate, maxOverdueTimeout).maxWait, fairnessPeriod)
 		assert.Zero(t, n.offerLoad(3*linkRate, 5*time.Second).refusalCount)
+	})
+}
+
+func TestOnlyProgressOfTheBucketLowersTheRateOfPushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startPacedNode(t, 16, 8)
+		require.Positive(t, n.offerLoad(3*linkRate, 30*time.Second).refusalCount)
+		n.link.isDown.Store(true)
+		readRate := func() float64 {
+			n.archiver.nodePacer.mutex.Lock()
+			defer n.archiver.nodePacer.mutex.Unlock()
+			return n.archiver.nodePacer.budget.refillRate
+		}
+		// The last write ends meanwhile.
+		n.offerLoad(3*linkRate, time.Second)
+		expectedRate := readRate()
+		n.offerLoad(3*linkRate, DefaultInterval)
+		assert.GreaterOrEqual(t, readRate(), expectedRate)
 	})
 }

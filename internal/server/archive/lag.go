@@ -75,19 +75,26 @@ type checkpoint struct {
 
 // advanceCheckpoint returns the time up to which the recorded heads are complete, or zero if that has not changed.
 func (u *upload) advanceCheckpoint() (completeTime time.Time) {
+	const maxCheckpointCount = 4
 	if len(u.backlog) == 0 {
-		u.checkpoint = checkpoint{}
+		u.checkpoints = nil
 		return u.startTime
 	}
-	maps.DeleteFunc(u.checkpoint.headSeqs, func(storeID string, headSeq uint64) bool {
-		_, isInBacklog := u.backlog[storeID]
-		return !isInBacklog || u.storeErrs[storeID] == nil && u.heads[storeID].GetSeq() >= headSeq && u.heads[storeID].GetRestorePoint() == nil
-	})
-	if len(u.checkpoint.headSeqs) == 0 {
-		completeTime, u.checkpoint = u.checkpoint.time, checkpoint{u.startTime, map[string]uint64{}}
+	for _, earlier := range u.checkpoints {
+		maps.DeleteFunc(earlier.headSeqs, func(storeID string, headSeq uint64) bool {
+			_, isInBacklog := u.backlog[storeID]
+			return !isInBacklog || u.storeErrs[storeID] == nil && u.heads[storeID].GetSeq() >= headSeq && u.heads[storeID].GetRestorePoint() == nil
+		})
+	}
+	for len(u.checkpoints) > 0 && len(u.checkpoints[0].headSeqs) == 0 {
+		completeTime, u.checkpoints = u.checkpoints[0].time, u.checkpoints[1:]
+	}
+	if len(u.checkpoints) < maxCheckpointCount {
+		added := checkpoint{u.startTime, map[string]uint64{}}
 		for storeID, change := range u.backlog {
-			u.checkpoint.headSeqs[storeID] = change.Head.Seq
+			added.headSeqs[storeID] = change.Head.Seq
 		}
+		u.checkpoints = append(u.checkpoints, added)
 	}
 	return completeTime
 }

@@ -39,14 +39,17 @@ func (b *pushBudget) refill(now time.Time) {
 	b.refillTime = now
 }
 
-// update follows each change of the rate or of uploadSize. A backlog that is too large leaves half of the rate for its reduction.
-func (b *pushBudget) update(now time.Time) {
+// update follows each change of the rate or of uploadSize. A backlog that is too large leaves half of the rate for its reduction,
+// but only if hasProgress, because it also grows in an outage.
+func (b *pushBudget) update(now time.Time, hasProgress bool) {
 	b.refill(now)
 	maxSize := b.getMaxBacklogSize()
 	freeSize := maxSize - b.uploadSize - b.pendingSize.Load()
 	// A store that has not used its rate keeps a part of it for a burst.
 	b.remainingSize.Store(max(min(b.remainingSize.Load(), maxSize/4), freeSize))
-	b.refillRate = b.rate * min(max(1+2*float64(freeSize)/float64(maxSize+1), 0.5), 1)
+	if refillRate := b.rate * min(max(1+2*float64(freeSize)/float64(maxSize+1), 0.5), 1); hasProgress || refillRate > b.refillRate {
+		b.refillRate = refillRate
+	}
 }
 
 // mayAdmit reserves half of the rate for equal shares, and prefers each store's first push of a period. So only the stores that cause the backlog wait.

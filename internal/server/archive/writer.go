@@ -42,7 +42,7 @@ type writer struct {
 	// backlogSize estimates the bytes of records that the latest upload has left. completeTime is the latest Manifest.CompleteTimeMs that this writer has stored.
 	backlogSize  int64
 	completeTime time.Time
-	checkpoint   checkpoint
+	checkpoints  []checkpoint
 	// mayBeStale means that the term has ended, so the replica may lack acknowledged events.
 	mayBeStale bool
 	// retainedIDs is the set of the deleted stores that await their purge.

@@ -4,6 +4,7 @@ package requests
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -52,6 +53,9 @@ func (c *Client) StartAppend(ctx context.Context, storeID string, request sequen
 			awaitsEvents := strings.HasSuffix(result.Message, lookup.ErrAwaitsArchive.Error()) && request.Import == nil && time.Since(start) < maxArchiveWait
 			if awaitsUpload := result.Message == leader.UploadBacklogMessage && time.Since(start) < maxUploadWait; !awaitsEvents && !awaitsUpload {
 				return result, nil
+			} else if awaitsUpload {
+				// With a backoff, newer appends would keep taking the budget first.
+				delay = rand.N(maxArchivePollDelay)
 			}
 			if _, err := nodeenv.ReceiveResult(ctx, c.env, time.After(delay)); err != nil {
 				return result, err
