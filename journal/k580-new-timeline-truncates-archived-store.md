@@ -1,6 +1,6 @@
 # K580: a new timeline truncated the archived store until it was uploaded again
 
-Status: partly fixed
+Status: fixed
 
 **Found** by an independent tester of the archive. A store with 8,010 archived events was revived with 8,000 and got one more. After a disaster, it opened with 1,700.
 
@@ -14,4 +14,4 @@ Status: partly fixed
 
 **Test.** `TestNewTimelineBecomesCurrentWhenItIsWhole` and `TestInterruptedRestoreKeepsTheRestorePoint`.
 
-**Expected failure.** `TestKnownBugNewTimelineOfALargeStoreKeepsTheLossBound` shows that the events after the divergence can take over 30 s to become restorable ([K618](k618-new-timeline-exceeds-loss-bound.md)).
+The events after the divergence were still late ([K618](k618-new-timeline-exceeds-loss-bound.md)).

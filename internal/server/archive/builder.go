@@ -29,9 +29,11 @@ type sizeLimits struct {
 	block, extent, pack int
 	// An upload ends its stores early from this size on, so that it makes progress and later changes do not wait.
 	upload int
+	// A new timeline copies a smaller common prefix than fork, instead of sharing it.
+	fork int
 }
 
-var defaultLimits = sizeLimits{block: eventlog.TargetBlockSize, extent: 1 << 20, pack: 8 << 20, upload: 64 << 20}
+var defaultLimits = sizeLimits{block: eventlog.TargetBlockSize, extent: 1 << 20, pack: 8 << 20, upload: 64 << 20, fork: 1 << 20}
 
 // resources is what the builders of one kind of work share.
 type resources struct {

@@ -101,6 +101,18 @@ func (p partitionObjects) readRange(ctx context.Context, packName string, offset
 type extent struct {
 	*backupwire.Extent
 	pack *backupwire.Pack
+	// untilSeq, unless it is 0, ends the events early, because the selected timeline has other ones after it.
+	untilSeq uint64
+}
+
+// GetEndSeq replaces the method of backupwire.Extent.
+func (e extent) GetEndSeq() uint64 { return cmp.Or(e.untilSeq, e.Extent.GetEndSeq()) }
+
+func findEndSeq(extents []extent) (endSeq uint64) {
+	for _, listed := range extents {
+		endSeq = max(endSeq, listed.GetEndSeq())
+	}
+	return endSeq
 }
 
 func (e extent) hasTombstones() bool  { return e.GetEndSeq() == 0 }
@@ -126,7 +138,23 @@ func (r *Reader) MayLackDeletions() bool { return r.stored.lacksHeads }
 
 func (c *catalog) listStoreIDs() []string { return slices.Sorted(maps.Keys(c.heads)) }
 
-func (c *catalog) selectExtents(storeID string, timeline uint64) []extent {
+// selectExtents also returns those that timeline shares with earlier ones.
+func (c *catalog) selectExtents(storeID string, timeline uint64) (selected []extent) {
+	for _, part := range listSegments(c.heads[storeID], timeline) {
+		for _, listed := range c.selectOwnExtents(storeID, part.timeline) {
+			if listed.hasTombstones() && part.timeline != timeline {
+				break
+			}
+			listed, isLast := part.cutExtent(listed)
+			if selected = append(selected, listed); isLast {
+				break
+			}
+		}
+	}
+	return selected
+}
+
+func (c *catalog) selectOwnExtents(storeID string, timeline uint64) []extent {
 	return slices.DeleteFunc(slices.Clone(c.extents[storeID]), func(listed extent) bool { return listed.GetTimeline() != timeline })
 }
 
@@ -216,7 +244,7 @@ func mergeIndexes(ctx context.Context, runs []*backupwire.Run, readIndex func(co
 		}
 		for _, listed := range index.extents.GetExtents() {
 			storeID := index.heads.Stores[listed.GetStoreIndex()].GetStoreId()
-			result.extents[storeID] = append(result.extents[storeID], extent{listed, index.heads.Packs[listed.GetPackIndex()]})
+			result.extents[storeID] = append(result.extents[storeID], extent{Extent: listed, pack: index.heads.Packs[listed.GetPackIndex()]})
 		}
 	}
 	for _, extents := range result.extents {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -139,24 +140,22 @@ func (p *partitionIndex) findHead(storeID string) *backupwire.StoreHead {
 
 // selectEvents returns the extents of a timeline with the events from afterSeq+1 to untilSeq, and those that a prefetch may read.
 func (p *partitionIndex) selectEvents(storeID string, timeline, afterSeq, untilSeq uint64) (required, following []extent, _ error) {
-	for _, run := range p.runs {
-		storeIndex, isFound := run.findStore(storeID)
-		if !isFound {
+	for _, part := range listSegments(p.findHead(storeID), timeline) {
+		if part.untilSeq <= afterSeq {
 			continue
 		}
-		// Subtracting 1 moves the tombstones, whose EndSeq is 0, behind the events.
-		listed := run.extents.GetExtents()
-		listed = listed[sort.Search(len(listed), func(index int) bool {
-			other := listed[index]
-			return cmp.Or(cmp.Compare(other.GetStoreIndex(), uint64(storeIndex)), cmp.Compare(other.GetTimeline(), timeline), cmp.Compare(other.GetEndSeq()-1, afterSeq)) >= 0
-		}):]
-		for _, next := range listed {
-			if next.GetStoreIndex() != uint64(storeIndex) || next.GetTimeline() != timeline || next.GetEndSeq() == 0 || len(following) == maxPrefetchCount {
-				break
-			} else if added := (extent{next, run.heads.Packs[next.GetPackIndex()]}); afterSeq < untilSeq {
-				required, afterSeq = append(required, added), next.GetEndSeq()
+		for next := range p.scanEventExtents(storeID, part.timeline, afterSeq) {
+			if len(following) == maxPrefetchCount {
+				return required, following, nil
+			}
+			next, isLast := part.cutExtent(next)
+			if afterSeq < untilSeq {
+				required, afterSeq = append(required, next), next.GetEndSeq()
 			} else {
-				following = append(following, added)
+				following = append(following, next)
+			}
+			if isLast {
+				break
 			}
 		}
 	}
@@ -164,6 +163,31 @@ func (p *partitionIndex) selectEvents(storeID string, timeline, afterSeq, untilS
 		return nil, nil, fmt.Errorf("%s has no event %d: %w", p.bucket.Locate(p.buildManifestKey()), afterSeq+1, errNotArchived)
 	}
 	return required, following, nil
+}
+
+// scanEventExtents yields the own extents of a timeline that end after afterSeq.
+func (p *partitionIndex) scanEventExtents(storeID string, timeline, afterSeq uint64) iter.Seq[extent] {
+	return func(yield func(extent) bool) {
+		for _, run := range p.runs {
+			storeIndex, isFound := run.findStore(storeID)
+			if !isFound {
+				continue
+			}
+			// Subtracting 1 moves the tombstones, whose EndSeq is 0, behind the events.
+			listed := run.extents.GetExtents()
+			listed = listed[sort.Search(len(listed), func(index int) bool {
+				other := listed[index]
+				return cmp.Or(cmp.Compare(other.GetStoreIndex(), uint64(storeIndex)), cmp.Compare(other.GetTimeline(), timeline), cmp.Compare(other.GetEndSeq()-1, afterSeq)) >= 0
+			}):]
+			for _, next := range listed {
+				if next.GetStoreIndex() != uint64(storeIndex) || next.GetTimeline() != timeline || next.GetEndSeq() == 0 {
+					break
+				} else if !yield(extent{Extent: next, pack: run.heads.Packs[next.GetPackIndex()]}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (p *partitionIndex) readExtent(ctx context.Context, source extent) ([]eventlog.Block, error) {
@@ -193,6 +217,8 @@ func (c *ColdReader) readTimeline(ctx context.Context, index *partitionIndex, st
 		return nil, err
 	}
 	describeLoad := func(source extent) (packPart, int, func(context.Context) ([]eventlog.Block, error)) {
+		// The cache serves all timelines.
+		source.untilSeq = 0
 		load := func(ctx context.Context) ([]eventlog.Block, error) { return index.readExtent(ctx, source) }
 		return packPart{index.partition, source.GetOffset(), source.pack.GetName()}, int(source.GetSize()), load
 	}
@@ -207,8 +233,11 @@ func (c *ColdReader) readTimeline(ctx context.Context, index *partitionIndex, st
 		}
 	}
 	var archived []eventlog.Block
-	for _, entry := range entries {
+	for entryIndex, entry := range entries {
 		blocks, err := entry.waitForValue(ctx)
+		if err == nil {
+			blocks, err = index.cutBlocks(required[entryIndex], blocks)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -56,7 +56,7 @@ func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreCh
 	if isShared, err := u.compareCursors(head, change); err != nil || !isShared {
 		return storesDiverge, nil, err
 	}
-	if err := u.compareMetadata(head, change, min(change.Head.Seq, head.GetSeq())); errors.Is(err, eventlog.ErrHistoryMismatch) {
+	if u.uncomparedSeq, err = u.compareMetadata(head, change, min(change.Head.Seq, head.GetSeq())); errors.Is(err, eventlog.ErrHistoryMismatch) {
 		return storesDiverge, nil, nil
 	} else if err != nil {
 		return storesDiverge, nil, err
@@ -87,59 +87,15 @@ func (u *upload) compareStore(head *backupwire.StoreHead, change storage.StoreCh
 	return storesDiverge, nil, err
 }
 
-// mayRepeatEvents reports whether the store may have committed events a second time, with other topics or times.
-func mayRepeatEvents(change storage.StoreChange) bool {
-	return change.CutSeq != nil || change.Head.RevivalIndex != 0
-}
-
-// compareMetadata compares the topics and times of the events up to commonSeq, whose records are equal. It omits those up to
-// the cut, which a restore has kept, except the last event: an operator may have lifted the cut.
-func (u *upload) compareMetadata(head *backupwire.StoreHead, change storage.StoreChange, commonSeq uint64) error {
-	if commonSeq == 0 || !mayRepeatEvents(change) || head.GetStoreGeneration() == uint64(change.Generation) {
-		return nil
-	}
-	afterSeq := commonSeq - 1
-	if change.CutSeq != nil {
-		afterSeq = min(afterSeq, *change.CutSeq)
-	}
-	extents, err := u.listArchivedExtents(head)
-	if err != nil {
-		return err
-	}
-	comparer := eventlog.MetadataComparer{ReadBlock: func(afterSeq uint64) (eventlog.Block, error) {
-		blocks, err := u.readLocalBlocks(change.ID, afterSeq, 1)
-		if err != nil {
-			return eventlog.Block{}, err
-		}
-		return blocks[0], nil
-	}}
-	for _, listed := range extents {
-		untilSeq := min(listed.GetEndSeq(), commonSeq)
-		if untilSeq <= afterSeq {
-			continue
-		}
-		blocks, err := u.config.DB.ReadStoredBlocks(u.partition, change.ID, untilSeq-1, 1)
-		// The archive is the only source of evicted events.
-		if err == nil && !slices.ContainsFunc(blocks, storage.IsEvicted) {
-			blocks, err = u.newExtentReader(u.stored).readBlocks(u.ctx, listed)
-			for index := 0; index < len(blocks) && err == nil; index++ {
-				err = comparer.Compare(blocks[index], afterSeq, untilSeq)
-			}
-		}
-		if afterSeq = untilSeq; err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // isLastingDamage reports whether err is damage to the archive, and not the result of a repack since the upload began.
 func (u *upload) isLastingDamage(err error) bool {
 	if _, isLocal := errors.AsType[*storage.GroupError](err); isLocal || !IsDamage(err) {
 		return false
 	}
 	manifest, _ := u.getManifest()
-	return slices.EqualFunc(u.runs, manifest.GetRuns(), func(a, b *backupwire.Run) bool { return a.GetIndexPack() == b.GetIndexPack() })
+	isLasting := slices.EqualFunc(u.runs, manifest.GetRuns(), func(a, b *backupwire.Run) bool { return a.GetIndexPack() == b.GetIndexPack() })
+	u.isStoreDamaged = u.isStoreDamaged || isLasting
+	return isLasting
 }
 
 // findCursor returns the cursor after event seq, which blocks must hold.
@@ -157,6 +113,18 @@ func (u *upload) listArchivedExtents(head *backupwire.StoreHead) (_ []extent, er
 	return u.stored.selectExtents(head.GetStoreId(), head.GetTimeline()), nil
 }
 
+// readArchivedBlocks keeps its result, because a search reads one extent many times.
+func (u *upload) readArchivedBlocks(listed extent) ([]eventlog.Block, error) {
+	if listed != u.lastExtent {
+		blocks, err := u.newExtentReader(u.stored).readBlocks(u.ctx, listed)
+		if err != nil {
+			return nil, err
+		}
+		u.lastExtent, u.lastBlocks = listed, blocks
+	}
+	return u.lastBlocks, nil
+}
+
 func (u *upload) readArchivedCursor(head *backupwire.StoreHead, seq uint64) (eventlog.Cursor, error) {
 	extents, err := u.listArchivedExtents(head)
 	if err != nil {
@@ -164,7 +132,7 @@ func (u *upload) readArchivedCursor(head *backupwire.StoreHead, seq uint64) (eve
 	}
 	for _, listed := range extents {
 		if listed.GetEndSeq() >= seq {
-			blocks, err := u.newExtentReader(u.stored).readBlocks(u.ctx, listed)
+			blocks, err := u.readArchivedBlocks(listed)
 			if err != nil {
 				return eventlog.Cursor{}, err
 			}

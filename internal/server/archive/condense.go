@@ -25,7 +25,7 @@ func listCondensedRuns(runs []*backupwire.Run) (condensed []*backupwire.Run) {
 	return condensed
 }
 
-// summaryReader reads the current timelines of a catalog as summaries of up to about maxSize bytes.
+// summaryReader reads the timelines of a catalog as summaries of up to about maxSize bytes.
 type summaryReader struct {
 	*extentReader
 	stored  *catalog
@@ -40,9 +40,15 @@ func (p partitionObjects) newSummaryReader(stored *catalog, maxSize int) *summar
 	return reader
 }
 
-// readStore passes consecutive summaries, and then the tombstones, to visit. The same runs give the same summaries.
-func (r *summaryReader) readStore(ctx context.Context, storeID string, visitSummary func(*storage.Summary) error, visitKeys func([]eventlog.EventKey) error) error {
-	extents := r.stored.selectExtents(storeID, r.stored.heads[storeID].GetTimeline())
+// listSegments returns those of the newest timeline.
+func (r *summaryReader) listSegments(storeID string) []segment {
+	return listSegments(r.stored.heads[storeID], r.stored.heads[storeID].GetTimeline())
+}
+
+// readTimeline passes consecutive summaries of a timeline's own events to visitSummary, and then the
+// tombstones of the newest timeline to visitKeys. The same runs give the same summaries.
+func (r *summaryReader) readTimeline(ctx context.Context, storeID string, timeline uint64, visitSummary func(*storage.Summary) error, visitKeys func([]eventlog.EventKey) error) error {
+	extents := r.stored.selectOwnExtents(storeID, timeline)
 	var open *storage.Summary
 	for ; len(extents) > 0 && !extents[0].hasTombstones(); extents = extents[1:] {
 		summaries, err := r.readSummaries(ctx, extents[0])
@@ -64,7 +70,7 @@ func (r *summaryReader) readStore(ctx context.Context, storeID string, visitSumm
 	if open != nil {
 		err = visitSummary(open)
 	}
-	for index := 0; index < len(extents) && err == nil; index++ {
+	for index := 0; index < len(extents) && err == nil && timeline == r.stored.heads[storeID].GetTimeline(); index++ {
 		var keys []eventlog.EventKey
 		if keys, err = r.readTombstones(ctx, extents[index]); err == nil {
 			err = visitKeys(keys)
@@ -102,13 +108,15 @@ func (w *writer) condenseRuns(ctx context.Context, runs []*backupwire.Run, build
 	}
 	reader := w.newSummaryReader(stored, builder.limits.extent)
 	for _, storeID := range stored.listStoreIDs() {
-		builder.selectTimeline(storeID, stored.heads[storeID].GetTimeline())
-		err := reader.readStore(ctx, storeID, builder.addSummary, func(keys []eventlog.EventKey) error {
-			builder.addTombstones(keys)
-			return builder.err
-		})
-		if err != nil {
-			return nil, err
+		for _, part := range reader.listSegments(storeID) {
+			builder.selectTimeline(storeID, part.timeline)
+			err := reader.readTimeline(ctx, storeID, part.timeline, builder.addSummary, func(keys []eventlog.EventKey) error {
+				builder.addTombstones(keys)
+				return builder.err
+			})
+			if err != nil {
+				return nil, err
+			}
 		}
 		builder.endStore(stored.heads[storeID])
 	}
@@ -172,30 +180,51 @@ func (p partitionObjects) checkPacksExist(ctx context.Context, stored *catalog) 
 	return nil
 }
 
-// ReadSummaries is ReadCurrent with summaries that name archiveID instead of blocks.
-// It passes blocks for a store with a restore point, because the condensed runs have only the newest timeline as a whole.
-func (r *Reader) ReadSummaries(ctx context.Context, storeID, archiveID string, visit func(*backupwire.Fragment) error) (err error) {
-	head, cursor := r.stored.heads[storeID], eventlog.StartCursor(storeID)
-	if head.GetRestorePoint() != nil {
-		if r.blockReader == nil {
-			if r.blockReader, err = OpenReader(ctx, r.bucket, r.partition, func(storeID string) bool { return r.stored.heads[storeID].GetRestorePoint() != nil }); err != nil {
-				return err
+func (r *Reader) openBlockReader(ctx context.Context) (*Reader, error) {
+	if r.blockReader == nil {
+		opened, err := OpenReader(ctx, r.bucket, r.partition, func(storeID string) bool { return r.stored.heads[storeID].GetRestorePoint() != nil })
+		if err != nil {
+			return nil, err
+		}
+		r.blockReader = opened
+	}
+	return r.blockReader, nil
+}
+
+// summarizeEvents passes summaries of the newest timeline's events from after start up to untilSeq to visit.
+func (r *Reader) summarizeEvents(ctx context.Context, head *backupwire.StoreHead, start eventlog.Cursor, untilSeq uint64, visit func(*storage.Summary) error) error {
+	reader, err := r.openBlockReader(ctx)
+	if err != nil {
+		return err
+	}
+	read := &timelineRead{storeID: head.GetStoreId(), timeline: head.GetTimeline(), cursor: start, untilSeq: untilSeq, omitsCut: true}
+	return reader.readPrefix(ctx, read, func(fragment *backupwire.Fragment) error {
+		blocks, err := fragment.DecodeBlocks()
+		for index := 0; index < len(blocks) && err == nil; index++ {
+			var summary *storage.Summary
+			if summary, err = storage.SummarizeBlock(blocks[index]); err == nil {
+				err = visit(summary)
 			}
 		}
-		return r.blockReader.ReadCurrent(ctx, storeID, visit)
+		return err
+	})
+}
+
+// ReadSummaries is ReadCurrent with summaries that name archiveID instead of blocks.
+// It passes blocks for a store with a restore point, because the condensed runs have only the newest timeline as a whole.
+func (r *Reader) ReadSummaries(ctx context.Context, storeID, archiveID string, visit func(*backupwire.Fragment) error) error {
+	head, cursor := r.stored.heads[storeID], eventlog.StartCursor(storeID)
+	if head.GetRestorePoint() != nil {
+		reader, err := r.openBlockReader(ctx)
+		if err != nil {
+			return err
+		}
+		return reader.ReadCurrent(ctx, storeID, visit)
 	}
 	newFragment := func() *backupwire.Fragment {
 		return &backupwire.Fragment{StoreId: storeID, EndSeq: cursor.Seq, EndHash: cursor.Hash, CutSeq: head.CutSeq, HasMore: true}
 	}
-	err = r.summaries.readStore(ctx, storeID, func(summary *storage.Summary) error {
-		if summary.GetStart() != cursor {
-			return r.newMissingEventsError(head, cursor.Seq+1)
-		}
-		summary.ArchiveID, cursor = archiveID, summary.GetEnd()
-		fragment := newFragment()
-		fragment.Summaries = [][]byte{summary.Encode()}
-		return visit(fragment)
-	}, func(keys []eventlog.EventKey) error {
+	visitKeys := func(keys []eventlog.EventKey) error {
 		for chunk := range slices.Chunk(keys, maxFragmentKeyCount) {
 			fragment := newFragment()
 			for _, key := range chunk {
@@ -206,11 +235,32 @@ func (r *Reader) ReadSummaries(ctx context.Context, storeID, archiveID string, v
 			}
 		}
 		return nil
-	})
-	if err == nil && cursor != getCursor(head) {
+	}
+	for _, part := range r.summaries.listSegments(storeID) {
+		visitSummary := func(summary *storage.Summary) error {
+			if summary.GetEnd().Seq > part.untilSeq {
+				return nil
+			} else if summary.GetStart() != cursor {
+				return r.newMissingEventsError(head, cursor.Seq+1)
+			}
+			summary.ArchiveID, cursor = archiveID, summary.GetEnd()
+			fragment := newFragment()
+			fragment.Summaries = [][]byte{summary.Encode()}
+			return visit(fragment)
+		}
+		err := r.summaries.readTimeline(ctx, storeID, part.timeline, visitSummary, visitKeys)
+		if err == nil && part.timeline != head.GetTimeline() && cursor.Seq < part.untilSeq {
+			// A summary that spans the fork cannot be cut.
+			err = r.summarizeEvents(ctx, head, cursor, part.untilSeq, visitSummary)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if cursor != getCursor(head) {
 		return r.newMissingEventsError(head, cursor.Seq+1)
 	}
-	return err
+	return nil
 }
 
 // VerifyCondensedRuns reads the objects that only OpenSummaryReader needs. A run that a repack has replaced is no error.
@@ -223,8 +273,10 @@ func (r *Reader) VerifyCondensedRuns(ctx context.Context) error {
 		if err == nil {
 			reader := r.newSummaryReader(stored, 0)
 			for _, storeID := range stored.listStoreIDs() {
-				if err = reader.readStore(ctx, storeID, func(*storage.Summary) error { return nil }, func([]eventlog.EventKey) error { return nil }); err != nil {
-					break
+				for _, part := range reader.listSegments(storeID) {
+					if err == nil {
+						err = reader.readTimeline(ctx, storeID, part.timeline, func(*storage.Summary) error { return nil }, func([]eventlog.EventKey) error { return nil })
+					}
 				}
 			}
 		}

@@ -156,7 +156,7 @@ func (u *upload) applyDeletion(head *backupwire.StoreHead, change storage.StoreC
 		head.Epoch, head.IsDeletionLost = u.epoch, false
 	} else if u.mayPurge && change.Head.IsDeleted && u.isPurgeDue(head) {
 		startTimeline(head, head.GetTimeline()+1)
-		head.MinTimeline, head.RestorePoint, u.hasPurge = head.GetTimeline(), nil, true
+		head.MinTimeline, head.RestorePoint, head.Forks, u.hasPurge = head.GetTimeline(), nil, nil, true
 	}
 }
 

@@ -9,7 +9,7 @@
 //     of the same or an earlier generation that no run lists stays garbage, and any Writer that was once complete may delete it.
 //  3. A store's timeline grows only from a cursor that is in the Writer's own log. A contradiction within one
 //     epoch of the partition stops the Writer. In a later epoch it starts a new timeline, and the old one stays.
-//     The new one becomes current only when it is whole (restorepoint.go).
+//     The new one becomes current only when it is whole (restorepoint.go), and may share the old one's first events (fork.go).
 //
 // Only the purge of a deleted store removes events (deletion.go), and a repack reads its packs back before it replaces any.
 // Readers write nothing; one that meets a deleted pack

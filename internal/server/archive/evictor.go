@@ -171,7 +171,7 @@ func (e *Evictor) evictStore(ctx context.Context, archiveID string, index *parti
 func (p *partitionIndex) readBack(ctx context.Context, storeID string, eviction *storage.Eviction) ([]eventlog.Block, error) {
 	head, epochIDs := p.findHead(storeID), p.manifest.GetEpochIds()
 	blocks := eviction.Blocks[:sort.Search(len(eviction.Blocks), func(index int) bool { return eviction.Blocks[index].End.Seq > head.GetSeq() })]
-	if len(blocks) == 0 || len(epochIDs) == 0 || epochIDs[len(epochIDs)-1] != computeEpochID(eviction.EpochKey) {
+	if len(blocks) == 0 || head.GetUncomparedSeq() > 0 || len(epochIDs) == 0 || epochIDs[len(epochIDs)-1] != computeEpochID(eviction.EpochKey) {
 		return nil, nil
 	}
 	required, _, err := p.selectEvents(storeID, head.GetTimeline(), blocks[0].Start.Seq, blocks[len(blocks)-1].End.Seq)

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/backup/backupwire"
@@ -63,8 +64,8 @@ func (r *extentReader) readBlocks(ctx context.Context, source extent) (blocks []
 	if err != nil {
 		return nil, err
 	}
-	if blocks, err = fragment.DecodeBlocks(); err == nil && (len(blocks) == 0 || blocks[len(blocks)-1].End.Seq != source.GetEndSeq()) {
-		err = fmt.Errorf("it does not end at seq %d", source.GetEndSeq())
+	if blocks, err = fragment.DecodeBlocks(); err == nil && (len(blocks) == 0 || blocks[len(blocks)-1].End.Seq != source.Extent.GetEndSeq()) {
+		err = fmt.Errorf("it does not end at seq %d", source.Extent.GetEndSeq())
 	}
 	for index := 1; index < len(blocks) && err == nil; index++ {
 		if blocks[index].Start != blocks[index-1].End {
@@ -74,7 +75,22 @@ func (r *extentReader) readBlocks(ctx context.Context, source extent) (blocks []
 	if err != nil {
 		return nil, r.newExtentError(source, err)
 	}
-	return blocks, nil
+	return r.cutBlocks(source, blocks)
+}
+
+// cutBlocks applies the untilSeq of source to its blocks, and leaves those unchanged.
+func (p partitionObjects) cutBlocks(source extent, blocks []eventlog.Block) ([]eventlog.Block, error) {
+	if source.untilSeq == 0 {
+		return blocks, nil
+	} else if blocks[0].Start.Seq >= source.untilSeq {
+		return nil, p.newExtentError(source, fmt.Errorf("it starts after seq %d", source.untilSeq))
+	}
+	lastIndex := slices.IndexFunc(blocks, func(block eventlog.Block) bool { return block.End.Seq >= source.untilSeq })
+	last, err := blocks[lastIndex].SliceUntil(source.untilSeq)
+	if err != nil {
+		return nil, p.newExtentError(source, err)
+	}
+	return append(blocks[:lastIndex:lastIndex], last), nil
 }
 
 // readTombstones returns the keys of an extent of tombstones.
@@ -86,6 +102,6 @@ func (r *extentReader) readTombstones(ctx context.Context, source extent) (keys 
 	return keys, err
 }
 
-func (r *extentReader) newExtentError(source extent, cause error) error {
-	return newDamageError(r.bucket, r.buildPackKey(source.pack.GetName()), fmt.Errorf("extent at offset %d: %w", source.GetOffset(), cause))
+func (p partitionObjects) newExtentError(source extent, cause error) error {
+	return newDamageError(p.bucket, p.buildPackKey(source.pack.GetName()), fmt.Errorf("extent at offset %d: %w", source.GetOffset(), cause))
 }

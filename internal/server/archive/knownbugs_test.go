@@ -13,26 +13,10 @@ import (
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
-func (w *world) setRequestDelay(delay time.Duration) {
-	w.chooseFate = func(*replica, string) (requestFate, time.Duration, time.Duration) { return fateSuccess, delay, 0 }
-}
-
-func TestKnownBugNewTimelineOfALargeStoreKeepsTheLossBound(t *testing.T) {
-	knownbug.ExpectFailure(t, "K618", "the archive lacks an old event")
+func TestKnownBugSuddenLoadOutrunsABucketOfUnknownBandwidth(t *testing.T) {
+	knownbug.ExpectFailure(t, "K619", "the archive lacks an old event")
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 1)
-		w.objects.observeChange = nil
-		w.setRequestDelay(400 * time.Millisecond)
-		w.electLeader()
-		for range 40 {
-			w.commitEvents("crew", 400, 0)
-		}
-		time.Sleep(10 * time.Minute)
-		w.log = append(w.log[:40], w.newEpochCommand())
-		w.electLeader()
-		w.commitEvents("crew", 1, 0)
-		time.Sleep(30 * time.Second)
-		require.Equal(t, w.readHead("crew").Cursor, getCursor(getCurrentHead(w.readArchivedHead("crew"))), "the archive lacks an old event")
+		require.Less(t, startPacedNode(t, 16, 16).offerLoad(20*linkRate, 45*time.Second).maxLag, 30*time.Second, "the archive lacks an old event")
 	})
 }
 

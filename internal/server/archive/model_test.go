@@ -26,7 +26,7 @@ import (
 
 const testGracePeriod = 4 * time.Minute
 
-var testLimits = sizeLimits{block: 1 << 10, extent: 1 << 10, pack: 4 << 10, upload: 16 << 10}
+var testLimits = sizeLimits{block: 1 << 10, extent: 1 << 10, pack: 4 << 10, upload: 16 << 10, fork: 1 << 10}
 
 // world is a bucket, and a partition whose leaders run the real storage and Archiver. It needs testing/synctest.
 type world struct {
@@ -63,7 +63,7 @@ type world struct {
 	deletionTimes, lastDeletionTimes map[string]time.Time
 	archived                         map[timelineKey]timelineContent
 	// These show that a run has reached the rare paths.
-	purgeCount, forkCount, finalPackCount, coldReadCount int
+	purgeCount, forkCount, sharingCount, finalPackCount, coldReadCount int
 }
 
 type replica struct {
@@ -445,6 +445,7 @@ func (w *world) requireComplete(mayHaveMore bool) {
 			require.False(w.t, isNewTimelinePending(head) && !mayHaveMore, store.ID)
 			restored := getCurrentHead(head)
 			require.True(w.t, restored.GetSeq() == store.Head.Seq || mayHaveMore && restored.GetSeq() > store.Head.Seq, "store %s is %+v, and its archive %v", store.ID, store.Head, head)
+			w.sharingCount += len(head.GetForks())
 			w.forkCount += int(head.GetTimeline() - head.GetMinTimeline())
 		}
 	}

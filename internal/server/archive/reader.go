@@ -159,7 +159,7 @@ func (r *Reader) FindStore(storeID string) (_ StoreInfo, isFound bool) {
 	if !isNewTimelinePending(head) {
 		endSeq = head.GetSeq()
 	} else if isNewTimelineProvisional(head) {
-		endSeq = findTimelineEnds(r.stored.extents[storeID])[current.GetTimeline()]
+		endSeq = findEndSeq(r.stored.selectExtents(storeID, current.GetTimeline()))
 	}
 	return StoreInfo{
 		ID: storeID, Timeline: head.GetTimeline(), MinTimeline: head.GetMinTimeline(), Head: getCursor(head),
@@ -235,7 +235,7 @@ func (t *timelineRead) newFragment() *backupwire.Fragment {
 
 func (r *Reader) readPrefix(ctx context.Context, read *timelineRead, visit func(*backupwire.Fragment) error) error {
 	var visitErr error
-	read.cursor, read.yield = eventlog.StartCursor(read.storeID), func(fragment *backupwire.Fragment) bool {
+	read.cursor, read.yield = cmp.Or(read.cursor, eventlog.StartCursor(read.storeID)), func(fragment *backupwire.Fragment) bool {
 		if visitErr == nil {
 			visitErr = visit(fragment)
 		}

@@ -3,7 +3,6 @@ package archive
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,7 +51,7 @@ func isReplacementDue(head *backupwire.StoreHead) bool {
 func (u *upload) readTimelineEnd(current *backupwire.StoreHead) (*backupwire.StoreHead, error) {
 	extents, err := u.listArchivedExtents(current)
 	end := getCursor(current)
-	if endSeq := findTimelineEnds(extents)[current.GetTimeline()]; endSeq > end.Seq {
+	if endSeq := findEndSeq(extents); endSeq > end.Seq {
 		if end, err = u.readArchivedCursor(current, endSeq); u.isLastingDamage(err) {
 			return current, nil
 		}
@@ -144,26 +143,6 @@ func (u *upload) addRemovals(head *backupwire.StoreHead, change storage.StoreCha
 		}
 		return u.builder.err
 	})
-}
-
-// findSharedCursor returns the end of the common prefix of an archived timeline and the local log. A damaged object ends it.
-func (u *upload) findSharedCursor(archived *backupwire.StoreHead, localEnd eventlog.Cursor) (shared eventlog.Cursor, failure error) {
-	shared = eventlog.StartCursor(archived.GetStoreId())
-	sort.Search(int(min(archived.GetSeq(), localEnd.Seq)), func(index int) (isDifferent bool) {
-		seq := uint64(index) + 1
-		var local eventlog.Cursor
-		expected, err := u.readArchivedCursor(archived, seq)
-		if err == nil {
-			local, err = u.readLocalCursor(archived.GetStoreId(), seq)
-		}
-		if isDifferent = err != nil || local != expected; !isDifferent {
-			shared = local
-		} else if err != nil && !u.isLastingDamage(err) {
-			failure = err
-		}
-		return isDifferent
-	})
-	return shared, failure
 }
 
 func (u *upload) readLocalCursor(storeID string, seq uint64) (eventlog.Cursor, error) {

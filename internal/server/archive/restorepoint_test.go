@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -82,6 +83,7 @@ func TestNewTimelineBecomesCurrentWhenItIsWhole(t *testing.T) {
 			t.Run(fmt.Sprint(name, pause), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					w := newWorld(t, 1)
+					w.limits.fork = math.MaxInt32
 					w.archiveLargeStore()
 					test.removeEvents(w)
 					listCounts := w.observeRestores()
@@ -99,6 +101,7 @@ func TestNewTimelineBecomesCurrentWhenItIsWhole(t *testing.T) {
 func TestInterruptedRestoreKeepsTheRestorePoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1)
+		w.limits.fork = math.MaxInt32
 		w.electLeader()
 		for range 3 {
 			w.commitEvents("crew", 700, 0)

@@ -18,7 +18,7 @@ func (u *upload) addRevival(head *backupwire.StoreHead, change storage.StoreChan
 	}
 	if head.GetEpoch() == u.epoch {
 		// The store opens without a new epoch, and must be compared then.
-		head.Epoch = 0
+		head.Epoch, head.UncomparedSeq = 0, 0
 	}
 	if !u.config.EvictsHistory {
 		return true, nil
@@ -29,8 +29,12 @@ func (u *upload) addRevival(head *backupwire.StoreHead, change storage.StoreChan
 		return err == nil, err
 	}
 	if current := getCurrentHead(head); !isShared || !isNewTimelinePending(head) {
-		head.RestorePoint, head.StoreGeneration = newRestorePoint(current, getCursor(current)), uint64(change.Generation)
-		startTimeline(head, head.GetTimeline()+1)
+		point := newRestorePoint(current, getCursor(current))
+		// The nodes evict the events at once, so no comparison can follow.
+		if err := u.forkTimeline(head, change, false); err != nil {
+			return false, err
+		}
+		head.RestorePoint, head.StoreGeneration = point, uint64(change.Generation)
 	}
 	// A part of a revival must not replace the deleted store. orderStore moves the point once the store is open.
 	head.RestorePoint.WholeSeq = math.MaxUint64

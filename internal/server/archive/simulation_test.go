@@ -27,10 +27,11 @@ var seedCount = flag.Int("seeds", 12, "number of seeds of TestSimulation")
 
 // TestSimulation checks the invariants after every change of the bucket, and the convergence after the faults.
 func TestSimulation(t *testing.T) {
-	var purgeCount, forkCount, finalPackCount, coldReadCount atomic.Int64
+	var purgeCount, forkCount, sharingCount, finalPackCount, coldReadCount atomic.Int64
 	t.Cleanup(func() {
 		assert.True(t, purgeCount.Load() > 0 && forkCount.Load() > 0 && finalPackCount.Load() > 0, "%d purges, %d forks, %d final packs", purgeCount.Load(), forkCount.Load(), finalPackCount.Load())
 		assert.Positive(t, coldReadCount.Load())
+		assert.Positive(t, sharingCount.Load())
 	})
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -41,6 +42,7 @@ func TestSimulation(t *testing.T) {
 				defer w.mutex.Unlock()
 				purgeCount.Add(int64(w.purgeCount))
 				coldReadCount.Add(int64(w.coldReadCount))
+				sharingCount.Add(int64(w.sharingCount))
 				forkCount.Add(int64(w.forkCount))
 				finalPackCount.Add(int64(w.finalPackCount))
 			})

@@ -27,6 +27,13 @@ type upload struct {
 	plan      uploadPlan
 	// size counts the bytes of the added records.
 	size int64
+	// lastBlocks holds the events of lastExtent.
+	lastExtent extent
+	lastBlocks []eventlog.Block
+	// uncomparedSeq is what the latest compareStore has left of compareMetadata.
+	uncomparedSeq uint64
+	// isStoreDamaged means that a comparison has met damage to the archived events of the current store.
+	isStoreDamaged bool
 	// stored is nil until a comparison needs the extents.
 	stored                          *catalog
 	hasPurge, isBehind, isRestoring bool
@@ -126,6 +133,11 @@ func (u *upload) commitRun() (err error) {
 // startTimeline makes head that of an empty timeline.
 func startTimeline(head *backupwire.StoreHead, timeline uint64) {
 	head.Timeline, head.Seq, head.Hash, head.TombstoneCount, head.CutSeq = timeline, 0, eventlog.StartCursor(head.GetStoreId()).Hash, 0, nil
+	head.UncomparedSeq = 0
+}
+
+func (u *upload) logDivergence(head *backupwire.StoreHead) {
+	u.config.Logger.Warn("a store contradicts its archive, which keeps both histories", "store", head.GetStoreId(), "new_timeline", head.GetTimeline())
 }
 
 // addStore ends the store even after an error, so that its head always matches its extents.
@@ -137,6 +149,7 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 		startTimeline(head, 0)
 	}
 	extentCount := len(u.builder.extents.Extents)
+	u.isStoreDamaged = false
 	defer func() {
 		if !change.GetState().IsHidden() {
 			head.IsClosed = change.Phase == storage.PhaseDeleting && isComplete && err == nil
@@ -156,11 +169,16 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 		return false, err
 	}
 	var archivedKeys keySet
+	var comparisonErr error
 	order := clusterHasAll
 	if head.GetEpoch() != u.epoch {
 		if order, archivedKeys, err = u.orderStore(head, change); err != nil {
 			return false, err
+		} else if head.UncomparedSeq = 0; order == clusterHasAll {
+			head.UncomparedSeq = u.uncomparedSeq
 		}
+	} else if head.GetUncomparedSeq() > 0 {
+		comparisonErr = u.continueComparison(head, change)
 	}
 	u.reviewDeletion(head, change, order)
 	if isRepeated, err := u.repeatLostDeletion(head, change); isRepeated || err != nil {
@@ -171,12 +189,16 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 		err = u.addRemovals(head, change, archivedKeys)
 		return err == nil, err
 	case storesDiverge:
-		startTimeline(head, head.GetTimeline()+1)
+		if err := u.forkTimeline(head, change, true); err != nil {
+			// The next upload must find the divergence in the same state.
+			head = proto.CloneOf(archived)
+			return false, err
+		}
 		archivedKeys = nil
-		u.config.Logger.Warn("a store contradicts its archive, which keeps both histories", "store", change.ID, "new_timeline", head.GetTimeline())
+		u.logDivergence(head)
 	case clusterHasAll:
 	}
-	if head.StoreGeneration = 0; mayRepeatEvents(change) {
+	if head.StoreGeneration = 0; mayRepeatEvents(change) && head.GetUncomparedSeq() == 0 {
 		head.StoreGeneration = uint64(change.Generation)
 	}
 	u.builder.selectTimeline(change.ID, head.GetTimeline())
@@ -186,7 +208,7 @@ func (u *upload) addStore(change storage.StoreChange) (isComplete bool, err erro
 	if err == nil && head.GetSeq() >= head.GetRestorePoint().GetWholeSeq() {
 		head.RestorePoint = nil
 	}
-	return head.GetSeq() == change.Head.Seq, err
+	return head.GetSeq() == change.Head.Seq && head.GetUncomparedSeq() == 0, cmp.Or(err, comparisonErr)
 }
 
 // addEvents advances head, possibly not as far as change. Stores that come after the upload

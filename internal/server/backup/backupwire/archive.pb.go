@@ -540,7 +540,11 @@ type StoreHead struct {
 	RevivalGeneration uint64 `protobuf:"fixed64,21,opt,name=revival_generation,json=revivalGeneration,proto3" json:"revival_generation,omitempty"`
 	RevivalSeq        uint64 `protobuf:"varint,22,opt,name=revival_seq,json=revivalSeq,proto3" json:"revival_seq,omitempty"`
 	// The last upload before the deletion found the store closed to pushes, and was complete.
-	IsClosed      bool `protobuf:"varint,23,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	IsClosed bool `protobuf:"varint,23,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// The timelines that begin with events of an earlier one, in ascending order.
+	Forks []*Fork `protobuf:"bytes,24,rep,name=forks,proto3" json:"forks,omitempty"`
+	// The topics and times of the events up to this one have yet to be compared with those of the cluster. It is valid within epoch.
+	UncomparedSeq uint64 `protobuf:"varint,25,opt,name=uncompared_seq,json=uncomparedSeq,proto3" json:"uncompared_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +740,81 @@ func (x *StoreHead) GetIsClosed() bool {
 	return false
 }
 
+func (x *StoreHead) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+func (x *StoreHead) GetUncomparedSeq() uint64 {
+	if x != nil {
+		return x.UncomparedSeq
+	}
+	return 0
+}
+
+// The events of timeline up to shared_seq are those of parent_timeline. Its own extents have the later events, and all tombstones.
+type Fork struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Timeline       uint64                 `protobuf:"varint,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	ParentTimeline uint64                 `protobuf:"varint,2,opt,name=parent_timeline,json=parentTimeline,proto3" json:"parent_timeline,omitempty"`
+	SharedSeq      uint64                 `protobuf:"varint,3,opt,name=shared_seq,json=sharedSeq,proto3" json:"shared_seq,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Fork) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Fork) GetParentTimeline() uint64 {
+	if x != nil {
+		return x.ParentTimeline
+	}
+	return 0
+}
+
+func (x *Fork) GetSharedSeq() uint64 {
+	if x != nil {
+		return x.SharedSeq
+	}
+	return 0
+}
+
 // A position in a timeline. Its first fields are as in StoreHead.
 type RestorePoint struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +831,7 @@ type RestorePoint struct {
 
 func (x *RestorePoint) Reset() {
 	*x = RestorePoint{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +843,7 @@ func (x *RestorePoint) String() string {
 func (*RestorePoint) ProtoMessage() {}
 
 func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[6]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +856,7 @@ func (x *RestorePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
 func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestorePoint) GetTimeline() uint64 {
@@ -831,7 +910,7 @@ type RunExtents struct {
 
 func (x *RunExtents) Reset() {
 	*x = RunExtents{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[7]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +922,7 @@ func (x *RunExtents) String() string {
 func (*RunExtents) ProtoMessage() {}
 
 func (x *RunExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[7]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +935,7 @@ func (x *RunExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunExtents.ProtoReflect.Descriptor instead.
 func (*RunExtents) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{7}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunExtents) GetExtents() []*Extent {
@@ -884,7 +963,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[8]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +975,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[8]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +988,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{8}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Extent) GetStoreIndex() uint64 {
@@ -1015,7 +1094,7 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x04Pack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x19\n" +
-	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\xb7\x06\n" +
+	"\bis_final\x18\x03 \x01(\bR\aisFinal\"\x8c\a\n" +
 	"\tStoreHead\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\tR\astoreId\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -1045,9 +1124,16 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x12revival_generation\x18\x15 \x01(\x06R\x11revivalGeneration\x12\x1f\n" +
 	"\vrevival_seq\x18\x16 \x01(\x04R\n" +
 	"revivalSeq\x12\x1b\n" +
-	"\tis_closed\x18\x17 \x01(\bR\bisClosedB\n" +
+	"\tis_closed\x18\x17 \x01(\bR\bisClosed\x12,\n" +
+	"\x05forks\x18\x18 \x03(\v2\x16.lineal.backup.v1.ForkR\x05forks\x12%\n" +
+	"\x0euncompared_seq\x18\x19 \x01(\x04R\runcomparedSeqB\n" +
 	"\n" +
-	"\b_cut_seq\"\xc1\x01\n" +
+	"\b_cut_seq\"j\n" +
+	"\x04Fork\x12\x1a\n" +
+	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12'\n" +
+	"\x0fparent_timeline\x18\x02 \x01(\x04R\x0eparentTimeline\x12\x1d\n" +
+	"\n" +
+	"shared_seq\x18\x03 \x01(\x04R\tsharedSeq\"\xc1\x01\n" +
 	"\fRestorePoint\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -1081,7 +1167,7 @@ func file_lineal_backup_v1_archive_proto_rawDescGZIP() []byte {
 	return file_lineal_backup_v1_archive_proto_rawDescData
 }
 
-var file_lineal_backup_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_lineal_backup_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_lineal_backup_v1_archive_proto_goTypes = []any{
 	(*Manifest)(nil),     // 0: lineal.backup.v1.Manifest
 	(*ObservedHold)(nil), // 1: lineal.backup.v1.ObservedHold
@@ -1089,9 +1175,10 @@ var file_lineal_backup_v1_archive_proto_goTypes = []any{
 	(*RunHeads)(nil),     // 3: lineal.backup.v1.RunHeads
 	(*Pack)(nil),         // 4: lineal.backup.v1.Pack
 	(*StoreHead)(nil),    // 5: lineal.backup.v1.StoreHead
-	(*RestorePoint)(nil), // 6: lineal.backup.v1.RestorePoint
-	(*RunExtents)(nil),   // 7: lineal.backup.v1.RunExtents
-	(*Extent)(nil),       // 8: lineal.backup.v1.Extent
+	(*Fork)(nil),         // 6: lineal.backup.v1.Fork
+	(*RestorePoint)(nil), // 7: lineal.backup.v1.RestorePoint
+	(*RunExtents)(nil),   // 8: lineal.backup.v1.RunExtents
+	(*Extent)(nil),       // 9: lineal.backup.v1.Extent
 }
 var file_lineal_backup_v1_archive_proto_depIdxs = []int32{
 	2, // 0: lineal.backup.v1.Manifest.runs:type_name -> lineal.backup.v1.Run
@@ -1100,13 +1187,14 @@ var file_lineal_backup_v1_archive_proto_depIdxs = []int32{
 	5, // 3: lineal.backup.v1.Run.deletions:type_name -> lineal.backup.v1.StoreHead
 	4, // 4: lineal.backup.v1.RunHeads.packs:type_name -> lineal.backup.v1.Pack
 	5, // 5: lineal.backup.v1.RunHeads.stores:type_name -> lineal.backup.v1.StoreHead
-	6, // 6: lineal.backup.v1.StoreHead.restore_point:type_name -> lineal.backup.v1.RestorePoint
-	8, // 7: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7, // 6: lineal.backup.v1.StoreHead.restore_point:type_name -> lineal.backup.v1.RestorePoint
+	6, // 7: lineal.backup.v1.StoreHead.forks:type_name -> lineal.backup.v1.Fork
+	9, // 8: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_lineal_backup_v1_archive_proto_init() }
@@ -1121,7 +1209,7 @@ func file_lineal_backup_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_backup_v1_archive_proto_rawDesc), len(file_lineal_backup_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
