@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // MaxTopicCount bounds the topics of one event. The count of a topic list therefore has one byte.
@@ -58,6 +59,29 @@ func (b Block) GetStoredSize() int { return len(b.Data) + len(b.Metadata) }
 
 // GetTopicSize returns the sum of Event.GetTopicSize over the events of b.
 func (b Block) GetTopicSize() int { return max(len(b.Metadata.getTopicLists())-b.EventCount(), 0) }
+
+// ListTopicAuthors returns the client ID of each event of b, or nil if none has a topic. The result
+// shares no memory with b, and occupies size bytes.
+func (b Block) ListTopicAuthors() (authors []string, size int, _ error) {
+	if b.GetTopicSize() == 0 {
+		return nil, 0, nil
+	}
+	records, err := b.AppendRecords(nil, b.Start.Seq)
+	if err != nil {
+		return nil, 0, err
+	}
+	const stringHeaderSize = 16
+	copies := map[string]string{}
+	authors, size = make([]string, len(records)), stringHeaderSize*len(records)
+	for index := range records {
+		clientID := records[index].ClientID
+		if copies[clientID] == "" {
+			copies[clientID], size = strings.Clone(clientID), size+len(clientID)
+		}
+		authors[index] = copies[clientID]
+	}
+	return authors, size, nil
+}
 
 func (e *Event) validateTopics() error {
 	switch {

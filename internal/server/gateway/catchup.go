@@ -36,9 +36,14 @@ type catchUp struct {
 	window delivery.Window
 }
 
+// newLaneContext identifies the connection's reads to admission.
+func (c *connection) newLaneContext() (context.Context, context.CancelFunc) {
+	return context.WithCancel(logread.WithReaderID(admission.WithTenant(context.Background(), c.catchUpTenant), c.id))
+}
+
 // startCatchUp requires feed.mutex.
 func (c *connection) startCatchUp(cursor eventlog.Cursor) {
-	ctx, cancel := context.WithCancel(admission.WithTenant(context.Background(), c.catchUpTenant))
+	ctx, cancel := c.newLaneContext()
 	started := &catchUp{connection: c, cancel: cancel, wakeUp: make(chan struct{}, 1), bypass: newLaneBypass(c.feed, cursor.Seq, c.feed.state.Head().Seq, c.backlogEndSeq)}
 	c.catchUp.Store(started)
 	c.device.appliedSeq.Store(cursor.Seq)
@@ -193,11 +198,9 @@ func (u *catchUp) checkMove(afterSeq, headSeq uint64) error {
 	return nil
 }
 
-// readBlock retries, so that a connection survives the loss of a replica.
-func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Block, error) {
+func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (block eventlog.Block, err error) {
 	g, f := u.connection.gateway, u.connection.feed
-	var block eventlog.Block
-	read := func(ctx context.Context, isUrgent bool) (size int, err error) {
+	err = u.retryRead(ctx, afterSeq, func(ctx context.Context, isUrgent bool) (size int, err error) {
 		switch {
 		case isUrgent:
 			block, err = g.log.ReadUrgently(ctx, f.getLogID(), afterSeq)
@@ -208,18 +211,23 @@ func (u *catchUp) readBlock(ctx context.Context, afterSeq uint64) (eventlog.Bloc
 			block, err = g.log.ReadAfter(ctx, f.getLogID(), afterSeq)
 		}
 		return len(block.Data), err
-	}
+	})
+	return block, err
+}
+
+// retryRead repeats a step of laneBypass.run, so that a connection survives the loss of a replica.
+func (u *catchUp) retryRead(ctx context.Context, afterSeq uint64, read func(ctx context.Context, isUrgent bool) (size int, err error)) error {
 	var deadline time.Time
 	for {
 		err := u.bypass.run(ctx, afterSeq, read)
 		switch {
 		case err == nil || ctx.Err() != nil || errors.Is(err, backend.ErrStoreDeleted):
-			return block, err
+			return err
 		case deadline.IsZero():
 			deadline = time.Now().Add(readFailureTimeout)
 		case time.Now().After(deadline):
-			g.config.Logger.Warn("catch-up failed", "store_id", f.storeID, "error", err)
-			return block, fmt.Errorf("%w: %w", err, backend.ErrUnavailable)
+			u.connection.gateway.config.Logger.Warn("catch-up failed", "store_id", u.connection.feed.storeID, "error", err)
+			return fmt.Errorf("%w: %w", err, backend.ErrUnavailable)
 		}
 		_ = sleep(ctx, readRetryInterval) // the next read reports the end of ctx
 	}

@@ -32,9 +32,11 @@
 // A stream covers about 16,384 events. One replica encodes it, or leaves that to an idle one that has waited for a
 // second. The other nodes fetch it, and it stays in the block cache while the store has readers. A device whose
 // cursor is in the first half of a stream gets all of it and skips what it has. In the second half, it gets stored
-// blocks up to the next stream.
+// blocks up to the next stream. A busy node, or one with over four readers of the store, starts no stream at an event
+// that another holds, and a busy node encodes for a single reader only after its first Progress.
 //
-// Every read of history passes package admission, and is charged for the bytes that it sends and decodes. A short
+// Every read of history passes package admission, and is charged for the bytes that it sends and decodes. The
+// connections of a store get equal shares, so a slow link is full while fast ones wait. A short
 // backlog, and whatever is confirmed while a device is connected, bypass it at up to 1 MiB/s for each connection.
 // So does a reader that gets less than twice the rate at which its store grows.
 //

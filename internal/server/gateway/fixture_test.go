@@ -41,6 +41,9 @@ type testBackend struct {
 	blockEventCount int
 	// hasMetadata lets devices have subscriptions. It may change before the first commit.
 	hasMetadata bool
+	// sealsBlocks lets the cache hold the full blocks, and onRead precedes each read. They may change between reads.
+	sealsBlocks bool
+	onRead      func()
 
 	mutex    sync.Mutex
 	listener backend.Listener
@@ -147,6 +150,9 @@ func (*testBackend) ReportLoss(context.Context, string, uint64, eventlog.EpochKe
 }
 
 func (b *testBackend) ReadBlocks(_ context.Context, _ eventlog.LogID, afterSeq uint64, _ int) ([]eventlog.Block, error) {
+	if b.onRead != nil {
+		b.onRead()
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	blockEventCount := b.blockEventCount
@@ -158,6 +164,7 @@ func (b *testBackend) ReadBlocks(_ context.Context, _ eventlog.LogID, afterSeq u
 	}
 	if len(records) == blockEventCount {
 		block = block.Compress()
+		block.IsSealed = b.sealsBlocks
 	}
 	return []eventlog.Block{block}, b.readErr
 }

@@ -19,7 +19,7 @@ type metrics struct {
 	handshakes       prometheus.Counter
 	catchUps         prometheus.Gauge
 	catchUpBytes     prometheus.Counter
-	encodedEvents    prometheus.Counter
+	encodedEvents    *prometheus.CounterVec
 	catchUpDuration  prometheus.Histogram
 	roundTripSeconds prometheus.Histogram
 }
@@ -53,15 +53,18 @@ func newMetrics(g *Gateway) *metrics {
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "refusals_total", Help: "Connections and pushes that the gateway refused or ended, by reason.",
 		}, []string{"reason"}),
-		flushDuration:    newHistogram("flush_seconds", "Time to send one store's updates to its connections.", 10e-6),
-		sentBytes:        newCounter("sent_bytes_total", "Data sent to devices."),
-		sentEnvelopes:    newCounter("sent_envelopes_total", "WebSocket messages sent to devices."),
-		lags:             newCounter("lags_total", "Times that a live connection fell back to its cursor."),
-		steeredDevices:   newCounter("steered_devices_total", "Requests to live devices to move to their store's leader or to a replica."),
-		handshakes:       newCounter("tls_handshakes_total", "TLS handshakes with clients that passed admission."),
-		catchUps:         factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "catch_ups", Help: "Connections that are catching up."}),
-		catchUpBytes:     newCounter("catch_up_bytes_total", "Blocks sent to devices."),
-		encodedEvents:    newCounter("catch_up_encoded_events_total", "Events that this node has encoded into catch-up streams."),
+		flushDuration:  newHistogram("flush_seconds", "Time to send one store's updates to its connections.", 10e-6),
+		sentBytes:      newCounter("sent_bytes_total", "Data sent to devices."),
+		sentEnvelopes:  newCounter("sent_envelopes_total", "WebSocket messages sent to devices."),
+		lags:           newCounter("lags_total", "Times that a live connection fell back to its cursor."),
+		steeredDevices: newCounter("steered_devices_total", "Requests to live devices to move to their store's leader or to a replica."),
+		handshakes:     newCounter("tls_handshakes_total", "TLS handshakes with clients that passed admission."),
+		catchUps:       factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "catch_ups", Help: "Connections that are catching up."}),
+		catchUpBytes:   newCounter("catch_up_bytes_total", "Blocks sent to devices."),
+		encodedEvents: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "catch_up_encoded_events_total",
+			Help: "Events that this node has encoded into catch-up streams: aligned ones that nodes share, ones from the cursor of a long backlog, and recent ones outside the budget.",
+		}, []string{"cause"}),
 		catchUpDuration:  newHistogram("catch_up_seconds", "Time from the start of a catch-up to live delivery.", 0.05),
 		roundTripSeconds: newHistogram("round_trip_seconds", "Round trips to devices, by heartbeat.", 0.001),
 	}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
@@ -44,24 +45,20 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 	linkRate := u.window.GetRate()
 	u.mutex.Unlock()
 	// Behind a busy lane every link seems slow.
-	isThrottled := afterSeq < c.backlogEndSeq && c.gateway.isCatchUpThrottled()
+	isLaneBusy := c.gateway.isCatchUpThrottled()
+	isThrottled := afterSeq < c.backlogEndSeq && isLaneBusy
+	isNodeBusy := isLaneBusy || c.gateway.scheduler.GetEpochLength() >= pacing.TargetEpochLength
 	// The first Progress shows the link's rate, and by then whether the device is the first of a storm.
-	isTooEarly := linkRate == 0 && headSeq-afterSeq > maxImmediateBacklogCount
+	// A busy node waits for it too, so a backlog of two blocks costs no encoding.
+	isTooEarly := linkRate == 0 && (headSeq-afterSeq > maxImmediateBacklogCount || isNodeBusy)
 	isWorthEncoding := linkRate <= maxLoneLinkRate && headSeq-afterSeq <= maxLoneBacklogCount && !isThrottled && !isTooEarly
+	u.streams.SetNodeBusy(isNodeBusy)
 	step := u.streams.Plan(time.Now(), afterSeq, headSeq, isWorthEncoding)
 	switch {
 	case step.Target != nil:
 		var stream *blockstream.Stream
 		_ = u.bypass.run(ctx, afterSeq, func(ctx context.Context, isUrgent bool) (int, error) {
-			if isUrgent {
-				stream = c.feed.encodeStream(ctx, *step.Target, true)
-				return 0, nil
-			}
-			u.streams.SetRemote(true)
-			stream = c.feed.fetchStream(ctx, *step.Target, 0)
-			if u.streams.SetRemote(false); stream == nil {
-				stream = c.feed.encodeSharedStream(ctx, *step.Target)
-			}
+			stream = u.obtainStream(ctx, *step.Target, isUrgent)
 			return 0, nil
 		})
 		u.streams.FinishEncoding(stream)
@@ -82,6 +79,23 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 	return u.streams.Join(afterSeq)
 }
 
+// obtainStream encodes or fetches target. The result may be nil.
+func (u *catchUp) obtainStream(ctx context.Context, target blockstream.Range, isUrgent bool) *blockstream.Stream {
+	f := u.connection.feed
+	if _, isAligned := target.GetNumber(); isUrgent || !isAligned && u.streams.IsCrowded() {
+		return f.encodeStream(ctx, target, isUrgent)
+	} else if !isAligned {
+		// The first readers of a storm look like lone ones. The crowd waits for the aligned stream of the same events.
+		return f.encodeStreamUnless(ctx, target, false, u.streams.IsCrowded)
+	}
+	u.streams.SetRemote(true)
+	stream := f.fetchStream(ctx, target, 0)
+	if u.streams.SetRemote(false); stream == nil {
+		return f.encodeSharedStream(ctx, target)
+	}
+	return stream
+}
+
 // isCatchUpThrottled also holds while handshakes wait, since they announce a crowd.
 func (g *Gateway) isCatchUpThrottled() bool {
 	return max(g.admission.GetDelay(admission.ClassCatchUp), g.admission.GetDelay(admission.ClassHandshake)) > maxLoneLaneDelay
@@ -89,6 +103,11 @@ func (g *Gateway) isCatchUpThrottled() bool {
 
 // encodeStream ends the stream at a block that it cannot read, and leaves the retries to readBlock. The result may be nil.
 func (f *feed) encodeStream(ctx context.Context, target blockstream.Range, isUrgent bool) *blockstream.Stream {
+	return f.encodeStreamUnless(ctx, target, isUrgent, func() bool { return false })
+}
+
+// encodeStreamUnless is encodeStream that returns nil once isObsolete holds.
+func (f *feed) encodeStreamUnless(ctx context.Context, target blockstream.Range, isUrgent bool, isObsolete func() bool) *blockstream.Stream {
 	g, storeID := f.gateway, f.storeID
 	if !isUrgent {
 		// Encodings that run one after another need less memory, and the first readers start sooner.
@@ -104,6 +123,9 @@ func (f *feed) encodeStream(ctx context.Context, target blockstream.Range, isUrg
 	defer g.streams.Release(encoder)
 	encoder.Reset(true)
 	builder := blockstream.NewBuilder(target, encoder)
+	defer func() {
+		g.metrics.encodedEvents.WithLabelValues(getEncodingCause(target, isUrgent)).Add(float64(builder.GetSeq() - target.StartSeq))
+	}()
 	var buffer []byte
 	addBlock := func() (cost int, err error) {
 		block, err := f.readForEncoding(ctx, builder.GetSeq())
@@ -117,14 +139,26 @@ func (f *feed) encodeStream(ctx context.Context, target blockstream.Range, isUrg
 		return encodingCostFactor * block.PlainSize, builder.AddBlock(block)
 	}
 	for err := error(nil); err == nil && !builder.IsComplete() && g.streams.ReserveTables(encoder); runtime.Gosched() {
-		if isUrgent {
+		switch {
+		case isObsolete():
+			return nil
+		case isUrgent:
 			_, err = addBlock()
-		} else {
+		default:
 			err = g.log.RunInLane(admission.WithTenant(ctx, encodingTenant), storeID, addBlock)
 		}
 	}
-	g.metrics.encodedEvents.Add(float64(builder.GetSeq() - target.StartSeq))
 	return builder.Finish()
+}
+
+// getEncodingCause returns the label of metrics.encodedEvents.
+func getEncodingCause(target blockstream.Range, isUrgent bool) string {
+	if isUrgent {
+		return "recent"
+	} else if _, isAligned := target.GetNumber(); isAligned {
+		return "aligned"
+	}
+	return "cursor"
 }
 
 func (f *feed) readForEncoding(ctx context.Context, afterSeq uint64) (eventlog.Block, error) {

@@ -1,13 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
 
@@ -23,7 +23,7 @@ func (c *connection) openTopicReader(startSeq, backlogEndSeq uint64) {
 	c.feed.mutex.Lock()
 	bypass := newLaneBypass(c.feed, startSeq, c.feed.state.Head().Seq, backlogEndSeq)
 	c.feed.mutex.Unlock()
-	ctx, cancel := context.WithCancel(admission.WithTenant(context.Background(), c.catchUpTenant))
+	ctx, cancel := c.newLaneContext()
 	c.topicReader = &topicReader{catchUp: catchUp{connection: c, cancel: cancel, bypass: bypass}, ctx: ctx}
 }
 
@@ -64,13 +64,36 @@ func (r *topicReader) fillAnswer(answer *delivery.TopicAnswer) (err error) {
 		action, block := f.state.Read(eventlog.Cursor{Seq: answer.GetEndSeq()})
 		headSeq := f.state.Head().Seq
 		f.mutex.Unlock()
-		if action != delivery.ActionSendBlock {
-			block, err = r.readBlock(r.ctx, answer.GetEndSeq())
-		}
-		if err == nil {
+		if action == delivery.ActionSendBlock {
 			err = answer.AddBlock(block)
+		} else {
+			err = r.addStoredBlock(answer)
 		}
 		isDone = answer.IsFull() || answer.GetEndSeq() >= headSeq
 	}
 	return err
+}
+
+// addStoredBlock charges only for its work. Each device of a storm may ask about its whole backlog.
+func (r *topicReader) addStoredBlock(answer *delivery.TopicAnswer) error {
+	log, logID, afterSeq := r.connection.gateway.log, r.connection.feed.getLogID(), answer.GetEndSeq()
+	// A cached block without topics costs less than its admission would.
+	if block, isCached := log.FindCached(logID, afterSeq); isCached && block.GetTopicSize() == 0 {
+		return answer.AddBlock(block)
+	}
+	var answerErr error
+	readErr := r.retryRead(r.ctx, afterSeq, func(ctx context.Context, isUrgent bool) (int, error) {
+		addBlock := func() (int, error) {
+			block, authors, cost, err := log.ReadAuthors(ctx, logID, afterSeq)
+			if err == nil {
+				answerErr = answer.AddAuthors(block, authors)
+			}
+			return cost, err
+		}
+		if isUrgent {
+			return addBlock()
+		}
+		return 0, log.RunInLane(ctx, logID.StoreID, addBlock)
+	})
+	return cmp.Or(readErr, answerErr)
 }

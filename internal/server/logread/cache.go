@@ -22,6 +22,13 @@ type cacheEntry struct {
 	element *list.Element
 	// isUnused marks a block that was read ahead and has not been requested.
 	isUnused bool
+	// authors is nil before ReadAuthors. authorSize is its memory.
+	authors    []string
+	authorSize int
+}
+
+func (e *cacheEntry) getSize() int {
+	return cap(e.block.Data) + cap(e.block.Metadata) + e.authorSize + entryOverhead
 }
 
 // cache holds sealed blocks, finds them by any of their events, and evicts the
@@ -73,7 +80,7 @@ func (c *cache) add(log eventlog.LogID, block eventlog.Block, isReadAhead bool) 
 	entry := &cacheEntry{log: log, block: block, isUnused: isReadAhead}
 	entry.element = c.recency.PushFront(entry)
 	c.stores[log] = slices.Insert(entries, index, entry)
-	c.size += cap(block.Data) + cap(block.Metadata) + entryOverhead
+	c.size += entry.getSize()
 	c.evictExcess()
 }
 
@@ -113,7 +120,7 @@ func (c *cache) remove(entry *cacheEntry) {
 		c.pausedReadCount = readAheadPauseCount
 	}
 	c.recency.Remove(entry.element)
-	c.size -= cap(entry.block.Data) + cap(entry.block.Metadata) + entryOverhead
+	c.size -= entry.getSize()
 	entries := c.stores[entry.log]
 	if len(entries) == 1 {
 		delete(c.stores, entry.log)

@@ -226,6 +226,14 @@ func (r *Reader) EvictAll() {
 	r.plainBlocks.Purge()
 }
 
+type readerIDKey struct{}
+
+// WithReaderID returns a context whose reads have their own share of their store's part of the lane. In one
+// queue for all, each turn would give a slow link a small envelope and a fast link a large one.
+func WithReaderID(ctx context.Context, readerID uint64) context.Context {
+	return context.WithValue(ctx, readerIDKey{}, "\x00"+strconv.FormatUint(readerID, 10)) // No client ID has this prefix.
+}
+
 // RunInLane runs work, which returns its cost in bytes, once it is admitted as catch-up.
 func (r *Reader) RunInLane(ctx context.Context, storeID string, work func() (size int, err error)) error {
 	return r.runInClass(ctx, admission.ClassCatchUp, storeID, work)
@@ -234,7 +242,8 @@ func (r *Reader) RunInLane(ctx context.Context, storeID string, work func() (siz
 func (r *Reader) runInClass(ctx context.Context, class admission.Class, storeID string, work func() (size int, err error)) (err error) {
 	size := 0
 	if r.admission != nil {
-		grant, err := r.admission.Admit(ctx, admission.Work{Class: class, StoreID: storeID})
+		readerID, _ := ctx.Value(readerIDKey{}).(string)
+		grant, err := r.admission.Admit(ctx, admission.Work{Class: class, StoreID: storeID, ClientID: readerID})
 		if err != nil {
 			return err
 		}

@@ -35,18 +35,27 @@ func (a *TopicAnswer) IsFull() bool {
 
 // AddBlock takes the block with the event after GetEndSeq. It decodes only one with topics.
 func (a *TopicAnswer) AddBlock(block eventlog.Block) error {
-	if err := block.Metadata.Verify(block.EventCount()); err != nil || block.GetTopicSize() == 0 {
+	authors, _, err := block.ListTopicAuthors()
+	if err != nil {
+		return err
+	}
+	return a.AddAuthors(block, authors)
+}
+
+// AddAuthors is AddBlock for a caller that has the result of block.ListTopicAuthors.
+func (a *TopicAnswer) AddAuthors(block eventlog.Block, authors []string) error {
+	if err := block.Metadata.Verify(block.EventCount()); err != nil || len(authors) == 0 {
 		a.lists.EndSeq = block.End.Seq
 		return err
 	}
-	records, err := block.AppendRecords(nil, a.GetEndSeq())
-	for index := 0; index < len(records) && a.size < maxTopicAnswerSize; index++ {
-		record := &records[index]
-		if a.lists.EndSeq = record.Seq; record.ClientID == a.request.GetClientId() && len(record.Topics) > 0 {
-			a.lists.Lists, a.size = append(a.lists.Lists, &wire.TopicList{Seq: record.Seq, Topics: record.Topics}), a.size+record.GetTopicSize()
+	lists, afterSeq := block.Metadata.ReadTopics(), a.GetEndSeq()
+	for index := 0; index < len(authors) && a.size < maxTopicAnswerSize; index++ {
+		event, seq := eventlog.Event{Topics: lists.Next()}, block.Start.Seq+uint64(index)+1
+		if a.lists.EndSeq = max(seq, afterSeq); seq > afterSeq && authors[index] == a.request.GetClientId() && len(event.Topics) > 0 {
+			a.lists.Lists, a.size = append(a.lists.Lists, &wire.TopicList{Seq: seq, Topics: slices.Clone(event.Topics)}), a.size+event.GetTopicSize()
 		}
 	}
-	return err
+	return nil
 }
 
 // GetMessage requires a successful call of AddBlock.

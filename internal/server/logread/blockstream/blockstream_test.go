@@ -233,3 +233,28 @@ func TestExportedStreamServesAnotherNode(t *testing.T) {
 	other.finish([]*testReader{r})
 	require.EqualValues(t, other.log.getHeadSeq()-target.EndSeq, other.encodedCount)
 }
+
+func TestLaggingReadersOfGrowingLogShareEncodings(t *testing.T) {
+	for readerCount, isNodeBusy := range map[int]bool{maxUnalignedReaderCount: true, minCrowdSize - 1: false} {
+		n, whole := newTestNode(t), getTestLog()
+		const startSeq, blockEventCount = 2 * 100 * commitEventCount, 100 * commitEventCount
+		var readers []*testReader
+		for index := range readerCount {
+			readers = append(readers, &testReader{Reader: n.cache.NewReader("store"), seq: uint64(startSeq - index*commitEventCount)})
+			readers[index].SetNodeBusy(isNodeBusy)
+		}
+		// Each reader reaches the head at another time, and is behind it again when it next plans.
+		for blockCount := 3; blockCount < 30; blockCount++ {
+			n.log = &testLog{whole.blocks[:blockCount], whole.cursors[:blockCount*blockEventCount+1]}
+			n.now = n.now.Add(unalignedInterval)
+			for index := blockCount % 4; index < readerCount; index += 4 {
+				for readers[index].seq < n.log.getHeadSeq() {
+					n.advance(readers[index], 0, blockCount)
+				}
+			}
+		}
+		require.Less(t, n.encodedCount, int(n.log.getHeadSeq())*5/4, "%d readers", readerCount)
+		require.Less(t, n.storedCount, n.receivedCount/4, "%d readers", readerCount)
+		n.finish(readers)
+	}
+}

@@ -1,7 +1,7 @@
 package blockstream
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -37,6 +37,7 @@ type Reader struct {
 	// hasLostStream means that the cache is too small for its readers, and that encoding more would thrash it.
 	hasLostStream bool
 	hasPlanned    bool
+	isNodeBusy    bool
 }
 
 // NewReader returns a reader of the log that key names. The confirmed events of a key must never change. Close must follow.
@@ -76,6 +77,9 @@ func (r *Reader) IsCrowded() bool {
 	defer r.cache.mutex.Unlock()
 	return r.log.readerCount >= minCrowdSize
 }
+
+// SetNodeBusy tells the following calls of Plan whether the node lacks processor time for catch-up.
+func (r *Reader) SetNodeBusy(isBusy bool) { r.isNodeBusy = isBusy }
 
 // Step is what a reader between streams does before Join. The zero value means nothing.
 type Step struct {
@@ -144,21 +148,48 @@ func (r *Reader) chooseTarget(now time.Time, missing Range, best *entry, isWorth
 	if isServed || !isWorthEncoding || missingCount < minEventCount || r.hasLostStream || r.cache.maxSize < minCacheSize {
 		return Range{}, false
 	}
+	gap, isEncoded := log.findGap(seq)
+	// Only a node with spare processor time encodes an event again, to save a few readers some bytes.
+	hasFewReaders := log.readerCount <= maxUnalignedReaderCount
+	mayRepeat := hasFewReaders && !r.isNodeBusy
+	if isEncoded && !mayRepeat {
+		return Range{}, false
+	}
 	startAt := func(startSeq uint64) Range {
-		return Range{startSeq, min((startSeq+alignment/2)/alignment*alignment+alignment, missing.EndSeq)}
+		endSeq := min((startSeq+alignment/2)/alignment*alignment+alignment, missing.EndSeq)
+		if startSeq%alignment != 0 && !mayRepeat {
+			endSeq = min(endSeq, gap.EndSeq)
+		}
+		return Range{startSeq, endSeq}
 	}
 	if seq == r.endSeq {
 		return startAt(seq), true // The other readers of the previous stream continue here too.
 	}
 	// Several readers with long backlogs soon need every aligned stream. Those that return after a failover have similar cursors.
 	isRecentCursor := !r.hasPlanned && missingCount <= alignment/2
-	if (log.readerCount <= maxUnalignedReaderCount || isRecentCursor) && now.Sub(log.unalignedTime) >= unalignedInterval {
+	if (hasFewReaders || isRecentCursor) && now.Sub(log.unalignedTime) >= unalignedInterval {
 		log.unalignedTime = now
 		return startAt(seq), true
 	}
-	aligned := startAt(seq - seq%alignment)
-	isEncoded := slices.ContainsFunc(log.entries, func(e *entry) bool { return e.StartSeq == aligned.StartSeq })
-	return aligned, best == nil && !isEncoded && aligned.isWorthJoining(seq)
+	shared := startAt(gap.StartSeq)
+	return shared, !isEncoded && shared.isWorthJoining(seq)
+}
+
+// findGap returns the range around seq from the previous end of an entry or multiple of alignment to the
+// next start of an entry. isEncoded means that an entry holds event seq+1.
+func (l *logState) findGap(seq uint64) (gap Range, isEncoded bool) {
+	gap = Range{seq - seq%alignment, math.MaxUint64}
+	for _, e := range l.entries {
+		switch {
+		case e.EndSeq <= seq:
+			gap.StartSeq = max(gap.StartSeq, e.EndSeq)
+		case e.StartSeq > seq:
+			gap.EndSeq = min(gap.EndSeq, e.StartSeq)
+		default:
+			isEncoded = true
+		}
+	}
+	return gap, isEncoded
 }
 
 // FinishEncoding publishes the stream for Step.Target, or nil after a failure.
