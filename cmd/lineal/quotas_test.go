@@ -39,7 +39,15 @@ func TestQuotasRefuseEveryWayToWriteUntilTheyAreRaised(t *testing.T) {
 	f.Stop(0)
 	f.Restart(0)
 	waitForOutput("quota_exceeded", push("acme/a")...)
-	f.requireFailure("quota_exceeded", export, "import", "acme/imported", "--retry-timeout=1s")
+	// Each node learns of a full prefix by itself, so another partition's leader may know it later.
+	importCount := 0
+	waitUntil(t, func(t *assert.CollectT) {
+		importCount++
+		storeID := fmt.Sprint("acme/imported-", importCount)
+		if _, err := f.run(export, "import", storeID, "--retry-timeout=1s"); !assert.ErrorContains(t, err, "quota_exceeded") {
+			_, _ = f.run("", "admin", "delete-store", storeID, "--yes") // It would keep the prefix full below.
+		}
+	})
 	f.mustRun("", "admin", "delete-store", "acme/a", "--yes")
 	f.mustRun("", "push", "acme/b", "--type=noted", "--data=1")
 
