@@ -49,12 +49,12 @@ func (w *world) acceptLoss(entryCount int) {
 // archiveManyExtents archives a store whose comparison takes minutes.
 func (w *world) archiveManyExtents() {
 	w.objects.observeChange = nil
+	w.setRequestDelay(400 * time.Millisecond)
 	w.electLeader()
 	for range 20 {
 		w.commitEvents("crew", 100, 0)
 	}
-	time.Sleep(time.Minute)
-	w.setRequestDelay(400 * time.Millisecond)
+	time.Sleep(10 * time.Minute)
 }
 
 func TestNewEventsDoNotWaitForTheComparisonOfALargeStore(t *testing.T) {
