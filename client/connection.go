@@ -41,6 +41,8 @@ type connection struct {
 	// The Store's mutex guards rights and hasRenewedToken, which reports that the token is newer than a topic_forbidden.
 	rights          tokenRights
 	hasRenewedToken bool
+	// It also guards hasOwnBackfill.
+	hasOwnBackfill bool
 	// ctx ends with the connection. fail ends it and sets the reason.
 	ctx  context.Context
 	fail context.CancelCauseFunc

@@ -33,11 +33,10 @@ func (s *Store) ListOwnEvents() []syncstate.OwnEvent {
 	return slices.Clone(s.own.Events)
 }
 
-// HasDeclinedSnapshot reports whether a search has ended without a selection.
-func (s *Store) HasDeclinedSnapshot() bool {
+func (s *Store) NeedsOwnBackfill() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !s.nextSearchTime.IsZero() && !s.isSearching && s.selection == nil && s.header.SnapshotSeq == 0
+	return s.needsOwnBackfill()
 }
 
 // PauseSaver keeps later changes unsaved until SwitchBeforeSaving. It reports false while a change is being saved.

@@ -11,6 +11,7 @@ import (
 	"github.com/wistera/lineal/internal/device/freshness"
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/syncstate"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 // errAbandoned stops a storage that an SDK of schema version 3 has copied for a recovery. The copy
@@ -24,6 +25,8 @@ type recoveryState struct {
 	own         syncstate.OwnLog
 	// savedOwnSeq is the last event of own that was handed to the storage.
 	savedOwnSeq uint64
+	// insertedOwnEvents holds the results of own.Insert since then.
+	insertedOwnEvents []syncstate.OwnEvent
 	// mismatchErr keeps the Store disconnected until a recovery. It is not stored, because its cause may be a wrong URL.
 	mismatchErr         error
 	isRecoveryRequested bool
@@ -94,7 +97,7 @@ func (s *Store) startRecovery() {
 	summed.rebuild.addChanges(slices.Clone(s.initialView))
 	s.completeRebuild()
 
-	s.recoveryState = recoveryState{initialView: s.initialView}
+	s.recoveryState = recoveryState{initialView: s.initialView, own: syncstate.OwnLog{Unread: new(eventlog.EventRange)}}
 	s.header.progress, s.header.CallbackCursor, s.header.SnapshotSeq = progress{}, Cursor{}, 0
 	s.savedSeq = 0
 	s.discardRetainedEvents()

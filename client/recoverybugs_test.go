@@ -1,9 +1,6 @@
 package client_test
 
 import (
-	"database/sql"
-	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,41 +10,6 @@ import (
 	"github.com/wistera/lineal/client"
 	"github.com/wistera/lineal/internal/base/knownbug"
 )
-
-func TestKnownBugReleasedStorageCountsOwnEventsBeforeItsRetainedLog(t *testing.T) {
-	knownbug.ExpectFailure(t, "K606", "the own events that are accounted for")
-	path := copyDatabase(t, "testdata/4a471a4/device.db")
-	// Later events of other clients would have displaced these.
-	database, err := sql.Open("sqlite", path)
-	require.NoError(t, err)
-	_, err = database.Exec(`DELETE FROM confirmed`)
-	require.NoError(t, errors.Join(err, database.Close()))
-	var state observedState
-	stateJSON, err := os.ReadFile("testdata/4a471a4/state.json")
-	require.NoError(t, errors.Join(err, json.Unmarshal(stateJSON, &state)))
-	urls, options := startNode(t), client.Options{Storage: client.SQLite(path)}
-	importer, err := newAPIClient(t, urls).NewImporter(newContext(t), storeID, 0)
-	require.NoError(t, err)
-	for _, event := range state.Retained {
-		require.NoError(t, importer.Add(&event))
-	}
-	_, err = importer.Close()
-	require.NoError(t, err)
-	store := openStore(t, urls, options)
-	require.NoError(t, errors.Join(store.WaitUntilSynced(newContext(t)), store.Close()))
-	ownCount := 0
-	for _, event := range readLog(t, client.Server{URLs: urls}) {
-		if event.ClientID == store.ClientID() {
-			ownCount++
-		}
-	}
-
-	urls = startNode(t)
-	store = recoverStore(t, urls, options)
-	require.NoError(t, store.WaitUntilSynced(newContext(t)))
-	status := store.Status()
-	require.Equal(t, ownCount, int(status.Cursor.Seq)+status.UnresolvedCount+status.UnrecoverableCount, "the own events that are accounted for")
-}
 
 func TestKnownBugUnresolvedEventDoesNotFollowALaterOne(t *testing.T) {
 	knownbug.ExpectFailure(t, "K607", "the ID of the last event")

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
@@ -12,23 +11,24 @@ import (
 
 // takeUnsavedOwnEvents returns the part of the own log that the storage lacks, or nil.
 func (s *Store) takeUnsavedOwnEvents() *syncstate.OwnLog {
-	if s.savedOwnSeq == s.own.GetLastSeq() {
+	if s.savedOwnSeq == s.own.GetLastSeq() && len(s.insertedOwnEvents) == 0 {
 		return nil
 	}
-	index := sort.Search(len(s.own.Events), func(index int) bool { return s.own.Events[index].Seq > s.savedOwnSeq })
-	s.savedOwnSeq = s.own.GetLastSeq()
-	return &syncstate.OwnLog{Events: slices.Clone(s.own.Events[index:]), Discarded: s.own.Discarded}
+	events := slices.Concat(s.insertedOwnEvents, s.own.Events[s.own.CountEvents(s.savedOwnSeq):])
+	s.savedOwnSeq, s.insertedOwnEvents = s.own.GetLastSeq(), nil
+	return &syncstate.OwnLog{Events: events, Discarded: s.own.Discarded}
 }
 
 // loadOwnEvents also takes the retained events, which in a file of schema version 2 are the only copy.
-func (s *Store) loadOwnEvents(stored syncstate.OwnLog, snapshotSeq uint64) {
+func (s *Store) loadOwnEvents(stored syncstate.OwnLog, header *viewHeader) {
 	var events []syncstate.OwnEvent
 	for _, record := range s.retained.decodeAll() {
-		if record.Seq > max(stored.GetLastSeq(), snapshotSeq) && s.machine.IsOwnClient(record.ClientID) {
+		if record.Seq > max(stored.GetLastSeq(), header.SnapshotSeq) && s.machine.IsOwnClient(record.ClientID) {
 			events = append(events, syncstate.OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.Bytes)})
 		}
 	}
 	s.own, s.savedOwnSeq = stored, stored.GetLastSeq()
+	s.own.Unread = header.UnreadOwnEvents
 	s.own.Add(events, s.options.RecoverySize)
 }
 
@@ -37,7 +37,7 @@ func (t *sqliteTransaction) saveOwnLog(unsaved *syncstate.OwnLog) {
 		return
 	}
 	for _, event := range unsaved.Events {
-		t.execute(`INSERT INTO own_events VALUES (?, ?, ?)`, event.Seq, event.Record, event.GroupID)
+		t.execute(`INSERT OR IGNORE INTO own_events VALUES (?, ?, ?)`, event.Seq, event.Record, event.GroupID)
 	}
 	if unsaved.Discarded.EventCount > 0 {
 		t.execute(`DELETE FROM own_events WHERE seq <= ?`, unsaved.Discarded.LastSeq)

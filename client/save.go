@@ -203,7 +203,7 @@ func (s *Store) takeChange() (*commitGroup, *storageChange) {
 	}
 	if s.isCheckpointDue && s.checkpoint != nil {
 		change.checkpoint, change.header, s.checkpoint = s.checkpoint, s.header, nil
-		change.header.CallbackCursor = s.getCallbackCursor()
+		change.header.CallbackCursor, change.header.UnreadOwnEvents = s.getCallbackCursor(), s.own.Unread
 		change.confirmed = s.retained.selectBatches(s.savedSeq, change.checkpoint.Cursor.Seq)
 		change.retainedAfterSeq, change.own = s.retained.getStartSeq(), s.takeUnsavedOwnEvents()
 		s.savedSeq = change.checkpoint.Cursor.Seq

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/snapshotsync"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 )
 
@@ -44,9 +45,9 @@ type snapshotState struct {
 
 type snapshotSelection struct {
 	localParts snapshotsync.LocalParts
-	// loggedEvents holds the pending events that the snapshot includes and those of own, once isDownloaded.
+	// loggedEvents holds the pending events that the snapshot includes, and ownEvents counts all of this client's, once isDownloaded.
 	loggedEvents []LogEvent
-	own          skippedOwnEvents
+	ownEvents    eventlog.EventRange
 	isDownloaded bool
 }
 
@@ -110,15 +111,8 @@ func (s *Store) searchSnapshot(ctx context.Context) {
 	if s.downloadView != nil {
 		views = append(views, slices.Clone(s.downloadView.Entries()))
 	}
-	viewSeq := s.getViewSeq()
 	s.mutex.Unlock()
 	local := snapshotsync.IndexParts(views...)
-	candidates = slices.DeleteFunc(candidates, func(manifest *viewsnapshot.Manifest) bool {
-		isCheaper := func(extraSize int) bool {
-			return snapshotsync.SelectManifest([]*viewsnapshot.Manifest{manifest}, viewSeq+uint64(extraSize/manifest.EventSize), local) != nil
-		}
-		return !isCheaper(0) || !isCheaper(s.estimateOwnSize(ctx, manifest.Cursor))
-	})
 	s.mutex.Lock()
 	if manifest := snapshotsync.SelectManifest(candidates, s.getViewSeq(), local); manifest != nil {
 		if s.selection, s.snapshotFailureCount = (&snapshotSelection{localParts: local}), 0; manifest != s.header.manifest {
@@ -223,10 +217,8 @@ func (s *Store) installSnapshot(cursor Cursor, selection *snapshotSelection) err
 		s.header.CallbackCursor = previous
 		s.startSkippedEvents()
 	}
-	if selection.own.isAbandoned || selection.own.size > s.options.RecoverySize {
-		s.own.DiscardAll(*selection.own.earlier)
-	}
 	s.own.Add(checkpoint.OwnEvents, s.options.RecoverySize)
+	s.own.RecordCount(selection.ownEvents)
 	s.addCheckpoint(checkpoint)
 	s.flush()
 	s.deliverEffects()

@@ -1,16 +1,15 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wistera/lineal/internal/device/keyvalue"
 	"github.com/wistera/lineal/internal/device/snapshotsync"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 )
 
@@ -51,11 +50,11 @@ func (s *Store) runDownload(ctx context.Context, selection *snapshotSelection) e
 	s.isLoadingSnapshot = true
 	s.notifyChange()
 	s.mutex.Unlock()
-	logged, err := s.downloadSnapshot(ctx, manifest, parts, selection)
+	logged, own, err := s.downloadSnapshot(ctx, manifest, parts, selection.localParts)
 	s.endpoint.close()
 	s.mutex.Lock()
 	if err == nil && ctx.Err() == nil {
-		selection.loggedEvents, selection.isDownloaded = logged, true
+		selection.loggedEvents, selection.ownEvents, selection.isDownloaded = logged, own, true
 		return nil
 	}
 	s.isLoadingSnapshot = false
@@ -72,17 +71,21 @@ func (s *Store) runDownload(ctx context.Context, selection *snapshotSelection) e
 	return err
 }
 
-// downloadSnapshot completes downloadView and downloadTail, and returns the own events that the view includes.
-func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Manifest, parts []viewsnapshot.PartInfo, selection *snapshotSelection) (logged []LogEvent, err error) {
+// downloadSnapshot completes downloadView and downloadTail, and returns the pending events that the view includes and the count of all own ones.
+func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Manifest, parts []viewsnapshot.PartInfo, local snapshotsync.LocalParts) (logged []LogEvent, own eventlog.EventRange, err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() (err error) {
-		if logged, err = s.findIncludedEvents(ctx, manifest.Cursor, &selection.own); err != nil || manifest.Cursor.Seq <= s.Status().Cursor.Seq {
+		own, err = s.endpoint.getAPI().CountClientEvents(ctx, s.options.StoreID, manifest.Cursor, s.listClientIDs())
+		return err
+	})
+	tasks.Go(func() (err error) {
+		if logged, err = s.findIncludedEvents(ctx, manifest.Cursor); err != nil || manifest.Cursor.Seq <= s.Status().Cursor.Seq {
 			return err
 		}
 		return s.readTail(ctx, manifest)
 	})
 	tasks.Go(func() error {
-		for entries, err := range s.endpoint.readParts(ctx, parts, selection.localParts, s.options.decodeCache) {
+		for entries, err := range s.endpoint.readParts(ctx, parts, local, s.options.decodeCache) {
 			if err != nil {
 				return err
 			}
@@ -91,10 +94,10 @@ func (s *Store) downloadSnapshot(ctx context.Context, manifest *viewsnapshot.Man
 		return nil
 	})
 	err = tasks.Wait()
-	return logged, err
+	return logged, own, err
 }
 
-func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor, own *skippedOwnEvents) ([]LogEvent, error) {
+func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor) ([]LogEvent, error) {
 	// The cluster may have been restored since the device's or the snapshot's last event.
 	for _, cursor := range []Cursor{s.Status().Cursor, snapshotCursor} {
 		if err := s.endpoint.verifyCursor(ctx, cursor); err != nil {
@@ -104,14 +107,7 @@ func (s *Store) findIncludedEvents(ctx context.Context, snapshotCursor Cursor, o
 	s.mutex.Lock()
 	ids := s.machine.ListUnsettledIDs()
 	s.mutex.Unlock()
-	clientIDs := s.listClientIDs()
-	if err := s.readOwnEvents(ctx, own, snapshotCursor, clientIDs); err != nil {
-		return nil, err
-	}
-	logged, err := s.endpoint.readLoggedEvents(ctx, snapshotCursor, clientIDs, ids)
-	logged = append(logged, own.events...)
-	slices.SortFunc(logged, func(a, b LogEvent) int { return cmp.Compare(a.Seq, b.Seq) })
-	return slices.CompactFunc(logged, func(a, b LogEvent) bool { return a.Seq == b.Seq }), err
+	return s.endpoint.readLoggedEvents(ctx, snapshotCursor, s.listClientIDs(), ids)
 }
 
 func (s *Store) addPart(entries []keyvalue.Entry) {

@@ -26,7 +26,7 @@ func TestEventsBeforeASnapshotAreReadableOffline(t *testing.T) {
 			options, usesSnapshot := client.Options{RetainedSize: retainedSize, ClientID: f.writer.ClientID()}, retainedSize < 1<<30
 			syncDevice := func() {
 				device := f.openDevice(options)
-				require.NoError(t, device.WaitUntilSynced(newContext(t)))
+				waitForOwnBackfill(t, device)
 				require.NoError(t, device.Close())
 			}
 			confirm(t, f.writer, newSlotEvents(50, slotCount)...)
@@ -48,91 +48,6 @@ func TestEventsBeforeASnapshotAreReadableOffline(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRecoveryAfterASnapshotPushesOrCountsTheEventsOfAnEarlierStorage(t *testing.T) {
-	// An event has about 1,050 bytes.
-	for recoverySize, expectedCount := range map[int]int{0: 3000, 600_000: 600} {
-		t.Run(fmt.Sprint(recoverySize), func(t *testing.T) {
-			f := newSnapshotFixture(t)
-			for range 300 {
-				_, err := f.writer.CommitAtomic(newRandomEvents(10, 1000))
-				require.NoError(t, err)
-			}
-			require.NoError(t, f.writer.WaitUntilSynced(newContext(t)))
-			confirm(t, openStore(t, f.server.URLs, client.Options{}), newNotes(5)...)
-			f.publishSnapshot(1)
-			f.withholdsLog.Store(true)
-			options := client.Options{ClientID: f.writer.ClientID(), RecoverySize: recoverySize}
-			device := f.openDevice(options)
-			require.NoError(t, device.WaitUntilSynced(newContext(t)))
-			require.NoError(t, device.Close())
-			pageCount := len(f.takeRequests("/events"))
-
-			urls := startNode(t)
-			options.Storage, options.Reduce = client.SQLite(f.path), reduceSlots
-			device = recoverStore(t, urls, options)
-			require.NoError(t, device.WaitUntilSynced(newContext(t)))
-			log := readLog(t, client.Server{URLs: urls})
-			require.Equal(t, 3000, len(log)+device.Status().UnrecoverableCount)
-			require.NotEmpty(t, log)
-			require.Equal(t, readLog(t, f.server)[2999].ID, log[len(log)-1].ID)
-			require.Zero(t, len(log)%10, "a commit is split")
-			if recoverySize == 0 {
-				require.Len(t, log, expectedCount)
-			} else {
-				require.LessOrEqual(t, len(log), expectedCount)
-				require.Equal(t, 1, pageCount, "the events beyond RecoverySize are downloaded")
-			}
-		})
-	}
-}
-
-func TestSnapshotCountsTheOwnEventsThatCannotBeRead(t *testing.T) {
-	// A page has 1,000 events, so the first ends inside a commit.
-	for pageCount, keptCount := range []int{0, 900} {
-		t.Run(fmt.Sprint(pageCount), func(t *testing.T) {
-			f := newSnapshotFixture(t)
-			for range 10 {
-				_, err := f.writer.CommitAtomic(newRandomEvents(150, 100))
-				require.NoError(t, err)
-			}
-			require.NoError(t, f.writer.WaitUntilSynced(newContext(t)))
-			confirm(t, openStore(t, f.server.URLs, client.Options{}), newRandomEvents(500, 1000)...)
-			f.publishSnapshot(1)
-			f.withholdsLog.Store(true)
-			var requestCount atomic.Int64
-			f.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
-				isFailing := strings.HasSuffix(request.URL.Path, "/events") && requestCount.Add(1) > int64(pageCount)
-				if isFailing {
-					writer.WriteHeader(http.StatusServiceUnavailable)
-				}
-				return isFailing
-			})
-			options := client.Options{ClientID: f.writer.ClientID()}
-			device := f.openDevice(options)
-			require.NoError(t, device.WaitUntilSynced(newContext(t)))
-			require.NoError(t, device.Close())
-
-			urls := startNode(t)
-			options.Storage, options.Reduce = client.SQLite(f.path), reduceSlots
-			device = recoverStore(t, urls, options)
-			require.NoError(t, device.WaitUntilSynced(newContext(t)))
-			require.Equal(t, keptCount, len(readLog(t, client.Server{URLs: urls})))
-			require.Equal(t, 1500-keptCount, device.Status().UnrecoverableCount)
-		})
-	}
-}
-
-func TestSnapshotIsDeclinedIfOwnEventsMakeItLargerThanTheLog(t *testing.T) {
-	f := newSnapshotFixture(t)
-	confirm(t, f.writer, newRandomEvents(5000, 80)...)
-	f.publishSnapshot(1)
-	f.withholdsLog.Store(true)
-	device := f.openDevice(client.Options{ClientID: f.writer.ClientID()})
-	require.Eventually(t, device.HasDeclinedSnapshot, time.Minute, 10*time.Millisecond)
-	// The request shows that the parts alone were the smaller download.
-	require.Len(t, f.takeRequests("/event-count"), 1)
 }
 
 // newRandomEvents returns events of size bytes that compress only to half.

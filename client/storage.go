@@ -108,8 +108,9 @@ func newStoredState(options *Options) (*storedState, error) {
 	}
 	state.reducerVersion = cmp.Or(options.ReducerVersion, defaultReducerVersion)
 	state.header = viewHeader{
-		progress:       progress{HeadSeq: state.Cursor.Seq, StartSeq: state.Cursor.Seq},
-		ReducerVersion: cmp.Or(start.ReducerVersion, state.reducerVersion),
+		progress:        progress{HeadSeq: state.Cursor.Seq, StartSeq: state.Cursor.Seq},
+		UnreadOwnEvents: new(eventlog.EventRange),
+		ReducerVersion:  cmp.Or(start.ReducerVersion, state.reducerVersion),
 	}
 	isUsed := make(map[string]bool, len(start.Pending))
 	for _, event := range start.Pending {

@@ -161,7 +161,7 @@ func openStore(options Options) (*Store, error) {
 	s.machineStatus = s.machine.Status()
 	s.deliveredCursor = s.machineStatus.Cursor
 	s.freshness = freshness.New(convertTime(time.Now()), state.header.SyncedAt, s.machineStatus.Cursor.Seq)
-	s.loadOwnEvents(state.own, state.header.SnapshotSeq)
+	s.loadOwnEvents(state.own, &state.header)
 	s.isOffline = options.StartOffline || len(endpoint.urls) == 0
 	s.wakeup, s.promoted = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.planner = failover.New(failover.Config{

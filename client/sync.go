@@ -250,6 +250,7 @@ func (s *Store) handleMessages(connection *connection, messages []*wire.ServerMe
 	s.advancePlanner(now)
 	s.deliverEffects()
 	s.considerSnapshot(now)
+	s.startOwnBackfill(connection)
 	return err
 }
 

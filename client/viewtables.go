@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wistera/lineal/internal/device/keyvalue"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/viewsnapshot"
 )
 
@@ -26,6 +27,8 @@ type viewHeader struct {
 	// SnapshotSeq is the position of the last installed snapshot. The retained events up to it
 	// may begin inside an atomic commit, so a recovery must not push them.
 	SnapshotSeq uint64 `json:"snapshot_seq,omitzero"`
+	// UnreadOwnEvents is the stored OwnLog.Unread.
+	UnreadOwnEvents *eventlog.EventRange `json:"unread_own_events,omitzero"`
 	// SignedHead is the latest from a heartbeat. It lets a cluster that has lost the device's cursor notice that.
 	SignedHead []byte `json:"signed_head,omitzero"`
 	// HasSwitched reports that the subscription has changed, so that a stream's cursor may belong to an earlier one.

@@ -19,9 +19,9 @@ Status: fixed
 | Read forward within the client's range | A backend with a fixed client ID and no storage would download all that it has ever written, at each start. |
 | Count in the index, and read backward up to `recoverySize` | Chosen. |
 
-**Fix.** `GET event-count` returns the number and the first and last `seq` of a client's events up to the snapshot's cursor. It reads that client's pages of the deduplication index. If the last one follows the device's cursor, the device reads backward from there until it reaches its cursor or exceeds `recoverySize`. The remaining count becomes the discarded range. It starts at the beginning of the log, so it replaces the device's own count and nothing is counted twice.
+**Fix.** `GET event-count` returns the number and the first and last `seq` of a client's events up to the snapshot's cursor. It reads that client's pages of the deduplication index. At first, the device read them backward before the installation, which caused [K662](k662-snapshot-waits-for-archive.md) and [K667](k667-snapshot-is-larger-than-log.md). It now stores the count with the snapshot, and [reads them in the background](own-event-backfill.md).
 
-**Cost.** One more request for each snapshot, beside the parts. A reinstalled device downloads up to `recoverySize` plus one page, and a node scans the log between those events, 4 MiB for each request. That resumes after a lost connection, but not after a restart. None of this was timed. A node without the endpoint makes the device read the log. The read caused [K662](k662-snapshot-waits-for-archive.md) and [K667](k667-snapshot-is-larger-than-log.md).
+**Cost.** One more request for each snapshot, beside the parts. A reinstalled device downloads up to `recoverySize` plus one page, and a node scans the log between those events, 4 MiB for each request. A node without the endpoint makes the device read the log.
 
 **Limits.** The index lists only IDs of the form `PREFIX.COUNTER`, which all SDKs assign, so an HTTP writer's other IDs under the device's client ID are not counted. Storages that already lack events are [K606](k606-released-storage-lacks-own-events.md).
 

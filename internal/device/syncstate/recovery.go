@@ -39,6 +39,8 @@ type Recovery struct {
 	Count int `json:"count"`
 	// Discarded counts the own events that the device has not retained and the new history has not shown yet.
 	Discarded eventlog.EventRange `json:"discarded"`
+	// HasGaps reports that some of those followed a retained event.
+	HasGaps bool `json:"has_gaps,omitempty"`
 	// HasReachedHead reports that the device has read the new history to its end.
 	HasReachedHead bool `json:"has_reached_head,omitempty"`
 }
@@ -153,8 +155,12 @@ func (m *Machine) ListRecovered() (events []RecoveredEvent) {
 // The result must be stored atomically with view, and with the deletion of own, State.Held and the earlier State.Recovered.
 func (m *Machine) Recover(view *keyvalue.Table, own *OwnLog) *Checkpoint {
 	state := State{View: view, Recovery: &Recovery{Count: 1, Discarded: own.Discarded}}
+	r := state.Recovery
+	if own.Unread != nil {
+		r.Discarded, r.HasGaps = r.Discarded.Merge(*own.Unread), own.CountEvents(own.Unread.LastSeq) > 0
+	}
 	if previous := m.recovery; previous != nil {
-		state.Recovery.Count, state.Recovery.Discarded = previous.Count+1, previous.Discarded.Merge(own.Discarded)
+		r.Count, r.Discarded = previous.Count+1, previous.Discarded.Merge(r.Discarded)
 	}
 	if t := m.topics; t != nil {
 		state.Subscription, state.RequestedSubscription = t.active, t.requested
@@ -231,9 +237,9 @@ func (m *Machine) observeConfirmed(record *eventlog.Record) {
 		m.ownEvents = append(m.ownEvents, OwnEvent{Seq: record.Seq, Record: bytes.Clone(record.EncodeWithTopics()), IsFromOtherStorage: true})
 	}
 	switch {
-	case r == nil || r.Discarded.LastSeq < record.Seq:
+	case r == nil || r.Discarded.LastSeq < record.Seq || (isListed && r.HasGaps && !r.HasReachedHead):
 	case isListed:
-		// The discarded events preceded every listed one, so later own events are another storage's.
+		// The discarded events preceded this one, so later own events are another storage's.
 		r.Discarded.LastSeq = record.Seq
 	case r.Discarded.EventCount > 0 && r.Discarded.FirstSeq <= record.Seq:
 		r.Discarded.FirstSeq, r.Discarded.EventCount = record.Seq+1, r.Discarded.EventCount-1

@@ -48,8 +48,7 @@ func (m *Machine) ListUnsettledIDs() (ids []string) {
 // Machine must be disconnected and flushed. After an error it is unchanged.
 //
 // logged holds the log's events up to cursor, in order, for the result of a call of ListUnsettledIDs
-// that followed the snapshot's publication. Later commits cannot precede cursor. It also holds the latest
-// skipped events of this client's other storages.
+// that followed the snapshot's publication. Later commits cannot precede cursor.
 //
 // The checkpoint must be stored atomically with view. The next Flush reports its deferred outcomes.
 func (m *Machine) InstallSnapshot(view *keyvalue.Table, cursor eventlog.Cursor, logged []eventlog.Event) (*Checkpoint, error) {
@@ -60,9 +59,8 @@ func (m *Machine) InstallSnapshot(view *keyvalue.Table, cursor eventlog.Cursor, 
 		return nil, fmt.Errorf("the snapshot at seq %d ends inside an atomic commit: %w", cursor.Seq, eventlog.ErrInvalid)
 	}
 	for index := range logged {
-		if event := &logged[index]; !planted.IsActive(planted.IgnoreSkippedOutcomes) && !m.confirmListedEvent(event) && event.Seq > m.cursor.Seq {
-			record := eventlog.NewRecord(event)
-			m.ownEvents = append(m.ownEvents, OwnEvent{Seq: event.Seq, Record: record.EncodeWithTopics(), IsFromOtherStorage: true})
+		if !planted.IsActive(planted.IgnoreSkippedOutcomes) {
+			m.confirmListedEvent(&logged[index])
 		}
 	}
 	m.ReplaceView(view)

@@ -1,14 +1,19 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/wistera/lineal/internal/base/memory"
 	"github.com/wistera/lineal/internal/core/backend"
@@ -22,6 +27,8 @@ const (
 	// maxScanSize bytes of records, whether or not they matched.
 	maxPageSize = 1 << 20
 	maxScanSize = 4 << 20
+
+	minCompressedPageSize = 4 << 10
 )
 
 // pageBuilder encodes a page while the log is scanned in either direction.
@@ -57,10 +64,30 @@ func (s *Server) servePage(ctx context.Context, current *exchange) error {
 	if err != nil {
 		return err
 	}
+	// Devices read their earlier events backward, over slow links. For bulk reads, forward, there are blocks.
+	if read.IsBackward && len(body) >= minCompressedPageSize && acceptsGzip(current.request) {
+		body = compressPage(body)
+		current.response.Header().Set("Content-Encoding", "gzip")
+	}
 	current.responseMemory.Resize(cap(body))
 	setContentHeaders(current.response, jsonContentType)
 	current.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	return current.writeBody(body)
+}
+
+// acceptsGzip is false for a coding with a weight, which may be 0.
+func acceptsGzip(request *http.Request) bool {
+	return slices.Contains(strings.Split(strings.ReplaceAll(request.Header.Get("Accept-Encoding"), " ", ""), ","), "gzip")
+}
+
+// compressPage uses the level whose state is small enough to need no reservation.
+func compressPage(body []byte) []byte {
+	var compressed bytes.Buffer
+	// The level is valid, and a bytes.Buffer accepts every write.
+	writer, _ := gzip.NewWriterLevel(&compressed, gzip.StatelessCompression)
+	_, _ = writer.Write(body)
+	_ = writer.Close()
+	return compressed.Bytes()
 }
 
 func (p *pageBuilder) addExistingEvents(ctx context.Context) (err error) {

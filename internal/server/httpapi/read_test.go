@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bufio"
+	"compress/gzip"
 	"context"
 	"fmt"
 	"io"
@@ -296,3 +297,17 @@ func TestLocalReadsUseOnlyTheOwnReplica(t *testing.T) {
 var commitTimePattern = regexp.MustCompile(`,"committed_at":"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z"`)
 
 func removeCommitTimes(text string) string { return commitTimePattern.ReplaceAllString(text, "") }
+
+func TestBackwardPageIsCompressedOnRequest(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.fillStore(100)
+	plain := f.send(http.MethodGet, eventsPath+"?direction=backward", "", "Accept-Encoding", "gzip;q=0")
+	require.Empty(t, plain.header.Get("Content-Encoding"))
+	compressed := f.send(http.MethodGet, eventsPath+"?direction=backward", "", "Accept-Encoding", "br, gzip")
+	require.Equal(t, "gzip", compressed.header.Get("Content-Encoding"))
+	reader, err := gzip.NewReader(strings.NewReader(compressed.body))
+	require.NoError(t, err)
+	body, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	assert.Equal(t, plain.body, string(body))
+}

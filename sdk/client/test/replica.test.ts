@@ -4,6 +4,7 @@ import { memoryStorage } from "../src/index.js";
 import type { Database } from "../src/storage/database.js";
 import { encodeInitialRows, SavedState } from "../src/storage/saved-state.js";
 import { Replica } from "../src/store/replica.js";
+import { createOwnEvent } from "../src/syncstate/recovery.js";
 import { formatRecord, parseEvents, rebase, reduce } from "./scenario/app.js";
 import { Command, ScriptedServer, STORE_ID } from "./scenario/server.js";
 
@@ -63,6 +64,26 @@ test("a deferred outcome survives a change of owner and reaches the tab that com
   await follower.runTransaction();
   expect(follower.outcomes).toEqual(["dropped me/a.1:note:0", 'confirmed 1=me/a.2:stamp:"other"']);
   expect(follower.getState()).toEqual(nextOwner.getState());
+});
+
+test("another tab gets the own events that the owner inserts before stored ones", async () => {
+  const [database, server] = [await createDatabase(), new ScriptedServer()];
+  const [owner, follower] = [await new Tab(database).runTransaction(), new Tab(database)];
+  const lines = ["confirm other/b.1:note:0 other/b.2:note:0 me/a.3:note:0", "frame"];
+  await owner.receive(server, "welcome", "frame reset=1", ...lines);
+  await follower.runTransaction();
+  const { own } = owner.replica;
+  own.recordCount({ firstSeq: 1, lastSeq: 3, eventCount: 3 });
+  own.insert(
+    parseEvents(["me/a.2:note:0"]).map((record) => createOwnEvent(record.withSeq(2))),
+    1,
+  );
+  owner.replica.markUnsaved();
+  await owner.runTransaction();
+  for (const tab of [follower, new Tab(database)]) {
+    const { events, unread } = (await tab.runTransaction()).replica.own;
+    expect([events.map(({ seq }) => seq), unread]).toEqual([[2, 3], { firstSeq: 1, lastSeq: 1, eventCount: 1 }]);
+  }
 });
 
 test("a row of several commits is kept until the last is resolved, and none is pending twice", async () => {

@@ -21,6 +21,7 @@ import {
   startProxy,
 } from "./support/fixture.js";
 import { createNotes, type Events, jobsApp, listEvents, readThrough, type Values } from "./support/jobs.js";
+import { watchOwnBackfill } from "./support/own-backfill.js";
 import { readOwnLog } from "./support/own-log.js";
 import { createStoreId } from "./support/server.js";
 import { publishSnapshot, seedNotes } from "./support/snapshots.js";
@@ -412,8 +413,9 @@ describe("a device", () => {
     await earlier.waitUntilSynced();
     await seed(5).then(() => publish());
     const options = { clientId: "phone", ...(recoverySize && { recoverySize }) };
+    const isBackfilled = watchOwnBackfill();
     const reinstalled = await open(options);
-    await reinstalled.waitUntilSynced();
+    await expect.poll(isBackfilled).toBe(true);
     await reinstalled.close();
     expect(countParts()).toBeGreaterThan(0);
 
@@ -427,44 +429,87 @@ describe("a device", () => {
     expect(link.resources.filter((resource) => resource === "events").length).toBe(recoverySize ? 1 : 3);
   });
 
-  test.each([
-    [0, 0],
-    [1, 900],
-  ])("counts the skipped events of its client that it cannot read after %s pages", async (pageCount, keptCount) => {
-    const { storeId, link, open, publish, seed } = await createFixture();
+  /** Returns a store in which a snapshot includes 1,500 events of a client whose device holds heldCount earlier ones. */
+  async function createSkippingFixture(heldCount = 0) {
+    const fixture = await createFixture();
+    const { storeId, link, open } = fixture;
     const earlier = await openDevice(storeId, getNode().url, { ...createApp(1), clientId: "phone" });
     await earlier.waitUntilSynced();
+    if (heldCount > 0) {
+      const device = await open({ clientId: "phone", server: { urls: [getNode().url] } });
+      await device.waitUntilSynced();
+      await device.commitAll(createNotes(heldCount));
+      await device.waitUntilSynced().then(() => device.close());
+      // The next connection delivers its first blocks.
+      await fixture.seed(300).then(() => earlier.waitUntilSynced());
+    }
     // A page has 1,000 events, so the first ends inside a commit.
     for (let index = 0; index < 10; index++)
       await earlier.commitAtomic(Array(150).fill({ type: "note", data: { index: 0, text: "x" } }));
     await earlier.waitUntilSynced();
-    await seed(EVENT_COUNT).then(() => publish());
-    let requestCount = 0;
-    link.intercept = (resource) =>
-      resource === "events" && ++requestCount > pageCount ? new Response(null, { status: 503 }) : undefined;
-    const reinstalled = await open({ clientId: "phone" });
-    await reinstalled.waitUntilSynced();
-    await reinstalled.close();
+    await fixture.seed(EVENT_COUNT).then(() => fixture.publish());
+    return {
+      ...fixture,
+      /** The requests for pages get the result of fail after the first pageCount. */
+      async syncWithFailingPages(pageCount: number, fail: () => Response | Promise<Response>) {
+        let requestCount = 0;
+        link.intercept = (resource) => (resource === "events" && ++requestCount > pageCount ? fail() : undefined);
+        const store = await open({ clientId: "phone" });
+        await store.waitUntilSynced();
+        await expect.poll(() => requestCount).toBeGreaterThan(pageCount);
+        await store.close();
+        [link.resources, link.intercept] = [[], undefined];
+      },
+      /** Returns the lengths of the log and unrecoverableCount after a recovery on a node with restoredCount events. */
+      async recoverDevice(restoredCount = 0) {
+        const restored = await startOwnNode();
+        const events = (await readServerLog(storeId, getNode().url)).slice(0, restoredCount);
+        for (let index = 0; index < restoredCount; index += 50) {
+          const batch = events.slice(index, index + 50).map(({ id, type, data }) => ({ id, type, data }));
+          const body = JSON.stringify({ client_id: events[index]?.clientId, base_seq: index, events: batch });
+          const url = `${restored.url}/v1/stores/${encodeURIComponent(storeId)}/events`;
+          expect((await fetch(url, { method: "POST", body })).status).toBe(200);
+        }
+        const store = await open({ clientId: "phone", server: { urls: [restored.url] } });
+        await expect.poll(() => store.getStatus().lastError?.code).toBe("history_mismatch");
+        await store.recover();
+        await store.waitUntilSynced();
+        return [(await readServerLog(storeId, restored.url)).length, store.getStatus().unrecoverableCount];
+      },
+    };
+  }
+  const createUnavailable = () => new Response(null, { status: 503 });
 
-    const restored = await startOwnNode();
-    const store = await open({ clientId: "phone", server: { urls: [restored.url] } });
-    await expect.poll(() => store.getStatus().lastError?.code).toBe("history_mismatch");
-    await store.recover();
-    await store.waitUntilSynced();
-    const log = await readServerLog(storeId, restored.url);
-    expect([log.length, store.getStatus().unrecoverableCount]).toEqual([keptCount, 1500 - keptCount]);
+  test.each([
+    [0, 0],
+    [1, 900],
+  ])("counts the skipped events of its client that it cannot read after %s pages", async (pageCount, keptCount) => {
+    const { syncWithFailingPages, recoverDevice } = await createSkippingFixture();
+    await syncWithFailingPages(pageCount, createUnavailable);
+    expect(await recoverDevice()).toEqual([keptCount, 1500 - keptCount]);
   });
 
-  test("reads the log if the events of its client would make a snapshot the larger download", async () => {
-    const { link, open, publish, countParts, allowBlocks, expectReplayedView } = await createFixture();
-    await publish();
-    const events = { first_seq: 1, last_seq: EVENT_COUNT, event_count: 100_000 };
-    link.intercept = (resource) => (resource === "event-count" ? Response.json({ events }) : undefined);
-    const store = await open();
-    await expect.poll(() => link.resources).toContain("event-count");
-    allowBlocks();
-    await expectReplayedView(store);
-    expect(countParts()).toBe(0);
+  test.each([
+    ["an outage", createUnavailable],
+    ["a slow link", waitForever],
+  ])("reads the skipped events of its client after the snapshot, and resumes after %s", async (_, fail) => {
+    const { link, open, syncWithFailingPages, recoverDevice } = await createSkippingFixture();
+    await syncWithFailingPages(1, fail);
+    const isBackfilled = watchOwnBackfill();
+    const store = await open({ clientId: "phone" });
+    await expect.poll(isBackfilled).toBe(true);
+    await store.close();
+    expect(link.resources.filter((resource) => resource === "events")).toHaveLength(1);
+    expect(await recoverDevice()).toEqual([1500, 0]);
+  });
+
+  test.each([
+    [0, [50, 1500]],
+    [EVENT_COUNT + 650, [EVENT_COUNT + 650, 1200]],
+  ])("keeps its events before unread ones, and counts those that follow seq %s", async (restoredCount, expected) => {
+    const { syncWithFailingPages, recoverDevice } = await createSkippingFixture(50);
+    await syncWithFailingPages(0, createUnavailable);
+    expect(await recoverDevice(restoredCount)).toEqual(expected);
   });
 
   test("resumes a download after its own restart and that of the node", async () => {

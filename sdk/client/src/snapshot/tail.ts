@@ -3,7 +3,6 @@ import { concatenateBytes, decodeText, encodeText } from "../eventlog/bytes.js";
 import { type Cursor, checkCursor, formatCursor, parseCursor } from "../eventlog/cursor.js";
 import { PART_ID_LENGTH } from "../storage/download-rows.js";
 import { measureRecords } from "../store/retained.js";
-import { SkippedOwnEvents } from "./own-events.js";
 import type { Manifest, RemoteSnapshots } from "./remote.js";
 
 /** A request aims at half a sealed block, and is abandoned beyond two. */
@@ -19,7 +18,6 @@ function formatRowId(cursor: Cursor): string {
 /** The latest events that a snapshot includes, which a device retains for offline reads. */
 export class SnapshotTail {
   batches: readonly RecordBatch[] = [];
-  readonly own = new SkippedOwnEvents();
   #size = 0;
 
   /** The events of a request are stored like a part. Their end is its ID, and their start and records are its data. */

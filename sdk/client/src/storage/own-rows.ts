@@ -18,6 +18,8 @@ export interface OwnEvents {
   readonly preceding?: EventRange | undefined;
   /** Whether a row without preceding follows rows that were deleted unread. It is not stored. */
   readonly followsGap?: boolean;
+  /** Changes when events are added before the last, so that the rows must be rewritten. It is not stored. */
+  readonly lastInsertion?: symbol | undefined;
 }
 
 interface OwnRowHeader extends Omit<OwnEvents, "events"> {
@@ -78,12 +80,13 @@ export class OwnRows {
   #lastSeqs: number[] = [];
   #discardedSeq = 0;
   #recoveryCount = 0;
+  #lastInsertion: symbol | undefined;
 
   clone(): OwnRows {
     const copy = new OwnRows();
     [copy.lastKey, copy.#firstCountingKey] = [this.lastKey, this.#firstCountingKey];
     [copy.#lastSeqs, copy.#discardedSeq] = [this.#lastSeqs.slice(), this.#discardedSeq];
-    copy.#recoveryCount = this.#recoveryCount;
+    [copy.#recoveryCount, copy.#lastInsertion] = [this.#recoveryCount, this.#lastInsertion];
     return copy;
   }
 
@@ -99,10 +102,11 @@ export class OwnRows {
 
   /** Adds to batch what the storage lacks of own, whose events have size bytes. */
   addUpdate(batch: Batch, own: OwnEvents & { readonly size: number }): void {
-    const { events, discarded, size, recoveryCount = 0 } = own;
-    const isSameHistory = recoveryCount === this.#recoveryCount;
-    const hasNewEvents = isSameHistory && getLastSeq(own) > (this.#lastSeqs.at(-1) ?? 0);
-    if (isSameHistory && !hasNewEvents && discarded.lastSeq <= this.#discardedSeq) return;
+    const { events, discarded, size, recoveryCount = 0, lastInsertion = this.#lastInsertion } = own;
+    const canAppend = recoveryCount === this.#recoveryCount && lastInsertion === this.#lastInsertion;
+    const hasNewEvents = canAppend && getLastSeq(own) > (this.#lastSeqs.at(-1) ?? 0);
+    this.#lastInsertion = lastInsertion;
+    if (canAppend && !hasNewEvents && discarded.lastSeq <= this.#discardedSeq) return;
     if (!hasNewEvents || this.#lastSeqs.length > size / OWN_ROW_SIZE + MAX_EXCESS_ROW_COUNT) this.#lastSeqs = [];
     const savedSeq = this.#lastSeqs.at(-1) ?? 0;
     this.#lastSeqs = this.#lastSeqs.filter((seq) => seq > discarded.lastSeq);

@@ -30,7 +30,7 @@ import type { Progress } from "../store/progress.js";
 import type { HeldLog } from "../syncstate/held-log.js";
 import type { Checkpoint } from "../syncstate/machine.js";
 import type { Commit, Resolution } from "../syncstate/pending.js";
-import type { RecoveryState } from "../syncstate/recovery.js";
+import { EMPTY_RANGE, type EventRange, type RecoveryState } from "../syncstate/recovery.js";
 import type { Json, OutcomeKind, Topics } from "../types.js";
 import {
   type Batch,
@@ -96,6 +96,8 @@ interface CheckpointHeader {
    * an atomic commit, so a recovery must not push them.
    */
   readonly snapshotSeq?: number | undefined;
+  /** OwnLog.unread. Releases up to 0.4.0 omit it. */
+  readonly unreadOwnEvents?: EventRange | undefined;
   readonly recovery?: RecoveryState | undefined;
 }
 
@@ -146,6 +148,7 @@ export interface SavedCheckpoint extends Omit<Checkpoint, "deferredOutcomes" | "
   readonly savedNode?: string;
   readonly callbackCursor: Cursor | undefined;
   readonly snapshotSeq?: number | undefined;
+  readonly unreadOwnEvents?: EventRange | undefined;
   /** Omits the rows that the server or the owner's messages can replace, and may use the reserve of the quota. */
   readonly isMinimal?: boolean;
   /** Is set if the view has new events of this client that were never pending in this tab, and recognizes those. */
@@ -208,6 +211,7 @@ export async function encodeInitialRows(
     deferred: [],
     reducerVersion,
     progress,
+    unreadOwnEvents: EMPTY_RANGE,
   };
   return {
     device: [formatJson({ ...identity, initialView: cursor.seq === 0 ? view : undefined })],
@@ -397,6 +401,7 @@ export class SavedState {
       signedHead: checkpoint.signedHead,
       savedNode: checkpoint.savedNode,
       snapshotSeq: checkpoint.snapshotSeq,
+      unreadOwnEvents: checkpoint.unreadOwnEvents,
       recovery: checkpoint.recovery,
       callbackCursor: checkpoint.callbackCursor && formatCursor(checkpoint.callbackCursor),
     };

@@ -2,6 +2,7 @@ import { measureTopics } from "../eventlog/record.js";
 import { getLastSeq, type OwnEvents } from "../storage/own-rows.js";
 import { inferGroupId } from "../syncstate/event-ids.js";
 import { EMPTY_RANGE, type EventRange, mergeRanges, type OwnEvent } from "../syncstate/recovery.js";
+import { findPartitionPoint } from "../syncstate/search.js";
 
 export const DEFAULT_RECOVERY_SIZE = 16 << 20;
 
@@ -14,6 +15,12 @@ export class OwnLog implements OwnEvents {
   readonly events: OwnEvent[] = [];
   size = 0;
   discarded = EMPTY_RANGE;
+  /**
+   * Counts the events that the device has never held, as after a snapshot. They may lie between the others.
+   * It is undefined in the storage of a release that did not count them.
+   */
+  unread: EventRange | undefined = EMPTY_RANGE;
+  lastInsertion: symbol | undefined;
 
   constructor(
     readonly maxSize: number,
@@ -22,7 +29,11 @@ export class OwnLog implements OwnEvents {
 
   /** Appends the new ones of events. It discards the oldest beyond maxSize bytes, and never only a part of an atomic commit. */
   add(events: readonly OwnEvent[]): void {
-    this.#append(events);
+    for (const event of events) {
+      if (event.seq <= getLastSeq(this)) continue;
+      this.events.push(event.isFromOtherStorage ? { ...event, groupId: inferGroupId(event, this.events) } : event);
+      this.size += measureEvent(event);
+    }
     this.#discardBeyond(this.maxSize);
   }
 
@@ -40,18 +51,68 @@ export class OwnLog implements OwnEvents {
 
   discardThrough(seq: number): void {
     if (seq <= this.discarded.lastSeq) return;
-    this.#discardBeyond(this.events.reduce((size, event) => size + (event.seq > seq ? measureEvent(event) : 0), 0));
+    this.#discardBeyond(this.measureEventsAfter(seq));
   }
 
-  /** Replaces the content with discarded, if that counts later events. */
-  discardAll(discarded = EMPTY_RANGE): void {
-    if (discarded.eventCount > 0 && discarded.lastSeq > getLastSeq(this)) this.#discardRange(discarded);
+  measureEventsAfter(seq: number): number {
+    return this.events.reduce((size, event) => size + (event.seq > seq ? measureEvent(event) : 0), 0);
+  }
+
+  #countEvents(lastSeq: number): number {
+    return findPartitionPoint(this.events, ({ seq }) => seq <= lastSeq);
+  }
+
+  /** Takes a node's count of all the client's events up to a position that this log has reached. */
+  recordCount(all: EventRange): void {
+    const eventCount = all.eventCount - this.discarded.eventCount - this.#countEvents(all.lastSeq);
+    this.unread ??= EMPTY_RANGE;
+    if (eventCount > this.unread.eventCount) this.unread = { ...all, eventCount };
+  }
+
+  /** The unread events up to this seq would be discarded at once. */
+  get minUnreadSeq(): number {
+    return Math.max(this.discarded.lastSeq, (this.unread?.firstSeq ?? 0) - 1);
+  }
+
+  /**
+   * Takes all the client's events between afterSeq and the end of unread, in log order.
+   * The first of events may continue an atomic commit, which then stays unread.
+   */
+  insert(events: readonly OwnEvent[], afterSeq: number): void {
+    const [read, minSeq, { firstSeq, eventCount } = EMPTY_RANGE] = [
+      new OwnLog(Infinity),
+      this.minUnreadSeq,
+      this.unread,
+    ];
+    read.add(events);
+    let lastSeq = afterSeq;
+    for (const { seq, groupId } of read.events)
+      if (afterSeq > minSeq && seq === lastSeq + 1 && groupId && groupId === read.events[0]?.groupId) lastSeq++;
+    const insertedCount = this.#merge(read.events.filter(({ seq }) => seq > lastSeq));
+    const hasUnread = eventCount > insertedCount && lastSeq >= firstSeq;
+    this.unread = hasUnread ? { firstSeq, lastSeq, eventCount: eventCount - insertedCount } : EMPTY_RANGE;
+    if (insertedCount > 0) this.lastInsertion = Symbol();
+    this.#discardBeyond(this.maxSize);
+  }
+
+  /** Adds those of events that are neither held nor discarded, and returns their number. */
+  #merge(events: readonly OwnEvent[]): number {
+    const lastSeq = getLastSeq(this);
+    const added = events.filter(
+      ({ seq }) => seq > this.discarded.lastSeq && this.events[this.#countEvents(seq) - 1]?.seq !== seq,
+    );
+    for (const event of added) {
+      this.events.push(event);
+      this.size += measureEvent(event);
+    }
+    if ((added[0]?.seq ?? Infinity) < lastSeq) this.events.sort((first, second) => first.seq - second.seq);
+    return added.length;
   }
 
   /** Returns a copy with the latest events that fit into maxSize bytes. */
   createTrimmedCopy(maxSize: number): OwnLog {
     const copy = new OwnLog(maxSize, this.recoveryCount);
-    copy.discarded = this.discarded;
+    [copy.discarded, copy.lastInsertion] = [this.discarded, this.lastInsertion];
     copy.add(this.events);
     return copy;
   }
@@ -62,8 +123,8 @@ export class OwnLog implements OwnEvents {
     this.#discardRange(rows.at(-1)?.discarded ?? EMPTY_RANGE);
     for (const { events, preceding, followsGap } of rows) {
       if (followsGap) this.#discardThroughGap(events);
-      this.discardAll(preceding);
-      this.#append(events);
+      if (preceding && preceding.lastSeq > getLastSeq(this)) this.#discardRange(preceding);
+      this.#merge(events);
     }
   }
 
@@ -82,13 +143,5 @@ export class OwnLog implements OwnEvents {
     this.discarded = discarded;
     while ((this.events[0]?.seq ?? Infinity) <= discarded.lastSeq)
       this.size -= measureEvent(this.events.shift() as OwnEvent);
-  }
-
-  #append(events: readonly OwnEvent[]): void {
-    for (const event of events) {
-      if (event.seq <= getLastSeq(this)) continue;
-      this.events.push(event.isFromOtherStorage ? { ...event, groupId: inferGroupId(event, this.events) } : event);
-      this.size += measureEvent(event);
-    }
   }
 }

@@ -108,6 +108,11 @@ export class Replica {
     this.machine = new Machine(config, { cursor: getStartCursor(config.storeId), view: this.#view, pending: [] });
   }
 
+  /** The IDs under which the log may have events of this device. */
+  get clientIds(): string[] {
+    return [this.config.clientId, this.config.formerClientId ?? []].flat();
+  }
+
   get viewVersion(): number {
     return this.#viewVersion;
   }
@@ -235,6 +240,7 @@ export class Replica {
     this.#addDrops(rows.drops);
     this.#snapshotSeq = header.snapshotSeq;
     this.#applyOwnRows(rows);
+    this.own.unread = header.unreadOwnEvents;
     this.isStoreDeleted = Boolean(header.isStoreDeleted);
     this.signedHead = header.signedHead ?? "";
     this.savedNode = header.savedNode ?? "";
@@ -293,7 +299,7 @@ export class Replica {
   recover(view: StoredView): void {
     const [{ storeId }, subscription] = [this.config, this.machine.held?.subscription];
     const cursor = getFirstCursor(storeId, subscription);
-    this.#recovered = new RecoveredRows(this.machine.createRecovery(this.own.events, this.own.discarded), false);
+    this.#recovered = new RecoveredRows(this.machine.createRecovery(this.own), false);
     this.#forgetHistory();
     this.progress = { headSeq: 0, startSeq: 0, hasSynced: false };
     this.callbackCursor = this.unreportedCursor = this.#snapshotSeq = undefined;
@@ -309,12 +315,11 @@ export class Replica {
   }
 
   #applyOwnRows({ own, confirmed }: LoadedRows): void {
-    const { clientId, formerClientId } = this.config;
     this.own.applyRows(own);
     // In a storage of format version 2, the retained events are the only copy. After a recovery, they may be lost ones.
     if (this.recoveryCount > 0) return;
     const records = confirmed.flatMap((batch) => batch.records).filter(({ seq }) => seq > (this.#snapshotSeq ?? 0));
-    const ownRecords = records.filter((record) => record.clientId === clientId || record.clientId === formerClientId);
+    const ownRecords = records.filter((record) => this.clientIds.includes(record.clientId));
     this.own.add(ownRecords.map((record) => createOwnEvent(record)));
   }
 
@@ -371,7 +376,6 @@ export class Replica {
     this.callbackCursor ??= this.machine.cursor;
     this.retained.clear();
     for (const batch of tail.batches) this.retained.add(batch, this.retainedSize);
-    if (tail.own.isAbandoned || tail.own.size > this.own.maxSize) this.own.discardAll(tail.own.earlier);
     // tail may overlap the stored events, so the checkpoint stores all of it.
     this.#savedSeq = 0;
     this.#snapshotSeq = cursor.seq;
@@ -519,6 +523,7 @@ export class Replica {
       savedNode: this.savedNode,
       callbackCursor: this.reportedCursor,
       snapshotSeq: this.#snapshotSeq,
+      unreadOwnEvents: this.own.unread,
     };
   }
 

@@ -33,6 +33,7 @@ import { CallbackQueue } from "./callbacks.js";
 import { ContactIntervals, validateContactInterval } from "./contact-interval.js";
 import { HeadReads } from "./head-reads.js";
 import type { EventMarks } from "./marks.js";
+import { OwnBackfill } from "./own-backfill.js";
 import { computeCatchUpProgress, getStateAtHead, isAtHead } from "./progress.js";
 import type { Rebuilder } from "./rebuilder.js";
 import { Receipts } from "./receipts.js";
@@ -367,6 +368,7 @@ export class DeviceRuntime {
         return callbacks.waitUntil(() => !this.replica.unreportedCursor, signal);
       },
     });
+    const ownBackfill = new OwnBackfill(this.replica, new RemoteSnapshots(this.endpoint), signal, () => syncer.flush());
     const host: SyncerHost = {
       snapshots: this.#createSnapshotLoader(),
       callbacks,
@@ -380,6 +382,7 @@ export class DeviceRuntime {
         if (term.signal.aborted) return;
         this.#handleEffects(effects, callbacks);
         backfill.startIfNeeded();
+        ownBackfill.startIfNeeded();
         this.headReads.resolveAnswered();
       },
       onFatalError: (error: LinealError) => this.#stop(error),

@@ -6,6 +6,7 @@ import { computePartId, decodePart, type Entry, splitView } from "../snapshot/pa
 import { assembleView, type Manifest, type PartInfo, type RemoteSnapshots, sumPartSizes } from "../snapshot/remote.js";
 import { SnapshotTail } from "../snapshot/tail.js";
 import type { DownloadRows } from "../storage/download-rows.js";
+import type { EventRange } from "../syncstate/recovery.js";
 import type { StoredView } from "../syncstate/stored-view.js";
 import type { Rebuilder } from "./rebuilder.js";
 import type { Replica } from "./replica.js";
@@ -19,8 +20,6 @@ const FAILURE_INTERVAL_MS = 3_600_000;
 const SWITCH_COST = 64 << 10;
 /** Hashing and storing a view whose snapshot exceeds the permitted download by this factor takes longer than reading the backlog. */
 const MAX_SIZE_RATIO = 16;
-/** About the size of an event in a JSON page, without its data. */
-const PAGE_OVERHEAD_SIZE = 128;
 
 /**
  * Replaces a long backlog with a snapshot of the view, if that is cheaper; see docs/snapshots.md. It belongs to
@@ -43,8 +42,10 @@ export class SnapshotLoader {
   #nextCheckTime = 0;
   /** The choice or the download that runs beside a connection. */
   #task: Promise<unknown> | undefined;
-  /** A complete download. records are the own events that only its view includes. */
-  #downloaded: { cursor: Cursor; view: StoredView; records: LogRecord[]; tail: SnapshotTail } | undefined;
+  /** A complete download. records are the pending events that only its view includes, and own counts all of this client's. */
+  #downloaded:
+    | { cursor: Cursor; view: StoredView; records: LogRecord[]; own: EventRange; tail: SnapshotTail }
+    | undefined;
 
   constructor(
     readonly replica: Replica,
@@ -120,25 +121,9 @@ export class SnapshotLoader {
     if (seq > machine.cursor.seq && plainSize + DEFAULT_RETAINED_SIZE <= retainedSize) return false;
     const getMaxSize = () => (seq - this.#reducedSeq) * event_size - SWITCH_COST;
     const isMissing = ({ id }: PartInfo) => !this.#entriesById.has(id) && !this.#storedDataById?.has(id);
-    const isCheaper = (extraSize = 0) => sumPartSizes(parts.filter(isMissing)) + extraSize < getMaxSize();
+    const isCheaper = () => sumPartSizes(parts.filter(isMissing)) < getMaxSize();
     if (!isCheaper() && sumPartSizes(parts) < MAX_SIZE_RATIO * getMaxSize()) await this.#hashView(signal);
-    return isCheaper() && isCheaper(await this.#estimateOwnSize(parseCursor(cursor), signal));
-  }
-
-  get #clientIds(): string[] {
-    const { clientId, formerClientId } = this.replica.config;
-    return [clientId, formerClientId ?? []].flat();
-  }
-
-  /** Returns the least that the skipped events of this client add to a download. It leaves errors to that download. */
-  async #estimateOwnSize(cursor: Cursor, signal: AbortSignal): Promise<number> {
-    const all = await this.remote
-      .countClientEvents(this.#clientIds, cursor, signal)
-      .catch(() => throwIfAborted(signal));
-    const { machine, own } = this.replica;
-    if (!all || all.lastSeq <= machine.cursor.seq) return 0;
-    const skippedCount = all.eventCount - own.events.length - own.discarded.eventCount;
-    return Math.min(skippedCount * PAGE_OVERHEAD_SIZE, own.maxSize);
+    return isCheaper();
   }
 
   async #hashView(signal: AbortSignal): Promise<void> {
@@ -185,14 +170,17 @@ export class SnapshotLoader {
       await this.#downloadChosen(signal, onProgress);
     }
     if (!this.#downloaded) return;
-    const { cursor, view, records, tail } = this.#downloaded;
+    const { cursor, view, records, own, tail } = this.#downloaded;
     // On a link slower than the log, one download after another would leave no time to answer conflicts.
     this.#nextCheckTime = performance.now() + CHECK_INTERVAL_MS;
     // This frees the quota for the checkpoint.
     this.#discardDownload();
-    if (cursor.seq > replica.machine.cursor.seq) replica.installSnapshot(cursor, view, records, tail);
+    const isAhead = cursor.seq > replica.machine.cursor.seq;
+    if (isAhead) replica.installSnapshot(cursor, view, records, tail);
     else if (replica.isViewOutdated) replica.startRebuild(cursor, view);
     onProgress(false);
+    // The flush has added records to the own log, and the checkpoint follows in a later task.
+    if (isAhead) replica.own.recordCount(own);
   }
 
   /** Downloads the chosen snapshot beside the connection to url. It never rejects: the next connection resumes. */
@@ -253,18 +241,19 @@ export class SnapshotLoader {
       this.#tail = new SnapshotTail(manifest, this.#storedDataById, (id, data) => this.#saveRow(id, data));
     const tail = this.#tail;
     const readEvents = async (readSignal: AbortSignal) => {
-      const logged = await this.#readLoggedCommits(cursor, tail, readSignal);
+      const logged = await this.#readLoggedCommits(cursor, readSignal);
       const { machine, retainedSize } = this.replica;
       if (cursor.seq > machine.cursor.seq) await tail.readBatches(this.remote, retainedSize, readSignal);
       return logged;
     };
     const controller = deriveController(signal);
-    const [view, records] = await Promise.all([
+    const [view, records, own] = await Promise.all([
       assembleView(manifest, loadPart, controller.signal),
       readEvents(controller.signal),
+      this.remote.countClientEvents(this.replica.clientIds, cursor, controller.signal),
     ]).finally(() => controller.abort());
     throwIfAborted(signal);
-    this.#downloaded = { cursor, view, records, tail };
+    this.#downloaded = { cursor, view, records, own, tail };
   }
 
   async #findLocalPart(id: string): Promise<readonly Entry[] | undefined> {
@@ -285,21 +274,17 @@ export class SnapshotLoader {
     return this.rows.savePart(id, data);
   }
 
-  /** Returns the own events that only the view at cursor includes, in log order. A later commit cannot be among them. */
-  async #readLoggedCommits(cursor: Cursor, { own }: SnapshotTail, signal: AbortSignal): Promise<LogRecord[]> {
+  /** Returns the pending events that only the view at cursor includes, in log order. A later commit cannot be among them. */
+  async #readLoggedCommits(cursor: Cursor, signal: AbortSignal): Promise<LogRecord[]> {
     const { machine } = this.replica;
     // The history may have changed since the manifest or the last connection.
     await Promise.all([machine.cursor, cursor].map((position) => this.remote.verifyCursor(position, signal)));
     if (cursor.seq <= machine.cursor.seq) return [];
     const ids = this.replica.listUnsettledIds();
-    const clientIds = this.#clientIds;
-    await own.readRecords(this.remote, clientIds, cursor, machine.cursor.seq, this.replica.own.maxSize, signal);
-    let records = own.records;
-    for (const clientId of clientIds)
+    let records: LogRecord[] = [];
+    for (const clientId of this.replica.clientIds)
       records = records.concat(await this.remote.readLoggedEvents(clientId, ids, cursor, signal));
-    records = records
-      .sort((first, second) => first.seq - second.seq)
-      .filter(({ seq }, index, sorted) => seq !== sorted[index - 1]?.seq);
+    records.sort((first, second) => first.seq - second.seq);
     const last = records.at(-1);
     if (last?.seq === cursor.seq && machine.hasSuccessor(last))
       throw new LinealError("invalid", `the snapshot at seq ${cursor.seq} has only a part of an atomic commit`);

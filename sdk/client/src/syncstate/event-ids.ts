@@ -21,12 +21,6 @@ function parseId(id: string): [prefix: string, counter: number] {
   return [prefix, Number(counter)];
 }
 
-/** Returns the ID that would continue the run of id, unless its event was committed alone. */
-export function getNextIdInRun(id: string): string | undefined {
-  const [prefix, counter] = parseId(id);
-  return counter > MIN_RUN_COUNTER || isLegacyId(id) ? prefix + (counter + 1) : undefined;
-}
-
 /** Counts the last of records that the next event may continue to an atomic commit. */
 export function countOpenRun(records: readonly LogRecord[]): number {
   const [prefix, counter] = parseId(records.at(-1)?.id ?? "");

@@ -37,9 +37,9 @@ import { TentativeQueue } from "./queue.js";
 import {
   createOwnEvent,
   EMPTY_RANGE,
-  type EventRange,
   mergeRanges,
   type OwnEvent,
+  type OwnHistory,
   type RecoveredEvent,
   Recovery,
 } from "./recovery.js";
@@ -227,9 +227,7 @@ export class Machine {
 
   /** Is like replaceView for the view at a later cursor. records are the logged versions of the own events in it, in order. */
   installSnapshot(cursor: Cursor, view: StoredView, records: readonly LogRecord[]): void {
-    for (const record of records)
-      if (!this.#confirmListedEvent(record) && record.seq > this.cursor.seq)
-        this.#effects.ownEvents.push({ ...createOwnEvent(record), isFromOtherStorage: true });
+    for (const record of records) this.#confirmListedEvent(record);
     this.cursor = cursor;
     this.#raiseHead(cursor.seq);
     this.replaceView(view);
@@ -757,7 +755,7 @@ export class Machine {
   }
 
   /** Returns the Recovery for a new Machine at the start of the log. own has this one's events, and discarded counts the earlier ones. */
-  createRecovery(own: readonly OwnEvent[], discarded: EventRange): Recovery {
+  createRecovery({ events: own, discarded, unread = EMPTY_RANGE }: OwnHistory): Recovery {
     const { state, events } = this.recovery ?? {};
     const recovered = own
       .map(({ bytes, groupId, topics }) => ({ record: decodeRecord(bytes, 0, topics), groupId, reason: "" }))
@@ -768,7 +766,11 @@ export class Machine {
       wasReplayed: false,
     }));
     return new Recovery(
-      { count: (state?.count ?? 0) + 1, discarded: state ? mergeRanges(state.discarded, discarded) : discarded },
+      {
+        count: (state?.count ?? 0) + 1,
+        discarded: [state?.discarded ?? EMPTY_RANGE, discarded, unread].reduce(mergeRanges),
+        ...((own[0]?.seq ?? Infinity) <= unread.lastSeq && { hasGaps: true }),
+      },
       [...recovered, ...remaining],
     );
   }

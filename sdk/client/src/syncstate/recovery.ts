@@ -10,6 +10,8 @@ export interface RecoveryState {
   readonly count: number;
   /** The own events that the device has not retained and the new history has not shown yet. */
   readonly discarded: EventRange;
+  /** Whether some of those followed a retained event. */
+  readonly hasGaps?: boolean;
   /** Whether the device has read the new history to its end. */
   readonly hasReachedHead?: boolean | undefined;
 }
@@ -61,6 +63,13 @@ export interface OwnEvent {
   readonly topics?: readonly string[] | undefined;
   /** Is not stored. The event was never pending here, so groupId is unknown. */
   readonly isFromOtherStorage?: boolean;
+}
+
+/** What a device holds and counts of its confirmed events. */
+export interface OwnHistory {
+  readonly events: readonly OwnEvent[];
+  readonly discarded: EventRange;
+  readonly unread: EventRange | undefined;
 }
 
 export function createOwnEvent({ seq, bytes, topics }: LogRecord, groupId?: string): OwnEvent {
@@ -134,9 +143,9 @@ export class Recovery {
 
   /** Receives the seq of each confirmed event of this client, and whether that was pending or unresolved. */
   countOwnEvent(seq: number, isListed: boolean): void {
-    const { discarded } = this.state;
-    if (discarded.lastSeq < seq) return;
-    // The discarded events preceded every listed one, so later own events are another storage's.
+    const { discarded, hasGaps, hasReachedHead } = this.state;
+    if (discarded.lastSeq < seq || (isListed && hasGaps && !hasReachedHead)) return;
+    // The discarded events preceded this one, so later own events are another storage's.
     if (isListed) this.updateState({ discarded: { ...discarded, lastSeq: seq } });
     else if (discarded.eventCount > 0 && discarded.firstSeq <= seq)
       this.updateState({ discarded: { ...discarded, firstSeq: seq + 1, eventCount: discarded.eventCount - 1 } });

@@ -272,7 +272,7 @@ class Scenario {
     this.#saveCheckpoints();
     const own = new OwnLog(command.getNumber("own_size") || Infinity);
     own.add(this.#own.splice(0));
-    const recovery = this.#machine.createRecovery(own.events, own.discarded);
+    const recovery = this.#machine.createRecovery(own);
     const subscription = this.#saved.held?.subscription;
     const held = subscription && new HeldLog(STORE_ID, subscription);
     Object.assign(this.#saved, {

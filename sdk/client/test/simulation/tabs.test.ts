@@ -28,8 +28,8 @@ const PLANTED_BUGS: Record<string, SourceEdit> = {
   "an older tab follows the view of a newer one": ["store/saver.ts", "this.#isSuperseded = true;", ""],
   "a recovery forgets the confirmed events": [
     "store/replica.ts",
-    "createRecovery(this.own.events,",
-    "createRecovery([],",
+    "createRecovery(this.own)",
+    "createRecovery({ ...this.own, events: [] })",
   ],
 };
 
