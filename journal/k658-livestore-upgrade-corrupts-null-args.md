@@ -10,10 +10,12 @@ Status: fixed
 
 **Cause** (commit 18ec784f). The fix of K493 rebuilds every state of 0.4.0 at the first start (`sdk/livestore/src/rebuild.ts:60`), from a local log that has `{}` for `null`. The fix of K485 corrects only the rows whose schema rejects `{}` and has an unchanged hash (`json-args.ts:62`). The server has the right args. 0.4.0 keeps the right state until the tables change.
 
-**Fix.** The first start on a log of 0.4.0 keeps the state if a confirmed event still has `{}` after K485's correction, and its schema accepts `null` (`hasAmbiguousArgs`). Other states are rebuilt as before. Removing that rebuild altogether would have kept every state that K493 has damaged. Pending events do not count, because they are pushed with the args of the local log.
+**Fix.** The first start on a log of 0.4.0 keeps the state if a confirmed event still has `{}` after K485's correction, and its schema accepts `null` (`listAmbiguousSeqs`). Other states are rebuilt as before. Removing that rebuild altogether would have kept every state that K493 has damaged. Pending events do not count, because they are pushed with the args of the local log.
 
-**What remains,** by reading. Such a log keeps its `{}`, so a rebuild for another cause gives a wrong state, as in 0.4.0 ([K485](k485-livestore-null-args-become-object.md)). Such a device also keeps a state that 0.4.0 has left without an event ([K493](k493-livestore-reverted-tables-lack-event.md)). Reading these args from the server would correct both, but a start must work offline.
+**The log.** It kept its `{}`, so a later rebuild gave a wrong state, as in 0.4.0 ([K485](k485-livestore-null-args-become-object.md)), and a state that 0.4.0 had left without an event stayed so ([K493](k493-livestore-reverted-tables-lack-event.md)). Beside its first pull, the leader now reads these args from the server (`repairNullArgs`), and the next start rebuilds the state.
 
-**Cost.** One more scan of the local log at the first start.
+**Limit.** A start must work offline. If the upgrade also changes the tables, LiveStore builds the state from the `{}` before that read. The state is then wrong until the next start, and `onError` says so once the args have arrived.
 
-**Test.** Both cases of "the upgrade from 0.4.0 keeps the state of null args …" in `sdk/livestore/test/args.test.ts` failed without the fix. The test after them checks that other states are still rebuilt.
+**Cost.** One more scan of the local log at the first start. Such a device downloads the log between its first and its last ambiguous event, and rebuilds once. An event without args also counts as ambiguous.
+
+**Test.** Both cases of "the upgrade from 0.4.0 keeps the state of null args …" in `sdk/livestore/test/args.test.ts` failed without the fix. "null args of 0.4.0 are read from the server" covers the log. The test after it checks that other states are still rebuilt.

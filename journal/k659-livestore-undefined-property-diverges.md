@@ -1,6 +1,6 @@
 # K659: a LiveStore commit with an undefined property gives its author another state
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the changes to recoveries, snapshots and the LiveStore provider.
 
@@ -10,10 +10,10 @@ Status: open
 
 **Cause** (at commit 10ed8b73). The check of K486 permits an undefined property (`sdk/livestore/src/json-args.ts:49`), but the author's materializer still gets the original args, and the others get them without that key. The fix did not cause this: by reading, 0.4.0 does the same. LiveStore's `insert` and `update` ignore such a property, and held.
 
-**Fix,** except during the app's `boot`. The session replaces a commit's encoded args with their JSON round trip before it materializes them (`normalizeCommits`). Refusing such a property would have broken apps that pass an optional field as `undefined`.
+**Fix.** The session replaces a commit's encoded args with their JSON round trip before it materializes them (`normalizeCommits`). Refusing such a property would have broken apps that pass an optional field as `undefined`.
 
-**Open.** The provider gets the store only after `boot`, so a commit there still gives its author the original args. Normalizing them in the session's push was tried. It corrected the stored state with `NODE_ENV=production`, but the session's state has already changed by then. Without that setting, under which LiveStore compares the statements of the session and the leader, the event was not confirmed. It was not kept.
+**During `boot`.** The provider got the store only after `boot`, so a commit there still gave its author the original args. Normalizing them in the session's push was tried. It corrected the stored state with `NODE_ENV=production`, but the session's state has already changed by then. Without that setting, under which LiveStore compares the statements of the session and the leader, the event was not confirmed. It was not kept. The provider now wraps the base class of `Store`, and installs `normalizeCommits` when the constructor assigns the store's internals. Those are a class field, so that takes a proxy of each store.
 
 **Cost.** A commit serializes and parses its args once more. A state that has already diverged stays so until it is rebuilt.
 
-**Test.** "the author's materializer does not get a property that is undefined" in `sdk/livestore/test/args.test.ts` failed without the fix. The expected failure after it covers `boot`.
+**Test.** "the author's materializer does not get a property that is undefined" in `sdk/livestore/test/args.test.ts` failed without the fix. The test after it covers `boot`, and was an expected failure.

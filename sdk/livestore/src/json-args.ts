@@ -1,14 +1,10 @@
 // The local log and the server store args as JSON, but the author's materializer gets the original.
 // See journal/k486-livestore-nan-stops-all-devices.md.
 import { LinealError } from "@lineal/client";
-import { replaceSessionIdSymbol, type SqliteDb } from "@livestore/common";
-import { Eventlog } from "@livestore/common/leader-thread";
-import { type LiveStoreSchema, SystemTables } from "@livestore/common/schema";
+import { replaceSessionIdSymbol } from "@livestore/common";
+import type { LiveStoreSchema } from "@livestore/common/schema";
 import { Effect, Either, Schema } from "@livestore/utils/effect";
 import type { LocalEvent } from "./handshake.js";
-import type { Leader } from "./local-log.js";
-import { bindValues } from "./sql.js";
-import { checkArgs } from "./trials.js";
 
 type Commit = Pick<LocalEvent, "name" | "args">;
 
@@ -23,8 +19,6 @@ export interface CommitInternals {
 export interface EventEncoder {
   encodeEvents(events: readonly Commit[]): Effect.Effect<readonly Commit[]>;
 }
-
-const SET_NULL_ARGS = `UPDATE ${SystemTables.EVENTLOG_META_TABLE} SET argsJson = 'null'`;
 
 /** Makes `store.commit` throw as checkJsonArgs does, before it has any effect. A later failure shuts the store down. */
 export function guardCommits(store: CommitInternals): void {
@@ -67,33 +61,6 @@ export function checkJsonArgs(schema: LiveStoreSchema, { name, args }: Commit): 
     const description = typeof value === "number" ? value : Object.prototype.toString.call(value);
     return refuse(`they have ${description} at key "${key}"; use a value or a schema that encodes to JSON`);
   });
-}
-
-/** Call it after the leader has stored event. LiveStore stores null as {}. */
-export function storeNullArgs(dbEventlog: SqliteDb, { args, seqNum: { global, client } }: LocalEvent): void {
-  if (args === null) dbEventlog.execute(`${SET_NULL_ARGS} WHERE seqNumGlobal = ${global} AND seqNumClient = ${client}`);
-}
-
-/** Corrects a log that was written without storeNullArgs. A schema that has accepted an event tells {} from null. */
-export function restoreNullArgs({ dbEventlog, schema }: Leader): void {
-  for (const [name, definition] of schema.eventsDefsMap) {
-    if (checkArgs(schema, { name, args: null }) || !checkArgs(schema, { name, args: {} })) continue;
-    dbEventlog.execute(
-      `${SET_NULL_ARGS} WHERE name = ? AND schemaHash = ? AND argsJson = '{}'`,
-      bindValues(name, Schema.hash(definition.schema)),
-    );
-  }
-}
-
-/** Reports whether a confirmed event has {} that may stand for null, so that a replay could give a wrong state. */
-export function hasAmbiguousArgs({ dbEventlog, schema }: Leader): boolean {
-  const nullableNames = [...schema.eventsDefsMap.keys()].filter((name) => !checkArgs(schema, { name, args: null }));
-  const rows = dbEventlog.select(
-    `SELECT 1 FROM ${SystemTables.EVENTLOG_META_TABLE} WHERE seqNumGlobal <= ${Eventlog.getBackendHeadFromDb(dbEventlog)}
-     AND argsJson = '{}' AND name IN (SELECT value FROM json_each(?)) LIMIT 1`,
-    bindValues(JSON.stringify(nullableNames)),
-  );
-  return rows.length > 0;
 }
 
 function isJsonType(value: unknown): boolean {

@@ -8,8 +8,8 @@ import { EventSequenceNumber, LiveStoreEvent, SystemTables, UNKNOWN_EVENT_SCHEMA
 import { Effect, Schema } from "@livestore/utils/effect";
 import { DEFERRED_PREFIX, FAILED_PREFIX, MARKED_PREFIX, removePrefix } from "./event-names.js";
 import type { SeqNum } from "./handshake.js";
-import { hasAmbiguousArgs, restoreNullArgs } from "./json-args.js";
 import type { Leader } from "./local-log.js";
+import { listAmbiguousSeqs, restoreNullArgs } from "./null-args.js";
 import { checkSchema } from "./schema-check.js";
 import { bindValues, quoteIdentifier } from "./sql.js";
 import { addFlag, hasFlag, readValue, removeFlag, writeValue } from "./state-flags.js";
@@ -57,18 +57,20 @@ export function prepareState(leader: Leader, reportError: (error: unknown) => vo
       writeValue(dbEventlog, "tables", tablesHash);
       restoreNullArgs(leader);
     }
+    // 0.4.0 recorded no hash. Its state is right, but a replay may not be.
+    const isAmbiguous = lastTablesHash === undefined && listAmbiguousSeqs(leader).length > 0;
+    if (isAmbiguous) addFlag(dbEventlog, "ambiguous_args");
     // The log records only which events the last leader's state lacks. The web adapter deletes the other state files.
-    // 0.4.0 recorded no hash, and stored null args as {}. See journal/k658-livestore-upgrade-corrupts-null-args.md.
-    const isOutdated =
-      hasOtherTables &&
-      (dbState as SqliteDb).metadata._tag !== "opfs" &&
-      (lastTablesHash !== undefined || !hasAmbiguousArgs(leader));
+    const isOutdated = hasOtherTables && (dbState as SqliteDb).metadata._tag !== "opfs" && !isAmbiguous;
     const lacksEvent = restoreKnownEvents(leader, isNew, rejectEvent);
     const hasFailedEvent = hasOtherTables && failMalformedEvents(leader, reportError);
     const isComplete = !lacksEvent && !hasFailedEvent && (isNew || (!isOutdated && hasFlag(dbState, "complete")));
     // A manual migration can provide rows that no event has.
     const needsRebuild = !isComplete && schema.state.sqlite.migrations.strategy === "auto";
-    if (isNew || needsRebuild) recordUnknownEvents(leader);
+    if (isNew || needsRebuild) {
+      recordUnknownEvents(leader);
+      if (hasFlag(dbEventlog, "ambiguous_args")) addFlag(dbEventlog, "replayed_args");
+    }
     return !needsRebuild || rebuildState(leader, rejectEvent, reportError);
   };
   if (!runInSavepoint(dbEventlog, prepare, () => true)) {

@@ -1,6 +1,7 @@
 // Neither an adapter nor a provider is given the Store. LiveStore 0.4.0 assigns each one to a property of the global
 // __debugLiveStore before it returns it, also in production builds.
 import type { ClientSession } from "@livestore/common";
+import { Store } from "@livestore/livestore";
 import type { Scope } from "@livestore/utils/effect";
 import { omitSkippedEvents } from "./event-stream.js";
 import { type EventEncoder, guardCommits, normalizeCommits } from "./json-args.js";
@@ -20,10 +21,26 @@ const INTERNALS_KEY = Symbol.for("livestore.StoreInternals");
 
 let callbacks: WeakMap<SyncState, (store: StoreInternals) => void> | undefined;
 
+/** Calls callback before the app's `boot`. The internals are a class field, which no setter of a prototype would get. */
+function observeConstruction(callback: (store: StoreInternals) => void): void {
+  const handler: ProxyHandler<object> = {
+    set(store, key, value) {
+      if (key === INTERNALS_KEY) callback(value);
+      return Reflect.set(store, key, value);
+    },
+  };
+  const construct: ProxyHandler<typeof Object>["construct"] = (base, parameters, newTarget) =>
+    new Proxy(Reflect.construct(base, parameters, newTarget), handler);
+  Object.setPrototypeOf(Store, new Proxy(Object.getPrototypeOf(Store), { construct }));
+}
+
 /** Calls callback before the app gets the store whose leader has syncState. A later call replaces the callback. */
 export function observeStore(syncState: SyncState, callback: (store: StoreInternals) => void): void {
   if (!callbacks) {
     callbacks = new WeakMap();
+    observeConstruction(({ clientSession, syncProcessor }) => {
+      if (callbacks?.has(clientSession.leaderThread.syncState)) normalizeCommits(syncProcessor);
+    });
     const globals = globalThis as { __debugLiveStore?: object };
     globals.__debugLiveStore = new Proxy(globals.__debugLiveStore ?? {}, {
       set(target, storeId, value) {
@@ -32,10 +49,7 @@ export function observeStore(syncState: SyncState, callback: (store: StoreIntern
           refreshAfterRollbacks(store);
           const { events, syncState } = store.clientSession.leaderThread;
           events.stream = omitSkippedEvents(events.stream, value.schema);
-          if (callbacks?.has(syncState)) {
-            guardCommits(value);
-            normalizeCommits(store.syncProcessor);
-          }
+          if (callbacks?.has(syncState)) guardCommits(value);
           callbacks?.get(syncState)?.(store);
           callbacks?.delete(syncState);
         }

@@ -7,8 +7,8 @@ import { EventSequenceNumber } from "@livestore/common/schema";
 import { Cause, Effect, FiberRef } from "@livestore/utils/effect";
 import { annotateChangesets } from "./changesets.js";
 import type { LocalEvent } from "./handshake.js";
-import { storeNullArgs } from "./json-args.js";
 import type { Leader } from "./local-log.js";
+import { storeNullArgs } from "./null-args.js";
 import { checkSchema } from "./schema-check.js";
 
 type Execute = (statement: string) => void;

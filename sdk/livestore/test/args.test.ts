@@ -5,7 +5,6 @@ import { join } from "node:path";
 import { DatabaseSync } from "node:sqlite";
 import { Events, makeSchema, Schema, SessionIdSymbol, State, type Store } from "@livestore/livestore";
 import { afterAll, beforeAll, expect, test } from "vitest";
-import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { createStoreId } from "./support/device.js";
 import { OFFLINE_URL, openRouteDevice, type RouteDeviceOptions, readLog } from "./support/route-device.js";
@@ -58,11 +57,24 @@ async function readLoggedEvents(storeId: string): Promise<unknown[]> {
   return (await readLog(storeId, node.url)).map(({ name, args }) => [name, args]);
 }
 
-function executeSql(storeId: string, fileNamePattern: RegExp, sql: string): void {
+function openDatabase(storeId: string, fileNamePattern: RegExp, readOnly = false) {
   const fileName = readdirSync(join(directory, storeId)).find((name) => fileNamePattern.test(name));
-  const database = new DatabaseSync(join(directory, storeId, fileName as string));
+  return new DatabaseSync(join(directory, storeId, fileName as string), { readOnly });
+}
+
+function executeSql(storeId: string, fileNamePattern: RegExp, sql: string): void {
+  const database = openDatabase(storeId, fileNamePattern);
   database.exec(sql);
   database.close();
+}
+
+function selectRows(storeId: string, sql: string): Record<string, unknown>[] {
+  const database = openDatabase(storeId, /^eventlog.*\.db$/, true);
+  try {
+    return database.prepare(sql).all();
+  } finally {
+    database.close();
+  }
 }
 
 /** Changes the local log of a closed store to one that 0.4.0 has written. assignments is a SET clause. */
@@ -158,6 +170,23 @@ test.each([
   }
 });
 
+test.each([false, true])("null args of 0.4.0 are read from the server, hasNewTables=%s", async (hasNewTables) => {
+  const storeId = createStoreId();
+  const first = await openDevice(storeId);
+  first.store.commit({ name: "valueSet", args: null }, { name: "valueSet", args: 1 }, { name: "patched", args: {} });
+  await first.waitForHead(3);
+  await first.close();
+  downgradeLog(storeId, "argsJson = replace(argsJson, 'null', '{}')");
+  const schema = createSchema([table({ name: "tags", columns: { name: text({ primaryKey: true }) } })]);
+  const upgraded = await openDevice(storeId, hasNewTables ? { schema } : {});
+  const readArgs = () => selectRows(storeId, "SELECT argsJson FROM eventlog").map(({ argsJson }) => argsJson);
+  await expect.poll(readArgs).toEqual(["null", "1", "{}"]);
+  await expect.poll(() => upgraded.errors).toMatchObject(hasNewTables ? [{ code: "storage" }] : []);
+  await upgraded.close();
+  const { store, errors } = await openDevice(storeId, { schema });
+  expect([[...readRows(store)].sort(), errors]).toEqual([["1", "null", '{"note":"old"}'], []]);
+});
+
 test("the upgrade from 0.4.0 rebuilds a state that lacks an event if the local log has exact args", async () => {
   const storeId = createStoreId();
   const first = await openDevice(storeId);
@@ -184,7 +213,7 @@ test("the author's materializer does not get a property that is undefined", asyn
   }
 });
 
-expectFailure("K659", "a commit during boot omits a property that is undefined", /\[ '\{\}' \]/, async () => {
+test("a commit during boot omits a property that is undefined", async () => {
   const boot = async (store: Store) => store.commit({ name: "patched", args: { note: undefined } });
   const { store } = await openDevice(createStoreId(), { boot });
   expect(readRows(store)).toEqual(['{"note":"old"}']);
