@@ -3,12 +3,13 @@
 import { LinealError } from "@lineal/client";
 import { sleep } from "@lineal/client/protocol";
 import { Fiber, FiberRef, Option } from "@livestore/utils/effect";
-import { adaptPortUpdate, createProbe, type PortUpdate } from "./leader-port.js";
+import { createProbe, LeaderRelay, type PortUpdate, STREAM_TAG_PATTERN } from "./leader-port.js";
 import { findReleaseController } from "./tab-lock.js";
 
 export const [REQUEST, CLOSE] = [0, 1] as const;
 const [START, CANCEL] = [0, 1] as const;
-const DATA = 0;
+const RESPONSE = 1;
+const [DATA, END] = [0, 1] as const;
 
 type Request = readonly [id: number, kind: typeof START, payload: { readonly _tag: string }, span: unknown];
 type TabMessage = [typeof REQUEST, Request | [id: number, kind: typeof CANCEL]] | [typeof CLOSE];
@@ -27,20 +28,20 @@ interface Attempt {
 const REQUEST_TIMEOUT_MS = 2000;
 /** Reads, and pushes, which LeaderGuard admits at most once. */
 const IDEMPOTENT_TAG_PATTERN = /^(Get|Export|PushToLeader)/;
-const STREAM_TAG_PATTERN = /Stream|CreateConnection/;
 
 const MAX_POLL_DELAY_MS = 10_000;
 
 const LOCK_CHECK_INTERVAL_MS = 1000;
 const PING_INTERVAL_MS = 500;
 const MAX_UNANSWERED_PING_COUNT = 4;
+const RESTART_TIMEOUT_MS = 30_000;
 /** The pool's IDs start at 0, and it ignores a response with an unknown one. */
 const PING_REQUEST: Request = [-1, START, { _tag: "GetLeaderHead" }, undefined];
 const TERMINATION_LOCK_PREFIX = "livestore-shared-worker-termination-lock-";
 
 const storeIdByWorkerName = new Map<string | undefined, string>();
 
-/** Is called if the leader of the fiber's adapter fails to start, or its shared worker ends. LiveStore would only wait. */
+/** Is called if the leader of the fiber's adapter fails to start, or its shared worker to restart. LiveStore would only wait. */
 export const leaderFailureHandler = FiberRef.unsafeMake<((cause: unknown) => void) | undefined>(undefined);
 
 export function hasSharedWorkers(): boolean {
@@ -52,9 +53,10 @@ export function guardSharedWorker(storeId: string): void {
   if (storeIdByWorkerName.size === 0) {
     globalThis.SharedWorker = new Proxy(SharedWorker, {
       construct(target, parameters: [unknown, WorkerOptions?], newTarget) {
-        const worker: SharedWorker = Reflect.construct(target, parameters, newTarget);
+        const startWorker = (): SharedWorker => Reflect.construct(target, parameters, newTarget);
+        const worker = startWorker();
         const guardedStoreId = storeIdByWorkerName.get(parameters[1]?.name);
-        if (guardedStoreId) guardPort(worker.port, guardedStoreId);
+        if (guardedStoreId) guardPort(worker.port, guardedStoreId, startWorker);
         return worker;
       },
     });
@@ -101,8 +103,13 @@ async function waitForWorkerEnd(
   }
 }
 
-function guardPort(port: MessagePort, storeId: string): void {
-  const post = port.postMessage.bind(port) as (message: TabMessage, transfer?: unknown) => void;
+/** The pool keeps using port, also after the worker of startWorker has replaced the one that has ended. */
+function guardPort(port: MessagePort, storeId: string, startWorker: () => SharedWorker): void {
+  let workerPort = port;
+  const post = (message: TabMessage, transfer?: unknown): void =>
+    Reflect.apply(MessagePort.prototype.postMessage, workerPort, [message, transfer]);
+  /** Is set once this tab has the leader. Each shared worker needs a call. */
+  let connectLeader: (() => void) | undefined;
   const activeAttempts = new Map<number, Attempt>();
   // The shared worker has one namespace for all tabs, so equal IDs would cancel another tab's request.
   let nextId = Math.floor(Math.random() * 2 ** 52);
@@ -136,16 +143,18 @@ function guardPort(port: MessagePort, storeId: string): void {
   const sendPortUpdate = ([poolId, , payload, span]: Request): void => {
     const sendUpdate = (update: PortUpdate, onResult?: Attempt["onResult"]) =>
       sendRequest([poolId, START, update, span], [update.port], REQUEST_TIMEOUT_MS, onResult);
-    const update = payload as PortUpdate;
-    sendUpdate(createProbe(update), (result) =>
-      sendUpdate(adaptPortUpdate(update, result, releaseSignal, onLeaderFailure)),
-    );
+    const relay = new LeaderRelay(payload as PortUpdate, releaseSignal, onLeaderFailure);
+    connectLeader = () => {
+      relay.disconnectWorker();
+      sendUpdate(createProbe(relay.update), (result) => sendUpdate(relay.connectWorker(result)));
+    };
+    connectLeader();
   };
   // A response for a closed port terminates the shared worker.
   const closeIfIdle = (): void => {
     if (!isClosing || activeAttempts.size > 0) return;
     // The last CLOSE ends the worker, and a store that connects meanwhile never gets a response.
-    void isTerminationAwaited(storeId).then((isAwaited) => (isAwaited ? post([CLOSE]) : port.close()));
+    void isTerminationAwaited(storeId).then((isAwaited) => (isAwaited ? post([CLOSE]) : workerPort.close()));
   };
 
   // Without a leader, the shared worker answers only the cancellation of the previous ping.
@@ -153,14 +162,35 @@ function guardPort(port: MessagePort, storeId: string): void {
     for (const attempt of activeAttempts.values()) if (attempt.request === PING_REQUEST) cancelRequest(attempt);
     sendRequest(PING_REQUEST, undefined, REQUEST_TIMEOUT_MS);
   };
-  const watchWorker = async (): Promise<void> => {
-    if (!(await waitForWorkerEnd(port, storeId, sendPing, () => isClosing))) return;
-    const message = "the shared worker has ended, as when its tab crashes; commits may be lost; open the store again";
-    onLeaderFailure?.(new LinealError("storage", message));
+  const reportFailedRestart = (): void => {
+    const message = "the shared worker has ended and does not start again; commits may be lost; open the store again";
+    if (!isClosing) onLeaderFailure?.(new LinealError("storage", message));
+  };
+  /** To the pool, this looks like a change of the leader. See journal/k539-livestore-tab-stalls-after-renderer-crash.md. */
+  const replaceWorker = (): void => {
+    const attempts = [...activeAttempts.values()].filter(({ isCancelled }) => !isCancelled);
+    // A worker that was only paused is joined again, and these requests would block its next leader.
+    for (const attempt of attempts) cancelRequest(attempt);
+    activeAttempts.clear();
+    const [worker, timer] = [startWorker(), setTimeout(reportFailedRestart, RESTART_TIMEOUT_MS)];
+    const deliverMessage = (data: WorkerMessage) => port.dispatchEvent(new MessageEvent("message", { data }));
+    [workerPort, worker.onerror] = [worker.port, reportFailedRestart];
+    workerPort.onmessage = ({ data }) => deliverMessage(data);
+    workerPort.addEventListener("message", () => void watchWorker(timer), { once: true });
+    connectLeader?.();
+    for (const { request } of attempts) {
+      const [poolId, , { _tag }] = request;
+      if (IDEMPOTENT_TAG_PATTERN.test(_tag)) sendRequest(request, undefined, REQUEST_TIMEOUT_MS);
+      else if (_tag !== "UpdateMessagePort") deliverMessage([RESPONSE, [poolId, END]]);
+    }
+  };
+  const watchWorker = async (restartTimer?: ReturnType<typeof setTimeout>): Promise<void> => {
+    clearTimeout(restartTimer);
+    if (await waitForWorkerEnd(port, storeId, sendPing, () => isClosing)) replaceWorker();
   };
 
   // The first message shows that the worker has started.
-  port.addEventListener("message", watchWorker, { once: true });
+  port.addEventListener("message", () => void watchWorker(), { once: true });
   port.postMessage = ([, request]: TabMessage, transfer?: unknown): void => {
     if (request?.[1] === START) {
       if (request[2]._tag === "UpdateMessagePort") sendPortUpdate(request);

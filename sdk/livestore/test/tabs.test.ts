@@ -3,11 +3,11 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import type { Page } from "playwright-core";
 import { build, type InlineConfig, type PreviewServer, preview } from "vite";
 import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { launchChromium, shouldSkipBrowserTests } from "../../client/test/support/browser.js";
 import { launchFirefox } from "../../client/test/support/firefox.js";
-import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { createStoreId, createTexts, events, openDevice, readServerNotes } from "./support/device.js";
 
@@ -55,6 +55,13 @@ async function stealSessionLocks(): Promise<void> {
   for (const { name = "" } of (await navigator.locks.query()).held ?? []) {
     if (name.startsWith("lineal-session-")) await navigator.locks.request(name, { steal: true }, () => {});
   }
+}
+
+async function closeSharedWorker(page: Page, storeId: string): Promise<void> {
+  const session = await page.context().newCDPSession(page);
+  const { targetInfos } = await session.send("Target.getTargets");
+  const worker = targetInfos.find(({ type, title }) => type === "shared_worker" && title.includes(storeId));
+  await session.send("Target.closeTarget", { targetId: worker?.targetId ?? "" });
 }
 
 describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
@@ -392,41 +399,76 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     expect(await reading).toEqual(["a", "b"]);
   });
 
-  test("the other tabs shut down after the shared worker's process crashes, and open again", async () => {
+  test("the other tabs store their commits and keep syncing after the shared worker's process crashes", async () => {
     const storeId = createStoreId();
     const openTab = await launchBrowser(storeId);
-    const [firstPage, ...pages] = [await openTab(), await openTab(), await openTab()];
+    const [firstPage, secondPage, thirdPage] = [await openTab(), await openTab(), await openTab()];
     await firstPage.evaluate(() => tab.commitNotes(["a"]));
     await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a"]);
     // Chromium runs the shared worker in the process of the first tab.
-    const session = await firstPage.context().newCDPSession(firstPage);
-    session.send("Page.crash").catch(() => {});
-    const expected = ["a"];
-    for (const page of pages) {
-      await expect.poll(() => page.evaluate(() => tab.listNotes()).catch(String)).toContain("has been shut down");
-      await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, {}] as const);
-      expected.push(`note${expected.length}`);
-      await page.evaluate((texts) => tab.commitNotes(texts), expected.slice(-1));
-      await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(expected);
-    }
-  });
-
-  expectFailure("K539", "a commit after the shared worker's crash is refused or stored", /commit is lost/, async () => {
-    const storeId = createStoreId();
-    const openTab = await launchBrowser(storeId);
-    const [firstPage, page] = [await openTab(), await openTab()];
-    const listNotes = () => page.evaluate(() => tab.listNotes()).catch(String);
     const crash = firstPage.waitForEvent("crash");
     (await firstPage.context().newCDPSession(firstPage)).send("Page.crash").catch(() => {});
     await crash;
-    await page.evaluate(() => tab.commitImmediately(["a"])).catch(() => {});
-    const notes = await listNotes();
-    if (!Array.isArray(notes) || !notes.includes("a")) return;
-    await expect.poll(listNotes).toContain("has been shut down");
-    await page.evaluate((values) => tab.openStore(...values), [storeId, node.url, {}] as const);
-    await page.evaluate(() => tab.commitNotes(["b"]));
-    await expect.poll(() => readServerNotes(storeId, [node.url])).toContain("b");
-    expect(await readServerNotes(storeId, [node.url]), "the commit is lost").toContain("a");
+    await secondPage.evaluate(() => tab.commitImmediately(["b"]));
+    await thirdPage.evaluate(() => tab.commitImmediately(["c"]));
+    await expect.poll(async () => (await readServerNotes(storeId, [node.url])).sort()).toEqual(["a", "b", "c"]);
+    for (const page of [secondPage, thirdPage, await openTab()])
+      await expect.poll(async () => [...(await page.evaluate(() => tab.listNotes()))].sort()).toEqual(["a", "b", "c"]);
+  });
+
+  test("all tabs keep syncing if only the shared worker ends", async () => {
+    const storeId = createStoreId();
+    const openTab = await launchBrowser(storeId);
+    const [leaderPage, page] = [await openTab(), await openTab()];
+    const expected: string[] = [];
+    for (const round of [1, 2]) {
+      await closeSharedWorker(page, storeId);
+      for (const [index, author] of [leaderPage, page].entries()) {
+        expected.push(`note${round}${index}`);
+        await author.evaluate((texts) => tab.commitImmediately(texts), expected.slice(-1));
+      }
+      await expect.poll(async () => (await readServerNotes(storeId, [node.url])).sort()).toEqual(expected);
+      for (const reader of [leaderPage, page])
+        await expect.poll(async () => [...(await reader.evaluate(() => tab.listNotes()))].sort()).toEqual(expected);
+    }
+  });
+
+  test("a tab that gives up a paused shared worker joins it again", async () => {
+    const storeId = createStoreId();
+    const page = await (await launchBrowser(storeId))();
+    // The worker seems to lack its lock, and gets no request, until the tab starts another.
+    await page.evaluate(async () => {
+      const [{ postMessage }, query] = [MessagePort.prototype, navigator.locks.query];
+      navigator.locks.query = async () => ({});
+      MessagePort.prototype.postMessage = function (this: MessagePort, ...parameters: unknown[]) {
+        const [, request] = Array.isArray(parameters[0]) ? parameters[0] : [];
+        if (request?.[2]?._tag !== "GetLeaderHead") Reflect.apply(postMessage, this, parameters);
+      };
+      await new Promise<void>((resolve) => {
+        Reflect.construct = new Proxy(Reflect.construct, {
+          apply(construct, _, parameters) {
+            if (parameters[0].name === "SharedWorker") resolve();
+            return Reflect.apply(construct, Reflect, parameters);
+          },
+        });
+      });
+      [MessagePort.prototype.postMessage, navigator.locks.query] = [postMessage, query];
+    });
+    await page.evaluate(() => tab.commitNotes(["a"]));
+    await expect.poll(() => readServerNotes(storeId, [node.url])).toEqual(["a"]);
+  });
+
+  test("a tab shuts down if its shared worker ends and cannot start again", async () => {
+    const storeId = createStoreId();
+    const page = await (await launchBrowser(storeId))();
+    await page.evaluate(() => {
+      Reflect.construct = new Proxy(Reflect.construct, {
+        apply: (construct, _, [target, parameters, newTarget = target]) =>
+          construct(target, target.name === "SharedWorker" ? ["/absent.js"] : parameters, newTarget),
+      });
+    });
+    await closeSharedWorker(page, storeId);
+    await expect.poll(() => page.evaluate(() => tab.listNotes()).catch(String)).toContain("has been shut down");
   });
 
   test("a tab stays open after the shared worker of another build has taken the termination lock", async () => {
@@ -445,7 +487,7 @@ describe.skipIf(shouldSkipBrowserTests())("tabs", () => {
     await expect.poll(readHolderId).not.toBe(holderId);
     await otherPage.close();
     await expect.poll(readHolderId).toBeUndefined();
-    // The tab shuts down after 5 checks without a response.
+    // The tab gives the worker up after 5 checks without a response.
     await page.evaluate(async () => {
       const query = navigator.locks.query.bind(navigator.locks);
       let queryCount = 0;
