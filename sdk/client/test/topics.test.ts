@@ -22,7 +22,9 @@ import { createSocket } from "../src/transport/socket-node.js";
 import { describeBrowsers } from "./support/browser-fixture.js";
 import { createTemporaryPath, openDevice, readServerLog, shareNode, startOwnNode } from "./support/fixture.js";
 import { collect, type Events, jobsApp, listEvents, readThrough, type Values } from "./support/jobs.js";
+import { expectFailure } from "./support/known-bug.js";
 import { createStoreId, LINEAL_PATH, mintToken, REPOSITORY_DIRECTORY, TestNode } from "./support/server.js";
+import { syncStore, waitForOutcomes } from "./support/tab-state.js";
 
 type JobStore = Store<Events, Values>;
 
@@ -473,4 +475,59 @@ describeBrowsers(({ loadPage }) => {
         .poll(() => page.evaluate(() => tab.store.getRetainedEvents().map(({ seq }) => seq)))
         .toEqual([2, 3, 5, 7]);
   });
+
+  /** Returns a tab that has checked a commit before the owner has switched to no topics, and stored it afterwards. */
+  async function commitDuringSwitch(conflictKeys: string[] | null) {
+    const [storeId, { url }, owner, follower] = [createStoreId(), getNode(), await loadPage(), await loadPage()];
+    await openDispatcher(storeId, url);
+    for (const page of [owner, follower]) {
+      await page.evaluate((parameters) => tab.open(...parameters), [storeId, url] as const);
+      await syncStore(page);
+    }
+    await follower.evaluate((keys) => {
+      // This delays the tab's next transactions, as a long task would.
+      const { prototype } = IDBTransaction;
+      const property = Object.getOwnPropertyDescriptor(prototype, "oncomplete") as PropertyDescriptor;
+      const resumed = new Promise((resolve) => addEventListener("resume-storage", resolve));
+      Object.defineProperty(prototype, "oncomplete", {
+        set(listener) {
+          property.set?.call(this, () => resumed.then(listener));
+        },
+      });
+      void tab.commitEach([{ type: "note", data: { index: 7 }, conflictKeys: keys }]);
+    }, conflictKeys);
+    await owner.evaluate(() => tab.store.setTopics([]).then(() => tab.store.waitForTopics()));
+    await owner.evaluate(() => tab.store.goOffline());
+    await follower.evaluate(() => dispatchEvent(new Event("resume-storage")));
+    await expect
+      .poll(() => follower.evaluate(() => [tab.receipts.length, tab.store.getStatus().topics]))
+      .toEqual([1, []]);
+    return follower;
+  }
+
+  test("a commit with a key that another tab's switch has just removed is confirmed", async () => {
+    const page = await commitDuringSwitch(["job/1"]);
+    await syncStore(page);
+    expect(await waitForOutcomes(page)).toEqual(["confirmed 7"]);
+  });
+
+  test("a whole-store commit that another tab's switch has passed is refused and kept", async () => {
+    const page = await commitDuringSwitch(null);
+    await syncStore(page);
+    expect(await waitForOutcomes(page)).toEqual([expect.stringMatching(/^refused .* whole store/)]);
+    await expect.poll(() => page.evaluate(() => tab.store.getUnresolvedEvents().length)).toBe(1);
+  });
+
+  expectFailure(
+    "K672",
+    "a commit that another tab's switch has passed is in the view",
+    /the commit is missing/,
+    async () => {
+      const page = await commitDuringSwitch(["job/1"]);
+      expect(
+        await page.evaluate(() => tab.store.query((view) => view.get("note/7"))),
+        "the commit is missing",
+      ).toBeDefined();
+    },
+  );
 });
