@@ -75,7 +75,7 @@ export class OwnBackfill {
     signal.addEventListener("abort", insertEvents);
     try {
       // An atomic commit may span several pages.
-      while (isCurrent()) {
+      while (isCurrent() && this.#isNeeded) {
         const [records, startSeq] = await remote.readClientPage(clientIds, seq, minUnreadSeq, signal);
         if (startSeq >= seq) throw new LinealError("corrupt", `the page before seq ${seq} ends at seq ${startSeq}`);
         await remote.verifyCursor(cursor, signal);
