@@ -62,7 +62,8 @@ func TestBackupDoesNotWaitForEachReplicaOfAHangingArchive(t *testing.T) {
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.NoError(t, json.NewDecoder(response.Body).Decode(&source))
-	_, err = f.Node(0).Backend.ReadBackupPage(t.Context(), &backupwire.PageRequest{ClusterId: source.ClusterID, Partition: placement.FindPartition("crew", source.PartitionCount)})
+	// A follower that lags would pass the read to the other replicas.
+	_, err = f.Node(f.FindLeader("crew")).Backend.ReadBackupPage(t.Context(), &backupwire.PageRequest{ClusterId: source.ClusterID, Partition: placement.FindPartition("crew", source.PartitionCount)})
 	require.ErrorIs(t, err, storage.ErrArchiveUnavailable)
 	assert.NotContains(t, err.Error(), "\n", "the error has the timeouts of the other replicas")
 }

@@ -210,10 +210,18 @@ func TestOneTokensReadersLeaveRoomForOtherTenants(t *testing.T) {
 			freeSize, _ := account.GetStats()
 			account.AddFixedUse("test", freeSize-24<<20)
 			token := mintToken(t, authConfig, time.Hour, auth.Permissions{Rules: []auth.Rule{{Right: auth.Read, StorePrefix: new("tenant/")}}})
-			f.openStalledRequests(requestCount, func(index int) string {
+			formatRequest := func(index int) string {
 				return fmt.Sprintf("GET "+pathFormat+" HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n", index, token)
+			}
+			f.openStalledRequests(requestCount, formatRequest)
+			nextIndex := requestCount
+			f.waitForMetric(`lineal_memory_refusals_total{use="connections"}`, func(count int) bool {
+				if count == 0 { // A busy node closes some sockets before it has read their requests.
+					f.openStalledRequests(1, func(int) string { return formatRequest(nextIndex) })
+					nextIndex++
+				}
+				return count > 0
 			})
-			f.waitForMetric(`lineal_memory_refusals_total{use="connections"}`, func(count int) bool { return count > 0 })
 			// Sockets hold memory too until their requests have been read.
 			f.waitForMetric(`lineal_memory_reserved_bytes{use="idle_sockets"}`, func(size int) bool { return size < 64<<10 })
 
