@@ -12,4 +12,6 @@ Status: fixed
 
 **Cost.** A node that is down postpones those purges until it returns or is removed, and the status says so. After a loss to such an old copy, a push that precedes the partition's first upload keeps the store open with unreadable old events.
 
+**Why the early push has no fix.** Only the archive knows of the deletion. Refusing the push means that pushes wait for the archive after an accepted loss, also in its outage. Deleting the store afterwards destroys an acknowledged event without a copy, which the archive cannot take after the gap. The unreadable events are ones that an operator has deleted, and the status names the store.
+
 **Test.** `TestPurgeWaitsForEveryReplica` and `TestLostDeletionOfPurgedEventsIsRepeated`. `TestKnownBugStoreWithPurgedEventsIsDeletedDespiteAnEarlyPush` shows the early push, and is expected to fail.

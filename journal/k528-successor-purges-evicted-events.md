@@ -12,4 +12,6 @@ Status: fixed
 
 **Cost.** Those stores stay in the archive until a grace period after the former cluster has stopped. One that is stopped for longer, or runs 0.4.0, has no protection. A node with evicted events reads one more object in each interval.
 
+**Why the stopped cluster has no fix.** A cluster that stopped before the takeover leaves the same objects as one that was destroyed, and sends nothing. A successor must therefore treat both alike. Keeping the stores breaks the promised purge after every disaster, which is the usual takeover, and purging them costs the stopped cluster only stores that an operator has deleted a grace period earlier.
+
 **Test.** `TestFormerOwnerKeepsItsEvictedEventsWhileItRuns`. `TestKnownBugStoppedFormerOwnerKeepsItsEvictedEvents` shows the stopped cluster, and is expected to fail.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A partial restore and `verify` merge the readable indexes. A store ends at its first missing event, and still gets its later tombstones. The heads of a lost index come from its condensed run, if it has one, so that deleted stores stay deleted.
 
-**Not recovered.** Packs that only a lost index or manifest lists. They have no timelines or deletions, so a scan could bring deleted stores back.
+**Not recovered.** Packs that only a lost index lists. They have no timelines or deletions, so a scan could bring deleted stores back. A lost manifest is [rebuilt](k666-lost-manifest-loses-deletions.md).
 
 **Cost.** None for an intact archive.
 

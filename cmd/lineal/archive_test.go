@@ -20,7 +20,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/core/sequencer"
 	"github.com/wistera/lineal/internal/harness/testbucket"
@@ -434,8 +433,7 @@ func TestPartialRestoreWarnsOfLostDeletions(t *testing.T) {
 	target.requireFailure("store_deleted", "", "export", "secret")
 }
 
-func TestKnownBugPartialRestoreKeepsADeletionWhoseManifestIsLost(t *testing.T) {
-	knownbug.ExpectFailure(t, "K666", "An error is expected but got nil")
+func TestPartialRestoreKeepsADeletionWhoseManifestIsLost(t *testing.T) {
 	target, directory := startAfterObjectLoss(t, "manifest")
 	target.mustRun("", "restore", directory, "--allow-partial")
 	target.requireFailure("store_deleted", "", "push", "secret", "--type=a", "--data=2")

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -259,20 +260,27 @@ func (b *runBuilder) writePack(name string) {
 	b.packStoreCount, b.writtenPackCount = 0, b.writtenPackCount+1
 }
 
-// finishRun writes the last pack.
-func (b *runBuilder) finishRun() (*backupwire.Run, error) {
+// finishRun writes the last pack. It completes origin.Run, which may be nil. A condensed run has no origin.
+func (b *runBuilder) finishRun(origin *backupwire.RunOrigin) (*backupwire.Run, error) {
 	pack := b.getOpenPack()
 	pack.Size = uint64(len(b.buffer))
-	run := &backupwire.Run{IndexPack: pack.Name, IndexOffset: pack.Size}
+	run := cmp.Or(origin.GetRun(), &backupwire.Run{})
+	run.IndexOffset = pack.Size
 	run.HeadsChecksum = b.appendMessage(&b.heads)
 	run.HeadsSize = uint64(len(b.buffer)) - run.IndexOffset
-	run.ExtentsChecksum = b.appendMessage(&b.extents)
-	run.ExtentsSize = uint64(len(b.buffer)) - run.IndexOffset - run.HeadsSize
-	run.RewriteSize = run.HeadsSize + run.ExtentsSize
+	b.appendMessage(&b.extents)
+	run.RewriteSize = uint64(len(b.buffer)) - run.IndexOffset
 	for _, listed := range b.heads.Packs {
 		if !listed.GetIsFinal() {
 			run.RewriteSize += listed.GetSize()
 		}
+	}
+	if origin != nil && b.err == nil {
+		origin.Run = run
+		b.buffer, b.err = appendTrailer(b.buffer, origin)
+	}
+	if b.err == nil {
+		completeRun(run, pack.Name, b.buffer)
 	}
 	b.writePack(pack.Name)
 	b.releaseBuffer()

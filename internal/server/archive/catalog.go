@@ -129,11 +129,11 @@ type catalog struct {
 	prefetched map[string][]byte
 	// problems holds the damage that readIntactCatalog has skipped.
 	problems []error
-	// lacksHeads means that the heads of a run are lost, so a store may have an outdated one.
+	// lacksHeads means that the manifest or the heads of a run are lost, so a store may have an outdated one.
 	lacksHeads bool
 }
 
-// MayLackDeletions reports whether OpenPartialReader has skipped the heads of a run.
+// MayLackDeletions reports whether OpenPartialReader has skipped the manifest or the heads of a run.
 func (r *Reader) MayLackDeletions() bool { return r.stored.lacksHeads }
 
 func (c *catalog) listStoreIDs() []string { return slices.Sorted(maps.Keys(c.heads)) }
@@ -186,6 +186,7 @@ func (p partitionObjects) readIndex(ctx context.Context, run *backupwire.Run, ne
 	if err := p.decodeMessage(key, data[run.GetHeadsSize():], run.GetExtentsChecksum(), &index.extents); err != nil {
 		return err
 	}
+	index.extents.Trailer = nil
 	for _, listed := range index.extents.GetExtents() {
 		if listed.GetStoreIndex() >= uint64(len(index.heads.GetStores())) || listed.GetPackIndex() >= uint64(len(index.heads.GetPacks())) {
 			return newDamageError(p.bucket, key, fmt.Errorf("an extent has store %d and pack %d", listed.GetStoreIndex(), listed.GetPackIndex()))

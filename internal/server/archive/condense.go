@@ -120,7 +120,7 @@ func (w *writer) condenseRuns(ctx context.Context, runs []*backupwire.Run, build
 		}
 		builder.endStore(stored.heads[storeID])
 	}
-	return builder.finishRun()
+	return builder.finishRun(nil)
 }
 
 // addCondensedRun returns the condensed form of runs, and lists its packs in outer. endBuild must follow the change of the manifest.

@@ -60,7 +60,7 @@ func (c *PartitionCopy) Finish() (size uint64, _ error) {
 	if len(c.builder.heads.Stores) == 0 {
 		return 0, nil
 	}
-	run, err := c.builder.finishRun()
+	run, err := c.builder.finishRun(&backupwire.RunOrigin{CompleteTimeMs: c.startTime.UnixMilli()})
 	if err == nil {
 		manifest := &backupwire.Manifest{ClusterId: c.clusterID, Partition: c.builder.partition, CompleteTimeMs: c.startTime.UnixMilli(), Runs: []*backupwire.Run{run}}
 		_, err = c.builder.replaceManifest(c.builder.ctx, manifest, "")

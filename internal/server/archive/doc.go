@@ -25,7 +25,7 @@
 //	hold.json                   Written by a former owner that has evicted events (hold.go)
 //	partitions/NNNNN/manifest   The partition's runs
 //	partitions/NNNNN/packs/...  Up to about 8 MiB: extents of about 1 MiB of one store, each with a CRC-32C, and a
-//	                            run's index
+//	                            run's index, which ends with a copy of the manifest's runs (origin.go)
 //
 // A repack merges runs by store. It also writes a condensed run, with the blocks' headers and index entries instead
 // of the events, from which a takeover starts.

@@ -351,6 +351,7 @@ func (w *world) checkInvariants(objects *objectMap) {
 			assert.NoError(w.t, err)
 		}
 	}
+	w.checkRebuiltManifest(objects, reader.manifest)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for key, previous := range w.archived {

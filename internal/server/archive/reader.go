@@ -57,7 +57,7 @@ func OpenReader(ctx context.Context, bucket objectstore.Bucket, partition uint64
 	return reader, reader.reloadCatalog(ctx, nil)
 }
 
-// OpenPartialReader is OpenReader that skips the runs without a readable index, which ListProblems names.
+// OpenPartialReader is OpenReader that rebuilds a lost manifest and skips the runs without a readable index, which ListProblems names.
 // A read that fails at damage has passed all intact events before it, and all intact tombstones.
 func OpenPartialReader(ctx context.Context, bucket objectstore.Bucket, partition uint64, isPlanned func(storeID string) bool) (*Reader, error) {
 	reader := &Reader{partitionObjects: partitionObjects{bucket, partition}, isPlanned: isPlanned, skipsDamage: true}
@@ -78,9 +78,14 @@ func (r *Reader) ListProblems() []error { return r.stored.problems }
 // reloadCatalog returns missingErr if no repack explains it.
 func (r *Reader) reloadCatalog(ctx context.Context, missingErr error) error {
 	for previous := r.manifest; ; {
-		manifest, _, err := r.readManifest(ctx)
-		if err != nil {
-			return err
+		manifest, _, manifestErr := r.readManifest(ctx)
+		var err error
+		if r.skipsDamage && IsDamage(manifestErr) {
+			if manifest, err = r.rebuildManifest(ctx); manifest == nil {
+				return cmp.Or(err, manifestErr)
+			}
+		} else if manifestErr != nil {
+			return manifestErr
 		}
 		if runs := manifest.GetRuns(); missingErr != nil && len(runs) >= len(previous.GetRuns()) &&
 			slices.EqualFunc(previous.GetRuns(), runs[:len(previous.GetRuns())], func(a, b *backupwire.Run) bool { return a.GetIndexPack() == b.GetIndexPack() }) {
@@ -97,6 +102,9 @@ func (r *Reader) reloadCatalog(ctx context.Context, missingErr error) error {
 			continue
 		} else if err != nil {
 			return err
+		}
+		if manifestErr != nil {
+			stored.problems, stored.lacksHeads = append(stored.problems, manifestErr), true
 		}
 		r.manifest, r.stored, r.extents = manifest, stored, r.newExtentReader(stored)
 		for storeID, extents := range stored.extents {

@@ -60,14 +60,16 @@ func (w *writer) repackRuns(ctx context.Context) error {
 		return err
 	}
 	builder.chargeWork()
-	run, err := builder.finishRun()
+	run, err := builder.finishRun(&backupwire.RunOrigin{
+		Run:         &backupwire.Run{Condensed: condensed, LastUploadPack: getLastUpload(runs[len(runs)-1])},
+		EarlierRuns: manifest.GetRuns()[:firstIndex], CompleteTimeMs: manifest.GetCompleteTimeMs(),
+	})
 	if err == nil {
 		err = w.verifyRepack(ctx, source, run)
 	}
 	if err != nil {
 		return err
 	}
-	run.Condensed = condensed
 	// Uploads only append, so the runs still have their indexes.
 	err = w.changeManifest(ctx, func(next *backupwire.Manifest) {
 		next.Runs, w.packs[run.GetIndexPack()] = slices.Replace(next.Runs, firstIndex, firstIndex+len(runs), run), builder.heads.Packs

@@ -102,7 +102,8 @@ func (w *writer) uploadChanges(ctx context.Context, startTime time.Time, deletin
 func (u *upload) commitRun() (err error) {
 	var run *backupwire.Run
 	if len(u.builder.heads.Stores) > 0 {
-		if run, err = u.builder.finishRun(); err != nil {
+		manifest, _ := u.getManifest()
+		if run, err = u.builder.finishRun(&backupwire.RunOrigin{EarlierRuns: manifest.GetRuns(), CompleteTimeMs: manifest.GetCompleteTimeMs()}); err != nil {
 			return err
 		}
 		run.HasPurge = u.hasPurge

@@ -278,9 +278,11 @@ type Run struct {
 	// A repack also writes the current timelines with summaries instead of blocks. The outer run lists those packs too.
 	Condensed *Run `protobuf:"bytes,9,opt,name=condensed,proto3" json:"condensed,omitempty"`
 	// An upload's heads that delete an open store. This copy outlasts the loss of the index, as condensed does for a repack.
-	Deletions     []*StoreHead `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deletions []*StoreHead `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// For a repack: the index pack of the latest upload that it includes.
+	LastUploadPack string `protobuf:"bytes,11,opt,name=last_upload_pack,json=lastUploadPack,proto3" json:"last_upload_pack,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -381,6 +383,13 @@ func (x *Run) GetDeletions() []*StoreHead {
 		return x.Deletions
 	}
 	return nil
+}
+
+func (x *Run) GetLastUploadPack() string {
+	if x != nil {
+		return x.LastUploadPack
+	}
+	return ""
 }
 
 type RunHeads struct {
@@ -902,8 +911,10 @@ func (x *RestorePoint) GetWholeSeq() uint64 {
 }
 
 type RunExtents struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Extents       []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Extents []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
+	// The end of the pack: a RunOrigin, its size, and the CRC-32C of the index up to there. Each number has 4 bytes.
+	Trailer       []byte `protobuf:"bytes,2,opt,name=trailer,proto3" json:"trailer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +956,76 @@ func (x *RunExtents) GetExtents() []*Extent {
 	return nil
 }
 
+func (x *RunExtents) GetTrailer() []byte {
+	if x != nil {
+		return x.Trailer
+	}
+	return nil
+}
+
+// What the manifest says about a run, for a partial restore that lacks the manifest.
+type RunOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It lacks its own index pack, and the size and the checksum of the extents, which cover this message.
+	Run         *Run   `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	EarlierRuns []*Run `protobuf:"bytes,2,rep,name=earlier_runs,json=earlierRuns,proto3" json:"earlier_runs,omitempty"`
+	// The runs hold everything that was acknowledged before this time, and maybe more.
+	CompleteTimeMs int64 `protobuf:"varint,3,opt,name=complete_time_ms,json=completeTimeMs,proto3" json:"complete_time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RunOrigin) Reset() {
+	*x = RunOrigin{}
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunOrigin) ProtoMessage() {}
+
+func (x *RunOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunOrigin.ProtoReflect.Descriptor instead.
+func (*RunOrigin) Descriptor() ([]byte, []int) {
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RunOrigin) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *RunOrigin) GetEarlierRuns() []*Run {
+	if x != nil {
+		return x.EarlierRuns
+	}
+	return nil
+}
+
+func (x *RunOrigin) GetCompleteTimeMs() int64 {
+	if x != nil {
+		return x.CompleteTimeMs
+	}
+	return 0
+}
+
 // A range of a pack with one Fragment, which has either blocks, a summary or tombstones.
 type Extent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -963,7 +1044,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[9]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1056,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_lineal_backup_v1_archive_proto_msgTypes[9]
+	mi := &file_lineal_backup_v1_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1069,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{9}
+	return file_lineal_backup_v1_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Extent) GetStoreIndex() uint64 {
@@ -1073,7 +1154,7 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\fstart_age_ms\x18\x03 \x01(\x03R\n" +
 	"startAgeMs\x12\x1c\n" +
 	"\n" +
-	"end_age_ms\x18\x04 \x01(\x03R\bendAgeMs\"\x8b\x03\n" +
+	"end_age_ms\x18\x04 \x01(\x03R\bendAgeMs\"\xb5\x03\n" +
 	"\x03Run\x12\x1d\n" +
 	"\n" +
 	"index_pack\x18\x01 \x01(\tR\tindexPack\x12!\n" +
@@ -1087,7 +1168,8 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\thas_purge\x18\b \x01(\bR\bhasPurge\x123\n" +
 	"\tcondensed\x18\t \x01(\v2\x15.lineal.backup.v1.RunR\tcondensed\x129\n" +
 	"\tdeletions\x18\n" +
-	" \x03(\v2\x1b.lineal.backup.v1.StoreHeadR\tdeletions\"m\n" +
+	" \x03(\v2\x1b.lineal.backup.v1.StoreHeadR\tdeletions\x12(\n" +
+	"\x10last_upload_pack\x18\v \x01(\tR\x0elastUploadPack\"m\n" +
 	"\bRunHeads\x12,\n" +
 	"\x05packs\x18\x01 \x03(\v2\x16.lineal.backup.v1.PackR\x05packs\x123\n" +
 	"\x06stores\x18\x02 \x03(\v2\x1b.lineal.backup.v1.StoreHeadR\x06stores\"I\n" +
@@ -1140,10 +1222,15 @@ const file_lineal_backup_v1_archive_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12'\n" +
 	"\x0ftombstone_count\x18\x04 \x01(\x04R\x0etombstoneCount\x12)\n" +
 	"\x10store_generation\x18\x05 \x01(\x06R\x0fstoreGeneration\x12\x1b\n" +
-	"\twhole_seq\x18\x06 \x01(\x04R\bwholeSeq\"@\n" +
+	"\twhole_seq\x18\x06 \x01(\x04R\bwholeSeq\"Z\n" +
 	"\n" +
 	"RunExtents\x122\n" +
-	"\aextents\x18\x01 \x03(\v2\x18.lineal.backup.v1.ExtentR\aextents\"\xc5\x01\n" +
+	"\aextents\x18\x01 \x03(\v2\x18.lineal.backup.v1.ExtentR\aextents\x12\x18\n" +
+	"\atrailer\x18\x02 \x01(\fR\atrailer\"\x98\x01\n" +
+	"\tRunOrigin\x12'\n" +
+	"\x03run\x18\x01 \x01(\v2\x15.lineal.backup.v1.RunR\x03run\x128\n" +
+	"\fearlier_runs\x18\x02 \x03(\v2\x15.lineal.backup.v1.RunR\vearlierRuns\x12(\n" +
+	"\x10complete_time_ms\x18\x03 \x01(\x03R\x0ecompleteTimeMs\"\xc5\x01\n" +
 	"\x06Extent\x12\x1f\n" +
 	"\vstore_index\x18\x01 \x01(\x04R\n" +
 	"storeIndex\x12\x1d\n" +
@@ -1167,7 +1254,7 @@ func file_lineal_backup_v1_archive_proto_rawDescGZIP() []byte {
 	return file_lineal_backup_v1_archive_proto_rawDescData
 }
 
-var file_lineal_backup_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_lineal_backup_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_lineal_backup_v1_archive_proto_goTypes = []any{
 	(*Manifest)(nil),     // 0: lineal.backup.v1.Manifest
 	(*ObservedHold)(nil), // 1: lineal.backup.v1.ObservedHold
@@ -1178,23 +1265,26 @@ var file_lineal_backup_v1_archive_proto_goTypes = []any{
 	(*Fork)(nil),         // 6: lineal.backup.v1.Fork
 	(*RestorePoint)(nil), // 7: lineal.backup.v1.RestorePoint
 	(*RunExtents)(nil),   // 8: lineal.backup.v1.RunExtents
-	(*Extent)(nil),       // 9: lineal.backup.v1.Extent
+	(*RunOrigin)(nil),    // 9: lineal.backup.v1.RunOrigin
+	(*Extent)(nil),       // 10: lineal.backup.v1.Extent
 }
 var file_lineal_backup_v1_archive_proto_depIdxs = []int32{
-	2, // 0: lineal.backup.v1.Manifest.runs:type_name -> lineal.backup.v1.Run
-	1, // 1: lineal.backup.v1.Manifest.hold:type_name -> lineal.backup.v1.ObservedHold
-	2, // 2: lineal.backup.v1.Run.condensed:type_name -> lineal.backup.v1.Run
-	5, // 3: lineal.backup.v1.Run.deletions:type_name -> lineal.backup.v1.StoreHead
-	4, // 4: lineal.backup.v1.RunHeads.packs:type_name -> lineal.backup.v1.Pack
-	5, // 5: lineal.backup.v1.RunHeads.stores:type_name -> lineal.backup.v1.StoreHead
-	7, // 6: lineal.backup.v1.StoreHead.restore_point:type_name -> lineal.backup.v1.RestorePoint
-	6, // 7: lineal.backup.v1.StoreHead.forks:type_name -> lineal.backup.v1.Fork
-	9, // 8: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: lineal.backup.v1.Manifest.runs:type_name -> lineal.backup.v1.Run
+	1,  // 1: lineal.backup.v1.Manifest.hold:type_name -> lineal.backup.v1.ObservedHold
+	2,  // 2: lineal.backup.v1.Run.condensed:type_name -> lineal.backup.v1.Run
+	5,  // 3: lineal.backup.v1.Run.deletions:type_name -> lineal.backup.v1.StoreHead
+	4,  // 4: lineal.backup.v1.RunHeads.packs:type_name -> lineal.backup.v1.Pack
+	5,  // 5: lineal.backup.v1.RunHeads.stores:type_name -> lineal.backup.v1.StoreHead
+	7,  // 6: lineal.backup.v1.StoreHead.restore_point:type_name -> lineal.backup.v1.RestorePoint
+	6,  // 7: lineal.backup.v1.StoreHead.forks:type_name -> lineal.backup.v1.Fork
+	10, // 8: lineal.backup.v1.RunExtents.extents:type_name -> lineal.backup.v1.Extent
+	2,  // 9: lineal.backup.v1.RunOrigin.run:type_name -> lineal.backup.v1.Run
+	2,  // 10: lineal.backup.v1.RunOrigin.earlier_runs:type_name -> lineal.backup.v1.Run
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_lineal_backup_v1_archive_proto_init() }
@@ -1209,7 +1299,7 @@ func file_lineal_backup_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lineal_backup_v1_archive_proto_rawDesc), len(file_lineal_backup_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
