@@ -14,6 +14,8 @@ Status: partly fixed
 
 **Not covered.** A deleted or damaged earlier segment is found only by a start before its release, which follows within 30 s. The [scan](k334-scan-misses-cached-block.md) finds a deleted table.
 
+No check can close that window. A crash can follow the damage at once, and a read gets the page cache, not the damaged medium. A check every 5 s would shorten it for overwritten files only, and would read each segment about three times, so it was not built. The start refuses the damaged log, and the replica is rebuilt from the others.
+
 **Test.** `TestSyncFailsIfARestartWouldNotFindTheLog`, `TestIdleEngineFailsWithoutItsDirectory` and `TestFlushIsRetriedOnlyAfterATransientError`. No test mounts a file system. The script held with and without its control, and is deleted.
 
 **Cost.** One `stat` for each sync.

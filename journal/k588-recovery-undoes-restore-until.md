@@ -20,6 +20,8 @@ Status: partly fixed
 
 **Limits.** The restore knows only the events of its source, so those after a backup, or lost by `--without-copy`, still return. The annotations alone start no new timeline, so that the operator can choose a later time without `--timeline`. The archive [adds them to the old timeline](restore-point.md).
 
+The server alone cannot close that gap. The deletion has erased those events' IDs, the source lacks them, and a recovery pushes them like any pending event. A fix needs the first option, in which the device learns the cut.
+
 **Test.** `TestRecoveryKeepsRemovedEventsUnresolved`.
 
 **Expected failure.** `TestKnownBugRecoveryCommitsRemovedEventsThatTheBackupLacks` shows the events after a backup.

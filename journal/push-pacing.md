@@ -35,10 +35,13 @@ A simulation of a shared link in virtual time, with up to 16 partitions, showed 
 - Packs of 8 MiB on a slow link end too rarely to tell progress from an outage. A pack now ends after about 1.5 s, or eight times the latency.
 - The first of 16 concurrent writes showed a sixteenth of the link, and limited pushes after an outage. The estimate now considers the average concurrency.
 - Repacks took half of the link. They now wait while pushes do, until a partition has 64 runs.
+- With 256 partitions and every fifth request 300 ms late, tiny uploads lowered the estimate, and 3% of a burst were refused. Writes with less than 256 KiB in transit no longer count. An early upload at half of the node's budget gained nothing more, and was removed.
 - Spacing the first small uploads of the partitions by 250 ms helped one layout and harmed two. It was removed.
 
 The real processes showed one more. An idle partition's upload recomputed the rate from the backlog that the outage had grown, which halved it to 1.1 MB/s. Only a stored pack may lower it now.
 
 ## What remains
 
-Until a request has ended, a slow bucket looks like one that is down, so no design that lets an outage delay nothing can limit the pushes of that time. The first upload therefore starts after 1 MiB. In the simulation, with 4 MiB/s, a sudden load of 6 times the bandwidth lost at most 25 s. One of 20 times lost 21 s in one partition, and up to about 90 s in 16, for two minutes. When the bandwidth of a saturated link fell to a quarter, the loss rose to 55 to 85 s for as long.
+Until a request has ended, a slow bucket looks like one that is down, so no design that lets an outage delay nothing can limit the pushes of that time. The first upload therefore starts after 1 MiB. In the simulation, with 4 MiB/s, a sudden load of 6 times the bandwidth lost at most 26 s. One of 20 times lost 21 s in one partition, and up to about 90 s in 16, for two minutes. When the bandwidth of a saturated link fell to a quarter, the loss rose to 55 to 85 s for as long.
+
+The opposite error remains too. If every fifth request of a fast bucket was 3 s late, up to 17% of the pushes in bursts of 10 to 80 MiB were refused at first. Without bursts it was at most 0.2%.

@@ -32,10 +32,15 @@ type sharedLink struct {
 	fakeBucket
 	byteRate atomic.Int64
 	isDown   atomic.Bool
-	turn     chan struct{}
+	// Every fifth write takes jitter longer.
+	jitter, writeCount atomic.Int64
+	turn               chan struct{}
 }
 
 func (l *sharedLink) Put(ctx context.Context, key string, data []byte) error {
+	if l.writeCount.Add(1)%5 == 0 {
+		time.Sleep(time.Duration(l.jitter.Load()))
+	}
 	for chunk := range slices.Chunk(data, 512) {
 		l.turn <- struct{}{}
 		for l.isDown.Load() && ctx.Err() == nil {
@@ -184,6 +189,22 @@ func TestUploadsThatKeepUpRefuseNoPush(t *testing.T) {
 	runWithEachLayout(t, func(t *testing.T, n *pacedNode) {
 		assert.Zero(t, n.offerLoad(linkRate/16, time.Minute).refusalCount)
 		assert.Zero(t, n.offerLoad(linkRate/2, time.Minute).refusalCount)
+	})
+}
+
+func TestDelayedSmallUploadsLimitNoBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const partitionCount, burstStoreCount, burstEventCount, burstPeriod = 256, 8, 40, 160
+		n := startPacedNode(t, partitionCount, partitionCount-1)
+		n.link.byteRate.Store(100 * linkRate)
+		n.link.jitter.Store(int64(300 * time.Millisecond))
+		for step := range 8 * partitionCount {
+			time.Sleep(DefaultInterval / partitionCount)
+			require.True(t, n.pushEvent(n.stores[step%partitionCount], 1))
+			for index := 0; index < burstStoreCount*burstEventCount && step%burstPeriod == 0; index++ {
+				require.True(t, n.pushEvent(n.stores[index%burstStoreCount], 1<<10), "step %d", step)
+			}
+		}
 	})
 }
 

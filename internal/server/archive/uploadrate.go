@@ -50,7 +50,10 @@ type rateEstimator struct {
 
 // addSample gets the average number of writes that have shared the link with sample, including itself.
 func (e *rateEstimator) addSample(sample writeSample, concurrency float64) {
-	if sample.getRate() > disproofFactor*e.rate {
+	if concurrency*float64(sample.size) < float64(e.minSize)/4 {
+		// Its duration shows only the latency.
+		return
+	} else if sample.getRate() > disproofFactor*e.rate {
 		e.samples = nil
 	}
 	e.samples = append(e.samples[max(len(e.samples)+1-e.maxSampleCount, 0):], sample)
