@@ -71,6 +71,7 @@ type device struct {
 	retryTime               time.Duration
 	busyTime                time.Duration // when its CPU is free again
 	wakeTime                time.Time
+	generatorState
 }
 
 func newDevice(m *model, index int) *device {
@@ -159,6 +160,9 @@ func (d *device) send(message *wire.ClientMessage) {
 	m := d.model
 	// About half of the queue differs from the previous replay.
 	d.spendCPU(len(d.snapshot.queue) / 2)
+	if m.options.GeneratorCores > 0 {
+		d.spendReplayTime(message.GetPush() != nil)
+	}
 	connection, term := d.origin, d.snapshot.term
 	m.schedule(d.busyTime, func() {
 		d.transmit(&d.up, directMessageSize+proto.Size(message)/uploadCompressionRatio, func() {
@@ -185,6 +189,7 @@ func (d *device) deliver(messages []*wire.ServerMessage, size int) {
 		// A new leader's revision jumps from 0 to above the previous leader's.
 		changeCount := min(int(delivered.revision-min(d.snapshot.revision, delivered.revision)), len(delivered.queue))
 		defer d.spendCPU(changeCount + int(delivered.headSeq-d.snapshot.headSeq))
+		d.inputCost += time.Duration(delivered.headSeq-d.snapshot.headSeq) * deliveryCost
 		d.snapshot, d.isInStep = delivered, true
 		for _, message := range messages {
 			if offer := message.GetOffer(); offer.GetChain() == d.chain {
@@ -222,6 +227,9 @@ func (d *device) commit(author *app.Device, scheduled *workload.Event) {
 func (d *device) flush() {
 	const pauseInterval = 10 * time.Second
 	m := d.model
+	if d.awaitGenerator() {
+		return
+	}
 	if d.busyTime = max(d.busyTime, m.now.Truncate(pauseInterval)+m.options.Pause); d.busyTime > m.now {
 		m.scheduleDeadline(&d.wakeTime, origin.Add(d.busyTime), d.flush)
 		return

@@ -16,6 +16,7 @@ type faultOptions struct {
 	NodeShare     float64       `default:"0.33" help:"Share of the devices that are on the faulty node."`
 	LeaderDelay   time.Duration `help:"Delay of all downloads during a fault."`
 	MoveInterval  time.Duration `help:"Interval between moves of single devices to another node, also outside faults; 0 for none."`
+	HasSlowLinks  bool          `name:"slow-links" help:"Tell each new leader that the links between the nodes are slow, as a busy host does."`
 	ElectionTime  time.Duration `help:"Time without a leader after the eviction; 0 keeps the leader."`
 }
 
@@ -67,6 +68,7 @@ func (m *model) startLeader() {
 	m.term, m.hasLeader, m.versions = m.term+1, true, nil
 	m.sequencer.Close()
 	m.sequencer = sequencer.New(m.config, m.term, m.queue.Head)
+	m.sequencer.SetSlowLinks(m.options.HasSlowLinks)
 	m.update = m.sequencer.Snapshot()
 }
 

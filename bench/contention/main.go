@@ -35,7 +35,9 @@ type options struct {
 	JobCount         int               `help:"Replaces the number of jobs; fewer jobs give more conflicts."`
 	Duration         time.Duration     `help:"Replaces the workload's duration."`
 	BurstFactor      float64           `default:"1" help:"Factor for the rate from 10 s until the end of the load."`
+	BurstDuration    time.Duration     `help:"Ends that burst earlier."`
 	EventCost        time.Duration     `help:"CPU time of a device for each event that it receives or replays."`
+	GeneratorCores   float64           `help:"Cores that all devices share, at the costs of the harness; 0 gives each device its own."`
 	Pause            time.Duration     `help:"Time for which all devices stop, every 10 s."`
 	FlushInterval    time.Duration     `default:"20ms" help:"Interval of the fan-out."`
 	ServerDelay      time.Duration     `help:"Added delay of a commit, and between the leader and a gateway in each direction."`
@@ -96,6 +98,9 @@ func loadModel(options options, seed int64) (*model, error) {
 	}
 	if options.BurstFactor > 1 {
 		group.Bursts = []workload.Burst{{Start: burstStart, End: cmp.Or(options.Duration, w.Duration), Factor: options.BurstFactor}}
+		if options.BurstDuration > 0 {
+			group.Bursts[0].End = burstStart + options.BurstDuration
+		}
 	}
 	w.Seed, w.Duration, group.JobCount = cmp.Or(seed, w.Seed), cmp.Or(options.Duration, w.Duration), cmp.Or(options.JobCount, group.JobCount)
 	return newModel(app.NewStore(workload.NewGenerator(w).NewStore(options.Group, 0), "store", options.ConflictScope), config, options), nil

@@ -48,6 +48,7 @@ type model struct {
 
 	store     *app.Store
 	devices   []*device
+	generator generator
 	sequencer *sequencer.Sequencer
 	applied   lookuptest.Log
 	wakeTime  time.Time
