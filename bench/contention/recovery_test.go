@@ -41,3 +41,16 @@ func TestBacklogShrinksUnderLoadAfterADisturbance(t *testing.T) {
 		})
 	}
 }
+
+// Stalling nodes and slow devices lengthen every round, so the store keeps up only with a larger window.
+func TestDepotKeepsUpWithLongRounds(t *testing.T) {
+	t.Parallel()
+	m, err := loadModel(options{
+		Workload: "../../workloads/depot.json", Settings: "{}", ConflictScope: "store", Duration: 40 * time.Second,
+		FlushInterval: 32 * time.Millisecond, ServerDelay: 30 * time.Millisecond, CompressionRatio: 5.2, EventCost: 60 * time.Microsecond,
+		stallOptions: stallOptions{StallShare: []float64{0.2, 0.2, 0.2}, MinStall: 50 * time.Millisecond, MaxStall: 700 * time.Millisecond},
+	}, 1)
+	require.NoError(t, err)
+	m.run()
+	require.Less(t, m.latencies.fastLinks.Quantile(0.99), toMilliseconds(14*time.Second))
+}

@@ -17,7 +17,7 @@ const (
 	backlogQueuedShare = 0.7
 	// maxBacklogGap is the time without a backlog after which the fast phase starts again.
 	maxBacklogGap = time.Second
-	// A fast phase has windowsPerPhase windows, which the waiting chains share equally, and lasts at most maxFastPhase.
+	// A fast phase has windowsPerPhase windows, which the waiting chains share in proportion to their sizes, and lasts at most maxFastPhase.
 	// It continues until a chain that answers has been deferred for minDeferral.
 	windowsPerPhase            = 7
 	maxFastPhase, maxSlowPhase = 5 * time.Second, 4 * time.Second
@@ -45,6 +45,8 @@ type backlogPhase struct {
 	slowChains []*chain
 	// isExclusive keeps the other chains out of a slow phase.
 	isExclusive bool
+	// hasPaused reports that an earlier phase of this backlog was exclusive.
+	hasPaused bool
 }
 
 func (p *backlogPhase) isSlow() bool { return p.slowChains != nil }
@@ -67,7 +69,7 @@ func (s *scheduler) advanceBacklogPhase(now time.Time) {
 			for _, c := range p.slowChains {
 				c.slowEndIndex = 0
 			}
-			*p = backlogPhase{backlogTime: now, startTime: now}
+			*p = backlogPhase{backlogTime: now, startTime: now, hasPaused: p.hasPaused || p.isExclusive}
 		} else if !p.isExclusive && s.hasBacklog() && s.queue.commitsWindowWithin(pauseTimePerWindow) {
 			// Throttled devices hide the length of a backlog, and at this rate late links fall further behind.
 			s.pauseForLateLinks(now)
@@ -90,18 +92,19 @@ func (s *scheduler) advanceBacklogPhase(now time.Time) {
 }
 
 func (s *scheduler) hasBacklog() bool {
-	windowSize := s.queue.getExtendedSize()
+	windowSize := s.queue.getWindowSize()
 	return s.chains.unproposedSize >= windowSize && float64(s.queue.size) >= backlogQueuedShare*float64(windowSize)
 }
 
 // throttleChain follows a push, and keeps the rest of a long backlog on the device. Each push and each offer makes a device
 // apply its whole chain again, so its work for each commit would grow with the backlog. A slow link is exempt, because it enters rarely.
 func (s *scheduler) throttleChain(now time.Time, c *chain) {
-	isLong := s.phase.isActive(now) && s.chains.unproposedSize >= minThrottledWindowCount*s.queue.getExtendedSize()
+	isLong := s.phase.isActive(now) && s.chains.unproposedSize >= minThrottledWindowCount*s.queue.getWindowSize()
 	if !isLong || c.queuedCount == len(c.items) || c.link.roundTrip > s.links.getSlowThreshold(now) {
 		return
 	}
-	message := &wire.ServerMessage{Body: &wire.ServerMessage_Deferral{Deferral: &wire.Deferral{Chain: c.number, Code: wire.CodeOverloaded}}}
+	deferral := &wire.Deferral{Chain: c.number, Code: wire.CodeOverloaded}
+	message := &wire.ServerMessage{Body: &wire.ServerMessage_Deferral{Deferral: deferral}}
 	s.output.effects.Messages = append(s.output.effects.Messages, Message{c.origin, message})
 }
 
@@ -112,7 +115,7 @@ func (s *scheduler) beginSlowPhase(now time.Time) {
 			c.slowEndIndex, p.slowChains = c.getNextIndex(), append(p.slowChains, c)
 		}
 	}
-	if p.startTime = now; s.chains.unproposedSize >= minExclusiveWindowCount*s.queue.getWindowSize() {
+	if p.startTime, p.admittedSize = now, 0; s.chains.unproposedSize >= minExclusiveWindowCount*s.queue.getWindowSize() {
 		s.pauseForLateLinks(now)
 	}
 }
@@ -183,8 +186,9 @@ func (s *scheduler) getEntrySize(c *chain) int {
 	switch {
 	case c.belongsToSlowPhase():
 		size = min(size, windowsPerSlowPhase*s.config.WindowSize/len(s.phase.slowChains))
-	case len(s.queue.waiting) > windowsPerPhase:
-		size = min(size, windowsPerPhase*s.config.WindowSize/len(s.queue.waiting))
+	case s.chains.unproposedSize > windowsPerPhase*s.config.WindowSize:
+		// With equal shares, the busiest devices would fall further behind until all others had caught up.
+		size = min(size, windowsPerPhase*s.config.WindowSize*c.size/s.chains.unproposedSize)
 	}
 	return s.queue.congestion.scaleSize(size)
 }

@@ -237,3 +237,23 @@ func TestSharedSlowPhaseBecomesExclusiveAtAHighRate(t *testing.T) {
 		require.Equal(t, windowCount > 0, s.sequencer.scheduler.phase.isExclusive)
 	}
 }
+
+func TestChainsOfALongBacklogEnterInProportionToTheirSizes(t *testing.T) {
+	s := newTestStore()
+	s.config.WindowSize = 2 * len(parseEvent("d0", "e.100"))
+	s.startTerm(1)
+	s.runLine(t, "append client=first events=(e)")
+	var entrySizes []int
+	for index, eventCount := range []int{10, 40} {
+		events := "e.100"
+		for counter := 101; counter < 100+eventCount; counter++ {
+			events += fmt.Sprint(",e.", counter)
+		}
+		s.runLine(t, fmt.Sprintf("push client=d%d events=(%s)", index, events))
+	}
+	for _, name := range []string{"d0", "d1"} {
+		entrySizes = append(entrySizes, s.sequencer.scheduler.getEntrySize(s.sequencer.chains.byOrigin[s.getOrigin(name)]))
+	}
+	require.InDelta(t, 4*entrySizes[0], entrySizes[1], 4)
+	require.InDelta(t, windowsPerPhase*s.config.WindowSize, entrySizes[0]+entrySizes[1], 2)
+}

@@ -21,6 +21,8 @@ type Config struct {
 	// WindowEntryCount and WindowSize (bytes) bound the part of the queue that gets
 	// offers. Beyond it, the pushes of a device merge into one entry. congestion.go scales the size.
 	WindowEntryCount, WindowSize int
+	// MaxExtensionFactor times WindowSize bounds the bytes by which the window extends with the rate of commits; see extension.go.
+	MaxExtensionFactor int
 	// ChainWindowSize bounds one device's share of the window, in bytes.
 	ChainWindowSize int
 	// UnpublishedSize bounds the bytes of queued events that are outside the window, as no replay needs them.
@@ -69,7 +71,8 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Policy:           PolicyQueue,
-		WindowEntryCount: 4000, WindowSize: 768 << 10, ChainWindowSize: 128 << 10, UnpublishedSize: 3 << 20, StagingSize: 1 << 20,
+		WindowEntryCount: 4000, WindowSize: 768 << 10, MaxExtensionFactor: 2, ChainWindowSize: 128 << 10,
+		UnpublishedSize: 3 << 20, StagingSize: 1 << 20,
 		MaxSize: 64 << 20, MaxProposedSize: 4 << 20, GenerationKeyCount: 1 << 15, MaxKeyIndexSize: 64 << 20, MaxLagEventCount: 50_000,
 		OldConflictEventCount: 1000, MaxOfferCount: 16, OfferInterval: 25 * time.Millisecond,
 		SlowFactor: 1.25, SlowMargin: 60 * time.Millisecond, SlowRoundTrip: 100 * time.Millisecond, SlowWait: 700 * time.Millisecond,

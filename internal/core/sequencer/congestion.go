@@ -22,18 +22,17 @@ const (
 	// count as congested only after a leader change, or after a commit with an excess of minCongestedDelay.
 	minCongestedDelay = 2 * time.Second
 	// baselinePeriod is the least time for which the fastest commit counts. Then a constant delay is no queue.
-	// Without slow links there is no such queue, and the window grows after floorPeriod already.
-	baselinePeriod, floorPeriod = 5 * time.Second, time.Second
+	baselinePeriod = 5 * time.Second
+	// A queue delays every commit, whereas a busy host delays some. So an excess below
+	// maxStallDelay counts only as far as all commits of at least floorPeriod have had it.
+	maxStallDelay, floorPeriod = time.Second, 500 * time.Millisecond
 	// The window doubles in each round. On a congested network, it grows only by slowGrowth
 	// while commits have an excess of minQueueDelay, and not at all beyond maxCommitDelay.
 	slowGrowth    = 0.25
 	minQueueDelay = 25 * time.Millisecond
-	// A constant delay between the nodes lengthens each round without loading anything. So the window
-	// may have WindowSize for each delayPerWindow of the fastest recent commit, up to maxWindowShare times.
-	delayPerWindow, maxWindowShare = 40 * time.Millisecond, 3
 )
 
-// congestionControl scales WindowSize, ChainWindowSize and StagingSize.
+// congestionControl scales the window, ChainWindowSize and StagingSize by a share of at most 1.
 type congestionControl struct {
 	share                     float64
 	hasSlowLinks, isCongested bool
@@ -42,7 +41,7 @@ type congestionControl struct {
 	hasProposed                 bool
 	// baseline and floor follow the fastest commit for baselinePeriod and floorPeriod.
 	baseline, floor minLatency
-	// commitDelay is the excess of the latest commit over baseline.
+	// commitDelay is the result of getQueueDelay for the latest commit.
 	commitDelay time.Duration
 	// confirmedTime is the proposal time of the oldest commit that was confirmed since the last Flush.
 	confirmedTime time.Time
@@ -61,14 +60,12 @@ func (c *congestionControl) hasLongQueue() bool {
 	return c.isCongested && c.commitDelay > max(maxCommitDelay, c.baseline.value/2)
 }
 
-// scaleSize takes ChainWindowSize or StagingSize, which never grow.
 func (c *congestionControl) scaleSize(size int) int {
-	return max(int(min(c.share, 1)*float64(size)), 1)
+	return max(int(c.share*float64(size)), 1)
 }
 
-func (q *rebaseQueue) getWindowSize() int {
-	return max(int(q.congestion.share*float64(q.config.WindowSize)), 1)
-}
+// getWindowSize returns the size of the window without its extension.
+func (q *rebaseQueue) getWindowSize() int { return q.congestion.scaleSize(q.config.WindowSize) }
 
 // recordProposal takes the size of a published event, in bytes.
 func (c *congestionControl) recordProposal(size, windowSize int) {
@@ -79,12 +76,7 @@ func (c *congestionControl) recordProposal(size, windowSize int) {
 	case c.isCongested && c.commitDelay >= max(minQueueDelay, c.baseline.value/4):
 		growth *= slowGrowth
 	}
-	constantDelay := c.floor.value
-	if c.hasSlowLinks {
-		constantDelay = c.baseline.value
-	}
-	maxShare := min(max(float64(constantDelay)/float64(delayPerWindow), 1), maxWindowShare)
-	c.share, c.hasProposed = min(c.share+growth, maxShare), true
+	c.share, c.hasProposed = min(c.share+growth, 1), true
 }
 
 // minLatency is the lowest latency of the current and the previous period.
@@ -103,7 +95,15 @@ func (m *minLatency) addSample(now time.Time, latency, period time.Duration) {
 func (c *congestionControl) recordLatency(now time.Time, latency time.Duration) {
 	c.baseline.addSample(now, latency, baselinePeriod)
 	c.floor.addSample(now, latency, floorPeriod)
-	c.commitDelay = latency - c.baseline.value
+	c.commitDelay = c.getQueueDelay(latency)
+}
+
+// getQueueDelay returns the part of a commit's latency that may be a queue on the network.
+func (c *congestionControl) getQueueDelay(latency time.Duration) time.Duration {
+	if latency-c.baseline.value < maxStallDelay {
+		latency = min(latency, c.floor.value)
+	}
+	return latency - c.baseline.value
 }
 
 // controlCongestion reduces the window after a stall, and at most once per commit for a queue on the network.
@@ -119,7 +119,7 @@ func (q *rebaseQueue) controlCongestion(now time.Time) {
 	}
 	// Replays go on while commits wait, and the window must not grow with them.
 	if batches := q.log.batches; len(batches) > 0 && !batches[0].proposalTime.IsZero() {
-		if delay := now.Sub(batches[0].proposalTime) - c.baseline.value; delay > c.commitDelay {
+		if delay := c.getQueueDelay(now.Sub(batches[0].proposalTime)); delay > c.commitDelay {
 			c.commitDelay, proposalTime = delay, batches[0].proposalTime
 		}
 	}

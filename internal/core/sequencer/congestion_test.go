@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// newBackloggedStore has a window of about 100 events, and 8 devices with 200 events each.
+// newBackloggedStore has a window of about 100 events without an extension, and 8 devices with 200 events each.
 func newBackloggedStore(t *testing.T, hasSlowLinks bool) *testStore {
 	s := newTestStore()
 	s.config.SlowRoundTrip = 2 * time.Second
-	s.config.WindowSize, s.config.ChainWindowSize = 100*len(parseEvent("d0", "e.100")), 1000
+	s.config.WindowSize, s.config.MaxExtensionFactor, s.config.ChainWindowSize = 100*len(parseEvent("d0", "e.100")), 0, 1000
 	s.startTerm(1)
 	s.sequencer.SetSlowLinks(hasSlowLinks)
 	s.runLine(t, "append client=first events=(e)")
@@ -74,7 +74,7 @@ func TestStalledWindowShrinks(t *testing.T) {
 func TestBacklogDoesNotGrowWhileRoundsAreSlow(t *testing.T) {
 	const roundCount, eventsPerRound = 6, 200
 	s := newBackloggedStore(t, false)
-	s.sequencer.config.TimeoutMargin = s.config.MaxTimeout
+	s.sequencer.config.TimeoutMargin, s.sequencer.config.MaxExtensionFactor = s.config.MaxTimeout, 2
 	for range roundCount {
 		s.runRound(t, 2*time.Second)
 	}
@@ -82,15 +82,26 @@ func TestBacklogDoesNotGrowWhileRoundsAreSlow(t *testing.T) {
 }
 
 // On slow links, the delay may be a queue that a larger window would lengthen.
-func TestWindowOnSlowLinksGrowsOnlyAfterTheBaselinePeriod(t *testing.T) {
-	const latency = time.Second
-	s := newBackloggedStore(t, false)
-	s.sequencer.config.TimeoutMargin = s.config.MaxTimeout
+func TestExtendedWindowShrinksWithAQueueButNotWithAConstantDelay(t *testing.T) {
+	s := newExtendingStore(t)
 	s.sequencer.SetSlowLinks(true)
-	for range baselinePeriod / latency {
-		require.Equal(t, 100, s.runRound(t, latency))
+	s.runRound(t, 300*time.Millisecond)
+	require.Greater(t, s.runRound(t, 300*time.Millisecond), 200)
+	s.runRound(t, 2500*time.Millisecond)
+	for range 5 {
+		s.runRound(t, 600*time.Millisecond)
 	}
-	for s.runRound(t, latency) <= 100 {
-		require.Less(t, s.head.Seq, uint64(1200), "the window does not grow")
+	require.Less(t, s.sequencer.queue.getExtendedSize(), s.config.WindowSize)
+}
+
+// A busy host makes the links between the nodes count as slow, so a new leader assumes a congestion.
+func TestNewTermOnABusyHostRegainsItsWindow(t *testing.T) {
+	s := newBackloggedStore(t, true)
+	s.sequencer.config.TimeoutMargin = s.config.MaxTimeout
+	for range 4 {
+		for _, latencyMs := range []int{20, 90, 300, 90} {
+			s.runRound(t, time.Duration(latencyMs)*time.Millisecond)
+		}
 	}
+	require.Equal(t, s.config.WindowSize, s.sequencer.queue.getWindowSize())
 }

@@ -23,8 +23,8 @@
 //   - If an author changes its event or is evicted, the dependent events behind it get new offers. A device that
 //     answers late is evicted only while another waits for it, and enters again later.
 //   - Only a window of the queue gets offers, so a store commits at most one window in each round. Beyond it, a
-//     device's pushes merge into one entry. The window follows the delay and the congestion between nodes
-//     (congestion.go), and extends during a stall (extension.go).
+//     device's pushes merge into one entry. The window extends with the rate of commits (extension.go), and
+//     shrinks with the congestion between nodes (congestion.go).
 //   - A slow link waits outside the queue, unless nobody else has queued in its scope (slow.go). A backlog
 //     alternates between fast and slow links, and a long one stays on the devices (backlog.go).
 //   - A device far behind the head gets a plain rejection and pulls first. If its latest conflict is far before the

@@ -2,24 +2,19 @@ package sequencer
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
-// A store commits one window in each round, so stalls of its nodes would cause a backlog although links and devices have room.
-// The window therefore extends while it waits. journal/queue-long-backlogs.md has the measurements.
-const (
-	// The window has WindowSize for each agePerWindow of its oldest event, up to maxWindowShare times.
-	agePerWindow = 400 * time.Millisecond
-	// It does not extend while the slow threshold exceeds maxPromptThreshold: most devices are late, and their replays would take longer still.
-	maxPromptThreshold = 300 * time.Millisecond
-	// Nor does it while the store commits WindowSize in minTimePerWindow, averaged over ratePeriod: slow links would fall behind the log.
-	minTimePerWindow, ratePeriod = 700 * time.Millisecond, 4 * time.Second
-)
+// A store commits one window in each round, so a fixed window would fall behind whenever rounds get long, whatever the cause.
+// The window therefore follows the rate of commits. It grows in each round that it limits, and a device that keeps
+// up with the log can still replay it in about extensionPeriod. journal/queue-window.md has the measurements.
+//
+// It has WindowSize plus the commits of extensionPeriod, at their average rate over ratePeriod.
+const extensionPeriod, ratePeriod = 2 * time.Second, 4 * time.Second
 
 // windowExtension is the state behind rebaseQueue.getExtendedSize.
 type windowExtension struct {
-	// size is the extended window in bytes, or 0.
+	// size is the number of bytes beyond WindowSize.
 	size int
 	// recentSize holds the bytes that were proposed from the queue, with an exponential decay over ratePeriod until decayTime.
 	recentSize float64
@@ -27,25 +22,41 @@ type windowExtension struct {
 }
 
 // getExtendedSize returns the bytes of queued events at which admissions stop.
-func (q *rebaseQueue) getExtendedSize() int { return max(q.getWindowSize(), q.extension.size) }
+func (q *rebaseQueue) getExtendedSize() int {
+	return q.congestion.scaleSize(q.config.WindowSize + q.extension.size)
+}
 
 // commitsWindowWithin reports whether the recent rate of the queue is at least WindowSize for each duration.
 func (q *rebaseQueue) commitsWindowWithin(duration time.Duration) bool {
 	return q.extension.recentSize >= float64(q.config.WindowSize)*float64(ratePeriod)/float64(duration)
 }
 
+// decayRate precedes the proposals of a Flush.
+func (e *windowExtension) decayRate(now time.Time) {
+	if e.recentSize > 0 {
+		e.recentSize *= computeDecay(now.Sub(e.decayTime))
+	}
+	e.decayTime = now
+}
+
+// recordProposal counts queued at the middle of its time in the queue. A whole window commits
+// at the end of a long round, and would otherwise look like a high rate just when the next one enters.
+func (e *windowExtension) recordProposal(queued *item) {
+	e.recentSize += float64(queued.record.GetSize()) * computeDecay(e.decayTime.Sub(queued.enqueueTime)/2)
+}
+
+func computeDecay(age time.Duration) float64 { return math.Exp(-float64(age) / float64(ratePeriod)) }
+
 // extendWindow precedes the admissions of a Flush.
 func (s *scheduler) extendWindow(now time.Time) {
-	q, e, windowSize := s.queue, &s.queue.extension, float64(s.config.WindowSize)
-	if e.size = 0; len(q.items) == 0 {
-		return
-	}
-	e.recentSize *= math.Exp(-float64(now.Sub(e.decayTime)) / float64(ratePeriod))
-	e.decayTime = now
-	if q.commitsWindowWithin(minTimePerWindow) || s.phase.isExclusive || q.congestion.isCongested || q.congestion.share < 1 || s.links.getSlowThreshold(now) > maxPromptThreshold {
-		return
-	}
-	if index := slices.IndexFunc(q.items, func(queued *item) bool { return !queued.isProposed && queued.turn == nil }); index >= 0 {
-		e.size = int(windowSize * min(float64(now.Sub(q.items[index].enqueueTime))/float64(agePerWindow), maxWindowShare))
+	e, p := &s.queue.extension, &s.phase
+	e.size = min(int(e.recentSize*float64(extensionPeriod)/float64(ratePeriod)), s.config.MaxExtensionFactor*s.config.WindowSize)
+	switch {
+	case p.isExclusive:
+		e.size = 0
+	case p.isSlow() || (p.hasPaused && p.isActive(now)):
+		// Slow links must download what enters before they can answer, so the phase extends only up to the rate that they carry.
+		roomSize := int(float64(s.config.WindowSize)*float64(now.Sub(p.startTime))/float64(pauseTimePerWindow)) - p.admittedSize
+		e.size = min(e.size, max(s.queue.size+roomSize-s.config.WindowSize, 0))
 	}
 }

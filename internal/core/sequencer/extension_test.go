@@ -1,53 +1,53 @@
 package sequencer
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// newStalledStore has a window of 10 events, whose authors do not answer, and 30 more events waiting.
-func newStalledStore(t *testing.T, promptLinkCount int) *testStore {
-	s := newTestStore()
-	s.config.WindowSize, s.config.TimeoutMargin = 10*len(parseEvent("d100", "e")), s.config.MaxTimeout
-	s.startTerm(1)
-	s.runLine(t, "append client=first events=(e)")
-	for index := range promptLinkCount {
-		link := s.sequencer.links.byClient.getLink(s.now, fmt.Sprint("prompt", index))
-		link.isConnected, link.roundTrip = true, 20*time.Millisecond
-	}
-	for index := range 40 {
-		s.runLine(t, fmt.Sprintf("push client=d%d rtt=20 events=(e)", 100+index))
-	}
-	require.Len(t, s.sequencer.queue.items, 10)
+// newExtendingStore is a backlogged store whose window of 100 events may extend to 300.
+func newExtendingStore(t *testing.T) *testStore {
+	s := newBackloggedStore(t, false)
+	config := &s.sequencer.config
+	config.TimeoutMargin, config.MaxExtensionFactor, config.ChainWindowSize = config.MaxTimeout, 2, config.WindowSize
 	return s
 }
 
-func (s *testStore) waitAndCountQueued(t *testing.T, duration time.Duration) int {
-	s.now = s.now.Add(duration)
-	s.runLine(t, "confirm")
-	return len(s.sequencer.queue.items)
-}
-
-func TestWindowExtendsWithTheAgeOfItsOldestEvent(t *testing.T) {
-	s := newStalledStore(t, 100)
-	require.Equal(t, 10, s.waitAndCountQueued(t, agePerWindow))
-	require.Equal(t, 20, s.waitAndCountQueued(t, agePerWindow))
-	require.Equal(t, 10*maxWindowShare, s.waitAndCountQueued(t, 5*agePerWindow))
-}
-
-func TestWindowDoesNotExtendAtTheFullRate(t *testing.T) {
-	s := newStalledStore(t, 100)
-	s.sequencer.queue.extension.recentSize = 10 * float64(s.config.WindowSize)
-	require.Equal(t, 10, s.waitAndCountQueued(t, 2*agePerWindow))
-}
-
-func TestWindowDoesNotExtendWhileMostDevicesAreLate(t *testing.T) {
-	s := newStalledStore(t, 0)
-	for _, c := range s.sequencer.chains.byOrigin {
-		c.link.addSample(s.now.Add(2*agePerWindow), maxPromptThreshold)
+func TestWindowExtendsInEachRoundThatItLimits(t *testing.T) {
+	s := newExtendingStore(t)
+	for _, minCount := range []int{140, 200, 260} {
+		require.GreaterOrEqual(t, s.runRound(t, time.Second), minCount)
 	}
-	require.Equal(t, 10, s.waitAndCountQueued(t, 2*agePerWindow))
+	require.Equal(t, 300, s.runRound(t, time.Second))
+}
+
+// Devices that need more time for a larger window would otherwise exceed their timeouts.
+func TestWindowExtendsLessAtALowRate(t *testing.T) {
+	s := newExtendingStore(t)
+	for range 8 {
+		require.Less(t, s.runRound(t, 5*time.Second), 170)
+	}
+}
+
+func TestWindowExtendsOnlyUpToTheRateOfAwaitedSlowLinks(t *testing.T) {
+	for name, test := range map[string]struct {
+		phase               backlogPhase
+		admittedWindowCount int
+		expectedWindowCount int
+	}{
+		"first phase":             {backlogPhase{}, 5, 3},
+		"exclusive phase":         {backlogPhase{isExclusive: true}, 1, 1},
+		"slow phase":              {backlogPhase{slowChains: []*chain{}}, 3, 2},
+		"high rate after a pause": {backlogPhase{hasPaused: true}, 5, 1},
+		"low rate after a pause":  {backlogPhase{hasPaused: true}, 1, 3},
+	} {
+		s := newExtendingStore(t)
+		q, p, windowSize := &s.sequencer.queue, &s.sequencer.scheduler.phase, s.config.WindowSize
+		*p, q.extension.recentSize = test.phase, float64(10*windowSize)
+		p.backlogTime, p.startTime, p.admittedSize = s.now, s.now.Add(-4*pauseTimePerWindow), test.admittedWindowCount*windowSize
+		s.sequencer.scheduler.extendWindow(s.now)
+		require.Equal(t, test.expectedWindowCount*windowSize, q.getExtendedSize(), name)
+	}
 }

@@ -85,8 +85,8 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 	t.queue.unstageItem(first)
 	if first.isQueued() {
 		t.queue.cascade.recordProposal(first)
-		t.queue.congestion.recordProposal(first.record.GetSize(), t.config.WindowSize)
-		t.queue.extension.recentSize += float64(first.record.GetSize())
+		t.queue.congestion.recordProposal(first.record.GetSize(), t.config.WindowSize+t.queue.extension.size)
+		t.queue.extension.recordProposal(first)
 		t.queue.releaseWindow(first)
 	}
 	if c.isAppend && c.firstIndex == 0 {

@@ -65,7 +65,7 @@ func (t *chainTable) receiveReplay(now time.Time, from Origin, replay *wire.Repl
 		t.applyLogReplay(c, replay.GetBaseSeq(), replacements)
 		return
 	}
-	c.link.addSample(now, now.Sub(answered.sendTime))
+	t.links.addSample(now, c, now.Sub(answered.sendTime))
 	if c.link.answeredSize, c.link.uploadSize = c.getReplaySize(), replay.SizeVT(); len(replacements) == len(c.items) {
 		c.link.uploadSize = max(c.link.uploadSize, minUploadSize)
 	}
@@ -113,7 +113,7 @@ func (t *chainTable) decodeReplacements(c *chain, minIndex uint64, messages []*w
 		minIndex, isGroupStart = next.index+1, !next.hasSuccessor
 	}
 	// Growth within the window is bounded too, because it is published at once.
-	if c.size+growth > 2*wire.MaxChainSize || (growth > 0 && t.queue.size+growth > 2*t.config.WindowSize+wire.MaxChainSize) {
+	if c.size+growth > 2*wire.MaxChainSize || (growth > 0 && t.queue.size+growth > (2+t.config.MaxExtensionFactor)*t.config.WindowSize+wire.MaxChainSize) {
 		t.breakChain(c, "replay adds %d bytes to a chain of %d bytes", growth, c.size)
 		return nil, false
 	}

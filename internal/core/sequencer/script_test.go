@@ -197,7 +197,9 @@ func (s *testStore) runCommand(t *testing.T, command *datadriven.TestData) strin
 	case "configure":
 		command.MaybeScanArgs(t, "window", &s.config.WindowEntryCount)
 		command.MaybeScanArgs(t, "max-size", &s.config.MaxSize)
-		command.MaybeScanArgs(t, "window-size", &s.config.WindowSize)
+		if command.MaybeScanArgs(t, "window-size", &s.config.WindowSize) {
+			s.config.MaxExtensionFactor = 0
+		}
 		command.MaybeScanArgs(t, "unpublished-size", &s.config.UnpublishedSize)
 		command.MaybeScanArgs(t, "generation", &s.config.GenerationKeyCount)
 		command.MaybeScanArgs(t, "old-conflict", &s.config.OldConflictEventCount)

@@ -108,6 +108,7 @@ func (s *Sequencer) DisconnectNode(nodeID uint64) {
 // Flush advances the queue and returns everything that resulted since the last call.
 func (s *Sequencer) Flush(now time.Time) Effects {
 	s.output.deadline = time.Time{}
+	s.queue.extension.decayRate(now)
 	s.sweepIdleState(now)
 	s.appends.retryDeferredAppends(now)
 	s.runHeldInputs(now)

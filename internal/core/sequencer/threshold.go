@@ -9,6 +9,8 @@ const (
 	thresholdLifetime = 50 * time.Millisecond
 	// commonDelayFactor leaves room for the spread of a delay that overload causes.
 	commonDelayFactor = 2
+	// The latest recentAnswerCount answers show the present delay, if half of them are younger than recentAnswerLifetime.
+	recentAnswerCount, recentAnswerLifetime = 16, 200 * time.Millisecond
 	// Evictions that are less than maxEvictionGap apart count towards a probation.
 	maxEvictionGap, probationDuration = 2 * time.Second, 10 * time.Second
 )
@@ -17,13 +19,18 @@ const (
 type thresholds struct {
 	// usual follows the median of the links' averages.
 	usual time.Duration
-	// current also follows the present delays of the fastest quarter of the links: if
-	// they are late too, the cause is common to all, and evictions would only add work.
+	// current also follows the present delays of the fastest quarter of the links, and the latest answers
+	// of fast ones: if they are late too, the cause is common to all, and evictions would only add work.
 	current time.Duration
 	// peak is the unit of all timeouts. It holds the highest current until peakEndTime,
 	// so that the other links can answer after a common delay.
 	peak                    time.Duration
 	updateTime, peakEndTime time.Time
+}
+
+type answerSample struct {
+	arrivalTime time.Time
+	delay       time.Duration
 }
 
 // linkMonitor holds the links of a store and the thresholds that follow from them.
@@ -33,6 +40,8 @@ type linkMonitor struct {
 
 	byClient   linkTable
 	thresholds thresholds
+	// recentAnswers holds those of queued chains on fast links, oldest first.
+	recentAnswers []answerSample
 	// See recordEviction.
 	newcomerEvictionTime, probationEndTime time.Time
 	newcomerEvictionCount                  int
@@ -57,6 +66,30 @@ func (m *linkMonitor) recordAnswer(c *chain) {
 	if c.isEvicted && c.link.sampleTime.IsZero() {
 		m.newcomerEvictionCount = max(m.newcomerEvictionCount-1, 0)
 	}
+}
+
+// addSample takes the delay of an answer to an offer with the queue.
+func (m *linkMonitor) addSample(now time.Time, c *chain, delay time.Duration) {
+	if c.queuedCount > 0 && c.link.roundTrip <= m.thresholds.usual {
+		m.recentAnswers = append(m.recentAnswers[max(len(m.recentAnswers)+1-recentAnswerCount, 0):], answerSample{now, delay})
+	}
+	c.link.addSample(now, delay)
+}
+
+// computeRecentDelay returns the median delay of the recent answers, or 0 if they are too few. When a long replay
+// makes all queued devices late, the links outside the window still have their earlier, fast measurements.
+func (m *linkMonitor) computeRecentDelay(now time.Time) time.Duration {
+	delays := make([]time.Duration, 0, recentAnswerCount)
+	for _, sample := range m.recentAnswers {
+		if now.Sub(sample.arrivalTime) < recentAnswerLifetime {
+			delays = append(delays, sample.delay)
+		}
+	}
+	if 2*len(delays) < recentAnswerCount {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2]
 }
 
 func (m *linkMonitor) isOnProbation(now time.Time, l *link) bool {
@@ -87,6 +120,9 @@ func (m *linkMonitor) updateThresholds(now time.Time) {
 	slices.Sort(delays)
 	t.usual = max(m.config.SlowRoundTrip, scaleDuration(roundTrips[(linkCount-1)/2], m.config.SlowFactor)+m.config.SlowMargin)
 	t.current, t.updateTime = max(t.usual, commonDelayFactor*delays[(linkCount-1)/4]), now
+	if delay := m.computeRecentDelay(now); delay > t.usual {
+		t.current = max(t.current, commonDelayFactor*delay)
+	}
 	if t.current >= t.peak || !now.Before(t.peakEndTime) {
 		t.peak, t.peakEndTime = t.current, now.Add(2*t.usual)
 	}

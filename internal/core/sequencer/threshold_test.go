@@ -51,3 +51,22 @@ func TestSilentDeviceGetsBoundedShareUnderNewClientIDs(t *testing.T) {
 	}
 	require.Less(t, blockedCount, stepCount/4)
 }
+
+// Most links are outside the window, and keep their fast measurements.
+func TestLateAnswersOfAllQueuedDevicesEvictNone(t *testing.T) {
+	const deviceCount = 40
+	s := newTestStore()
+	for index := range 2 * deviceCount {
+		s.runLine(t, fmt.Sprintf("push client=idle%d rtt=20 events=(e:none)", index))
+	}
+	for index := range deviceCount {
+		s.runLine(t, fmt.Sprintf("push client=d%d rtt=20 events=(e)", index))
+	}
+	s.runLine(t, "sleep ms=100")
+	for index := range deviceCount {
+		s.runLine(t, "sleep ms=15")
+		s.runLine(t, fmt.Sprintf("replay client=d%d", index))
+	}
+	require.Zero(t, s.config.Counters.EvictionCount)
+	require.Empty(t, s.sequencer.chains.unproposed)
+}
