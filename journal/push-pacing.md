@@ -24,7 +24,7 @@ One node with 16 partitions and an S3 mock of 2 MB/s, one run each on a busy mac
 | 64 stores | Before | 63 s, growing | 10 MB/s | 10.6 MB/s | 0.2 s |
 | | After | 14 s | 2.3 MB/s | 1.7 MB/s | 0.1 s |
 
-Of about 1,550 pushes, 4 and 23 got 503 after 5 s. A store with small pushes beside them waited at most 0.1 s. An import of 200 MB took 4 s before, and was archived 112 s later. It now takes 97 s, and is archived 13 s later.
+Of about 1,550 pushes, 4 and 23 got 503 after 5 s. A store with small pushes beside them waited at most 0.1 s. An import of 200 MB took 4 s before, and was archived 112 s later. It now takes 97 s, and is archived 13 s later. A later run of each load lost 5 s and 11 s, and 4 and 49 pushes got 503. With an unlimited mock, the import took 3 s (0.4.0: 2 to 3 s), and 15 MB/s of pushes kept their rate through an outage.
 
 ## Wrong guesses
 
