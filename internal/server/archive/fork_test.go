@@ -51,8 +51,8 @@ func (w *world) archiveManyExtents() {
 	w.objects.observeChange = nil
 	w.setRequestDelay(400 * time.Millisecond)
 	w.electLeader()
-	for range 20 {
-		w.commitEvents("crew", 100, 0)
+	for range 150 {
+		w.commitEvents("crew", 15, 0)
 	}
 	time.Sleep(10 * time.Minute)
 }
@@ -83,7 +83,7 @@ func TestLateComparisonFindsAnEarlyEventWithAnotherTime(t *testing.T) {
 			w.archiveManyExtents()
 			first := w.log[1].Commits[0]
 			expectedTimeMs := first.Commit.Block.Metadata.GetLastTimeMs() - 1
-			first.Commit.Block.Metadata = eventlog.NewMetadata(100, expectedTimeMs)
+			first.Commit.Block.Metadata = eventlog.NewMetadata(15, expectedTimeMs)
 			w.log[1].Commits = []storage.StoreCommit{first}
 			w.acceptLoss(len(w.log) - lostCommitCount)
 			w.commitEvents("crew", 1, 0)
