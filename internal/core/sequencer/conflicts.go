@@ -97,6 +97,11 @@ func (s *scopeSet) add(scope eventlog.Scope) {
 	}
 }
 
+func (s *scopeSet) hasKey(key string) bool {
+	_, isFound := s.keys[key]
+	return isFound
+}
+
 func (s *scopeSet) addSet(other scopeSet) {
 	s.hasAny, s.hasWholeStore = s.hasAny || other.hasAny, s.hasWholeStore || other.hasWholeStore
 	for key := range other.keys {
@@ -121,12 +126,7 @@ func (s *scopeSet) isDependencyOf(scope eventlog.Scope) bool {
 	case s.hasWholeStore || scope.IsWholeStore():
 		return true
 	}
-	for _, key := range scope {
-		if _, isFound := s.keys[key]; isFound {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(scope, s.hasKey)
 }
 
 // blocks reports whether an event with scope may not pass the events in the set,

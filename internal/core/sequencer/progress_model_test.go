@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
@@ -31,6 +32,8 @@ type writerGroup struct {
 	count int
 	// rate is the events per second of each writer.
 	rate float64
+	// startDelay postpones the events at that rate.
+	startDelay time.Duration
 	// The round trips are between roundTrip and 1.5 times that.
 	roundTrip time.Duration
 	// An event has keyCount of sharedKeyCount keys that start with keyPrefix. A keyCount of 0 is the whole store, as is wholeStoreShare of the events.
@@ -53,17 +56,19 @@ type modelApp struct {
 	// isCounter gives each event the next number of its first key, so that each change ahead of it replaces it.
 	// With isValidating, the reducer fails on any other number.
 	isCounter, isValidating bool
+	// wholeStoreKey is the counter of the whole-store events, if they share one.
+	wholeStoreKey string
 }
 
-func getCounterKey(event *eventlog.Event) string {
+func (app *modelApp) getCounterKey(event *eventlog.Event) string {
 	if len(event.ConflictKeys) == 0 {
-		return "store"
+		return cmp.Or(app.wholeStoreKey, "store")
 	}
 	return event.ConflictKeys[0]
 }
 
-func getNextNumber(view syncstate.View, event *eventlog.Event) string {
-	value, _ := view.Get(getCounterKey(event))
+func (app *modelApp) getNextNumber(view syncstate.View, event *eventlog.Event) string {
+	value, _ := view.Get(app.getCounterKey(event))
 	number, _ := strconv.Atoi(string(value))
 	return strconv.Itoa(number + 1)
 }
@@ -238,8 +243,8 @@ func (m *progressModel) checkNumbers(block eventlog.Block) {
 	require.NoError(m.t, err)
 	for index := range records {
 		if event := &records[index].Event; m.app.isCounter {
-			m.numbers[getCounterKey(event)]++
-			require.Equal(m.t, strconv.Itoa(m.numbers[getCounterKey(event)]), getNumber(event))
+			m.numbers[m.app.getCounterKey(event)]++
+			require.Equal(m.t, strconv.Itoa(m.numbers[m.app.getCounterKey(event)]), getNumber(event))
 		}
 	}
 }
@@ -291,7 +296,7 @@ func (m *progressModel) addWriter(group *writerGroup, endTime time.Time, cache *
 	if group.backlogCount > 0 {
 		m.schedule(m.now.Add(2*time.Second), func() { w.commitEvents(group.backlogCount) })
 	}
-	for at := m.now; group.rate > 0; {
+	for at := m.now.Add(group.startDelay); group.rate > 0; {
 		if at = at.Add(scaleDuration(time.Second, m.random.ExpFloat64()/group.rate)); !at.Before(endTime) {
 			break
 		}
@@ -303,16 +308,16 @@ func (w *modelWriter) reduceEvent(transaction syncstate.Transaction, event *even
 	if w.clock = w.clock.Add(w.group.reducerCost); !w.model.app.isCounter {
 		return nil
 	}
-	if expected := getNextNumber(transaction, event); w.model.app.isValidating && getNumber(event) != expected {
+	if expected := w.model.app.getNextNumber(transaction, event); w.model.app.isValidating && getNumber(event) != expected {
 		return fmt.Errorf("event %s has number %s, expected %s", event.ID, getNumber(event), expected)
 	}
-	transaction.Set(getCounterKey(event), []byte(getNumber(event)))
+	transaction.Set(w.model.app.getCounterKey(event), []byte(getNumber(event)))
 	return nil
 }
 
 func (w *modelWriter) rebaseEvent(view syncstate.View, event *eventlog.Event) (decision syncstate.Decision) {
 	if w.model.app.isCounter {
-		event.Data, decision.Replacement = encodeNumber(getNextNumber(view, event), w.group.paddingSize), event
+		event.Data, decision.Replacement = encodeNumber(w.model.app.getNextNumber(view, event), w.group.paddingSize), event
 	}
 	return decision
 }
@@ -410,7 +415,7 @@ func (w *modelWriter) uploadMessage(message *wire.ClientMessage) {
 func (w *modelWriter) sendRequest(turn string) {
 	const retryDelay = 100 * time.Millisecond
 	m, event := w.model, w.requestedEvents[0]
-	event.Data = encodeNumber(strconv.Itoa(m.numbers[getCounterKey(&event)]+1), w.group.paddingSize)
+	event.Data = encodeNumber(strconv.Itoa(m.numbers[m.app.getCounterKey(&event)]+1), w.group.paddingSize)
 	request := AppendRequest{Records: eventlog.NewRecord(&event).Bytes, BaseSeq: m.sequencer.log.head.Seq, WaitForTurn: true, Turn: turn}
 	w.origin.ID++
 	origin := w.origin

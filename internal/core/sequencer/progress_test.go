@@ -182,3 +182,26 @@ func TestSerialKeyDoesNotDelayOtherKeys(t *testing.T) {
 		})
 	}
 }
+
+// The first group writes once, as the counter of the second becomes contended (K614).
+func TestEndedCascadeDoesNotDelayItsScope(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		first      writerGroup
+		startDelay time.Duration
+	}{
+		"whole store": {writerGroup{count: 1, backlogCount: 1, roundTrip: 2 * roundTrip}, 8 * time.Second},
+		"key":         {writerGroup{count: 15, backlogCount: 1, roundTrip: roundTrip, keyCount: 1, sharedKeyCount: 1, keyPrefix: "job/"}, 20 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			groups := []writerGroup{
+				test.first,
+				{count: 30, rate: 1, startDelay: 1600 * time.Millisecond, roundTrip: roundTrip, keyCount: 1, sharedKeyCount: 1, keyPrefix: "counter/"},
+				{count: 3, rate: 1, startDelay: test.startDelay, roundTrip: roundTrip, keyCount: 1, sharedKeyCount: 1, keyPrefix: "job/"},
+			}
+			results := requireBoundedWaits(t, modelApp{groups: groups, duration: 30 * time.Second, isCounter: true, wholeStoreKey: "counter/0"}, 1)
+			require.Less(t, results[2].longestGap, time.Second)
+		})
+	}
+}

@@ -1,10 +1,6 @@
 package sequencer
 
-import (
-	"slices"
-
-	"github.com/wistera/lineal/internal/protocol/eventlog"
-)
+import "slices"
 
 // If every replay changes the events behind it, as with a counter, one entry commits per round trip whatever
 // the queue's length. That is a cascade. The chains in its scopes then wait outside the queue, oldest first,
@@ -20,7 +16,10 @@ const (
 
 // cascadeWindow limits the queued entries that depend on scopes. The zero value limits nothing.
 type cascadeWindow struct {
-	scopes                 scopeSet
+	// scopes has keys only: a whole-store event depends on any set, and events with other keys are no part of its cascade.
+	scopes scopeSet
+	// replacedKeys are the keys of scopes with a replacement since the last shrinkWindow. The next one drops the others.
+	replacedKeys           scopeSet
 	entryCount, entryLimit int
 	needsShrinking         bool
 }
@@ -59,6 +58,11 @@ func (w *cascadeWindow) removeItem(removed *item) {
 func (w *cascadeWindow) recordReplacement(queued *item) {
 	queued.replacementCount++
 	w.needsShrinking = w.needsShrinking || queued.replacementCount >= cascadeReplacementCount
+	for index, key := range queued.scope {
+		if w.scopes.hasKey(key) && !w.replacedKeys.hasKey(key) {
+			w.replacedKeys.add(cloneScope(queued.scope[index : index+1]))
+		}
+	}
 }
 
 // recordBlockage takes the items that a partial answer has omitted. That counts as a replacement, once for each change ahead.
@@ -84,15 +88,15 @@ func (q *rebaseQueue) shrinkWindow() {
 		return
 	}
 	unproposed := slices.DeleteFunc(slices.Clone(q.items), func(queued *item) bool { return queued.isProposed || queued.turn != nil })
+	w.scopes, w.replacedKeys = w.replacedKeys, scopeSet{}
 	for _, queued := range unproposed {
 		if queued.replacementCount > normalReplacementCount {
 			w.scopes.add(cloneScope(queued.scope))
 		}
 		queued.replacementCount = 0
 	}
-	if len(w.scopes.keys) > maxCascadeKeyCount {
-		w.scopes = scopeSet{}
-		w.scopes.add(eventlog.Scope(nil))
+	if w.scopes.hasWholeStore = len(w.scopes.keys) > maxCascadeKeyCount; w.scopes.hasWholeStore {
+		w.scopes.keys = nil
 	}
 	// The items of an entry are consecutive in the queue.
 	var firstItems []*item
