@@ -16,6 +16,9 @@ func (s *scheduler) getNextSearchTime() time.Time {
 
 func (s *scheduler) getEvictionTime(c *chain) time.Time {
 	timeout := scaleDuration(s.links.thresholds.peak, c.timeoutFactor)
+	if s.links.thresholds.hasSharedStall() {
+		timeout = max(timeout, sharedStallTimeout)
+	}
 	// A link that enters only during common delays would otherwise miss whenever one ends.
 	if c.link.hasRepeatedTimeouts() {
 		timeout = max(timeout, scaleDuration(c.link.roundTrip, s.config.TimeoutFactor))
@@ -99,9 +102,8 @@ func (s *scheduler) scheduleEvictions(now time.Time) {
 		if evictionTime.After(now) {
 			latestSendTime = deadline.Earliest(latestSendTime, evictionTime.Add(-s.getMinTimeout()))
 		}
-		if t := &s.links.thresholds; t.peak > t.usual && evictionTime.After(now) {
-			// The timeout may be shorter by then.
-			s.output.setDeadline(slices.MaxFunc([]time.Time{t.peakEndTime, t.updateTime.Add(thresholdLifetime)}, time.Time.Compare))
+		if evictionTime.After(now) {
+			s.output.setDeadline(s.links.thresholds.getReductionTime())
 		}
 		if evictionTime.After(now) || ((needsSearch || evictionTime.After(s.searchTime)) && c.findInvalidOffset() < c.queuedCount) {
 			s.output.setDeadline(slices.MaxFunc([]time.Time{now, evictionTime, s.getNextSearchTime()}, time.Time.Compare))

@@ -3,6 +3,8 @@ package sequencer
 import (
 	"slices"
 	"time"
+
+	"github.com/wistera/lineal/internal/base/deadline"
 )
 
 const (
@@ -11,6 +13,9 @@ const (
 	commonDelayFactor = 2
 	// The latest recentAnswerCount answers show the present delay, if half of them are younger than recentAnswerLifetime.
 	recentAnswerCount, recentAnswerLifetime = 16, 200 * time.Millisecond
+	// A link's stall may last for seconds, but minSharedStallCount fast links that are late at once share a
+	// node or a host that soon resumes. Evicting them would start another round, which the next stall interrupts.
+	minSharedStallCount, sharedStallTimeout = 6, 1500 * time.Millisecond
 	// Evictions that are less than maxEvictionGap apart count towards a probation.
 	maxEvictionGap, probationDuration = 2 * time.Second, 10 * time.Second
 )
@@ -26,11 +31,29 @@ type thresholds struct {
 	// so that the other links can answer after a common delay.
 	peak                    time.Duration
 	updateTime, peakEndTime time.Time
+	// Every timeout is at least sharedStallTimeout before sharedStallEndTime.
+	sharedStallEndTime time.Time
 }
 
 type answerSample struct {
 	arrivalTime time.Time
 	delay       time.Duration
+}
+
+func (t *thresholds) hasSharedStall() bool { return t.updateTime.Before(t.sharedStallEndTime) }
+
+// getReductionTime returns when the timeouts may become shorter, or the zero time.
+func (t *thresholds) getReductionTime() (reductionTime time.Time) {
+	if t.peak > t.usual {
+		reductionTime = t.peakEndTime
+	}
+	if t.hasSharedStall() {
+		reductionTime = deadline.Earliest(reductionTime, t.sharedStallEndTime)
+	}
+	if nextUpdateTime := t.updateTime.Add(thresholdLifetime); !reductionTime.IsZero() && reductionTime.Before(nextUpdateTime) {
+		return nextUpdateTime
+	}
+	return reductionTime
 }
 
 // linkMonitor holds the links of a store and the thresholds that follow from them.
@@ -68,9 +91,13 @@ func (m *linkMonitor) recordAnswer(c *chain) {
 	}
 }
 
+func (m *linkMonitor) isQueuedOnFastLink(c *chain) bool {
+	return c.queuedCount > 0 && c.link.roundTrip <= m.thresholds.usual
+}
+
 // addSample takes the delay of an answer to an offer with the queue.
 func (m *linkMonitor) addSample(now time.Time, c *chain, delay time.Duration) {
-	if c.queuedCount > 0 && c.link.roundTrip <= m.thresholds.usual {
+	if m.isQueuedOnFastLink(c) {
 		m.recentAnswers = append(m.recentAnswers[max(len(m.recentAnswers)+1-recentAnswerCount, 0):], answerSample{now, delay})
 	}
 	c.link.addSample(now, delay)
@@ -102,8 +129,15 @@ func (m *linkMonitor) updateThresholds(now time.Time) {
 		return
 	}
 	roundTrips, delays := make([]time.Duration, 0, len(m.byClient)), make([]time.Duration, 0, len(m.byClient))
+	stalledCount := 0
 	for _, c := range m.queue.active {
 		c.link.delay = max(c.link.delay, c.estimateDelay(now))
+		if m.isQueuedOnFastLink(c) && c.getUnansweredTime(now) > scaleDuration(t.usual, m.config.TimeoutFactor) {
+			stalledCount++
+		}
+	}
+	if stalledCount >= minSharedStallCount {
+		t.sharedStallEndTime = now.Add(t.usual)
 	}
 	// A client can take any number of IDs. So only open connections count, and all other IDs as one link.
 	for _, l := range m.byClient {

@@ -70,3 +70,23 @@ func TestLateAnswersOfAllQueuedDevicesEvictNone(t *testing.T) {
 	require.Zero(t, s.config.Counters.EvictionCount)
 	require.Empty(t, s.sequencer.chains.unproposed)
 }
+
+func TestDevicesThatStallTogetherGetALongerTimeout(t *testing.T) {
+	for stalledCount, expectedDelay := range map[int]time.Duration{minSharedStallCount - 1: 325 * time.Millisecond, minSharedStallCount: 200*time.Millisecond + sharedStallTimeout} {
+		s := newTestStore()
+		for index := range 40 {
+			s.runLine(t, fmt.Sprintf("push client=idle%d rtt=20 events=(e:none)", index))
+		}
+		for index := range stalledCount {
+			s.runLine(t, fmt.Sprintf("push client=stalled%d rtt=20 events=(e)", index))
+		}
+		s.runLine(t, "push client=prompt rtt=20 events=(e)")
+		s.runLine(t, "replay client=prompt")
+		startTime := s.now
+		for s.config.Counters.EvictionCount == 0 {
+			s.now = s.sequencer.Deadline()
+			s.runLine(t, "confirm")
+		}
+		require.WithinDuration(t, startTime.Add(expectedDelay), s.now, thresholdLifetime)
+	}
+}
