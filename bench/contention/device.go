@@ -28,8 +28,8 @@ const (
 	uploadCompressionRatio = 3
 	// The bounds of the unresolved bytes, as in syncstate.
 	minInFlightSize, maxInFlightSize = 64 << 10, 256 << 10
-	// deferredSize replaces them after a Deferral.
-	deferredSize = 16 << 10
+	// minDeferredSize bounds Deferral.PushSize.
+	minDeferredSize = 16 << 10
 	// starvationTimeout is as in the harness's count of starved writers.
 	starvationTimeout = 5 * time.Second
 	// loopInterval batches the leader's input, as a busy node does.
@@ -67,6 +67,7 @@ type device struct {
 	offer            *wire.Offer
 	// isDeferred lasts until a push has been resolved without hasDeferral.
 	isDeferred, hasDeferral bool
+	deferredSize            int
 	minSeq                  uint64
 	retryTime               time.Duration
 	busyTime                time.Duration // when its CPU is free again
@@ -195,7 +196,7 @@ func (d *device) deliver(messages []*wire.ServerMessage, size int) {
 			if offer := message.GetOffer(); offer.GetChain() == d.chain {
 				d.offer = offer
 			} else if message.GetDeferral().GetChain() == d.chain && d.sentCount > 0 {
-				d.isDeferred, d.hasDeferral = true, true
+				d.isDeferred, d.hasDeferral, d.deferredSize = true, true, max(int(message.GetDeferral().GetPushSize()), minDeferredSize)
 			} else if restart := message.GetRestart(); restart.GetChain() == d.chain {
 				d.sentCount, d.minSeq = 0, restart.GetMinSeq()
 				d.retryTime = m.now + time.Duration(restart.GetRetryAfterMs())*time.Millisecond
@@ -239,7 +240,7 @@ func (d *device) flush() {
 		d.resolvedSize += len(d.pending[0].version)
 		d.pending, d.sentCount = d.pending[1:], max(d.sentCount-1, 0)
 		if d.sentCount == 0 && d.isDeferred {
-			d.isDeferred, d.hasDeferral, d.resolvedSize = d.hasDeferral, false, 2*deferredSize-minInFlightSize
+			d.isDeferred, d.hasDeferral, d.resolvedSize = d.hasDeferral, false, 2*d.deferredSize-minInFlightSize
 		}
 		d.hasOutcome = d.hasOutcome || (m.now >= m.store.Workload.Warmup && m.now < m.store.Workload.Duration)
 		m.resolvedCount++
@@ -278,7 +279,7 @@ func (d *device) push() {
 	if room <= 0 || (d.isDeferred && d.sentCount > 0) {
 		return
 	} else if d.isDeferred {
-		room = deferredSize
+		room = min(room, d.deferredSize)
 	}
 	if d.sentCount == 0 {
 		d.chain, d.nextIndex = d.chain+1, 0

@@ -103,7 +103,7 @@ func (s *scheduler) throttleChain(now time.Time, c *chain) {
 	if !isLong || c.queuedCount == len(c.items) || c.link.roundTrip > s.links.getSlowThreshold(now) {
 		return
 	}
-	deferral := &wire.Deferral{Chain: c.number, Code: wire.CodeOverloaded}
+	deferral := &wire.Deferral{Chain: c.number, Code: wire.CodeOverloaded, PushSize: uint32(s.queue.congestion.scaleSize(s.config.ChainWindowSize))}
 	message := &wire.ServerMessage{Body: &wire.ServerMessage_Deferral{Deferral: deferral}}
 	s.output.effects.Messages = append(s.output.effects.Messages, Message{c.origin, message})
 }

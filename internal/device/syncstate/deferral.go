@@ -6,7 +6,7 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
-// deferredWindowSize is the size of a push while the node defers this device's events.
+// deferredWindowSize is the size of a push while the node defers this device's events, unless the Deferral allows more.
 const deferredWindowSize = 16 << 10
 
 // deferral keeps the excess of an overload on the device: the chain has one small push in flight
@@ -16,11 +16,16 @@ type deferral struct {
 	err error
 	// isCurrent means that the events in flight have had a Deferral.
 	isCurrent bool
+	pushSize  int
 }
 
 func (m *Machine) receiveDeferral(message *wire.Deferral) {
 	if c := &m.connection.chain; message.GetChain() == c.number && c.inFlightCount > 0 {
-		c.deferral = deferral{&ServerError{Code: message.GetCode(), Message: "the server defers this device's events"}, true}
+		pushSize := max(int(message.GetPushSize()), deferredWindowSize)
+		if c.deferral.isCurrent {
+			pushSize = min(pushSize, c.deferral.pushSize) // The gateway and the leader may both defer a push.
+		}
+		c.deferral = deferral{&ServerError{Code: message.GetCode(), Message: "the server defers this device's events"}, true, pushSize}
 		c.progressTime = time.Time{}
 	}
 }
@@ -28,7 +33,7 @@ func (m *Machine) receiveDeferral(message *wire.Deferral) {
 // recordDrain follows the resolution of the last event in flight.
 func (c *chain) recordDrain() {
 	if c.deferral.err != nil && !c.deferral.isCurrent {
-		c.deferral.err, c.window.growth = nil, 2*deferredWindowSize-minWindowSize
+		c.deferral.err, c.window.growth = nil, 2*c.deferral.pushSize-minWindowSize
 	}
 	c.deferral.isCurrent = false
 }
@@ -36,7 +41,7 @@ func (c *chain) recordDrain() {
 // getWindowSize returns the bytes in flight at which the chain stops pushing.
 func (c *chain) getWindowSize() int {
 	if c.deferral.err != nil {
-		return min(c.window.getSize(), deferredWindowSize)
+		return min(c.window.getSize(), c.deferral.pushSize)
 	}
 	return c.window.getSize()
 }

@@ -108,7 +108,7 @@ func (s *scriptedServer) runCommand(c command) (message *wire.ServerMessage, err
 		}
 		message.Body = &wire.ServerMessage_Restart{Restart: restart}
 	case "defer":
-		message.Body = &wire.ServerMessage_Deferral{Deferral: &wire.Deferral{Chain: c.getNumber("chain"), Code: c.options["code"]}}
+		message.Body = &wire.ServerMessage_Deferral{Deferral: &wire.Deferral{Chain: c.getNumber("chain"), Code: c.options["code"], PushSize: uint32(c.getNumber("size"))}}
 	case "acknowledge":
 		message.Body = &wire.ServerMessage_Acknowledgement{Acknowledgement: &wire.Acknowledgement{Chain: c.getNumber("chain"), EndIndex: c.getNumber("end")}}
 	case "dropped":

@@ -3130,7 +3130,9 @@ type Deferral struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
 	// "overloaded" or "rate_limited".
-	Code          string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	Code string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	// The bytes of events that such a push may have. Values below 16 KiB mean 16 KiB.
+	PushSize      uint32 `protobuf:"varint,3,opt,name=push_size,json=pushSize,proto3" json:"push_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3177,6 +3179,13 @@ func (x *Deferral) GetCode() string {
 		return x.Code
 	}
 	return ""
+}
+
+func (x *Deferral) GetPushSize() uint32 {
+	if x != nil {
+		return x.PushSize
+	}
+	return 0
 }
 
 // Asks the device to replay its chain from first_index, once it has reached
@@ -3870,10 +3879,11 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"isFiltered\"D\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"4\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"Q\n" +
 	"\bDeferral\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x12\n" +
-	"\x04code\x18\x02 \x01(\tR\x04code\"\xa6\x01\n" +
+	"\x04code\x18\x02 \x01(\tR\x04code\x12\x1b\n" +
+	"\tpush_size\x18\x03 \x01(\rR\bpushSize\"\xa6\x01\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +

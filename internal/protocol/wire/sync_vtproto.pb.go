@@ -2978,6 +2978,11 @@ func (m *Deferral) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PushSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PushSize))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Code) > 0 {
 		i -= len(m.Code)
 		copy(dAtA[i:], m.Code)
@@ -4638,6 +4643,9 @@ func (m *Deferral) SizeVT() (n int) {
 	l = len(m.Code)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PushSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PushSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11399,6 +11407,25 @@ func (m *Deferral) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Code = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PushSize", wireType)
+			}
+			m.PushSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PushSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,6 +88,7 @@ export class Chain {
   deferralError: ServerError | undefined;
   /** Whether the events in flight have had a Deferral. */
   #isDeferralCurrent = false;
+  #deferredSize = 0;
 
   /** previous is the ended chain of the last connection. */
   constructor(context: ChainContext, previous?: Chain) {
@@ -107,20 +108,23 @@ export class Chain {
     if (this.#inFlightCount > 0) return;
     if (this.deferralError && !this.#isDeferralCurrent) {
       this.deferralError = undefined;
-      this.#window.restartAt(2 * DEFERRED_WINDOW_SIZE);
+      this.#window.restartAt(2 * this.#deferredSize);
     }
     this.#isDeferralCurrent = false;
   }
 
   get #windowSize(): number {
-    return Math.min(this.#window.size, this.deferralError ? DEFERRED_WINDOW_SIZE : Infinity);
+    return Math.min(this.#window.size, this.deferralError ? this.#deferredSize : Infinity);
   }
 
-  receiveDeferral({ chain, code }: Deferral): void {
+  receiveDeferral({ chain, code, pushSize }: Deferral): void {
     if (chain !== this.#number || this.#inFlightCount === 0) return;
     // A new error would announce a change of the status.
     if (this.deferralError?.code !== code)
       this.deferralError = new ServerError({ code, message: "the server defers this device's events" });
+    // The gateway and the leader may both defer a push.
+    if (!this.#isDeferralCurrent || pushSize < this.#deferredSize)
+      this.#deferredSize = Math.max(pushSize, DEFERRED_WINDOW_SIZE);
     this.#isDeferralCurrent = true;
     this.#progressTime = undefined;
   }

@@ -168,7 +168,7 @@ export class ScriptedServer {
         return { $case: "restart", value: { chain: get("chain"), minSeq: get("seq"), duplicates, ...failure } };
       }
       case "defer":
-        return { $case: "deferral", value: { chain: get("chain"), code: failure.code } };
+        return { $case: "deferral", value: { chain: get("chain"), code: failure.code, pushSize: Number(get("size")) } };
       case "acknowledge":
         return { $case: "acknowledgement", value: { chain: get("chain"), endIndex: get("end") } };
       case "dropped": {

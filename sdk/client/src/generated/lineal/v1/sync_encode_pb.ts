@@ -525,6 +525,8 @@ export interface Deferral {
   chain: bigint;
   /** "overloaded" or "rate_limited". */
   code: string;
+  /** The bytes of events that such a push may have. Values below 16 KiB mean 16 KiB. */
+  pushSize: number;
 }
 
 /**
@@ -1426,6 +1428,9 @@ export const Deferral: MessageFns<Deferral> = {
     }
     if (message.code !== "") {
       writer.uint32(18).string(message.code);
+    }
+    if (message.pushSize !== 0) {
+      writer.uint32(24).uint32(message.pushSize);
     }
     return writer;
   },

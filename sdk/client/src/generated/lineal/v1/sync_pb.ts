@@ -525,6 +525,8 @@ export interface Deferral {
   chain: bigint;
   /** "overloaded" or "rate_limited". */
   code: string;
+  /** The bytes of events that such a push may have. Values below 16 KiB mean 16 KiB. */
+  pushSize: number;
 }
 
 /**
@@ -3094,7 +3096,7 @@ export const Acknowledgement: MessageFns<Acknowledgement> = {
 };
 
 function createBaseDeferral(): Deferral {
-  return { chain: 0n, code: "" };
+  return { chain: 0n, code: "", pushSize: 0 };
 }
 
 export const Deferral: MessageFns<Deferral> = {
@@ -3125,6 +3127,14 @@ export const Deferral: MessageFns<Deferral> = {
             }
 
             message.code = reader.string();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.pushSize = reader.uint32();
             continue;
           }
         }
