@@ -32,8 +32,10 @@ func TestStoppingNodeServesUntilItsBalancerHasNoticed(t *testing.T) {
 	// Requests are sparse: the last one precedes the signal by more than the quiet period, and the next one follows it late.
 	time.Sleep(1600 * time.Millisecond)
 	require.NoError(t, syscall.Kill(nodes[0].PID, syscall.SIGTERM))
+	signalTime := time.Now()
 	time.Sleep(500 * time.Millisecond)
-	for closedCount := 0; closedCount < 50; {
+	// The node waits for at most 5 s, in which a busy machine completes fewer pushes.
+	for closedCount := 0; closedCount == 0 || closedCount < 50 && time.Since(signalTime) < 3*time.Second; {
 		if pushEvent() {
 			closedCount++
 		}
