@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/protocol/apiwire"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/node/adminapi"
 )
@@ -54,12 +56,23 @@ func (c *deleteStoreCommand) describeStore(ctx context.Context, flags *clientFla
 	return fmt.Errorf("store %q has %d events; pass --yes to delete them and block the ID", c.Store, head.Seq)
 }
 
-// deleteStore is not repeated after state_changed, because the store may have been deleted and revived meanwhile.
+// deleteStore keeps the first generation in every attempt, because the store may have been deleted and revived meanwhile.
 func (c *deleteStoreCommand) deleteStore(ctx context.Context, flags *clientFlags) (result adminapi.DeletionResult, err error) {
-	deletion := adminapi.StoreDeletion{StoreID: c.Store, WithoutCopy: c.WithoutCopy}
-	if err = flags.callAdmin(ctx, http.MethodPost, "prepare-deletion", deletion, &deletion); err != nil {
-		return result, err
-	}
+	var generation eventlog.StoreGeneration
+	err = repeatIfStateChanged(func() (err error) {
+		deletion := adminapi.StoreDeletion{StoreID: c.Store, WithoutCopy: c.WithoutCopy}
+		if err := flags.callAdmin(ctx, http.MethodPost, "prepare-deletion", deletion, &deletion); err != nil {
+			return err
+		}
+		generation = cmp.Or(generation, deletion.Generation)
+		deletion.Generation = generation
+		result, err = c.sendDeletion(ctx, flags, deletion)
+		return err
+	})
+	return result, err
+}
+
+func (c *deleteStoreCommand) sendDeletion(ctx context.Context, flags *clientFlags, deletion adminapi.StoreDeletion) (result adminapi.DeletionResult, err error) {
 	for {
 		if err = flags.callAdmin(ctx, http.MethodPost, "delete-store", deletion, &result); !apiwire.HasCode(err, apiwire.CodeUploadPending) {
 			return result, err

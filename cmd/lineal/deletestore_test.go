@@ -15,6 +15,7 @@ import (
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/harness/testbucket"
 	"github.com/wistera/lineal/internal/harness/testcluster"
+	"github.com/wistera/lineal/internal/protocol/apiwire"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/server/archive"
 	"github.com/wistera/lineal/internal/server/node"
@@ -146,4 +147,32 @@ func TestNodeWithoutAnArchiveUploadsADeletedStore(t *testing.T) {
 		f.mustRun("", "restore", directory, "--store", storeID, "--retry-timeout=1m")
 	}
 	f.requireStored(storeID, formatLines(1, 5))
+}
+
+func TestLateCopyOfARefusedDeletionDoesNothing(t *testing.T) {
+	t.Parallel()
+	server := testbucket.StartServer(t)
+	f := startArchivingCluster(t, 1, archive.Config{Bucket: server.OpenBucket(t, "production")})
+	f.variables = server.ListVariables()
+	server.InjectFaults(func(*http.Request) testbucket.Fault { return testbucket.Fault{Status: http.StatusForbidden} })
+	f.mustRun(formatLines(1, 5), "import", "crew")
+	request := f.requireCode("ok", "/v1/admin/prepare-deletion", `{"store_id":"crew"}`)
+	sendRequest := func(expectedCode string) {
+		waitUntil(t, func(t *assert.CollectT) {
+			code, text := f.callStore("/v1/admin/delete-store", request)
+			assert.Equal(t, expectedCode, code, text)
+		})
+		f.requireStored("crew", formatLines(1, 5))
+	}
+	sendRequest(apiwire.CodeUploadFailed)
+
+	server.InjectFaults(func(*http.Request) testbucket.Fault { return testbucket.Fault{} })
+	f.waitForOutput("5 events", "verify", testArchiveURL)
+	sendRequest(apiwire.CodeUploadFailed)
+	// A new term does not know the earlier cancellations.
+	f.Stop(0)
+	f.Restart(0)
+	f.WaitUntilReady()
+	sendRequest(apiwire.CodeStateChanged)
+	f.mustRun("", "admin", "delete-store", "crew", "--yes", "--retry-timeout=1m")
 }

@@ -35,15 +35,21 @@ func (s *shard) executeDeletion(now time.Time, added *request, deletion *peerwir
 func (s *shard) runDeletionStep(now time.Time, added *request, deletion *peerwire.Deletion) {
 	owner, storeID, ticket := added.attachment.partition, added.storeID, deletion.GetTicket()
 	step, phase, isSameTerm := deletion.GetStep(), owner.getPhase(storeID), ticket.GetTerm() == owner.term
-	isCancelled := phase != storage.PhaseDeleting || isSameTerm && ticket.GetCancellationCount() != owner.cancellationCounts[storeID]
+	currentTicket := &peerwire.DeletionTicket{Term: owner.term, CancellationCount: owner.cancellationCounts[storeID]}
+	hasLaterCancellation := isSameTerm && ticket.GetCancellationCount() != currentTicket.GetCancellationCount()
+	isCancelled := phase != storage.PhaseDeleting || hasLaterCancellation
 	switch {
-	case step == peerwire.Deletion_STEP_RESUME && isCancelled, step == peerwire.Deletion_STEP_CANCEL && phase != storage.PhaseDeleting:
+	case step == peerwire.Deletion_STEP_PREPARE:
+		s.answerRequest(added, &peerwire.Response{DeletionTicket: currentTicket})
+	case step == peerwire.Deletion_STEP_BEGIN && hasLaterCancellation,
+		step == peerwire.Deletion_STEP_RESUME && isCancelled, step == peerwire.Deletion_STEP_CANCEL && phase != storage.PhaseDeleting:
 		// The answer follows the entry that has ended the phase, which may be a deletion.
 		open := s.storeEpoch(now, owner)
 		open.requests = append(open.requests, added)
 	case step == peerwire.Deletion_STEP_RESUME && isSameTerm:
 		s.answerRequest(added, &peerwire.Response{DeletionTicket: ticket})
 	case step == peerwire.Deletion_STEP_DELETE && ticket != nil && (isCancelled || !isSameTerm),
+		step == peerwire.Deletion_STEP_BEGIN && ticket != nil && !isSameTerm && phase != storage.PhaseDeleting,
 		step == peerwire.Deletion_STEP_ABORT_REVIVAL && phase != storage.PhaseRestoring:
 		s.answerRequest(added, &peerwire.Response{IsOtherGeneration: true})
 	case step == peerwire.Deletion_STEP_CANCEL:
@@ -56,7 +62,7 @@ func (s *shard) runDeletionStep(now time.Time, added *request, deletion *peerwir
 		}
 	// An unfinished revival has no events of clients to upload.
 	case step == peerwire.Deletion_STEP_BEGIN && phase != storage.PhaseRestoring, step == peerwire.Deletion_STEP_RESUME:
-		added.heldResponse = &peerwire.Response{DeletionTicket: &peerwire.DeletionTicket{Term: owner.term, CancellationCount: owner.cancellationCounts[storeID]}}
+		added.heldResponse = &peerwire.Response{DeletionTicket: currentTicket}
 		open := s.setPhase(now, owner, storeID, storage.PhaseDeleting)
 		open.requests = append(open.requests, added)
 	default:

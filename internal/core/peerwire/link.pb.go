@@ -34,6 +34,7 @@ type Deletion_Step int32
 const (
 	Deletion_STEP_DELETE Deletion_Step = 0
 	// Starts storage.PhaseDeleting, and is answered with a ticket. It deletes a store whose revival has not ended.
+	// With the ticket of a STEP_PREPARE, it does nothing if a deletion has been cancelled since, or may have been.
 	Deletion_STEP_BEGIN Deletion_Step = 1
 	// Ends that phase, and opens the store again.
 	Deletion_STEP_CANCEL Deletion_Step = 2
@@ -41,6 +42,8 @@ const (
 	Deletion_STEP_RESUME Deletion_Step = 3
 	// Deletes the store only if its revival has not ended.
 	Deletion_STEP_ABORT_REVIVAL Deletion_Step = 4
+	// Changes nothing, and is answered with a ticket.
+	Deletion_STEP_PREPARE Deletion_Step = 5
 )
 
 // Enum value maps for Deletion_Step.
@@ -51,6 +54,7 @@ var (
 		2: "STEP_CANCEL",
 		3: "STEP_RESUME",
 		4: "STEP_ABORT_REVIVAL",
+		5: "STEP_PREPARE",
 	}
 	Deletion_Step_value = map[string]int32{
 		"STEP_DELETE":        0,
@@ -58,6 +62,7 @@ var (
 		"STEP_CANCEL":        2,
 		"STEP_RESUME":        3,
 		"STEP_ABORT_REVIVAL": 4,
+		"STEP_PREPARE":       5,
 	}
 )
 
@@ -1337,7 +1342,7 @@ type Deletion struct {
 	StoreGeneration uint64 `protobuf:"fixed64,2,opt,name=store_generation,json=storeGeneration,proto3" json:"store_generation,omitempty"`
 	// If present, the store must have this head, and no unconfirmed event.
 	HeadSeq *uint64 `protobuf:"varint,3,opt,name=head_seq,json=headSeq,proto3,oneof" json:"head_seq,omitempty"`
-	// If present, the store must have refused commits ever since the STEP_BEGIN that has returned it.
+	// If present in a later step, the store must have refused commits ever since the STEP_BEGIN that has returned it.
 	Ticket        *DeletionTicket `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2123,19 +2128,20 @@ const file_lineal_peer_v1_link_proto_rawDesc = "" +
 	"\rpasses_damage\x18\x97\x01 \x01(\bR\fpassesDamageB\x06\n" +
 	"\x04bodyB\f\n" +
 	"\n" +
-	"_partition\"\xb0\x02\n" +
+	"_partition\"\xc2\x02\n" +
 	"\bDeletion\x121\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1d.lineal.peer.v1.Deletion.StepR\x04step\x12)\n" +
 	"\x10store_generation\x18\x02 \x01(\x06R\x0fstoreGeneration\x12\x1e\n" +
 	"\bhead_seq\x18\x03 \x01(\x04H\x00R\aheadSeq\x88\x01\x01\x126\n" +
-	"\x06ticket\x18\x04 \x01(\v2\x1e.lineal.peer.v1.DeletionTicketR\x06ticket\"a\n" +
+	"\x06ticket\x18\x04 \x01(\v2\x1e.lineal.peer.v1.DeletionTicketR\x06ticket\"s\n" +
 	"\x04Step\x12\x0f\n" +
 	"\vSTEP_DELETE\x10\x00\x12\x0e\n" +
 	"\n" +
 	"STEP_BEGIN\x10\x01\x12\x0f\n" +
 	"\vSTEP_CANCEL\x10\x02\x12\x0f\n" +
 	"\vSTEP_RESUME\x10\x03\x12\x16\n" +
-	"\x12STEP_ABORT_REVIVAL\x10\x04B\v\n" +
+	"\x12STEP_ABORT_REVIVAL\x10\x04\x12\x10\n" +
+	"\fSTEP_PREPARE\x10\x05B\v\n" +
 	"\t_head_seq\"S\n" +
 	"\x0eDeletionTicket\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12-\n" +

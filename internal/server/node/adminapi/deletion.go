@@ -26,6 +26,9 @@ type StoreDeletion struct {
 	StoreID string `json:"store_id"`
 	// Generation, if set, keeps a late copy of the request from deleting the store after its revival.
 	Generation eventlog.StoreGeneration `json:"generation,omitzero"`
+	// Term and CancellationCount, if set, keep a late copy from deleting the store after another copy has failed.
+	Term              uint64 `json:"term,omitzero"`
+	CancellationCount uint64 `json:"cancellation_count,omitzero"`
 	// WithoutCopy deletes the store even if its upload to the archive fails.
 	WithoutCopy bool `json:"without_copy,omitzero"`
 }
@@ -46,7 +49,11 @@ func (s *Server) servePreparedDeletion(request *http.Request) (_ any, err error)
 	} else if err := eventlog.ValidateName("store_id", deletion.StoreID); err != nil {
 		return nil, err
 	}
-	deletion.Generation, err = s.Leaders.ReadDeletionTarget(request.Context(), deletion.StoreID)
+	if deletion.Generation, err = s.Leaders.ReadDeletionTarget(request.Context(), deletion.StoreID); err != nil {
+		return nil, err
+	}
+	ticket, err := s.Leaders.RunDeletionStep(request.Context(), eventlog.LogID{StoreID: deletion.StoreID}, &peerwire.Deletion{Step: peerwire.Deletion_STEP_PREPARE})
+	deletion.Term, deletion.CancellationCount = ticket.GetTerm(), ticket.GetCancellationCount()
 	return deletion, err
 }
 
@@ -62,7 +69,7 @@ func (s *Server) serveStoreDeletion(request *http.Request, deletion StoreDeletio
 			result.ArchiveGraceSeconds = gracePeriod.Seconds()
 		}
 		if s.Archive.IsArchived(ctx, deletion.StoreID) {
-			result.ArchiveError, err = s.waitForDeletion(ctx, log, deletion.WithoutCopy)
+			result.ArchiveError, err = s.waitForDeletion(ctx, log, deletion)
 		} else {
 			_, err = s.Leaders.RunDeletionStep(ctx, log, &peerwire.Deletion{})
 		}
@@ -71,7 +78,7 @@ func (s *Server) serveStoreDeletion(request *http.Request, deletion StoreDeletio
 		message := fmt.Sprintf("store %q is not deleted, because the archive may lack its latest events: %v", deletion.StoreID, uploadErr)
 		return nil, &apiwire.Error{Status: http.StatusConflict, Code: apiwire.CodeUploadFailed, Message: message}
 	} else if errors.Is(err, backend.ErrGenerationChanged) {
-		return nil, fmt.Errorf("store %q is not deleted, because a restore or an accepted loss has changed its generation: %w", deletion.StoreID, placement.ErrStateChanged)
+		return nil, fmt.Errorf("store %q is not deleted, because a restore or an accepted loss has changed its generation, or it has a new leader: %w", deletion.StoreID, placement.ErrStateChanged)
 	} else if err != nil && !errors.Is(err, backend.ErrStoreDeleted) {
 		return nil, err
 	}
@@ -83,8 +90,14 @@ func (s *Server) serveStoreDeletion(request *http.Request, deletion StoreDeletio
 }
 
 // waitForDeletion lets a deletion continue after its caller has left, because the store refuses pushes until it ends.
-func (s *Server) waitForDeletion(ctx context.Context, log eventlog.LogID, allowsLoss bool) (archiveError string, _ error) {
-	results := s.deletions.DoChan(fmt.Sprint(log, allowsLoss), func() (any, error) { return s.Archive.DeleteStore(s.Env.Context, log, allowsLoss) })
+func (s *Server) waitForDeletion(ctx context.Context, log eventlog.LogID, deletion StoreDeletion) (archiveError string, _ error) {
+	var ticket *peerwire.DeletionTicket
+	if deletion.Term != 0 {
+		ticket = &peerwire.DeletionTicket{Term: deletion.Term, CancellationCount: deletion.CancellationCount}
+	}
+	results := s.deletions.DoChan(fmt.Sprint(log, deletion), func() (any, error) {
+		return s.Archive.DeleteStore(s.Env.Context, log, ticket, deletion.WithoutCopy)
+	})
 	ctx, cancel := context.WithTimeoutCause(ctx, deletionWaitTimeout, &apiwire.Error{
 		Status: http.StatusServiceUnavailable, Code: apiwire.CodeUploadPending,
 		Message: fmt.Sprintf("store %q is being uploaded to the archive, and is deleted afterwards; repeat the request for the result", log.StoreID),

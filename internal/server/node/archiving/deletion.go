@@ -137,11 +137,17 @@ func (u *Uploader) waitForStore(ctx context.Context, log eventlog.LogID, ticket 
 // *UploadError, unless allowsLoss or the store has no event. uploadErr says why the archive may lack events of the deleted store.
 //
 // A command that repeats its request makes several nodes run this. Each closes the store only once, so one's failure ends them all.
-func (u *Uploader) DeleteStore(ctx context.Context, log eventlog.LogID, allowsLoss bool) (uploadErr, err error) {
+// With preparedTicket, which may be nil, it also ends those that start later.
+func (u *Uploader) DeleteStore(ctx context.Context, log eventlog.LogID, preparedTicket *peerwire.DeletionTicket, allowsLoss bool) (uploadErr, err error) {
 	if allowsLoss {
 		uploadErr = &UploadError{"this request has uploaded nothing"}
 	}
-	ticket, err := u.leaders.RunDeletionStep(ctx, log, &peerwire.Deletion{Step: peerwire.Deletion_STEP_BEGIN})
+	ticket, err := u.leaders.RunDeletionStep(ctx, log, &peerwire.Deletion{Step: peerwire.Deletion_STEP_BEGIN, Ticket: preparedTicket})
+	if errors.Is(err, backend.ErrGenerationChanged) {
+		return nil, err // This request has closed nothing.
+	} else if err == nil && ticket == nil {
+		err = errCancelled
+	}
 	for err == nil {
 		if uploadErr, err = u.attemptDeletion(ctx, log, ticket, allowsLoss); errors.Is(err, errTermChanged) || errors.Is(err, backend.ErrGenerationChanged) {
 			// This tells an outdated ticket from another generation.
