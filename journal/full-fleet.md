@@ -178,3 +178,7 @@ All stores drained, but **the run failed in its final read,** for 11 crews. Thei
 **Question for a third run:** does the release's code pass with that check?
 
 **It passed for all 200,000 stores** at 8b9d4c36, with 26 billion checks, and drained in 10 s. Depots had a p99 of 14 s instead of 3. Two of them shared each generator, which lagged more than in the second run.
+
+### After the work on the limits
+
+**Questions:** do the depots keep up in the whole fleet now that the queue's window follows the commit rate, with a p99 of 3 s, and 10 s on every generator? Does the storm end within 60 s? One machine has neither 34 replica sets, nor hosts that stall single nodes, nor the tunnels' delay between replicas. The nodes are as before. Each depot gets a generator with six cores and each regional store one core, as in the run whose generators kept up. [Where the time goes](where-the-time-goes.md) has the result.
